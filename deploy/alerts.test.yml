@@ -10,6 +10,9 @@ tests:
       - { series: 'tidegate_failed_stops_total{job="tidegate",instance="well"}', values: 0x8 }
       - { series: 'tidegate_failed_stops_total{instance="first"}', values: 0x3 1x4 }
       - { series: 'tidegate_trouble{instance="unscraped",name="stop_failed"}', values: _x7 1 1 }
+      - { series: 'tidegate_gateways{instance="well",contact="heard"}', values: 8x8 }
+      - { series: 'tidegate_gateways{instance="quay",contact="silent"}', values: 0x3 1x4 }
+      - { series: 'tidegate_not_braked{instance="yard"}', values: 0x3 1x4 }
       - { series: 'tidegate_healthy{instance="ill"}', values: 1x3 0x4 }
       - { series: 'up{job="tidegate",instance="dead"}', values: 1x3 0x4 }
       - { series: 'tidegate_healthy{job="tidegate",instance="dead"}', values: 1x3 stale }
@@ -19,6 +22,8 @@ tests:
         exp_samples:
           - { labels: '{alertname="TidegateStopFailed",instance="first"}', value: 1 }
           - { labels: '{alertname="TidegateStopFailed",instance="unscraped"}', value: 1 }
+          - { labels: '{alertname="TidegateCannotBrake",instance="quay"}', value: 1 }
+          - { labels: '{alertname="TidegateCannotBrake",instance="yard"}', value: 1 }
           - { labels: '{alertname="TidegateNodeNotHealthy",instance="ill"}', value: 1 }
           - { labels: '{alertname="TidegateNodeUnknown",instance="dead"}', value: 1 }
   - name: no metrics at all is an alert

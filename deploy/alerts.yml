@@ -7,6 +7,11 @@ groups:
         expr: tidegate_trouble{name=~"stop_.*"} == 1 or increase(tidegate_failed_stops_total[5m]) > 0
         labels: { severity: critical }
         annotations: { summary: "A stop failed. Run `tidegate explain --priority safety`." }
+      - alert: TidegateCannotBrake
+        expr: tidegate_gateways{contact=~"silent|deaf"} > 0 or tidegate_not_braked > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "A machine cannot be braked, or has not had its stop. Run `tidegate status`." }
       - alert: TidegateNodeNotHealthy
         expr: tidegate_healthy == 0
         for: 15s

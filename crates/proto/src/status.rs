@@ -45,6 +45,8 @@ pub struct ShardStatus {
     pub is_blank: bool,
     /// Its disk is known to be an old copy, and it has not caught up.
     pub is_outdated: bool,
+    /// It leads, and for a second has had entries and committed none.
+    pub is_stalled: bool,
     /// Accepted messages that have not run. Counted by the leader alone.
     pub backlog: u64,
     /// How many keys the rules remember something about.

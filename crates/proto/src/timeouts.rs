@@ -23,6 +23,9 @@ pub(crate) const STANDS_FOR: Span = Span::millis(100);
 /// A trip that is surely older is ignored, so that it need not be remembered for ever.
 pub(crate) const TRIP_AGE_MAX: Span = Span::secs(10);
 
+/// A gateway calls every second. After this long without a call it is said to be silent, and without an answer, deaf.
+pub(crate) const GATEWAY_SILENT_AFTER: Span = Span::secs(3);
+
 /// Of the stop that a gateway asks for when a trip has had no command.
 pub(crate) const DEFAULT_STOP_DEADLINE: Span = Span::secs(1);
 

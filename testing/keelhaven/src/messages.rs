@@ -13,6 +13,7 @@ use crate::filler::Filler;
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Order {
     /// Names the operation, so a lift and its confirmation share it.
+    #[serde(with = "container")]
     container: MessageId,
     step: Step,
     /// Of the turn that sent it.
@@ -38,8 +39,8 @@ impl Order {
 
     /// The fields of a traffic's default stop, for the rules file.
     pub(crate) fn default_stop(traffic: usize) -> String {
-        let container = MessageId::default_stop(traffic).0.to_le_bytes();
-        format!(r#"{{ container = {container:?}, step = "Main", stamp = [0, 0, 0, 0] }}"#)
+        let container = MessageId::default_stop(traffic);
+        format!(r#"{{ container = "{container}", step = "Main", stamp = [0, 0, 0, 0] }}"#)
     }
 
     pub(crate) fn id(&self) -> MessageId {
@@ -48,6 +49,23 @@ impl Order {
             Step::Confirmation => self.container.confirmation(),
             Step::Resume => self.container.resume(),
         }
+    }
+}
+
+/// Eight bytes on the wire, and a name wherever people read it, as in a rule's key.
+mod container {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+    use tidegate_check::MessageId;
+
+    pub(super) fn serialize<S: Serializer>(id: &MessageId, to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() { to.collect_str(id) } else { id.serialize(to) }
+    }
+
+    pub(super) fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<MessageId, D::Error> {
+        if !from.is_human_readable() {
+            return MessageId::deserialize(from);
+        }
+        String::deserialize(from)?.parse().map_err(D::Error::custom)
     }
 }
 

@@ -1,21 +1,31 @@
-// The live page and the drill report, in a real browser. `.ci/pages` runs this.
+// The demo's live page and report, and states that are made up from its own. `.ci/pages` runs these files in a browser.
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { createInterface } from "node:readline";
+import { readFileSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 
-import { chromium } from "playwright-core";
+import { DESKTOP, PHONE, assertNotGreen, figure, fitsAcross, rig, see, shoot } from "./rig.mjs";
 
 const MARKUP = '<img src="x" onerror="document.body.remove()">';
 
-const fitsAcross = () => document.documentElement.scrollWidth <= innerWidth;
+// The same cluster with nothing wrong.
+function well(state) {
+  const zones = state.zones.map((zone) => ({ ...zone, is_complete: true, stops: { delivered: 0, failed: 0 } }));
+  const nothing = { unknown_shards: 0, unknown_zones: [], zones_lacking_brakes: [], lacks_withheld: false, brakes: {} };
+  return {
+    ...state,
+    healthy: true,
+    nodes: state.nodes.map((node) => ({ ...node, state: "ready" })),
+    zones,
+    troubles: [],
+    troubled_shards: [],
+    troubled_gateways: [],
+    outcomes: state.outcomes.filter(({ outcome }) => outcome === "delivered"),
+    equipment: { ...state.equipment, ...nothing, zones_with_stops: zones.map(({ name }) => name) },
+  };
+}
 
-// SHOTS names a directory for screenshots.
-const shoot = (page, name, fullPage) => process.env.SHOTS && page.screenshot({ path: `${process.env.SHOTS}/${name}.png`, fullPage });
+const brakesOf = (in_time, late, max_ms) => ({ in_time, late, not_handed: 0, untimed: 0, default_stops: 0, max_ms, points: [[900, max_ms]] });
 
 // A whole port, made up from one real state. Its counts change with every draw.
 function port(state, draws) {
@@ -29,60 +39,44 @@ function port(state, draws) {
     actors: each(63, (n) => `carrier/${zone * 63 + n}`),
     unheard_s: zone === 19 ? 9 : null,
   }));
-  const brake = (late) => ({ in_time: 63 - late, late, not_handed: 0, max_ms: late ? 31.5 : 6.2, points: [[900, late ? 31.5 : 6.2]] });
+  const brake = (late) => brakesOf(63 - late, late, late ? 31.5 : 6.2);
   const brakes = Object.fromEntries(zones.map(({ name }, zone) => [name, brake(Number(zone === 3))]));
   return {
     ...state,
     zones,
     nodes: each(200, (n) => ({ ...state.nodes[0], name: `node-${n}`, zone: `zone-${Math.floor(n / 10)}`, state: "ready", backlog: draws })),
-    troubles: [],
-    troubled_shards: [],
     outcomes: state.outcomes.map((outcome) => ({ ...outcome, count: draws })),
-    equipment: { ...state.equipment, unknown_shards: 1, stopped, brakes },
+    equipment: { ...state.equipment, unknown_shards: 1, unknown_zones: ["zone-19"], stopped, brakes },
   };
 }
 
 test("the demo's pages", async (t) => {
-  const args = ["--disable-background-networking", "--disable-component-update", "--disable-quic"];
-  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args });
-  const directory = mkdtempSync(`${tmpdir()}/tidegate-pages-`);
+  const { directory, start, open } = await rig(t);
   // Stands in for the desktop's opener, and notes what it was given.
   writeFileSync(`${directory}/xdg-open`, `#!/bin/sh\nprintf %s "$1" >${directory}/opened\n`, { mode: 0o755 });
-  const demo = spawn(process.env.TIDEGATE, ["demo", "--open", "--html", `${directory}/report.html`], {
-    env: { ...process.env, PATH: `${directory}:${process.env.PATH}` },
-    stdio: ["ignore", "ignore", "pipe"],
-  });
-  const ended = once(demo, "exit");
-  t.after(async () => {
-    demo.kill();
-    await browser.close();
-    rmSync(directory, { recursive: true });
-  });
-  const [said] = await once(createInterface(demo.stderr), "line");
-  const url = said.match(/http:\S+/)[0];
-
-  const [page, problems] = [await browser.newPage(), []];
-  page.on("pageerror", (error) => problems.push(error));
-  page.on("request", (request) => /^(data|file):/.test(request.url()) || request.url().startsWith(url) || problems.push(request.url()));
-  await page.goto(url);
+  const demo = start("demo --open --html report.html", { PATH: `${directory}:${process.env.PATH}` });
+  const url = await demo.says(/http:\S+/);
+  const page = await open(url);
   let state;
 
   await t.test("the live page shows stops, outcomes, nodes and a takeover", async () => {
+    await Promise.all([see(figure(page, "Machines stopped"), /^[1-9]/), see(page.locator("#stopped summary"), /machines since/)]);
     await page.locator("#events", { hasText: "took over" }).waitFor();
     await page.locator("#outcomes tr", { hasText: "missed: constraint" }).waitFor();
     await page.locator('#zones path.p50[d^="M"]').first().waitFor({ state: "attached" });
     assert.equal(await page.locator("#zones svg text.bad", { hasText: "20 ms" }).count(), 2);
     assert.equal(await page.locator("#zones td", { hasText: /^node-\d$/ }).count(), 6);
-    await page.locator("#withheld li", { hasText: /requires withheld \d+ × / }).waitFor();
+    await page.locator("#withheld li", { hasText: /requires withheld \d+ × .*key KH-\d+-\d+-\d+/ }).waitFor();
     await page.locator(".watched", { hasText: /in the \d+ s watched so far/ }).first().waitFor();
     await shoot(page, "live");
     state = await (await fetch(`${url}state`)).json();
   });
 
   await t.test("it says so when its server has gone", async () => {
-    await ended;
+    await demo.ended;
     await page.locator("#health", { hasText: "Not live" }).waitFor();
     assert.equal(await page.locator("#figures dd").innerText(), "unknown");
+    await assertNotGreen(page);
     assert.match(await page.locator("#health").innerText(), /from \d\d:\d\d:\d\d, \d+ s ago/);
     assert.ok((await page.locator("main").evaluate((main) => getComputedStyle(main).opacity)) < 1);
   });
@@ -95,14 +89,17 @@ test("the demo's pages", async (t) => {
     const zones = Array.from({ length: 20 }, (_, n) => ({ name: `zone-${n}`, is_complete: true, points: [], stops: { delivered: 0, failed: 0 } }));
     const node = (_, n) => ({ ...state.nodes[0], name: `node-${n}`, zone: `zone-${Math.floor(n / 10)}`, state: "ready" });
     const troubled_shards = [{ shard: 7, members: ["node-140"], leader: null, trouble: "stopped" }];
-    const body = JSON.stringify({ ...state, zones, nodes: Array.from({ length: 200 }, node), troubles: [], troubled_shards });
+    const body = JSON.stringify({ ...well(state), zones, nodes: Array.from({ length: 200 }, node), troubled_shards });
     await page.route("**/state", (route) => route.fulfill({ contentType: "application/json", body }));
     await page.locator("#index a.bad", { hasText: "zone-14" }).waitFor();
     const isInView = (selector) => {
       const { top } = document.querySelector(selector).getBoundingClientRect();
       return -1 <= top && top < innerHeight;
     };
-    assert.ok(await page.evaluate(isInView, "#index a.bad"));
+    for (const size of [PHONE, DESKTOP]) {
+      await page.setViewportSize(size);
+      assert.ok(await page.evaluate(isInView, "#index a.bad"));
+    }
     assert.ok(!(await page.evaluate(isInView, "#zone-14")));
     await page.locator("#index a.bad").click();
     await page.waitForFunction(isInView, "#zone-14");
@@ -111,10 +108,10 @@ test("the demo's pages", async (t) => {
 
   await t.test("with 200 nodes and every machine stopped, a redraw takes nothing away", async () => {
     let draws = 0;
-    await page.route("**/state", (route) => route.fulfill({ json: port(state, ++draws) }));
+    await page.route("**/state", (route) => route.fulfill({ json: port(well(state), ++draws) }));
     const redrawn = (wanted = draws + 2) => page.locator("#outcomes td", { hasText: new RegExp(`^(${wanted}|${wanted + 1}|${wanted + 2})$`) }).first().waitFor();
     await page.locator("#figures dd", { hasText: "1,197 or more" }).waitFor();
-    await page.locator("#zone-3 h3 .bad", { hasText: "62 of 63 brakes within 20 ms · slowest 31.5 ms" }).waitFor();
+    await page.locator("#zone-3 h3 .bad", { hasText: "brakes within 20 ms: 62 of 63 · slowest 31.5 ms" }).waitFor();
     assert.equal(await page.locator("#stopped li.old", { hasText: "as of 9 s ago" }).count(), 1);
 
     const summary = page.locator("#stopped summary", { hasText: "zone-1:" });
@@ -132,24 +129,23 @@ test("the demo's pages", async (t) => {
     await page.setViewportSize({ width: 390, height: 1400 });
     assert.ok(await page.evaluate(fitsAcross));
     await shoot(page, "live-200-narrow");
-    await page.setViewportSize({ width: 1280, height: 720 });
+    await page.setViewportSize(DESKTOP);
   });
 
   await t.test("failed stops are never a green zero unless every node counted none", async () => {
-    const nodes = state.nodes.map((node) => ({ ...node, state: "ready" }));
-    const zones = (is_complete) => state.zones.map((zone) => ({ ...zone, is_complete, stops: { delivered: 0, failed: 0 } }));
-    const well = { ...state, nodes, zones: zones(true), healthy: true, troubles: [], troubled_shards: [], equipment: { ...state.equipment, brakes: {} } };
-    const late = { ...state.equipment, brakes: { [state.zones[0].name]: { in_time: 8, late: 8, not_handed: 0, max_ms: 320, points: [] } } };
+    const { nodes, equipment } = well(state);
+    const zones = (is_complete) => well(state).zones.map((zone) => ({ ...zone, is_complete }));
+    const late = { ...equipment, brakes: { [state.zones[0].name]: brakesOf(8, 8, 320) } };
     const troubles = [{ node: nodes[0].name, name: "stop_failed", detail: "it was late", advice: "look" }];
     for (const [change, health, figure, tone] of [
       [{}, "Healthy", "0", "good"],
       [{ healthy: false, troubles }, "Stops or resumes have failed", "1 or more", "bad"],
       [{ equipment: late }, "Brakes were late", "0", "good"],
       [{ zones: zones(false) }, "may have failed unseen", "unknown", "warn"],
-      [{ healthy: false, zones: zones(false) }, "Degraded", "unknown", "warn"],
+      [{ healthy: false, zones: zones(false), troubles: [{ ...troubles[0], name: "disk_short" }] }, "Degraded", "unknown", "warn"],
       [{ healthy: false, zones: zones(false), nodes: nodes.map((node) => ({ ...node, state: "silent" })) }, "No node answers", "unknown", "warn"],
     ]) {
-      const body = JSON.stringify({ ...well, ...change });
+      const body = JSON.stringify({ ...well(state), ...change });
       await page.route("**/state", (route) => route.fulfill({ contentType: "application/json", body }));
       await page.locator("#health", { hasText: health }).waitFor();
       const shown = page.locator("#figures dd").last();
@@ -157,16 +153,48 @@ test("the demo's pages", async (t) => {
     }
   });
 
+  await t.test("the page is green only while nothing on it is bad or unknown", async () => {
+    const [base, zone] = [well(state), state.zones[0].name];
+    const equipment = (change) => ({ equipment: { ...base.equipment, ...change } });
+    const gateway = (change) => ({ troubled_gateways: [{ endpoint: "hoist/0", actor: "crane/0", zone, contact: "heard", is_tripped: false, not_braked: [], ...change }] });
+    const stops = (max_ms) => ({ zones: base.zones.map((it) => ({ ...it, stops: { delivered: 9, failed: 0, p99_ms: 5, max_ms } })) });
+    for (const [change, banner] of [
+      [stops(25), "Stops took over 20 ms"],
+      [gateway({ contact: "deaf" }), "Machines cannot be braked"],
+      [gateway({ contact: "absent" }), "Machines without a gateway"],
+      [gateway({ contact: null }), "Gateways are unknown"],
+      [gateway({ is_tripped: true }), "Machines are tripped"],
+      [gateway({ contact: "absent", not_braked: ["crane/0"] }), "Stopped machines are not braked"],
+      [equipment({ is_forbidden: true }), "Brakes are unknown"],
+      [equipment({ unknown_shards: 1, unknown_zones: [zone] }), "Brakes are unknown"],
+      [equipment({ zones_lacking_brakes: [zone] }), "Brakes are unknown"],
+      [equipment({ brakes: { [zone]: { ...brakesOf(8, 0, 3), untimed: 1 } } }), "Brakes are unknown"],
+      [equipment({ brakes: { [zone]: { ...brakesOf(8, 0, 3), not_handed: 1 } } }), "Brakes were late"],
+      [equipment({ lacks_withheld: true }), "Withheld messages are not all known"],
+      [{ ...stops(5), ...equipment({ zones_with_stops: [] }) }, "Stopped machines are unknown"],
+      [{ outcomes: [{ priority: "control", outcome: "refused", reason: "overloaded", count: 5 }] }, "Messages were refused"],
+      [{ healthy: false }, "Degraded"],
+    ]) {
+      await page.route("**/state", (route) => route.fulfill({ json: { ...base, ...change } }));
+      await see(page.locator("#health"), banner);
+      await assertNotGreen(page);
+      await page.route("**/state", (route) => route.fulfill({ json: { ...base, ...stops(20) } }));
+      await page.locator("#health.good").waitFor();
+      assert.equal(await page.locator("header, article h3, article td, #stopped, #withheld, #outcomes").locator(":scope.bad, :scope.warn, .bad, .warn").count(), 0);
+      assert.equal(await page.title(), `Tidegate: ${state.cluster}`);
+    }
+  });
+
   await t.test("counts that lack some records say so, and long names keep to their card", async () => {
-    const brakes = { [state.zones[0].name]: { in_time: 16, late: 0, not_handed: 0, max_ms: 3, points: [] } };
-    const equipment = { ...state.equipment, unknown_shards: 0, brakes, lacks_brakes: true, lacks_withheld: true };
+    const brakes = { [state.zones[0].name]: brakesOf(16, 0, 3) };
+    const equipment = { ...state.equipment, unknown_shards: 0, brakes, zones_lacking_brakes: [state.zones[0].name], lacks_withheld: true };
     const nodes = state.nodes.map((node, n) => ({ ...node, name: "n".repeat(40) + n }));
     await page.route("**/state", (route) => route.fulfill({ json: { ...state, nodes, equipment } }));
     await page.locator("#figures dd.warn", { hasText: "16 of 16 seen, others unknown" }).waitFor();
     await page.locator("#withheld li", { hasText: "or more" }).first().waitFor();
     await page.setViewportSize({ width: 390, height: 1400 });
     assert.ok(await page.evaluate(fitsAcross));
-    await page.setViewportSize({ width: 1280, height: 720 });
+    await page.setViewportSize(DESKTOP);
   });
 
   await t.test("text stays text", async () => {
@@ -190,6 +218,4 @@ test("the demo's pages", async (t) => {
     assert.ok((await page.locator(".chart text").first().boundingBox()).height >= 11);
     await shoot(page, "report-narrow", true);
   });
-
-  assert.deepEqual(problems, []);
 });

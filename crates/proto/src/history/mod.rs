@@ -11,6 +11,10 @@ use serde::{Deserialize, Serialize};
 pub use self::page::{Filter, Found, Gap, Page, RingMark, Told};
 use crate::{ActorId, Blob, EndpointId, Kind, Order, Priority, Reason, Span};
 
+/// What stops and resumes an actor that has no trips.
+pub(crate) const STOP: Kind = Kind(crate::name_hash("stop"));
+pub(crate) const RESUME: Kind = Kind(crate::name_hash("resume"));
+
 /// Each has its own room, so no flood of other events pushes out a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Ring {
@@ -75,6 +79,28 @@ pub enum Happened {
         over: Span,
         counts: Vec<(Priority, Box<str>, u64)>,
     },
+    /// As [`Command`](Self::Command), which stood for these too until 0.6.0.
+    SafetyCommand {
+        to: EndpointId,
+        letter: Contents,
+        ending: Ending,
+        took: Span,
+        occasion: Occasion,
+        /// It has an earlier record, as `Unconfirmed`.
+        settles: bool,
+    },
+}
+
+/// What the turn that sent a safety command was for.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Occasion {
+    /// A stop, or whatever else is no resume. A safety message was sent at most this long `before` the command.
+    Stop { before: Span },
+    Resume,
+    /// Its gateway had braked already, for a trip or on attaching, and asked for it.
+    DefaultStop,
+    /// An earlier leader ran it.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -110,7 +136,7 @@ pub enum Ending {
 impl Happened {
     pub fn contents(&self) -> Option<&Contents> {
         match self {
-            Self::Message { letter, .. } | Self::Command { letter, .. } => Some(letter),
+            Self::Message { letter, .. } | Self::Command { letter, .. } | Self::SafetyCommand { letter, .. } => Some(letter),
             _ => None,
         }
     }

@@ -6,11 +6,11 @@ use super::Host;
 use crate::{
     Lane, NodeId, NodeStatus, Peer, Role, ShardStatus, Span,
     net::frame::Frame,
-    observe::{Answer, Happening, Observation, Question, Trouble},
+    observe::{Answer, Happening, Observation, Question, ShardGateways, Trouble},
 };
 
 impl Host {
-    pub(crate) fn observation(&self, shards: &[ShardStatus]) -> Observation {
+    pub(crate) fn observation(&self, shards: &[ShardStatus], gateways: Vec<ShardGateways>) -> Observation {
         let (observer, now) = (&self.observer, self.net.now());
         let mut silent: Vec<_> = shards.iter().flat_map(|shard| shard.members).collect();
         let lanes = |node| self.net.silent_lanes(node, SILENT_AFTER);
@@ -27,6 +27,7 @@ impl Host {
             stops: observer.stops.clone(),
             events: observer.events.latest(),
             troubles: observer.troubles.reports(now),
+            gateways,
             unanswering: silent.iter().copied().filter(|&node| self.net.has_tried_lanes(node)).collect(),
             silent,
             closed_lanes: closed_lanes.into_iter().collect(),
@@ -69,7 +70,7 @@ impl Host {
     pub(crate) fn tend_observers(
         &mut self,
         roles: impl Iterator<Item = (crate::ShardId, Role)>,
-        status: impl FnOnce(&Self) -> NodeStatus,
+        status: impl FnOnce(&Self) -> (NodeStatus, Vec<ShardGateways>),
     ) {
         let (now, events) = (self.net.now(), &mut self.observer.events);
         roles.for_each(|(shard, role)| events.watch_recovery(now, shard, role == Role::Recovering));
@@ -86,8 +87,8 @@ impl Host {
         let Some(permit) = self.permits.get(&client) else { return };
         let answer = match question {
             Question::Status => {
-                let status = status(self);
-                let observation = self.observation(&status.shards);
+                let (status, gateways) = status(self);
+                let observation = self.observation(&status.shards, gateways);
                 Answer::Status(Box::new((status, observation)))
             }
             Question::Failures(filter) => {

@@ -32,6 +32,8 @@ pub enum Topic {
     },
     /// The stops that have had no resume.
     Stops,
+    /// What rules hold back just now. Only a leader knows, and none of it is in the log.
+    Held,
 }
 
 /// Who may answer. All give only what is committed.
@@ -50,8 +52,30 @@ pub enum Finding {
     Actor(Option<Box<Inspection>>),
     Rules(Vec<RuleView>),
     History(Page),
-    /// As of that place in the history.
-    Stops(Vec<Told>, [RingMark; 2]),
+    Stops {
+        stops: Vec<Told>,
+        /// As of this place in the history.
+        end: [RingMark; 2],
+        /// Some actor has a trip, or takes a message named "stop". No other safety message is known to stop it.
+        are_declared: bool,
+    },
+    Held {
+        holdups: Vec<Holdup>,
+        /// The backlog was too long to look through.
+        is_partial: bool,
+    },
+}
+
+/// The messages of one kind that one rule holds.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Holdup {
+    pub rule: Box<str>,
+    pub kind: String,
+    pub count: u64,
+    /// Later messages of the same senders, which wait for them.
+    pub behind: u64,
+    /// The target of one of them, and what that one waits for.
+    pub example: (u32, Box<str>),
 }
 
 #[derive(Clone, Debug)]

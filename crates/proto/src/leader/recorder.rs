@@ -16,14 +16,13 @@ use std::{
 use super::LogWriter;
 use crate::{
     ActorId, Address, Blob, ClientId, EndpointId, FIRST_SPAWNED_SLOT, Instant, Kind, Part, Priority, Reason,
-    Span, codec,
-    history::{Contents, Ending, Happened, Ring, Source},
+    Span, UpperTime, codec,
+    history::{Contents, Ending, Happened, Occasion, RESUME, Ring, STOP, Source},
     host::Services,
     job::Cause,
-    name_hash,
     rules::{Rules, Ties},
     sets::as_written,
-    state::{Latching, Note, Op, State, Told},
+    state::{Latching, LineChange, Note, Op, SafetyCommand, State, Told},
     wire::{
         Message, MessageId, Party, Status,
         line::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
@@ -41,10 +40,8 @@ const BURST: i64 = 200;
 const GATEWAY_RATION: Span = Span::secs(600);
 const GATEWAY_BURST: i64 = 20;
 const COUNT_FOR: Span = Span::secs(10);
-
-/// What stops and resumes an actor that has no trips.
-const STOP: Kind = Kind(name_hash("stop"));
-const RESUME: Kind = Kind(name_hash("resume"));
+/// A command that has no last record by then has gone with its turn, or its gateway.
+const OCCASION_FOR: Span = Span::secs(60);
 
 #[derive(Debug, Default)]
 pub(crate) struct Recorder {
@@ -57,6 +54,8 @@ pub(crate) struct Recorder {
     overflow: Vec<Op>,
     /// Those for which stops of earlier terms wait.
     inherited_resumes: Option<BTreeSet<Kind>>,
+    /// Of the safety commands that await their last record, by when each was sent.
+    occasions: BTreeMap<(UpperTime, Line), Occasion>,
 }
 
 /// Whether an ordinary turn for this cause has a record. Asked for every turn.
@@ -99,6 +98,40 @@ pub(crate) fn of_shard(host: &Services, what: &Happened) -> Op {
 }
 
 impl Recorder {
+    /// Notes what a turn was for, until the safety commands among its changes have their records.
+    pub(crate) fn note_commands(
+        &mut self,
+        host: &Services,
+        (actor, is_safety): (ActorId, bool),
+        cause: &Cause,
+        ops: &[Op],
+    ) {
+        let trips = host.rules.trips();
+        let is_resume = |kind| trips.is_resume(actor, kind) || kind == RESUME && trips.of(actor).next().is_none();
+        for op in ops {
+            let Op::Line(change) = op else { continue };
+            let LineChange::Issue { line, command, .. } = &**change else { continue };
+            let sent = command.outgoing.message.sent;
+            let occasion = match cause {
+                _ if !is_safety => Occasion::Stop { before: Span::ZERO },
+                _ if cause.kind().is_some_and(is_resume) => Occasion::Resume,
+                Cause::Message { from: Address::Client { sender: DEFAULT_STOP_SENDER, .. }, .. } => Occasion::DefaultStop,
+                Cause::Message { inbound, .. } => {
+                    Occasion::Stop { before: (sent.lower - inbound.message.sent.lower).max(Span::ZERO) }
+                }
+                _ => Occasion::Stop { before: Span::ZERO },
+            };
+            // Two turns can begin within one reading of the clock, and the resume must not hide the stop.
+            let known = self.occasions.entry((sent.upper, *line)).or_insert(occasion);
+            if *known == Occasion::Resume {
+                *known = occasion;
+            }
+            while let Some(old) = self.occasions.first_entry().filter(|it| sent.upper - it.key().0 > OCCASION_FOR) {
+                old.remove();
+            }
+        }
+    }
+
     /// Messages were refused or missed, by a change in the open entry. There is none to show if they never arrived.
     pub(crate) fn handle_failed(
         &mut self,
@@ -188,21 +221,44 @@ impl Recorder {
         };
         let issued =
             log.state().added.commands.get(&line).into_iter().flat_map(|all| all.range(numbers.clone()));
-        let news: Vec<_> =
-            issued.filter(|(_, it)| is_news(it.told)).map(|(_, it)| it.command.clone()).collect();
-        for command in news {
-            self.handle_command(
-                log,
-                host,
-                (line.endpoint, Priority::Safety),
-                &command.outgoing.message,
-                status,
-            );
+        let issued: Vec<_> = issued.map(|(_, it)| (it.command.clone(), it.told)).collect();
+        for (command, told) in &issued {
+            if is_news(*told) {
+                self.handle_safety_command(log, host, (line, *told), command, status);
+            }
+        }
+        for (command, _) in issued.iter().filter(|_| status.is_final()) {
+            self.occasions.remove(&(command.outgoing.message.sent.upper, line));
         }
     }
 
-    /// What an actor sent to an endpoint has this outcome, by a change in the open entry.
-    pub(crate) fn handle_command(
+    /// A safety command, of which its actor had been `told` this much, has this outcome by a change in the open entry.
+    pub(crate) fn handle_safety_command(
+        &mut self,
+        log: &mut LogWriter<'_>,
+        host: &Services,
+        (line, told): (Line, Told),
+        SafetyCommand { outgoing, stop, .. }: &SafetyCommand,
+        status: &Status,
+    ) {
+        let command = &outgoing.message;
+        let mut letter = contents(command.kind, Priority::Safety, &command.payload);
+        if letter.kind == GO_SAFE || host.program.kind_name(letter.kind).is_some() {
+            letter.payload = None;
+        }
+        let occasion = match self.occasions.get(&(command.sent.upper, line)) {
+            Some(&occasion) => occasion,
+            // The runtime sent it, with no turn.
+            None if letter.kind == GO_SAFE && stop.is_none() => Occasion::Stop { before: Span::ZERO },
+            None => Occasion::Unknown,
+        };
+        let (to, ending, took) = (line.endpoint, ending(status), time_taken(log, command, status));
+        let what = Happened::SafetyCommand { to, letter, ending, took, occasion, settles: told == Told::Unconfirmed };
+        self.write(log, note(host, Ring::Safety, Some(command.sender), &what, None));
+    }
+
+    /// An ordinary command has failed, by a change in the open entry.
+    fn handle_command(
         &mut self,
         log: &mut LogWriter<'_>,
         host: &Services,
@@ -210,23 +266,13 @@ impl Recorder {
         command: &Message,
         status: &Status,
     ) {
-        let (mut letter, ending) = (contents(command.kind, priority, &command.payload), ending(status));
+        let (letter, ending) = (contents(command.kind, priority, &command.payload), ending(status));
         let reason = if let Ending::Refused(why) | Ending::Missed(why) = &ending { Some(why) } else { None };
-        if priority != Priority::Safety && !self.admits(host, priority, letter.kind, reason) {
+        if !self.admits(host, priority, letter.kind, reason) {
             return self.count(host, priority, reason.map_or("unconfirmed", Into::into), 1);
         }
-        if letter.kind == GO_SAFE
-            || priority == Priority::Safety && host.program.kind_name(letter.kind).is_some()
-        {
-            letter.payload = None;
-        }
-        let took = match *status {
-            Status::Delivered { until, .. } => until - command.sent.lower,
-            _ => log.state().outages().time_taken(command.sent, log.now()),
-        };
-        let ring = if priority == Priority::Safety { Ring::Safety } else { Ring::Other };
-        let what = Happened::Command { to, letter, ending, took };
-        self.write(log, note(host, ring, Some(command.sender), &what, None));
+        let what = Happened::Command { to, letter, ending, took: time_taken(log, command, status) };
+        self.write(log, note(host, Ring::Other, Some(command.sender), &what, None));
     }
 
     /// A gateway has attached, or with `left_clean` has left, by a change in the open entry.
@@ -290,6 +336,13 @@ impl Recorder {
         } else {
             self.overflow.push(op);
         }
+    }
+}
+
+fn time_taken(log: &LogWriter<'_>, command: &Message, status: &Status) -> Span {
+    match *status {
+        Status::Delivered { until, .. } => until - command.sent.lower,
+        _ => log.state().outages().time_taken(command.sent, log.now()),
     }
 }
 

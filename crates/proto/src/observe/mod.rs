@@ -2,6 +2,7 @@
 
 mod events;
 mod failures;
+mod gateways;
 mod handout;
 mod stops;
 mod troubles;
@@ -16,6 +17,7 @@ use crate::{ActorId, ClientId, Instant, Lane, NodeId, NodeStatus, Peer, Span};
 pub use self::{
     events::{Happening, NodeEvent, TakeoverCause},
     failures::{Failure, FailureCount, Fate, Filter, Hold, Route, Trace},
+    gateways::{Contact, ShardGateways},
     stops::StopTimes,
     troubles::{Trouble, TroubleReport},
 };
@@ -66,6 +68,7 @@ pub struct Observation {
     /// The latest few, the oldest first.
     pub events: Vec<NodeEvent>,
     pub troubles: Vec<TroubleReport>,
+    pub gateways: Vec<ShardGateways>,
     /// Fellow replicas that it has not heard lately on every lane.
     pub silent: Vec<NodeId>,
     /// Those of them that it has also asked in vain, so not one that has only just started.

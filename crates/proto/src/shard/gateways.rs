@@ -44,12 +44,13 @@ impl Shard {
         };
         let is_attached = |epoch| self.state.attached(endpoint) == Some((client, epoch));
         let concerns_leader = match said.word {
-            FromGateway::Here { epoch } if is_over(epoch) => {
+            FromGateway::Here { epoch, .. } if is_over(epoch) => {
                 let word = said.answer(&host.net, ToGateway::Detached { epoch: Some(epoch) });
                 return reply(host, is_direct, word);
             }
-            FromGateway::Here { epoch } => {
+            FromGateway::Here { epoch, is_deaf, is_tripped } => {
                 if is_direct {
+                    self.presence.note_call(now, (endpoint, epoch), is_deaf, is_tripped);
                     self.relay.listen(endpoint, client);
                     said.answer(&host.net, ToGateway::Heard).send(&mut host.net);
                 }

@@ -6,7 +6,7 @@ use super::{
 };
 use crate::{
     ActorId, ClientId, Peer, Role, codec,
-    history::{Page, Ring, RingMark},
+    history::{Page, Ring, RingMark, STOP},
     host::Host,
     inquiry::{Case, Finding, Freshness, Inquiry, Next, Response, Topic},
     job::{Task, guarded},
@@ -41,6 +41,7 @@ impl Shard {
                     let nothing = Finding::History(Page { end: from, ..Page::default() });
                     self.handle_reply(host, case, codec::exactly(&nothing));
                 }
+                Topic::Held => self.handle_reply(host, case, codec::exactly(&self.held(host))),
                 topic => {
                     let read = self.reading(host, topic, inquiry.freshness == Freshness::Current);
                     // An empty reply cannot be decoded, which its asker takes for none.
@@ -60,6 +61,11 @@ impl Shard {
         host.send_operation(Peer::Client(client), self.id, Operation::Response { attempt, response });
     }
 
+    fn held(&self, host: &Host) -> Finding {
+        let unknown = Finding::Held { holdups: Vec::new(), is_partial: true };
+        self.leader.as_ref().map_or(unknown, |leader| leader.router.held(&**host.program()))
+    }
+
     fn reading(&self, host: &Host, topic: Topic, is_current: bool) -> Reading {
         let (committed, program, shard) = (self.replica.committed(), host.program().clone(), self.id);
         let history = || self.state.added.history.as_of(committed);
@@ -71,8 +77,19 @@ impl Shard {
                 })
             }
             Topic::Stops => {
-                let history = history();
-                Box::new(move || Finding::Stops(history::stops(&history, &*program, None), ends(&history)))
+                let (history, rules, cluster) = (history(), host.rules().clone(), host.net.cluster.clone());
+                Box::new(move || {
+                    let mut actors = (0..).zip(cluster.shard(shard).map_or(&[][..], |spec| &spec.actors));
+                    let are_declared = actors.any(|(slot, it)| {
+                        rules.trips().of(ActorId { shard, slot }).next().is_some()
+                            || program.handler(it.actor_type, STOP).is_some()
+                    });
+                    Finding::Stops { stops: history::stops(&history, &*program, None), end: ends(&history), are_declared }
+                })
+            }
+            Topic::Held => {
+                let held = self.held(host);
+                Box::new(move || held)
             }
             Topic::Actor(slot) => self.inspecting(host, move |it| {
                 Finding::Actor(it.inspect(ActorId { shard, slot }).map(Box::new))

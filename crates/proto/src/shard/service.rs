@@ -9,6 +9,7 @@ const LOOK_EVERY: Span = Span::millis(100);
 /// A longer gap between looks means that this node was away.
 const LOOK_HOLDS: Span = Span::millis(400);
 const STEADY_AFTER: Span = Span::secs(1);
+const STALLED_AFTER: Span = Span::secs(1);
 /// How often it asks about other seats, or for leave to erase its log.
 const ASK_EVERY: Span = Span::millis(250);
 
@@ -16,13 +17,19 @@ const ASK_EVERY: Span = Span::millis(250);
 pub(super) struct Service {
     looked_at: Instant,
     in_touch_since: Instant,
+    /// The last entry that was committed, and since when it has led with later ones waiting.
+    committed: (u64, Instant),
     compared_at: Instant,
     asked_to_leave_at: Instant,
 }
 
 impl Service {
     pub(super) fn new(now: Instant) -> Self {
-        Self { looked_at: now, in_touch_since: now, compared_at: Instant::LONG_AGO, asked_to_leave_at: now }
+        Self { looked_at: now, in_touch_since: now, committed: (0, now), compared_at: Instant::LONG_AGO, asked_to_leave_at: now }
+    }
+
+    pub(super) fn is_stalled(&self) -> bool {
+        self.looked_at - self.committed.1 >= STALLED_AFTER
     }
 }
 
@@ -39,8 +46,14 @@ impl Shard {
             Role::Recovering => false,
         };
         let service = &mut self.service;
-        if now - std::mem::replace(&mut service.looked_at, now) > LOOK_HOLDS || !is_in_touch {
+        let was_away = now - std::mem::replace(&mut service.looked_at, now) > LOOK_HOLDS;
+        if was_away || !is_in_touch {
             service.in_touch_since = now;
+        }
+        let committed = self.replica.committed();
+        let waits = self.leader.is_some() && committed < self.replica.log().last().index;
+        if was_away || !waits || committed != service.committed.0 {
+            service.committed = (committed, now);
         }
         if let Some(node) = self.replica.leader().filter(|_| now - service.in_touch_since >= STEADY_AFTER) {
             let leader = Leadership { term: self.replica.term(), node };

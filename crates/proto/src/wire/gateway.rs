@@ -28,8 +28,9 @@ pub(crate) enum FromGateway {
     /// It names the epoch that it was told of. So only a gateway that can hear, and still wants to, displaces another.
     /// `attempt` counts this client's attachments.
     Attach { attempt: u32, replaces: Option<AttachmentEpoch> },
-    /// Keeps the path open, and asks whether it still counts.
-    Here { epoch: AttachmentEpoch },
+    /// Keeps the path open, and asks whether it still counts. The rest is for operators: that it has had no answer
+    /// lately, and that a trip is open.
+    Here { epoch: AttachmentEpoch, is_deaf: bool, is_tripped: bool },
     /// It hands over nothing more. With `clean`, no trip was open.
     Leave { epoch: AttachmentEpoch, clean: bool },
     /// These trips have been handed over.

@@ -35,6 +35,7 @@ mod overload;
 mod own_turns;
 mod pasts;
 mod poor_samples;
+mod presence;
 mod puppet;
 mod quiet;
 mod reach;

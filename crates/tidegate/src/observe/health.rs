@@ -50,6 +50,10 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
         for trouble in observation.troubles.iter().filter(|trouble| trouble.stands) {
             add(&trouble.name, &trouble.detail, &trouble.advice);
         }
+        // The network is not to blame for links whose handshakes are refused.
+        if observation.troubles.iter().any(|trouble| trouble.stands && trouble.name == "session_refused") {
+            continue;
+        }
         let unheard = node_names(cluster, observation.unanswering.iter().copied().filter(answers));
         if !unheard.is_empty() {
             let detail = format!("it does not hear {}{}", unheard.join(" or "), on_ports(observation));
@@ -114,6 +118,7 @@ mod tests {
             committed: 0,
             is_blank,
             is_outdated,
+            is_stalled: false,
             backlog: 0,
             rule_keys: 0,
             wait: Wait::Replicas,

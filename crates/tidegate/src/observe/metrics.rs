@@ -1,6 +1,6 @@
 //! One node's Prometheus metrics and readiness check. No label holds a user's text.
 
-use std::{fmt, net::SocketAddr, sync::Arc};
+use std::{collections::BTreeMap, fmt, net::SocketAddr, sync::Arc};
 
 use axum::{
     Router,
@@ -14,9 +14,9 @@ use prometheus_client::{
     registry::Registry,
 };
 use tidegate_node::{IoCounters, JobCounters, NodeHandle};
-use tidegate_proto::{Pool, Role, ShardStatus, Span, observe::StopTimes};
+use tidegate_proto::{Cluster, Pool, Role, ShardStatus, Span, observe::{Contact, StopTimes}};
 
-use super::{Server, totals::Totals, watcher::Reading, words::hindrances};
+use super::{Server, gateways::commanded, totals::Totals, watcher::Reading, words::hindrances};
 use crate::{Error, Layout, plain::priority_name};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
@@ -32,7 +32,7 @@ pub fn serve_metrics(node: Arc<NodeHandle>, layout: &Layout, address: SocketAddr
         let status = node.upgrade().and_then(|node| node.status());
         let status = status.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it has stopped\n".to_string()))?;
         let reading = (status.node, status.observation);
-        Ok(Scrape { hindrances: hindrances(&cluster, &reading), reading, io: status.io, jobs: status.jobs })
+        Ok(Scrape { hindrances: hindrances(&cluster, &reading), cluster: cluster.clone(), reading, io: status.io, jobs: status.jobs })
     };
     let check = scrape.clone();
     let ready = async move || match check()?.hindrances.join("\n") {
@@ -49,6 +49,7 @@ pub fn serve_metrics(node: Arc<NodeHandle>, layout: &Layout, address: SocketAddr
 
 #[derive(Debug)]
 struct Scrape {
+    cluster: Arc<Cluster>,
     reading: Reading,
     hindrances: Vec<String>,
     io: IoCounters,
@@ -60,6 +61,7 @@ impl Collector for Scrape {
         let mut out = Out(encoder);
         self.messages(&mut out)?;
         self.shards(&mut out)?;
+        self.gateways(&mut out)?;
         self.process(&mut out)?;
         self.links(&mut out)
     }
@@ -130,6 +132,23 @@ impl Scrape {
             "1 if two peers contradict this clock.",
             observation.clock_is_suspect.into(),
         )
+    }
+
+    /// Of the shards that it leads, so that a sum over the nodes counts each once.
+    fn gateways(&self, out: &mut Out<'_>) -> fmt::Result {
+        let (status, observation) = &self.reading;
+        let leads = |shard| status.shards.iter().any(|it| it.shard == shard && it.role == Role::Leader);
+        let led = || observation.gateways.iter().filter(|it| leads(it.shard));
+        let known = led().flat_map(|it| it.contacts.iter().map(|&(endpoint, contact)| ((it.shard, endpoint), contact)));
+        let (known, mut counts): (BTreeMap<_, _>, _) = (known.collect(), [0.0; 4]);
+        for (endpoint, _, shards) in commanded(&self.cluster).filter(|(.., shards)| leads(shards[0])) {
+            counts[known.get(&(shards[0], endpoint)).copied().unwrap_or(Contact::Absent) as usize] += 1.0;
+        }
+        let contacts = [Contact::Heard, Contact::Deaf, Contact::Silent, Contact::Absent];
+        let help = "Endpoints of the equipment that it leads. Only those that are heard can be braked.";
+        out.by(Gauge, "gateways", help, "contact", &contacts.map(|it| (it.into(), counts[it as usize])))?;
+        let help = "Endpoints that have not had the last safety command of a stopped actor.";
+        out.one(Gauge, "not_braked", help, led().map(|it| it.unbraked.len()).sum::<usize>() as f64)
     }
 
     fn process(&self, out: &mut Out<'_>) -> fmt::Result {

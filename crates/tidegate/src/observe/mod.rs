@@ -13,6 +13,7 @@
 //! ```
 
 mod explain;
+mod gateways;
 mod health;
 #[cfg(feature = "http")]
 mod http;
@@ -28,6 +29,7 @@ mod watcher;
 pub(crate) mod words;
 
 pub use explain::{Explanation, Findings, Stage};
+pub use gateways::GatewayView;
 pub use health::TroubleView;
 #[cfg(feature = "http")]
 pub use http::Server;
@@ -39,7 +41,7 @@ pub use live::serve_live;
 #[cfg(feature = "http")]
 pub use metrics::serve_metrics;
 pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, ZoneView};
-pub use tidegate_proto::observe::Filter;
+pub use tidegate_proto::observe::{Contact, Filter};
 pub use totals::{OutcomeCount, StopFigures};
 pub use watcher::Watcher;
 pub(crate) use words::{hindrances, printable_json};

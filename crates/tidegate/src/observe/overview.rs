@@ -9,7 +9,7 @@ use tidegate_proto::{
 };
 
 use super::{
-    JSON_VERSION, OutcomeCount, StopFigures, TroubleView, health,
+    gateways::gateway_views, GatewayView, JSON_VERSION, OutcomeCount, StopFigures, TroubleView, health,
     totals::Totals,
     watcher::Reading,
     words::{self, hindrances, ms, node_name, node_names, seconds},
@@ -28,6 +28,7 @@ pub struct Overview {
     /// The cluster's name.
     pub cluster: String,
     /// Every node answers and is ready, every shard has its three replicas, and no trouble stands.
+    /// Gateways do not count, so that a machine which is switched off holds up no work on the nodes.
     pub healthy: bool,
     /// What is wrong, apart from the shards' troubles.
     pub troubles: Vec<TroubleView>,
@@ -37,6 +38,8 @@ pub struct Overview {
     pub shards: Vec<ShardView>,
     /// In the cluster file's order.
     pub zones: Vec<ZoneView>,
+    /// In the cluster file's order.
+    pub gateways: Vec<GatewayView>,
     /// By priority.
     pub outcomes: Vec<OutcomeCount>,
     /// The newest first.
@@ -91,7 +94,7 @@ pub struct ShardView {
     pub shard: u32,
     /// The nodes that hold it.
     pub members: Vec<String>,
-    /// The node that leads it, if a second member follows.
+    /// The node that leads it, if a second member follows and it can commit.
     pub leader: Option<String>,
     /// The members that it waits for. With a leader, it serves without them.
     pub waiting_for: Vec<String>,
@@ -140,8 +143,14 @@ impl Overview {
             }
         }
         let shards = (0..).map(ShardId).zip(&cluster.shards).zip(&replicas);
-        let shards: Vec<_> =
-            shards.map(|((id, spec), replicas)| shard_view(cluster, id, spec, replicas)).collect();
+        let shards = shards.map(|((id, spec), replicas)| {
+            let view = shard_view(cluster, id, spec, replicas);
+            match view.leader.as_ref().and_then(|_| stall(cluster, readings, replicas)) {
+                None => view,
+                trouble => ShardView { leader: None, trouble, ..view },
+            }
+        });
+        let shards: Vec<_> = shards.collect();
         let in_service = (0..).zip(readings).filter(|&(id, _)| !cluster.retired.contains(&NodeId(id as u32)));
         let nodes: Vec<_> = in_service.map(|(id, reading)| node_view(cluster, id, *reading)).collect();
 
@@ -172,10 +181,32 @@ impl Overview {
             troubles,
             nodes,
             shards,
+            gateways: gateway_views(layout, readings),
             outcomes: Totals::sum(&totals).outcomes().filter(|outcome| outcome.count > 0).collect(),
             events,
         }
     }
+}
+
+/// Why a shard that has a leader commits nothing, if it does not. An idle one has nothing to commit, and so no stall.
+fn stall(cluster: &Cluster, readings: &[Option<&Reading>], replicas: &[(NodeId, &ShardStatus)]) -> Option<String> {
+    let has_hung = |node: &NodeId| {
+        let troubles = readings[node.0 as usize].iter().flat_map(|(_, observation)| &observation.troubles);
+        troubles.into_iter().any(|it| it.stands && it.name == "disk_hung")
+    };
+    let (hung, sound): (Vec<_>, Vec<_>) = replicas.iter().map(|(node, _)| *node).partition(has_hung);
+    let leader = replicas.iter().filter(|(_, it)| it.role == Role::Leader).max_by_key(|(_, it)| it.committed);
+    if sound.len() < 2 {
+        let hung = node_names(cluster, hung.into_iter().collect::<BTreeSet<_>>()).join(" and ");
+        Some(format!("stopped: no two of its disks sync; check those of {hung}"))
+    } else {
+        let advice = "stopped: it has committed nothing for a second; check the disks and links of its nodes";
+        leader.is_some_and(|(_, it)| it.is_stalled).then(|| advice.into())
+    }
+}
+
+pub(super) fn zone_of(cluster: &Cluster, shard: ShardId) -> &str {
+    &cluster.nodes[cluster.shards[shard.0 as usize].members[0].0 as usize].zone
 }
 
 pub(super) fn zones(cluster: &Cluster) -> Vec<&str> {

@@ -3,12 +3,13 @@
 use std::{collections::BTreeMap, fmt, io::Write};
 
 use super::{
-    NodeState, Overview,
+    Contact, GatewayView, NodeState, Overview,
     words::{printable, time},
 };
 use crate::plain::priority_name;
 
 const EVENTS_SHOWN: usize = 8;
+const ENDPOINTS_NAMED: usize = 6;
 
 /// Aligns cells that are separated by tabs.
 pub(super) fn table(f: &mut fmt::Formatter<'_>, rows: impl IntoIterator<Item = String>) -> fmt::Result {
@@ -27,6 +28,43 @@ fn section(f: &mut fmt::Formatter<'_>, head: &str, rows: impl Iterator<Item = St
     table(f, std::iter::once(head.into()).chain(rows))
 }
 
+fn gateway_troubles(it: &GatewayView) -> impl Iterator<Item = &'static str> {
+    let contact = match it.contact {
+        Some(Contact::Heard) => None,
+        Some(Contact::Deaf) => Some("deaf: it calls, but hears no answer"),
+        Some(Contact::Silent) => Some("silent: it has not called for 3 s"),
+        Some(Contact::Absent) => Some("absent: none is attached"),
+        None => Some("unknown: no replica can say"),
+    };
+    let not_braked = (!it.not_braked.is_empty()).then_some("NOT braked, though its actor is stopped");
+    not_braked.into_iter().chain(contact).chain(it.is_tripped.then_some("tripped, and no stop has counted"))
+}
+
+impl Overview {
+    fn write_gateways(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (all, count) = (self.gateways.len(), |is: fn(&&GatewayView) -> bool| self.gateways.iter().filter(is).count());
+        let lost = count(|it| it.contact.is_some_and(|it| it != Contact::Heard));
+        match (lost, count(|it| it.contact.is_none())) {
+            _ if all == 0 => {}
+            (0, 0) => writeln!(f, "{all} of {all} gateways are heard.")?,
+            (0, unknown) => writeln!(f, "It is not known whether {unknown} of {all} machines can be braked.")?,
+            _ => writeln!(f, "{lost} of {all} machines CANNOT be braked.")?,
+        }
+        let mut troubles = BTreeMap::<_, Vec<_>>::new();
+        for gateway in &self.gateways {
+            for trouble in gateway_troubles(gateway) {
+                troubles.entry((trouble, &gateway.zone)).or_default().push(&*gateway.endpoint);
+            }
+        }
+        let rows = troubles.into_iter().map(|((trouble, zone), names)| {
+            let (named, rest) = names.split_at(names.len().min(ENDPOINTS_NAMED));
+            let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+            format!("{zone}\t{trouble}\t{}{more}", named.join(" "))
+        });
+        section(f, "ZONE\tGATEWAY\tENDPOINTS", rows)
+    }
+}
+
 impl fmt::Display for Overview {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(
@@ -39,6 +77,7 @@ impl fmt::Display for Overview {
             self.shards.iter().filter(|shard| shard.leader.is_some()).count(),
             self.shards.len()
         )?;
+        self.write_gateways(f)?;
         let mut troubles = BTreeMap::<_, Vec<_>>::new();
         for shard in &self.shards {
             shard.trouble.iter().for_each(|it| troubles.entry(it).or_default().push(shard.shard.to_string()));

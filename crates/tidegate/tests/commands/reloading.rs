@@ -59,7 +59,7 @@ pub(crate) fn status_names_the_rules_for_which_a_node_is_refused(site: &Site) {
     let first = site.node(0);
     eventually(|| {
         let said = String::from_utf8(site.command("status").output().unwrap().stdout).unwrap();
-        said.contains("different synchronizers")
+        said.contains("different synchronizers") && !said.contains("check the network")
     });
     drop(first);
     fs::write(site.path("rules.toml"), terminal::RULES).unwrap();

@@ -105,6 +105,27 @@ impl MessageId {
     }
 }
 
+/// Of its operation: the traffic, which of that traffic's senders, and the number.
+impl std::fmt::Display for MessageId {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "KH-{}-{}-{}", self.traffic(), self.origin(), self.number())
+    }
+}
+
+impl std::str::FromStr for MessageId {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let numbers = text.strip_prefix("KH-").and_then(|rest| rest.split('-').map(|it| it.parse().ok()).collect());
+        match Option::<Vec<u32>>::as_deref(&numbers) {
+            Some(&[traffic, origin, number]) if (traffic as usize) < Self::TRAFFICS_MAX && origin <= Self::NOBODY => {
+                Ok(Self::new(traffic as usize, origin, number))
+            }
+            _ => Err("expected a container such as KH-1-9-8"),
+        }
+    }
+}
+
 /// One traffic, worked out.
 #[derive(Debug)]
 struct Flow {

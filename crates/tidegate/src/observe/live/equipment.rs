@@ -1,28 +1,29 @@
 //! What the shards' histories say of the last minute: which machines are stopped, how soon gateways had their safety
-//! commands, and what rules withheld.
+//! commands, and what rules hold and have withheld.
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     time::{Duration, Instant, SystemTime},
 };
 
-use serde::Serialize;
 use serde_json::{Value, json};
 use tidegate_proto::{
-    Priority, ShardId,
-    history::{Page, Ring, RingMark},
-    inquiry::{Finding, Freshness, Reply, Topic},
+    ActorId, Priority, ShardId,
+    history::{Found, Happened, Page, Ring, RingMark},
+    inquiry::{Finding, Freshness, Holdup, Reply, Topic},
 };
 
 use super::{
-    causes::Causes,
-    history::{PERIOD, WINDOW},
+    brakes::{Brake, Brakes, Handing},
+    history::WINDOW,
 };
-use crate::{Layout, ReadError, client::Inquiries, history::Event, secs};
+use crate::{Layout, ReadError, client::Inquiries, history::{Event, name_of_actor}, observe::{ShardView, overview::zone_of}, secs};
 
-const BRAKE_LIMIT_MS: f64 = 20.0;
 /// A shard that has not answered for this long is called unknown.
 const STALE_AFTER: Duration = secs(3);
+/// A takeover is over by then. In a longer outage, trips brake machines and leave no record.
+const OUTAGE_AFTER: Duration = secs(1);
+const ASK_FOR_HELD_EVERY: Duration = Duration::from_millis(900);
 /// A shard gives this many failures a record of their own before it only counts them.
 const RECORDS_AT_ONCE: usize = 200;
 /// A stop this long after the first of a group is shown apart.
@@ -36,7 +37,14 @@ struct Feed {
     place: Option<[RingMark; 2]>,
     stops: Vec<Event>,
     stops_are_known: bool,
-    asked: Option<Instant>,
+    stops_are_declared: bool,
+    /// When each open inquiry was made. They are answered in order.
+    asked: VecDeque<Instant>,
+    /// Since when its shard has not served. A leader that can commit nothing still answers.
+    down_since: Option<Instant>,
+    held: Vec<Holdup>,
+    held_is_partial: bool,
+    held_asked: Option<Instant>,
     /// When it was asked what it last answered. The answer may have lain unread.
     heard: Option<Instant>,
     /// All that is yet to be read happened after this.
@@ -45,30 +53,22 @@ struct Feed {
     missed: [Option<Instant>; 2],
 }
 
-/// One safety command. It has no time if no gateway is known to have had it in time.
-struct Brake {
-    shard: ShardId,
-    ms: Option<f64>,
-}
+impl Feed {
+    fn is_unknown(&self, now: Instant) -> bool {
+        self.down_since.is_some() || self.heard.is_none_or(|heard| now - heard > STALE_AFTER)
+    }
 
-#[derive(Default, Serialize)]
-struct Brakes {
-    in_time: u64,
-    late: u64,
-    /// No gateway was attached, or none confirmed it before it expired.
-    not_handed: u64,
-    /// They follow from a default stop, so the time of the button is not known.
-    untimed: u64,
-    max_ms: Option<f64>,
-    /// Milliseconds ago, and the slowest then.
-    points: Vec<(u64, f64)>,
+    /// Whether some of a ring's events of the last minute have been lost, or have yet to be read.
+    fn lacks_events(&self, now: Instant, ring: Ring) -> bool {
+        self.missed[ring as usize].is_some_and(|at| now - at <= WINDOW)
+            || self.read_until.is_some_and(|until| now - until > STALE_AFTER)
+    }
 }
 
 pub(super) struct Equipment {
     layout: Layout,
     feeds: Vec<Feed>,
     is_forbidden: bool,
-    causes: Causes,
     brakes: VecDeque<(Instant, Brake)>,
     withheld: VecDeque<(Instant, Event)>,
 }
@@ -76,25 +76,36 @@ pub(super) struct Equipment {
 impl Equipment {
     pub(super) fn new(layout: &Layout) -> Self {
         let cluster = layout.cluster();
-        let zones =
-            cluster.shards.iter().map(|shard| cluster.nodes[shard.members[0].0 as usize].zone.clone());
-        let (is_forbidden, causes, brakes, withheld) = Default::default();
-        let feeds = zones.map(|zone| Feed { zone, ..Feed::default() }).collect();
-        Self { layout: layout.clone(), feeds, is_forbidden, causes, brakes, withheld }
+        let feed = |shard| Feed { zone: zone_of(cluster, ShardId(shard)).into(), ..Feed::default() };
+        let (is_forbidden, brakes, withheld) = Default::default();
+        let feeds = (0..cluster.shards.len() as u32).map(feed).collect();
+        Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld }
+    }
+
+    pub(super) fn note_outages(&mut self, now: Instant, shards: &[ShardView]) {
+        for (feed, shard) in self.feeds.iter_mut().zip(shards) {
+            feed.down_since = shard.leader.is_none().then(|| feed.down_since.unwrap_or(now));
+            if feed.heard.is_some() && feed.down_since.is_some_and(|since| now - since >= OUTAGE_AFTER) {
+                feed.missed[Ring::Safety as usize] = Some(now);
+            }
+        }
     }
 
     /// Takes the answers so far, and asks again.
     pub(super) fn poll(&mut self, now: Instant, inquiries: &Inquiries) {
         std::iter::from_fn(|| inquiries.try_next()).for_each(|(shard, answer)| self.take(now, shard, answer));
-        for (shard, feed) in (0..).map(ShardId).zip(&mut self.feeds).filter(|_| !self.is_forbidden) {
-            if feed.asked.is_none() {
-                feed.asked = Some(now);
-                let news = feed.place.filter(|_| feed.stops_are_known);
-                let topic =
-                    news.map_or(Topic::Stops, |from| Topic::History { from, filter: Default::default() });
-                // Only a leader that can still commit is sure to know of every stop.
-                let is_lost = feed.heard.is_none_or(|heard| now - heard > STALE_AFTER);
-                inquiries.ask(shard, topic, if is_lost { Freshness::Current } else { Freshness::Leader });
+        let feeds = (0..).map(ShardId).zip(&mut self.feeds);
+        for (shard, feed) in feeds.filter(|(_, feed)| !self.is_forbidden && feed.asked.is_empty()) {
+            let news = feed.place.filter(|_| feed.stops_are_known);
+            let topic = news.map_or(Topic::Stops, |from| Topic::History { from, filter: Default::default() });
+            // Only a leader that can still commit is sure to know of every stop.
+            let freshness = if feed.is_unknown(now) { Freshness::Current } else { Freshness::Leader };
+            inquiries.ask(shard, topic, freshness);
+            feed.asked.push_back(now);
+            if feed.down_since.is_none() && feed.held_asked.is_none_or(|at| now - at >= ASK_FOR_HELD_EVERY) {
+                inquiries.ask(shard, Topic::Held, Freshness::Leader);
+                feed.asked.push_back(now);
+                feed.held_asked = Some(now);
             }
         }
         self.brakes.retain(|(at, _)| now - *at <= WINDOW);
@@ -109,17 +120,20 @@ impl Equipment {
 
     fn take(&mut self, now: Instant, shard: ShardId, answer: Result<Reply, ReadError>) {
         let feed = &mut self.feeds[shard.0 as usize];
-        let asked = feed.asked.take().unwrap_or(now);
+        let asked = feed.asked.pop_front().unwrap_or(now);
         self.is_forbidden |= matches!(answer, Err(ReadError::Forbidden));
         let Ok(Reply { freshness: Freshness::Current | Freshness::Leader, finding, .. }) = answer else {
             return;
         };
+        if let Finding::Held { holdups, is_partial } = finding {
+            return (feed.held, feed.held_is_partial) = (holdups, is_partial);
+        }
         feed.heard = Some(asked);
         match finding {
-            Finding::Stops(stops, end) => {
+            Finding::Stops { stops, end, are_declared } => {
                 feed.stops =
                     stops.into_iter().map(|it| Event::of_stop(self.layout.directory(), shard, it)).collect();
-                feed.stops_are_known = true;
+                (feed.stops_are_known, feed.stops_are_declared) = (true, are_declared);
                 if feed.place.is_none() {
                     (feed.place, feed.read_until) = (Some(end), Some(asked));
                 }
@@ -132,54 +146,44 @@ impl Equipment {
                 feed.place = Some(page.end);
                 feed.read_until = if page.has_more { feed.read_until } else { Some(asked) };
                 for found in page.found {
+                    let what = if let Found::Record(told) = &found.2 { told.what.clone() } else { None };
                     let (ring, event) = (found.0, Event::new(self.layout.directory(), shard, found));
                     // Wall clocks may differ, so they decide only for what was read late.
                     let is_late = unread_for > STALE_AFTER;
                     let age = wall.duration_since(event.time).ok().filter(|_| is_late).unwrap_or_default();
-                    self.add(now - age.min(unread_for), ring, event);
+                    self.add(now - age.min(unread_for), ring, event, what);
                 }
             }
             _ => {}
         }
     }
 
-    fn add(&mut self, at: Instant, ring: Ring, event: Event) {
+    fn add(&mut self, at: Instant, ring: Ring, event: Event, what: Option<Happened>) {
         let (shard, feed) = (ShardId(event.shard), &mut self.feeds[event.shard as usize]);
-        let (is_safety, is_delivered) =
-            (event.priority == Some(Priority::Safety), event.outcome == Some("delivered"));
-        let is_resume = event.kind.as_deref() == Some("resume");
+        if let Some(what @ Happened::SafetyCommand { to, settles, .. }) = &what
+            && let Some(brake) = Brake::of(shard, what, event.kind.as_deref() == Some("go_safe"))
+        {
+            let is_earlier = |(_, it): &(_, Brake)| (it.shard, it.endpoint, it.handing) == (shard, *to, Handing::Unconfirmed);
+            if let Some(earlier) = settles.then(|| self.brakes.iter().rposition(is_earlier)).flatten() {
+                self.brakes.remove(earlier);
+            }
+            return self.brakes.push_back((at, brake));
+        }
         match event.event {
             "gap" => (feed.stops_are_known, feed.missed[ring as usize]) = (false, Some(at)),
             "failures" if event.text.contains("constraint") => feed.missed[ring as usize] = Some(at),
-            "message" if is_safety && is_delivered => {
-                feed.stops_are_known = false;
-                if !is_resume {
-                    self.causes.add(&event);
-                }
-            }
-            "command" if is_safety && !is_resume => {
-                let before = self.causes.pair(&event);
-                let ms = event.took_ms.filter(|_| is_delivered).map(|ms| ms + before);
-                self.brakes.push_back((at, Brake { shard, ms }));
+            "message" if event.priority == Some(Priority::Safety) && event.outcome == Some("delivered") => {
+                feed.stops_are_known = false
             }
             _ if event.rule.is_some() => self.withheld.push_back((at, event)),
             _ => {}
         }
     }
 
-    /// Whether some of a ring's events of the last minute have been lost, or have yet to be read.
-    fn lacks_events(&self, now: Instant, ring: Ring) -> bool {
-        self.feeds.iter().any(|feed| {
-            feed.missed[ring as usize].is_some_and(|at| now - at <= WINDOW)
-                || feed.read_until.is_some_and(|until| now - until > STALE_AFTER)
-        })
-    }
-
     pub(super) fn to_json(&self, now: Instant) -> Value {
-        let is_stale = |feed: &&Feed| feed.heard.is_none_or(|heard| now - heard > STALE_AFTER);
         let mut stopped = BTreeMap::<_, Vec<&Event>>::new();
         for feed in &self.feeds {
-            let unheard_s = feed.heard.filter(|_| is_stale(&feed)).map(|heard| (now - heard).as_secs());
+            let unheard_s = feed.heard.filter(|_| feed.is_unknown(now)).map(|heard| (now - heard).as_secs());
             for stop in &feed.stops {
                 stopped.entry((&feed.zone, &stop.from, &stop.kind, unheard_s)).or_default().push(stop);
             }
@@ -196,20 +200,20 @@ impl Equipment {
 
         let mut brakes = BTreeMap::<_, Brakes>::new();
         for (at, brake) in &self.brakes {
-            let zone = brakes.entry(&self.feeds[brake.shard.0 as usize].zone).or_default();
-            let Some(ms) = brake.ms.filter(|ms| ms.is_finite()) else {
-                *(if brake.ms.is_some() { &mut zone.untimed } else { &mut zone.not_handed }) += 1;
-                continue;
-            };
-            *(if ms <= BRAKE_LIMIT_MS { &mut zone.in_time } else { &mut zone.late }) += 1;
-            zone.max_ms = Some(zone.max_ms.map_or(ms, |max| max.max(ms)));
-            match (zone.points.last_mut(), (now - *at).as_millis() as u64) {
-                (Some((ago, slowest)), same) if ago.abs_diff(same) < PERIOD.as_millis() as u64 => {
-                    *slowest = slowest.max(ms)
-                }
-                (_, ago) => zone.points.push((ago, ms)),
+            brakes.entry(&self.feeds[brake.shard.0 as usize].zone).or_default().add(now, *at, brake.handing);
+        }
+
+        let mut held = BTreeMap::new();
+        for (shard, feed) in (0..).map(ShardId).zip(&self.feeds).filter(|(_, feed)| !feed.is_unknown(now)) {
+            for it in &feed.held {
+                let (count, behind, ..) = held.entry((&it.rule, &it.kind)).or_insert((0, 0, shard, &it.example));
+                (*count, *behind) = (*count + it.count, *behind + it.behind);
             }
         }
+        let held = held.into_iter().map(|((rule, kind), (count, behind, shard, (slot, text)))| {
+            let actor = name_of_actor(self.layout.directory(), ActorId { shard, slot: *slot });
+            json!({ "rule": rule, "kind": kind, "count": count, "behind": behind, "actor": actor, "text": text })
+        });
 
         let (mut withheld, mut by_shard) = (BTreeMap::new(), vec![0; self.feeds.len()]);
         for (at, event) in &self.withheld {
@@ -221,11 +225,18 @@ impl Equipment {
             let ago_s = (now - *at).as_secs();
             json!({ "rule": rule, "kind": kind, "count": count, "ago_s": ago_s, "actor": latest.actor, "text": latest.text })
         });
+        let zones_where = |holds: &dyn Fn(&Feed) -> bool| {
+            self.feeds.iter().filter(|feed| holds(feed)).map(|feed| &feed.zone).collect::<BTreeSet<_>>()
+        };
         json!({
             "is_forbidden": self.is_forbidden,
-            "unknown_shards": self.feeds.iter().filter(is_stale).count(),
-            "lacks_brakes": self.lacks_events(now, Ring::Safety),
-            "lacks_withheld": self.lacks_events(now, Ring::Other) || by_shard.iter().any(|&it| it >= RECORDS_AT_ONCE),
+            "unknown_shards": self.feeds.iter().filter(|feed| feed.is_unknown(now)).count(),
+            "unknown_zones": zones_where(&|feed| feed.is_unknown(now)),
+            "zones_lacking_brakes": zones_where(&|feed| feed.lacks_events(now, Ring::Safety)),
+            "zones_with_stops": zones_where(&|feed| feed.stops_are_declared),
+            "lacks_withheld": self.feeds.iter().any(|feed| feed.held_is_partial || feed.lacks_events(now, Ring::Other))
+                || by_shard.iter().any(|&it| it >= RECORDS_AT_ONCE),
+            "held": held.collect::<Vec<_>>(),
             "stopped": stopped.collect::<Vec<_>>(),
             "brakes": brakes,
             "withheld": withheld.collect::<Vec<_>>(),

@@ -11,7 +11,7 @@ use tidegate_proto::NodeId;
 use crate::{
     Error, Layout, millis,
     observe::{
-        EventView, Overview,
+        EventView, NodeState, Overview,
         overview::{event_views, keep_newest, zones},
         totals::Totals,
         watcher::Reading,
@@ -101,12 +101,17 @@ impl History {
         while self.periods.pop_front_if(|(ended, _)| now - *ended > WINDOW).is_some() {}
     }
 
-    pub(super) fn to_json(&self, now: Instant, silence: impl FnOnce() -> Error) -> Value {
+    pub(super) fn overview(&self, now: Instant) -> Overview {
         let fresh =
             self.latest.iter().map(|latest| latest.as_ref().filter(|(at, _)| now - *at < SILENT_AFTER));
         let readings: Vec<_> = fresh.map(|latest| latest.map(|(_, reading)| reading)).collect();
-        let Overview { cluster, healthy, troubles, nodes, zones: present, mut shards, .. } =
-            Overview::new(&self.layout, &readings);
+        Overview::new(&self.layout, &readings)
+    }
+
+    pub(super) fn to_json(&self, now: Instant, overview: Overview, silence: impl FnOnce() -> Error) -> Value {
+        let Overview { cluster, healthy, troubles, nodes, zones: present, mut shards, mut gateways, .. } = overview;
+        let gateway_count = gateways.len();
+        gateways.retain(|gateway| !gateway.is_well());
         let shard_count = shards.len();
         shards.retain(|shard| shard.trouble.is_some());
 
@@ -123,7 +128,7 @@ impl History {
         let recent_s = self.recent.len() as f64 * PERIOD.as_secs_f64();
         let recent = Totals::sum(self.recent.iter().map(|(_, gains)| gains));
         let is_unreachable =
-            readings.iter().all(Option::is_none) && PERIOD * self.periods.len() as u32 > SILENT_AFTER;
+            nodes.iter().all(|node| node.state == NodeState::Silent) && PERIOD * self.periods.len() as u32 > SILENT_AFTER;
         json!({
             "cluster": cluster,
             "healthy": healthy,
@@ -133,6 +138,8 @@ impl History {
             "watched_s": self.periods.front().map_or(0, |(began, _)| (now - *began + PERIOD).as_secs()),
             "shard_count": shard_count,
             "troubled_shards": shards,
+            "gateway_count": gateway_count,
+            "troubled_gateways": gateways,
             "zones": zones.collect::<Vec<_>>(),
             "outcomes": Totals::sum(&sums).outcomes().filter(|it| it.count > 0).collect::<Vec<_>>(),
             "recent": { "seconds": recent_s, "outcomes": recent.outcomes().collect::<Vec<_>>() },
@@ -159,7 +166,8 @@ mod tests {
             reading.0.counters.delivered[1] = delivered;
             history.add(began + millis(ms), (0..3).map(|node| (NodeId(node), reading.clone())));
         }
-        history.to_json(began + millis(answers[answers.len() - 1].0), || unreachable!())
+        let now = began + millis(answers[answers.len() - 1].0);
+history.to_json(now, history.overview(now), || unreachable!())
     }
 
     #[test]
@@ -191,7 +199,7 @@ mod tests {
                 (started, now, delivered);
             history.add(began + PERIOD * period, [(NodeId(0), reading)].into_iter());
         }
-        let state = history.to_json(began + PERIOD * 4, || unreachable!());
+        let state = history.to_json(began + PERIOD * 4, history.overview(began + PERIOD * 4), || unreachable!());
         assert_eq!(state["outcomes"][0]["count"], 9 + 4);
         assert_eq!(state["nodes"][1]["state"], "silent");
         assert_eq!(state["zones"][0]["is_complete"], false);

@@ -1,13 +1,16 @@
 // Draws /state. Every string enters the page as a text node, never as markup.
 // A redraw changes only what differs, so it takes no click, focus or selection away.
 
-const STOP_LIMIT_MS = 20;
+import { STOP_LIMIT_MS, allConcerns, bound, concernsOf, count, hasFailed, sum, survey } from "./concerns.js";
+
 const CHART = { width: 380, left: 44, right: 366, top: 10, topMs: 25 };
+const UNKNOWN = ["unknown", "warn"];
 const ZONES_AT_A_GLANCE = 3;
 const NODE_CLASSES = { ready: "good", waiting: "warn", silent: "bad" };
 
 // When the page last had news, and when that came from any node.
 let drawnAt, heardAt;
+let pageName = "Tidegate";
 
 function fill(element, attributes, children) {
   Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
@@ -51,16 +54,14 @@ function patch(old, node) {
   patchChildren(old, node);
 }
 
-const count = (number) => Math.round(number).toLocaleString("en");
-const sum = (items, pick) => items.reduce((total, item) => total + pick(item), 0);
-const bound = (ms) => (ms < 1000 ? `≤ ${ms} ms` : "> 250 ms");
 const cell = (text) => html("td", { class: "number" }, text);
 const ago = (seconds) =>
   seconds < 100 ? `${seconds.toFixed(0)} s` : seconds < 6000 ? `${count(seconds / 60)} min` : `${count(seconds / 3600)} h`;
 
 const clock = (ms) => new Date(ms).toLocaleString("sv").slice(Date.now() - ms < 12 * 3600e3 ? 11 : 0);
 
-// A point is [milliseconds ago, median, slowest, failures, takeovers], and a brake [milliseconds ago, slowest].
+// A point is [milliseconds ago, median, slowest, failures, takeovers], and a brake [milliseconds ago, slowest],
+// which is null if one was not handed over.
 function chart(points, brakes, height) {
   const { width, left, right, top, topMs } = CHART;
   const bottom = height - 22;
@@ -97,7 +98,7 @@ function chart(points, brakes, height) {
       .map((point) => svg("path", { class: "warn", d: `M${x(point[0])} ${top}V${bottom}` })),
     svg("path", { class: "max", d: line(2) }),
     svg("path", { class: "p50", d: line(1) }),
-    brakes.map(([msAgo, ms]) => svg("circle", { class: ms > STOP_LIMIT_MS ? "bad" : "brake", cx: x(msAgo), cy: y(ms), r: 2 })),
+    brakes.map(([msAgo, ms]) => svg("circle", { class: (ms ?? topMs) > STOP_LIMIT_MS ? "bad" : "brake", cx: x(msAgo), cy: y(ms ?? topMs), r: 2 })),
     points
       .filter((point) => point[3] > 0)
       .map((point) => svg("rect", { class: "bad", x: x(point[0]) - 2, y: 0, width: 4, height: top })),
@@ -116,76 +117,59 @@ function nodeRow(node) {
 }
 
 // Zero is shown only if every node was there to count.
-function failedStops(state, zones) {
-  const failed = sum(zones, (zone) => zone.stops.failed);
-  const isComplete = zones.every((zone) => zone.is_complete);
+function failedStops({ failed, hasFailures, isComplete }) {
   if (failed) return [isComplete ? count(failed) : `${count(failed)} or more`, "bad"];
-  // A trouble also tells of stops that failed at their senders, or before the watching began.
-  if (troublesIn(state, zones).some(({ name }) => name.startsWith("stop_"))) return ["1 or more", "bad"];
-  return isComplete ? ["0", "good"] : ["unknown", "warn"];
+  return hasFailures ? ["1 or more", "bad"] : isComplete ? ["0", "good"] : UNKNOWN;
 }
 
-function troublesIn(state, zones) {
-  const nodes = state.nodes.filter((node) => zones.some((zone) => zone.name === node.zone));
-  return state.troubles.filter((trouble) => nodes.some((node) => node.name === trouble.node));
+function brakeFigure({ brakes, lacksBrakes }) {
+  if (!brakes.timed) return lacksBrakes ? UNKNOWN : ["none seen"];
+  const text = `${count(brakes.in_time)} of ${count(brakes.timed)}${lacksBrakes ? " seen, others unknown" : ""}`;
+  return [text, brakes.missed ? "bad" : lacksBrakes ? "warn" : "good"];
 }
 
-const notInTime = ({ late, not_handed, untimed = 0 }) => late + not_handed + untimed;
-
-function brakeLine(brakes) {
-  const { in_time, not_handed, untimed, max_ms } = brakes;
+function brakeLine(known, slowestMs) {
+  const { timed, not_handed, default_stops } = known.brakes;
+  const [figure, tone] = brakeFigure(known);
   const parts = [
-    `${count(in_time)} of ${count(in_time + notInTime(brakes))} brakes within ${STOP_LIMIT_MS} ms`,
-    max_ms !== null && `slowest ${max_ms.toFixed(1)} ms`,
-    not_handed && `${count(not_handed)} not handed over`,
-    untimed && `${count(untimed)} after a stop that did not count`,
+    (timed || known.lacksBrakes) && `brakes within ${STOP_LIMIT_MS} ms: ${figure}`,
+    not_handed ? `${count(not_handed)} never handed over` : timed && `slowest ${slowestMs.toFixed(1)} ms`,
+    default_stops && `${count(default_stops)} default stop${default_stops > 1 ? "s" : ""}`,
   ];
-  return html("small", { class: notInTime(brakes) ? "bad" : "" }, parts.filter(Boolean).join(" · "));
+  return html("small", { class: `brakes ${tone === "good" ? "" : (tone ?? "")}` }, parts.filter(Boolean).join(" · "));
 }
 
-function zoneCard(zone, at, state) {
-  const nodes = state.nodes.filter((node) => node.zone === zone.name);
+function zoneCard(zone, at, state, known) {
   const { delivered, p99_ms, max_ms } = zone.stops;
   const summary = delivered ? `p99 ${bound(p99_ms)} · slowest ${bound(max_ms)}` : "no stop seen delivered";
   const brakes = state.equipment.brakes[zone.name];
-  const [failures, tone] = failedStops(state, [zone]);
+  const [failures, tone] = failedStops(known);
   const heads = ["Leads", "Backlog", "Clock bound"].map((name) => html("th", { class: "number" }, name));
+  const stops = html("small", { class: max_ms > STOP_LIMIT_MS ? "warn" : "" }, summary, tone === "good" ? "" : html("b", { class: tone }, ` · failed: ${failures}`));
+  const lost = known.gateways.filter(({ contact }) => contact !== "heard").map(({ endpoint, contact }) => `${endpoint} ${contact ?? "unknown"}`);
+  const gateways = html("summary", { class: known.endpoints("silent", "deaf").length ? "bad" : "warn" }, `Gateways not heard: ${count(lost.length)}`);
   return html(
     "article",
     { class: "card", id: `zone-${at}` },
-    html("h3", {}, zone.name, html("small", {}, summary, tone === "good" ? "" : html("b", { class: tone }, ` · failed: ${failures}`)), brakes ? brakeLine(brakes) : []),
-    chart(zone.points, state.equipment.brakes[zone.name]?.points ?? [], state.zones.length > 2 ? 160 : 300),
-    html("table", {}, html("tr", {}, html("th", {}, "Node"), html("th", {}, "State"), heads), nodes.map(nodeRow)),
+    html("h3", {}, zone.name, stops, brakeLine(known, brakes?.max_ms)),
+    lost.length ? html("details", {}, gateways, html("p", {}, lost.join(", "))) : [],
+    chart(zone.points, brakes?.points ?? [], state.zones.length > 2 ? 160 : 300),
+    html("table", {}, html("tr", {}, html("th", {}, "Node"), html("th", {}, "State"), heads), known.nodes.map(nodeRow)),
   );
 }
 
 // With many zones, the one in trouble may be screens away.
-function zoneLink(zone, at, state) {
-  const nodes = state.nodes.filter((node) => node.zone === zone.name);
-  const isMember = (name) => nodes.some((node) => node.name === name);
-  const isStopped = state.troubled_shards.some((shard) => !shard.leader && shard.members.some(isMember));
-  const away = nodes.filter((node) => node.state !== "ready").length;
-  const [failures, stopsTone] = failedStops(state, [zone]);
-  const [trouble] = troublesIn(state, [zone]);
-  const brakes = state.equipment.brakes[zone.name];
-  const stopped = machines(state.equipment.stopped.filter((group) => group.zone === zone.name));
-  const [, tone, text] = [
-    [isStopped, "bad", "not serving"],
-    [stopsTone === "bad", "bad", `${failures} failed`],
-    [brakes && notInTime(brakes), "bad", "brakes late"],
-    [stopped, "warn", `${count(stopped)} stopped`],
-    [away, "warn", `${away} not ready`],
-    [trouble, "warn", trouble?.name.replaceAll("_", " ")],
-    [stopsTone === "warn", "warn", "stops unknown"],
-    [true, "good", zone.stops.delivered ? bound(zone.stops.max_ms) : "ready"],
-  ].find(([holds]) => holds);
-  return html("a", { class: `card ${tone}`, href: `#zone-${at}` }, html("b", {}, zone.name), text);
+function zoneLink(zone, at, known) {
+  const stopped = new Set(known.stopped.flatMap((group) => group.actors)).size;
+  const well = stopped ? { tone: "stopped", short: `${count(stopped)} stopped` } : { tone: "good", short: zone.stops.delivered ? bound(zone.stops.max_ms) : "ready" };
+  const [{ tone, short } = well] = concernsOf(known);
+  return html("a", { class: `card ${tone}`, href: `#zone-${at}` }, html("b", {}, zone.name), short);
 }
 
 function outcomeRow(outcome, recent) {
   const isSame = (other) => ["priority", "outcome", "reason"].every((key) => other[key] === outcome[key]);
   const perSecond = (recent.outcomes.find(isSame)?.count ?? 0) / recent.seconds;
-  const tone = outcome.outcome === "delivered" ? "" : outcome.priority === "safety" ? "bad" : "warn";
+  const tone = !hasFailed(outcome) ? "" : outcome.priority === "safety" ? "bad" : "warn";
   const reason = outcome.reason === "none" ? "" : `: ${outcome.reason.replaceAll("_", " ")}`;
   return html(
     "tr",
@@ -197,24 +181,47 @@ function outcomeRow(outcome, recent) {
   );
 }
 
-const machines = (groups) => new Set(groups.flatMap((group) => group.actors)).size;
-
 // What stands in a list of the history's when that is not known in full, or is empty.
 function caveat({ is_forbidden, unknown_shards }, items, none) {
   const [, tone, text] = [
     [is_forbidden, "warn", "Unknown: the key of this page's server may not read the history"],
-    [unknown_shards, "warn", `Unknown for ${unknown_shards === 1 ? "one shard that has" : `${unknown_shards} shards that have`} not answered`],
+    [unknown_shards, "warn", `Unknown for ${unknown_shards === 1 ? "one shard that does" : `${unknown_shards} shards that do`} not serve or answer`],
     [!items.length, "", none],
   ].find(([holds]) => holds) ?? [];
   return text ? [html("li", { "data-key": "caveat", class: tone }, text), ...items] : items;
 }
 
-function stoppedRow({ zone, from, kind, since_ms, actors, unheard_s }) {
+function machinesRow(key, tone, zone, actors, text, isOld) {
   const who = actors.length === 1 ? actors[0] : `${count(actors.length)} machines`;
-  const age = unheard_s === null ? "" : ` (as of ${ago(unheard_s)} ago)`;
-  const summary = html("summary", {}, html("b", { class: "warn" }, `${zone}: ${who}`), ` since ${clock(since_ms)}, ${kind} from ${from}${age}`);
-  const attributes = { "data-key": [zone, from, kind, since_ms, unheard_s === null], class: age && "old" };
-  return html("li", attributes, html("details", {}, summary, html("p", {}, actors.join(", "))));
+  const summary = html("summary", {}, html("b", { class: tone }, `${zone}: ${who}`), text);
+  return html("li", { "data-key": [zone, key], class: isOld ? "old" : "" }, html("details", {}, summary, html("p", {}, actors.join(", "))));
+}
+
+// The rows, and the machines that are surely at rest. One that is not braked is never among those.
+function stoppedMachines(known) {
+  const [notBraked, sure] = [new Set(known.notBraked), new Set()];
+  const byZone = (pick) => [...Map.groupBy(known.gateways.filter((it) => pick(it).length), (it) => it.zone)].map(([zone, all]) => [zone, [...new Set(all.flatMap(pick))]]);
+  const stopped = known.stopped.flatMap(({ zone, from, kind, since_ms, actors, unheard_s }) => {
+    const [braked, isOld] = [actors.filter((actor) => !notBraked.has(actor)), unheard_s !== null];
+    // A shard that has not answered may have resumed its machines since.
+    if (!isOld) braked.forEach((actor) => sure.add(actor));
+    const text = ` since ${clock(since_ms)}, ${kind} from ${from}${isOld ? ` (as of ${ago(unheard_s)} ago)` : ""}`;
+    return braked.length ? [machinesRow([from, kind, since_ms, isOld], "stopped", zone, braked, text, isOld)] : [];
+  });
+  const tripped = byZone(({ is_tripped, actor, endpoint }) => (is_tripped ? [actor ?? endpoint].filter((it) => !sure.has(it) && !notBraked.has(it)) : []));
+  tripped.forEach(([, actors]) => actors.forEach((actor) => sure.add(actor)));
+  const rows = [
+    ...byZone((it) => it.not_braked).map(([zone, actors]) => machinesRow("not braked", "bad", zone, actors, " NOT braked: no gateway has had the stop")),
+    ...tripped.map(([zone, actors]) => machinesRow("tripped", "warn", zone, actors, " braked by a trip, for which no stop has counted")),
+    ...stopped,
+  ];
+  return [rows, sure.size];
+}
+
+function heldRow({ rule, kind, count: times, behind, actor, text }) {
+  const rest = behind ? `, with ${count(behind)} more behind` : "";
+  const example = html("small", {}, `at ${actor}, until: `, text);
+  return html("li", { "data-key": ["held", rule, kind] }, html("b", {}, rule), ` holds ${count(times)} × ${kind} now${rest}`, example);
 }
 
 function withheldRow({ rule, kind, count: times, ago_s, actor, text }, isPartial) {
@@ -222,34 +229,35 @@ function withheldRow({ rule, kind, count: times, ago_s, actor, text }, isPartial
   return html("li", { "data-key": [rule, kind] }, html("b", {}, rule), ` withheld ${count(times)} × ${kind}${isPartial ? " or more" : ""}`, latest);
 }
 
-function equipmentFigures({ is_forbidden, unknown_shards, lacks_brakes, stopped, brakes }) {
-  const [isWhole, zones] = [!is_forbidden && !unknown_shards, Object.values(brakes)];
-  const [inTime, all] = [sum(zones, (zone) => zone.in_time), sum(zones, (zone) => zone.in_time + notInTime(zone))];
-  const [unknown, hasAll] = [["unknown", "warn"], isWhole && !lacks_brakes];
-  // A shard that has not answered may have resumed its machines since.
-  const sure = machines(stopped.filter((group) => group.unheard_s === null));
-  return [
-    ["Machines stopped", ...(sure ? [count(sure) + (isWhole ? "" : " or more"), "warn"] : isWhole ? ["0"] : unknown)],
-    [`Brakes within ${STOP_LIMIT_MS} ms`, ...(all ? [`${count(inTime)} of ${count(all)}${hasAll ? "" : " seen, others unknown"}`, inTime < all ? "bad" : hasAll ? "good" : "warn"] : hasAll ? ["none seen"] : unknown)],
-  ];
+function stoppedFigure({ notBraked, isUnread, isUndeclared }, sure) {
+  const isWhole = !isUnread && !isUndeclared;
+  const text = isWhole ? count(sure) : sure ? `${count(sure)} or more` : "unknown";
+  return notBraked.length ? [`${text}; ${count(notBraked.length)} NOT braked`, "bad"] : [text, !isWhole ? "warn" : sure && "stopped"];
 }
 
-function troubles(state) {
+function gatewayFigure(known, all) {
+  const [lost, absent, unknown] = [["silent", "deaf"], ["absent"], [null]].map((contacts) => known.endpoints(...contacts).length);
+  return [`${count(all - lost - absent - unknown)} of ${count(all)}${unknown ? `, ${count(unknown)} unknown` : ""}`, lost ? "bad" : absent + unknown && "warn"];
+}
+
+// The worst first, since the list may be cut short.
+function troubles(state, concerns) {
   if (state.unreachable) return html("li", { class: "bad" }, state.unreachable);
-  const ofNodes = state.troubles.map(({ node, name, detail, advice }) => html("li", { "data-key": [node, name], class: "bad" }, `${node}: ${detail}; ${advice}`));
-  const ofShards = [...Map.groupBy(state.troubled_shards, (shard) => shard.trouble)].map(([trouble, shards]) =>
-    html(
-      "li",
-      { "data-key": trouble, class: shards[0].leader ? "warn" : "bad" },
-      `Shard${shards.length > 1 ? "s" : ""} ${shards.map((shard) => shard.shard).join(", ")}: ${trouble}`,
+  const place = ({ at, detail }, number) => [number ? "; " : ": ", html("a", { href: `#zone-${at}` }, state.zones[at].name), detail === true ? "" : ` (${detail})`];
+  const [bad, warn] = ["bad", "warn"].map((wanted) => [
+    ...concerns.filter(({ tone }) => tone === wanted).map(({ text, zones }) => html("li", { "data-key": text, class: wanted }, html("b", {}, text), zones.flatMap(place))),
+    ...[...Map.groupBy(state.troubled_shards.filter((shard) => (shard.leader ? "warn" : "bad") === wanted), (shard) => shard.trouble)].map(([trouble, shards]) =>
+      html("li", { "data-key": trouble, class: wanted }, `Shard${shards.length > 1 ? "s" : ""} ${shards.map((shard) => shard.shard).join(", ")}: ${trouble}`),
     ),
-  );
-  return [...ofNodes, ...ofShards];
+  ]);
+  const ofNodes = state.troubles.map(({ node, name, detail, advice }) => html("li", { "data-key": [node, name], class: "warn" }, `${node}: ${detail}; ${advice}`));
+  return [...bad, ...warn, ...ofNodes];
 }
 
-function showHealth(tone, text) {
-  show("health", text);
+function showHealth(tone, text, more = "") {
+  show("health", text + more);
   document.getElementById("health").className = tone;
+  document.title = tone === "good" ? pageName : `${tone === "bad" ? "✖" : "⚠"} ${text} · ${pageName}`;
 }
 
 function showFigures(figures) {
@@ -257,44 +265,44 @@ function showFigures(figures) {
 }
 
 function draw(state) {
-  const stopped = state.troubled_shards.filter((shard) => !shard.leader).length;
+  const { equipment } = state;
+  const [known, surveys] = [survey(state, state.zones), state.zones.map((zone) => survey(state, [zone]))];
+  const concerns = allConcerns(state, surveys);
+  const down = state.troubled_shards.filter((shard) => !shard.leader).length;
+  const ready = state.nodes.filter((node) => node.state === "ready").length;
   const isBlind = state.nodes.every((node) => node.state === "silent");
-  const known = (...figure) => (isBlind ? ["unknown", "warn"] : figure);
+  const unlessBlind = (...figure) => (isBlind ? UNKNOWN : figure);
   const delivered = state.recent.outcomes.filter((outcome) => outcome.outcome === "delivered");
-  const stops = failedStops(state, state.zones);
+  const [stoppedRows, stopped] = stoppedMachines(known);
   const isYoung = state.watched_s < 59;
   const watched = isYoung ? `${state.watched_s} s` : "minute";
   const figures = [
-    ["Nodes ready", `${state.nodes.filter((node) => node.state === "ready").length} of ${state.nodes.length}`],
-    ["Shards serving", ...known(`${state.shard_count - stopped} of ${state.shard_count}`, stopped && "bad")],
-    ["Delivered per second", ...known(count(sum(delivered, (outcome) => outcome.count) / state.recent.seconds || 0))],
-    ...equipmentFigures(state.equipment),
-    [`Failed stops and resumes, last ${watched}`, ...stops],
+    ["Nodes ready", `${ready} of ${state.nodes.length}`, ready < state.nodes.length && "warn"],
+    ["Shards serving", ...unlessBlind(`${state.shard_count - down} of ${state.shard_count}`, down && "bad")],
+    ...(state.gateway_count ? [["Gateways heard", ...unlessBlind(...gatewayFigure(known, state.gateway_count))]] : []),
+    ["Delivered per second", ...unlessBlind(count(sum(delivered, (outcome) => outcome.count) / state.recent.seconds || 0))],
+    ["Machines stopped", ...stoppedFigure(known, stopped)],
+    [`Brakes within ${STOP_LIMIT_MS} ms`, ...brakeFigure(known)],
+    [`Failed stops and resumes, last ${watched}`, ...failedStops(known)],
   ];
-  document.title = `Tidegate: ${state.cluster}`;
+  pageName = `Tidegate: ${state.cluster}`;
   show("cluster", state.cluster);
-  const [, ...health] = [
-    [isBlind && !state.unreachable && state.watched_s < 2, "warn", "Connecting"],
-    [isBlind, "bad", "No node answers"],
-    [stopped, "bad", "Shards not serving"],
-    [stops[1] === "bad", "bad", "Stops or resumes have failed"],
-    [!state.healthy, "warn", "Degraded"],
-    [Object.values(state.equipment.brakes).some(notInTime), "warn", "Brakes were late"],
-    [stops[1] === "warn", "warn", "Healthy now, but stops may have failed unseen"],
-    [true, "good", isYoung ? `Healthy, but watched for only ${watched}` : "Healthy"],
-  ].find(([holds]) => holds);
-  showHealth(health[0], health[1] + (isBlind && heardAt ? ` since ${clock(heardAt)}` : ""));
+  if (isBlind && !state.unreachable && state.watched_s < 2) showHealth("warn", "Connecting");
+  else if (isBlind) showHealth("bad", "No node answers", heardAt && ` since ${clock(heardAt)}`);
+  else if (concerns.length) showHealth(concerns[0].tone, concerns[0].text);
+  else showHealth("good", "Healthy", isYoung ? `, but watched for only ${watched}` : "");
   if (!isBlind) heardAt = Date.now();
   document.body.classList.toggle("stale", isBlind);
   showFigures(figures);
-  show("troubles", troubles(state));
-  show("index", state.zones.length > ZONES_AT_A_GLANCE ? state.zones.map((zone, at) => zoneLink(zone, at, state)) : []);
-  show("zones", state.zones.map((zone, at) => zoneCard(zone, at, state)));
+  show("troubles", troubles(state, concerns));
+  show("index", state.zones.length > ZONES_AT_A_GLANCE ? state.zones.map((zone, at) => zoneLink(zone, at, surveys[at])) : []);
+  show("zones", state.zones.map((zone, at) => zoneCard(zone, at, state, surveys[at])));
   for (const note of document.querySelectorAll(".watched")) {
     patchChildren(note, html("small", {}, isYoung ? `in the ${watched} watched so far` : "in the last minute"));
   }
-  show("stopped", caveat(state.equipment, state.equipment.stopped.map(stoppedRow), "None"));
-  show("withheld", caveat(state.equipment, state.equipment.withheld.map((row) => withheldRow(row, state.equipment.lacks_withheld)), state.equipment.lacks_withheld ? "None seen, but some records are missing" : "Nothing"));
+  show("stopped", caveat(equipment, stoppedRows, known.isUndeclared ? "Unknown: no trip is declared, and no message is named “stop”" : "None"));
+  const withheld = [...equipment.held.map(heldRow), ...equipment.withheld.map((row) => withheldRow(row, equipment.lacks_withheld))];
+  show("withheld", caveat(equipment, withheld, equipment.lacks_withheld ? "None seen, but some records are missing" : "Nothing"));
   show("outcomes", state.outcomes.map((outcome) => outcomeRow(outcome, state.recent)));
   show(
     "events",
@@ -312,7 +320,7 @@ for (;;) {
   } catch {
     document.body.classList.add("stale");
     const since = drawnAt ? `. All below is from ${clock(drawnAt)}, ${ago((Date.now() - drawnAt) / 1000)} ago` : "";
-    showHealth("bad", `Not live: its server gives no news${since}`);
+    showHealth("bad", "Not live", `: its server gives no news${since}`);
     showFigures([["Failed stops and resumes", "unknown", "warn"]]);
   }
   await new Promise((resolve) => setTimeout(resolve, 500));

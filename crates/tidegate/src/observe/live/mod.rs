@@ -1,6 +1,6 @@
 //! The live page. One thread asks the nodes, so browsers add nothing to their load.
 
-mod causes;
+mod brakes;
 mod equipment;
 mod history;
 
@@ -64,7 +64,7 @@ impl LiveOptions {
 /// Serves a page that shows the watcher's cluster as it runs.
 pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error> {
     let (mut history, mut equipment) = (History::new(&watcher.layout), Equipment::new(&watcher.layout));
-    let state = Arc::new(Mutex::new(picture(&watcher, &history, &equipment)));
+    let state = Arc::new(Mutex::new(picture(&watcher, &history, &mut equipment)));
     let shared = Arc::downgrade(&state);
     let respond = |content_type: &'static str, body: String| {
         let headers = [
@@ -85,6 +85,7 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
         .route("/", asset("text/html; charset=utf-8", include_str!("index.html")))
         .route("/live.css", asset("text/css", include_str!("live.css")))
         .route("/live.js", asset("text/javascript; charset=utf-8", include_str!("live.js")))
+        .route("/concerns.js", asset("text/javascript; charset=utf-8", include_str!("concerns.js")))
         .route("/state", get(latest));
     let server = Server::start("live-page", address, routes)?;
     thread::spawn(move || {
@@ -98,16 +99,18 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
                 equipment.poll(Instant::now(), &inquiries);
             }
             let Some(state) = shared.upgrade() else { return };
-            let picture = picture(&watcher, &history, &equipment);
+            let picture = picture(&watcher, &history, &mut equipment);
             *state.lock().expect("no panic") = picture;
         }
     });
     Ok(server)
 }
 
-fn picture(watcher: &Watcher, history: &History, equipment: &Equipment) -> (Instant, String) {
+fn picture(watcher: &Watcher, history: &History, equipment: &mut Equipment) -> (Instant, String) {
     let now = Instant::now();
-    let mut state = history.to_json(now, || watcher.silence());
+    let overview = history.overview(now);
+    equipment.note_outages(now, &overview.shards);
+    let mut state = history.to_json(now, overview, || watcher.silence());
     state["equipment"] = equipment.to_json(now);
     (now, state.to_string())
 }

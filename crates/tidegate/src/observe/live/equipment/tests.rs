@@ -1,8 +1,8 @@
 //! What the page makes of a shard's records.
 
 use tidegate_proto::{
-    EndpointId, Kind, Span,
-    history::{Contents, Ending, Found, Gap, Happened, Source, Told},
+    EndpointId, Kind, Reason, Span,
+    history::{Contents, Ending, Gap, Occasion, Source, Told},
 };
 
 use super::*;
@@ -23,18 +23,25 @@ fn letter() -> Contents {
     Contents { kind: Kind(1), priority: Priority::Safety, payload: None }
 }
 
-fn stop(from: fn(Box<str>) -> Source, ms: i64) -> Happened {
-    let (from, took) = (from("button".into()), Span::millis(ms));
+fn stop() -> Happened {
+    let (from, took) = (Source::Key("button".into()), Span::millis(3));
     Happened::Message { from, letter: letter(), ending: Ending::Delivered, took }
 }
 
-fn command() -> Happened {
-    Happened::Command {
-        to: EndpointId(0),
-        letter: letter(),
-        ending: Ending::Delivered,
-        took: Span::millis(2),
-    }
+fn ended(occasion: Occasion, ending: Ending, ms: i64, settles: bool) -> Happened {
+    Happened::SafetyCommand { to: EndpointId(0), letter: letter(), ending, took: Span::millis(ms), occasion, settles }
+}
+
+fn command(occasion: Occasion) -> Happened {
+    ended(occasion, Ending::Delivered, 2, false)
+}
+
+fn stop_after(ms: i64) -> Occasion {
+    Occasion::Stop { before: Span::millis(ms) }
+}
+
+fn standing(stops: Vec<Told>) -> Finding {
+    Finding::Stops { stops, end: Default::default(), are_declared: true }
 }
 
 fn give(equipment: &mut Equipment, now: Instant, finding: Finding) -> Value {
@@ -46,7 +53,7 @@ fn give(equipment: &mut Equipment, now: Instant, finding: Finding) -> Value {
 /// The page's state, once it has read these after a pause of this long.
 fn after(pause: Duration, found: Vec<Found>) -> Value {
     let (mut equipment, began) = (equipment(), Instant::now());
-    give(&mut equipment, began, Finding::Stops(Vec::new(), Default::default()));
+    give(&mut equipment, began, standing(Vec::new()));
     let mark = |found: &Found| RingMark {
         next: 1,
         at: if let Found::Record(told) = found { told.at } else { i64::MAX / 2000 },
@@ -61,7 +68,7 @@ fn records(ago: Duration, all: impl IntoIterator<Item = Happened>) -> Vec<Found>
 
 #[test]
 fn a_late_stop_is_not_hidden_by_a_prompt_one_that_follows() {
-    let all = [stop(Source::Key, 300), stop(Source::Key, 5), command(), command()];
+    let all = [command(stop_after(300)), command(stop_after(5))];
     let brakes = &after(millis(500), records(Duration::ZERO, all))["brakes"]["main"];
     assert_eq!(
         [&brakes["in_time"], &brakes["late"], &brakes["max_ms"]],
@@ -70,26 +77,40 @@ fn a_late_stop_is_not_hidden_by_a_prompt_one_that_follows() {
 }
 
 #[test]
-fn the_brake_of_a_default_stop_is_not_called_in_time() {
-    let state = after(millis(500), records(Duration::ZERO, [stop(Source::DefaultStop, 3), command()]));
-    assert_eq!([&state["brakes"]["main"]["in_time"], &state["brakes"]["main"]["untimed"]], [0, 1]);
+fn only_the_command_of_a_stop_whose_time_is_known_is_in_time_or_late() {
+    let all = [Occasion::DefaultStop, Occasion::Resume, Occasion::Unknown].map(command);
+    let brakes = &after(millis(500), records(Duration::ZERO, all))["brakes"]["main"];
+    let counts = ["in_time", "late", "not_handed", "untimed", "default_stops"].map(|key| &brakes[key]);
+    assert_eq!(counts, [0, 0, 0, 1, 1]);
+}
+
+#[test]
+fn a_command_that_is_settled_late_counts_once_and_is_the_slowest() {
+    let all = [
+        command(stop_after(1)),
+        ended(stop_after(1), Ending::Unconfirmed, 50, false),
+        ended(stop_after(1), Ending::Missed(Reason::Expired), 200, true),
+    ];
+    let brakes = &after(millis(500), records(Duration::ZERO, all))["brakes"]["main"];
+    assert_eq!(["in_time", "late", "not_handed"].map(|key| &brakes[key]), [1, 1, 0]);
+    assert_eq!(brakes["max_ms"], 201.0);
 }
 
 #[test]
 fn what_is_read_late_has_its_true_age() {
-    let state = after(secs(70), records(secs(40), [stop(Source::Key, 3), command()]));
+    let state = after(secs(70), records(secs(40), [command(stop_after(3))]));
     assert!(state["brakes"]["main"]["points"][0][0].as_u64().unwrap() >= 40_000, "{state}");
 }
 
 #[test]
 fn brakes_that_the_history_has_dropped_are_said_to_be_missing() {
-    assert_eq!(after(millis(500), Vec::new())["lacks_brakes"], false);
-    assert_eq!(after(millis(500), vec![Found::Gap(Gap::Dropped(9))])["lacks_brakes"], true);
+    assert_eq!(after(millis(500), Vec::new())["zones_lacking_brakes"], json!([]));
+    assert_eq!(after(millis(500), vec![Found::Gap(Gap::Dropped(9))])["zones_lacking_brakes"], json!(["main"]));
 }
 
 #[test]
 fn stops_of_one_key_at_different_times_are_shown_apart() {
-    let stops = [9, 1].map(|ago| told(secs(ago), stop(Source::Key, 3))).into();
-    let state = give(&mut equipment(), Instant::now(), Finding::Stops(stops, Default::default()));
+    let stops = [9, 1].map(|ago| told(secs(ago), stop())).into();
+    let state = give(&mut equipment(), Instant::now(), standing(stops));
     assert_eq!(state["stopped"].as_array().unwrap().len(), 2);
 }

@@ -1,0 +1,126 @@
+// The live page of a small quay, whose nodes and gateways are real processes.
+
+import assert from "node:assert/strict";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { DESKTOP, PHONE, assertNotGreen, concern, figure, rig, see, shoot } from "./rig.mjs";
+
+const ENDPOINTS = ["hoist/0", "hoist/1", ...[0, 1, 2, 3, 4, 5].map((n) => `drive/${n}`)];
+
+// Nine ports in a row that are free, below those that the system hands out.
+async function freePorts(first = 20000 + 9 * (process.pid % 1000)) {
+  const sockets = Array.from({ length: 9 }, (_, n) => createSocket("udp4").bind(first + n, "127.0.0.1"));
+  const bound = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
+  await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
+  return bound.every(({ status }) => status === "fulfilled") ? first : freePorts(first + 9);
+}
+
+test("a quay", { timeout: 600_000 }, async (t) => {
+  const { start, run, watch } = await rig(t);
+  const port = await freePorts();
+  await run(`init --port ${port}`);
+  await Promise.all([0, 1, 2].map((n) => start(`node node-${n}`).says(/is ready/)));
+  await run(`key issue gateways ${ENDPOINTS.map((name) => `--endpoint ${name}`).join(" ")}`);
+  await run("key issue blind");
+  const live = (key) => watch(start(`live --listen 127.0.0.1:0 --key keys/${key}.key`));
+  const gateways = {};
+  const attach = (name) => (gateways[name] = start(`watch --as ${name} --key keys/gateways.key`)).says(/attached/);
+  const toQuay = (kind) => run(`send quay ${kind} --broadcast --priority safety --within 5s`);
+  async function assertMetric(series, wanted) {
+    const texts = () => Promise.all([0, 3, 6].map(async (n) => (await fetch(`http://127.0.0.1:${port + n}/metrics`)).text()));
+    const total = async () => (await texts()).flatMap((text) => text.split("\n")).filter((line) => line.startsWith(`${series} `)).reduce((sum, line) => sum + Number(line.split(" ")[1]), 0);
+    // A shard has no leader, or two, while it changes hands.
+    for (let tries = 0; tries < 100 && (await total()) !== wanted; tries++) await sleep(200);
+    assert.equal(await total(), wanted);
+  }
+  const page = await live("operator");
+
+  await t.test("machines that have no gateway yet are not green", async () => {
+    await see(concern(page, "Machines without a gateway cannot be braked"), "hoist/0");
+    await assertNotGreen(page);
+    await Promise.all(ENDPOINTS.map(attach));
+    await see(figure(page, "Gateways heard"), /^8 of 8$/);
+    await concern(page, "cannot be braked").waitFor({ state: "detached" });
+    await assertMetric('tidegate_gateways{contact="heard"}', 8);
+  });
+
+  await t.test("a key that may not read the brakes is not green", async () => {
+    const blind = await live("blind");
+    await see(blind.locator("#stopped"), "may not read");
+    await see(figure(blind, "Gateways heard"), /^8 of 8$/);
+    await concern(blind, "Brakes are unknown").waitFor();
+    assert.equal(await figure(blind, "Brakes within").innerText(), "unknown");
+    await assertNotGreen(blind);
+    await blind.close();
+  });
+
+  await t.test("a lift shows as held while it is, and not once it has gone", async () => {
+    start('send crane/0 lift {"container":"MSKU-7"} --priority control --within 10m');
+    await see(page.locator("#withheld li"), /twistlock\/requires holds 1 × lift now.*crane\/0.*MSKU-7/);
+    await shoot(page, "quay-held");
+    await run('send crane/0 locked {"container":"MSKU-7"} --priority control --within 5s');
+    // On a slow machine the confirmation can go stale first.
+    while (await page.locator("#withheld li", { hasText: "holds" }).count()) {
+      await run('send crane/0 locked {"container":"MSKU-7"} --priority control --within 5s');
+      await sleep(500);
+    }
+  });
+
+  await t.test("the slowest brake is the late one", async () => {
+    gateways["hoist/1"].kill("SIGSTOP");
+    await toQuay("stop");
+    await sleep(200);
+    gateways["hoist/1"].kill("SIGCONT");
+    await see(page.locator("#zone-0 .brakes.bad"), /of 8.* slowest (\d{4,}|[2-9]\d\d)\.\d ms/);
+    await toQuay("resume");
+    await see(figure(page, "Machines stopped"), /^0$/);
+  });
+
+  await t.test("a stopped machine whose gateway is dead is not braked, for as long as the stop stands", async () => {
+    gateways["hoist/0"].kill("SIGKILL");
+    await toQuay("stop");
+    // This page has seen no failure, as if the stop were long ago.
+    const later = await live("operator");
+    await see(later.locator("#health.bad"), "Stopped machines are not braked");
+    await see(figure(later, "Machines stopped"), /^7; 1 NOT braked$/);
+    await see(later.locator("#stopped summary"), "crane/0 NOT braked");
+    assert.equal(await later.locator("#stopped li", { hasText: "crane/0" }).count(), 1);
+    await shoot(later, "quay-not-braked");
+    await later.close();
+    assert.match(await run("status"), /NOT braked.* hoist\/0/);
+    await assertMetric("tidegate_not_braked", 1);
+  });
+
+  await t.test("a gateway that attaches again is braked, and is no late brake", async () => {
+    const later = await live("operator");
+    await see(figure(later, "Machines stopped"), /^7; 1 NOT braked$/);
+    await attach("hoist/0");
+    await see(figure(later, "Machines stopped"), /^8$/);
+    await see(later.locator("#zone-0 .brakes"), "default stop");
+    assert.doesNotMatch(await later.locator("#zone-0 .brakes").innerText(), /\d of \d+(?<!seen).*slowest/);
+    await later.close();
+    await toQuay("resume");
+    await see(figure(page, "Machines stopped"), /^0$/);
+  });
+
+  await t.test("dead gateways are red although nothing is sent, also on a phone's first screen", async () => {
+    Object.values(gateways).forEach((gateway) => gateway.kill("SIGKILL"));
+    await see(page.locator("#health.bad"), "Machines cannot be braked");
+    await see(figure(page, "Gateways heard"), /^0 of 8$/);
+    await see(concern(page, "Machines cannot be braked"), "hoist/0 is silent");
+    assert.match(await page.title(), /^✖ Machines cannot be braked/);
+    await shoot(page, "quay-dead");
+    await page.setViewportSize(PHONE);
+    const { y, height } = await concern(page, "Machines cannot be braked").boundingBox();
+    assert.ok(y + height < PHONE.height / 2);
+    await shoot(page, "quay-dead-narrow");
+    await page.setViewportSize(DESKTOP);
+    const status = await run("status");
+    assert.match(status, /8 of 8 machines CANNOT be braked/);
+    t.diagnostic(status);
+    await assertMetric('tidegate_gateways{contact="silent"}', 8);
+  });
+});

@@ -1,0 +1,31 @@
+//! What one replica knows of the gateways of its endpoints.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{EndpointId, ShardId};
+
+/// How a gateway stands with the cluster, from worst to best. Only one that is heard can be braked.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::IntoStaticStr)]
+#[serde(rename_all = "snake_case")]
+#[strum(serialize_all = "snake_case")]
+pub enum Contact {
+    /// None has attached, or the last has left.
+    Absent,
+    /// It has not left, and has not called for three seconds.
+    Silent,
+    /// It calls, and says that it has had no answer for three seconds.
+    Deaf,
+    /// It calls, and is answered.
+    Heard,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct ShardGateways {
+    pub shard: ShardId,
+    /// Those that are not absent.
+    pub contacts: Vec<(EndpointId, Contact)>,
+    /// Those that last said that they brake for a trip which no turn has closed.
+    pub tripped: Vec<EndpointId>,
+    /// Endpoints that have not had the last safety command of the stopped actor in this slot.
+    pub unbraked: Vec<(EndpointId, u32)>,
+}

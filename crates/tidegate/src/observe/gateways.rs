@@ -1,0 +1,89 @@
+//! Which machines can be braked, by the word of the replicas that their gateways call.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tidegate_proto::{
+    ActorId, Cluster, EndpointId, EndpointSpec, Pool, Role, ShardId,
+    observe::{Contact, ShardGateways},
+};
+
+use super::watcher::Reading;
+use crate::{Layout, history::name_of_actor};
+
+/// The gateway of an endpoint that equipment commands.
+#[derive(Clone, Debug, Serialize)]
+#[non_exhaustive]
+pub struct GatewayView {
+    /// Its endpoint's name.
+    pub endpoint: String,
+    /// The actor whose own endpoint that is.
+    pub actor: Option<String>,
+    /// Of the first shard that commands it.
+    pub zone: String,
+    /// With the replica that hears it best, of the shard that hears it worst. `None` if that is not known.
+    pub contact: Option<Contact>,
+    /// It brakes for a trip that no stop's turn has closed.
+    pub is_tripped: bool,
+    /// The stopped actors whose last safety command it has not had.
+    pub not_braked: Vec<String>,
+}
+
+impl GatewayView {
+    pub(super) fn is_well(&self) -> bool {
+        self.contact == Some(Contact::Heard) && !self.is_tripped && self.not_braked.is_empty()
+    }
+}
+
+/// Each endpoint, with each shard of equipment that commands it.
+pub(super) fn commanded(cluster: &Cluster) -> impl Iterator<Item = (EndpointId, &EndpointSpec, Vec<ShardId>)> {
+    let is_equipment = |shard: &ShardId| cluster.shard(*shard).is_some_and(|spec| spec.pool == Pool::Equipment);
+    let all = (0..).map(EndpointId).zip(&cluster.endpoints);
+    all.map(move |(id, spec)| (id, spec, spec.shards.iter().copied().filter(is_equipment).collect::<Vec<_>>()))
+        .filter(|(.., shards)| !shards.is_empty())
+}
+
+pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> Vec<GatewayView> {
+    let (mut contacts, mut tripped) = (BTreeMap::new(), BTreeSet::new());
+    // A leader knows of a command first, and a replica that is recovering may have no state at all.
+    let mut best = BTreeMap::<ShardId, (_, &ShardGateways)>::new();
+    for (status, observation) in readings.iter().flatten() {
+        for gateways in &observation.gateways {
+            let Some(replica) = status.shards.iter().find(|it| it.shard == gateways.shard) else { continue };
+            for &(endpoint, contact) in &gateways.contacts {
+                let known = contacts.entry((gateways.shard, endpoint)).or_insert(contact);
+                *known = contact.max(*known);
+            }
+            tripped.extend(&gateways.tripped);
+            let rank = (replica.committed, replica.role == Role::Leader);
+            if replica.role != Role::Recovering && best.get(&replica.shard).is_none_or(|(other, _)| *other < rank) {
+                best.insert(replica.shard, (rank, gateways));
+            }
+        }
+    }
+    let mut not_braked = BTreeMap::<_, Vec<_>>::new();
+    for (&shard, (_, gateways)) in &best {
+        for &(endpoint, slot) in &gateways.unbraked {
+            not_braked.entry(endpoint).or_default().push(name_of_actor(layout.directory(), ActorId { shard, slot }));
+        }
+    }
+    let cluster = &**layout.cluster();
+    let view = |(id, spec, shards): (EndpointId, &EndpointSpec, Vec<ShardId>)| {
+        let contact = |shard: &ShardId| match contacts.get(&(*shard, id)) {
+            Some(Contact::Heard) => Some(Contact::Heard),
+            known => best.contains_key(shard).then(|| known.copied().unwrap_or(Contact::Absent)),
+        };
+        // What is known to be wrong outweighs what is not known.
+        let contacts = || shards.iter().map(contact);
+        let wrong = contacts().flatten().filter(|&it| it != Contact::Heard).min();
+        GatewayView {
+            endpoint: spec.name.clone(),
+            actor: spec.actor.map(|actor| name_of_actor(layout.directory(), actor)),
+            zone: super::overview::zone_of(cluster, shards[0]).into(),
+            contact: wrong.or(contacts().min().flatten()),
+            is_tripped: tripped.contains(&id),
+            not_braked: not_braked.remove(&id).unwrap_or_default(),
+        }
+    };
+    commanded(cluster).map(view).collect()
+}
