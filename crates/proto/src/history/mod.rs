@@ -95,7 +95,9 @@ pub enum Happened {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Occasion {
     /// A stop, or whatever else is no resume. A safety message was sent at most this long `before` the command.
-    Stop { before: Span },
+    Stop {
+        before: Span,
+    },
     Resume,
     /// Its gateway had braked already, for a trip or on attaching, and asked for it.
     DefaultStop,
@@ -136,7 +138,9 @@ pub enum Ending {
 impl Happened {
     pub fn contents(&self) -> Option<&Contents> {
         match self {
-            Self::Message { letter, .. } | Self::Command { letter, .. } | Self::SafetyCommand { letter, .. } => Some(letter),
+            Self::Message { letter, .. }
+            | Self::Command { letter, .. }
+            | Self::SafetyCommand { letter, .. } => Some(letter),
             _ => None,
         }
     }

@@ -107,7 +107,8 @@ impl Recorder {
         ops: &[Op],
     ) {
         let trips = host.rules.trips();
-        let is_resume = |kind| trips.is_resume(actor, kind) || kind == RESUME && trips.of(actor).next().is_none();
+        let is_resume =
+            |kind| trips.is_resume(actor, kind) || kind == RESUME && trips.of(actor).next().is_none();
         for op in ops {
             let Op::Line(change) = op else { continue };
             let LineChange::Issue { line, command, .. } = &**change else { continue };
@@ -115,7 +116,9 @@ impl Recorder {
             let occasion = match cause {
                 _ if !is_safety => Occasion::Stop { before: Span::ZERO },
                 _ if cause.kind().is_some_and(is_resume) => Occasion::Resume,
-                Cause::Message { from: Address::Client { sender: DEFAULT_STOP_SENDER, .. }, .. } => Occasion::DefaultStop,
+                Cause::Message { from: Address::Client { sender: DEFAULT_STOP_SENDER, .. }, .. } => {
+                    Occasion::DefaultStop
+                }
                 Cause::Message { inbound, .. } => {
                     Occasion::Stop { before: (sent.lower - inbound.message.sent.lower).max(Span::ZERO) }
                 }
@@ -126,7 +129,9 @@ impl Recorder {
             if *known == Occasion::Resume {
                 *known = occasion;
             }
-            while let Some(old) = self.occasions.first_entry().filter(|it| sent.upper - it.key().0 > OCCASION_FOR) {
+            while let Some(old) =
+                self.occasions.first_entry().filter(|it| sent.upper - it.key().0 > OCCASION_FOR)
+            {
                 old.remove();
             }
         }
@@ -253,7 +258,14 @@ impl Recorder {
             None => Occasion::Unknown,
         };
         let (to, ending, took) = (line.endpoint, ending(status), time_taken(log, command, status));
-        let what = Happened::SafetyCommand { to, letter, ending, took, occasion, settles: told == Told::Unconfirmed };
+        let what = Happened::SafetyCommand {
+            to,
+            letter,
+            ending,
+            took,
+            occasion,
+            settles: told == Told::Unconfirmed,
+        };
         self.write(log, note(host, Ring::Safety, Some(command.sender), &what, None));
     }
 

@@ -5,7 +5,9 @@ use serde::{Deserialize, Serialize};
 use crate::{EndpointId, ShardId};
 
 /// How a gateway stands with the cluster, from worst to best. Only one that is heard can be braked.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::IntoStaticStr)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, strum::IntoStaticStr,
+)]
 #[serde(rename_all = "snake_case")]
 #[strum(serialize_all = "snake_case")]
 pub enum Contact {

@@ -84,7 +84,11 @@ impl Shard {
                         rules.trips().of(ActorId { shard, slot }).next().is_some()
                             || program.handler(it.actor_type, STOP).is_some()
                     });
-                    Finding::Stops { stops: history::stops(&history, &*program, None), end: ends(&history), are_declared }
+                    Finding::Stops {
+                        stops: history::stops(&history, &*program, None),
+                        end: ends(&history),
+                        are_declared,
+                    }
                 })
             }
             Topic::Held => {

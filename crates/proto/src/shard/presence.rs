@@ -36,7 +36,8 @@ impl Presence {
         is_deaf: bool,
         is_tripped: bool,
     ) {
-        let earlier = self.0.get(&endpoint).filter(|call| call.epoch == epoch).and_then(|call| call.tripped_since);
+        let earlier =
+            self.0.get(&endpoint).filter(|call| call.epoch == epoch).and_then(|call| call.tripped_since);
         let tripped_since = is_tripped.then_some(earlier.unwrap_or(now));
         self.0.insert(endpoint, Call { epoch, at: now, is_deaf, tripped_since });
     }
@@ -55,13 +56,16 @@ impl Shard {
                 None => continue,
             };
             all.contacts.push((endpoint, contact));
-            if call.is_some_and(|call| call.tripped_since.is_some_and(|since| call.at - since >= TRIPPED_AFTER)) {
+            if call
+                .is_some_and(|call| call.tripped_since.is_some_and(|since| call.at - since >= TRIPPED_AFTER))
+            {
                 all.tripped.push(endpoint);
             }
         }
         let stopped: FxHashSet<_> = self.state.added.history.stops().map(|(slot, ..)| slot).collect();
         let lines = self.state.added.commands.keys().filter(|line| stopped.contains(&line.slot));
-        all.unbraked = lines.filter(|&&line| self.lacks_command(line)).map(|it| (it.endpoint, it.slot)).collect();
+        all.unbraked =
+            lines.filter(|&&line| self.lacks_command(line)).map(|it| (it.endpoint, it.slot)).collect();
         all
     }
 

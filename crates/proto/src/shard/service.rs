@@ -25,7 +25,13 @@ pub(super) struct Service {
 
 impl Service {
     pub(super) fn new(now: Instant) -> Self {
-        Self { looked_at: now, in_touch_since: now, committed: (0, now), compared_at: Instant::LONG_AGO, asked_to_leave_at: now }
+        Self {
+            looked_at: now,
+            in_touch_since: now,
+            committed: (0, now),
+            compared_at: Instant::LONG_AGO,
+            asked_to_leave_at: now,
+        }
     }
 
     pub(super) fn is_stalled(&self) -> bool {

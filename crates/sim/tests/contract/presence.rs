@@ -26,7 +26,8 @@ fn every_replica_knows_a_dead_gateway_although_nothing_is_sent() {
 #[test]
 fn a_gateway_that_calls_but_cannot_hear_is_not_taken_for_well() {
     at_quay(1, true, |quay| {
-        let deaf = quay.lab.impair(Ends::all(), Ends::only([quay.gateway_peer()]), true, Conditions::CUT);
+        let deaf =
+            quay.lab.impair(Ends::all(), Ends::only([Peer::Client(quay.gateway)]), true, Conditions::CUT);
         assert_eq!(known(quay, 0).contacts, [(GATEWAY, Contact::Deaf)]);
         quay.lab.heal(deaf);
         assert_eq!(known(quay, 0).contacts, [(GATEWAY, Contact::Heard)]);
@@ -50,16 +51,28 @@ fn a_machine_is_not_braked_from_a_stop_that_its_gateway_missed_until_another_att
 }
 
 #[test]
-fn a_leader_that_can_commit_nothing_says_so_and_knows_who_is_tripped() {
-    at_quay(1, true, |quay| {
+fn a_leader_that_can_commit_nothing_says_so() {
+    at_quay(1, false, |quay| {
         let stalls = |quay: &Quay<'_>| {
             let replicas = (0..3).flat_map(|node| quay.lab.status(NodeId(node)).unwrap().shards);
             replicas.filter(|it| it.shard == MACHINE.shard).any(|it| it.is_stalled)
         };
         (0..3).for_each(|node| quay.lab.stall_disk(NodeId(node), Span::secs(8)));
         quay.press(STOP);
-        assert_eq!((known(quay, 0).tripped, stalls(quay)), (vec![GATEWAY], true));
-        quay.lab.run_for(Span::secs(3));
-        assert_eq!((known(quay, 0).tripped, stalls(quay)), (vec![], false));
+        quay.lab.run_for(Span::secs(5));
+        assert!(stalls(quay));
+        quay.lab.run_for(Span::secs(5));
+        assert!(!stalls(quay));
+    });
+}
+
+#[test]
+fn a_lone_replica_knows_who_is_tripped() {
+    at_quay(1, true, |quay| {
+        [0, 1].into_iter().for_each(|number| quay.lab.kill(node(number)));
+        quay.press(STOP);
+        assert_eq!(known(quay, 2).tripped, [GATEWAY]);
+        [0, 1].into_iter().for_each(|number| quay.lab.restart(NodeId(number)));
+        assert_eq!(known(quay, 2).tripped, []);
     });
 }

@@ -163,7 +163,9 @@ impl Event {
                 let after = if is_timed { format!(" after {}", span(took)) } else { String::new() };
                 format!("{letter} from {sender}: {}", self.end(names, &ending, &after))
             }
-            Some(Happened::Command { to, ending, took, .. } | Happened::SafetyCommand { to, ending, took, .. }) => {
+            Some(
+                Happened::Command { to, ending, took, .. } | Happened::SafetyCommand { to, ending, took, .. },
+            ) => {
                 let to = endpoint(to);
                 (self.event, self.took_ms) = ("command", Some(ms(took)));
                 let end = self.end(names, &ending, &format!(" after {}", span(took)));

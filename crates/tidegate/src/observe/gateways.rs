@@ -36,15 +36,20 @@ impl GatewayView {
 }
 
 /// Each endpoint, with each shard of equipment that commands it.
-pub(super) fn commanded(cluster: &Cluster) -> impl Iterator<Item = (EndpointId, &EndpointSpec, Vec<ShardId>)> {
-    let is_equipment = |shard: &ShardId| cluster.shard(*shard).is_some_and(|spec| spec.pool == Pool::Equipment);
+pub(super) fn commanded(
+    cluster: &Cluster,
+) -> impl Iterator<Item = (EndpointId, &EndpointSpec, Vec<ShardId>)> {
+    let is_equipment =
+        |shard: &ShardId| cluster.shard(*shard).is_some_and(|spec| spec.pool == Pool::Equipment);
     let all = (0..).map(EndpointId).zip(&cluster.endpoints);
-    all.map(move |(id, spec)| (id, spec, spec.shards.iter().copied().filter(is_equipment).collect::<Vec<_>>()))
-        .filter(|(.., shards)| !shards.is_empty())
+    all.map(move |(id, spec)| {
+        (id, spec, spec.shards.iter().copied().filter(is_equipment).collect::<Vec<_>>())
+    })
+    .filter(|(.., shards)| !shards.is_empty())
 }
 
 pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> Vec<GatewayView> {
-    let (mut contacts, mut tripped) = (BTreeMap::new(), BTreeSet::new());
+    let (mut contacts, mut tripped) = (BTreeMap::new(), BTreeSet::<EndpointId>::new());
     // A leader knows of a command first, and a replica that is recovering may have no state at all.
     let mut best = BTreeMap::<ShardId, (_, &ShardGateways)>::new();
     for (status, observation) in readings.iter().flatten() {
@@ -56,7 +61,9 @@ pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> V
             }
             tripped.extend(&gateways.tripped);
             let rank = (replica.committed, replica.role == Role::Leader);
-            if replica.role != Role::Recovering && best.get(&replica.shard).is_none_or(|(other, _)| *other < rank) {
+            if replica.role != Role::Recovering
+                && best.get(&replica.shard).is_none_or(|(other, _)| *other < rank)
+            {
                 best.insert(replica.shard, (rank, gateways));
             }
         }
@@ -64,7 +71,10 @@ pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> V
     let mut not_braked = BTreeMap::<_, Vec<_>>::new();
     for (&shard, (_, gateways)) in &best {
         for &(endpoint, slot) in &gateways.unbraked {
-            not_braked.entry(endpoint).or_default().push(name_of_actor(layout.directory(), ActorId { shard, slot }));
+            not_braked
+                .entry(endpoint)
+                .or_default()
+                .push(name_of_actor(layout.directory(), ActorId { shard, slot }));
         }
     }
     let cluster = &**layout.cluster();

@@ -14,7 +14,10 @@ use prometheus_client::{
     registry::Registry,
 };
 use tidegate_node::{IoCounters, JobCounters, NodeHandle};
-use tidegate_proto::{Cluster, Pool, Role, ShardStatus, Span, observe::{Contact, StopTimes}};
+use tidegate_proto::{
+    Cluster, Pool, Role, ShardStatus, Span,
+    observe::{Contact, StopTimes},
+};
 
 use super::{Server, gateways::commanded, totals::Totals, watcher::Reading, words::hindrances};
 use crate::{Error, Layout, plain::priority_name};
@@ -32,7 +35,13 @@ pub fn serve_metrics(node: Arc<NodeHandle>, layout: &Layout, address: SocketAddr
         let status = node.upgrade().and_then(|node| node.status());
         let status = status.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it has stopped\n".to_string()))?;
         let reading = (status.node, status.observation);
-        Ok(Scrape { hindrances: hindrances(&cluster, &reading), cluster: cluster.clone(), reading, io: status.io, jobs: status.jobs })
+        Ok(Scrape {
+            hindrances: hindrances(&cluster, &reading),
+            cluster: cluster.clone(),
+            reading,
+            io: status.io,
+            jobs: status.jobs,
+        })
     };
     let check = scrape.clone();
     let ready = async move || match check()?.hindrances.join("\n") {
@@ -139,7 +148,8 @@ impl Scrape {
         let (status, observation) = &self.reading;
         let leads = |shard| status.shards.iter().any(|it| it.shard == shard && it.role == Role::Leader);
         let led = || observation.gateways.iter().filter(|it| leads(it.shard));
-        let known = led().flat_map(|it| it.contacts.iter().map(|&(endpoint, contact)| ((it.shard, endpoint), contact)));
+        let known = led()
+            .flat_map(|it| it.contacts.iter().map(|&(endpoint, contact)| ((it.shard, endpoint), contact)));
         let (known, mut counts): (BTreeMap<_, _>, _) = (known.collect(), [0.0; 4]);
         for (endpoint, _, shards) in commanded(&self.cluster).filter(|(.., shards)| leads(shards[0])) {
             counts[known.get(&(shards[0], endpoint)).copied().unwrap_or(Contact::Absent) as usize] += 1.0;

@@ -9,7 +9,9 @@ use tidegate_proto::{
 };
 
 use super::{
-    gateways::gateway_views, GatewayView, JSON_VERSION, OutcomeCount, StopFigures, TroubleView, health,
+    GatewayView, JSON_VERSION, OutcomeCount, StopFigures, TroubleView,
+    gateways::gateway_views,
+    health,
     totals::Totals,
     watcher::Reading,
     words::{self, hindrances, ms, node_name, node_names, seconds},
@@ -189,7 +191,11 @@ impl Overview {
 }
 
 /// Why a shard that has a leader commits nothing, if it does not. An idle one has nothing to commit, and so no stall.
-fn stall(cluster: &Cluster, readings: &[Option<&Reading>], replicas: &[(NodeId, &ShardStatus)]) -> Option<String> {
+fn stall(
+    cluster: &Cluster,
+    readings: &[Option<&Reading>],
+    replicas: &[(NodeId, &ShardStatus)],
+) -> Option<String> {
     let has_hung = |node: &NodeId| {
         let troubles = readings[node.0 as usize].iter().flat_map(|(_, observation)| &observation.troubles);
         troubles.into_iter().any(|it| it.stands && it.name == "disk_hung")

@@ -42,12 +42,15 @@ fn gateway_troubles(it: &GatewayView) -> impl Iterator<Item = &'static str> {
 
 impl Overview {
     fn write_gateways(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let (all, count) = (self.gateways.len(), |is: fn(&&GatewayView) -> bool| self.gateways.iter().filter(is).count());
+        let (all, count) =
+            (self.gateways.len(), |is: fn(&&GatewayView) -> bool| self.gateways.iter().filter(is).count());
         let lost = count(|it| it.contact.is_some_and(|it| it != Contact::Heard));
         match (lost, count(|it| it.contact.is_none())) {
             _ if all == 0 => {}
             (0, 0) => writeln!(f, "{all} of {all} gateways are heard.")?,
-            (0, unknown) => writeln!(f, "It is not known whether {unknown} of {all} machines can be braked.")?,
+            (0, unknown) => {
+                writeln!(f, "It is not known whether {unknown} of {all} machines can be braked.")?
+            }
             _ => writeln!(f, "{lost} of {all} machines CANNOT be braked.")?,
         }
         let mut troubles = BTreeMap::<_, Vec<_>>::new();

@@ -116,9 +116,12 @@ impl std::str::FromStr for MessageId {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Self, Self::Err> {
-        let numbers = text.strip_prefix("KH-").and_then(|rest| rest.split('-').map(|it| it.parse().ok()).collect());
+        let numbers =
+            text.strip_prefix("KH-").and_then(|rest| rest.split('-').map(|it| it.parse().ok()).collect());
         match Option::<Vec<u32>>::as_deref(&numbers) {
-            Some(&[traffic, origin, number]) if (traffic as usize) < Self::TRAFFICS_MAX && origin <= Self::NOBODY => {
+            Some(&[traffic, origin, number])
+                if (traffic as usize) < Self::TRAFFICS_MAX && origin <= Self::NOBODY =>
+            {
                 Ok(Self::new(traffic as usize, origin, number))
             }
             _ => Err("expected a container such as KH-1-9-8"),

@@ -82,7 +82,9 @@ impl Brakes {
             self.max_ms = Some(self.max_ms.map_or(ms, |max| max.max(ms)));
         }
         match (self.points.last_mut(), (now - at).as_millis() as u64) {
-            (Some((ago, slowest)), same) if ago.abs_diff(same) < PERIOD.as_millis() as u64 => *slowest = slowest.max(ms),
+            (Some((ago, slowest)), same) if ago.abs_diff(same) < PERIOD.as_millis() as u64 => {
+                *slowest = slowest.max(ms)
+            }
             (_, ago) => self.points.push((ago, ms)),
         }
     }

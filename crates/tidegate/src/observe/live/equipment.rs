@@ -17,7 +17,13 @@ use super::{
     brakes::{Brake, Brakes, Handing},
     history::WINDOW,
 };
-use crate::{Layout, ReadError, client::Inquiries, history::{Event, name_of_actor}, observe::{ShardView, overview::zone_of}, secs};
+use crate::{
+    Layout, ReadError,
+    client::Inquiries,
+    history::{Event, name_of_actor},
+    observe::{ShardView, overview::zone_of},
+    secs,
+};
 
 /// A shard that has not answered for this long is called unknown.
 const STALE_AFTER: Duration = secs(3);
@@ -163,7 +169,9 @@ impl Equipment {
         if let Some(what @ Happened::SafetyCommand { to, settles, .. }) = &what
             && let Some(brake) = Brake::of(shard, what, event.kind.as_deref() == Some("go_safe"))
         {
-            let is_earlier = |(_, it): &(_, Brake)| (it.shard, it.endpoint, it.handing) == (shard, *to, Handing::Unconfirmed);
+            let is_earlier = |(_, it): &(_, Brake)| {
+                (it.shard, it.endpoint, it.handing) == (shard, *to, Handing::Unconfirmed)
+            };
             if let Some(earlier) = settles.then(|| self.brakes.iter().rposition(is_earlier)).flatten() {
                 self.brakes.remove(earlier);
             }
@@ -206,7 +214,8 @@ impl Equipment {
         let mut held = BTreeMap::new();
         for (shard, feed) in (0..).map(ShardId).zip(&self.feeds).filter(|(_, feed)| !feed.is_unknown(now)) {
             for it in &feed.held {
-                let (count, behind, ..) = held.entry((&it.rule, &it.kind)).or_insert((0, 0, shard, &it.example));
+                let (count, behind, ..) =
+                    held.entry((&it.rule, &it.kind)).or_insert((0, 0, shard, &it.example));
                 (*count, *behind) = (*count + it.count, *behind + it.behind);
             }
         }

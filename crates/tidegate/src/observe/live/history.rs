@@ -109,7 +109,8 @@ impl History {
     }
 
     pub(super) fn to_json(&self, now: Instant, overview: Overview, silence: impl FnOnce() -> Error) -> Value {
-        let Overview { cluster, healthy, troubles, nodes, zones: present, mut shards, mut gateways, .. } = overview;
+        let Overview { cluster, healthy, troubles, nodes, zones: present, mut shards, mut gateways, .. } =
+            overview;
         let gateway_count = gateways.len();
         gateways.retain(|gateway| !gateway.is_well());
         let shard_count = shards.len();
@@ -127,8 +128,8 @@ impl History {
         });
         let recent_s = self.recent.len() as f64 * PERIOD.as_secs_f64();
         let recent = Totals::sum(self.recent.iter().map(|(_, gains)| gains));
-        let is_unreachable =
-            nodes.iter().all(|node| node.state == NodeState::Silent) && PERIOD * self.periods.len() as u32 > SILENT_AFTER;
+        let is_unreachable = nodes.iter().all(|node| node.state == NodeState::Silent)
+            && PERIOD * self.periods.len() as u32 > SILENT_AFTER;
         json!({
             "cluster": cluster,
             "healthy": healthy,
@@ -167,7 +168,7 @@ mod tests {
             history.add(began + millis(ms), (0..3).map(|node| (NodeId(node), reading.clone())));
         }
         let now = began + millis(answers[answers.len() - 1].0);
-history.to_json(now, history.overview(now), || unreachable!())
+        history.to_json(now, history.overview(now), || unreachable!())
     }
 
     #[test]
@@ -199,7 +200,8 @@ history.to_json(now, history.overview(now), || unreachable!())
                 (started, now, delivered);
             history.add(began + PERIOD * period, [(NodeId(0), reading)].into_iter());
         }
-        let state = history.to_json(began + PERIOD * 4, history.overview(began + PERIOD * 4), || unreachable!());
+        let state =
+            history.to_json(began + PERIOD * 4, history.overview(began + PERIOD * 4), || unreachable!());
         assert_eq!(state["outcomes"][0]["count"], 9 + 4);
         assert_eq!(state["nodes"][1]["state"], "silent");
         assert_eq!(state["zones"][0]["is_complete"], false);

@@ -29,7 +29,14 @@ fn stop() -> Happened {
 }
 
 fn ended(occasion: Occasion, ending: Ending, ms: i64, settles: bool) -> Happened {
-    Happened::SafetyCommand { to: EndpointId(0), letter: letter(), ending, took: Span::millis(ms), occasion, settles }
+    Happened::SafetyCommand {
+        to: EndpointId(0),
+        letter: letter(),
+        ending,
+        took: Span::millis(ms),
+        occasion,
+        settles,
+    }
 }
 
 fn command(occasion: Occasion) -> Happened {
@@ -105,7 +112,10 @@ fn what_is_read_late_has_its_true_age() {
 #[test]
 fn brakes_that_the_history_has_dropped_are_said_to_be_missing() {
     assert_eq!(after(millis(500), Vec::new())["zones_lacking_brakes"], json!([]));
-    assert_eq!(after(millis(500), vec![Found::Gap(Gap::Dropped(9))])["zones_lacking_brakes"], json!(["main"]));
+    assert_eq!(
+        after(millis(500), vec![Found::Gap(Gap::Dropped(9))])["zones_lacking_brakes"],
+        json!(["main"])
+    );
 }
 
 #[test]
