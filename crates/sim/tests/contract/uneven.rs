@@ -1,7 +1,7 @@
 //! Large payloads, bursts, and deadlines that barely fit.
 
 use tidegate_proto::*;
-use tidegate_sim::{Conditions, World};
+use tidegate_sim::{Conditions, Processors, Spells, World};
 
 use crate::{lab::*, puppet::*};
 
@@ -209,5 +209,58 @@ fn a_lost_piece_does_not_halt_its_shard() {
             lab.run_for(ms(10));
         }
         urgent.iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+/// An idle cluster whose nodes all wake so late that they count as strained.
+fn with_late_wake_ups(test: impl FnOnce(&mut Lab)) {
+    let spells = Spells { every: Span::secs(1), lasts: Span::secs(1), late_by: Span::micros(400) };
+    let processors = Processors { spells: Some(spells), ..Processors::shared(16) };
+    Lab::new(1, |setup| setup.hardware.processors = Some(processors)).run(|lab| {
+        lab.run_for(Span::secs(1));
+        test(lab)
+    });
+}
+
+#[test]
+fn a_node_that_wakes_late_misses_no_held_message_that_it_has_accepted() {
+    with_late_wake_ups(|lab| {
+        let send = |step| {
+            lab.run_for(Span::micros(31_700));
+            lab.send_note(planner(0, step % SLOTS), window(100, 102 + i64::from(step % 30)))
+        };
+        let sends: Vec<_> = (0..300).map(send).collect();
+        assert!(expect_none_missed(lab, &sends) >= 250);
+    });
+}
+
+#[test]
+fn a_node_that_wakes_late_misses_no_message_that_it_has_accepted_behind_a_held_one() {
+    with_late_wake_ups(|lab| {
+        let send = |step| {
+            lab.send_note(planner(0, 0), window(114, 1_000));
+            lab.run_for(ms(100));
+            let sent = lab.send_note(planner(0, 0), control(18 + i64::from(step % 20_u32)));
+            lab.run_for(Span::micros(51_700));
+            sent
+        };
+        let sends: Vec<_> = (0..100).map(send).collect();
+        assert!(expect_none_missed(lab, &sends) >= 60);
+    });
+}
+
+#[test]
+fn a_node_that_wakes_late_rings_timers_within_their_deadlines() {
+    with_late_wake_ups(|lab| {
+        for within in (10_000..11_000).step_by(2) {
+            let (arm, ring) = (lab.note(planner(0, 0)), lab.note(planner(0, 0)));
+            lab.script(&arm, move |turn, _| {
+                turn.set_timer(0, ms(50), ms(100), ring.kind, ring.payload.clone());
+                turn.set_timer_deadline(Span::micros(within));
+            });
+            lab.send(&arm, control(100));
+            lab.run_for(Span::micros(201_700));
+        }
+        assert_eq!(lab.reports_to(planner(0, 0)), []);
     });
 }

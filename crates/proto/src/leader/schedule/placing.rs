@@ -303,7 +303,7 @@ impl Schedule {
             let rigidity = is_rigid.then(|| Rigidity {
                 opens: opens.map_or(now, |(at, _)| at),
                 // Its alarm is not set by its deadline, and is never put off to a later tick.
-                alarm: opens.map(|(_, step)| Step { strained: true, ..step }),
+                alarm: opens.map(|(_, step)| Step { tick: Span::ZERO, ..step }),
                 has_long: is_long,
             });
             // However much is owed, it leaves others every second moment.
