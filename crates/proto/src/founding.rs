@@ -18,8 +18,11 @@
 //! A node that was empty at the append cannot tell it from a restore, and a lone witness may have an old disk. So it
 //! takes an operator's order to make do with fewer witnesses. There must still be one, and every node must answer.
 
+mod briefing;
+
 use std::collections::BTreeSet;
 
+pub(crate) use self::briefing::Briefings;
 use crate::{
     Cluster, Instant, Lane, NodeId, Order, Peer, ShardId, Span,
     host::Host,

@@ -50,6 +50,16 @@ impl Register {
         }
     }
 
+    pub(crate) fn bits(&self) -> &[u8] {
+        &self.bits
+    }
+
+    /// Adds the [`bits`](Self::bits) of another register.
+    pub(crate) fn merge(&mut self, bits: &[u8]) {
+        let shards = (0..bits.len() * 8).filter(|shard| bits[shard / 8] & 1 << (shard % 8) != 0);
+        shards.for_each(|shard| self.note_run(ShardId(shard as u32)));
+    }
+
     pub(crate) fn is_unwritten(&self) -> bool {
         self.is_unwritten
     }

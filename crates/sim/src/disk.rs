@@ -21,6 +21,14 @@ impl DiskImage {
         self
     }
 
+    /// What the store would read if these files were copied back from a backup.
+    pub fn restored(mut self) -> Self {
+        for shard in self.shards.values_mut().filter(|it| it.shard != ShardId::REGISTER) {
+            shard.meta = tidegate_proto::replication::mark_copy(&shard.meta);
+        }
+        self
+    }
+
     /// As in the store, a shard that has had no write keeps none.
     pub(crate) fn stash(&mut self, shard: ShardId, offset: usize, bytes: &[u8]) {
         let Some(StoredShard { stash, .. }) = self.shards.get_mut(&shard) else { return };

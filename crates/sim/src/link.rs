@@ -114,6 +114,10 @@ impl Links {
         verdict
     }
 
+    pub(crate) fn forget(&mut self, peer: Peer) {
+        self.0.remove(&peer);
+    }
+
     pub(crate) fn begin(&mut self, peer: Peer, run: Run) {
         let link = self.0.entry(peer).or_default();
         (link.newest, link.open) = (run, true);

@@ -5,6 +5,7 @@ use std::{
     fs::{self, TryLockError},
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use tidegate_proto::{Pool, StoredShard};
@@ -26,6 +27,9 @@ use crate::{
 /// Reading a larger planning shard would keep equipment waiting.
 const READ_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
 
+/// Notes when the file system made the equipment pool's directory. No program that copies files can keep that time.
+const CREATED_FILE: &str = "created.txt";
+
 /// A directory that is locked and has been read. Dropping this leaves it as it was.
 pub struct Opening {
     path: PathBuf,
@@ -46,6 +50,11 @@ impl Opening {
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
+        let noted = Directory::new(disk.clone(), path.into()).read(CREATED_FILE)?;
+        if noted.is_some_and(|noted| noted != creation_time(path).as_bytes()) {
+            tracing::warn!("{}: this directory is a copy", path.display());
+            found.mark_copy();
+        }
         found
             .read_shards(|pool, unread| pool == Pool::Planning && unread.bytes() > READ_AT_ONCE_BYTES_MAX)?;
         let lacks_register = found.register().is_none();
@@ -110,6 +119,11 @@ impl Opening {
         identity::claim(&directory, &self.identity)?;
 
         recovery::make_durable(&directories, &mut self.found)?;
+        // After the shards, which have taken over the word that they are copies.
+        let created = creation_time(path);
+        if directory.read(CREATED_FILE)?.is_none_or(|noted| noted != created.as_bytes()) {
+            directory.replace(CREATED_FILE, created.as_bytes(), &[])?;
+        }
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());
         }
@@ -122,6 +136,13 @@ impl Opening {
     fn directory(&self) -> Directory {
         Directory::new(self.disk.clone(), self.path.clone())
     }
+}
+
+/// In nanoseconds since 1970. Empty where the file system keeps no such time.
+fn creation_time(path: &Path) -> String {
+    let created = fs::metadata(path.join(name_of(Pool::Equipment))).and_then(|it| it.created());
+    let since = created.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    since.map_or_else(String::new, |since| format!("{}\n", since.as_nanos()))
 }
 
 fn lock(path: &Path) -> Result<fs::File, OpenError> {

@@ -5,7 +5,7 @@ use std::{
     fmt,
 };
 
-use tidegate_proto::{Pool, ShardId, StoredShard};
+use tidegate_proto::{Pool, ShardId, StoredShard, replication::mark_copy};
 
 use crate::{
     DiskError,
@@ -100,6 +100,13 @@ impl Recovered {
         }
         self.remains.retain(|&(_, shard)| shard != ShardId::REGISTER);
         self.shards.push(FoundShard { pool: Pool::Planning, checkpoint, files: Vec::new() });
+    }
+
+    /// Says in each shard's meta that the directory is a copy. Call it before any is read.
+    pub(crate) fn mark_copy(&mut self) {
+        let to_save = self.shards.iter_mut().map(|found| &mut found.checkpoint);
+        let all = to_save.chain(self.unread.iter_mut().map(|unread| &mut unread.checkpoint));
+        all.filter(|it| it.shard != ShardId::REGISTER).for_each(|it| it.meta = mark_copy(&it.meta));
     }
 
     pub(crate) fn register(&self) -> Option<&Checkpoint> {

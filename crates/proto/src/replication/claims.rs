@@ -146,6 +146,7 @@ impl Replica {
 
     /// Call it when the commit has moved on. The disk hears of the first commit of each stem.
     pub(super) fn prove_history(&mut self) {
+        self.outgrow_copy();
         if self
             .log
             .term_at(self.committed)

@@ -76,7 +76,7 @@ impl Replica {
         if behind && !(self.merge(previous, entries) && self.log.last() == last) {
             return Effect::None;
         }
-        self.lead(false);
+        self.lead(Default::default());
         if let (true, Office::Leader(progress)) = (self.log.holds(last), &mut self.office) {
             // Starting where the voter's log ends saves the round trip of finding that out.
             progress.iter_mut().for_each(|follower| follower.sent = last.index);

@@ -12,6 +12,8 @@ pub(super) struct Meta {
     pub since_5: Since5,
     /// Follows the rest, unless 0.5.0 or an earlier release wrote it. See [`tenure`](super::tenure).
     pub tenure: Option<Seats>,
+    /// From 0.6.0 on: the store found its directory to be a copy, and the replica has seen no commit since.
+    pub is_copy: bool,
 }
 
 /// Follows the rest from state version 4 on.
@@ -42,8 +44,14 @@ impl Meta {
         let older = Since4 { blank: base == 0 && stored.entries.is_empty(), ..Since4::default() };
         // Bytes that cannot be read count as an old disk, which recovery allows for.
         let seats = Seats::first(first);
-        let unread =
-            Self { epoch: 0, seats, since_4: older.clone(), since_5: Since5::default(), tenure: Some(seats) };
+        let unread = Self {
+            epoch: 0,
+            seats,
+            since_4: older.clone(),
+            since_5: Since5::default(),
+            tenure: Some(seats),
+            is_copy: false,
+        };
         Self::decode(&stored.meta, older).unwrap_or(unread)
     }
 
@@ -54,17 +62,12 @@ impl Meta {
         let proven = if seats.version() > 0 { Ancestry::made_up() } else { Ancestry::default() };
         let older = || Since5 { proven, ..Since5::default() };
         let (since_5, rest) = postcard::take_from_bytes(rest).unwrap_or_else(|_| (older(), &[]));
-        Some(Self {
-            epoch,
-            seats,
-            since_4,
-            since_5,
-            tenure: postcard::from_bytes(rest).unwrap_or(Some(seats)),
-        })
+        let (tenure, rest) = postcard::take_from_bytes(rest).unwrap_or((Some(seats), &[]));
+        Some(Self { epoch, seats, since_4, since_5, tenure, is_copy: rest == [1] })
     }
 
     fn encode(&self) -> Blob {
-        codec::exactly(&(self.epoch, self.seats, &self.since_4, &self.since_5, self.tenure))
+        codec::exactly(&(self.epoch, self.seats, &self.since_4, &self.since_5, self.tenure, self.is_copy))
     }
 
     pub(super) fn write(&self) -> Write {
@@ -82,4 +85,10 @@ pub fn mark_damaged(meta: &Blob) -> Blob {
     let Some(mut decoded) = Meta::decode(meta, Since4::default()) else { return meta.clone() };
     decoded.since_4.blank = true;
     decoded.encode()
+}
+
+/// What a store makes of a shard's [`StoredShard::meta`] when it finds that its directory is a copy.
+pub fn mark_copy(meta: &Blob) -> Blob {
+    let decoded = Meta::decode(meta, Since4::default());
+    decoded.map_or_else(|| meta.clone(), |decoded| Meta { is_copy: true, ..decoded }.encode())
 }

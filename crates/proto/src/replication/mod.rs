@@ -49,7 +49,7 @@ pub use self::{
     ancestry::Ancestry,
     claims::SeatsClaim,
     log::Log,
-    meta::{mark_damaged, noted_commit},
+    meta::{mark_copy, mark_damaged, noted_commit},
     seats::Seats,
 };
 use self::{
@@ -180,15 +180,21 @@ pub enum Action {
     /// Apply an entry that came from another replica.
     Apply(Entry),
     /// Propose an entry at once: nothing commits until one of this term does.
-    Lead {
-        /// No member has run on since the last leader.
-        after_full_stop: bool,
-    },
+    Lead(Interregnum),
     StepDown,
     /// The seats have changed, or this replica starts over. If `emptied`, its log is gone.
     Reseat {
         emptied: bool,
     },
+}
+
+/// What has happened to a shard since its last leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Interregnum {
+    /// No member has run on.
+    pub was_full_stop: bool,
+    /// More than one member's disk is empty, out of date or a copy, so turns that counted may be gone.
+    pub was_restored: bool,
 }
 
 /// What a message meant for the log.
@@ -238,6 +244,7 @@ pub struct Replica {
     kept: Since4,
     history: Since5,
     tenure: Option<Seats>,
+    is_copy: bool,
     /// The disk still has a log that is not this one.
     is_aside: bool,
     rivals: Rivals,
@@ -265,7 +272,7 @@ pub struct Replica {
 impl Replica {
     /// Every start is a recovery, even the first. `members` are those that the shard began with.
     pub fn new(me: NodeId, members: [NodeId; 3], stored: &StoredShard) -> Self {
-        let Meta { epoch, seats, mut since_4, since_5, tenure } = Meta::read(stored, members);
+        let Meta { epoch, seats, mut since_4, since_5, tenure, is_copy } = Meta::read(stored, members);
         let base = stored.snapshot.as_ref().map_or_else(Position::default, |snapshot| snapshot.position);
         let mut log = Log::starting_after(base, &since_5.ends);
         stored.entries.iter().cloned().for_each(|entry| log.push(entry));
@@ -282,6 +289,7 @@ impl Replica {
             kept: since_4,
             history: since_5,
             tenure: tenure.filter(|it| it.members.contains(&me)),
+            is_copy,
             is_aside: false,
             rivals: Rivals::default(),
             is_serving: false,
@@ -634,7 +642,8 @@ impl Replica {
     fn write_meta(&mut self, what: Unsynced, epoch: u64) {
         self.renew_tenure();
         let (since_4, since_5) = (self.kept.clone(), self.history.clone());
-        self.write(what, Meta { epoch, seats: self.seats, since_4, since_5, tenure: self.tenure }.write());
+        let Self { seats, tenure, is_copy, .. } = *self;
+        self.write(what, Meta { epoch, seats, since_4, since_5, tenure, is_copy }.write());
     }
 
     /// Promises to ignore every lower term.
@@ -663,10 +672,10 @@ impl Replica {
         }
     }
 
-    fn lead(&mut self, after_full_stop: bool) {
+    fn lead(&mut self, interregnum: Interregnum) {
         let sent = self.log.last().index;
         self.office = Office::Leader([Progress { sent, ..Progress::default() }; 3]);
-        self.actions.push_back(Action::Lead { after_full_stop });
+        self.actions.push_back(Action::Lead(interregnum));
     }
 
     fn send(&mut self, to: NodeId, message: Message) {

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, Message, Office, Progress, Replica, Seats, Unsynced, roll::SILENT_MAX};
+use super::{Ancestry, Interregnum, Message, Office, Progress, Replica, Seats, Unsynced, roll::SILENT_MAX};
 use crate::{NodeId, Position, Term, Wait};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -28,6 +28,7 @@ pub struct ProbeAnswer {
     pub(super) healthy: bool,
     blank: bool,
     outdated: bool,
+    is_copy: bool,
     tenure: Option<Seats>,
     /// It knows that an entry has been committed.
     has_run: bool,
@@ -70,8 +71,8 @@ impl Impasse {
 /// This replica's part in the election of all three for its current term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum FullBid {
-    /// Who has voted, by rank, and whether no member had run on.
-    Candidate([bool; 3], bool),
+    /// With who has voted, by rank.
+    Candidate([bool; 3], Interregnum),
     Voter,
 }
 
@@ -212,6 +213,7 @@ impl Replica {
             healthy: self.health == Health::Healthy,
             blank: self.kept.blank,
             outdated: self.history.outdated,
+            is_copy: self.is_copy,
             tenure: self.tenure,
             has_run: self.history.proven.last.index > 0,
             is_registered: self.roll.has_run(),
@@ -247,6 +249,17 @@ impl Replica {
         }
         self.fill_blank();
         if self.renew_tenure() {
+            self.write_meta(Unsynced::Index(0), self.term.epoch());
+        }
+    }
+
+    /// Once an entry of its present term is committed, a copy is as good as any disk.
+    pub(super) fn outgrow_copy(&mut self) {
+        if self.is_copy
+            && self.health == Health::Healthy
+            && self.log.term_at(self.committed) == Some(self.term)
+        {
+            self.is_copy = false;
             self.write_meta(Unsynced::Index(0), self.term.epoch());
         }
     }
@@ -333,9 +346,14 @@ impl Replica {
             let excused = healthy == 1 && self.seats.out().is_some();
             if excused || has_roll && unweighed.is_empty() {
                 let term = Term::of_epoch(highest.epoch() + 1).draw_stem(self.runs.trusted, false);
+                let is_doubtful =
+                    |(node, _, it): &&(_, _, ProbeAnswer)| it.is_copy || self.has_lost_data(*node, it);
+                let was_restored =
+                    if founds { self.roll.has_run() } else { all.iter().filter(is_doubtful).count() >= 2 };
+                let interregnum = Interregnum { was_full_stop: healthy == 0, was_restored };
                 match recalled {
                     Some((holder, blank)) => self.recall(holder, blank),
-                    None => self.bid_in_full(term.next_for(own_rank), founds, healthy == 0),
+                    None => self.bid_in_full(term.next_for(own_rank), founds, interregnum),
                 }
             } else {
                 self.heard = heard;
@@ -348,19 +366,22 @@ impl Replica {
     /// The members that lack data, if more than one disk is known to be bad. Outdated logs alone are no reason to
     /// wait, since copies that were made one by one look so.
     fn too_many_blanks(&self, all: &[(NodeId, usize, ProbeAnswer)]) -> Vec<NodeId> {
-        let is_new = |node| self.newcomer.is_some_and(|newcomer| newcomer.node == node);
-        let bad = || all.iter().filter(|(node, _, it)| !it.is_sound() && !is_new(*node));
+        let bad = || all.iter().filter(|(node, _, it)| self.has_lost_data(*node, it));
         let blanks: Vec<_> = bad().map(|&(node, ..)| node).collect();
         if blanks.len() >= 2 && bad().any(|(.., it)| it.blank) { blanks } else { Vec::new() }
     }
 
-    fn bid_in_full(&mut self, term: Term, founds: bool, after_full_stop: bool) {
+    fn has_lost_data(&self, node: NodeId, answer: &ProbeAnswer) -> bool {
+        !answer.is_sound() && self.newcomer.is_none_or(|newcomer| newcomer.node != node)
+    }
+
+    fn bid_in_full(&mut self, term: Term, founds: bool, interregnum: Interregnum) {
         if founds {
             self.fill_blank();
         }
         self.raise_term(term);
         let has_voted = |node| node == self.me || self.seats.out() == Some(node);
-        self.full_bid = Some(FullBid::Candidate(self.members().map(has_voted), after_full_stop));
+        self.full_bid = Some(FullBid::Candidate(self.members().map(has_voted), interregnum));
         for other in self.others() {
             self.send(other, Message::FullBid { term, last: self.log.last(), runs: self.runs.trusted });
         }
@@ -399,9 +420,9 @@ impl Replica {
             Some(FullBid::Voter) => {
                 self.send(self.members()[self.term.rank()], Message::FullVote { term: self.term })
             }
-            Some(FullBid::Candidate([true, true, true], after_full_stop)) => {
+            Some(FullBid::Candidate([true, true, true], interregnum)) => {
                 self.heal();
-                self.lead(after_full_stop);
+                self.lead(interregnum);
             }
             _ => {}
         }

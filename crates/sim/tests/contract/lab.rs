@@ -127,6 +127,12 @@ impl Lab {
         assert!(world.settle(Span::secs(5)), "the cluster did not start");
         // Tests count on where in a tick they begin, however quick the first election is.
         world.run_for(ms(300).max(ms(310) - world.now()));
+        // These few nodes are all each other's informants. In a large cluster, most links between zones start unopened.
+        let nodes = world.cluster().nodes.clone();
+        let pairs = (0..nodes.len()).flat_map(|a| (0..a).map(move |b| [a, b]));
+        pairs
+            .filter(|&[a, b]| nodes[a].zone != nodes[b].zone)
+            .for_each(|it| world.forget_link(it.map(|it| NodeId(it as u32))));
         Self { world, client, puppets, notes: 0, sent: Vec::new(), reports: BTreeMap::new() }
     }
 

@@ -79,8 +79,12 @@ fn a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_withou
             }
             let (missing, survivor) = (NodeId(dead), lab.replica(2 - dead).unwrap());
             halts.insert((dead, survivor.members.contains(&NodeId(1))));
-            let case = format!("seed {seed}, node {dead} at step {step}: {:?}", lab.waits());
-            assert!(lab.waits().contains(&(Wait::Replicas, vec![missing])), "{case}");
+            // During each probe's round trip, a recovering replica names both others.
+            let first = lab.waits();
+            lab.run_for(ms(5));
+            let waits = [first, lab.waits()].concat();
+            let case = format!("seed {seed}, node {dead} at step {step}: {waits:?}");
+            assert!(waits.contains(&(Wait::Replicas, vec![missing])), "{case}");
             let new = (3..NODES).map(NodeId).find(|it| !survivor.members.contains(it)).unwrap();
             lab.insist(Order::GoOnWithout { missing, new });
             lab.run_for(CHANGES);

@@ -14,7 +14,7 @@ use super::{
     warden::{self, note_fact, stops_for},
 };
 use crate::{
-    ActorId, Address, Kind, Moment, Priority, SetId, ShardId, Span,
+    ActorId, Address, Blob, Kind, Moment, Priority, SetId, ShardId, Span,
     group::GroupMessage,
     leader::{
         commits::AfterCommit,
@@ -150,19 +150,24 @@ pub(super) fn stop_joiner(cx: &mut Context, set: SetId, actor: ActorId, stops: &
     for (kind, own) in stops {
         let Some(spec) = cx.host.rules.trips().in_set((actor, None), *kind, |it| it == set) else { continue };
         let is_declared = spec.has_default && (spec.sets.is_empty() || spec.sets.contains(&set));
-        let alarm = Alarm {
-            from: actor,
-            to: Address::Actor(actor),
-            member_of: None,
-            kind: *kind,
-            payload: own.as_ref().filter(|_| !is_declared).unwrap_or(&spec.default).clone(),
-            priority: Priority::Safety,
-            deadline: STOP_WITHIN,
-            is_default_stop: true,
-        };
-        cx.log.record(alarm.raise(Raisings::once(cx.now)));
+        let payload = own.as_ref().filter(|_| !is_declared).unwrap_or(&spec.default).clone();
+        owe_default_stop(cx, actor, *kind, payload);
         news::hold_joiner(cx, (actor.slot, set, *kind));
     }
+}
+
+pub(super) fn owe_default_stop(cx: &mut Context, actor: ActorId, kind: Kind, payload: Blob) {
+    let alarm = Alarm {
+        from: actor,
+        to: Address::Actor(actor),
+        member_of: None,
+        kind,
+        payload,
+        priority: Priority::Safety,
+        deadline: STOP_WITHIN,
+        is_default_stop: true,
+    };
+    cx.log.record(alarm.raise(Raisings::once(cx.now)));
 }
 
 /// A joiner's handler has failed at this alarm. If that has the fields of the set's own stop, they may be the cause.

@@ -1,0 +1,122 @@
+//! Before a node takes part in a shard's first start, other nodes *brief* it on the cluster's past.
+//!
+//! A zone whose disks are all empty looks new to itself. So each node has *informants* in other zones. It tells them
+//! which of its zone's shards have run, and asks them the same whenever it starts.
+//!
+//! # Why it is safe
+//!
+//! Until a node knows that a shard has run, it hears that shard's other replicas only once they and its informants have
+//! briefed it. So no replica votes in a first start that one of those could have told it was none.
+//!
+//! A zone must be able to start before the others exist, and cannot tell those from zones that are down. So an informant
+//! that stays silent is waited for only briefly. It is asked until it answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crate::{
+    Cluster, Instant, Lane, NodeId, Peer, ShardId, Span,
+    host::Owner,
+    net::frame::{Briefing, Frame, Replicate},
+    register::Register,
+};
+
+/// The informants are the first three nodes of each of this many other zones.
+const ZONES_MAX: usize = 3;
+/// How long after a node's start its silent informants hold up a first start.
+const PATIENCE: Span = Span::secs(2);
+const ASK_EVERY: Span = Span::millis(250);
+/// Once no first start waits for the answer.
+const ASK_LATER_EVERY: Span = Span::secs(2);
+
+pub(crate) struct Briefings {
+    informants: Vec<NodeId>,
+    near: Vec<ShardId>,
+    /// What the present runs of other nodes have said that they know.
+    heard: BTreeMap<NodeId, Register>,
+    /// The last frame of each replica that was not admitted, so that no start waits for it to be repeated.
+    held: Vec<(NodeId, Replicate)>,
+    patient_until: Instant,
+    ask_at: Instant,
+}
+
+impl Briefings {
+    pub(crate) fn new(now: Instant, me: NodeId, cluster: &Cluster) -> Self {
+        Self {
+            informants: informants(me, cluster),
+            near: cluster.shards_near(me).collect(),
+            heard: BTreeMap::new(),
+            held: Vec::new(),
+            patient_until: now + PATIENCE,
+            ask_at: now,
+        }
+    }
+
+    /// Whether this node may hear another's replica now. Otherwise it asks for what it lacks, and keeps the frame.
+    #[inline]
+    pub(crate) fn admits(&mut self, host: &mut Owner, from: NodeId, frame: &Replicate) -> bool {
+        if host.has_run(frame.shard) {
+            return true;
+        }
+        let is_heard = |node: &NodeId| self.heard.contains_key(node);
+        if !is_heard(&from) {
+            brief(host, from, true);
+        } else if host.net.now() >= self.patient_until || self.informants.iter().all(is_heard) {
+            return true;
+        }
+        self.held.retain(|(node, held)| (*node, held.shard) != (from, frame.shard));
+        self.held.push((from, frame.clone()));
+        false
+    }
+
+    /// The frames that the briefings so far have freed.
+    pub(crate) fn take_held(&mut self) -> Vec<(NodeId, Replicate)> {
+        let is_complete = self.informants.iter().all(|it| self.heard.contains_key(it));
+        self.held.extract_if(.., |(node, _)| is_complete && self.heard.contains_key(node)).collect()
+    }
+
+    /// A session with another run of a node has begun. A briefing goes ahead of all that a first start would say to it.
+    pub(crate) fn handle_restart(&mut self, host: &mut Owner, node: NodeId) {
+        self.heard.remove(&node);
+        self.held.retain(|(from, _)| *from != node);
+        if self.informants.contains(&node) || self.near.iter().any(|&shard| !host.has_run(shard)) {
+            brief(host, node, true);
+        }
+    }
+
+    pub(crate) fn hear(&mut self, host: &mut Owner, from: NodeId, Briefing { has_run, asks }: &Briefing) {
+        host.register_mut().merge(has_run);
+        self.heard.entry(from).or_default().merge(has_run);
+        if *asks {
+            brief(host, from, false);
+        }
+    }
+
+    /// Call it on each tick.
+    pub(crate) fn tend(&mut self, host: &mut Owner) {
+        let now = host.net.now();
+        if now < self.ask_at {
+            return;
+        }
+        let is_starting = self.near.iter().any(|&shard| !host.has_run(shard));
+        self.informants.retain(|node| !host.net.cluster.retired.contains(node));
+        let knows_all = |known: &Register| self.near.iter().all(|&it| known.has_run(it) || !host.has_run(it));
+        let is_behind = |node: &NodeId| !self.heard.get(node).is_some_and(knows_all);
+        for node in Vec::from_iter(self.informants.iter().copied().filter(is_behind)) {
+            brief(host, node, true);
+            host.net.doubt(node);
+        }
+        self.ask_at = now + if is_starting { ASK_EVERY } else { ASK_LATER_EVERY };
+    }
+}
+
+fn brief(host: &mut Owner, node: NodeId, asks: bool) {
+    let briefing = Box::new(Briefing { has_run: host.register_mut().bits().into(), asks });
+    let net = &mut host.net;
+    net.send(Peer::Node(node), net.step.at_once(Lane::Prompt), Frame::Briefing(briefing));
+}
+
+fn informants(me: NodeId, cluster: &Cluster) -> Vec<NodeId> {
+    let mut zones = BTreeSet::from_iter(cluster.nodes.get(me.0 as usize).map(|spec| &spec.zone));
+    let firsts = (0..).map(NodeId).zip(&cluster.nodes).filter(|(_, spec)| zones.insert(&spec.zone));
+    firsts.take(ZONES_MAX).flat_map(|(first, _)| cluster.zone_of(first).take(3)).collect()
+}
