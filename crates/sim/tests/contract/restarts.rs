@@ -2,7 +2,7 @@
 
 use tidegate_proto::*;
 
-use crate::lab::*;
+use crate::{lab::*, puppet::note_of};
 
 const OUTAGE: Span = Span::millis(700);
 
@@ -247,16 +247,18 @@ fn an_actor_that_runs_is_told_at_once_since_its_deadline_may_have_passed() {
     });
 }
 
-/// A known issue, which the test before this one rules out.
 #[test]
-#[should_panic(expected = "recovery-5")]
-fn an_actors_message_survives_if_the_member_that_kept_the_time_returns_late() {
+fn a_message_that_was_given_back_stays_so_when_the_member_that_kept_the_time_returns() {
     in_lab(|lab| {
         let (_, held) = hold_within_shard(lab, window(9_000, 9_200));
         reboot_the_pair(lab, KILLED);
         lab.restart(NodeId(2));
         lab.run_for(Span::secs(6));
-        assert!(lab.turn_of(&held).is_some(), "recovery-5");
+        let reports =
+            lab.reports_to(planner(0, 0)).into_iter().map(|(_, returned, outcome)| (returned, outcome));
+        let given_back = (Some(note_of(&held.payload)), Outcome::Missed(Reason::TimeLost));
+        assert_eq!(Vec::from_iter(reports), [given_back]);
+        assert!(lab.turn_of(&held).is_none());
     });
 }
 

@@ -96,11 +96,11 @@ fn like_members_keep_their_order_when_every_shard_has_a_new_leader() {
 }
 
 #[test]
-#[should_panic(expected = "rests-5")]
-fn like_members_keep_their_order_while_the_shard_of_the_first_has_no_leader() {
+fn a_member_whose_shard_is_silent_holds_up_no_group_and_joins_the_next() {
     let rule = "ordered = [{ within = '100ms', key = 'steps', members = [
         { kind = 'park', to = 'machine/2' }, { kind = 'drive', to = ['machine/0', 'machine/1'] }] }]";
     // Some of these keys are kept in the shard of `machine/2`.
+    let mut passed = 0;
     for number in 0..6 {
         let mut site = Site::apart(&synchronizer("site", "machine", rule));
         for machine in [0, 1] {
@@ -113,7 +113,13 @@ fn like_members_keep_their_order_while_the_shard_of_the_first_has_no_leader() {
         site.sim.run_for(millis(200));
         (0..2).for_each(|number| site.sim.world().restart(NodeId(number)));
         site.sim.run_for(secs(3));
-        let drives = [0, 1].map(|at| site.state(at).count("drive"));
-        assert_ne!(drives, [0, 1], "rests-5: the later member passed, with key {number}");
+        let drives = |site: &mut Site| [0, 1].map(|at| site.state(at).count("drive"));
+        let first = drives(&mut site);
+        assert_eq!((first[0] + first[1], site.state(2).count("park")), (1, 1), "key {number}");
+        passed += first[1];
+        site.sim.send(site.at[2], &Park { steps: key(number) }, control(1000));
+        site.sim.run_for(secs(1));
+        assert_eq!((drives(&mut site), site.state(2).count("park")), ([1, 1], 2), "key {number}");
     }
+    assert!(passed > 0, "every keeper was as silent as the first member");
 }
