@@ -33,3 +33,19 @@ Accepted groups still miss in 2000111116. In a trace of the first, a shard had b
 The ranges that first showed it, from 2000110300 and from 2000101300, pass: 150 seeds each at d2fee8c.
 
 Of 1,500 fresh workloads from 2000740000 at that commit, 2000740540 has 219 accepted misses, and 2000740872 waitlists 121 messages needlessly. Neither was traced.
+
+## Three more causes
+
+| cause | fix | workload |
+|---|---|---|
+| A stop came during a timer of 40 ms. Its refused sends were then reported in the same job, after the stop, which undid the turn. The second run was in no plan (2000740540, 193 misses). | A long equipment turn refuses no sends in its job. They are refused through the log. | `long-timers-that-shed-beside-stops` |
+| A group's last long member yielded to messages for actors that the same group held. Neither could run for 54 ms (2000800655, 6 misses). | It passes those. | `long-member-yields-to-held-actors` |
+| A turn of 45 KB gave way, before its first piece, to messages that had expired already (2000200759, a late report). | Each such turn gets a millisecond. | `large-turn-gives-way-to-the-expired` |
+
+For the first we suspected the giving way of large turns, since those timers send 60 KB. The millisecond took 193 misses to 156, and the other change alone to none.
+
+Traced and left:
+
+- 2000200400: one message of 4,300 on a full worker, which stood idle for 3 ms while a group held three of its five actors.
+- 2000801308: one sequence with a window of 13 ms, beside messages of 1.5 MB. Two members ran, and the third never did.
+- 2000800577: a full worker put off an actor's timer for 940 ms, and then the turns for 187 reports that came together.

@@ -1,6 +1,6 @@
 # recovery-5: waiting messages were lost if the host that kept its boot had been voted out
 
-Status: partly fixed
+Status: fixed, as far as it can be
 
 Found by independent tests of recovery and of stops (models). The second find is losses-10. Its node got its SIGTERM first, or had died long before, and only the other two hosts booted. See `testing/bugs/recovery/time-lost-first-stopped.py` and `testing/bugs/losses/time-lost-node-long-dead.py`.
 
@@ -14,6 +14,18 @@ The second fix at first kept every waiting message back in this way, with a fenc
 
 Left, and no fix is possible: the messages of an actor that runs and has lost the time too. The pair cannot tell an outage of a second, after which a message has time left and the third member is about to return, from one of an hour, after which its sender's report is overdue and the third is dead. The brief promises the report, so the message is missed at once.
 
-Test: `restarts::the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair`, and the three after it, in `crates/sim/tests/contract`. The last of them is expected to fail.
+That claim was doubted later, and looked at again:
+
+| Proposal | Why it is no default |
+|---|---|
+| Trust a battery clock | Wall clocks may do anything. One that is slow would run a message after its deadline, and a stale lift is worse than one that is given back. |
+| Use the wall clock only to decide whether to wait | It runs nothing late, but makes the report's bound rest on that clock, and the protocol reads none. |
+| An order to wait for the third node | An operator who can give it can start that node first, which the manual says. |
+| Report "unknown, may still run", and keep the message | A sixth outcome that every actor must handle, and on which it can neither send again nor rely. |
+| Ask other shards, or gateways | A host that has booted has no clock in common with them. |
+
+Nothing that was confirmed is lost: no turn ran, the reason is true, and the sender has the message back. It is the stated case in which nobody who answers can bound the time, so it has left the known issues.
+
+Test: `restarts::the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair`, and the three after it, in `crates/sim/tests/contract`. The last of them checks that a message which was given back stays so.
 
 Cost: a pair whose third node stays away serves up to 250 ms later after one of its hosts has booted.

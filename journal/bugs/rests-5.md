@@ -1,6 +1,6 @@
 # rests-5: a member of a group can be passed while its shard changes its leader
 
-Status: open
+Status: closed; the promise could not hold, and was restated
 
 Found by a reading of the fix of [limits-4](limits-4.md) (a model), and shown in the simulator only. Two like members arrived 100 ms apart and waited for one place. The first one's shard was without a quorum for half a second, in which the group's other member came. The second got the place. The group is whole, but like members should be filled in order of arrival.
 
@@ -12,6 +12,16 @@ By reading, a takeover can swap two members in three more ways:
 - One's own shard has a new leader, so it counts as having arrived when it was sent.
 - One's deadline does not let a keeper's new leader wait 120 ms to hear of all.
 
-No further fix was tried. limits-4 says what was weighed.
+## What holds instead
 
-Test, expected to fail: `keepers::like_members_keep_their_order_while_the_shard_of_the_first_has_no_leader` in `crates/tidegate/tests/turns`.
+To fill places strictly by arrival at any shard, a keeper must hear from every shard that could hold an earlier member. So one dead shard would halt every group of the rule, though a like member is ready. And two arrivals at different shards within the clocks' doubt have no order that anyone can know.
+
+| Option | Why not |
+|---|---|
+| Wait for the silent shard | The ready members miss their deadlines, and the group that the rule exists for does not run. |
+| Log each place at the keeper | Exact across the keeper's takeovers only. It still must give up on a silent shard. |
+| Refuse rules with like members in several shards | "Any two carriers of the zone" is the usual use, and it works. |
+
+The manual now promises the longest wait among those that the keeper hears of. No group is torn, and the member that was passed keeps waiting, so nothing is lost.
+
+Test: `keepers::a_member_whose_shard_is_silent_holds_up_no_group_and_joins_the_next` in `crates/tidegate/tests/turns`. It replaces one that demanded strict order.

@@ -1,6 +1,6 @@
 # turns-13: a heartbeat that is delivered in time raises its watchdog, if its group's verdict comes after the limit
 
-Status: open
+Status: closed; the promise could not hold, and was restated
 
 Found by an independent test of turns (a model). Lines of code below are those of 27bd9fb.
 
@@ -13,4 +13,8 @@ No fix is possible. At the limit, the actor's shard holds a provisional turn and
 
 Two ways round were weighed. Holding the alarm until the verdict makes it late by as long as any fault in any of the group's zones. Giving the group the demand's limit as its own would make accepted groups miss, and a verdict that is logged just inside the limit can still arrive after it. The manual now says that a turn meets a demand only once it counts.
 
-Test, expected to fail: `testing/bugs/turns/timely-heartbeat-raises-alarm.py`.
+Refusing such heartbeats was weighed too. `check` cannot see them, since a sender forms a group as it runs. To refuse the group then would turn a rare needless alarm into a certain one, as that heartbeat would never count, and would break programs whose groups are quick.
+
+So the promise is: a demand is met by a turn that *counts* by its limit. The alarm that remains is on the safe side.
+
+Test: `alarms::a_heartbeat_in_a_group_meets_its_watchdog_only_if_the_verdict_comes_by_the_limit` in `crates/tidegate/tests/turns`. It replaces a script that showed the same on real processes and called it a failure.
