@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
 import judge
-from cluster import NODES, Cluster, between, now
+from cluster import NODES, Cluster, between, now, order
 
 EVERYONE = [*NODES, "client-0", "client-1", "flood"]
 DISK, MOVES = {"wipe", "rollback", "corrupt"}, {"drain", "replace", "move", "outage"}
@@ -68,7 +68,13 @@ class Faults:
 
     def _offline(self, rng, change, is_cut=False):
         """Stops everything for a change. One client sends to the last, so timers and held messages wait through it."""
+        self.c.start_client("probe-a")
         self.c.finish("client-0")
+        for to in ([f"crane/{n}"] for n in range(12)):  # An opening that is older than the last closing.
+            held = order(to, kind="clear", release=rng.randrange(2000, 4000), within=9000)
+            self.c.send("probe-a", "held", to=["account/4"], then=[held], priority="control")
+            self.c.send("probe-a", "closing", to=to, kind="bar", release=200, priority="control")
+        self.c.finish("probe-a")
         self.c.stop(*NODES, signal=rng.choice([15, 15, 9]))
         self.c.stop("client-1", "history")
         change()
