@@ -3,7 +3,7 @@
 
 restore    Backs all nodes up under load, runs on, and puts the backup back. One node may have no copy. The record
            keeps only the history that goes on, so each turn and outcome from before the backup must stand, and no
-           turn from between may return.
+           turn from between may return. No crane may drive before a resume.
 given_up   One node gets its directory from the history that the last restore gave up.
 lone_leader  Gateways crash. Their leader is then cut off with a client, which sends it stops and attaches.
 """
@@ -44,6 +44,7 @@ class Faults(run.Faults):
         self.abandoned, empty = {it: c.save(it) for it in NODES}, rng.choice([None, rng.choice(NODES)])
         for it in NODES:
             c.restore(it, {} if it == empty else backup[it])
+        c.note("no_history", cranes=None)
         self._start_all(rng)
         c.follow_history()
 
