@@ -4,21 +4,31 @@
 //! never lost, only queued, and a needless repeat queues ahead of the stop's own receipts. Only the gateway can tell the
 //! two apart: it says when a repeat was the first copy that it got.
 //!
-//! A trip and its command reach a gateway three times over. So on a wire their answers travel on the lazy lane, where
-//! they wake nobody, and only the answer to a repeat is read at once.
+//! On a wire a gateway answers a trip and its command in one datagram, to the follower that sent the trip. That passes
+//! all its gateways' answers on to the leader in one. They come on the lazy lane, where they wake nobody. If one is lost
+//! the leader repeats its command, and the answer to a repeat goes straight back and is read at once.
 
 use rustc_hash::FxHashSet;
 
-use crate::{EndpointId, Instant, Span};
+use crate::{EndpointId, Instant, Peer, Span, net::Net};
 
-const SOON: Span = Span::millis(3);
+pub(super) const SOON: Span = Span::millis(3);
+/// How long a gateway on a wire keeps a trip's answer back for the command.
+pub(crate) const ANSWER_WAITS: Span = Span::micros(2500);
 /// Leaves a stop of 20 ms room for a repeat.
 pub(super) const WAIT_MAX: Span = Span::millis(9);
 pub(super) const SLOWLY: Span = Span::millis(100);
+/// Where links queue, the wait for a gateway's answer doubles only this often.
+pub(super) const DOUBLINGS_MAX: u32 = 3;
 /// A link that has lost a packet is called lossy for this long.
 const LOSSY_FOR: Span = Span::secs(60);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;
+
+/// Whether a link between a gateway and a replica is as quick as a wire.
+pub(crate) fn is_near(net: &Net, peer: Peer) -> bool {
+    net.width(peer).is_some_and(|round_trip| round_trip <= SOON)
+}
 
 /// What has just been sent to a gateway.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +58,10 @@ impl Answers {
         } else {
             self.lossy.remove(&endpoint)
         };
+    }
+
+    pub(super) fn is_lossy(&self, endpoint: EndpointId) -> bool {
+        self.lossy.contains(&endpoint)
     }
 
     /// How long to wait for the answer to something that can still be on time.

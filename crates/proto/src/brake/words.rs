@@ -68,8 +68,11 @@ impl Addressed<ToGateway> {
     pub(crate) fn send(self, net: &mut Net) {
         let is_urgent =
             matches!(self.word, ToGateway::Trips(_) | ToGateway::Commands(_) | ToGateway::GoSafe { .. });
-        let (to, send_by) = (crate::Peer::Client(self.client), net.step.at_once(lane(is_urgent)));
-        net.send(to, send_by, Frame::ToGateway(Box::new(self)));
+        self.send_on(net, lane(is_urgent));
+    }
+
+    pub(crate) fn send_on(self, net: &mut Net, lane: Lane) {
+        net.send(crate::Peer::Client(self.client), net.step.at_once(lane), Frame::ToGateway(Box::new(self)));
     }
 
     /// Also sends it through the shard's other replicas, since this node's own link may be the fault.

@@ -126,6 +126,7 @@ impl Bench {
     fn say_bytes(&mut self, node: usize, frames: &[u8]) {
         let now = self.clock.get();
         let header = Header {
+            yours_waited: None,
             sent: now,
             yours_at_least: Some(now),
             wants_reply: false,

@@ -1,11 +1,12 @@
 //! What every replica does for the gateways of its endpoints, whatever its role.
 
-use super::Shard;
+use super::{Shard, trips::logged};
 use crate::{
     EndpointId, Lane, Peer, Span,
     brake::{
         Addressed, FromGateway, Line, ToGateway,
         courier::{Courier, KnownLog, View},
+        relay::Logged,
     },
     host::Host,
     net::frame::Frame,
@@ -60,9 +61,12 @@ impl Shard {
                 // The entry that says that it has left can overtake its last word.
                 let last = known.map(|(_, it)| it.epoch - u64::from(it.client.is_none()));
                 if epoch.is_some() && last <= epoch {
-                    self.relay.handle_tripped(&mut host.net, endpoint, ids);
+                    let commanded =
+                        |&id: &_| logged(&self.state, self.replica.committed(), id) == Logged::Commanded;
+                    self.relay.handle_tripped(&mut host.net, endpoint, ids, ids.iter().all(commanded));
                 }
-                false
+                // The leader tells the stop's sender too, in case this word is lost.
+                self.leader.is_none() && !said.is_repeat
             }
             FromGateway::Received { slot, epoch, number, .. } => {
                 if is_attached(epoch) {
@@ -83,7 +87,11 @@ impl Shard {
         } else if let Some((router, ref mut cx)) = self.lead(host) {
             router.handle_gateway(cx, said);
         } else if is_direct {
-            self.forward(host, said.word.lane(), Frame::FromGateway(Box::new(said)));
+            self.forward(
+                host,
+                if said.is_repeat { said.word.lane() } else { Lane::Prompt },
+                Frame::FromGateway(Box::new(said)),
+            );
         }
     }
 

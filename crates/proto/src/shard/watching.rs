@@ -45,6 +45,7 @@ impl Shard {
     pub(super) fn round_trip(&self, host: &Host) -> Span {
         self.replica.others().filter_map(|node| host.net.width(Peer::Node(node))).min().unwrap_or_default()
             + host.net.lag()
+            + host.net.link_queue() * 2
     }
 
     fn ask_failover<T>(&mut self, host: &mut Host, ask: impl FnOnce(&mut Failover, &View) -> T) -> T {

@@ -346,7 +346,15 @@ impl Group {
 impl World {
     fn present(&self) -> Present {
         let (now, tick) = (Moment::default() + self.now, Span::millis(10));
-        Present { now, tick, drift_ppm: 0, is_strained: false, era: 0, retry_after: tick }
+        Present {
+            now,
+            tick,
+            drift_ppm: 0,
+            is_strained: false,
+            link_queue: Span::ZERO,
+            era: 0,
+            retry_after: tick,
+        }
     }
 
     /// If it is still to come.

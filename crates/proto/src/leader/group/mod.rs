@@ -51,6 +51,8 @@ pub struct Present {
     pub drift_ppm: u32,
     /// The node is short of processor time, so it wakes others only where it must.
     pub is_strained: bool,
+    /// What queues in the network may add to each hop.
+    pub link_queue: Span,
     pub era: u32,
     pub retry_after: Span,
 }

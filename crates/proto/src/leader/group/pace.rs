@@ -1,5 +1,6 @@
 //! How long this shard's part of a round has lately taken.
 
+use super::Present;
 use crate::{
     Span, UpperTime,
     group::{Booking, GroupMembership, Speeds},
@@ -53,10 +54,12 @@ fn class(membership: &GroupMembership) -> usize {
 }
 
 impl Pace {
-    pub(super) fn speeds(&self, now: UpperTime, membership: &GroupMembership, round_trip: Span) -> Speeds {
+    pub(super) fn speeds(&self, at: &Present, membership: &GroupMembership, round_trip: Span) -> Speeds {
+        let now = at.now.upper;
         let commit = self.commit.get(now, COMMIT_GUESS);
         // The best round trip is known. A commit takes a usual one and a sync.
         let hop = (round_trip.min(commit * ROUND_TRIP_COMMITS_MAX) / 2).max(commit.min(round_trip * 3) / 3);
+        let (hop, commit) = (hop + at.link_queue, commit.max(at.link_queue * 2));
         Speeds { hop, commit, overrun: self.overruns[class(membership)].get(now, Span::ZERO).max(Span::ZERO) }
     }
 

@@ -408,6 +408,7 @@ fn present(cx: &Context) -> Present {
         tick: step.tick,
         drift_ppm: net.drift_ppm(),
         is_strained: step.strained,
+        link_queue: net.planned_queue(),
         era: net.era,
         retry_after: net.cluster.settings.retry_after(),
     }

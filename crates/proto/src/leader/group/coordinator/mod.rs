@@ -342,7 +342,15 @@ mod tests {
     #[test]
     fn a_vote_that_seems_nearly_late_after_a_quiet_spell_refuses_no_group() {
         let (now, tick, deadline) = (Moment::default(), Span::millis(10), Span::millis(150));
-        let at = Present { now, tick, drift_ppm: 0, is_strained: false, era: 0, retry_after: tick };
+        let at = Present {
+            now,
+            tick,
+            drift_ppm: 0,
+            is_strained: false,
+            link_queue: Span::ZERO,
+            era: 0,
+            retry_after: tick,
+        };
         let from = Address::Actor(ActorId { shard: ShardId(2), slot: 0 });
         for most in (80..300).map(Span::millis) {
             let mut coordinator = Coordinator::new(ShardId(0), Term(1));

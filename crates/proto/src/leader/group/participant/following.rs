@@ -204,7 +204,15 @@ mod tests {
     /// With one member of a gathered group.
     fn joined() -> (Participant, GroupId, Present) {
         let (now, tick, decider) = (Moment::default(), Span::millis(10), ShardId(1));
-        let at = Present { now, tick, drift_ppm: 0, is_strained: false, era: 0, retry_after: tick };
+        let at = Present {
+            now,
+            tick,
+            drift_ppm: 0,
+            is_strained: false,
+            link_queue: Span::ZERO,
+            era: 0,
+            retry_after: tick,
+        };
         let (sender, deadline) = (Address::Actor(ActorId { shard: ShardId(2), slot: 0 }), Span::millis(70));
         let formed = Some((Term(1), now));
         let membership = GroupMembership {

@@ -449,8 +449,7 @@ impl Participant {
 
     fn review(&mut self, group: GroupId, around: &impl Surroundings, at: &Present) {
         let Some(part) = self.parts.get_mut(&group) else { return };
-        let speeds =
-            self.pace.speeds(at.now.upper, &part.membership, around.round_trip(part.membership.decider));
+        let speeds = self.pace.speeds(at, &part.membership, around.round_trip(part.membership.decider));
         let (me, calendars, actions) = ((self.shard, self.term), &self.calendars, &mut self.actions);
         let mut reviewing = Reviewing {
             part,

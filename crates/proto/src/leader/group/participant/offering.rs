@@ -31,7 +31,7 @@ impl Room {
 impl Participant {
     /// Refuses a member whose group cannot be booked, whatever its other members are.
     pub fn vet(&self, new: &Joiner, round_trip: Span, at: &Present) -> Result<(), Reason> {
-        let (now, speeds) = (at.now.upper, self.pace.speeds(at.now.upper, &new.membership, round_trip));
+        let (now, speeds) = (at.now.upper, self.pace.speeds(at, &new.membership, round_trip));
         let (opens, length) = (at.upper(new.opens), speeds.hold(new.cost));
         let slack = new.expires - speeds.spare() - length - opens;
         let is_full = self.calendars.get(&new.actor).is_some_and(|calendar| {
