@@ -63,6 +63,10 @@ impl Shard {
             _ if self.replica.role() != Role::Follower && self.is_halted(host) => {
                 (Wait::Replicas, self.replica.others().filter(|&node| is_silent(host, node)).collect())
             }
+            // Each probe asks afresh, so for a round trip a live node is unheard too.
+            (_, (Wait::Replicas, nodes)) if nodes.iter().any(|&node| is_silent(host, node)) => {
+                (Wait::Replicas, nodes.into_iter().filter(|&node| is_silent(host, node)).collect())
+            }
             (_, wait) => wait,
         }
     }
