@@ -14,3 +14,6 @@ Reading the other callers found timers with a deadline. My first two tests for t
 simulator's `wake_latency` makes no node strained, since only its model of processors reports wake-ups. And a timer
 under one tick was exact already, so only deadlines between one tick and that plus the lateness were at risk: 10 of 500
 between 10 and 11 ms were missed, and now none.
+
+On real processes with a timer slack of 0.6 ms, 98 of 100 held messages were then delivered, and 99 of 100 behind a held
+one. The rest were refused, and none was missed. That is one run of each, at a load average of about 75 on 32 cores.

@@ -20,3 +20,4 @@ everything until the socket is three quarters full.
 
 With the same forty machines, 0 of 160 brakes were late and the slowest took 12 ms, as with none dead. The cost is room:
 the fullest socket held 47% of its 8 MiB, against 29%. I put that down to the 3.5 s, and did not measure it apart.
+With 150 dead it reached the three quarters, and again 0 of 160 were late; the slowest took 29 ms.
