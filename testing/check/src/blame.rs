@@ -12,8 +12,10 @@ use crate::{FaultEvent, FaultFigures, MILLISECOND, Nanos, Plan, Run, TrafficFigu
 
 /// A zone may take this long to serve again after a fault has ended.
 const RECOVERY: Nanos = 1000 * MILLISECOND;
+/// A takeover is over by then. What fails so soon after a strike is weighed apart, since it is the strongest evidence.
+const ONSET: Nanos = 250 * MILLISECOND;
 /// How seldom chance alone may give as many failures, for a fault that takes time and for one that should take none.
-const CHANCE_MAX: [f64; 2] = [0.05, 0.001];
+const CHANCE_MAX: [f64; 2] = [0.1, 0.001];
 
 /// One stop. Its due time counts from the start of the warm-up.
 pub(crate) struct Stop {
@@ -24,9 +26,16 @@ pub(crate) struct Stop {
     pub(crate) zones: Vec<(u32, bool)>,
 }
 
-/// The faults that can have reached an operation, by their places in the run, and whether each still stood.
+/// The faults that can have reached an operation, by their places in the run, and how far each had got.
 /// The latest is last, and those that should take no time are first.
-type Suspects = Vec<(usize, bool)>;
+type Suspects = Vec<(usize, FaultPhase)>;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum FaultPhase {
+    Onset,
+    Lasting,
+    Recovery,
+}
 
 /// Operations by their suspects.
 struct Samples<'a> {
@@ -159,7 +168,12 @@ impl Samples<'_> {
         let is_suspect =
             |it: &FaultEvent| it.from <= until && from < it.until.saturating_add(RECOVERY) && reaches(it);
         let suspects = faults.iter().enumerate().filter(|(_, it)| is_suspect(it));
-        let mut suspects: Suspects = suspects.map(|(at, it)| (at, from < it.until)).collect();
+        let phase = |it: &FaultEvent| match from {
+            _ if from >= it.until => FaultPhase::Recovery,
+            _ if from >= it.from + ONSET => FaultPhase::Lasting,
+            _ => FaultPhase::Onset,
+        };
+        let mut suspects: Suspects = suspects.map(|(at, it)| (at, phase(it))).collect();
         suspects.sort_by_key(|&(at, _)| (!takes_no_time(&faults[at]), faults[at].from));
         self.groups.entry(suspects).or_default().add(more);
     }
@@ -170,23 +184,31 @@ impl Samples<'_> {
         for (suspects, sample) in &self.groups {
             suspects.iter().for_each(|&(fault, _)| costs[fault].due += sample.due);
         }
-        // A list sorts after all that it begins with, so each group has had what the longer ones leave to it.
-        let mut open = self.groups.clone();
-        while let Some((mut suspects, sample)) = open.pop_last()
-            && let Some((fault, _)) = suspects.pop()
+        // The longest lists first, so each group has had what they leave to it.
+        let mut open: BTreeMap<_, _> =
+            self.groups.iter().map(|(key, &it)| ((key.len(), key.clone()), it)).collect();
+        while let Some(((_, last), _)) = open.last_key_value()
+            && let [ref others @ .., (fault, _)] = last.clone()[..]
         {
+            let of = |phase| (others.len() + 1, [others, &[(fault, phase)]].concat());
+            let phases = [FaultPhase::Onset, FaultPhase::Lasting, FaultPhase::Recovery];
+            let samples = phases.map(|phase| open.remove(&of(phase)).unwrap_or_default());
             let mut without =
-                (0..=suspects.len()).rev().filter_map(|length| self.groups.get(&suspects[..length]));
+                (0..=others.len()).rev().filter_map(|length| self.groups.get(&others[..length]));
             let usual = without.find(|it| it.due > 0).copied().unwrap_or_default();
-            let charged = sample.excess_over(usual, takes_no_time(&self.run.faults[fault]));
-            let cost = &mut costs[fault];
-            cost.charged += charged;
-            if charged > 0 && sample.outage > 0 {
-                cost.outage_ms = Some(cost.outage_ms.unwrap_or(0.0).max(sample.outage as f64 / 1e6));
+            let is_shown =
+                samples.iter().any(|it| it.stands_out(usual, takes_no_time(&self.run.faults[fault])));
+            for sample in samples {
+                let (cost, charged) =
+                    (&mut costs[fault], if is_shown { sample.excess_over(usual) } else { 0 });
+                cost.charged += charged;
+                if charged > 0 && sample.outage > 0 {
+                    cost.outage_ms = Some(cost.outage_ms.unwrap_or(0.0).max(sample.outage as f64 / 1e6));
+                }
+                let outage = if charged > 0 { 0 } else { sample.outage };
+                let rest = Sample { due: sample.due - charged, failed: sample.failed - charged, outage };
+                open.entry((others.len(), others.to_vec())).or_default().add(rest);
             }
-            let outage = if charged > 0 { 0 } else { sample.outage };
-            let rest = Sample { due: sample.due - charged, failed: sample.failed - charged, outage };
-            open.entry(suspects).or_default().add(rest);
         }
         costs
     }
@@ -201,17 +223,25 @@ impl Sample {
         };
     }
 
-    /// The failures beyond the usual rate, or none if chance could well have given as many.
-    fn excess_over(self, usual: Self, is_harmless: bool) -> u64 {
+    /// The failures beyond the usual rate.
+    fn excess_over(self, usual: Self) -> u64 {
+        self.failed.saturating_sub((self.due * usual.failed + usual.due / 2) / usual.due.max(1))
+    }
+
+    /// Whether it has more failures than chance could well have given.
+    fn stands_out(self, usual: Self, is_harmless: bool) -> bool {
         // With nothing to compare, only a fault that takes time is taken for the cause.
-        let doubt = u64::from(is_harmless);
-        let usual = (usual.failed + doubt) as f64 / (usual.due + doubt).max(1) as f64;
-        let (due, failed) = (self.due as f64, self.failed as f64);
-        // Chernoff's bound on the binomial's tail.
-        let surprise =
-            |seen: f64, expected: f64| if seen > 0.0 { seen * (seen / expected).ln() } else { 0.0 };
-        let chance = (-surprise(failed, due * usual) - surprise(due - failed, due * (1.0 - usual))).exp();
-        let is_shown = failed > due * usual && chance < CHANCE_MAX[usize::from(is_harmless)];
-        if is_shown { (failed - due * usual).round() as u64 } else { 0 }
+        if usual.due == 0 {
+            return !is_harmless;
+        }
+        // How much likelier the two samples are with rates of their own than with one.
+        let rate = (self.failed + usual.failed) as f64 / (self.due + usual.due) as f64;
+        let surprise = |it: Self| {
+            let counts = [(it.failed as f64, rate), ((it.due - it.failed) as f64, 1.0 - rate)];
+            let seen = counts.into_iter().filter(|&(count, _)| count > 0.0);
+            seen.map(|(count, share)| count * (count / (it.due as f64 * share)).ln()).sum::<f64>()
+        };
+        let chance = (-surprise(self) - surprise(usual)).exp();
+        self.excess_over(usual) > 0 && chance < CHANCE_MAX[usize::from(is_harmless)]
     }
 }

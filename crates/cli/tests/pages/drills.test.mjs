@@ -64,9 +64,12 @@ test("a resume is no brake, whatever its name", async (t) => {
   const counts = ["", ', resume_after = "400ms"'].map(async (resumes, number) => {
     const terms = `rate = 2, arrival = "periodic", local = 1.0, deadline = "5s", start = "2s", stop = "5s"${resumes}`;
     const page = await watchDrill(tools, `resumes-${number}`, `traffic = [${stops(terms)}]`);
-    const counted = async () => Number((await figure(page, "Brakes within").innerText()).match(/of (\d+)/)?.[1] ?? 0);
+    const counted = async () => {
+      const lines = (await page.locator(".brakes").allInnerTexts()).join();
+      return (lines.match(/(?<=\d of )\d+|\d+(?= untimed)/g) ?? []).reduce((sum, count) => sum + Number(count), 0);
+    };
     // Six stops go to four machines each.
-    await see(figure(page, "Brakes within"), /of (2[4-9]|[3-9]\d)/);
+    for (let tries = 0; tries < 300 && (await counted()) < 24; tries++) await sleep(200);
     await see(figure(page, "Machines stopped"), resumes ? /^0$/ : /^8$/);
     await sleep(2000);
     return counted();

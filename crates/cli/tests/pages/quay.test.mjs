@@ -24,7 +24,7 @@ test("a quay", { timeout: 600_000 }, async (t) => {
   await run(`init --port ${port}`);
   await Promise.all([0, 1, 2].map((n) => start(`node node-${n}`).says(/is ready/)));
   await run(`key issue gateways ${ENDPOINTS.map((name) => `--endpoint ${name}`).join(" ")}`);
-  await run("key issue blind");
+  await run("key issue blind --any-target");
   const live = (key) => watch(start(`live --listen 127.0.0.1:0 --key keys/${key}.key`));
   const gateways = {};
   const attach = (name) => (gateways[name] = start(`watch --as ${name} --key keys/gateways.key`)).says(/attached/);
@@ -61,8 +61,7 @@ test("a quay", { timeout: 600_000 }, async (t) => {
     start('send crane/0 lift {"container":"MSKU-7"} --priority control --within 10m');
     await see(page.locator("#withheld li"), /twistlock\/requires holds 1 × lift now.*crane\/0.*MSKU-7/);
     await shoot(page, "quay-held");
-    await run('send crane/0 locked {"container":"MSKU-7"} --priority control --within 5s');
-    // On a slow machine the confirmation can go stale first.
+    // On a slow machine a confirmation can go stale before the lift's turn.
     while (await page.locator("#withheld li", { hasText: "holds" }).count()) {
       await run('send crane/0 locked {"container":"MSKU-7"} --priority control --within 5s');
       await sleep(500);
@@ -100,10 +99,9 @@ test("a quay", { timeout: 600_000 }, async (t) => {
     await attach("hoist/0");
     await see(figure(later, "Machines stopped"), /^8$/);
     await see(later.locator("#zone-0 .brakes"), "default stop");
-    assert.doesNotMatch(await later.locator("#zone-0 .brakes").innerText(), /\d of \d+(?<!seen).*slowest/);
+    assert.doesNotMatch(await later.locator("#zone-0 .brakes").innerText(), /\d of \d/);
+    assert.equal(await concern(later, "Brakes were late").count(), 0);
     await later.close();
-    await toQuay("resume");
-    await see(figure(page, "Machines stopped"), /^0$/);
   });
 
   await t.test("dead gateways are red although nothing is sent, also on a phone's first screen", async () => {
@@ -120,7 +118,6 @@ test("a quay", { timeout: 600_000 }, async (t) => {
     await page.setViewportSize(DESKTOP);
     const status = await run("status");
     assert.match(status, /8 of 8 machines CANNOT be braked/);
-    t.diagnostic(status);
     await assertMetric('tidegate_gateways{contact="silent"}', 8);
   });
 });

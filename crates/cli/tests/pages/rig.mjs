@@ -34,7 +34,7 @@ export async function rig(t) {
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM, args });
   const [directory, children, errors] = [mkdtempSync(`${tmpdir()}/tidegate-pages-`), [], []];
   t.after(async () => {
-    await Promise.all(children.map((child) => (child.kill(), child.ended)));
+    await Promise.all(children.map((child) => (child.kill(), child.kill("SIGCONT"), child.ended)));
     await browser.close();
     rmSync(directory, { recursive: true });
     assert.deepEqual(errors, []);

@@ -91,3 +91,15 @@ fn what_a_dead_sender_never_sent_is_still_offered() {
     let order = &drill.verdict().traffic["order"];
     assert_eq!((order.offered, order.on_time, order.unsent), (offered, offered - 1, 1));
 }
+
+#[test]
+fn a_lone_failure_is_charged_at_a_strike_but_not_anywhere_in_a_long_fault() {
+    for (failed, charged) in [(5, 1), (20, 0)] {
+        let mut drill = Drill::new();
+        let stops = stops(&drill);
+        drill.fail(stops[failed].0, Outcome::Unconfirmed, stops[failed].1 + 30 * MS);
+        drill.fault(Effect::Pause, &[1], stops[5].1 + 5 * MS, stops[28].1);
+        let fault = &drill.verdict().faults[0];
+        assert_eq!((fault.stops_failed, fault.stops_charged), (1, charged));
+    }
+}

@@ -129,11 +129,12 @@ function brakeFigure({ brakes, lacksBrakes }) {
 }
 
 function brakeLine(known, slowestMs) {
-  const { timed, not_handed, default_stops } = known.brakes;
+  const { timed, not_handed, untimed, default_stops } = known.brakes;
   const [figure, tone] = brakeFigure(known);
   const parts = [
     (timed || known.lacksBrakes) && `brakes within ${STOP_LIMIT_MS} ms: ${figure}`,
     not_handed ? `${count(not_handed)} never handed over` : timed && `slowest ${slowestMs.toFixed(1)} ms`,
+    untimed && `${count(untimed)} untimed after a change of leader`,
     default_stops && `${count(default_stops)} default stop${default_stops > 1 ? "s" : ""}`,
   ];
   return html("small", { class: `brakes ${tone === "good" ? "" : (tone ?? "")}` }, parts.filter(Boolean).join(" · "));
@@ -250,7 +251,7 @@ function troubles(state, concerns) {
       html("li", { "data-key": trouble, class: wanted }, `Shard${shards.length > 1 ? "s" : ""} ${shards.map((shard) => shard.shard).join(", ")}: ${trouble}`),
     ),
   ]);
-  const ofNodes = state.troubles.map(({ node, name, detail, advice }) => html("li", { "data-key": [node, name], class: "warn" }, `${node}: ${detail}; ${advice}`));
+  const ofNodes = state.troubles.map(({ node, name, detail, advice }) => html("li", { "data-key": [node, name], class: name.startsWith("stop_") ? "bad" : "warn" }, `${node}: ${detail}; ${advice}`));
   return [...bad, ...warn, ...ofNodes];
 }
 
