@@ -25,6 +25,8 @@ ROUND = 90
 BASIC = "restore,kill,pause,isolate"
 WITNESS = [
     f"--rate 80 --mix basic,far,edges,rules,timers,tokens,asks,brakes --faults {BASIC},given_up,lone_leader,split",
+    "--rate 60 --mix restarts,restarts,restarts,brakes,rules,basic --faults restore,regroup,power_cut,cell_power_cut,"
+    "blackout,staggered_reboot,kill,pause,isolate,swap_gateway,lone_replica",
     "--rate 100",
     f"--rate 50 --mix tangle,tangle,brakes,rules,edges,far,large,asks --delay 500 --set planning_workers=2 --faults {BASIC},"
     "stutter,links,one_link,client_link,lossy,jitter,reboot,kill_two,move,mute,deaf,swap_gateway",
@@ -37,6 +39,7 @@ FAULTS = "--faults restore,restore,old_disk,flip,kill,term,pause,stutter,handove
 FAULTS += "loss,two,reboot,wipe,blackout"
 LEDGERS = [
     f"all --rate 80 {FAULTS}",
+    f"restarts --rate 80 {FAULTS},power,edit",
     f"timers --rate 80 {FAULTS}",
     f'shared --rate 60 --nodes 5 --stretch 3 --set replace_after="3s" {FAULTS}',
     "skewed all --nodes 6 --rate 60 --faults pause,kill,link,two",
@@ -48,6 +51,7 @@ LEDGERS = [
     f'large --rate 40 --nodes 4 --stretch 3 --set replace_after="3s" {FAULTS}',
     f'all --rate 60 --stretch 3 --set tick="25ms" --set settle_within="2s" {FAULTS}',
 ]
+OLD_PROGRAMS = {"witness.py": "record-lab", "ledgers.py": "ledgers-lab"}
 TIMED = {
     *"late_actor_report late_client_report accepted_missed accepted_group_missed stop_missed no_silence".split(),
     *"timer_missed_in_calm safety_timer_late report_300ms_late timer_300ms_late".split(),
@@ -71,6 +75,8 @@ def rounds(script, profiles, options, args, logs):
             return verdicts
         own, profile = ("skewed.py", profile[7:]) if profile.startswith("skewed ") else (script, profile)
         command = [HERE / own, *profile.split(), *options(number), "--seconds", str(seconds)]
+        if args.upgrade_from and number == 1:
+            command += ["--upgrade-from", Path(args.upgrade_from, OLD_PROGRAMS[script]).resolve()]
         log = logs / f"{Path(script).stem}-{number}.log"
         with log.open("w") as file:
             print(*command, file=file, flush=True)
@@ -95,6 +101,10 @@ def main():
     parser.add_argument("--seed", type=int, default=1, help="of the witness's faults")
     parser.add_argument("--timed", action="store_true")
     parser.add_argument("--no-build", action="store_true", help="use the programs in target/release")
+    parser.add_argument(
+        "--upgrade-from",
+        help="a directory with both programs, built on 0.5.0, on which the second rounds begin",
+    )
     args = parser.parse_args()
     os.environ["WITNESS_PROGRAM"] = program("record", not args.no_build)
     lab, logs = program("ledgers", not args.no_build), Path(tempfile.mkdtemp(prefix="soak-"))

@@ -20,7 +20,7 @@ from cluster import NODES, Cluster, between, now, order
 EVERYONE = [*NODES, "client-0", "client-1", "flood"]
 DISK, MOVES = {"wipe", "rollback", "corrupt"}, {"drain", "replace", "move", "outage"}
 ALONE = {"blackout", "full_stop", "power_cut", "cell_power_cut", "wiped_move", "kill_two", "new_rules"}
-ALONE |= {"staggered_reboot", "backlog_kill", "long_cut", "stop_takeover", "regroup"}
+ALONE |= {"staggered_reboot", "backlog_kill", "long_cut", "stop_takeover", "regroup", "lone_replica"}
 MIX = "basic,basic,basic,basic,basic,basic,timers,failures,asks,far,large,slow,rules,brakes,tangle,tokens,blinks,edges"
 MIX += ",restarts"
 # At most one fault of each of these sets is in a round. For the first two, that is the docs' fault model.
@@ -316,6 +316,23 @@ class Faults:
                 )
                 time.sleep(0.15)
             time.sleep(0.4)
+
+    def lone_replica(self, rng, _):
+        """Two replicas of a crane's shard pause just as it is stopped, so only the third can brake it."""
+        for n in rng.sample(range(6), 3):
+            first, second = rng.sample(self.seats[n][1], 2)
+            with self.c.frozen(first), self.c.frozen(second):
+                since = now()
+                self.c.send("client-0", "lone", to=[f"crane/{n}"], kind="stop", priority="safety", within=20)
+                time.sleep(0.4)
+                self.c.note(
+                    "lone_replica",
+                    since=since,
+                    to=f"hoist/{n}",
+                    leads=self.seats[n][0] not in (first, second),
+                )
+            time.sleep(1)
+            self.seats = self.c.healthy() or self.seats
 
     def lossy(self, rng, _):
         with self.c.cut(between(EVERYONE, EVERYONE), rng.choice([1, 3, 10, 20])):

@@ -91,6 +91,17 @@ class Later:
                     killed = self.gateway_killed(g.to, s.lo, answer.at + 50 * MS)
                     self.require(killed or g.before <= deadline(s) + MS, "braked_after_deadline", s, g)
 
+    def lone_trips(self):
+        """One replica brakes a machine by itself, before the other two are back."""
+        trips = grouped((g for g in self.r["signal"] if g.what == "trip"), lambda g: g.to)
+        for lone in self.r["lone_replica"]:
+            s = next(s for s in self.posted if s.by.startswith("lone@") and s.lo > lone.since)
+            handed = [g.at for g in trips[lone.to] if s.lo < g.at < lone.at and (g.send or s) is s]
+            self.require(handed, "lone_replica_never_brakes", s, lone)
+            self.spreads[f"lone_{'leader' if lone.leads else 'follower'}_ms"] += [
+                at - s.lo for at in handed[:1]
+            ]
+
     def failed_resumes(self):
         """Like `stopped_zones`, but a resume that failed for all its recipients ends no stop."""
         words = grouped(
