@@ -77,7 +77,13 @@ impl World {
     /// For the processes that start from now on.
     #[doc(hidden)]
     pub fn settings_mut(&mut self) -> &mut tidegate_proto::Settings {
-        &mut std::sync::Arc::make_mut(&mut self.setup.cluster).settings
+        &mut self.cluster_mut().settings
+    }
+
+    /// Likewise.
+    #[doc(hidden)]
+    pub fn cluster_mut(&mut self) -> &mut tidegate_proto::Cluster {
+        std::sync::Arc::make_mut(&mut self.setup.cluster)
     }
 
     /// Marks a node as retired in every node's cluster file.

@@ -18,7 +18,7 @@ OPENS, CLOSES = ("grant", "revoke") if "--permit" in sys.argv else ("resume", "s
 CRANES = [f"crane/{n}" for n in range(8)]
 ENTRIES = f'[[actors]]\ntype = "crane"\ncount = {len(CRANES)}\nequipment = true\nnode = "node-0"\n'
 ENTRIES += '[[set]]\nname = "all"\nmembers = ["crane"]\n'
-RULES = '[[synchronizer]]\nname = "lane"\nscope = ["crane"]\n' + (
+RULES = f'stops = ["{CLOSES}"]\n[[synchronizer]]\nname = "lane"\nscope = ["crane"]\n' + (
     'requires = [{ message = "drive", after = "grant", revoked_by = "revoke" }]\n'
     if "--permit" in sys.argv
     else 'interlock = [{ message = "drive", after = "stop", until = "resume" }]\n'

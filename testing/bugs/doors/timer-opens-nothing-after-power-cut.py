@@ -4,6 +4,7 @@
 crane/0 sets a `lock` timer, which permits `drive`. Nothing ever revokes that. crane/1 is sent `enter`, and sets a
 `leave` timer. Both are for 12 s, and a `not_before` of 1 s is about them. All hosts reboot. crane/1 is sent `enter`
 again, and the leader is restarted. Seconds later both timers ring on time, with no report, and both rules stay closed.
+The interlocks say `turn_order`, without which a timer that was set before a closing never opens it.
 --stop: there is no restart after the power cut. A `stop`, seconds before the `open` timer is due, keeps it closed.
 --control: the nodes are killed and started, but their hosts do not boot.
 """
@@ -26,8 +27,8 @@ window = [
 ]
 requires = [{ message = "drive", after = "lock", revoked_by = "unlock" }]
 interlock = [
-    { name = "d", message = "lift", after = "enter", until = "leave" },
-    { name = "e", message = "hoist", after = "stop", until = "open" },
+    { name = "d", message = "lift", after = "enter", until = "leave", turn_order = true },
+    { name = "e", message = "hoist", after = "stop", until = "open", turn_order = true },
 ]
 """
 CASES = [("crane/2", "hoist")] if STOP else [("crane/0", "drive"), ("crane/1", "lift")]

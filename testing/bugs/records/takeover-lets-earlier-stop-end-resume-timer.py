@@ -3,6 +3,7 @@
 
 Each crane sets a stop timer, and a resume timer that is due 5 ms later. There are so many that they run late, and
 their leader is killed meanwhile. Each resume is the later cause, so it must run, and a `drive` afterwards too.
+The rule says `turn_order`, without which a timer that was set before a closing never opens it.
 --control: nobody is killed. A try in which the leader changes all the same, as on a busy machine, is left out.
 """
 
@@ -18,7 +19,7 @@ WORK = [dict(do="spend", ms=0.05)]  # Its budget.
 RULES = """[[synchronizer]]
 name = "lane"
 scope = ["crane"]
-interlock = [{ message = "drive", after = "stop", until = "resume" }]
+interlock = [{ message = "drive", after = "stop", until = "resume", turn_order = true }]
 """
 
 

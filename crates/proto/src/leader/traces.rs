@@ -126,7 +126,7 @@ impl Traces {
         let mut failure = self.failure(inbound.priority, status);
         let delivered = failure.fate == Fate::Late;
         failure.is_stale_resume = failure.reason == Some(Reason::Superseded)
-            && rules.trips().is_resume(ActorId { shard: self.shard, slot: item.slot }, message.kind);
+            && rules.resumes(ActorId { shard: self.shard, slot: item.slot }, message.kind);
         if !delivered && self.is_folded(log, &failure) {
             return;
         }

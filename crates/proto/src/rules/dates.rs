@@ -109,6 +109,8 @@ pub(crate) enum Date {
 pub(crate) struct Forgotten {
     pub revoked: Option<ClosingTurn>,
     pub opened: Option<UpperTime>,
+    /// When the shard was upgraded from a release that dated no closings.
+    pub undated: Option<ClosingTurn>,
 }
 
 impl Date {
@@ -120,7 +122,7 @@ impl Date {
             Self::Revoked { last, .. } => (Some(ClosingTurn::by(shard, last.ended)), None),
             Self::Opened(at) => (None, Some(at.upper)),
         };
-        Some(Forgotten { revoked, opened })
+        Some(Forgotten { revoked, opened, undated: None })
     }
 
     /// The latest closing that this pair may not know of.
@@ -180,15 +182,19 @@ impl Rules {
             let Some(rule) = self.opened_by_touch(touch) else { return false };
             let blanket = rule.sees_safety.then(|| CellKey { key: UNREADABLE.clone(), ..touch.cell });
             let keys = || [&touch.cell].into_iter().chain(&blanket);
-            // Releases up to 0.5.0 dated neither closings nor decisions.
-            let is_undated = *decided == Decided::UNKNOWN;
-            let is_in_doubt = match rule.is_interlock() {
-                true => is_undated && keys().any(|key| cells.get(key).is_some_and(Cell::is_closed)),
-                false => is_undated || forgotten.revoked.is_some_and(precedes),
+            let date = |key: &CellKey, holder| cells.get(&key.date(holder)).and_then(Cell::date);
+            let holds =
+                || keys().flat_map(|key| rule.holders_freed_by(touch).map(move |holder| (key, holder)));
+            let is_undated = |(key, holder): (&CellKey, _)| {
+                let holders = cells.get(key).and_then(Cell::holders);
+                date(key, holder).is_none()
+                    && holders.is_some_and(|it| it.is_held_by(holder) || it.has_more())
             };
-            let dates = keys().flat_map(|key| rule.holders_freed_by(touch).map(|holder| key.date(holder)));
-            is_in_doubt
-                || dates.filter_map(|key| cells.get(&key)?.date()?.unknown_to(decided.pair)).any(precedes)
+            forgotten.undated.is_some_and(precedes) && (rule.is_revocable() || holds().any(is_undated))
+                || rule.is_revocable() && forgotten.revoked.is_some_and(precedes)
+                || holds()
+                    .filter_map(|(key, holder)| date(key, holder)?.unknown_to(decided.pair))
+                    .any(precedes)
         })
     }
 
@@ -218,7 +224,8 @@ impl Rules {
                     };
                     changes.extend((!holders.is_some_and(stays)).then_some(Change::Set(key, None)));
                 }
-            } else if !self.in_turn_order.contains(&rule.id) {
+            } else {
+                // Also in turn order, which an edit may end.
                 let key = touch.cell.date(&touch.holder);
                 let old = changed(cells, changes, &key).and_then(Cell::date);
                 let others = old.and_then(|old| old.unknown_to(pair));
@@ -325,5 +332,65 @@ impl Rule {
     fn holders_freed_by<'a>(&self, touch: &'a Touch) -> impl Iterator<Item = &'a str> + use<'a> {
         let is_by_sender = matches!(self.form, Form::Interlock { paired_by: Key::Sender, .. });
         [&*touch.holder].into_iter().chain(is_by_sender.then_some(NOBODY))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rules::{Pattern, Requires, RuleId};
+
+    /// Whether an opening that was decided then is stale, after a closing at 10 and an upgrade at 20.
+    fn is_stale_after_upgrade(form: Form, closer: Role, opener: Role, decided: i64) -> bool {
+        let pattern = Pattern { kind: Kind(1), to: Vec::new(), from: None, key: Key::Constant };
+        let (id, shard, patterns) =
+            (RuleId(1), ShardId(0), vec![(closer, pattern.clone()), (opener, pattern)]);
+        let (name, waits_for, keepers) = Default::default();
+        let rules = Rules::from(vec![Rule {
+            id,
+            family: id,
+            name,
+            waits_for,
+            form,
+            patterns,
+            sees_safety: false,
+            keepers,
+        }]);
+        let at = |time| Moment { upper: UpperTime(time), lower: LowerTime(time) };
+        let touch = |role| {
+            [Touch { cell: CellKey { shard, slot: 0, rule: id, key: "".into() }, role, holder: "".into() }]
+        };
+        let mut cells = Cells::default();
+        for change in rules.record(
+            &cells,
+            &touch(closer),
+            &Timing { sent: at(10), started: at(10), ended: at(10) },
+            false,
+        ) {
+            let Change::Set(key, cell) = change else { unreachable!() };
+            cells.put(key, cell);
+        }
+        let forgotten = Forgotten { undated: Some(ClosingTurn::by(shard, at(20))), ..Forgotten::default() };
+        rules.is_stale(
+            (&cells, forgotten),
+            &touch(opener),
+            &Decided::in_turn(shard, UpperTime(decided)),
+            at(30),
+        )
+    }
+
+    #[test]
+    fn a_closing_of_an_earlier_release_is_as_late_as_the_upgrade() {
+        let permit =
+            Form::Requires(Requires { at_least: Span::ZERO, within: None, sent_within: None, once: false });
+        let interlock = Form::Interlock { at_most: None, paired_by: Key::Constant };
+        for (form, closer, opener) in
+            [(permit, Role::Ends, Role::Starts), (interlock, Role::Starts, Role::Ends)]
+        {
+            assert_eq!(
+                [5, 15, 25].map(|at| is_stale_after_upgrade(form.clone(), closer, opener, at)),
+                [true, true, false]
+            );
+        }
     }
 }

@@ -230,7 +230,8 @@ impl Reading<'_> {
         self.bearing(spec, spec.a, b, Bearing::Permits).filter(move |a| {
             let revoked =
                 || self.bearing(spec, spec.c, b, Bearing::Forbids).any(|c| a.precedes(c) && c.precedes(b));
-            b.started - a.ended >= least
+            !a.opened_nothing
+                && b.started - a.ended >= least
                 && most.is_none_or(|most| b.ended - a.started <= most)
                 && sent.is_none_or(|most| b.ended - a.sent[1] <= most)
                 && !(revocable && revoked())
@@ -261,13 +262,16 @@ impl Reading<'_> {
     fn openers<'s>(&'s self, spec: &'s Spec, a: &'s Run) -> impl Iterator<Item = &'s Run> {
         let anyone = matches!(spec.shape, Shape::Interlock { anyone: true, .. });
         self.related(spec, spec.c, a)
+            .filter(|c| !c.opened_nothing)
             .filter(move |c| if anyone { self.counts(spec, c, Bearing::Permits) } else { c.actor == a.actor })
     }
 
     fn places_taken(&self, spec: &Spec, b: &Run) -> usize {
         let anyone = matches!(spec.shape, Shape::Interlock { anyone: true, .. });
-        let freeing =
-            self.related(spec, spec.c, b).filter(|c| !anyone || self.counts(spec, c, Bearing::Permits));
+        let freeing = self
+            .related(spec, spec.c, b)
+            .filter(|c| !c.opened_nothing)
+            .filter(|c| !anyone || self.counts(spec, c, Bearing::Permits));
         let mut turns: Vec<&Run> = self.bearing(spec, spec.a, b, Bearing::Forbids).chain(freeing).collect();
         turns.sort_by_key(|run| run.started);
         let mut holders = Vec::new();

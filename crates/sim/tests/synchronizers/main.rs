@@ -9,11 +9,13 @@ mod judge;
 mod machines;
 mod queues;
 mod record;
+mod restarts;
 mod restores;
 mod spec;
 mod stage;
 mod swarm;
 mod swarm_of_alarms;
+mod swarm_of_restarts;
 mod swarm_of_sets;
 mod trial;
 mod zones;
@@ -85,8 +87,10 @@ fn probed(seed: u64, roaming: bool, tally: &mut Tally) {
                 .or_default() += 1;
         }
     }
+    let told = |run: &Run| Run { opened_nothing: record.reports_lost_opening(run), ..*run };
+    let heeded: Vec<Run> = runs.iter().map(told).collect();
     for probe in probes.iter().map(|probe| locate(probe)) {
-        let before: Vec<Run> = runs.iter().filter(|run| run.started < probe[0].started).copied().collect();
+        let before: Vec<Run> = heeded.iter().filter(|run| run.started < probe[0].started).copied().collect();
         let history = History { runs: &before };
         let whole = |spec: &Spec| {
             matches!(spec.shape, Shape::Gathered { .. })

@@ -6,6 +6,8 @@ use tidegate_proto::{Kind, NodeId, Report, Span, Ticket, name_hash};
 
 use crate::stage::ACTORS;
 
+/// A fault's effects last this much longer than it does, until each shard is led from its home again.
+pub(crate) const AFTERMATH: Span = Span::secs(2);
 pub(crate) const NEVER: Span = Span(i64::MAX / 4);
 /// The note of an alarm is this plus the number of its rule.
 pub(crate) const ALARM_NOTES: u32 = 1 << 30;
@@ -72,6 +74,8 @@ pub(crate) struct Run {
     pub(crate) started: Span,
     pub(crate) ended: Span,
     pub(crate) failed: bool,
+    /// Its actor was told that it came too late to open anything. Only the check of what must be delivered heeds that.
+    pub(crate) opened_nothing: bool,
     /// Whether its actor was in each zone. The judge fills it in, where it can be sure.
     pub(crate) inside: [Option<bool>; 2],
 }
@@ -134,9 +138,21 @@ impl Record {
         self.posts.get(note as usize)
     }
 
+    pub(crate) fn reports_lost_opening(&self, run: &Run) -> bool {
+        let is_for_it = |report: &Report| {
+            report.payload.as_ref().is_some_and(|it| postcard::from_bytes(it) == Ok(run.note))
+        };
+        self.heard.iter().any(|(_, _, report)| report.ticket == Ticket::OPENING && is_for_it(report))
+    }
+
     /// The earliest time from which a post can count.
     pub(crate) fn earliest(&self, post: &Post) -> Span {
         if let Origin::Turn(id) = post.origin { post.sent - self.runs[id].head_start } else { post.sent }
+    }
+
+    /// Whether a fault lasted in this time, not counting its aftermath.
+    pub(crate) fn has_fault(&self, from: Span, to: Span) -> bool {
+        self.upsets.iter().any(|upset| upset.start <= to && from <= upset.end - AFTERMATH)
     }
 
     pub(crate) fn is_upset(&self, from: Span, to: Span) -> bool {

@@ -10,6 +10,7 @@ use crate::{
     judge::{DOUBT, History},
     located, machines,
     record::{NEVER, Run, Tally, Way, check},
+    restarts::Restarts,
     spec::{self, Shape, Spec},
     stage::{ACTORS, JOIN, LEAVE, RESUME, STOP, founds},
     trial::Trial,
@@ -201,6 +202,7 @@ fn judge(mut trial: Trial, specs: &[Spec], all: &[Spec], tally: &mut Tally) {
         check_joiners(spec, &books, tally);
     }
     books.check(tally);
+    Restarts { books: &books, all }.check(specs, tally);
     machines::check(&books, specs, tally);
 }
 
@@ -213,6 +215,6 @@ fn every_rule_holds_for_every_source_of_turns() {
     // Fewer seeds, chosen to look into a failure, need not reach every check.
     if crate::seeds().count() >= 40 {
         assert!(tally.values().all(|&count| count > 0));
-        assert_eq!(tally.len(), 25, "some check was never made, or is not counted here");
+        assert_eq!(tally.len(), 26, "some check was never made, or is not counted here");
     }
 }

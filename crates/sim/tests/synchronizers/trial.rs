@@ -12,9 +12,6 @@ use crate::{
     stage::*,
 };
 
-/// A fault's effects last this much longer than it does, until each shard is led from its home again.
-const AFTERMATH: Span = Span::secs(2);
-
 pub(crate) struct Trial {
     pub(crate) world: World,
     pub(crate) rng: Rng,
@@ -145,7 +142,7 @@ impl Trial {
         }
     }
 
-    fn upset(&mut self, lasts: Span) -> Span {
+    pub(crate) fn upset(&mut self, lasts: Span) -> Span {
         let now = self.world.now();
         self.cast.backstage().record.upsets.push(now..now + lasts + AFTERMATH);
         now + lasts

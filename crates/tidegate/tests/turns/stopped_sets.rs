@@ -31,6 +31,28 @@ fn trips(port: &mut Port, rig: u32) -> usize {
 }
 
 #[test]
+fn an_alarm_resumes_a_set_only_if_it_was_armed_after_the_stop() {
+    let rules = trip() + &watchdog("send = 'resume'").replace("100ms", "2s");
+    for yard in [YARD, EMPTY_YARD] {
+        for is_armed_first in [true, false] {
+            let mut port = Port::new(yard, &rules);
+            let arm =
+                |port: &mut Port| assert!(port.sim.deliver(port.rig(0), &Beat, patient()).is_delivered());
+            if is_armed_first {
+                arm(&mut port)
+            }
+            port.broadcast("yard", &Stop::default(), urgent());
+            port.sim.run_for(millis(100));
+            if !is_armed_first {
+                arm(&mut port)
+            }
+            port.sim.run_for(secs(3));
+            assert_eq!(port.enter(1).is_empty(), !is_armed_first, "{yard}");
+        }
+    }
+}
+
+#[test]
 fn a_resume_that_any_member_has_not_taken_leaves_the_set_stopped() {
     for rigs in [&["rig/3", "rig/4"][..], &["rig/4"]] {
         let mut port = stopped(YARD, &trip());

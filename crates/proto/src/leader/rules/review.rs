@@ -4,7 +4,7 @@ use super::{RuleGate, raise};
 use crate::{
     Span,
     leader::context::Context,
-    rules::{Cell, CellKey, Cells, Change, DATE_KEPT},
+    rules::{Cell, CellKey, Cells, Change, ClosingTurn, DATE_KEPT, Forgotten},
     state::{GuardChange, Op},
 };
 
@@ -20,6 +20,15 @@ impl RuleGate {
         let is_due = step.on_tick || is_overdue || self.has_lapsed && cx.has_log_room();
         if !is_due || self.is_catching_up && !cx.has_log_room() {
             return;
+        }
+        if self.reviewed_at.is_none() && !cx.state().added.forgotten_dates.contains_key(&None) {
+            // No leader has dated closings here yet. If any turn has run, it may have been one.
+            let has_run = cx.state().actors.values().any(|actor| actor.started || actor.latch_version > 0);
+            let dates = Forgotten {
+                undated: has_run.then(|| ClosingTurn::by(cx.shard, cx.now)),
+                ..Forgotten::default()
+            };
+            cx.log.record(Op::Guard(GuardChange::Forgotten { slot: None, dates }));
         }
         let due = cx.log.take_due_cells();
         if self.reviewed_at.is_none_or(|at| step.now - at >= OUTAGE) {
