@@ -1,6 +1,6 @@
 # rests-8: after a blackout and one more election, a stop timer ends the resume timer that was due after it
 
-Status: partly fixed
+Status: closed, as the rule
 
 Found by a test of [gate-1](gate-1.md), whose fix caused it. An unrelated change gave that test two elections after its blackout, 2 ms apart, and it failed. Three of ten moments for the power cut did the same. The resume is `Missed(Superseded)`, so the machine stays stopped.
 
@@ -15,3 +15,5 @@ Left: a takeover between the two timers. The log would have to say which closing
 Test: `overdue::a_later_leader_too_tells_a_stop_since_the_blackout_from_a_stop_timer_that_was_put_off` in `crates/tidegate/tests/turns`. The test after it is expected to fail.
 
 Cost: once a shard has had a blackout, each takeover reads its logged closings, at most 16,384.
+
+What was left is now [the rule of restarts](../restart-after-stop.md): a resume timer that was set before the stop is superseded, with or without a blackout. The tests named above are gone, and `decided::a_pause_that_is_planned_in_one_turn_does_not_end_by_itself` states the rule.
