@@ -280,4 +280,6 @@ pub enum Order {
         missing: NodeId,
         new: NodeId,
     },
+    /// Trust again what is known of the shared rule whose name has this [hash](crate::name_hash).
+    Release(u32),
 }

@@ -29,7 +29,7 @@ impl Wishes {
                     self.places[at] = new;
                 }
             }
-            Order::Drain(_) | Order::Report | Order::GoOnWithout { .. } => {}
+            Order::Drain(_) | Order::Report | Order::GoOnWithout { .. } | Order::Release(_) => {}
         }
     }
 
@@ -55,6 +55,8 @@ pub struct Seating {
     /// From a replica of a shard that cannot start: what it needs, and of whom.
     pub wait: Wait,
     pub waiting_for: Vec<NodeId>,
+    /// From a leader: the shared rules that it keeps closed, since a turn may have been lost.
+    pub rules_in_doubt: Vec<String>,
     /// The sender's key is not an operator's, so the order was ignored.
     pub forbidden: bool,
 }

@@ -43,6 +43,11 @@ pub trait Program: Send + Sync {
         BYTE_BUDGET_DEFAULT
     }
 
+    /// Whether actors of this type can come to be in any shard.
+    fn may_spawn(&self, _actor_type: ActorType) -> bool {
+        true
+    }
+
     /// The kind that a payload has, where it can be sent under another. Asked for every message.
     fn true_kind(&self, kind: Kind, _payload: &[u8]) -> Kind {
         kind

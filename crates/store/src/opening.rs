@@ -27,7 +27,9 @@ use crate::{
 /// Reading a larger planning shard would keep equipment waiting.
 const READ_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
 
-/// Notes when the file system made the equipment pool's directory. No program that copies files can keep that time.
+/// An empty file that each start makes anew.
+const STARTED_FILE: &str = "started";
+/// Notes when the file system made that file. No program that copies files can keep that time.
 const CREATED_FILE: &str = "created.txt";
 
 /// A directory that is locked and has been read. Dropping this leaves it as it was.
@@ -120,10 +122,8 @@ impl Opening {
 
         recovery::make_durable(&directories, &mut self.found)?;
         // After the shards, which have taken over the word that they are copies.
-        let created = creation_time(path);
-        if directory.read(CREATED_FILE)?.is_none_or(|noted| noted != created.as_bytes()) {
-            directory.replace(CREATED_FILE, created.as_bytes(), &[])?;
-        }
+        directory.replace(STARTED_FILE, &[], &[])?;
+        directory.replace(CREATED_FILE, creation_time(path).as_bytes(), &[])?;
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());
         }
@@ -140,7 +140,7 @@ impl Opening {
 
 /// In nanoseconds since 1970. Empty where the file system keeps no such time.
 fn creation_time(path: &Path) -> String {
-    let created = fs::metadata(path.join(name_of(Pool::Equipment))).and_then(|it| it.created());
+    let created = fs::metadata(path.join(STARTED_FILE)).and_then(|it| it.created());
     let since = created.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     since.map_or_else(String::new, |since| format!("{}\n", since.as_nanos()))
 }

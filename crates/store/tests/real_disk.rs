@@ -371,25 +371,35 @@ fn a_directory_of_another_cluster_with_the_same_names_is_refused() {
 
 #[test]
 fn a_directory_that_is_copied_back_says_so_in_each_shard() {
-    let scratch = tempfile::tempdir().unwrap();
-    let [path, backup, aside] = ["node", "backup", "aside"].map(|name| scratch.path().join(name));
     // An epoch and three seats.
     let meta = tidegate_proto::Blob::from(vec![1, 0, 1, 2, 0, 0, 0]);
-    let mut node = Node::open(&path, None);
-    node.store.write(CRANES, Pool::Equipment, 1, Lane::Safety, Write::Meta(meta.clone()));
-    node.store.submit();
-    node.next_event();
-    node.close();
-    // Creation times move in steps of a few milliseconds.
-    std::thread::sleep(Duration::from_millis(50));
-    assert!(std::process::Command::new("cp").arg("-a").args([&path, &backup]).status().unwrap().success());
-    fs::rename(&path, &aside).unwrap();
-    assert_eq!(Node::open(&aside, None).found[0].meta, meta);
-    fs::rename(&backup, &path).unwrap();
     let marked = tidegate_proto::replication::mark_copy(&meta);
     assert_ne!(marked, meta);
-    for _ in 0..2 {
-        assert_eq!(Node::open(&path, None).found[0].meta, marked);
+    for (restore, expected) in [
+        ("mv node moved && mv moved node", &meta),
+        ("rm -r node && mv backup node", &marked),
+        ("cp -a backup/. node", &marked),
+        ("echo restored > node/created.txt", &marked),
+    ] {
+        let scratch = tempfile::tempdir().unwrap();
+        let path = scratch.path().join("node");
+        let shell = |line| {
+            // Creation times move in steps of a few milliseconds.
+            std::thread::sleep(Duration::from_millis(50));
+            let status = std::process::Command::new("sh").args(["-c", line]).current_dir(&scratch).status();
+            assert!(status.unwrap().success());
+        };
+        let mut node = Node::open(&path, None);
+        node.store.write(CRANES, Pool::Equipment, 1, Lane::Safety, Write::Meta(meta.clone()));
+        node.store.submit();
+        node.next_event();
+        node.close();
+        shell("cp -a node backup");
+        assert_eq!(Node::open(&path, None).found[0].meta, meta);
+        shell(restore);
+        for _ in 0..2 {
+            assert_eq!(&Node::open(&path, None).found[0].meta, expected, "{restore}");
+        }
     }
 }
 

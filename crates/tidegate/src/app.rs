@@ -134,6 +134,13 @@ impl App {
             build: self.build(),
             manifest,
             handlers,
+            spawnable: self
+                .catalogue
+                .actors
+                .iter()
+                .filter(|it| it.spawnable)
+                .map(|it| ActorType(name_hash(it.name)))
+                .collect(),
             kinds: self.catalogue.kinds.iter().map(|info| (info.kind(), info.clone())).collect(),
             world: Arc::new(World {
                 directory: layout.directory().clone(),
@@ -199,6 +206,7 @@ struct Bound {
     manifest: Manifest,
     handlers: FxHashMap<(ActorType, Kind), (HandlerSpec, usize)>,
     kinds: FxHashMap<Kind, KindInfo>,
+    spawnable: Vec<ActorType>,
     world: Arc<World>,
 }
 
@@ -238,6 +246,10 @@ impl Program for Bound {
 
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec> {
         self.handlers.get(&(actor_type, kind)).map(|&(spec, _)| spec)
+    }
+
+    fn may_spawn(&self, actor_type: ActorType) -> bool {
+        self.spawnable.contains(&actor_type)
     }
 
     fn byte_budget(&self, actor_type: ActorType, kind: Kind) -> usize {

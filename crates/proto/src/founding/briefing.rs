@@ -1,12 +1,14 @@
 //! Before a node takes part in a shard's first start, other nodes *brief* it on the cluster's past.
 //!
 //! A zone whose disks are all empty looks new to itself. So each node has *informants* in other zones. It tells them
-//! which of its zone's shards have run, and asks them the same whenever it starts.
+//! which of its zone's shards have run, and asks them the same whenever it starts. A briefing also carries the shared
+//! interlocks that hold more than the rules file says, of which an appended shard could not know otherwise.
 //!
 //! # Why it is safe
 //!
 //! Until a node knows that a shard has run, it hears that shard's other replicas only once they and its informants have
-//! briefed it. So no replica votes in a first start that one of those could have told it was none.
+//! briefed it. So no replica votes in a first start that one of those could have told it was none, and each has
+//! those interlocks before it can lead.
 //!
 //! A zone must be able to start before the others exist, and cannot tell those from zones that are down. So an informant
 //! that stays silent is waited for only briefly. It is asked until it answers.
@@ -18,6 +20,8 @@ use crate::{
     host::Owner,
     net::frame::{Briefing, Frame, Replicate},
     register::Register,
+    rules::{Page, RuleId},
+    shard::Shard,
 };
 
 /// The informants are the first three nodes of each of this many other zones.
@@ -35,6 +39,10 @@ pub(crate) struct Briefings {
     heard: BTreeMap<NodeId, Register>,
     /// The last frame of each replica that was not admitted, so that no start waits for it to be repeated.
     held: Vec<(NodeId, Replicate)>,
+    /// What this node's shards hold beyond the file.
+    own: BTreeMap<RuleId, Page>,
+    /// Those and others' bequests, each with the shards here that are known to have it.
+    bequests: Vec<(Page, BTreeSet<ShardId>)>,
     patient_until: Instant,
     ask_at: Instant,
 }
@@ -46,6 +54,8 @@ impl Briefings {
             near: cluster.shards_near(me).collect(),
             heard: BTreeMap::new(),
             held: Vec::new(),
+            own: BTreeMap::new(),
+            bequests: Vec::new(),
             patient_until: now + PATIENCE,
             ask_at: now,
         }
@@ -59,7 +69,7 @@ impl Briefings {
         }
         let is_heard = |node: &NodeId| self.heard.contains_key(node);
         if !is_heard(&from) {
-            brief(host, from, true);
+            self.ask(host, from);
         } else if host.net.now() >= self.patient_until || self.informants.iter().all(is_heard) {
             return true;
         }
@@ -79,40 +89,91 @@ impl Briefings {
         self.heard.remove(&node);
         self.held.retain(|(from, _)| *from != node);
         if self.informants.contains(&node) || self.near.iter().any(|&shard| !host.has_run(shard)) {
-            brief(host, node, true);
+            self.ask(host, node);
         }
     }
 
-    pub(crate) fn hear(&mut self, host: &mut Owner, from: NodeId, Briefing { has_run, asks }: &Briefing) {
+    pub(crate) fn hear(
+        &mut self,
+        host: &mut Owner,
+        from: NodeId,
+        Briefing { has_run, tells, asks }: &Briefing,
+    ) {
         host.register_mut().merge(has_run);
-        self.heard.entry(from).or_default().merge(has_run);
-        if *asks {
-            brief(host, from, false);
+        let mut next = None;
+        if let Some((page, is_last)) = tells {
+            page.iter().for_each(|page| self.inherit(page));
+            match page.as_ref().filter(|_| !is_last) {
+                Some(page) => next = Some(RuleId(page.rule.id.0.saturating_add(1))),
+                None => self.heard.entry(from).or_default().merge(has_run),
+            }
+        }
+        if asks.or(next).is_some() {
+            self.brief(host, from, *asks, next);
+        }
+    }
+
+    /// Call it when a shard has been read from the disk, before any other node is briefed.
+    pub(crate) fn gather(&mut self, host: &Owner, shards: &[Shard]) {
+        let mut pages = Vec::from_iter(shards.iter().flat_map(|shard| shard.bequests(host.rules())));
+        pages.iter().for_each(|page| self.inherit(page));
+        // Of two pages for one rule, the longer is passed on.
+        pages.sort_by_key(|page| page.rule.patterns.len() + page.lingering.len());
+        self.own = pages.into_iter().map(|page| (page.rule.id, page)).collect();
+    }
+
+    fn inherit(&mut self, page: &Page) {
+        if !self.bequests.iter().any(|(known, _)| known == page) {
+            self.bequests.push((page.clone(), BTreeSet::new()));
+        }
+    }
+
+    /// Call it before the shards work, so that a new leader runs no turn without them.
+    #[inline]
+    pub(crate) fn hand_down(&mut self, host: &mut Owner, shards: &mut [Shard]) {
+        for (page, heirs) in &mut self.bequests {
+            for shard in shards.iter_mut() {
+                if !heirs.contains(&shard.id) && shard.adopt(host, page) {
+                    heirs.insert(shard.id);
+                }
+            }
         }
     }
 
     /// Call it on each tick.
-    pub(crate) fn tend(&mut self, host: &mut Owner) {
+    pub(crate) fn tend(&mut self, host: &mut Owner, shards: &[Shard]) {
         let now = host.net.now();
         if now < self.ask_at {
             return;
         }
+        self.own.retain(|&id, _| {
+            shards.iter().any(|it| it.bequests(host.rules()).iter().any(|it| it.rule.id == id))
+        });
         let is_starting = self.near.iter().any(|&shard| !host.has_run(shard));
         self.informants.retain(|node| !host.net.cluster.retired.contains(node));
         let knows_all = |known: &Register| self.near.iter().all(|&it| known.has_run(it) || !host.has_run(it));
         let is_behind = |node: &NodeId| !self.heard.get(node).is_some_and(knows_all);
         for node in Vec::from_iter(self.informants.iter().copied().filter(is_behind)) {
-            brief(host, node, true);
+            self.ask(host, node);
             host.net.doubt(node);
         }
         self.ask_at = now + if is_starting { ASK_EVERY } else { ASK_LATER_EVERY };
     }
-}
 
-fn brief(host: &mut Owner, node: NodeId, asks: bool) {
-    let briefing = Box::new(Briefing { has_run: host.register_mut().bits().into(), asks });
-    let net = &mut host.net;
-    net.send(Peer::Node(node), net.step.at_once(Lane::Prompt), Frame::Briefing(briefing));
+    fn ask(&self, host: &mut Owner, node: NodeId) {
+        self.brief(host, node, Some(RuleId(0)), Some(RuleId(0)));
+    }
+
+    /// Tells of its own rules from `tells` on. One page goes at a time, since each may fill a frame.
+    fn brief(&self, host: &mut Owner, node: NodeId, tells: Option<RuleId>, asks: Option<RuleId>) {
+        let tells = tells.map(|first| {
+            let mut pages = self.own.range(first..).map(|(_, page)| page);
+            (pages.next().cloned(), pages.next().is_none())
+        });
+        let briefing = Box::new(Briefing { has_run: host.register_mut().bits().into(), tells, asks });
+        let net = &mut host.net;
+        net.send(Peer::Node(node), net.step.at_once(Lane::Prompt), Frame::Briefing(briefing));
+    }
 }
 
 fn informants(me: NodeId, cluster: &Cluster) -> Vec<NodeId> {

@@ -41,6 +41,11 @@ impl Shard {
                     barred: self.barred(host),
                     wait,
                     waiting_for,
+                    rules_in_doubt: self
+                        .leader
+                        .iter()
+                        .flat_map(|it| it.router.rules_in_doubt(&self.state))
+                        .collect(),
                     forbidden: !operator,
                 };
                 host.net.send_route(from, self.id);
@@ -103,6 +108,11 @@ impl Shard {
         let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);
         match order {
             Order::Drain(node) if node.0 as usize >= host.net.cluster.nodes.len() => {}
+            Order::Release(name) => {
+                if self.lead(host).is_some_and(|(router, ref mut cx)| router.release_rule(cx, name)) {
+                    self.record(host, record);
+                }
+            }
             Order::GoOnWithout { missing, .. } if self.replica.waive(missing) => {}
             Order::MoveTo(new) | Order::Replace { new, .. } | Order::GoOnWithout { new, .. }
                 if !is_near(new) => {}

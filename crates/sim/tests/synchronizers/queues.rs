@@ -41,6 +41,8 @@ fn a_longer_queue_for_a_key_takes_no_more_renewals() {
 #[test]
 fn a_long_queue_keeps_its_order_and_lets_the_opening_pass() {
     let mut trial = closed_key();
+    // Its order is that of arrival at the keeper, and one tick's claims can take two packets.
+    trial.world.end_jitter();
     let notes = queue_up(&mut trial, 0..2_000);
     trial.world.run_for(Span::secs(1));
     assert_eq!(trial.attempt(1, "C", 0), None);

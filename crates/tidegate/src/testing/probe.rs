@@ -61,6 +61,10 @@ impl Program for Probe {
         self.program.show(kind, payload)
     }
 
+    fn may_spawn(&self, actor_type: ActorType) -> bool {
+        self.program.may_spawn(actor_type)
+    }
+
     fn true_kind(&self, kind: Kind, payload: &[u8]) -> Kind {
         self.program.true_kind(kind, payload)
     }

@@ -1,6 +1,6 @@
 //! The side of a shard whose messages need passes.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
@@ -175,6 +175,8 @@ impl Claims {
         for pass in claim.passes {
             let touches =
                 claim.keepers.iter().filter(|(keeper, _)| *keeper == pass.shard).flat_map(|it| &it.1);
+            let rules = BTreeSet::from_iter(touches.clone().map(Touch::rule));
+            out.push(Action::Count(pass, rules.into_iter().collect()));
             self.spent.insert(pass, touches.map(|touch| touch.cell.fingerprint()).collect());
             out.extend([Action::Use(pass, Some(timing)), self.give_back(pass, Some(timing))]);
         }

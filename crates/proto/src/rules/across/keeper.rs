@@ -29,6 +29,9 @@ const FRONT: u64 = 0;
 /// The logged passes that are out.
 pub(crate) type Loans = FxHashMap<Serial, Box<Loan>>;
 
+/// Whether a claim of this shard must wait although its cells are free, and what it is to be told meanwhile.
+type Bar<'a> = dyn Fn(ShardId, &[Touch]) -> Option<Option<Reason>> + 'a;
+
 /// What a keeper has in its log, and the rules that it keeps.
 #[derive(Clone, Copy)]
 pub(crate) struct Kept<'a> {
@@ -83,6 +86,10 @@ fn tell(shard: ShardId, word: ToClaimant) -> Action {
 }
 
 impl Loan {
+    pub(crate) fn borrower(&self) -> ShardId {
+        self.claim.shard
+    }
+
     pub(crate) fn cells(&self) -> impl Iterator<Item = &CellKey> {
         cells_of(&self.touches)
     }
@@ -241,7 +248,7 @@ impl Keeper {
                         let opened = rules.may_open(cells, &loan.touches, present.ours);
                         changes.extend(opened.map(|cell| date_opening(cell, timing.ended)));
                     }
-                    out.push(Action::TakeBack(pass, changes));
+                    out.push(Action::TakeBack(pass, used.map(|_| from), changes));
                     for cell in cells_of(&loan.touches) {
                         self.lent.remove(cell);
                         self.stirred.insert(cell.clone(), FRONT);
@@ -269,7 +276,7 @@ impl Keeper {
     }
 
     /// Moves the queues that can move, each by a slice. Every earlier action must have been applied to `cells`.
-    pub(crate) fn serve(&mut self, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) {
+    pub(crate) fn serve(&mut self, kept: Kept<'_>, bar: &Bar<'_>, now: Moment, out: &mut Vec<Action>) {
         let mut stirred: Vec<_> = std::mem::take(&mut self.stirred).into_iter().collect();
         // A claim that has waited for several cells goes before a newcomer to one of them.
         stirred.sort_by_key(|&(_, from)| from);
@@ -291,15 +298,26 @@ impl Keeper {
                 }
                 // The return of the pass stirs it again.
                 _ if self.lent.contains(&cell) => continue,
-                _ => _ = slice.into_iter().any(|claim| self.lend(claim, kept, now, out)),
+                _ => _ = slice.into_iter().any(|claim| self.lend(claim, kept, bar, now, out)),
             }
             self.stirred.extend(next.map(|ticket| (cell, ticket)));
         }
     }
 
-    fn lend(&mut self, claim: Serial, kept: Kept<'_>, now: Moment, out: &mut Vec<Action>) -> bool {
+    fn lend(
+        &mut self,
+        claim: Serial,
+        kept: Kept<'_>,
+        bar: &Bar<'_>,
+        now: Moment,
+        out: &mut Vec<Action>,
+    ) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
+        if let Some(reason) = bar(claim.shard, &waiter.touches) {
+            reason.into_iter().for_each(|reason| self.hold(claim, LowerTime::NEVER, &reason, out));
+            return false;
+        }
         let (dates, pair) = ((kept.cells, kept.forgotten), waiter.decided.pair);
         if kept.rules.is_stale(dates, &waiter.touches, &waiter.decided, now) {
             self.remove(claim);

@@ -15,7 +15,7 @@ mod recalls;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
-use super::{Change, Decided, OVERHEAD, Poll, Timing, Touch};
+use super::{Change, Decided, OVERHEAD, Poll, RuleId, Timing, Touch};
 use crate::{ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime};
 
 pub(crate) use self::{
@@ -51,6 +51,25 @@ pub(crate) enum RuleMessage {
     ToClaimant(ToClaimant),
     Poll(Poll),
     Recall(Recall),
+    Recount(RuleId, Recount),
+}
+
+/// How a keeper and a claimant compare their sums of the passes that were used for one rule.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Recount {
+    /// From a claimant that may have lost turns.
+    Offer,
+    Ask {
+        taken: u64,
+    },
+    Answer {
+        asked_in: Term,
+        taken: u64,
+        used: u64,
+    },
+    Done {
+        answered_in: Term,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,8 +162,10 @@ pub(crate) enum Action {
     /// Say it once all that has been logged so far is committed.
     Vouch(ShardId, RuleMessage),
     Lend(Serial, Box<Loan>),
-    /// The end of a loan and what its turn did to the cells, which count together or not at all.
-    TakeBack(Serial, Vec<Change>),
+    /// The end of a loan, the shard that used it, and what that turn did to the cells. They count together or not at all.
+    TakeBack(Serial, Option<ShardId>, Vec<Change>),
+    /// Add a pass that is being used to the sums of these rules.
+    Count(Serial, Vec<RuleId>),
     Use(Serial, Option<Timing>),
     /// Vouch for the return of a pass, with its turn's times if it was used, and then its cells unless an earlier leader used it.
     Return(Serial, Option<Timing>, Option<Vec<u64>>),

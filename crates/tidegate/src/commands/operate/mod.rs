@@ -1,4 +1,4 @@
-//! The commands that move shards. Each repeats its orders until the shards' answers show their effect.
+//! The commands that move shards, or have them go on. Each repeats its orders until the shards' answers show their effect.
 
 mod operator;
 
@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use clap::{Args, Subcommand};
 use miette::{IntoDiagnostic, ensure};
-use tidegate_proto::{NodeId, Order, Seating, ShardId, Wait};
+use tidegate_proto::{NodeId, Order, Seating, ShardId, Wait, name_hash};
 
 use self::operator::{Operator, OperatorOptions};
 use super::say;
@@ -23,6 +23,8 @@ pub enum Operate {
     Move(Move),
     /// Restart shards that wait for a node, or for its data, that is gone for good. This can lose data
     GoOnWithout(GoOnWithout),
+    /// Reopen a shared rule that is closed because turns may have been lost. Check first who holds it
+    Release(Release),
 }
 
 #[derive(Debug, Args)]
@@ -62,6 +64,14 @@ pub struct GoOnWithout {
     accept_loss: bool,
 }
 
+#[derive(Debug, Args)]
+pub struct Release {
+    /// As `status` names it, such as lane/interlock
+    rule: String,
+    #[command(flatten)]
+    options: OperatorOptions,
+}
+
 impl Operate {
     pub(super) fn run(self) -> miette::Result<()> {
         match self {
@@ -70,6 +80,7 @@ impl Operate {
             Self::Replace(command) => command.run(),
             Self::Move(command) => command.run(),
             Self::GoOnWithout(command) => command.run(),
+            Self::Release(command) => command.run(),
         }
     }
 }
@@ -164,6 +175,30 @@ impl Move {
             self.actor
         );
         say!("{} runs on {}", self.actor, self.to);
+        Ok(())
+    }
+}
+
+impl Release {
+    fn run(self) -> miette::Result<()> {
+        let (mut operator, rule) = (self.options.connect()?, &self.rule);
+        let mut shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
+        operator.survey(&shards)?;
+        let in_doubt = |shard| operator.seating(shard).into_iter().flat_map(|it| &it.rules_in_doubt);
+        let all = BTreeSet::from_iter(shards.iter().flat_map(|&shard| in_doubt(shard)).map(String::as_str));
+        ensure!(
+            all.contains(&**rule),
+            help = match all.is_empty() {
+                true => "no keeper that answers has a rule in doubt".into(),
+                false => format!("these are: {}", Vec::from_iter(all).join(", ")),
+            },
+            "{rule} is not in doubt"
+        );
+        shards.retain(|&shard| in_doubt(shard).any(|it| it == rule));
+        let done =
+            |_, seating: &Seating| !seating.rules_in_doubt.contains(rule) && seating.in_step.len() >= 2;
+        operator.insist(&shards, |_| vec![Order::Release(name_hash(rule))], done)?;
+        say!("{rule} goes on with the holders that its keepers know");
         Ok(())
     }
 }
