@@ -41,7 +41,7 @@ def test() -> bool:
     if not CONTROL and "drive" not in gateway.since(began):
         named = {it["trouble"].split("`")[-2] for it in status["shards"] if it["trouble"]}
         need(len(named) == 1, f"status names {named}")
-        say(c.run(*named.pop().split(), "--accept-loss", check=True).stdout)
+        say(c.run(*named.pop().split(), check=True).stdout)
         b.do("rig/2", "drive 500", within=5000)
         sleep(2)
         say("after the order:", gateway.show(began))

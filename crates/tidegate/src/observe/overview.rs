@@ -332,7 +332,7 @@ pub(super) fn shard_view(
         _ if let (Some(stuck), Some(first)) = (stuck, waiting_for.first()) => Some(match stuck.wait {
             Wait::Data => format!(
                 "stopped: its data is missing on {all}; restart them with their disks, or if those are gone for \
-                 good see `go-on-without {first}`"
+                 good run `go-on-without {first} --accept-loss`"
             ),
             Wait::History => format!(
                 "stopped: its history is in doubt on {all}, as after a restore; see `go-on-without` for the \
