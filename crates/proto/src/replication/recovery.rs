@@ -174,7 +174,8 @@ impl Replica {
     /// committed entries. True if it did.
     pub fn waive(&mut self, node: NodeId) -> bool {
         let (wait, nodes) = self.waiting_for();
-        let is_own = node == self.me && wait != Wait::Data;
+        // An order that names a blank replica gives up its data, and not its side.
+        let is_own = node == self.me && !(wait == Wait::Data && nodes.contains(&node));
         let rival =
             if wait == Wait::History && nodes.contains(&node) { nodes.clone() } else { self.rival_fellows() };
         if is_own && self.give_way_to_any(&rival) {
@@ -425,6 +426,28 @@ impl Replica {
                 self.lead(interregnum);
             }
             _ => {}
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{StoredShard, replication::Seats};
+
+    #[test]
+    fn a_replica_that_waits_for_the_data_of_others_still_gives_up_its_history_on_an_order() {
+        let (first, spare) = ([0, 1, 2].map(NodeId), NodeId(4));
+        let moved = Seats::first(first).swap(first[1], spare).unwrap();
+        for (blank, seats) in [(first[0], Seats::first(first)), (first[2], moved)] {
+            let [restored, mut astray] =
+                [1, 2].map(|at| Replica::new(first[at], first, &StoredShard::default()));
+            astray.learn_seats(moved);
+            astray.rivals.claims.insert(first[1], restored.claim());
+            astray.impasse.blanks = vec![blank, spare];
+            assert_eq!(astray.waiting_for().0, Wait::Data);
+            assert!(astray.waive(first[2]));
+            assert_eq!(astray.seats(), seats);
         }
     }
 }

@@ -442,6 +442,9 @@ impl Step<'_> {
                 if_possible(self.acknowledge(id, false))?;
             }
             if round >= RECOVERY_ROUNDS / 2 && !sides.is_empty() {
+                // Every lost replica probes on a timer. Until it does, one of another history waits as it last did.
+                let astray = Vec::from_iter(self.ids().filter(|&id| self.has_abandoned_seats(id)));
+                astray.into_iter().try_for_each(|id| if_possible(self.probe(id)))?;
                 self.choose_history(&sides)?;
             }
             let latest = self.latest_seats().1;
