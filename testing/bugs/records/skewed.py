@@ -46,6 +46,22 @@ class World(ledgers.World):
         self.ready()
         self.faults.append(("skewed", 0, since, now()))
         time.sleep(5)
+        self.release()
+
+    def release(self):
+        """As the manual says: empty the lanes, and then reopen an interlock whose holders are in doubt."""
+        status = subprocess.run([self.lab, "status", "--json"], cwd=self.dir, capture_output=True, text=True)
+        if "interlock_in_doubt" not in status.stdout:
+            return
+        post = self.sender()
+        for number, key in enumerate(self.mix["keys"] * 8, 1 << 27):
+            request = dict(to="crane/0", kind="leave", message=dict(id=number, key=key), within_ms=3000)
+            fields = dict(do="send", id=number, to=["crane/0"], kinds=["leave"], release=0, key=key)
+            self.sends.append(sent := post(request, within=3000, **fields))
+            while not sent["results"]:
+                time.sleep(0.01)
+        self.command("release", "all/interlock")
+        self.faults.append(("release", 0, now(), now()))
 
 
 def times(it):
@@ -62,12 +78,16 @@ class Judge(ledgers.Judge):
         first = min(times(evidence), default=0)
         # The first messages on each stream to a newer shard are refused so, whenever they come.
         holds = holds or name == "odd_reason" and evidence[-1] == "Refused(Restored)"
-        # A gathered group that is half done shifts the pairing of all later ones.
-        if name == "node_died" or first > restored and name != "gathered_apart":
+        if name == "needless_doubt":
+            holds = holds or first < max(
+                (it[3] for it in self.record["faults"] if it[0] == "release"), default=0
+            )
+        if name == "node_died" or first > restored:
             super().need(name, holds, *evidence)
 
     def rules(self):
         super().rules()
+        print("released:", any(it[0] == "release" for it in self.record["faults"]))
         # No actor, and no key of a shared rule, may be stuck.
         sent = {}
         for a in (a for a in self.record["sends"] if a["do"] == "send" and a["within"] >= 300):

@@ -201,6 +201,7 @@ class Judge:
                         r"\((NoSuch|NoHandler|Restored|Forbidden|InvalidGroup|TooLarge|NotA)", word
                     )
                     self.need("odd_reason", not odd, a, word)
+                    self.need("needless_doubt", "in doubt" not in word and "been lost" not in word, a, word)
         for line in lines.values():
             # Sends are numbered by the start of their turns.
             line.sort(key=lambda it: it[0])
@@ -460,7 +461,8 @@ class Judge:
         for key in {key for _, key in sides}:
             hoists, opens, passes = (sides[kind, key] for kind in ("hoist", "open", "pass"))
             self.need("gathered_torn", len(hoists) % 2 == 0 and len(opens) == len(passes), key)
-            for a, b in [*zip(hoists[::2], hoists[1::2]), *zip(opens, passes)]:
+            # From the last, since a restore may have left an earlier group half done.
+            for a, b in [*zip(hoists[-2::-2], hoists[::-2]), *zip(opens[::-1], passes[::-1])]:
                 self.need("gathered_apart", b["t1"] - a["s"][1] <= 100 * MS, a, b)
                 self.need("gathered_unordered", a["kind"] == "hoist" or a["t1"] <= b["s"][1], a, b)
 

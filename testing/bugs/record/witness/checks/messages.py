@@ -237,6 +237,7 @@ class Messages:
     def reason(self, s, r):
         """A reason is part of the answer, and must be true too."""
         self.figures[f"why_{r.why}"] += 1
+        self.require("in doubt" not in r.text and "may have been lost" not in r.text, "needless_doubt", s, r)
         if "the handler failed" in r.text:
             # One that records hundreds of timers on a budget of 60 µs does overrun by itself.
             is_long = lambda t: self.deeds[t.run] > 500 and t.t1 - t.lo > 2 * MS
