@@ -38,6 +38,9 @@ Real processes, on a shared machine at a load average of 50 to 90 on 32 cores. T
 | SIGKILL, without waiting | | 0.33 s, 109 of 1,872 |
 
 Each is one run. In the last, all three replicas of a shard are down together, and stops were unconfirmed for longer,
-0.40 s. The two mechanisms were not measured apart. The simulator has no sessions of this kind, so it has only the wait.
+0.40 s. The two mechanisms were not measured apart.
+
+At first I left the simulator without the recall, and the swarm promptly found a deaf gateway after a planned stop of a
+whole zone, in seed 88000713. It now models the list, and loses that with the power or the disk.
 
 Left: three replicas that restart together, none with its list, wait for the gateway's round as before.

@@ -30,6 +30,7 @@ impl World {
         let (now, uptime) = (self.now(), up_to(&mut self.rng, Span::secs(7200)));
         self.machine(node).oscillator.set(now, Instant(uptime.0));
         self.machine(node).boots += 1;
+        self.machine(node).lose_client_list();
     }
 
     /// Starts the node from its disk, unless it is running.
@@ -247,6 +248,7 @@ impl World {
     pub fn replace_disk(&mut self, node: NodeId, image: DiskImage) {
         self.kill(Peer::Node(node));
         self.machine(node).disk.synced = image;
+        self.machine(node).lose_client_list();
     }
 
     /// The clock runs this many millionths fast; with `None`, at its own rate again.

@@ -1,6 +1,6 @@
 //! A link layer that keeps the duties stated on [`Transmit`](tidegate_proto::Transmit), and no others.
 //!
-//! It does not retransmit, filter duplicates, keep order or tell anyone that a peer has restarted.
+//! It does not retransmit, filter duplicates or keep order, and tells only clients that a node has restarted.
 
 use std::collections::BTreeMap;
 
@@ -36,6 +36,8 @@ pub(crate) enum Body {
     Hello,
     Welcome,
     Confirm,
+    /// From a node that has restarted, to a client of an earlier run.
+    Unknown,
     Envelope(Vec<u8>),
 }
 
@@ -44,6 +46,7 @@ impl Packet {
         match &self.body {
             Body::Envelope(bytes) => bytes.len(),
             Body::Hello | Body::Welcome | Body::Confirm => 100,
+            Body::Unknown => 5,
         }
     }
 }
@@ -98,6 +101,11 @@ impl Links {
                 link.welcomed = link.welcomed.max(Some(packet.from_run));
                 verdict.answer = Some(Body::Welcome);
             }
+            Body::Unknown if link.newest < packet.from_run => {
+                link.hello_sent = Some(now);
+                verdict.answer = Some(Body::Hello);
+            }
+            Body::Unknown => return verdict,
             Body::Welcome => {
                 verdict.begins_session = link.hello_sent.take().is_some();
                 verdict.answer = verdict.begins_session.then_some(Body::Confirm);

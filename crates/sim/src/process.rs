@@ -187,10 +187,16 @@ pub(crate) struct Machine {
     pub(crate) workers_starved_until: Span,
     pub(crate) trap: Option<Trap>,
     pub(crate) run: Run,
+    /// The first run whose clients are on its disk. The list is never synced.
+    pub(crate) lists_clients_since: u32,
     pub(crate) process: Option<Process>,
 }
 
 impl Machine {
+    pub(crate) fn lose_client_list(&mut self) {
+        self.lists_clients_since = self.run.count + 1;
+    }
+
     pub(crate) fn new(peer: Peer, grant: Grant, oscillator: Oscillator) -> Self {
         Self {
             peer,
@@ -203,6 +209,7 @@ impl Machine {
             workers_starved_until: Span::ZERO,
             trap: None,
             run: Run::default(),
+            lists_clients_since: 1,
             process: None,
         }
     }

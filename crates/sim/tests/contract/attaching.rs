@@ -305,3 +305,36 @@ fn a_node_that_has_just_got_a_seat_passes_trips_on() {
         });
     }
 }
+
+#[test]
+fn stops_reach_an_idle_gateway_as_soon_as_its_three_replicas_are_back() {
+    for moment in (0..1_000).step_by(250) {
+        at_quay(1, true, |quay| {
+            quay.lab.run_for(ms(moment));
+            (0..3).for_each(|number| quay.lab.kill(node(number)));
+            (0..3).for_each(|number| quay.lab.restart(NodeId(number)));
+            quay.lab.run_for(ms(20));
+            let sent = quay.lab.now();
+            quay.press(STOP);
+            quay.lab.run_for(ms(20));
+            assert!(quay.braked_after(sent).is_some(), "at {moment} ms");
+        });
+    }
+}
+
+#[test]
+fn a_gateway_finds_replicas_that_have_lost_their_lists_of_clients_within_a_round() {
+    for moment in (0..1_000).step_by(250) {
+        at_quay(1, true, |quay| {
+            quay.lab.run_for(ms(moment));
+            let at = quay.lab.now();
+            (0..3).for_each(|number| quay.lab.cut_power(NodeId(number)));
+            (0..3).for_each(|number| quay.lab.restart(NodeId(number)));
+            for _ in 0..23 {
+                quay.press(STOP);
+                quay.lab.run_for(ms(50));
+            }
+            assert!(quay.braked_after(at).is_some_and(|took| took <= ms(1_100)), "at {moment} ms");
+        });
+    }
+}
