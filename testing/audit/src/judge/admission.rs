@@ -2,19 +2,19 @@
 
 use super::gateways::Tenure;
 use super::history::{Delivery, History, Message, Origin, delivery, lost_between};
+use super::restarts::is_crossed;
 use super::{Check, Verdict};
 use crate::clock::{MS, Stamp};
 use crate::order::{Party, Verb};
 use crate::record::{Event, Run, Sign, Word};
 use crate::site::has_trip;
 use std::collections::{HashMap, HashSet};
+use tidegate::Priority;
 
 /// A worker's plan has an eighth to spare, so a loss of less than that of a window makes nothing miss.
 const SPARE: i64 = 8;
 pub(super) const EXCUSED: &str =
     "accepted sends that missed, excused since a node on their way was not running";
-/// Allowed for the clocks' doubt about whether a resume was sent after a stop.
-const DOUBT: i64 = 250 * MS;
 
 pub(super) fn check(history: &History, processes: &[Vec<Event>], verdict: &mut Verdict) {
     supersession(history, verdict);
@@ -81,15 +81,11 @@ fn no_accepted_message_misses(
     }
 }
 
-/// A message gives way only to a later safety message of its own sender, and a resume to a stop.
+/// A message gives way only to a later safety message of its own sender, and an opening to a closing.
 fn supersession(history: &History, verdict: &mut Verdict) {
-    let sender = |message: &Message| match message.origin {
-        Origin::Actor { actor, .. } => Origin::Actor { actor, safety: false },
-        client => client,
-    };
     let mut stops: HashMap<(Origin, Party), Vec<(Stamp, Stamp)>> = HashMap::new();
     for stop in history.messages.iter().filter(|message| message.order.verb.is_safety()) {
-        stops.entry((sender(stop), stop.to)).or_default().push(stop.sent);
+        stops.entry((stop.origin.sender(), stop.to)).or_default().push(stop.sent);
     }
     let superseded = Word::Missed("Superseded".into());
     for send in history.messages.chunk_by(|a, b| a.order.id == b.order.id) {
@@ -102,8 +98,11 @@ fn supersession(history: &History, verdict: &mut Verdict) {
             let mut members =
                 send.iter().filter(|member| member.to == message.to || !member.shape.is_broadcast());
             let displaced = !message.to.is_endpoint()
+                && message.priority != Priority::Safety
                 && members.any(|member| {
-                    stops.get(&(sender(member), member.to)).is_some_and(|stops| stops.iter().any(is_later))
+                    stops
+                        .get(&(member.origin.sender(), member.to))
+                        .is_some_and(|stops| stops.iter().any(is_later))
                 });
             let right = displaced
                 || is_crossed(history, message, told.at)
@@ -121,18 +120,6 @@ fn safety_turns<'a>(history: &'a History, winch: Party) -> impl Iterator<Item = 
 
 fn is_stop(run: &Run) -> bool {
     delivery(run).is_some_and(|turn| turn.order.verb == Verb::Halt)
-}
-
-/// Whether it is a resume that was not surely sent after a stop's turn.
-fn is_crossed(history: &History, resume: &Message, told: Stamp) -> bool {
-    let crosses = |stop: &Run| {
-        !history.clocks.before(stop.start + stop.took + DOUBT, resume.sent.0)
-            && !history.clocks.before(told, stop.start)
-    };
-    resume.order.verb == Verb::Resume
-        && matches!(resume.to, Party::Winch(number) if has_trip(number))
-        && (!history.lives.contains_key(&resume.to)
-            || safety_turns(history, resume.to).any(|run| is_stop(run) && crosses(run)))
 }
 
 /// Whether it is a command that a later safety turn bars. An open trip bars it before that turn has run.

@@ -35,6 +35,16 @@ pub(super) enum Origin {
     Actor { actor: Party, safety: bool },
 }
 
+impl Origin {
+    /// An actor's two sorts of turn are one sender.
+    pub(super) fn sender(self) -> Origin {
+        match self {
+            Origin::Actor { actor, .. } => Origin::Actor { actor, safety: false },
+            client => client,
+        }
+    }
+}
+
 #[derive(Debug)]
 pub(super) struct Told {
     pub word: Word,

@@ -7,6 +7,7 @@ mod delivery;
 mod gateways;
 mod history;
 mod owed;
+mod restarts;
 mod rules;
 mod state;
 #[cfg(test)]
@@ -50,6 +51,7 @@ enum Check {
     UnlatchedTrip,
     TrustedSuccessor,
     CrossedResume,
+    OlderOpening,
     FalseBraked,
     StaleLatch,
     TornGroup,
@@ -116,6 +118,7 @@ pub(crate) fn judge(processes: &[Vec<Event>]) -> Verdict {
     admission::check(&history, processes, &mut verdict);
     brakes::check(&history, &mut verdict);
     owed::check(&history, &mut verdict);
+    restarts::check(&history, &mut verdict);
     rules::check(&history, &mut verdict);
     yards::check(&history, &mut verdict);
     state::check(&history, processes, &mut verdict);

@@ -69,6 +69,13 @@ impl Story {
         self.events.push(Event::Returned { after: 0, ticket: ms as u64 });
     }
 
+    fn call_as_other(&mut self, ms: i64, to: Party, verb: Verb) -> Dispatch {
+        let dispatch = one(to, verb);
+        self.events.push(Event::Calling { at: at(ms), sender: 1, dispatch: dispatch.clone() });
+        self.events.push(Event::Returned { after: 0, ticket: ms as u64 });
+        dispatch
+    }
+
     fn tell(&mut self, ms: i64, dispatch: &Dispatch, word: Word) {
         let (to, order) = dispatch.members[0];
         let (to, given_back) = (Some(to).filter(|_| dispatch.shape.is_broadcast()), Some(order));
@@ -373,6 +380,12 @@ fn story(check: Check, kept: bool) -> Story {
             s.deliver(1, if kept { A } else { B }, Verb::Halt);
             s.tell(5, &note, Word::Missed("Superseded".into()));
         }
+        Check::OlderOpening => {
+            s.deliver(10, A, Verb::Enter);
+            let leave = s.call_as_other(either(11, 9), A, Verb::Leave);
+            s.run(20, &leave, 0);
+            s.tell(21, &leave, DELIVERED);
+        }
         Check::AcceptedMissed => {
             s.deliver(0, V, Verb::Note);
             s.events.push(Event::Orderly { least_stall: 20 * MS });
@@ -444,6 +457,37 @@ fn a_lift_needs_its_own_recent_unrevoked_confirmation() {
         before(&mut story);
         story.deliver(150, A, Verb::Lift);
         assert_eq!(judge(&story.record()).broken(), [Check::RuleRequires]);
+    }
+}
+
+#[test]
+fn an_opening_is_superseded_only_by_anothers_closing_of_its_own_actor_and_key() {
+    for (closer, opener) in
+        [(Verb::Halt, Verb::Resume), (Verb::Unlock, Verb::Locked), (Verb::Enter, Verb::Leave)]
+    {
+        // The closing is sent at 300 and runs at 320, with key 0. `B` has no trip.
+        for (to, key, sent, is_own, is_caught) in [
+            (B, 0, 310, false, false),
+            (B, 0, 310, true, true),
+            (B, 0, 600, false, true),
+            (A, 0, 310, false, true),
+            (B, 1, 310, false, !opener.is_safety()),
+        ] {
+            let priority = if opener.is_safety() { Priority::Safety } else { Priority::Control };
+            let (mut story, opening) =
+                (Story::new(), Dispatch::one(to, opener, priority, 200).with(|order| order.key = key));
+            story.deliver_sent(300, 320, B, closer);
+            let sender = u32::from(!is_own);
+            story.events.push(Event::Calling { at: at(sent), sender, dispatch: opening.clone() });
+            story.events.push(Event::Returned { after: 0, ticket: sent as u64 });
+            story.tell(sent + 50, &opening, Word::Missed("Superseded".into()));
+            let broken = judge(&story.record()).broken();
+            assert_eq!(
+                broken,
+                [Check::FalseSupersession][..is_caught.into()],
+                "{opener:?} {to:?} {key} {sent}"
+            );
+        }
     }
 }
 
