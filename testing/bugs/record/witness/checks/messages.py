@@ -274,8 +274,6 @@ class Messages:
             who += "_paused"
         elif after > bound and s.run and self.shard_was_out(s, report):
             who += "_shard_out"
-        elif after > bound and self.was_entering(s.by, deadline(s), until):
-            who += "_entering"
         else:
             self.require(
                 after <= bound, f"late_{who}_report", f"{after / MS:.1f} ms after the deadline", s, report
@@ -283,11 +281,6 @@ class Messages:
         self.figures[f"{who}_reports_late"] += after > bound
         if after > 0:
             self.spreads[f"{who}_ms_past_deadline"].append(after)
-
-    def was_entering(self, actor, since, until):
-        """A member that an edit has added takes no report until it has entered, and `held` leaves that out."""
-        added = [it.at for it in self.r["no_history"] if actor in (it.cranes or [])]
-        return any(r.since < at < until < r.at and r.since < since for at in added for r in self.r["round"])
 
     def shard_was_out(self, s, report):
         """The docs let an actor's report wait while its own shard has no leader or no quorum. That is granted if
