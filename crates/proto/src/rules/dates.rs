@@ -126,7 +126,7 @@ impl Date {
     }
 
     /// The latest closing that this pair may not know of.
-    fn unknown_to(&self, asker: Option<u64>) -> Option<ClosingTurn> {
+    pub(crate) fn unknown_to(&self, asker: Option<u64>) -> Option<ClosingTurn> {
         match *self {
             Self::Closed { last, pair, others } | Self::Revoked { last, pair, others } => {
                 if pair.is_some() && pair == asker { others } else { Some(last.later(others)) }
@@ -151,6 +151,11 @@ impl Rules {
     /// Whether this kind can open a rule against which its age counts.
     pub(crate) fn opens(&self, kind: Kind) -> bool {
         self.may_name(kind) && self.openers.contains(&kind)
+    }
+
+    /// Whether a rule on its own actor has this message undo a closing.
+    pub(crate) fn opens_any(&self, subject: &super::Subject<'_>) -> bool {
+        self.matching(&self.local, subject).any(|it| it.rule.opener() == Some(it.role))
     }
 
     /// Whether its turns can change a date.
