@@ -34,7 +34,7 @@ const JIFFY: Nanos = 10 * MILLISECOND;
 const OWN: &str = "drill-";
 /// No message waits for threads whose names start so, and their queueing excuses nothing. Reading theirs too would
 /// double the cost of watching, which a full machine cannot afford.
-const BYSTANDERS: [&str; 9] = [
+const BYSTANDERS: [&str; 11] = [
     OWN,
     "save-",
     "prep-",
@@ -44,6 +44,8 @@ const BYSTANDERS: [&str; 9] = [
     "tidegate-boost",
     "tidegate-drop",
     "tidegate-look",
+    "tidegate-limits",
+    "tidegate-recall",
 ];
 /// This whole name is another. The disk's threads only begin like it.
 const LOGGER: &str = "log\n";
@@ -113,18 +115,19 @@ fn watch(inbox: &Receiver<Notice>, sink: &FileSink) {
     let (mut all, mut true_offset, mut chain) = (BTreeMap::new(), 0, Chain::default());
     let own = File::open("/proc/thread-self/schedstat").ok();
     let awake = || own.as_ref().and_then(ran_and_waited).map_or(0, |[ran, waited]| ran + waited);
-    let (mut counted, mut thefts) = ((host_now(), awake()), (host_now(), stolen()));
+    let (mut woke, mut thefts) = (host_now(), (host_now(), stolen()));
     for round in 1_u32.. {
-        let (before, was_awake) = counted;
-        let rest = (before + PERIOD - host_now()).max(0);
+        // Only its sleep is timed. Its work can block on its own records, which holds up no other process.
+        let (before, was_awake, asleep_at) = (woke, awake(), host_now());
+        let rest = (before + PERIOD - asleep_at).max(0);
         thread::sleep(Span(rest).to_duration());
-        counted = (host_now(), awake());
+        woke = host_now();
         // That this thread had to queue says nothing of the others. If it overslept besides, they all did,
         // and from some time during its sleep.
-        let overslept = counted.0 - before - rest - (counted.1 - was_awake);
+        let overslept = woke - asleep_at - rest - (awake() - was_awake);
         let frozen = overslept + overslept.min(PERIOD);
         let theft = (round % PERIODS_PER_THEFT == 0).then(|| {
-            let (since, earlier) = std::mem::replace(&mut thefts, (counted.0, stolen()));
+            let (since, earlier) = std::mem::replace(&mut thefts, (woke, stolen()));
             let most = thefts.1.iter().zip(earlier).map(|(now, earlier)| now - earlier).max();
             (since, most.unwrap_or(0) - JIFFY)
         });
