@@ -297,8 +297,9 @@ impl Schedule {
         let opens = opens.filter(|&(at, _)| at > now);
         for (id, until) in self.choices(now, item.slot, (is_long, may_visit), |_| true) {
             let worker = &mut self.workers[id.at()];
-            let goes_first =
-                is_overdue || matches!(item.work, Work::PendingReport { .. }) && worker.has_kept(now, takes);
+            let is_report = !is_overdue && matches!(item.work, Work::PendingReport { .. });
+            let kept = if is_report { worker.kept_from(now, takes) } else { UpperTime::NEVER };
+            let (goes_first, latest) = (is_overdue || kept <= now, wanted.max(kept));
             let is_rigid = is_long || opens.is_some() && !worker.plan.has_room_at_once(takes);
             let rigidity = is_rigid.then(|| Rigidity {
                 opens: opens.map_or(now, |(at, _)| at),
@@ -314,6 +315,11 @@ impl Schedule {
                 true => wanted,
                 false => first_fit(worker, now, need).unwrap_or_else(|| first_end(worker, now, need)),
             };
+            // A burst of reports waits for more of their own time, and not for a full worker's whole backlog.
+            let due = due.min(latest);
+            if due == latest && is_report {
+                worker.take_kept(now, takes);
+            }
             if until.is_none_or(|until| due <= until) {
                 item.due = due;
                 item.place = WorkerPlace {

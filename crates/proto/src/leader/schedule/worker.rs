@@ -100,14 +100,13 @@ impl Worker {
         now.max(self.busy_until).max(self.guests_until) + START_UP + self.plan.total().min(UNDONE_MAX)
     }
 
-    /// Whether a report fits the time that is kept for them, and so needs no test. It then takes its part.
-    pub(super) fn has_kept(&mut self, now: UpperTime, takes: Span) -> bool {
-        let until = now.max(self.reports_until) + takes * REPORTS_ONE_IN;
-        let fits = until <= now + REPORTS_SAVED_FOR;
-        if fits {
-            self.reports_until = until;
-        }
-        fits
+    /// From when the time that is kept for reports has room for this one, which then needs no test.
+    pub(super) fn kept_from(&self, now: UpperTime, takes: Span) -> UpperTime {
+        now.max(self.reports_until) + takes * REPORTS_ONE_IN - REPORTS_SAVED_FOR
+    }
+
+    pub(super) fn take_kept(&mut self, now: UpperTime, takes: Span) {
+        self.reports_until = self.kept_from(now, takes) + REPORTS_SAVED_FOR;
     }
 
     pub(super) fn fits(&self, now: UpperTime, need: &Need) -> bool {
