@@ -1,6 +1,6 @@
 //! Rules of every form, with every source of turns, under faults and edits.
 
-use tidegate_proto::{JOINED, Span, rules::Rules};
+use tidegate_proto::{JOINED, Outcome, Reason, Report, Span, Ticket, rules::Rules};
 use tidegate_sim::{Rng, up_to};
 
 use crate::{
@@ -9,7 +9,7 @@ use crate::{
     cast::Mix,
     judge::{DOUBT, History},
     located, machines,
-    record::{NEVER, Run, Tally, Way, check},
+    record::{ALARM_NOTES, NEVER, Origin, Run, Tally, Way, check},
     restarts::Restarts,
     spec::{self, Shape, Spec},
     stage::{ACTORS, JOIN, LEAVE, RESUME, STOP, founds},
@@ -177,17 +177,30 @@ fn join_a_stopped_zone(seed: u64, tally: &mut Tally) {
     judge(trial, &specs, &specs, tally);
 }
 
+/// The turns in which actors heard that a closing had superseded their alarms, as if those alarms had run then.
+fn superseded_alarms(books: &Books<'_>) -> Vec<Run> {
+    let as_alarm = |(origin, _, report): &(Origin, Span, Report)| {
+        let is_superseded =
+            report.ticket == Ticket::RUNTIME && report.outcome == Outcome::Missed(Reason::Superseded);
+        let note = postcard::from_bytes(report.payload.as_ref().filter(|_| is_superseded)?).ok()?;
+        let told = books.turns.iter().find(|run| *origin == Origin::Turn(run.id) && note >= ALARM_NOTES)?;
+        Some(Run { note, from: Some(told.actor), ..*told })
+    };
+    books.record.heard.iter().filter_map(as_alarm).collect()
+}
+
 /// `specs` must hold in their eras, and `all` are the rules of every file.
 fn judge(mut trial: Trial, specs: &[Spec], all: &[Spec], tally: &mut Tally) {
     let record = trial.finish();
     let turns = record.turns();
     let turns = located(&turns, &turns, NEVER);
     let books = Books::new(&record, &turns);
+    let with_superseded = [turns.clone(), superseded_alarms(&books)].concat();
     for spec in specs {
-        // Another rule may hold an ordinary alarm for good, and a closing may supersede one that would open it.
-        let may_end = |other: &Spec, alarm| other.b == alarm || other.sides().is_some_and(|it| it.1 == alarm);
-        if spec.alarm().is_none_or(|alarm| alarm == STOP || !all.iter().any(|other| may_end(other, alarm))) {
-            let broken = History { runs: &turns }.violation(spec);
+        // Another rule may hold an ordinary alarm for good.
+        if spec.alarm().is_none_or(|alarm| alarm == STOP || all.iter().all(|other| other.b != alarm)) {
+            let runs = if spec.alarm().is_some() { &with_superseded } else { &turns };
+            let broken = History { runs }.violation(spec);
             let post = broken.map(|run| record.post(run.note));
             check!(
                 tally,
