@@ -282,6 +282,8 @@ class Judge:
                     if it["note"]["outcome"] == "Missed(Superseded)":
                         setter, failures = a["turn"], failures + 1
                         since = setter["s"][0] - MS
+                        if a["kind"] in SHARED_CLOSERS:  # Its keeper has another clock, as for a message.
+                            since = since - 50 * MS if self.calm(since, it["t1"]) else 0
                         holds = self.was_superseded(
                             setter["actor"], a["kind"], a["key"], since, it["t1"], setter
                         )
