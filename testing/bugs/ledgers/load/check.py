@@ -188,8 +188,9 @@ class Judge:
                         self.need("false_retired", any(it in self.retired for it in a["to"]), a, word)
                     if "(Superseded" in word:
                         # The clocks' doubt counts for the closing, and a fault can widen it.
-                        since = sent[0] - 50 * MS if self.calm(sent[0], sent[0] + a["within"] * MS) else 0
-                        until = sent[0] + (a["within"] + 3000) * MS if since else self.record["end"]
+                        due = sent[0] + a.get("within", 0) * MS  # An answer has none, and opens nothing.
+                        since = sent[0] - 50 * MS if self.calm(sent[0], due) else 0
+                        until = due + 3000 * MS if since else self.record["end"]
                         kinds = zip(a["to"], a.get("kinds") or [a["kind"]] * len(a["to"]))
                         closed = any(self.was_superseded(*it, a.get("key"), since, until) for it in kinds)
                         self.need(

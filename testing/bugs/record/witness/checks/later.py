@@ -94,8 +94,9 @@ class Later:
     def lone_trips(self):
         """One replica brakes a machine by itself, before the other two are back."""
         trips = grouped((g for g in self.r["signal"] if g.what == "trip"), lambda g: g.to)
+        stops = [s for s in self.posted if s.by.startswith("lone@")]
         for lone in self.r["lone_replica"]:
-            s = next(s for s in self.posted if s.by.startswith("lone@") and s.lo > lone.since)
+            s = min((s for s in stops if s.lo > lone.since), key=lambda s: s.lo)
             handed = [g.at for g in trips[lone.to] if s.lo < g.at < lone.at and (g.send or s) is s]
             self.require(handed, "lone_replica_never_brakes", s, lone)
             self.spreads[f"lone_{'leader' if lone.leads else 'follower'}_ms"] += [
