@@ -10,6 +10,7 @@ use crate::{
         choice::SLOW_FROM,
         votes_missing,
     },
+    leader::schedule::LONG_TURN,
     stream::Status,
 };
 
@@ -257,7 +258,8 @@ impl<S: Surroundings> Reviewing<'_, S> {
         });
         let held = part.members.iter().filter(|it| it.turn != Turn::None);
         let promises = held.flat_map(|it| self.around.outlook(it.number).promises).filter(|it| !it.can_pass);
-        let last_call = |promise: Promise| match promise.free_by() {
+        // The actor's worker may have just begun another batch when it is freed.
+        let last_call = |promise: Promise| match promise.free_by() - LONG_TURN {
             free_by if promise.is_backlog(now) => (ends + spare * 2).max(free_by - spare),
             free_by if free_by < ends => free_by - spare,
             free_by => ends.max(free_by - spare),
