@@ -11,7 +11,8 @@
 //! those interlocks before it can lead.
 //!
 //! A zone must be able to start before the others exist, and cannot tell those from zones that are down. So an informant
-//! that stays silent is waited for only briefly. It is asked until it answers.
+//! that stays silent is waited for only briefly. It is asked until it answers. If it then knew of a shard
+//! before this node started, that shard has begun a second life, and stops its machines.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,6 +20,7 @@ use crate::{
     Cluster, Instant, Lane, NodeId, Peer, ShardId, Span,
     host::Owner,
     net::frame::{Briefing, Frame, Replicate},
+    observe::Trouble,
     register::Register,
     rules::{Page, RuleId},
     shard::Shard,
@@ -32,6 +34,12 @@ const ASK_EVERY: Span = Span::millis(250);
 /// Once no first start waits for the answer.
 const ASK_LATER_EVERY: Span = Span::secs(2);
 
+const STARTED_ANEW: Trouble = Trouble::event(
+    "started_anew",
+    "it started on empty disks while no other zone answered, and has lost all its turns; check the yard, then resume its \
+     machines",
+);
+
 pub(crate) struct Briefings {
     informants: Vec<NodeId>,
     near: Vec<ShardId>,
@@ -43,7 +51,13 @@ pub(crate) struct Briefings {
     own: BTreeMap<RuleId, Page>,
     /// Those and others' bequests, each with the shards here that are known to have it.
     bequests: Vec<(Page, BTreeSet<ShardId>)>,
-    patient_until: Instant,
+    /// By when this node knew that each shard has run, unless its disk said so.
+    learned: BTreeMap<ShardId, Option<Instant>>,
+    /// Each shard that began without an informant's word, with that informant.
+    unchecked: BTreeSet<(NodeId, ShardId)>,
+    /// Those of them that had run before, until their leaders are told.
+    reborn: Vec<ShardId>,
+    started: Instant,
     ask_at: Instant,
 }
 
@@ -56,7 +70,10 @@ impl Briefings {
             held: Vec::new(),
             own: BTreeMap::new(),
             bequests: Vec::new(),
-            patient_until: now + PATIENCE,
+            learned: BTreeMap::new(),
+            unchecked: BTreeSet::new(),
+            reborn: Vec::new(),
+            started: now,
             ask_at: now,
         }
     }
@@ -70,7 +87,9 @@ impl Briefings {
         let is_heard = |node: &NodeId| self.heard.contains_key(node);
         if !is_heard(&from) {
             self.ask(host, from);
-        } else if host.net.now() >= self.patient_until || self.informants.iter().all(is_heard) {
+        } else if host.net.now() >= self.started + PATIENCE || self.informants.iter().all(is_heard) {
+            self.unchecked
+                .extend(self.informants.iter().filter(|it| !is_heard(it)).map(|&it| (it, frame.shard)));
             return true;
         }
         self.held.retain(|(node, held)| (*node, held.shard) != (from, frame.shard));
@@ -97,8 +116,20 @@ impl Briefings {
         &mut self,
         host: &mut Owner,
         from: NodeId,
-        Briefing { has_run, tells, asks }: &Briefing,
+        Briefing { has_run, known_for, tells, asks }: &Briefing,
     ) {
+        let now = host.net.now();
+        for &(shard, since) in known_for {
+            if self.unchecked.contains(&(from, shard)) && since.is_none_or(|since| since > now - self.started)
+            {
+                self.unchecked.retain(|it| it.1 != shard);
+                if host.has_run(shard) {
+                    self.reborn.push(shard);
+                    host.report_trouble(STARTED_ANEW, format_args!("shard {} had run before", shard.0));
+                }
+            }
+        }
+        self.unchecked.retain(|it| it.0 != from);
         host.register_mut().merge(has_run);
         let mut next = None;
         if let Some((page, is_last)) = tells {
@@ -120,6 +151,7 @@ impl Briefings {
         // Of two pages for one rule, the longer is passed on.
         pages.sort_by_key(|page| page.rule.patterns.len() + page.lingering.len());
         self.own = pages.into_iter().map(|page| (page.rule.id, page)).collect();
+        self.note_learned(host, Some(host.net.now()).filter(|&now| now > self.started));
     }
 
     fn inherit(&mut self, page: &Page) {
@@ -131,6 +163,7 @@ impl Briefings {
     /// Call it before the shards work, so that a new leader runs no turn without them.
     #[inline]
     pub(crate) fn hand_down(&mut self, host: &mut Owner, shards: &mut [Shard]) {
+        self.reborn.retain(|&id| shards.iter_mut().any(|it| it.id == id && !it.stop_machines(host)));
         for (page, heirs) in &mut self.bequests {
             for shard in shards.iter_mut() {
                 if !heirs.contains(&shard.id) && shard.adopt(host, page) {
@@ -149,6 +182,7 @@ impl Briefings {
         self.own.retain(|&id, _| {
             shards.iter().any(|it| it.bequests(host.rules()).iter().any(|it| it.rule.id == id))
         });
+        self.note_learned(host, Some(now));
         let is_starting = self.near.iter().any(|&shard| !host.has_run(shard));
         self.informants.retain(|node| !host.net.cluster.retired.contains(node));
         let knows_all = |known: &Register| self.near.iter().all(|&it| known.has_run(it) || !host.has_run(it));
@@ -158,6 +192,12 @@ impl Briefings {
             host.net.doubt(node);
         }
         self.ask_at = now + if is_starting { ASK_EVERY } else { ASK_LATER_EVERY };
+    }
+
+    /// With no time, it knew when it started.
+    fn note_learned(&mut self, host: &Owner, at: Option<Instant>) {
+        let known = (0..host.net.cluster.shards.len() as u32).map(ShardId).filter(|&it| host.has_run(it));
+        known.for_each(|shard| _ = self.learned.entry(shard).or_insert(at));
     }
 
     fn ask(&self, host: &mut Owner, node: NodeId) {
@@ -170,7 +210,12 @@ impl Briefings {
             let mut pages = self.own.range(first..).map(|(_, page)| page);
             (pages.next().cloned(), pages.next().is_none())
         });
-        let briefing = Box::new(Briefing { has_run: host.register_mut().bits().into(), tells, asks });
+        let (now, theirs) =
+            (host.net.now(), host.net.cluster.shards_near(node).filter(|&it| host.has_run(it)));
+        let age = |shard| self.learned.get(&shard).unwrap_or(&Some(now)).map(|at| now - at);
+        let known_for = theirs.map(|shard| (shard, age(shard))).collect();
+        let briefing =
+            Box::new(Briefing { has_run: host.register_mut().bits().into(), known_for, tells, asks });
         let net = &mut host.net;
         net.send(Peer::Node(node), net.step.at_once(Lane::Prompt), Frame::Briefing(briefing));
     }

@@ -9,6 +9,7 @@ use std::cmp::Reverse;
 use super::context::Context;
 use crate::{
     HORIZON, Span,
+    net::frame::Frame,
     state::{Horizon, Op, StreamChange},
     stream::{Intake, OUTCOMES_LEFT_MAX, Party, SHORT_DEADLINE_MAX, Sieve, Slot, StreamKey},
 };
@@ -61,7 +62,12 @@ pub(super) fn ask_for_floors(cx: &mut Context, intake: &mut Intake) {
         cx.log.state().inbox.iter().filter(|(_, it)| it.items.len() as u64 >= OUTCOMES_LEFT_MAX)
     {
         let is_idle = intake.flow(stream).is_none_or(|flow| net.now() - flow.heard > SILENT_FOR);
-        if is_idle && !is_a_client_s(&stream) && inbox.items.front().is_some_and(Slot::is_done) {
+        if let Party::Shard(shard) = stream.party
+            && is_idle
+            && inbox.items.front().is_some_and(Slot::is_done)
+        {
+            // Word of a new leader may have been lost too.
+            net.send_to_replicas(shard, net.step.within(Span::ZERO), &Frame::Where(shard));
             intake.ask_for(net, stream, inbox.end()..inbox.end(), net.step.within(Span::ZERO));
         }
     }

@@ -195,6 +195,8 @@ pub struct Interregnum {
     pub was_full_stop: bool,
     /// More than one member's disk is empty, out of date or a copy, so turns that counted may be gone.
     pub was_restored: bool,
+    /// A member that was in every quorum has run on, so no turn can be gone.
+    pub is_whole: bool,
 }
 
 /// What a message meant for the log.

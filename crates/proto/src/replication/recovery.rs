@@ -351,7 +351,8 @@ impl Replica {
                     |(node, _, it): &&(_, _, ProbeAnswer)| it.is_copy || self.has_lost_data(*node, it);
                 let was_restored =
                     if founds { self.roll.has_run() } else { all.iter().filter(is_doubtful).count() >= 2 };
-                let interregnum = Interregnum { was_full_stop: healthy == 0, was_restored };
+                let interregnum =
+                    Interregnum { was_full_stop: healthy == 0, was_restored, is_whole: excused };
                 match recalled {
                     Some((holder, blank)) => self.recall(holder, blank),
                     None => self.bid_in_full(term.next_for(own_rank), founds, interregnum),

@@ -125,7 +125,7 @@ fn overlapping_groups_of_several_senders_all_go_through() {
 fn an_unreachable_member_aborts_the_group_and_frees_the_others() {
     in_lab(|lab| {
         let letters = members(lab, &[0, 1, 4]);
-        let sent = lab.send_all(letters, Together::Atomic, window(60, 150));
+        let sent = lab.send_all(letters, Together::Atomic, Terms { unbatched: true, ..window(60, 150) });
         lab.await_acceptance(&sent);
         let cut = lab.partition([3, 4, 5].map(node));
         lab.run_to(sent.at + ms(200));

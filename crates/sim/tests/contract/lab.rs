@@ -127,13 +127,14 @@ impl Lab {
         assert!(world.settle(Span::secs(5)), "the cluster did not start");
         // Tests count on where in a tick they begin, however quick the first election is.
         world.run_for(ms(300).max(ms(310) - world.now()));
-        // These few nodes are all each other's informants. In a large cluster, most links between zones start unopened.
-        let nodes = world.cluster().nodes.clone();
-        let pairs = (0..nodes.len()).flat_map(|a| (0..a).map(move |b| [a, b]));
-        pairs
-            .filter(|&[a, b]| nodes[a].zone != nodes[b].zone)
-            .for_each(|it| world.forget_link(it.map(|it| NodeId(it as u32))));
         Self { world, client, puppets, notes: 0, sent: Vec::new(), reports: BTreeMap::new() }
+    }
+
+    /// As most are in a large cluster. These few nodes are all each other's informants.
+    pub(crate) fn leave_links_between_zones_unopened(&mut self) {
+        for (west, east) in (0..3).flat_map(|west| (3..NODES).map(move |east| (west, east))) {
+            self.world.forget_link([NodeId(west), NodeId(east)]);
+        }
     }
 
     pub(crate) fn true_clock(&self) -> tidegate_sim::TrueClock {

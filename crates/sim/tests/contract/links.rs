@@ -53,8 +53,13 @@ fn neither_a_restart_nor_a_member_that_stays_out_is_taken_for_a_silent_link() {
 
 /// Runs the test with the link between the leaders of carriers 0 and 3 cut both ways, and each one way.
 fn with_one_link_cut(test: impl Fn(&mut Lab)) {
+    with_one_link_cut_after(Lab::leave_links_between_zones_unopened, test)
+}
+
+fn with_one_link_cut_after(before: fn(&mut Lab), test: impl Fn(&mut Lab)) {
     for (from, to, one_way) in [(0, 3, false), (0, 3, true), (3, 0, true)] {
         in_lab(|lab| {
+            before(lab);
             let cut = lab.impair(Ends::only([node(from)]), Ends::only([node(to)]), one_way, Conditions::CUT);
             test(lab);
             lab.heal(cut);
@@ -64,19 +69,28 @@ fn with_one_link_cut(test: impl Fn(&mut Lab)) {
     }
 }
 
+fn relay_short_messages(lab: &mut Lab) {
+    for round in 0..12 {
+        let (first, onward) = (lab.note(carrier(3, 0)), lab.note(carrier(0, 0)));
+        lab.relay(&first, &onward, control(40));
+        lab.send(&first, control(500));
+        lab.run_for(ms(500));
+        // The first finds the link broken.
+        assert!(round == 0 || lab.turn_of(&onward).is_some(), "round {round}");
+    }
+    assert_eq!(lab.observation(NodeId(3)).unwrap().unreached, [NodeId(0)]);
+}
+
 #[test]
 fn short_messages_go_round_a_broken_link_between_two_leaders_and_it_shows() {
-    with_one_link_cut(|lab| {
-        for round in 0..12 {
-            let (first, onward) = (lab.note(carrier(3, 0)), lab.note(carrier(0, 0)));
-            lab.relay(&first, &onward, control(40));
-            lab.send(&first, control(500));
-            lab.run_for(ms(500));
-            // The first finds the link broken.
-            assert!(round == 0 || lab.turn_of(&onward).is_some(), "round {round}");
-        }
-        assert_eq!(lab.observation(NodeId(3)).unwrap().unreached, [NodeId(0)]);
-    });
+    with_one_link_cut(relay_short_messages);
+}
+
+/// The open bug mends-5.
+#[test]
+#[should_panic = "round"]
+fn so_they_do_if_it_was_open_and_idle() {
+    with_one_link_cut_after(|lab| lab.run_for(Span::secs(1)), relay_short_messages);
 }
 
 #[test]

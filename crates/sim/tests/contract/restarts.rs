@@ -320,7 +320,7 @@ fn a_group_does_not_hold_its_actors_past_a_blackout_at_any_point_of_its_hold() {
 fn the_miss_says_that_the_time_was_lost_however_long_the_sender_was_waited_for() {
     in_lab(|lab| {
         let (first, held) = (lab.note(planner(3, 0)), lab.note(planner(0, 0)));
-        lab.relay(&first, &held, window(2_000, 3_000));
+        lab.relay(&first, &held, Terms { unbatched: true, ..window(2_000, 3_000) });
         lab.send(&first, control(100));
         lab.run_for(ms(200));
         let cut = lab.partition((0..3).map(node));

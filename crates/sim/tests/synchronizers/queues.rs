@@ -41,8 +41,6 @@ fn a_longer_queue_for_a_key_takes_no_more_renewals() {
 #[test]
 fn a_long_queue_keeps_its_order_and_lets_the_opening_pass() {
     let mut trial = closed_key();
-    // Its order is that of arrival at the keeper, and one tick's claims can take two packets.
-    trial.world.end_jitter();
     let notes = queue_up(&mut trial, 0..2_000);
     trial.world.run_for(Span::secs(1));
     assert_eq!(trial.attempt(1, "C", 0), None);
@@ -50,7 +48,13 @@ fn a_long_queue_keeps_its_order_and_lets_the_opening_pass() {
     let turns = trial.finish().turns();
     let mut run: Vec<_> = turns.iter().filter(|run| run.is("A")).collect();
     run.sort_by_key(|run| run.started);
-    assert!(run.iter().map(|run| run.note as usize).eq(notes), "{} ran", run.len());
+    assert_eq!(run.len(), notes.len());
+    // Its order is that of arrival at the keeper. The claims of one tick can take two packets, which the network may swap.
+    let mut latest = 0;
+    for note in run.iter().map(|run| run.note) {
+        latest = note.max(latest);
+        assert!(latest - note <= 55, "{note} was overtaken by {latest}, which was sent over a tick later");
+    }
 }
 
 #[test]

@@ -10,6 +10,8 @@
 //! compare theirs. Sums are compared while that claimant has no pass out, and it is lent none meanwhile. So they differ
 //! only if one side has lost a turn, and agree otherwise only by a collision of 64 bits.
 //!
+//! An election that the survivor of a pair takes part in needs none of this, since that was in every quorum.
+//!
 //! If they differ, permits are dropped, a separation waits its time, and an interlock is closed until an operator
 //! releases it. Only the yard can say who holds it: the actors' own turns may be from before or after.
 
@@ -114,11 +116,19 @@ impl Recounts {
 
 impl RuleGate {
     /// At a first start no turn can have been lost, so a keeper waits for no other shard.
-    pub(in crate::leader) fn begin_recounts(&mut self, cx: &mut Context, is_first_start: bool) {
+    pub(in crate::leader) fn begin_recounts(
+        &mut self,
+        cx: &mut Context,
+        is_first_start: bool,
+        whole_since: Option<u64>,
+    ) {
         let (term, recounts, me) = (cx.leadership.term, &mut self.recounts, cx.shard);
         recounts.began = cx.now.lower;
         if cx.state().added.counting.get().is_none() {
             record(cx, RecountChange::Counting(Counting { since: term, compared_in: 0 }));
+        }
+        if let Some(&old) = cx.state().added.counting.get().filter(|it| Some(it.compared_in) == whole_since) {
+            record(cx, RecountChange::Counting(Counting { compared_in: term.epoch(), ..old }));
         }
         let is_new_epoch = cx.state().added.counting.get().is_some_and(|it| it.compared_in != term.epoch());
         let (file, pages) = (cx.host.rules.clone(), cx.state().added.rulebook.pages().clone());
@@ -126,8 +136,11 @@ impl RuleGate {
         pages.sort_unstable_by_key(|page| page.rule.id);
         for page in pages {
             let rule = file.rule(page.rule.id).unwrap_or(&page.rule);
-            let (old, compared) =
+            let (mut old, compared) =
                 (trust(cx.state(), rule.id), Trust { compared_in: term.epoch(), doubted_at: None });
+            if Some(old.compared_in) == whole_since {
+                old.compared_in = term.epoch();
+            }
             let has_sum = |cx: &Context, with| cx.state().pass_sum(rule.id, with) != 0;
             if page.live && old.compared_in != term.epoch() {
                 for shard in (0..cx.host.net.cluster.shards.len() as u32).map(ShardId) {
