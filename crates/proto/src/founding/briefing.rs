@@ -11,8 +11,8 @@
 //! those interlocks before it can lead.
 //!
 //! A zone must be able to start before the others exist, and cannot tell those from zones that are down. So an informant
-//! that stays silent is waited for only briefly. It is asked until it answers. If it then knew of a shard
-//! before this node started, that shard has begun a second life, and stops its machines.
+//! that stays silent is waited for only briefly. It is asked until it answers. A shard that starts with no
+//! informant's word stops its machines. So does one of which a late informant knew before this node started.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -55,7 +55,7 @@ pub(crate) struct Briefings {
     learned: BTreeMap<ShardId, Option<Instant>>,
     /// Each shard that began without an informant's word, with that informant.
     unchecked: BTreeSet<(NodeId, ShardId)>,
-    /// Those of them that had run before, until their leaders are told.
+    /// Those of them that may have run before, until their leaders are told.
     reborn: Vec<ShardId>,
     started: Instant,
     ask_at: Instant,
@@ -88,6 +88,10 @@ impl Briefings {
         if !is_heard(&from) {
             self.ask(host, from);
         } else if host.net.now() >= self.started + PATIENCE || self.informants.iter().all(is_heard) {
+            let is_alone = !self.informants.is_empty() && !self.informants.iter().any(is_heard);
+            if is_alone && !self.reborn.contains(&frame.shard) {
+                self.reborn.push(frame.shard);
+            }
             self.unchecked
                 .extend(self.informants.iter().filter(|it| !is_heard(it)).map(|&it| (it, frame.shard)));
             return true;
