@@ -16,6 +16,8 @@ Sums are compared after each election of all members, since a shard can lose tur
 
 The same loss breaks other rules, and there no operator is needed: a `requires` drops its permits, and a separation waits its time once. Permits with a time limit, and windows, are stale after a full stop anyway.
 
+In 400 simulated restores of copies made under random traffic, no interlock admitted one too many. With the comparison taken out, the same test fails within its 40 usual seeds.
+
 ## Costs
 
 - Each used pass adds one change to both logs.
@@ -26,8 +28,9 @@ The same loss breaks other rules, and there no operator is needed: a `requires` 
 ## Wrong guesses
 
 - **Answers to all three replicas.** Each question went to three, each of which passed it on, and each answer again: over 30 copies of an answer for two claimants. Only repeats go to all three now.
+- **Every election of all members.** A pair holds one when either restarts, though its survivor was in every quorum. With a zone down, that closed the interlock for nothing. A review found it, and such an election now carries the last comparison over.
 - **Asking the shards that the rule names.** The page of a rule that has left the file names no actor of another shard. So a restore together with that edit ended the rule before any claimant was heard. Such a rule now asks all shards.
-- **A queue's order.** A test of 2,000 waiting claims failed in 10 of 20 seeds, and in none with recounts turned off. They had only shifted the phase of the tick, so that a tick's claims took two packets 0.1 ms apart, which the simulated jitter swapped. That test now runs without jitter.
+- **A queue's order.** A test of 2,000 waiting claims failed in 10 of 20 seeds, and in none with recounts turned off. They had only shifted the phase of the tick, so that a tick's claims took two packets 0.1 ms apart, which the simulated jitter swapped. That test now allows a claim to be overtaken within its tick.
 
 ## Can an old pass be taken for a new claim?
 

@@ -37,12 +37,12 @@ Both are a first start that lacks what older nodes know: that the shard has run,
 
 Each node's informants are at most nine, so a first start of 1,000 nodes opens 9,000 links and not 500,000. That size was not run.
 
-**What cannot be closed.** A zone on empty disks that reaches no informant has the same files, disks and packets as the first zone of a new cluster. One must serve, so both do. It learns of the interlocks when it first reaches an informant, its listed members wait for their wardens, and keepers [recount](recounts.md) it. Only a layout that nodes fetch from the cluster, instead of reading it from a file, ends the case.
+**What cannot be closed.** A zone on empty disks that reaches no informant has the same files, disks and packets as the first zone of a new cluster. One must serve, so both do, with their machines stopped. At first only listed members of sets were, until two independent tests (models) had another machine drive there. An informant also says how long it has known of each shard, so the zone learns of its earlier life and reports it. It learns of the interlocks when it first reaches an informant, its listed members wait for their wardens, and keepers [recount](recounts.md) it. Only a layout that nodes fetch from the cluster, instead of reading it from a file, ends the case.
 
 What went wrong on the way:
 
 - Frames that came before a briefing were dropped at first. That made a simulated first start 15 ms longer, and broke a test that counts on the phase of the tick. They are now held.
-- Four tests took the links between zones for unopened, as in the attempt for 0.5.0. Their fixture now closes those. With the links left open, a 40 ms message did not get round a broken link in the second or third round, and a burst's outcomes were not forgotten within 15 s. Neither was traced, and neither involves a briefing.
+- Four tests took the links between zones for unopened, as in the attempt for 0.5.0. Closing those in the fixture of all tests hid two bugs, as a review pointed out. One is mended: a receiver asked a dead leader for its floor for ever, because word of the new one was lost, where an unopened link had queued it. The other is [mends-5](bugs/mends-5.md). The remaining two tests now send their message unbatched, so that it leaves before their cut.
 
 ## Restores
 
