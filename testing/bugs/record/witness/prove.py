@@ -278,6 +278,7 @@ def corruptions(j):
     yield "lone_replica_never_brakes", lambda: drop("signal", lambda g: g.what == "trip")
     yield "turn_waited_for_restart", lambda: alter(send(**plain).turns[0], t0=last.rest + 1)
     yield "false_handler_failed", long_but_in_time
+    yield "needless_doubt", lambda: fail(send(**plain), "constraint", "its holders are in doubt")
 
 
 def prove(j):
