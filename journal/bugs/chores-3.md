@@ -11,3 +11,5 @@ Fix, for the refusal: that of [chores-2](chores-2.md). `status` names the node, 
 Open: the halt itself. The newcomer would have to copy the state before it takes the seat, and the old member count until then. That is another protocol for changing seats, and there was no time to build and check it. Going on without an order is not safe, since the survivor cannot tell a dead member from one that is cut off with a newcomer that has caught up.
 
 Tests: `moves::a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_without_it_on_an_order` in `crates/sim/tests/contract` kills either member at 32 moments of a move. `testing/bugs/chores/leaders-end-during-a-copy-halts-shard.py` is expected to fail.
+
+The swarm finds it too, as a late report: seed 1009100257 at 9d3b4184 ([swarm-4](swarm-4.md)).

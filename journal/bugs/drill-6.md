@@ -34,13 +34,15 @@ The ranges that first showed it, from 2000110300 and from 2000101300, pass: 150 
 
 Of 1,500 fresh workloads from 2000740000 at that commit, 2000740540 has 219 accepted misses, and 2000740872 waitlists 121 messages needlessly. Neither was traced.
 
-## Three more causes
+## Five more causes
 
 | cause | fix | workload |
 |---|---|---|
 | A stop came during a timer of 40 ms. Its refused sends were then reported in the same job, after the stop, which undid the turn. The second run was in no plan (2000740540, 193 misses). | A long equipment turn refuses no sends in its job. They are refused through the log. | `long-timers-that-shed-beside-stops` |
 | A group's last long member yielded to messages for actors that the same group held. Neither could run for 54 ms (2000800655, 6 misses). | It passes those. | `long-member-yields-to-held-actors` |
 | A turn of 45 KB gave way, before its first piece, to messages that had expired already (2000200759, a late report). | Each such turn gets a millisecond. | `large-turn-gives-way-to-the-expired` |
+| Hundreds of reports came together and spent the time that is saved for them. The next was placed behind a full worker's whole backlog, and the actor's later ones behind it, for up to 0.9 s (2000800577, 2000900385). | It waits only until that time has room again. | `burst-of-reports-on-a-full-worker` |
+| A hold gave way, or ended, just as its actor's worker had begun another batch (2000102453). | It gives way 2 ms sooner. | `sequences-beside-a-backlog` |
 
 For the first we suspected the giving way of large turns, since those timers send 60 KB. The millisecond took 193 misses to 156, and the other change alone to none.
 
@@ -48,4 +50,17 @@ Traced and left:
 
 - 2000200400: one message of 4,300 on a full worker, which stood idle for 3 ms while a group held three of its five actors.
 - 2000801308: one sequence with a window of 13 ms, beside messages of 1.5 MB. Two members ran, and the third never did.
-- 2000800577: a full worker put off an actor's timer for 940 ms, and then the turns for 187 reports that came together.
+- 2000800577: a full worker put off an actor's timer, which names no deadline, for 940 ms.
+- `sequences-beside-a-backlog` is still at the edge. Over twelve seeds, the last fix took 7 misses in five of them to 3 in three.
+
+2000200759 failed again after unrelated changes, which showed that it had the fourth cause as well as the third.
+
+| Fresh workloads | Code | Failed |
+|---|---|---|
+| 1,500 from 2000800000 | with the plan's latest start for large turns ([swarm-4](swarm-4.md)) | 4: two with misses, one with late reports, one with needless refusals |
+| 1,000 from 2000900000 | with the first three fixes | 3: one of each |
+| 1,000 from 2001000000 | the same | 4: two with late reports, one with a missed group, one with an inversion of priorities |
+| the same | with the fourth, and with the fifth too | 2: the late reports are gone |
+| 1,000 from 2001100000 | with all five | 3, all with misses: 2001100541, 2001100667 and 2001100871. They were not traced. |
+
+So late reports have gone from these searches, but the rate of misses has not measurably fallen: each seed has had a cause of its own.
