@@ -231,3 +231,9 @@ fn every_rule_holds_for_every_source_of_turns() {
         assert_eq!(tally.len(), 26, "some check was never made, or is not counted here");
     }
 }
+
+/// A stale member of a group runs since it closes a rule. Its verdict comes to a new leader, whose file lacks that rule.
+#[test]
+fn a_new_leader_judges_the_age_of_a_member_that_has_run() {
+    trial(710_066, &mut Tally::new());
+}
