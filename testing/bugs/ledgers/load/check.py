@@ -458,7 +458,7 @@ class Judge:
             kind, key = turn["kind"], turn["key"]
             if kind in ("enter", "leave"):
                 inside[key] = max(0, inside[key] + (1 if kind == "enter" else -1))
-                self.need("at_most", inside[key] <= 2, turn)
+                kind == "enter" and self.need("at_most", inside[key] <= 2, turn)
             if kind == "hoist" or turn["actor"] in gathered.get(kind, ()):
                 sides[kind, key].append(turn)
         for key in {key for _, key in sides}:
