@@ -28,6 +28,9 @@ const FALL: i32 = 3;
 const FALL_EACH_SECOND: i32 = 25;
 /// A longer queue, or a longer time between ticks, raises the level no faster.
 const EXCESS_MAX: i32 = 800;
+/// In the range of control the sum rises and falls about equally fast, or a stall each second would keep it there.
+const CONTROL_EXCESS_MAX: i32 = 150;
+const CONTROL_FALL: i32 = 12;
 const ELAPSED_MAX: Span = Span::millis(30);
 /// For this long after a priority was refused, every lower one is.
 const BARS_FOR: Span = Span::millis(100);
@@ -128,9 +131,15 @@ impl Shedder {
     ) {
         let moved = |excess: i32| {
             let calm = (now - self.pressed_at).min(Span::secs(2)).0 / 1_000_000;
+            let (excess, least_fall) = match self.sum > start_of(Priority::Control) {
+                true => (excess.min(CONTROL_EXCESS_MAX), CONTROL_FALL),
+                false => (excess, 0),
+            };
             let (rate, during) = match excess > 0 {
                 true => (RISE, elapsed.min(ELAPSED_MAX)),
-                false => (FALL + calm as i32 * FALL_EACH_SECOND / 1000, elapsed.min(Span::secs(2))),
+                false => {
+                    (least_fall.max(FALL + calm as i32 * FALL_EACH_SECOND / 1000), elapsed.min(Span::secs(2)))
+                }
             };
             self.sum + (during.0 / 1000 * i64::from(excess * rate) / 1_000_000) as i32
         };
@@ -217,6 +226,11 @@ impl Shedder {
 
     pub(crate) fn is_shedding(&self) -> bool {
         self.level > GRACE || self.embargo != Embargo::NONE
+    }
+
+    /// Whether even control's heaviest kind is refused more often than not.
+    pub(crate) fn refuses_most(&self) -> bool {
+        self.level > start_of(Priority::Control) + RANGE / 2
     }
 
     pub(crate) fn embargo(&self) -> &Embargo {

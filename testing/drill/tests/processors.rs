@@ -69,3 +69,43 @@ fn spells_of_late_wake_ups_cost_time() {
     );
     assert!((60..95).contains(&percent_on_time(&report)), "{report}");
 }
+
+/// Six nodes on two slow cores, with this many times a load that takes about two thirds of them.
+fn shortage(times: u64) -> Report {
+    let traffic = [
+        ("position", "carrier", "planner", 8_000 * times, "control", "100ms"),
+        ("lift", "carrier", "crane", 60, "control", "100ms"),
+        ("route", "planner", "carrier", 4_000 * times, "normal", "200ms"),
+        ("planning", "planner", "planner", 8_000 * times, "bulk", "2s"),
+    ];
+    let table = |(name, from, to, rate, priority, deadline)| {
+        format!(
+            "{{ name = '{name}', kind = 'message', from = '{from}', to = '{to}', rate = {rate}, \
+             priority = '{priority}', deadline = '{deadline}', work = '1us' }}"
+        )
+    };
+    let text = format!(
+        "name = 'shortage'
+        warmup = '1s'
+        duration = '2s'
+        cluster = {{ nodes = 6 }}
+        terminal = {{ zones = 1, carriers = 36, cranes = 6, planners = 60 }}
+        network = {{ delay = '250us' }}
+        processors = {{ cores = 2, slowdown = 6, real_time = true }}
+        traffic = [{}]",
+        traffic.map(table).join(", ")
+    );
+    simulated::run(&Scenario::parse("test", &text).unwrap(), None).unwrap()
+}
+
+#[test]
+fn a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts() {
+    let shares = |report: &Report| {
+        let share = |name| &report.verdict.traffic[name];
+        ["planning", "route", "position", "lift"].map(share).map(|it| it.on_time * 100 / it.offered)
+    };
+    let (fits, tight, tenfold) = (shortage(1), shortage(3), shortage(10));
+    assert_eq!(shares(&fits), [100; 4], "{fits}");
+    assert!(matches!(shares(&tight), [5..=80, 90..=100, 99..=100, 100]), "{tight}");
+    assert!(matches!(shares(&tenfold), [0, 0, 50..=80, 90..=100]), "{tenfold}");
+}

@@ -354,3 +354,65 @@ fn a_tick_far_shorter_than_a_round_trip_starts_no_duel() {
         });
     }
 }
+
+/// Keeps node 0's shards busy, so that they send heartbeats in every tick.
+fn keep_sending(lab: &mut Lab, ticks: usize) {
+    for _ in 0..ticks {
+        lab.send_note(carrier(0, 2), control(5_000));
+        lab.run_for(ms(10));
+    }
+}
+
+fn stall(lab: &mut Lab, nodes: &[u32], lasts: Span) {
+    nodes.iter().for_each(|&it| lab.pause(node(it)));
+    lab.run_for(lasts);
+    nodes.iter().for_each(|&it| lab.resume(node(it)));
+}
+
+#[test]
+fn nodes_that_stall_together_keep_their_leaders_whoever_wakes_first() {
+    for (first, later) in [(&[0][..], &[1, 2][..]), (&[1, 2], &[0])] {
+        in_lab(|lab| {
+            keep_sending(lab, 20);
+            later.iter().for_each(|&it| lab.pause(node(it)));
+            stall(lab, first, ms(1_000));
+            stall(lab, later, ms(30));
+            keep_sending(lab, 50);
+            assert_eq!(takeovers(lab), 0);
+        });
+    }
+}
+
+#[test]
+fn followers_that_have_stalled_allow_their_leader_a_stall_and_still_lose_no_stop_to_its_death() {
+    in_lab(|lab| {
+        lab.keep_stopping(0, ms(50));
+        for _ in 0..10 {
+            keep_sending(lab, 5);
+            stall(lab, &[1, 2], ms(14));
+            keep_sending(lab, 5);
+            let stop = lab.send_stop([carrier(0, 0)]);
+            stall(lab, &[0], ms(7));
+            lab.expect_on_time(&stop);
+        }
+        assert_eq!(takeovers(lab), 0);
+        lab.kill(node(0));
+        lab.keep_stopping(0, ms(200));
+    });
+}
+
+#[test]
+fn a_stop_does_not_wait_for_a_leader_that_has_missed_its_heartbeats() {
+    in_lab(|lab| {
+        lab.keep_stopping(0, ms(50));
+        stall(lab, &[1, 2], ms(19));
+        keep_sending(lab, 5);
+        lab.kill(node(0));
+        lab.run_for(ms(35));
+        assert_eq!(takeovers(lab), 0);
+        let stop = lab.send_stop([carrier(0, 0)]);
+        lab.run_for(ms(4));
+        assert_eq!(takeovers(lab), 1);
+        lab.expect_on_time(&stop);
+    });
+}
