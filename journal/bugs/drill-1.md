@@ -33,3 +33,5 @@ What is left: with no probes at all, two runs carried 325,000 and 372,000. Befor
 Whole runs of 42022e6 on a calmer host confirm that: 245,000 and 283,000 a second, where 0.4.0 had 398,000. Nothing more was tried.
 
 Test: `meter::tests::a_job_soon_after_a_mark_asks_the_kernel_nothing`, in `crates/node`. The other two changes only save time, and have no test of their own.
+
+The shedder and patient followers [end the regression on a calm host](../short-of-processors.md#whole-runs): 399,992 a second with 5 takeovers, in one whole run. Groups of four are still at 95%, and a host that withholds its cores [still collapses it](../short-of-processors.md#open-a-host-that-withholds-its-cores).
