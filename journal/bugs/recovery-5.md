@@ -1,6 +1,6 @@
 # recovery-5: waiting messages were lost if the host that kept its boot had been voted out
 
-Status: fixed, as far as it can be
+Status: open, for a member that starts late
 
 Found by independent tests of recovery and of stops (models). The second find is losses-10. Its node got its SIGTERM first, or had died long before, and only the other two hosts booted. See `testing/bugs/recovery/time-lost-first-stopped.py` and `testing/bugs/losses/time-lost-node-long-dead.py`.
 
@@ -24,7 +24,7 @@ That claim was doubted later, and looked at again:
 | Report "unknown, may still run", and keep the message | A sixth outcome that every actor must handle, and on which it can neither send again nor rely. |
 | Ask other shards, or gateways | A host that has booted has no clock in common with them. |
 
-Nothing that was confirmed is lost: no turn ran, the reason is true, and the sender has the message back. It is the stated case in which nobody who answers can bound the time, so it has left the known issues.
+Nothing that was confirmed is lost: no turn ran, the reason is true, and the sender has the message back. It left the known issues for that reason, and a review put it back: the contract says that a host which kept its boot is enough, and nothing was fixed.
 
 Test: `restarts::the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair`, and the three after it, in `crates/sim/tests/contract`. The last of them checks that a message which was given back stays so.
 

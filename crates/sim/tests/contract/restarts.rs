@@ -247,6 +247,19 @@ fn an_actor_that_runs_is_told_at_once_since_its_deadline_may_have_passed() {
     });
 }
 
+/// The open bug recovery-5.
+#[test]
+#[should_panic(expected = "recovery-5")]
+fn an_actors_message_survives_if_the_member_that_kept_the_time_returns_late() {
+    in_lab(|lab| {
+        let (_, held) = hold_within_shard(lab, window(9_000, 9_200));
+        reboot_the_pair(lab, KILLED);
+        lab.restart(NodeId(2));
+        lab.run_for(Span::secs(6));
+        assert!(lab.turn_of(&held).is_some(), "recovery-5");
+    });
+}
+
 #[test]
 fn a_message_that_was_given_back_stays_so_when_the_member_that_kept_the_time_returns() {
     in_lab(|lab| {
