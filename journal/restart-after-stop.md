@@ -92,9 +92,15 @@ minutes whatever their number. A leader's unlogged list of its own openings stay
 - **Safety turns of one batch are not logged in the order in which they ran.** A stop that opens a door was recorded before the resume that had just closed it, and so saw no date: 2 of 700 seeds. Checking again at logging, which was meant to cover that, does not. No opening now shares a batch with its actor's earlier safety turns.
 - An independent check on real processes (a model) found that **a closing without a date was open to an older opening**: after an upgrade, and after an edit that took `turn_order` away. The first version doubted only undated *decisions*. Now rules in turn order are dated too, and an upgraded shard logs when dating began.
 - By reading: an ordinary closing that waits for its group's verdict has no date yet, while a resume runs. Such a closing now lasts until it is logged.
+- **A new leader took an inherited member of a group for fresh unless it closed something.** But the rule that it closed can leave the file before the verdict: 1 of 300 seeds of the wider swarm. That was one more inference in place of a fact. Every such member is now judged again, so a gathered timer or alarm loses its permit to any revocation if its leader changes before the verdict.
+- The same independent check found that a declared resume which opens no rule was not judged at all. It now goes by its actor's latest stop.
+
+`SEEDS=700000..703000 THREADS=6 cargo test -p tidegate-sim --test synchronizers no_machine_moves` passed, with 646,227 moves after a stop, 1,475 added members
+and 4,173 joins judged. Six mutants each fail it within 60 seeds: the comparison of decisions, the keeper's check, an alarm's arming, and the stops
+of a new set, an added member and a restored machine. 45 runs of the scripts about timers and alarms pass on real processes. Three of those scripts now say `turn_order`.
 
 ## The price
 
 - A stop timer and a resume timer that one turn sets no longer make a pause. The stop's turn must set the resume. That is rests-8 and rests-10, now with or without a blackout.
 - A closing logs one more cell, and a timer that rules see one more time. Rules with nothing that closes them, like the drills' `requires`, pay only the latter. Neither was measured.
-- The protocol grew, where the prototype had shrunk it: keys, keepers and the exceptions cost more lines than the cases that went.
+- The protocol grew by about 550 lines, where the prototype had shrunk it: keys, keepers and the exceptions cost more lines than the cases that went.
