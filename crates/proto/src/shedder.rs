@@ -165,6 +165,11 @@ impl Shedder {
         self.decide(now);
     }
 
+    /// What it refused for has ended at once, so this tick takes back far more than usual.
+    pub(crate) fn relent(&mut self) {
+        self.sum = (self.sum - RANGE / 5).max(0);
+    }
+
     fn decide(&mut self, now: Instant) {
         let mut priority = Priority::Bulk;
         for (higher, reached) in [Priority::Control, Priority::Normal].into_iter().zip(&mut self.reached) {

@@ -1,5 +1,7 @@
 //! When the network is the limit, urgent traffic still lands, and bulk takes what is left.
 
+use std::{path::Path, time::Duration};
+
 use tidegate_drill::{
     report::{Conclusion, Report},
     simulated,
@@ -87,4 +89,58 @@ fn a_link_with_room_refuses_nothing() {
 fn bulk_gives_way_to_stops_where_many_packets_are_lost() {
     let report = drill("loss = 0.15", "carrier");
     assert!(on_time(&report, "stop") >= 980, "{report}");
+}
+
+/// The first second of a shipped scenario, which begins with its whole load at once.
+fn start_of(name: &str, change: impl FnOnce(&mut Scenario)) -> Report {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../scenarios/{name}.toml"));
+    let mut scenario = Scenario {
+        warmup: Duration::ZERO,
+        duration: Duration::from_secs(1),
+        ..Scenario::load(&path).unwrap()
+    };
+    change(&mut scenario);
+    simulated::run(&scenario, None).unwrap()
+}
+
+fn brakes_all(report: &Report) -> bool {
+    let stops = &report.verdict.traffic["zone-stop"];
+    stops.offered > 0 && stops.brakes.as_ref().is_some_and(|it| it.late_brakes.is_empty())
+}
+
+#[test]
+fn stops_that_queue_on_narrow_links_depose_no_leader() {
+    let report = start_of("stops-alone", |it| it.duration *= 3);
+    assert!(brakes_all(&report) && report.counters["takeovers"] == 0, "{report}");
+}
+
+#[test]
+fn a_shortage_of_packets_costs_bulk_first_and_no_stop() {
+    for name in ["whole-load", "many-stops", "shared-link"] {
+        let report = start_of(name, |_| {});
+        let [position, proximity, normal, bulk] =
+            ["position", "proximity", "route", "planning"].map(|traffic| on_time(&report, traffic));
+        assert!(brakes_all(&report) && position.min(proximity) >= 990, "{report}");
+        assert!(normal + 10 >= bulk, "{report}");
+    }
+}
+
+#[test]
+fn jitter_is_not_taken_for_a_narrow_link() {
+    let report = start_of("whole-load", |it| {
+        (it.capacity, it.network.jitter) = (Default::default(), Duration::from_millis(5));
+    });
+    assert!(
+        brakes_all(&report) && on_time(&report, "proximity") >= 990 && on_time(&report, "route") >= 900,
+        "{report}"
+    );
+}
+
+#[test]
+fn a_gateway_on_a_wire_answers_a_stop_with_one_datagram() {
+    let report = start_of("stops-alone", |it| (it.capacity, it.traffic[0].rate) = (Default::default(), 30.0));
+    let (stops, gateways) =
+        (report.verdict.traffic["zone-stop"].offered as f64, report.gateways.as_ref().unwrap());
+    // Each also greets its replicas, with up to four datagrams a second.
+    assert!(gateways.sent_per_s < stops * 63.0 * 1.5 + 126.0 * 4.0, "{report}");
 }

@@ -10,7 +10,7 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{EndpointId, Instant, Peer, Span, net::Net};
+use crate::{EndpointId, Instant, Span, net::Net};
 
 pub(super) const SOON: Span = Span::millis(3);
 /// How long a gateway on a wire keeps a trip's answer back for the command.
@@ -19,15 +19,15 @@ pub(crate) const ANSWER_WAITS: Span = Span::micros(2500);
 pub(super) const WAIT_MAX: Span = Span::millis(9);
 pub(super) const SLOWLY: Span = Span::millis(100);
 /// Where links queue, the wait for a gateway's answer doubles only this often.
-pub(super) const DOUBLINGS_MAX: u32 = 3;
+const DOUBLINGS_MAX: u32 = 2;
 /// A link that has lost a packet is called lossy for this long.
 const LOSSY_FOR: Span = Span::secs(60);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;
 
-/// Whether a link between a gateway and a replica is as quick as a wire.
-pub(crate) fn is_near(net: &Net, peer: Peer) -> bool {
-    net.width(peer).is_some_and(|round_trip| round_trip <= SOON)
+/// What queues add to the wait for a gateway's answer to something that has been sent this many times before.
+pub(super) fn back_off(net: &Net, tries: u32) -> Span {
+    net.gateway_queue() * (4 << tries.min(DOUBLINGS_MAX))
 }
 
 /// What has just been sent to a gateway.

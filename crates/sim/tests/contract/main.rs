@@ -37,6 +37,7 @@ mod pasts;
 mod poor_samples;
 mod presence;
 mod puppet;
+mod queues;
 mod quiet;
 mod reach;
 mod recovery;

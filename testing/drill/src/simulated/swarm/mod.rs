@@ -5,6 +5,7 @@
 
 mod draw;
 mod loads;
+mod short;
 mod storm;
 mod wide;
 
@@ -20,16 +21,18 @@ use rayon::prelude::*;
 use strum::VariantArray;
 use tidegate_check::Packed;
 use tidegate_proto::Span;
-use tidegate_scenario::Scenario;
+use tidegate_scenario::{Capacity, Scenario};
 use tidegate_sim::Rng;
 
 use self::{
     loads::Load,
+    short::ShortLinks,
     storm::{Blow, Storm},
     wide::Wide,
 };
 pub use self::{
     loads::{LOADS_FROM, MIXED_FROM},
+    short::SHORT_FROM,
     wide::WIDE_FROM,
 };
 use super::stage::Stage;
@@ -104,14 +107,17 @@ fn trial_with(seed: u64, processors: &str) -> Trial {
     } else {
         REST_AFTER_HEAL
     };
-    let mut wide = Wide::draw(seed);
+    let (mut wide, short) = (Wide::draw(seed), ShortLinks::draw(seed));
+    let rest = short.iter().map(ShortLinks::rest).fold(rest, Duration::max);
     let rest = rest + wide.as_ref().map_or(Duration::ZERO, |wide| wide.quiet(equipment.is_some()));
     let scenario = draw::scenario(seed, &mut rng, rest, restarts, equipment)
         + &wide.as_mut().map(Wide::traffic).unwrap_or_default()
         + processors;
     wide.iter_mut().for_each(|wide| wide.fit(&scenario));
     let mut faults = Vec::from_iter(wide.as_ref().map(|wide| format!("{:?}", wide.settings)));
-    let outcome = catch_unwind(AssertUnwindSafe(|| weather(&scenario, rng, &blows, wide, &mut faults)));
+    faults.extend(short.as_ref().map(|short| format!("{short:?}")));
+    let outcome =
+        catch_unwind(AssertUnwindSafe(|| weather(&scenario, rng, &blows, (wide, short), &mut faults)));
     judged(seed, scenario, faults, outcome)
 }
 
@@ -155,7 +161,7 @@ fn weather(
     scenario: &str,
     mut rng: Rng,
     blows: &[Blow],
-    mut wide: Option<Wide>,
+    (mut wide, short): (Option<Wide>, Option<ShortLinks>),
     log: &mut Vec<String>,
 ) -> Ran {
     let mut stage = Stage::new(&Scenario::parse("swarm", scenario)?, |setup| {
@@ -171,7 +177,9 @@ fn weather(
     let start = stage.measured().start;
     stage.world.run_to(start);
     wide.iter_mut().for_each(|wide| wide.invite(&mut stage));
+    short.iter().for_each(|short| short.begin(&mut stage));
     Storm::new(&mut stage, rng, blows, start + draw::STORM.into(), log).rage();
+    short.iter().for_each(|_| stage.limit_links(Capacity::default()));
     let (report, records) = stage.finish();
     let mut problems = problems(&report, wide.as_ref().is_none_or(Wide::keeps_pace));
     problems.extend(wide.and_then(|wide| wide.leak(&mut stage, &before)));

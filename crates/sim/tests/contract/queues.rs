@@ -1,0 +1,64 @@
+//! What is no queue is not taken for one, and no queue or lost copy costs a brake.
+
+use tidegate_proto::*;
+use tidegate_sim::{Conditions, Ends};
+
+use crate::{brakes::*, lab::*, puppet::*};
+
+#[test]
+fn a_client_whose_link_is_only_slow_or_uneven_refuses_nothing() {
+    for (delay, jitter) in [(0, 20), (40, 0)] {
+        Lab::new(1, |_| {}).run(|lab| {
+            let client = Ends::only([Peer::Client(lab.client)]);
+            let slow = Conditions { delay: ms(delay), jitter: ms(jitter), ..Conditions::PERFECT };
+            lab.impair(client.clone(), client.rest(), false, slow);
+            let send = |n| {
+                lab.run_for(ms(5));
+                lab.send_note(planner(n % 3, n % SLOTS), terms(Priority::Bulk, 1000))
+            };
+            let sent: Vec<_> = (0..400).map(send).collect();
+            sent.iter().for_each(|it| lab.expect_on_time(it));
+        });
+    }
+}
+
+#[test]
+fn a_spell_of_delay_that_is_over_keeps_no_follower_from_replacing_a_dead_leader() {
+    for seed in 1..=4 {
+        at_quay(seed, true, |quay| {
+            let work = |lab: &mut Lab, count| {
+                for n in 0..count {
+                    lab.send_note(planner(n % 3, 1), control(2000));
+                    lab.run_for(ms(5));
+                }
+            };
+            work(quay.lab, 40);
+            let (nodes, slow) =
+                (Ends::only((0..NODES).map(node)), Conditions { delay: ms(10), ..Conditions::PERFECT });
+            let spell = quay.lab.impair(nodes.clone(), nodes, true, slow);
+            work(quay.lab, 10);
+            quay.lab.heal(spell);
+            work(quay.lab, 30);
+            let leader = quay.lab.leaders(MACHINE.shard)[0];
+            quay.lab.kill(Peer::Node(leader));
+            let (stop, _) = quay.press(STOP);
+            quay.lab.expect_on_time(&stop);
+            quay.lab.restart(leader);
+        });
+    }
+}
+
+#[test]
+fn a_trip_brakes_in_time_over_any_one_replica_s_link() {
+    for (seed, open) in (1..=6).zip((0..3).cycle()) {
+        at_quay(seed, true, |quay| {
+            let others = Ends::only((0..3).filter(|&it| it != open).map(node));
+            let gateway = Ends::only([quay.gateway_peer()]);
+            let cut = quay.lab.impair(others, gateway, true, Conditions::CUT);
+            let (stop, _) = quay.press(STOP);
+            quay.lab.run_for(ms(20));
+            assert!(quay.braked_after(stop.at).is_some_and(|it| it < ms(20)), "through node {open}");
+            quay.lab.heal(cut);
+        });
+    }
+}
