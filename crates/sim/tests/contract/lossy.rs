@@ -136,3 +136,37 @@ fn a_path_that_grows_longer_is_not_paced_as_if_it_were_narrow() {
     let delivered = sends.iter().filter(|sent| matches!(lab.outcome(sent), Outcome::Delivered(_))).count();
     assert_eq!(delivered, sends.len());
 }
+
+#[test]
+fn a_follower_that_has_all_that_was_resent_need_not_wait_out_a_queue_for_its_next_gap() {
+    in_lab(|lab| {
+        lab.kill(node(2));
+        // Only the links between zones are slow, but the leader allows for that queue on every link.
+        let (west, slow) =
+            (Ends::only((0..3).map(node)), Conditions { delay: ms(100), ..Conditions::PERFECT });
+        let spell = lab.impair(west, Ends::only((3..NODES).map(node)), false, slow);
+        let cross_zones = |lab: &mut Lab, count| {
+            for _ in 0..count {
+                for home in 3..NODES {
+                    let (trigger, onward) = (lab.stop(carrier(home, 1)), lab.stop(carrier(1, 1)));
+                    lab.relay(&trigger, &onward, terms(Priority::Safety, 1_000));
+                    lab.send(&trigger, terms(Priority::Safety, 20));
+                }
+                lab.run_for(ms(5));
+            }
+        };
+        cross_zones(lab, 100);
+        for _ in 0..4 {
+            let cut = lab.impair(Ends::only([node(0)]), Ends::only([node(1)]), true, Conditions::CUT);
+            // Two ticks may pass before the gap is seen, and the round trip that the leader allows for is 200 ms.
+            let letter = lab.stop(carrier(0, 0));
+            let stop = lab.send(&letter, terms(Priority::Safety, 50));
+            lab.run_for(ms(2));
+            lab.heal(cut);
+            cross_zones(lab, 10);
+            lab.expect_on_time(&stop);
+        }
+        lab.heal(spell);
+        lab.restart(NodeId(2));
+    });
+}
