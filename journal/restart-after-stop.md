@@ -104,3 +104,8 @@ of a new set, an added member and a restored machine. 45 runs of the scripts abo
 - A stop timer and a resume timer that one turn sets no longer make a pause. The stop's turn must set the resume. That is rests-8 and rests-10, now with or without a blackout.
 - A closing logs one more cell, and a timer that rules see one more time. Rules with nothing that closes them, like the drills' `requires`, pay only the latter. Neither was measured.
 - The protocol grew by about 550 lines, where the prototype had shrunk it: keys, keepers and the exceptions cost more lines than the cases that went.
+
+## Two late finds
+
+- A resume that a trip's own turn had set was superseded by a later stop of another rule. Both stops shared one date for each actor, and the trip's was inferred from it. The trip's turn now has a row of its own. An independent tester (a model) found it.
+- A resume that ran just before a stop, in one batch, was reported as a lost opening. The stop had arrived first, so it was concluded first, and the resume was judged a second time against it. The machine was rightly stopped, but the report was false. What may open now shares its batch with no other turn of its latch, where before it only had to be first. The audit found it, as 3 reports "on nothing that was sent" in 15 s.
