@@ -83,8 +83,37 @@ A gauge that falls with each late probe is undone by jitter. With 5 ms and no li
 
 The last was kept, with the doubt as a guard for the shedder. Jitter of 20 ms is still worse than before: 2% to 7% of control for 32%, though neither brakes a stop.
 
+## Results
+
+Whole runs on three fresh seeds each, with no promise broken:
+
+| | braked | confirmed | control, % | normal, % | bulk, % |
+|---|---|---|---|---|---|
+| `stops-alone` | 178 of 178 | 177 | | | |
+| `whole-load` | 178 of 178 | 176 | 99.5 to 99.7 | 93 to 95 | 0 |
+| `many-stops` | 637 of 637 | 637 | 99.99 | 99.8 | 46 to 77 |
+| `shared-link` | 177 of 178 | 172 | 99.96 to 100 | 100 | 100 |
+
+Earlier seeds of `whole-load` still had an accepted miss or two, behind a group. Its calm need is about 2,000 packets a second. This is one run of 4 s and 33 stops at each limit:
+
+| packets a second | braked | the same stops alone | control, % | normal, % | bulk, % | promises |
+|---|---|---|---|---|---|---|
+| 1,000 | 0 | 18 | 0 | 0 | 0 | broken |
+| 1,500 | 24 | 33 | 18 | 0 | 0 | broken |
+| 2,000 | 32 | 33 | 98.1 | 43 | 0 | kept |
+| 3,000 | 33 | 33 | 99.9 | 99.7 | 6 | kept |
+| 4,000 | 33 | 33 | 99.99 | 99.8 | 46 | kept |
+| 8,000 | 33 | 33 | 99.99 | 99.9 | 99.9 | kept |
+
+## A bid that hid another
+
+With these changes, one seed of a test at 20% loss missed an accepted stop. The same scenario broke a promise in 3 of 40 seeds of 0.5.0, which made it tempting to blame chance. A trace showed a bug. A lost vote had deposed the leader. The follower that then bid had missed the last commit, so it named the stop before, which both others refused as decided. That bid came first in its list each time, and used up the turn of the bid that mattered.
+
+The first guess was that the deposed leader waited too long to agree, and mending only that changed nothing. Now a bid names the latest overdue stop, and a replica that has had no leader for two delays agrees to any. Of 160 seeds, 1 has an accepted miss, for 3 before, with 6% more takeovers.
+
 ## What is left
 
-- At 1,500 packets a second, about 85% of stops brake, which is near what they do alone. But commands and reports are late, most of them while the shedder climbs.
-- `shared-link` with about half its capacity holds the queue to about 150 ms, but brakes only half its stops. Nothing paces a shared link.
+- Below the calm need there is still a cliff. Earlier forms braked about 85% at 1,500, with 40% of control, so the doubt about jitter is the first suspect. Refusing control also saves few packets, since most are a tick's entries and acknowledgements.
+- `shared-link` at 8,000 packets a second holds the queue to about 150 ms, but brakes only half its stops. Nothing paces a shared link.
+- One of 200 short seeds, 500010113, refuses a group 2 s after the shortage. One of 250 others, 91000017, misses an accepted group in its warm-up. Neither has been traced.
 - Nothing here has run on separate hosts.
