@@ -43,11 +43,28 @@ have come later. On one actor a timer gets 1 ms of doubt, through any fault. Wha
 | A kind in `resumes` that no rule named was never superseded, though `check` said that it was. | Reading, then a script | Fixed |
 | A backup that was copied over the live directory passed for a restart, and the machine drove. | Reading, then a script | Fixed |
 | So does a backup from 0.5.0, and a restored machine with no trip is not stopped. | The same | In the manual. Marking the backup works. |
-| A wiped zone that starts while all its informants are down starts anew, and a machine outside any changing set drives. | A script | In the manual |
+| A wiped zone that starts while all its informants are down starts anew, and a machine outside any changing set drove. | A script | Machines with trips are now stopped. The rest is [mends-6](bugs/mends-6.md). |
 | 0.5.0 refuses a rules file with `stops`, so it cannot be mended in place before the nodes stop. | A script | A matter of the upgrade's steps |
+| A resume timer that a trip's stop had set was superseded by a later stop of another rule. The machine stayed stopped. | `needless_supersession`, once in ten rounds, then a script | Fixed |
 
-Random records found none of these. Two upgrades under load passed with the first bug in them, since an opening rarely waits
+Random records found only the last. Two upgrades under load passed with the first bug in them, since an opening rarely waits
 through the stop with no fresh one behind it. The witness now holds one for every crane through each upgrade and edit, and that showed 15 moves.
+
+## The last runs
+
+`testing/bugs/records/soak.py --minutes M --seed S --upgrade-from DIR`. `DIR` holds `record-lab` and `ledgers-lab`, built from 0.5.0 with this
+release's `testing/bugs/record/witness/src`.
+
+| commit | M, S | rounds | turns | failed |
+|---|---|---|---|---|
+| c1f34d40 | 9, 60 | 10 | 263,745 | 1 `needless_supersession`, the last find above. 2 late reports of an added member, before the upgrade. |
+| 953599bc | 7, 61 | 9 | 208,650 | 4 such late reports, by their times before the upgrade too. One round was not judged: the harness gave 0.5.0 a file with `stops`. |
+
+After the last fix, a505b876 had that find's script and 40 s of the witness, and both held. Eight restores of copies made node by node each
+closed the interlock until `release`, and none admitted too many. Three of those records failed at first through the checker, which counted
+a half-done group and holders from before the restore. `procedures/fuzz.py` passed three runs of 150 s that began on 0.5.0.
+
+In the last `run.py --prove`, 95 checks noticed their doctored record. `two_gateways` did not, though it had on an earlier record.
 
 ## Wrong guesses
 

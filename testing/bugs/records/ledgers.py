@@ -147,6 +147,8 @@ class World(run.World):
     def fault(self, name):
         if self.args.upgrade_from and len(self.faults) >= 10:
             name = "upgrading"
+        elif self.args.upgrade_from and name == "edit":  # 0.5.0 would refuse the edited file's `stops`.
+            name = "stop_all"
         if name in ("old_disk", "flip", "wipe"):
             self.await_seats()
         n, since = random.randrange(self.args.nodes), now()
