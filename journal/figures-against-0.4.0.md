@@ -1,6 +1,6 @@
 # Earlier builds of 0.5.0 against 0.4.0
 
-[Performance](../docs/performance.md#against-040) has the latest runs, and explains the columns.
+[The figures of 0.5.0](figures-of-0.5.0.md#against-040) have the later runs, and explain the columns.
 
 **On a machine that the peak fills, that build carries about three quarters of what 0.4.0 does.** Nodes there refuse much to save a little, so a few percent of processor time cost far more in messages. These are runs of `peak` cut to 6 s, on the machine below, with `CARGO_PROFILE_RELEASE_LTO=thin CARGO_PROFILE_RELEASE_CODEGEN_UNITS=16`. They are without and with [three fixes](bugs/drill-1.md) (f132832 to bc83239).
 

@@ -10,7 +10,7 @@ The fix of [drill-8](drill-8.md) lets that margin follow the node's recent stall
 
 Still open: takeovers, late reports, misses in a stall that is longer than recent ones, and accepted groups that miss as `votes_missing`. A booking leaves no room for stalls, and taking `Load::slip` off an offer's `until` is an untried lead.
 
-In the one whole pair with the final fix, the host withheld 94 core-seconds from the old code and 271 from the new. The old confirmed 84% of stops, and **the new collapsed, with 0.14%**. The host is the likely cause, but the fix has not been ruled out. [Performance](../../docs/performance.md#waitlisting-by-recent-stalls) has the runs.
+In the one whole pair with the final fix, the host withheld 94 core-seconds from the old code and 271 from the new. The old confirmed 84% of stops, and **the new collapsed, with 0.14%**. The host is the likely cause, but the fix has not been ruled out. [Performance](../figures-of-0.5.0.md#waitlisting-by-recent-stalls) has the runs.
 
 Not built: reporting as refused a message that expires in the entry that admitted it. That would only rename misses.
 

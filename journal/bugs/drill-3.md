@@ -9,3 +9,5 @@ No fix was tried for it alone. Three whole runs of 804d330 on a calm host had no
 The outages are probably not the kill's. A drill's "longest outage" runs from a failed stop to its zone's next stop that is on time, and a zone of the peak has only five stops a second. So one stray failure can read as hundreds of ms, and the longest of many as a second. A virtual run of the whole peak, with the busiest node killed and restarted, failed none of 406 stops. Six real runs of 12 s with that fault failed 0 to 2 of 1,232 stops each, and one of those showed an outage of 514 ms for two stops. None had a late report that the checker did not excuse. Three were after the later fixes of drill-1.
 
 Test, expected to fail: `testing/bugs/run.py drill-3`.
+
+With the [one controller](../short-of-processors.md), profile-guided, a whole run from which the host withheld 186 core-seconds had no violation. All 240 stops that were not confirmed fell between 15 s and 29 s. The withholding was read only as a total, so that it fell there too is a guess; the first killed node was down from 10 s to 20 s. Three messages missed as `handler_failed`, though no handler fails in a drill, so a job that only lacks a core can still be given that reason. A run that lost 4,829 core-seconds collapsed from start to end, and confirmed no stop.
