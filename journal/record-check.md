@@ -59,6 +59,7 @@ release's `testing/bugs/record/witness/src`.
 |---|---|---|---|---|
 | c1f34d40 | 9, 60 | 10 | 263,745 | 1 `needless_supersession`, the last find above. 2 late reports of an added member, before the upgrade. |
 | 953599bc | 7, 61 | 9 | 208,650 | 4 such late reports, by their times before the upgrade too. One round was not judged: the harness gave 0.5.0 a file with `stops`. |
+| 513e3b61, after the last fix | 7, 61 | 8 | 225,243 | 3 such late reports. The two that were read came in the edit before the upgrade. |
 
 After the last fix, a505b876 had that find's script and 40 s of the witness, and both held. Eight restores of copies made node by node each
 closed the interlock until `release`, and none admitted too many. Three of those records failed at first through the checker, which counted

@@ -18,3 +18,7 @@ No change was timed by itself. The first run of all of them shared 25 cores with
 Fat link-time optimisation with one codegen unit made `cargo run --release -- demo` wait 406 s on 32 idle cores, mostly on one of them. It is now `--profile tuned`, and `deploy/build-profiled` and the container's build set it themselves. The profile-guided build takes about 14 minutes, and is trained on `two-zones-equipment`, not on the peak that it is measured with.
 
 The cost is that `cargo install` and `pip install` now give less tuned programs. That difference was not measured.
+
+## The result
+
+From a fresh clone on 32 cores, beside a soak on about five: 449 s in all. The build took 111 s and the Rust tests after it 337; beside those ran the C tests in 9, the browser's in 99, Python's in 166, the tutorial in 177, the lints in 198 and the longer stories in 239.
