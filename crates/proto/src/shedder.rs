@@ -48,6 +48,12 @@ const KINDS_MAX: usize = 64;
 /// Steps of this size, near the golden ratio, spread the refused ticks evenly.
 const DRAW_STEP: i32 = 617;
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Resource {
+    Processor,
+    Link,
+}
+
 /// What one resource asks of the shedder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Pressure {
@@ -89,8 +95,9 @@ pub(crate) struct Shedder {
     sum: i32,
     /// That and the present excess.
     level: i32,
-    /// When an excess last held the sum up.
+    /// When an excess last held the sum up, and whose.
     pressed_at: Instant,
+    short_of: Resource,
     /// Where in its range a priority is refused in this tick.
     draw: i32,
     /// What has lately been sent or refused, of each kind.
@@ -107,6 +114,7 @@ impl Default for Shedder {
             level: 0,
             sum: 0,
             pressed_at: Instant::LONG_AGO,
+            short_of: Resource::Processor,
             draw: 0,
             weights: Vec::new(),
             reached: [Instant::LONG_AGO; 2],
@@ -127,7 +135,8 @@ impl Shedder {
         &mut self,
         now: Instant,
         elapsed: Span,
-        pressures: impl IntoIterator<Item = Pressure>,
+        processor: impl IntoIterator<Item = Pressure>,
+        link: impl IntoIterator<Item = Pressure>,
     ) {
         let moved = |excess: i32| {
             let calm = (now - self.pressed_at).min(Span::secs(2)).0 / 1_000_000;
@@ -144,15 +153,19 @@ impl Shedder {
             self.sum + (during.0 / 1000 * i64::from(excess * rate) / 1_000_000) as i32
         };
         let (mut sum, mut level, mut pressed_at) = (0, 0, self.pressed_at);
-        for Pressure { excess, reaches } in pressures.into_iter().chain([Pressure::NONE]) {
+        let mut strongest = (0, self.short_of);
+        let processor = processor.into_iter().chain([Pressure::NONE]).map(|it| (Resource::Processor, it));
+        let link = link.into_iter().map(|it| (Resource::Link, it));
+        for (resource, Pressure { excess, reaches }) in processor.chain(link) {
             let (excess, top) = (excess.clamp(-100, EXCESS_MAX), start_of(reaches) + RANGE);
             let asked = moved(excess).min(top).max(moved(-100));
-            (sum, level) = (sum.max(asked), level.max(asked).max((asked + excess).min(top)));
-            if excess > 0 && self.sum <= top {
-                pressed_at = now;
+            let with_excess = (asked + excess).min(top);
+            (sum, level) = (sum.max(asked), level.max(asked).max(with_excess));
+            if excess > 0 && self.sum <= top && with_excess > strongest.0 {
+                (pressed_at, strongest) = (now, (with_excess, resource));
             }
         }
-        (self.sum, self.level, self.pressed_at) = (sum, level, pressed_at);
+        (self.sum, self.level, self.pressed_at, self.short_of) = (sum, level, pressed_at, strongest.1);
         if self.level == 0 && self.weights.is_empty() && !self.is_shedding() {
             return;
         }
@@ -238,6 +251,11 @@ impl Shedder {
         self.level > start_of(Priority::Control) + RANGE / 2
     }
 
+    /// For want of which it refuses.
+    pub(crate) fn short_of(&self) -> Resource {
+        self.short_of
+    }
+
     pub(crate) fn embargo(&self) -> &Embargo {
         &self.embargo
     }
@@ -275,7 +293,7 @@ mod tests {
         /// Gives the kinds that passed.
         fn tick(&mut self, pressure: Pressure) -> [bool; 5] {
             self.now += TICK;
-            self.shedder.observe_tick(Instant(self.now.0), TICK, [pressure]);
+            self.shedder.observe_tick(Instant(self.now.0), TICK, [pressure], []);
             std::array::from_fn(|kind| {
                 let (priority, count) = KINDS[kind];
                 // The last kind is sent in every fourth tick.
@@ -327,6 +345,22 @@ mod tests {
         assert!(!bench.shedder.is_shedding() && bench.shedder.acceptable() == Priority::Bulk);
         for (higher, lower) in [(1, 0), (2, 1)] {
             assert!(!ticks.windows(11).any(|it| !it[0][higher] && it.iter().any(|it| it[lower])));
+        }
+    }
+
+    #[test]
+    fn it_names_the_resource_that_raised_it_until_it_refuses_no_more() {
+        let (strong, weak) = (
+            Pressure { excess: 300, reaches: Priority::Normal },
+            Pressure { excess: 50, reaches: Priority::Bulk },
+        );
+        let mut shedder = Shedder::default();
+        for (processor, link, short_of) in
+            [(weak, strong, Resource::Link), (strong, weak, Resource::Processor)]
+        {
+            (0..200).for_each(|_| shedder.observe_tick(Instant(0), TICK, [processor], [link]));
+            shedder.observe_tick(Instant(0), TICK, [weak], [weak]);
+            assert_eq!((shedder.is_shedding(), shedder.short_of()), (true, short_of));
         }
     }
 

@@ -97,6 +97,8 @@ pub enum Hold {
     Log,
     /// The node was short of processor time.
     Processor,
+    /// The node's packets were queueing on its link.
+    Link,
 }
 
 /// Which failures to give. `None` allows all.

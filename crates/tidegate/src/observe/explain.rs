@@ -138,7 +138,7 @@ fn why(layout: &Layout, failure: &Failure) -> String {
         return match (failure.route, reason) {
             (None, _) => "it had not reached the shard's leader when its sender gave up".into(),
             (_, Reason::Overloaded { .. }) => {
-                "its sender held it back: it was short of processor time or memory, or the target had been refusing"
+                "its sender held it back: it was short of processor time, bandwidth or memory, or the target had been refusing"
                     .into()
             }
             _ => format!("it never left its sender: {reason}"),
@@ -171,6 +171,9 @@ fn why(layout: &Layout, failure: &Failure) -> String {
         }
         (Reason::Overloaded { .. }, Some(Hold::Processor)) => {
             format!("{reason}; its target's node was short of processor time, and was refusing {priority}")
+        }
+        (Reason::Overloaded { .. }, Some(Hold::Link)) => {
+            format!("{reason}; its target's node was short of bandwidth, and was refusing {priority}")
         }
         (Reason::Overloaded { .. }, Some(Hold::Actor)) => {
             format!("{reason}; its actor was paused, since a handler had hung")
