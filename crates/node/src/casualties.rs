@@ -174,8 +174,8 @@ fn look_out(watch: &Mutex<Watch>, inbox: &Inbox) {
         let (now, halted) = (host_now(), std::mem::take(&mut watch.lock().unweighed));
         let jobs = watch.lock().jobs.clone();
         halted_threads.extend(halted.iter().map(|job| job.thread));
-        let undecided = Vec::from_iter(jobs.iter().filter(|job| !job.meter.has_overrun()));
-        let overruns = undecided.iter().filter(|job| job.meter.look()).count();
+        let undecided = Vec::from_iter(jobs.iter().filter(|job| !job.meter.is_proven()));
+        let overruns = undecided.iter().filter(|job| !job.meter.has_overrun() & job.meter.look()).count();
         let mut long = jobs.iter().filter(|job| now - job.meter.began >= WEIGHED_EVERY).peekable();
         if (!halted.is_empty() || weigh_at <= now && long.peek().is_some())
             && let Some(mut reading) =

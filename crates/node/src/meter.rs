@@ -1,7 +1,7 @@
 //! Measures the time that a job takes itself: what its thread works, or sleeps while the process runs.
 //!
 //! The kernel counts the work. It cannot tell a sleep from a pause of the whole process, so sleep counts only where
-//! another thread has seen it.
+//! another thread has seen it. Its count runs on while a hypervisor withholds the core, so only its ticks prove work.
 //!
 //! Asking for that count has the kernel take the core from a thread whose slice is spent, which the I/O thread's mostly
 //! is when it comes to a job. So a job counts from its thread's last [`mark`], and never from too early.
@@ -16,7 +16,10 @@ use parking_lot::Mutex;
 use rustix::{process::Pid, thread::gettid};
 use tidegate_proto::{Instant, Overrun, Span};
 
-use crate::{host_now, sys::time_worked};
+use crate::{
+    host_now,
+    sys::{time_sampled, time_worked},
+};
 
 /// A look stands for at most this much sleep, or for a sixteenth of what its job is allowed.
 pub(crate) const LOOK_EVERY: Span = Span::millis(2);
@@ -48,6 +51,7 @@ pub(crate) struct Meter {
     pub(crate) began: Instant,
     /// The most that its thread can have worked before the job, in nanoseconds.
     worked_before: AtomicI64,
+    sampled_before: Span,
     /// When it was last looked at, and how long it has been seen to sleep.
     sleep: Mutex<(Instant, Span)>,
     is_over: AtomicBool,
@@ -59,13 +63,13 @@ impl Meter {
         let began = host_now();
         let worked_before = AtomicI64::new(most_worked(began).0);
         let (sleep, is_over) = (Mutex::new((began, Span::ZERO)), AtomicBool::new(false));
-        Self { overrun, thread, began, worked_before, sleep, is_over }
+        Self { overrun, thread, began, worked_before, sampled_before: time_sampled(thread).0, sleep, is_over }
     }
 
     /// For another thread. True once the job has overrun.
     pub(crate) fn look(&self) -> bool {
         let (now, period) = (host_now(), LOOK_EVERY.max(self.overrun.allowed() / 16));
-        if !self.has_overrun()
+        if !self.is_proven()
             && let Some((looked_at, slept)) = self.sleep.try_lock().as_deref_mut()
             && now - *looked_at >= period * 3 / 4
         {
@@ -73,10 +77,11 @@ impl Meter {
                 *slept += (now - *looked_at).min(period);
             }
             *looked_at = now;
-            let own_time = self.worked().max(*slept);
+            let (worked, sampled) = (self.worked(), self.sampled());
             // The thread may have gone on to rest, or to another job.
             if !self.is_over() {
-                self.overrun.observe(own_time);
+                self.overrun.observe(worked);
+                self.overrun.prove(worked.min(sampled).max(*slept));
             }
         }
         self.has_overrun()
@@ -86,16 +91,28 @@ impl Meter {
         self.overrun.is_seen()
     }
 
+    pub(crate) fn is_proven(&self) -> bool {
+        self.overrun.is_proven()
+    }
+
     /// For the job's own thread.
     pub(crate) fn end(&self) {
         self.is_over.store(true, SeqCst);
         if host_now() - self.began > self.overrun.allowed() {
-            self.overrun.observe(self.worked());
+            let worked = self.worked();
+            self.overrun.observe(worked);
+            self.overrun.prove(worked.min(self.sampled()));
         }
     }
 
     pub(crate) fn is_over(&self) -> bool {
         self.is_over.load(SeqCst)
+    }
+
+    /// Even the briefest job can meet one tick.
+    fn sampled(&self) -> Span {
+        let (sampled, tick) = time_sampled(self.thread);
+        sampled - self.sampled_before - tick
     }
 
     fn worked(&self) -> Span {
@@ -121,11 +138,20 @@ mod tests {
 
     /// Whether a job on this thread has overrun by its end.
     fn overruns(job: impl FnOnce(&Meter)) -> bool {
-        let overrun = Overrun::after(ALLOWED);
+        let overrun = Overrun::after(ALLOWED, Span::ZERO);
         let meter = Meter::start(gettid(), overrun.clone());
         job(&meter);
         meter.end();
-        overrun.is_seen()
+        overrun.is_proven()
+    }
+
+    #[test]
+    fn a_thread_s_clock_that_ran_on_without_its_core_proves_nothing() {
+        assert!(!overruns(|meter| {
+            meter.worked_before.fetch_sub((ALLOWED * 2).0, SeqCst);
+            thread::sleep((ALLOWED * 2).to_duration());
+            assert!(meter.look());
+        }));
     }
 
     #[test]
@@ -142,7 +168,8 @@ mod tests {
         let (at, worked) = (host_now() + Span::secs(3600), Span::secs(7200));
         MARK.set(Some((at, worked)));
         assert!(
-            Meter::start(gettid(), Overrun::after(ALLOWED)).worked_before.into_inner() > Span::secs(3000).0
+            Meter::start(gettid(), Overrun::after(ALLOWED, Span::ZERO)).worked_before.into_inner()
+                > Span::secs(3000).0
         );
         assert_eq!(most_worked(at + MARK_LASTS), worked + MARK_LASTS);
         assert!(most_worked(at + MARK_LASTS * 2) < worked);

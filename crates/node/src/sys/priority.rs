@@ -1,9 +1,16 @@
 //! Which of a process's threads gets a contested core.
 
-use std::{io, sync::Once, thread};
+use std::{
+    io,
+    sync::{LazyLock, Once},
+    thread,
+};
 
 use parking_lot::Mutex;
-use rustix::process::{Pid, getpid, getpriority_process};
+use rustix::{
+    process::{Pid, getpid, getpriority_process},
+    thread::gettid,
+};
 use tidegate_proto::Span;
 
 use crate::Error;
@@ -13,6 +20,9 @@ const URGENT_SLICE_NANOSECONDS: u64 = 300_000;
 const BACKGROUND_NICENESS: i32 = 5;
 /// `RLIMIT_RTPRIO` lets a thread be raised, but only `CAP_SYS_NICE` clears this flag. So lowering keeps it.
 const RESET_ON_FORK: i32 = libc::SCHED_FLAG_RESET_ON_FORK;
+/// The kernel's numbers for a thread's two clocks.
+const SAMPLED: i32 = 4;
+const SCHEDULED: i32 = 6;
 
 /// Neither needs a privilege.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -88,10 +98,24 @@ impl Drop for RealTime {
 
 /// For how long a thread of this process has had a core. Zero once it has ended.
 pub(crate) fn time_worked(thread: Pid) -> Span {
+    read_clock(libc::clock_gettime, thread, SCHEDULED)
+}
+
+/// The same by the kernel's ticks that found it running, and the length of one. A core that is withheld has no ticks.
+pub(crate) fn time_sampled(thread: Pid) -> (Span, Span) {
+    static TICK: LazyLock<Span> = LazyLock::new(|| read_clock(libc::clock_getres, gettid(), SAMPLED));
+    (read_clock(libc::clock_gettime, thread, SAMPLED), *TICK)
+}
+
+fn read_clock(
+    read: unsafe extern "C" fn(libc::clockid_t, *mut libc::timespec) -> i32,
+    thread: Pid,
+    which: i32,
+) -> Span {
     // This is how the kernel, and so `pthread_getcpuclockid`, names a thread's clock.
-    let (clock, mut time) = (!thread.as_raw_pid() << 3 | 6, libc::timespec { tv_sec: 0, tv_nsec: 0 });
+    let (clock, mut time) = (!thread.as_raw_pid() << 3 | which, libc::timespec { tv_sec: 0, tv_nsec: 0 });
     // SAFETY: it fills a plain struct.
-    unsafe { libc::clock_gettime(clock, &raw mut time) };
+    unsafe { read(clock, &raw mut time) };
     Span::secs(time.tv_sec) + Span(time.tv_nsec)
 }
 
@@ -161,7 +185,7 @@ fn start(
     body: impl FnOnce() + Send + 'static,
 ) -> Result<thread::JoinHandle<()>, Error> {
     let ranked = move || {
-        let thread = rustix::thread::gettid();
+        let thread = gettid();
         rank.apply(thread);
         OWN_THREADS.lock().push(thread);
         body();
@@ -174,7 +198,7 @@ fn start(
 mod tests {
     use rustix::{
         process::setpriority_process,
-        thread::{CapabilitySet, capabilities, gettid, set_capabilities},
+        thread::{CapabilitySet, capabilities, set_capabilities},
     };
 
     use super::*;

@@ -2,6 +2,9 @@
 //!
 //! The clock cannot tell a slow handler from a node that was paused, or a thread that waited for a core. Only whoever
 //! runs the job can, and says so here.
+//!
+//! Even a thread's own clock runs on while a hypervisor withholds its core, and a thread sleeps for a lock whose holder
+//! has none. So a job that is *seen* to overrun is only planned around. It takes more to *prove* that, and to blame it.
 
 use std::sync::{
     Arc,
@@ -17,22 +20,35 @@ pub struct Overrun(Arc<Shared>);
 #[derive(Debug)]
 struct Shared {
     allowed: Span,
+    stall: Span,
     is_seen: AtomicBool,
+    is_proven: AtomicBool,
 }
 
 impl Overrun {
-    pub fn after(allowed: Span) -> Self {
-        Self(Arc::new(Shared { allowed, is_seen: AtomicBool::new(false) }))
+    /// `stall` is the longest that the process's threads have lately been kept from running.
+    pub fn after(allowed: Span, stall: Span) -> Self {
+        Self(Arc::new(Shared { allowed, stall, is_seen: false.into(), is_proven: false.into() }))
     }
 
-    /// How long the job may take before its handlers are to blame.
+    /// How long the job may take by its own doing.
     pub fn allowed(&self) -> Span {
         self.0.allowed
     }
 
-    /// The job's thread is known to have worked, or to have slept, for this long in it.
+    /// The job's thread seems to have worked, or to have slept, for this long in it.
     pub fn observe(&self, own_time: Span) {
         self.0.is_seen.fetch_or(own_time > self.0.allowed, Relaxed);
+    }
+
+    /// The same, for time in which its core cannot have been withheld.
+    pub fn prove(&self, own_time: Span) {
+        self.observe(own_time);
+        self.0.is_proven.fetch_or(own_time > self.0.allowed + self.0.stall, Relaxed);
+    }
+
+    pub fn is_proven(&self) -> bool {
+        self.0.is_proven.load(Relaxed)
     }
 
     pub fn is_seen(&self) -> bool {

@@ -284,7 +284,7 @@ pub(in crate::leader) fn review_turn(
         TurnEnd::NotRun | TurnEnd::Ran { .. } => None,
         TurnEnd::Overran { took } => {
             let item = schedule.get(turn.item)?;
-            let is_to_blame = *took > jobs::time_allowed(item.cost) && returned.job.overrun.is_seen();
+            let is_to_blame = *took > jobs::time_allowed(item.cost) && returned.job.overrun.is_proven();
             let fails = match item.message() {
                 Some((_, inbound)) => turn.until == inbound.message.expires() && is_to_blame,
                 // It would be given a fresh deadline at once, and overrun that too.
