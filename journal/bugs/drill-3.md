@@ -11,3 +11,5 @@ The outages are probably not the kill's. A drill's "longest outage" runs from a 
 Test, expected to fail: `testing/bugs/run.py drill-3`.
 
 With the [one controller](../short-of-processors.md), profile-guided, a whole run from which the host withheld 186 core-seconds had no violation. All 240 stops that were not confirmed fell between 15 s and 29 s. The withholding was read only as a total, so that it fell there too is a guess; the first killed node was down from 10 s to 20 s. Three messages missed as `handler_failed`, though no handler fails in a drill, so a job that only lacks a core can still be given that reason. A run that lost 4,829 core-seconds collapsed from start to end, and confirmed no stop.
+
+That wrong reason is mended. A job was blamed once its thread's processor clock showed about 2 ms too many, and that clock can run on while a hypervisor withholds the core: a loop of 0.1 ms was charged 2.6 ms, once in four minutes on a calm host. The drill's three cases were not traced, so this cause is inferred. Blame now needs the kernel's ticks, which a withheld core does not get, and allows for the node's recent stalls, since a thread may sleep for a lock whose holder has no core. A handler that overruns by less than two of those ticks now misses as `expired`. Test: `meter::tests::a_thread_s_clock_that_ran_on_without_its_core_proves_nothing`.
