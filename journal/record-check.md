@@ -2,7 +2,7 @@
 
 0.6.0 adds two promises that a machine's safety rests on: a restart is decided after the stop, and what has no history starts
 safe. Their authors test them in the simulator. A model that wrote none of that code checked them from outside, on real
-processes, with the Python checkers of `testing/bugs`. The [witness's page](../testing/bugs/record/witness/README.md) lists which check
+processes, with the Python checkers of `testing/bugs`. The [witness's page](../testing/bugs/records/README.md) lists which check
 judges which promise. All runs shared five cores of a machine with a load average of 20 to 120, so nothing here measures speed.
 
 ## How the rule is judged

@@ -8,6 +8,6 @@ Cause: only messages and timers were compared with the actor's latest stop, and 
 
 Fix: a hand-over carries the age of the raising, and dispatch makes one test for every resume, on its origin. The raiser is told `Missed(Superseded)`. The first fix dated an alarm by its logging, so one whose shard was paused over the lapse and the stop still undid the stop. It is now dated by the lapse.
 
-Test: `origins::an_alarms_resume_undoes_only_a_stop_that_came_before_its_raising` in `crates/tidegate/tests/turns`.
+Test: `origins::an_alarms_resume_undoes_only_a_stop_that_came_before_its_arming` in `crates/tidegate/tests/turns`.
 
 Cost: a hand-over is about 50 bytes longer.

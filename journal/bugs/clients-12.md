@@ -10,6 +10,6 @@ Status: fixed
 
 **Fix.** The loop goes on.
 
-**Test.** `testing/bugs/clients/documented-gateway-never-hoists.py` runs the example from the manual. No ordinary test does.
+**Test.** `test_the_manuals_gateway_hoists_as_written` in `python/tests/test_endpoint.py` runs the example from the manual.
 
 **Cost.** None.

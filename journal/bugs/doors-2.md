@@ -8,6 +8,8 @@ Cause: for a rule's deadline, such a timer is as old as the lost time may make i
 
 Fix: it is ordered by when it fell due on the shard's own clock, as any other timer is.
 
-Test: `overdue::a_timer_that_rings_long_after_a_blackout_is_not_older_than_what_came_since` in `crates/tidegate/tests/turns`.
+[The rule of restarts](../restart-after-stop.md) has since replaced this fix: a timer is as old as the turn that set it.
+
+Tests: `decided::what_a_closing_sets_in_its_own_turn_opens_it_through_blackouts` and `decided::a_timer_opens_only_if_it_was_set_after_the_stop` in `crates/tidegate/tests/turns`.
 
 Cost: none.

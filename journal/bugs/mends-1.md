@@ -8,6 +8,6 @@ Cause: the warden now noted the first members only once the first shard had answ
 
 Fix: it logs a digest of the members when it begins to wait. A later leader that finds others treats the set as edited. Taking every change of leader in that wait for an edit was ruled out: it would stop the set at a plain first start.
 
-Test: `edited_sets::so_is_one_that_is_added_while_the_keeper_still_waits_for_the_first_shard` in `crates/tidegate/tests/turns`.
+Test: `edited_sets::so_is_one_that_is_added_before_the_first_shard_has_ever_run` in `crates/tidegate/tests/turns`.
 
 Cost: one row for such a set. After such an edit the set needs a resume.

@@ -8,6 +8,8 @@ Cause: the opening's due time was compared with the end of the closing turn. So 
 
 Fix: it is compared with the closing's cause ([orders-1](orders-1.md)).
 
-Test: `overdue::but_one_that_was_due_earlier_does_not_end_it` in `crates/tidegate/tests/turns`.
+[The rule of restarts](../restart-after-stop.md) has since replaced this fix: a timer is as old as the turn that set it.
+
+Tests: `decided::a_pause_that_is_planned_in_one_turn_does_not_end_by_itself` and `decided::one_whose_own_turn_sets_the_timer_does` in `crates/tidegate/tests/turns`.
 
 Cost: none.

@@ -8,6 +8,8 @@ Cause: [orders-3](orders-3.md) again. Only a leader knew each closing's cause. F
 
 Fix: the table of [keepers-5](keepers-5.md) takes the cause of every closing of a rule on one actor. A timer is older only if both the cell and that table allow it. Where the table cannot know, the cell decides as before, which errs on the safe side ([rests-3](rests-3.md)).
 
-Test: `overdue::a_closing_that_ran_late_counts_from_when_it_was_due_under_a_new_leader_too` in `crates/tidegate/tests/turns`.
+[The rule of restarts](../restart-after-stop.md) has since replaced this fix: a timer is as old as the turn that set it.
+
+Tests: `decided::a_pause_that_is_planned_in_one_turn_does_not_end_by_itself` and `decided::one_whose_own_turn_sets_the_timer_does` in `crates/tidegate/tests/turns`.
 
 Cost: a fingerprint and a time in the log for each closing, a stop's too. They share the table's 16,384 places with revocations.

@@ -8,6 +8,6 @@ Cause: beyond 256 targets, a safety turn counts as having sent to all. That had 
 
 Fix: the lists are taken out. No release has written one.
 
-Test: the script alone, since the code that it concerned is gone.
+Test: `wide_stops::a_stop_to_hundreds_ends_no_send_to_anyone_else` in `crates/tidegate/tests/turns`. The lists themselves are gone.
 
 Cost: backlogs-5's `broadcast` is as bad as it was.

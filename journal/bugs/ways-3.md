@@ -8,6 +8,6 @@ Cause: as read from the code, a list's slice was logged in one step, where a tur
 
 Fix: the lists are taken out. No release has written one.
 
-Test: the script alone, since the code that it concerned is gone.
+Test: `the_largest_payload_arrives_whole_and_holds_up_no_stop`. The lists themselves are gone.
 
 Cost: backlogs-5's `broadcast` is as bad as it was.

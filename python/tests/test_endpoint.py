@@ -79,12 +79,21 @@ def test_a_key_names_its_endpoints(site: Site) -> None:
             client.attach("hoist/1")
 
 
-def test_the_example_gateway_lifts_and_brakes(client: Client, site: Site) -> None:
-    def lift() -> None:
-        terms = tidegate.Terms("control", within_ms=150)
-        client.send("crane/0", "locked", {"container": "box"}, terms)
-        client.send("crane/0", "lift", {"container": "box"}, terms)
+def lift(client: Client) -> None:
+    terms = tidegate.Terms("control", within_ms=150)
+    client.send("crane/0", "locked", {"container": "box"}, terms)
+    client.send("crane/0", "lift", {"container": "box"}, terms)
 
+
+def test_the_manuals_gateway_hoists_as_written(client: Client, site: Site) -> None:
+    page = (Path(__file__).parents[2] / "docs/clients.md").read_text()
+    code = page.split("### Endpoints")[1].split("```python")[1].split("```")[0]
+    with site.spawn(sys.executable, "-u", "-c", code) as gateway, repeating(lambda: lift(client)):
+        while "hoisting box" not in read_line(gateway):
+            pass
+
+
+def test_the_example_gateway_lifts_and_brakes(client: Client, site: Site) -> None:
     example = Path(__file__).parents[1] / "examples/crane_gateway.py"
     with site.spawn(sys.executable, example, "hoist/0", "--key", site.key()) as gateway:
 
@@ -93,7 +102,7 @@ def test_the_example_gateway_lifts_and_brakes(client: Client, site: Site) -> Non
                 pass
 
         says("attached")
-        with repeating(lift):
+        with repeating(lambda: lift(client)):
             says("hoisting box")
         says("braking: silence")
         with repeating(lambda: client.send("crane/0", "stop", None, SAFETY)):

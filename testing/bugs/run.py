@@ -2,7 +2,7 @@
 """Runs the scripts that bugs.toml lists. Start it as root, from the root of a checkout with a release build.
 
   run                 every one
-  run brakes disks-2  those of one folder, and one bug
+  run chores drill-6  those of one folder, and one bug
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
   run --listed        none: only compares the README's known issues with bugs.toml
@@ -32,7 +32,7 @@ HERE = Path(__file__).resolve().parent
 LIMIT_S = 900  # The first script of each folder also builds its program.
 OPEN_LIMIT_S = 1200
 WORDS = {0: "passes", 1: "BUG"}
-HEAVY = {"overload", "record", "backlogs", "core", "drills", "slices"}
+HEAVY = {"overload", "backlogs", "drills"}
 
 
 ONLY_OPEN = "--open" in sys.argv
@@ -111,7 +111,7 @@ def main():
         if wanted & set(bug["names"]) or not bug.get("whole_machine")
         if not wanted or wanted & {*bug["names"], command.split("/")[0]}
     ]
-    chosen = [it for it in chosen if not (flags and it[1].startswith(("earlier/", "drills/")))]  # No control.
+    chosen = [it for it in chosen if not (flags and it[1].startswith("drills/"))]  # No control.
     if not (chosen or ONLY_OPEN) or not Path("target/release/tidegate").exists():
         sys.exit(__doc__)
     folders = {}

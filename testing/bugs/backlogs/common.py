@@ -1,19 +1,12 @@
-"""Shared by the scripts here: ../overload/rig.py, with lab/ as its program."""
+"""Shared by the scripts here: ../overload/flows.py, with lab/ as its program."""
 
 import functools
-import os
-import shutil
-import signal
-import subprocess
 import sys
-import time
 
-HERE = os.path.dirname(os.path.abspath(__file__))
-sys.path.insert(0, os.path.join(HERE, "..", "overload"))
-import rig
-from rig import CONTROL, Cluster, cannot, count, main, show
+sys.path.insert(0, "testing/bugs/overload")
+from flows import *
 
-rig.build = functools.partial(rig.build, "backlogs")
+main = functools.partial(main, program="backlogs")
 
 
 def option(name, default):

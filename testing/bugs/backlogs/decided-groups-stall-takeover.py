@@ -14,7 +14,7 @@ from common import *
 
 def test():
     n, rate = option("--count", 60000), option("--rate", 1800)
-    with Cluster(planners=(400, 4, 4)) as cluster:
+    with Loaded(planners=(400, 4, 4)) as cluster:
         flows = cluster.load(
             f"name=groups,group=2,prio=normal,within={4000 if CONTROL else 3600000},to=planner/0-399,burst={rate // 200},every=5,for={n / rate},wait=30"
         )

@@ -13,7 +13,7 @@ from common import *
 
 def test():
     n, clients, ramp = option("--count", 60000), option("--clients", 300), option("--ramp", 100)
-    cluster = Cluster(planners=(n // 3,) * 3)
+    cluster = Loaded(planners=(n // 3,) * 3)
     may_join = ", ".join(f'"planner/{i}"' for i in range(12)) if CONTROL else '"planner"'
     open(f"{cluster.dir}/cluster.toml", "a").write(
         f'[[set]]\nname = "yard"\nmembers = ["planner/0"]\nmay_join = [{may_join}]\n'

@@ -46,7 +46,7 @@ def test():
         trigger, seconds = "to=planner/4-7,kind=32k,prio=bulk,write=30000,every=2", option("--for", 30)
     else:
         raise RuntimeError(__doc__)
-    cluster = Cluster(planners=planners, rules=rules)
+    cluster = Loaded(planners=planners, rules=rules)
     open(f"{cluster.dir}/cluster.toml", "a").write(more)
     with cluster:
         if backlog:

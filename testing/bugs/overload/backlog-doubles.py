@@ -8,11 +8,11 @@ A client sends 100,000 tiny held bulk messages a second for 6 s, well inside `sh
 import sys
 
 sys.dont_write_bytecode = True
-from rig import *
+from flows import *
 
 
 def test():
-    with Cluster() as cluster:
+    with Loaded() as cluster:
         show(
             cluster.load(
                 f"name=backlog,to=planner/0-3,prio=bulk,burst=1000,every=10,for=6,release={0 if CONTROL else 60000},within=90000,wait=1,settle=0",
@@ -23,4 +23,4 @@ def test():
         return cluster.takeovers() >= 2
 
 
-main(test)
+main(test, "overload")

@@ -9,14 +9,14 @@ changes a counter. Four planners with no such state get steady 50 ms control mes
 import sys
 
 sys.dont_write_bytecode = True
-from rig import *
+from flows import *
 
 
 def test():
     size = (
         100 if CONTROL else int(sys.argv[sys.argv.index("--bytes") + 1]) if "--bytes" in sys.argv else 500000
     )
-    with Cluster(planners=(204, 4, 4)) as cluster:
+    with Loaded(planners=(204, 4, 4)) as cluster:
         if (
             count(
                 cluster.load(
@@ -38,4 +38,4 @@ def test():
         return count(flows["round"], "missed", "final") >= 20
 
 
-main(test)
+main(test, "overload")

@@ -12,13 +12,13 @@ less `Report::held`.
 import sys
 
 sys.dont_write_bytecode = True
-from rig import *
+from flows import *
 
 
 def test():
     fan = 20 if CONTROL else 200
     if "--cut" in sys.argv:
-        cluster, actors, senders = Cluster(nodes=6, planners=(100, 0, 0, 4), cranes=()), 100, "planner/0-99"
+        cluster, actors, senders = Loaded(nodes=6, planners=(100, 0, 0, 4), cranes=()), 100, "planner/0-99"
         flow = "every=1000,fan_to=planner/100-103,fan_within=500"
         if "--far" in sys.argv:
             fan, flow = fan * 2, "every=4000,fan_to=planner/100-103,fan_within=2000,start=0.5"
@@ -29,7 +29,7 @@ def test():
                 for i in (3, 4, 5):
                     cluster.nodes[i].send_signal(sent)
     else:
-        cluster, actors, senders, during = Cluster(planners=(4, 200, 4)), 200, "planner/4-203", None
+        cluster, actors, senders, during = Loaded(planners=(4, 200, 4)), 200, "planner/4-203", None
         flow = "every=400,fan_to=planner/0-3,fan_kind=60us,fan_spin=50,fan_within=60"
     with cluster:
         show(
@@ -54,4 +54,4 @@ def test():
     return sum(n for n, _ in late.values()) > 1000
 
 
-main(test)
+main(test, "overload")

@@ -4,59 +4,56 @@ node runs under `ulimit -d` of 800 MB, and is started again 1 s after it ends, a
 run beside it, unless `idle` is given. With `exit`, the handler calls raw `exit_group` instead. --control asks for the same memory in one piece, or calls the library's `exit`."""
 
 import sys
-
-sys.dont_write_bytecode = True
 from collections import Counter
 
+sys.path.insert(0, "testing/bugs/turns")
 from rig import *
 
-LIMIT = "ulimit -c 0; ulimit -d 800000;"
+LIMIT = ["prlimit", "--core=0", f"--data={800_000 << 10}"]
+ENTRIES = '[[actors]]\ntype = "crane"\ncount = 3\nequipment = true\n[[actors]]\ntype = "desk"\ncount = 3\n'
 
 
-def has_bug():
-    site = Site(lab()).up(0, 1, 2, before=LIMIT)
+def outcomes(button):
+    return dict(
+        Counter(
+            (it["outcome"], it.get("reason"))
+            for said in [*button.out.values()]
+            for it in said
+            if "outcome" in it
+        )
+    )
+
+
+def test():
+    c = Cluster(ENTRIES, start=False)
+    c.start(0, 1, 2, prefix=LIMIT)
+    c.healthy()
     piece = next((int(it) for it in sys.argv[1:] if it.isdigit()), 64)
     kind, message = (
         ("quit", {"raw": not CONTROL})
         if "exit" in sys.argv
         else ("grow", {"piece": 1000 << 20 if CONTROL else piece, "megabytes": 1000})
     )
-    stops, sender, others = (site.spawn("send") for _ in range(3))
-    time.sleep(0.5)
-    sender.say({"to": "desk/0", "kind": kind, "message": message, "within_ms": 3_600_000, "priority": "bulk"})
-    began, ended, deaths = time.time(), {}, []
-    while time.time() - began < 12:
-        stops.say({"to": "crane/0", "kind": "stop", "priority": "safety", "within_ms": 200})
-        if "idle" not in sys.argv:
-            for n in range(3):
-                stops.say({"to": f"crane/{n}", "kind": "stop", "priority": "safety", "within_ms": 200})
-                for _ in range(50):
-                    others.say(
-                        {"to": f"desk/{n}", "kind": "add", "message": {"id": 1 << 60}, "within_ms": 5000}
-                    )
-        time.sleep(0.1)
+    stops, sender, others = (Button(c) for _ in range(3))
+    sender.post("desk/0", kind, message, "bulk", 3_600_000)
+    began, ended, deaths = now(), {}, []
+    while now() - began < 12:
         for n in range(3):
-            if not site.alive(n) and n not in ended:
-                ended[n] = time.time()
-                deaths.append(f"node-{n} at {ended[n] - began:.1f} s ({site.procs[n].returncode})")
-            elif n in ended and time.time() - ended[n] > 1:
+            stops.post(f"crane/{n}", "stop")
+            for _ in range(0 if "idle" in sys.argv else 50):
+                others.post(f"desk/{n}", "add", {"id": 1 << 60}, "normal", 5000)
+        sleep(0.1)
+        for n in range(3):
+            if not c.is_alive(n) and n not in ended:
+                ended[n] = now()
+                deaths.append(f"n{n} at {ended[n] - began:.1f} s ({c.nodes[n].returncode})")
+            elif n in ended and now() - ended[n] > 1:
                 del ended[n]
-                site.start(n, before=LIMIT)
-    time.sleep(0.5)
-    print(len(deaths), "deaths in 12 s:", deaths[:7])
-    print("the message:", [(word(it), it.get("detail")) for it in sender.lines])
-    print("stops to a crane:", dict(Counter(map(word, stops.lines))))
-    print(
-        "node-0 logged:",
-        dict(
-            Counter(
-                re.sub(r"^\S+Z|\d+", "", it).strip()[:110]
-                for it in site.read("log-0").splitlines()
-                if "INFO" not in it
-            ).most_common(5)
-        ),
-    )
+                c.start(n, prefix=LIMIT)
+    sleep(0.5)
+    say(len(deaths), "deaths in 12 s:", deaths[:7])
+    say("the message:", outcomes(sender), "stops:", outcomes(stops))
     return len(deaths) > ("exit" in sys.argv)
 
 
-main(has_bug, needs_lab=True)
+main(test, "recovery")

@@ -1,53 +1,49 @@
 #!/usr/bin/env python3
-"""All nodes get a SIGTERM, node-2 a little before the others (2.5 s, or the first argument). Only the hosts of node-0 and
-node-1 reboot. An accepted message has time left. --control stops node-2 that much after the others.
+"""All nodes get a SIGTERM, n2 2.5 s before the others. Only the hosts of n0 and n1 reboot, and n2 starts first. An
+accepted message has time left.
 
-With --late node-2 starts 2 s after the other two, and not before them. It is back well before the message's release."""
+--late      an actor has sent it, and n2 starts 2 s after the other two, well before its release
+--dead      n2 died before the message was sent
+--control   n2 stops last, and starts first
+"""
 
 import sys
 
-sys.dont_write_bytecode = True
+sys.path.insert(0, "testing/bugs/turns")
 from rig import *
 
+IS_LATE, IS_DEAD = (it in sys.argv and not CONTROL for it in ("--late", "--dead"))
 
-def has_bug():
-    gap = next((float(it) for it in sys.argv[1:] if it[0].isdigit()), 2.5)
-    site = Site()
-    site.write("rules.toml", 'history = ["locked"]\n' + site.read("rules.toml"))
-    site.up(0, 1, 2)
-    sender, began = site.spawn("send"), time.time()
-    sender.say(
-        {
-            "to": "crane/0",
-            "kind": "locked",
-            "message": {"container": "A"},
-            "release_ms": 10_000,
-            "within_ms": 16_000,
-        }
-    )
-    need(until(lambda: site.inspect("crane/0")["waiting_count"], 5), "it does not wait")
-    sender.kill()
-    first, last = ((0, 1), (2,)) if CONTROL else ((2,), (0, 1))
-    site.stop(*first)
-    time.sleep(gap)
-    site.stop(*last)
-    site.reboot(0, 1)
-    if "--late" in sys.argv and not CONTROL:
-        site.start(0, 1)
-        time.sleep(2)
-        site.up(2)
-        need(site.ready(0, 1), "the pair is not ready")
-        need(time.time() < began + 14, "the nodes came back too late for the message")
+
+def test():
+    c = Cluster(rigs(2))
+    sender, inspect = Button(c), lambda: json.loads(c.run("inspect", "rig/0", "--json").stdout)
+    if IS_DEAD:
+        for _ in range(2):
+            sleep(1.2)
+            sender.do("rig/0", "")
+        c.kill(2)
+        sleep(5)
+    began = now()
+    if "--late" in sys.argv:
+        sender.do("rig/1", "send rig/0 plain control 16000 10000 | count held")
     else:
-        site.start(2)
-        time.sleep(0.5)
-        site.up(0, 1)
-    time.sleep(max(0, began + 11.5 - time.time()))
-    ran = lambda: [it for it in site.history("--actor", "crane/0") if it.get("kind") == "locked"]
-    until(ran, 12)
-    print("history:", [it["text"] for it in ran()])
-    site.show("inspect", "crane/0")
-    return [it["outcome"] for it in ran()] != ["delivered"]
+        sender.post("rig/0", "plain", {"then": "count held"}, "normal", 16_000, release_ms=10_000)
+    wait_for("waiting message", lambda: inspect()["waiting_count"], 5)
+    sender.proc.kill()
+    first, last = ((0, 1), (2,)) if CONTROL else ((2,), (0, 1))
+    c.term(*first)
+    sleep(2.5)
+    c.term(*last)
+    c.boot(0, 1)
+    first, last = ((0, 1), (2,)) if IS_LATE else ((2,), (0, 1))
+    c.start(*first)
+    sleep(2 if IS_LATE else 0.5)
+    c.start(*last)
+    c.healthy()
+    need(now() < began + 14, "the nodes came back too late for the message")
+    wait_for("outcome", lambda: not inspect()["waiting_count"], 25)
+    return "held" not in Button(c).where("rig/0")["counts"]
 
 
-main(has_bug)
+main(test)

@@ -1,6 +1,6 @@
-"""What the scripts here share: a cluster of real processes in a network namespace of its own, buttons and gateways.
+"""The rig: a cluster of real processes in namespaces of its own, with buttons (`send`) and gateways (`watch`).
 
-Buttons are `send`, and gateways are `watch`. Needs python3, unshare, ip and nft, and the right to make a namespace.
+Run its scripts as root, from the root of a checkout. They need `ip` and `nft`.
 """
 
 import json
@@ -14,6 +14,7 @@ import tempfile
 import threading
 import time
 import traceback
+import uuid
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 CONTROL = "--control" in sys.argv
@@ -30,28 +31,23 @@ def say(*words):
 
 
 def lab():
-    """The node binary of lab/, built against this checkout."""
+    """The node binary that `main` has built, unless the variable named one."""
     return os.environ["TURNS_LAB"]
 
 
-def main(test):
-    """`test` returns True if the bug showed."""
+def main(test, program="turns"):
+    """`test` returns True if the bug showed. `program` is one of ../Cargo.toml."""
     if "TURNS_RIG_INSIDE" not in os.environ:
         env = dict(os.environ, TURNS_RIG_INSIDE="1")
         if "TURNS_LAB" not in env:
-            built = subprocess.run(
-                [HERE + "/../build", os.path.basename(HERE)], stdout=subprocess.PIPE, text=True
-            )
+            built = subprocess.run([HERE + "/../build", program], stdout=subprocess.PIPE, text=True)
             if built.returncode:
                 sys.exit(2)
             env["TURNS_LAB"] = built.stdout.strip()
-        unshare = ["unshare", "-n"] if os.geteuid() == 0 else ["unshare", "-rn"]
-        if not shutil.which("unshare") or subprocess.run(unshare + ["true"]).returncode:
+        if subprocess.run(["unshare", "-nm", "true"]).returncode:
             sys.exit(2)
-        os.execvpe("unshare", unshare + [sys.executable, "-B"] + sys.argv, env)
+        os.execvpe("unshare", ["unshare", "-nm", sys.executable, "-Bu", *sys.argv], env)
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
-    signal.signal(signal.SIGALRM, lambda *_: sys.exit(2))
-    signal.alarm(600)
     code = 2
     try:
         subprocess.run("ip link set lo up".split(), check=True)
@@ -65,6 +61,10 @@ def main(test):
         for cluster in list(CLUSTERS):
             cluster.close()
     sys.exit(code)
+
+
+def sh(command):
+    return subprocess.check_output(command, shell=True, text=True)
 
 
 def need(condition, what):
@@ -92,16 +92,15 @@ class Cluster:
         self.dir = tempfile.mkdtemp(
             prefix="turns-", dir="/dev/shm" if os.access("/dev/shm", os.W_OK) else None
         )
+        self.boots = {}
         CLUSTERS.append(self)
         self.run("init", ".", check=True)
         nodes = "".join(
             f'[[node]]\nname = "n{n}"\naddress = "{self.ip(n)}:7400"\nzone = "{zone}"\n'
             for n, zone in enumerate(zones)
         )
-        open(self.dir + "/cluster.toml", "w").write(
-            f'version = 1\nrules = "rules.toml"\n{head}\n{nodes}{entries}'
-        )
-        open(self.dir + "/rules.toml", "w").write(rules)
+        self.write("cluster.toml", f'version = 1\nrules = "rules.toml"\n{head}\n{nodes}{entries}')
+        self.write("rules.toml", rules)
         checked = self.run("check")
         need(checked.returncode == 0, checked.stdout + checked.stderr)
         self.checked = checked.stdout
@@ -123,9 +122,54 @@ class Cluster:
         self.procs.append(proc)
         return proc
 
-    def start(self, n):
-        log = open(f"{self.dir}/n{n}.log", "a")
-        self.nodes[n] = self.spawn(["node", f"n{n}"], stdout=log, stderr=log)
+    def read(self, name):
+        with open(f"{self.dir}/{name}", errors="replace") as file:
+            return file.read()
+
+    def write(self, name, text, mode="w"):
+        with open(f"{self.dir}/{name}", mode) as file:
+            file.write(text)
+
+    def copy(self, source, target):
+        """As the manual backs a directory up. With no such source, the target is only removed."""
+        shutil.rmtree(f"{self.dir}/{target}", ignore_errors=True)
+        if os.path.exists(f"{self.dir}/{source}"):
+            skip = shutil.ignore_patterns("reserve", "spare-*", "next-*")
+            shutil.copytree(f"{self.dir}/{source}", f"{self.dir}/{target}", ignore=skip)
+
+    def start(self, *ns, prefix=(), args=(), **more):
+        for n in ns:
+            log, boot = open(f"{self.dir}/n{n}.log", "a"), []
+            if n in self.boots:
+                script = f'mount --bind boot-{n} /proc/sys/kernel/random/boot_id && exec "$@"'
+                boot = [
+                    "unshare",
+                    "-mT",
+                    "--propagation=slave",
+                    f"--boottime={self.boots[n]}",
+                    "sh",
+                    "-c",
+                    script,
+                    "-",
+                ]
+            self.nodes[n] = self.spawn(
+                ["node", f"n{n}", *args], [*boot, *prefix], stdout=log, stderr=log, **more
+            )
+
+    def boot(self, *ns):
+        """From their next start these nodes see another boot of their hosts, with another clock."""
+        for n in ns:
+            self.write(f"boot-{n}", f"{(id := uuid.uuid4())}\n")
+            self.boots[n] = id.int % 100_000
+
+    def is_alive(self, n):
+        return n in self.nodes and self.nodes[n].poll() is None
+
+    def term(self, *ns):
+        for n in ns:
+            self.nodes[n].terminate()
+        for n in ns:
+            self.nodes[n].wait()
 
     def kill(self, *ns):
         for n in ns:
@@ -134,15 +178,14 @@ class Cluster:
             self.nodes[n].wait()
 
     def edit(self, name, old, new):
-        text = open(f"{self.dir}/{name}").read()
-        need(old in text, f"no {old} in {name}")
-        open(f"{self.dir}/{name}", "w").write(text.replace(old, new))
+        need(old in self.read(name), f"no {old} in {name}")
+        self.write(name, self.read(name).replace(old, new))
+
+    def append_node(self, n):
+        self.write("cluster.toml", f'[[node]]\nname = "n{n}"\naddress = "{self.ip(n)}:7400"\n', "a")
 
     def down(self):
-        for node in self.nodes.values():
-            node.terminate()
-        for node in self.nodes.values():
-            node.wait()
+        self.term(*self.nodes)
 
     def up(self):
         checked = self.run("check")
@@ -159,21 +202,24 @@ class Cluster:
         for n in ns:
             self.nodes[n].send_signal(signal.SIGCONT)
 
+    def status(self):
+        return json.loads(self.run("status", "--json").stdout or "null")
+
     def healthy(self, seconds=40):
         """Until every node is ready and every shard has a leader and its replicas."""
 
         def is_up():
-            said = json.loads(self.run("status", "--json").stdout or "null")
+            said = self.status()
             return (
                 said
-                and all(it["state"] == "ready" for it in said["nodes"])
+                and all(it["state"] in ("ready", "retired") for it in said["nodes"])
                 and all(it["leader"] and not it["trouble"] for it in said["shards"])
             )
 
         wait_for("healthy cluster", is_up, seconds)
 
     def members(self, shard=0):
-        return json.loads(self.run("status", "--json").stdout)["shards"][shard]["members"]
+        return self.status()["shards"][shard]["members"]
 
     def key(self, name, *args):
         self.run("key", "issue", name, *args, check=True)

@@ -1,0 +1,71 @@
+#!/usr/bin/env python3
+"""run.py, and then one change to its record for each check of plain messages, which that check must notice.
+
+Use it as `prove.py streams --rate 20 --seconds 10 --faults none`.
+"""
+
+import sys
+
+sys.dont_write_bytecode = True
+import check
+from check import MS
+
+import run
+
+
+def changes(j):
+    plain = [a for a in j.acts.values() if a["do"] == "send" and a["kind"] == "run" and "unreported" in a]
+    ran = [(a, j.got[a["id"], a["to"][0]][0]) for a in plain if (a["id"], a["to"][0]) in j.got]
+    send, turn = ran[-1]
+    _, earlier = next(
+        (a, t) for a, t in ran if (check.sender(a), a["to"]) == (check.sender(send), send["to"])
+    )
+    renewed = {(a["turn"]["actor"], a["n"]): a for a in j.acts.values() if a.get("kind") == "pulse"}
+    pulse = next(j.got[a["id"], actor][0] for (actor, _), a in renewed.items())
+
+    def tell(a, outcome, after_ms=0, about=0):
+        at = a["turn"]["s"][1] + after_ms * MS
+        note = dict(outcome=outcome, ticket=a["ticket"], to=a["to"][0], is_timer=False, about=about, held=0)
+        j.turns.append(
+            a["turn"] | dict(kind="outcome", id=0, s=[at, at], t1=at, note=note | {"fails": False})
+        )
+
+    def fail_all(outcome, after_ms=0):
+        j.stalls = check.Stalls([])
+        for a, _ in ran:
+            del j.got[a["id"], a["to"][0]]
+            tell(a, outcome, a["within"] * 1.002 + after_ms)
+
+    def swap():
+        j.places[turn["run"]], j.places[earlier["run"]] = j.places[earlier["run"]], j.places[turn["run"]]
+
+    return {
+        "twice": lambda: j.got[send["id"], turn["actor"]].append(turn),
+        "no_outcome": lambda: j.got.pop((send["id"], turn["actor"])),
+        "reordered": swap,
+        "garbled": lambda: turn.update(sound=False),
+        "false_sender": lambda: turn.update({"from": "client"}),
+        "late": lambda: turn.update(t1=send["turn"]["s"][1] + send["within"] * MS + 1),
+        "timer_lost": lambda: j.chains[pulse["actor"]][0].remove(pulse),
+        "false_outcome": lambda: tell(send, "Missed(Expired)"),
+        "unasked_success": lambda: tell(send, "Delivered"),
+        "ran_after_unconfirmed": lambda: tell(send, "Unconfirmed"),
+        "report_on_another_send": lambda: tell(send, "Unconfirmed", about=earlier["id"]),
+        "late_actor_report": lambda: fail_all("Missed(Expired)", 51),
+        "patient_message_lost": lambda: fail_all("Missed(Expired)"),
+        "false_superseded": lambda: fail_all("Missed(Superseded)"),
+        "false_time_lost": lambda: fail_all("Missed(TimeLost)"),
+    }
+
+
+def prove(path):
+    unnoticed, sound = [], check.Judge(path).judge()
+    for name in changes(sound):
+        changes(judge := check.Judge(path))[name]()
+        unnoticed += [name] * (len(judge.judge().failed[name]) <= len(sound.failed[name]))
+    print(len(changes(sound)), "changes; not noticed:", unnoticed)
+    return bool(unnoticed)
+
+
+if __name__ == "__main__":
+    run.main(judge=prove)
