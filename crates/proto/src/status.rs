@@ -94,7 +94,9 @@ pub struct Counters {
     pub delivered: [u64; 4],
     pub refused: [u64; 4],
     pub missed: [u64; 4],
-    /// Single messages that were logged without being accepted.
+    /// Those of the delivered that were plain: they ran in the next batch, and were never logged as accepted.
+    pub ran_at_once: u64,
+    /// Single messages that were let in with no promise.
     pub waitlisted: u64,
     pub takeovers: u64,
     pub hand_overs: u64,

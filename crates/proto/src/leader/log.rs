@@ -24,8 +24,8 @@ use crate::{
     invariants::Check,
     net::{SendBy, Step, frame::Frame},
     replication::Replica,
-    state::{Event, Events, FragmentQueue, Op, State, StreamChange},
-    stream::{Epoch, MessageId, Party, Slot, StreamKey},
+    state::{Event, Events, FragmentQueue, Op, State},
+    stream::{MessageId, Party, Slot, StreamKey},
 };
 
 /// An entry is sealed before it would pass this size.
@@ -241,13 +241,6 @@ impl LogWriter<'_> {
 
     pub(super) fn is_draining(&self) -> bool {
         self.tail.draining
-    }
-
-    /// Call it before a message of this epoch is logged or turned away.
-    pub(super) fn hear_epoch(&mut self, id: MessageId, epoch: Epoch) {
-        if matches!(id.stream.party, Party::Shard(_)) && self.state.heard_epoch(id) != epoch {
-            self.record(Op::Stream(StreamChange::Heard { stream: id.stream, epoch }));
-        }
     }
 
     /// Logs a change that stands alone.

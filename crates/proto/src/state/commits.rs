@@ -31,10 +31,10 @@ impl Commits {
 
     /// The commit that all must hear of before this change, so that they keep no needless way back.
     pub(super) fn prepare(&mut self, index: u64, op: &Op) -> Option<u64> {
-        use Op::{Admit, Decide, Floor, Nothing, Reject, Send, Settle, State, Timer, UnlessTouched};
+        use Op::{Admit, Answer, Decide, Floor, Nothing, Send, Settle, State, Timer, UnlessTouched};
         if let Admit { .. }
         | Decide { .. }
-        | Reject { .. }
+        | Answer { .. }
         | Floor { .. }
         | Send { .. }
         | Settle { .. }

@@ -16,6 +16,7 @@ use crate::{
 /// The first bytes of these variants of [`Op`].
 const FLOOR: u8 = 2;
 const ADMIT: u8 = 3;
+const ANSWER: u8 = 4;
 const DECIDE: u8 = 5;
 const STATE: u8 = 8;
 const SEND: u8 = 10;
@@ -65,6 +66,11 @@ impl State {
                 let (_, stream, count): (u8, _, usize) = reader.read()?;
                 let messages = (0..count).map(|_| reader.read::<Option<Arc<Inbound>>>());
                 self.admit(index, stream, messages, events)?;
+            }
+            [ANSWER, ..] => {
+                let (_, stream, count, status): (u8, _, u32, Status) = reader.read()?;
+                self.answer(index, stream, count, &status)?;
+                return Ok(Op::Answer { stream, count, status }.messages());
             }
             [tag @ (DECIDE | SETTLE), ..] => {
                 let (_, first, count, status): (u8, MessageId, u32, Status) = reader.read()?;
@@ -150,6 +156,7 @@ mod tests {
                 messages: smallvec![Some(inbound.clone()), Some(inbound.clone()), Some(inbound)],
             },
             Op::Decide { first: at(0), count: 2, status: delivered.clone() },
+            Op::Answer { stream, count: 2, status: delivered.clone() },
             Op::Floor { stream, floor: 1 },
             Op::State { slot: 0, part: Part::Body, delta, tickets: 4, whole: None },
             Op::Send { author: Author::Body { saw: 0 }, whole: false, posts: posts.clone() },
@@ -159,7 +166,7 @@ mod tests {
             Op::Settle { first: at(5), count: 1, status: Status::missed(Reason::Expired) },
         ];
         let tags = Vec::from_iter(ops.iter().map(|op| codec::exactly(op)[0]));
-        assert_eq!(tags, [ADMIT, DECIDE, FLOOR, STATE, SEND, SEND, SEND, SETTLE, SETTLE]);
+        assert_eq!(tags, [ADMIT, DECIDE, ANSWER, FLOOR, STATE, SEND, SEND, SEND, SETTLE, SETTLE]);
         assert_eq!(codec::exactly(&ops[4])[1], BODY);
 
         let mut empty = State::default();

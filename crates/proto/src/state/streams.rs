@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Events, State, Unreadable};
+use super::{Event, Events, Op, State, Unreadable};
 use crate::{
     LowerTime,
     net::frame::Run,
@@ -130,6 +130,12 @@ impl State {
     /// What an arrival with this number would be taken to have.
     pub(crate) fn heard_epoch(&self, id: MessageId) -> Epoch {
         self.added.heard_epochs.get(&id.stream).map_or_else(Epoch::default, |epochs| epochs.at(id.seq))
+    }
+
+    /// The change that must be logged before a message of this epoch is, if any.
+    pub(crate) fn hearing(&self, id: MessageId, epoch: Epoch) -> Option<Op> {
+        let is_new = matches!(id.stream.party, Party::Shard(_)) && self.heard_epoch(id) != epoch;
+        is_new.then(|| Op::Stream(StreamChange::Heard { stream: id.stream, epoch }))
     }
 
     /// For a receipt with these runs, from a replica that has had the stream up to `end`.

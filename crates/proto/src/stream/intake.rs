@@ -140,6 +140,10 @@ impl Intake {
         self.flows.get(&stream)
     }
 
+    pub(crate) fn floor(&self, stream: StreamKey) -> u64 {
+        self.flows.get(&stream).map_or(0, |flow| flow.floor)
+    }
+
     /// What a stream's sender no longer needs.
     pub(crate) fn take_floor(&mut self, stream: StreamKey) -> (u64, Option<Box<Sieve>>) {
         self.flows.get_mut(&stream).map_or((0, None), |flow| (flow.floor, flow.sieve.take()))

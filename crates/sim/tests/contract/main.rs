@@ -34,6 +34,7 @@ mod order;
 mod overload;
 mod own_turns;
 mod pasts;
+mod plain;
 mod poor_samples;
 mod presence;
 mod puppet;

@@ -31,6 +31,7 @@ impl Counts {
             ("malformed_envelopes", counters.malformed_envelopes),
             ("clock_contradictions", counters.clock_contradictions),
             ("abandoned_jobs", counters.abandoned_jobs),
+            ("ran_at_once", counters.ran_at_once),
         ];
         Self {
             delivered: counters.delivered.iter().sum::<u64>() as f64,

@@ -51,8 +51,12 @@ fn is_a_client_s(stream: StreamKey) -> bool {
     matches!(stream.party, Party::Client(_))
 }
 
-fn weight(state: &State, stream: StreamKey) -> u64 {
-    state.inbox.get(&stream).map_or(0, |inbox| inbox.len() as u64 + STREAM_OVERHEAD)
+#[inline]
+pub(in crate::leader) fn weight(state: &State, stream: StreamKey) -> u64 {
+    is_a_client_s(stream)
+        .then(|| state.inbox.get(&stream))
+        .flatten()
+        .map_or(0, |inbox| inbox.len() as u64 + STREAM_OVERHEAD)
 }
 
 fn outcomes(state: &State) -> [u64; 4] {

@@ -52,6 +52,15 @@ impl Occupancy {
         self.paused_until[Part::Body as usize].is_some()
     }
 
+    /// Whether no job or group has it, and none of its turns is under suspicion.
+    #[inline]
+    pub(super) fn is_at_rest(&self) -> bool {
+        self.job == [None; 2]
+            && self.provisional.is_none()
+            && !self.is_stuck()
+            && self.suspect_turns[Part::Body as usize] == 0
+    }
+
     /// A safety handler that hangs pauses only its own kind, so that stops get through.
     pub(super) fn is_stuck_for_safety(&self, kind: Option<Kind>) -> bool {
         self.paused_until[Part::Latch as usize].is_some()

@@ -8,7 +8,7 @@
 
 use rustc_hash::FxHashMap;
 
-use super::{Executor, Failed, jobs::Running};
+use super::{Executor, Failed, jobs::Running, plain};
 use crate::{
     ActorType, Instant, Kind, Part, Reason, Span,
     job::{Cause, Crashed},
@@ -78,6 +78,10 @@ struct Record {
 pub(super) struct Crashes(FxHashMap<Source, Record>);
 
 impl Crashes {
+    pub(super) fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     fn note(&mut self, now: Instant, source: Source, kin: Option<Source>) {
         self.0.retain(|_, record| now - record.paused_until < FORGOTTEN_AFTER);
         if let Some(kin) = kin.filter(|_| !self.0.contains_key(&source)) {
@@ -113,7 +117,9 @@ impl Executor {
         // If its job was written off, the turn may have been run again since, and may count.
         let is_open =
             |&number: &u64| schedule.get(number).is_some_and(|item| job.is_some() || item.ran.is_none());
-        let culprit = crashed.item.filter(is_open);
+        let (mut culprit, first) = (crashed.item, self.plain.take_first_number(crashed.turns.number));
+        culprit.iter_mut().zip(first).for_each(|(number, first)| plain::renumber(number, first));
+        let culprit = culprit.filter(is_open);
         let Some((item, (slot, source))) =
             culprit.and_then(|number| Some((number, source_of(cx.view(), schedule, number)?)))
         else {
@@ -180,7 +186,7 @@ impl Executor {
         schedule: &mut Schedule,
         number: u64,
     ) -> bool {
-        if self.crashes.0.is_empty() {
+        if self.crashes.is_empty() {
             return false;
         }
         let Some((slot, source)) = source_of(cx.view(), schedule, number) else { return false };

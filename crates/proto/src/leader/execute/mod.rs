@@ -14,6 +14,7 @@ mod crashes;
 mod hangs;
 mod jobs;
 mod late_sends;
+mod plain;
 mod redo;
 mod results;
 mod spawns;
@@ -21,7 +22,8 @@ mod spawns;
 pub(super) use self::{
     batch::{BATCH_TURNS_MAX, Circumstances, Cleared, Draft},
     jobs::put_back_running,
-    results::{Lent, review_turn},
+    plain::{Plain, PlainMessage, PlainRun},
+    results::{Lent, Returned, review_turn},
 };
 
 use std::sync::{Arc, atomic::AtomicU32};
@@ -43,6 +45,7 @@ pub(super) struct Executor {
     hangs: hangs::Hangs,
     spawns: spawns::Spawns,
     pub(super) late_sends: late_sends::LateSends,
+    pub(super) plain: Plain,
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
     /// For the actors that turns spawn.
@@ -67,6 +70,7 @@ impl Executor {
             hangs: Default::default(),
             spawns: Default::default(),
             late_sends: Default::default(),
+            plain: Plain::default(),
             pressed_at: Instant::LONG_AGO,
             next_slot: Arc::new(first_free_slot.into()),
         }
@@ -79,6 +83,7 @@ impl Executor {
         schedule: &Schedule,
         staging: &Staging,
     ) {
+        self.check_plain();
         assert!(self.jobs.iter().is_sorted_by(|a, b| a.number < b.number));
         for job in self.jobs.iter().filter(|job| check.scans(job.items.len())) {
             let holder = |slot| self.actors.get(slot).map(|actor| actor.job[job.part() as usize]);

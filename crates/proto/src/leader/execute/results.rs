@@ -6,7 +6,7 @@ use super::{
     Executor, Failed,
     compile::Compiler,
     jobs::{self, Class, Running},
-    spawns,
+    plain, spawns,
 };
 use crate::{
     Address, Instant, Part, Reason,
@@ -22,7 +22,7 @@ use crate::{
         staged::{HeldActor, Staging},
     },
     program::Effect,
-    state::Op,
+    state::{Op, State},
     stream::{MessageId, Outbound, Status, StreamKey},
 };
 
@@ -113,6 +113,32 @@ pub(in crate::leader) struct Lent<'a> {
 }
 
 impl Returned {
+    pub(in crate::leader) fn job(&self) -> u64 {
+        self.job.number
+    }
+
+    /// Whether each plain message's handler has returned in time.
+    pub(in crate::leader) fn has_run_plain(&self) -> bool {
+        let has_run = |turn: &PlannedTurn| matches!(turn.end, TurnEnd::Ran { .. });
+        self.batch.turns.iter().all(|turn| has_run(turn) || plain::place_of(turn.item).is_none())
+    }
+
+    /// Takes out the outcomes of its `count` plain messages, if all are delivered and the batch fits one entry.
+    pub(in crate::leader) fn take_plain(&mut self, state: &State, count: usize) -> bool {
+        let Changes { bundles, heavy, large } = &mut self.changes;
+        let ([Bundle { delivered, .. }], [], []) = (&mut bundles[..], &heavy[..], &large[..]) else {
+            return false;
+        };
+        let is_admitted = |(id, _): &mut (MessageId, Status)| id.seq < state.inbox.end(id.stream);
+        let admitted: Vec<_> = delivered.extract_if(.., is_admitted).collect();
+        let are_all = delivered.len() == count;
+        if are_all {
+            delivered.clear();
+        }
+        delivered.extend(admitted);
+        are_all
+    }
+
     /// The next actor's turns.
     #[inline]
     pub(in crate::leader) fn next_actor(&mut self) -> Option<Range<usize>> {
@@ -205,6 +231,7 @@ impl Executor {
         bundle_bytes: usize,
     ) -> Option<Returned> {
         let Some(job) = self.take_job(batch.number) else {
+            self.plain.take_first_number(batch.number);
             self.forgive(cx, schedule, &batch);
             return None;
         };
@@ -222,6 +249,14 @@ impl Executor {
         Some(Returned { job, batch, redos, bundle_bytes, next, unit, changes, is_crowded_out })
     }
 
+    /// Gives its plain turns the numbers of their items, if they have been admitted.
+    pub(in crate::leader) fn renumber(&mut self, Returned { job, batch, changes, .. }: &mut Returned) {
+        let Some(first) = self.plain.take_first_number(job.number) else { return };
+        let units = changes.heavy.iter_mut().chain(&mut changes.large).flat_map(|unit| &mut unit.items);
+        let numbers = batch.turns.iter_mut().map(|turn| &mut turn.item).chain(&mut job.items).chain(units);
+        numbers.for_each(|number| plain::renumber(number, first));
+    }
+
     /// Frees the worker, and the actors whose turns have been logged. Gives those that are to be logged in pieces.
     pub(in crate::leader) fn release_job(
         &mut self,
@@ -235,7 +270,9 @@ impl Executor {
         schedule.expect_reports(sends);
         schedule.release(job.number);
         let mut done = job.items;
-        done.retain(|item| !staged.iter().any(|unit| unit.items.contains(item)));
+        done.retain(|item| {
+            plain::place_of(*item).is_none() && !staged.iter().any(|unit| unit.items.contains(item))
+        });
         jobs::put_back_running(cx, schedule, &done);
         for &slot in job.slots.iter().filter(|&&slot| staged.iter().all(|unit| unit.slot != slot)) {
             self.vacate(cx, schedule, slot, batch.part);
@@ -249,7 +286,8 @@ impl Executor {
 }
 
 fn prefetch_batch(view: View, schedule: &Schedule, outbound: &Outbound, batch: &Batch) {
-    batch.turns.iter().filter_map(|turn| schedule.get(turn.item)).for_each(fetch);
+    let items = batch.turns.iter().map(|turn| turn.item).take_while(|&it| plain::place_of(it).is_none());
+    items.filter_map(|item| schedule.get(item)).for_each(fetch);
     batch.actors.iter().for_each(|batch_actor| batch_actor.saved.prefetch());
     for effect in &batch.effects {
         if let Effect::Send { letter, terms, .. } = effect

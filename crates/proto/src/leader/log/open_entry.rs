@@ -32,8 +32,8 @@ enum Gap {
     /// In the usual case one entry both accepts and delivers a message, and need not carry it. Others are taken from
     /// the inbox. A later change of this entry may have amended one there, and does no more when it is applied again.
     Admit { stream: StreamKey, messages: Range<u64> },
-    /// More may join it.
-    Reject { stream: StreamKey, count: u32, status: Status },
+    /// More refusals may join it.
+    Answer { stream: StreamKey, count: u32, status: Status },
     /// Many are packed together.
     Cell(Box<(CellKey, Option<Cell>)>),
 }
@@ -70,14 +70,14 @@ impl OpenEntry {
                 Gap::Admit { stream, messages: first..first + messages.len() as u64 }
             }
             (
-                Some(Gap::Reject { stream, count, status }),
-                Op::Reject { stream: same, count: more, status: also },
+                Some(Gap::Answer { stream, count, status }),
+                Op::Answer { stream: same, count: more, status: also },
             ) if (&*stream, &*status) == (same, also) && *count + more <= REJECTED_MAX => {
                 *count += more;
                 return self.bytes -= op.bytes();
             }
-            (_, &Op::Reject { stream, count, ref status }) => {
-                Gap::Reject { stream, count, status: status.clone() }
+            (_, &Op::Answer { stream, count, ref status }) if !matches!(status, Status::Delivered { .. }) => {
+                Gap::Answer { stream, count, status: status.clone() }
             }
             (_, Op::Cell { key, cell }) => {
                 self.cells += 1;
@@ -141,8 +141,8 @@ impl Gap {
                     }
                 }
             }
-            Self::Reject { stream, count, status } => {
-                codec::append(&Op::Reject { stream, count, status }, out)
+            Self::Answer { stream, count, status } => {
+                codec::append(&Op::Answer { stream, count, status }, out)
             }
             Self::Cell(change) => codec::append(&Op::Cell { key: change.0, cell: change.1 }, out),
         }
@@ -169,7 +169,7 @@ mod tests {
         let inbound =
             Arc::new(Inbound { message: Message::tombstone(), priority: Priority::Bulk, waitlisted: false });
         let admit = || Op::Admit { stream, messages: smallvec![Some(inbound.clone())] };
-        let reject = |count| Op::Reject { stream, count, status: Status::refused(Reason::Expired) };
+        let reject = |count| Op::Answer { stream, count, status: Status::refused(Reason::Expired) };
         let decide = || Op::Decide {
             first: MessageId { stream, seq: 1 },
             count: 1,

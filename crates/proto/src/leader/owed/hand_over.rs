@@ -74,7 +74,7 @@ impl HandOvers {
             .filter(|(alarm, _)| rules::own_recipient(cx.view(), alarm) == Some(message.target))
             .ok_or(absence.clone())?;
         let status = Status::Delivered { from: cx.now.upper, until: cx.now.lower };
-        let mut ops = vec![Op::Reject { stream: id.stream, count: 1, status }];
+        let mut ops = vec![Op::Answer { stream: id.stream, count: 1, status }];
         let (mut raisings, mut armed) = (Raisings::once(Moment::default()), [Armed::Unknown; 2]);
         if let Ok((Dated { adoption, ages, floor }, rest)) = postcard::take_from_bytes(rest) {
             self.floors.insert(adoption.from, floor);

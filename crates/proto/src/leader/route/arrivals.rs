@@ -71,12 +71,20 @@ impl Router {
     }
 
     fn admit_stream(&mut self, cx: &mut Context, stream: StreamKey) {
+        // Its sender may have given up on a plain message, and then the floor would move the stream past that.
+        let mut plain_end = self.executor.plain.end_of(stream);
+        if plain_end.take_if(|_| self.intake.floor(stream) > cx.state().inbox.end(stream)).is_some() {
+            self.admit_plain(cx);
+        }
         if self.is_open_to(cx, stream)
             && !self.staging.holds_stream(stream)
             && !self.has_lender(stream)
             && let Some(mut visit) =
                 self.call(cx, |it, cx| it.admission.begin_visit(cx, &mut it.intake, stream))
         {
+            if let Some(end) = plain_end {
+                visit.skip_to(end);
+            }
             self.admit_messages(cx, &mut visit);
             self.admission.end_visit(cx, &mut self.intake, &visit);
             self.route(cx);
@@ -113,8 +121,9 @@ impl Router {
             && (heard.is_none() || self.is_open_to(cx, stream))
         {
             let is_forced = self.raised(cx, stream).is_some() && !self.is_open_by_itself(cx, stream);
-            let inbox = &cx.log.state().inbox;
-            let next = |track: Track| inbox.end(StreamKey { track, ..stream });
+            let (inbox, plain) = (&cx.log.state().inbox, &self.executor.plain);
+            let end_of = |stream| plain.end_of(stream).unwrap_or_else(|| inbox.end(stream));
+            let next = |track: Track| end_of(StreamKey { track, ..stream });
             let Some(arrival) = self.intake.pull(&mut *cx.host.net, id, cx.now, next) else {
                 return;
             };
@@ -131,9 +140,11 @@ impl Router {
                     self.refuse(cx, id, &message, overloaded(cx));
                 }
                 Arrival::Message { message, overtaken, epoch } => {
-                    if heard.replace(epoch) != Some(epoch) {
-                        cx.log.hear_epoch(id, epoch);
-                        self.route(cx);
+                    if heard.replace(epoch) != Some(epoch)
+                        && let Some(op) = cx.state().hearing(id, epoch)
+                    {
+                        self.admit_plain_before(cx, id);
+                        self.record(cx, op);
                     }
                     visit.pass(&message, true);
                     forgetting::extend_horizon(cx, stream, message.deadline);
@@ -172,7 +183,8 @@ impl Router {
             Ok(vetted) if is_forced && !self.lets_in(cx, id.stream.party, vetted.priority) => overloaded(cx),
             Ok(vetted) => {
                 let vetted = Vetted { cost: self.with_state(&message, vetted.cost), ..vetted };
-                return self.judge(cx, id, message, vetted, overtaken);
+                let left = self.take_plain(cx, id, message, vetted);
+                return left.is_some_and(|message| self.judge(cx, id, message, vetted, overtaken));
             }
             Err(reason) => reason,
         };
@@ -189,6 +201,7 @@ impl Router {
         vetted: Vetted,
         overtaken: &[(Track, u64)],
     ) -> bool {
+        self.admit_plain(cx);
         let (Vetted { priority, cost }, party) = (vetted, id.stream.party);
         let (is_safety, is_in_order) =
             (priority == Priority::Safety, self.resume_ahead_of(cx, party, &message, u64::MAX));
@@ -216,7 +229,7 @@ impl Router {
                 return false;
             }
         };
-        let inbound = Inbound { message, priority, waitlisted };
+        let inbound = Arc::new(Inbound { message, priority, waitlisted });
         let large = self.call(cx, |it, cx| {
             if !is_in_order {
                 stops::fence_earlier(cx, party, &inbound.message, u64::MAX);
@@ -253,7 +266,7 @@ impl Router {
         let hindrances = self.hindrances(cx, message, vetted.priority);
         let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
         let place = claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?;
-        let is_promised = claim.is_promised && !claims::may_slip(cx.view(), &self.schedule, message, &claim);
+        let is_promised = claims::is_promised(cx.view(), &self.schedule, message, &claim);
         Ok((TimeClaim { is_promised, ..claim }, place))
     }
 
@@ -279,14 +292,8 @@ impl Router {
         arrival: u64,
     ) {
         let (message, priority) = (&inbound.message, inbound.priority);
-        let cost = self.cost_of(cx, message);
-        let claim = claims::claim(
-            cx.view(),
-            id,
-            message,
-            Vetted { priority, cost },
-            self.hindrances(cx, message, priority),
-        );
+        let (cost, hindrances) = (self.cost_of(cx, message), self.hindrances(cx, message, priority));
+        let claim = claims::claim(cx.view(), id, message, Vetted { priority, cost }, hindrances);
         let claim = TimeClaim { is_promised: inbound.is_promised(), ..claim };
         let place = self.schedule.place_anyway(cx.now.upper, cx.host.net.step, &claim);
         self.schedule.insert(cx.now.upper, arrival, (id, inbound.clone()), cost, place);
@@ -311,6 +318,7 @@ impl Router {
         reason: Reason,
         needed: UpperTime,
     ) {
+        self.admit_plain_before(cx, id);
         let status = admission::reject(cx, id, count, reason, needed);
         self.route(cx);
         self.note_rejected(cx, id, count, message, &status);
@@ -490,11 +498,14 @@ impl Router {
 
     /// Takes over the alarm that this message hands over, if it is such a message.
     fn adopt_alarm(&mut self, cx: &mut Context, id: MessageId, message: &Message) -> bool {
-        let is_alarm = owed::is_hand_over(id, message);
-        if is_alarm && let Err(reason) = self.call(cx, |it, cx| it.owed.take_over_alarm(cx, id, message)) {
+        if !owed::is_hand_over(id, message) {
+            return false;
+        }
+        self.admit_plain(cx);
+        if let Err(reason) = self.call(cx, |it, cx| it.owed.take_over_alarm(cx, id, message)) {
             self.refuse(cx, id, message, reason);
         }
-        is_alarm
+        true
     }
 }
 

@@ -34,6 +34,8 @@ impl Router {
         }
         let next = *self.upkeep.sweep_at.get_or_insert(now + SWEEP_SOON);
         if next <= now {
+            // A stream must not be forgotten while one of its messages runs.
+            self.admit_plain(cx);
             let excess = self.admission.excess_outcomes(cx);
             let is_done = forgetting::forget_clients(cx, &mut self.intake, excess);
             self.route(cx);

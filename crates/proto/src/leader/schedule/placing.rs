@@ -9,7 +9,7 @@ use super::{
     plan::Need,
     shares::OWED,
     speed::STRETCH_MIN,
-    worker::{Worker, WorkerId},
+    worker::{UNDONE_MAX, Worker, WorkerId},
 };
 use crate::{Part, Priority, Span, UpperTime, net::Step};
 
@@ -19,6 +19,8 @@ const POSTPONEMENTS_MAX: u32 = 24;
 const GREED_ONE_IN: i64 = 16;
 /// A long turn tries this many times to be due by.
 const GAPS_TRIED: i64 = 8;
+/// With more work ready than this, the next batch has little room, and deadlines must decide who gets it.
+const BOOKED_BESIDE_MAX: Span = Span::millis(1);
 /// A stop does not wait for this many of its sender's messages, however brief they are.
 pub(in crate::leader) const HURRIED_MAX: usize = 2048;
 
@@ -93,21 +95,40 @@ impl Schedule {
         let id = if is_safety { WorkerId::SAFETY } else { WorkerId::FIRST };
         let worker = &self.workers[id.at()];
         // If it would be in time behind all else, neither its queue nor the others' deadlines matter.
-        let is_plain = (is_safety || !self.uses_homes && takes <= LONG_TURN)
+        let is_easy = (is_safety || !self.uses_homes && takes <= LONG_TURN)
             && claim.opens <= now
             && !worker.plan.has_rigid()
-            && worker.plan.shares.is_open_to(now, claim.priority)
-            && worker.plan.ends_by(
-                worker.free_at(now),
-                claim.priority,
-                takes + worker.plan.total() / GREED_ONE_IN,
-            ) + claim.group_wait
-                <= claim.due;
-        if is_plain {
+            && fits_behind_all(worker, now, claim, takes);
+        if is_easy {
             return Ok(WorkerPlace { worker: id, takes, early, rides, ..WorkerPlace::default() });
         }
         self.place_among_others(now, step, claim, (takes, rides), None)
             .map(|place| WorkerPlace { early: early + place.early, ..place })
+    }
+
+    /// What a message takes, if the next batch can have it and it needs no booking. It must end in time behind all
+    /// that is booked and `ahead` more, so it passes the test too.
+    #[inline]
+    pub(in crate::leader) fn place_at_once(
+        &self,
+        now: UpperTime,
+        step: Step,
+        claim: &TimeClaim,
+        ahead: Span,
+    ) -> Option<Span> {
+        let (takes, worker) = (self.speed.takes(claim.cost), &self.workers[WorkerId::FIRST.at()]);
+        let fits = !self.uses_homes
+            && ahead + takes <= LONG_TURN.min(step.tick / 2)
+            && claim.cost.saving == Span::ZERO
+            && (worker.plan.total() <= BOOKED_BESIDE_MAX || worker.plan.loose() <= BOOKED_BESIDE_MAX)
+            && (self.messages() == 0 || self.length(claim.queue) == 0)
+            && fits_behind_all(
+                worker,
+                now,
+                claim,
+                takes + ahead + ahead.min(UNDONE_MAX) + ahead / GREED_ONE_IN,
+            );
+        fits.then_some(takes)
     }
 
     /// How many a message would lend to, how early it is booked, whether it shares a save, and its claim then.
@@ -335,6 +356,15 @@ impl Schedule {
             }
         }
     }
+}
+
+/// Whether a message may join, and would end in time behind all that is booked if it took this long.
+#[inline(always)]
+fn fits_behind_all(worker: &Worker, now: UpperTime, claim: &TimeClaim, takes: Span) -> bool {
+    let (plan, rank) = (&worker.plan, claim.priority);
+    plan.shares.is_open_to(now, rank)
+        && plan.ends_by(worker.free_at(now), rank, takes + plan.total() / GREED_ONE_IN) + claim.group_wait
+            <= claim.due
 }
 
 fn rigidity(

@@ -10,7 +10,9 @@ use super::{
     shares::OWED,
     worker::{Shift, WorkerId},
 };
-use crate::{Instant, Part, Span, Timeline, UpperTime, job::large_turns::PiecePace, wire::GroupId};
+use crate::{
+    Instant, Moment, Part, Priority, Span, Timeline, UpperTime, job::large_turns::PiecePace, wire::GroupId,
+};
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
@@ -111,6 +113,25 @@ impl Schedule {
         if let Some(next) = next {
             self.wake(next);
         }
+    }
+
+    /// Whether it has all the ordinary turns.
+    #[inline]
+    pub(in crate::leader) fn is_only_worker(&self, id: WorkerId) -> bool {
+        id == WorkerId::FIRST && !self.uses_homes
+    }
+
+    /// A turn that has no item counts towards its priority's reserve all the same.
+    #[inline]
+    pub(in crate::leader) fn start_at_once(&mut self, priority: Priority, takes: Span) {
+        self.workers[WorkerId::FIRST.at()].plan.shares.ask(priority, takes);
+    }
+
+    /// Such a turn has just been given an item.
+    pub(in crate::leader) fn adopt_running(&mut self, number: u64, ran: Option<(Moment, Moment)>) {
+        let item = self.items.get_mut(number).expect("it was just inserted");
+        (item.stage, item.ran) = (Stage::Running, ran);
+        self.workers[item.place.worker.at()].cancel(number, item);
     }
 
     /// Its turn did not count, and may be tried again.

@@ -16,7 +16,7 @@ use super::{
 use crate::{Span, UpperTime, meter};
 
 /// A stop undoes its actor's turns in a batch that began one after it, so a backlog leaves time to run those again.
-const UNDONE_MAX: Span = Span::micros(1_250);
+pub(super) const UNDONE_MAX: Span = Span::micros(1_250);
 /// Of the eighth that every plan adds, this part of a worker is kept for reports, and saved up for this long.
 const REPORTS_ONE_IN: i64 = 32;
 const REPORTS_SAVED_FOR: Span = Span::millis(16);
@@ -27,7 +27,7 @@ pub(in crate::leader) struct WorkerId(pub(super) u32);
 
 impl WorkerId {
     pub(in crate::leader) const SAFETY: Self = Self(0);
-    pub(super) const FIRST: Self = Self(1);
+    pub(in crate::leader) const FIRST: Self = Self(1);
 
     #[inline(always)]
     pub(super) fn at(self) -> usize {

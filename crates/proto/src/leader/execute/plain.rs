@@ -1,0 +1,194 @@
+//! Plain messages, which run in the next batch and are logged only as delivered.
+//!
+//! A message is plain if it is small, in no group, named by no rule, and waits for nothing but the tick or the batch
+//! that is out. It has passed the test of admission, but has no row in the inbox and no item on the schedule.
+//!
+//! # Why it is safe
+//!
+//! Nothing is logged or said of a plain message until its turn is. So a leader that ends before then has only lost a
+//! frame, which its sender repeats.
+//!
+//! They run in the order of their arrival, behind all items that are ready. Either all the plain turns of a job count
+//! in one entry, which also moves each stream's end past them, or all plain messages are admitted, in that order.
+//! Those in a job are then running items, as if they had never been plain.
+//!
+//! They are admitted as soon as one has to wait for its actor, fails, is undone or is slow, and before any later
+//! arrival is accepted, or refused on one of their streams. So a stop finds its sender's earlier messages on the
+//! schedule, and no fence ever covers a plain one. One that has expired is left unrun by its job, and so admitted too.
+
+use std::{ops::Range, sync::Arc};
+
+use super::{BATCH_TURNS_MAX, Executor};
+use crate::{
+    Instant, Moment, Span, UpperTime,
+    leader::schedule::Cost,
+    stream::{Inbound, Message, MessageId, Status, StreamKey},
+};
+
+/// Their turns are numbered from here, above all arrivals and below all other work.
+const NUMBERS: Range<u64> = 1 << 62..1 << 63;
+/// To admit more at once would hold up a stop.
+const BYTES_MAX: usize = 128 << 10;
+
+#[derive(Debug)]
+pub(in crate::leader) struct PlainMessage {
+    pub id: MessageId,
+    pub inbound: Arc<Inbound>,
+    pub cost: Cost,
+    /// Of its worker's time.
+    pub takes: Span,
+    /// When its turn started and ended, once that is being logged.
+    pub ran: Option<(Moment, Moment)>,
+}
+
+/// Neighbours in a stream that share one outcome.
+pub(in crate::leader) struct PlainRun {
+    pub stream: StreamKey,
+    pub range: Range<u64>,
+    pub status: Status,
+    /// The earliest of their deadlines.
+    pub expires: UpperTime,
+}
+
+#[derive(Debug, Default)]
+pub(in crate::leader) struct Plain {
+    /// In the order of their arrival.
+    messages: Vec<PlainMessage>,
+    takes: Span,
+    bytes: usize,
+    /// The job that has the first of them, and how many.
+    job: Option<u64>,
+    started: usize,
+    /// The jobs whose messages were admitted while they were out, each with the first one's number.
+    admitted: Vec<(u64, u64)>,
+}
+
+/// The place of a turn's message, if that was plain when its job began.
+#[inline]
+pub(super) fn place_of(number: u64) -> Option<usize> {
+    NUMBERS.contains(&number).then(|| (number - NUMBERS.start) as usize)
+}
+
+/// Gives such a turn the number of its item.
+pub(super) fn renumber(number: &mut u64, first: u64) {
+    *number = place_of(*number).map_or(*number, |at| first + at as u64);
+}
+
+impl Plain {
+    #[inline]
+    pub(in crate::leader) fn is_empty(&self) -> bool {
+        self.messages.is_empty()
+    }
+
+    /// Of their worker's time, by those that wait.
+    pub(in crate::leader) fn takes(&self) -> Span {
+        self.takes
+    }
+
+    /// Whether the next batch can have this message too, and `memory` all of them.
+    #[inline]
+    pub(in crate::leader) fn has_room_for(&self, message: &Message, memory: usize) -> bool {
+        self.waiting().len() < BATCH_TURNS_MAX && self.bytes + message.bytes() <= BYTES_MAX.min(memory)
+    }
+
+    #[inline]
+    pub(in crate::leader) fn add(&mut self, message: PlainMessage) {
+        self.takes += message.takes;
+        self.bytes += message.inbound.message.bytes();
+        self.messages.push(message);
+    }
+
+    /// The number after this stream's last, if it has any here.
+    pub(in crate::leader) fn end_of(&self, stream: StreamKey) -> Option<u64> {
+        self.messages.iter().rfind(|it| it.id.stream == stream).map(|it| it.id.seq + 1)
+    }
+
+    /// Those that are in a job.
+    #[inline]
+    pub(in crate::leader) fn started(&self) -> &[PlainMessage] {
+        &self.messages[..self.started]
+    }
+
+    #[inline]
+    pub(super) fn waiting(&self) -> &[PlainMessage] {
+        &self.messages[self.started..]
+    }
+
+    /// The first that waits.
+    #[inline]
+    pub(in crate::leader) fn next(&self) -> Option<&PlainMessage> {
+        self.messages.get(self.started)
+    }
+
+    /// That one joins this job. Gives its turn's number.
+    #[inline]
+    pub(super) fn start_next(&mut self, job: u64) -> u64 {
+        let at = self.started;
+        (self.job, self.started, self.takes) = (Some(job), at + 1, self.takes - self.messages[at].takes);
+        NUMBERS.start + at as u64
+    }
+
+    pub(in crate::leader) fn is_in(&self, job: u64) -> bool {
+        self.job == Some(job)
+    }
+
+    #[inline]
+    pub(super) fn note_turn(&mut self, at: usize, ran: (Moment, Moment)) -> MessageId {
+        self.messages[at].ran = Some(ran);
+        self.messages[at].id
+    }
+
+    /// Call it once all their turns count.
+    pub(in crate::leader) fn runs(&self) -> impl Iterator<Item = PlainRun> {
+        let alone = |it: &PlainMessage| {
+            let (MessageId { stream, seq }, (started, ended)) = (it.id, it.ran.expect("its turn counts"));
+            let status = Status::Delivered { from: started.upper, until: ended.lower };
+            PlainRun { stream, range: seq..seq + 1, status, expires: it.inbound.message.expires() }
+        };
+        let mut all = self.started().iter().map(alone).peekable();
+        std::iter::from_fn(move || {
+            let mut run = all.next()?;
+            while let Some(next) = all.next_if(|it| it.stream == run.stream && run.status.absorb(&it.status))
+            {
+                (run.range.end, run.expires) = (next.range.end, run.expires.min(next.expires));
+            }
+            Some(run)
+        })
+    }
+
+    /// Those in the job have been logged as delivered.
+    pub(in crate::leader) fn drop_started(&mut self) {
+        self.bytes -= self.messages.drain(..self.started).map(|it| it.inbound.message.bytes()).sum::<usize>();
+        (self.job, self.started) = (None, 0);
+    }
+
+    /// For a job that has ended: the number of its first plain message, if they have been admitted.
+    pub(super) fn take_first_number(&mut self, job: u64) -> Option<u64> {
+        let at = self.admitted.iter().position(|&(own, _)| own == job)?;
+        Some(self.admitted.swap_remove(at).1)
+    }
+}
+
+impl Executor {
+    /// Gives all plain messages. Those in a job must be admitted under the numbers from `first` on.
+    pub(in crate::leader) fn end_plain(&mut self, first: u64) -> Vec<PlainMessage> {
+        let Plain { messages, job, mut admitted, .. } = std::mem::take(&mut self.plain);
+        let running = self.jobs.iter_mut().filter(|it| Some(it.number) == job);
+        running.flat_map(|it| &mut it.items).for_each(|item| renumber(item, first));
+        admitted.extend(job.zip(Some(first)));
+        self.plain.admitted = admitted;
+        messages
+    }
+
+    /// From when the job with the plain messages counts as slow. It is neither overdue nor in the way before then.
+    #[inline]
+    pub(in crate::leader) fn plain_until(&self) -> Instant {
+        let job = self.jobs.iter().find(|job| self.plain.is_in(job.number));
+        job.map_or(Instant::NEVER, |job| job.started + job.overrun.allowed())
+    }
+
+    pub(super) fn check_plain(&self) {
+        let is_out = self.plain_until() != Instant::NEVER;
+        assert_eq!(self.plain.started > 0, is_out, "a plain message has outlasted its job");
+    }
+}

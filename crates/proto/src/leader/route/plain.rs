@@ -1,0 +1,164 @@
+//! Takes [plain messages](crate::leader::execute::Plain) past the inbox and the schedule, or admits them after all.
+
+use std::sync::Arc;
+
+use super::Router;
+use crate::{
+    Priority, Span,
+    leader::{
+        admission::{self, Vetted, claims},
+        context::Context,
+        execute::{Draft, PlainMessage, PlainRun, Returned},
+        schedule::{Cost, WorkerId},
+    },
+    state::Op,
+    stream::{INLINE_BYTES_MAX, Inbound, Message, MessageId},
+};
+
+impl Router {
+    /// Gives back a sound message that is not plain.
+    #[inline]
+    pub(super) fn take_plain(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        message: Message,
+        vetted @ Vetted { priority, cost }: Vetted,
+    ) -> Option<Message> {
+        let memory = self.schedule.spare_memory(cx.host.net.cluster.settings.shard_memory);
+        let is_simple = priority != Priority::Safety
+            && message.group.is_none()
+            && message.release <= Span::ZERO
+            && message.payload.len() <= INLINE_BYTES_MAX
+            && self.executor.plain.has_room_for(&message, memory)
+            && !self.rules.names(message.kind)
+            && self.backlog.is_empty()
+            && self.executor.paused_until(message.target).is_none();
+        if !is_simple {
+            return Some(message);
+        }
+        let hindrances = self.hindrances(cx, &message, priority);
+        let claim = claims::claim(cx.view(), id, &message, vetted, hindrances);
+        let (step, ahead) = (cx.host.net.step, self.executor.plain.takes());
+        let takes = self.schedule.place_at_once(cx.now.upper, step, &claim, ahead).filter(|_| {
+            !hindrances.has_groups
+                && claims::has_room(cx.view(), &self.schedule, (id, &message), priority, hindrances)
+        });
+        let Some(takes) = takes else { return Some(message) };
+        let waitlisted = !claims::is_promised(cx.view(), &self.schedule, &message, &claim);
+        let inbound = Arc::new(Inbound { message, priority, waitlisted });
+        self.set_pace_for(cx, &inbound);
+        self.executor.plain.add(PlainMessage { id, inbound, cost, takes, ran: None });
+        None
+    }
+
+    /// Adds them to a batch that has all other turns that could start, up to the first that has to wait.
+    pub(super) fn draft_plain(&mut self, cx: &mut Context, draft: &mut Draft) {
+        while let Some(&Message { target: slot, kind, .. }) =
+            self.executor.plain.next().map(|it| &it.inbound.message)
+            && !self.rules.names(kind)
+            && self.staging.is_idle()
+            && !self.holds_body(cx, slot)
+            && !self.participant.has_groups(slot)
+            && self.executor.add_plain_turn(cx.view(), &mut self.schedule, draft)
+        {}
+    }
+
+    /// Logs them all: those in a job as its running items, and the others as the test now says.
+    #[inline]
+    pub(super) fn admit_plain(&mut self, cx: &mut Context) {
+        if !self.executor.plain.is_empty() {
+            self.admit_all_plain(cx);
+        }
+    }
+
+    /// Call it before logging a change that takes this message to be its stream's next.
+    pub(super) fn admit_plain_before(&mut self, cx: &mut Context, id: MessageId) {
+        if cx.state().inbox.end(id.stream) < id.seq {
+            self.admit_plain(cx);
+        }
+    }
+
+    #[inline(never)]
+    fn admit_all_plain(&mut self, cx: &mut Context) {
+        let (first, started) = (cx.state().next_arrival(), self.executor.plain.started().len() as u64);
+        for (number, PlainMessage { id, inbound, cost, ran, .. }) in
+            (first..).zip(self.executor.end_plain(first))
+        {
+            assert_eq!(cx.state().inbox.end(id.stream), id.seq, "a stream has moved past a plain message");
+            let (weight, inbound) = (admission::weight(cx.state(), id.stream), Arc::unwrap_or_clone(inbound));
+            if number < first + started {
+                self.accept_running(cx, id, inbound, cost);
+                self.schedule.adopt_running(number, ran);
+            } else {
+                // Too few are ahead of it for a loan, so it does not hold its stream.
+                self.judge(cx, id, inbound.message, Vetted { priority: inbound.priority, cost }, &[]);
+            }
+            self.admission.recount(cx.state(), id.stream, weight);
+        }
+        self.route(cx);
+    }
+
+    /// Its sender has yet to hear anything, so it is promised only what the time that is now left allows.
+    fn accept_running(&mut self, cx: &mut Context, id: MessageId, mut inbound: Inbound, cost: Cost) {
+        let (message, priority) = (&inbound.message, inbound.priority);
+        let hindrances = self.hindrances(cx, message, priority);
+        let claim = claims::claim(cx.view(), id, message, Vetted { priority, cost }, hindrances);
+        inbound.waitlisted |= !claims::is_promised(cx.view(), &self.schedule, message, &claim);
+        let place = self.schedule.place_anyway(cx.now.upper, cx.host.net.step, &claim);
+        admission::accept(cx, &mut self.schedule, (id, Arc::new(inbound)), (cost, place), &[]);
+    }
+
+    /// Admits them before a hand-over, or if their worker is slow to come back.
+    pub(super) fn watch_plain(&mut self, cx: &mut Context) {
+        let step = cx.host.net.step;
+        if !self.executor.plain.is_empty()
+            && (step.on_tick && !self.schedule.is_free(WorkerId::FIRST)
+                || cx.log.is_draining()
+                || self.executor.plain_until() <= step.now)
+        {
+            self.admit_all_plain(cx);
+        }
+    }
+
+    /// Admits them if a turn did not end well, or if a rule has come since that must hear of one.
+    pub(super) fn review_plain(&mut self, cx: &mut Context, returned: &mut Returned) {
+        let (plain, rules) = (&self.executor.plain, &self.rules);
+        if plain.is_in(returned.job())
+            && (!returned.has_run_plain()
+                || plain.started().iter().any(|it| rules.names(it.inbound.message.kind)))
+        {
+            self.admit_all_plain(cx);
+        }
+        self.executor.renumber(returned);
+    }
+
+    /// True if all their turns count together. Otherwise they are admitted.
+    pub(super) fn part_plain(&mut self, cx: &mut Context, returned: &mut Returned) -> bool {
+        if !self.executor.plain.is_in(returned.job()) {
+            return false;
+        } else if returned.take_plain(cx.state(), self.executor.plain.started().len()) {
+            return true;
+        }
+        self.admit_all_plain(cx);
+        self.executor.renumber(returned);
+        false
+    }
+
+    /// Moves their streams past them. Their turns must follow in the same entry.
+    pub(super) fn deliver_plain(&mut self, cx: &mut Context) {
+        for PlainRun { stream, range, status, expires } in self.executor.plain.runs() {
+            let count = range.end - range.start;
+            cx.host.counters.delivered[stream.track.priority() as usize] += count;
+            assert_eq!(cx.state().inbox.end(stream), range.start, "a stream has moved past a plain message");
+            let weight = admission::weight(cx.state(), stream);
+            cx.log.append(Op::Answer { stream, count: count as u32, status });
+            self.admission.recount(cx.state(), stream, weight);
+            cx.log.report(stream, range, cx.outcome_needed(expires));
+        }
+        cx.host.counters.ran_at_once += self.executor.plain.started().len() as u64;
+        let waitlisted = self.executor.plain.started().iter().filter(|it| it.inbound.waitlisted);
+        cx.host.counters.waitlisted += waitlisted.count() as u64;
+        self.executor.plain.drop_started();
+    }
+}

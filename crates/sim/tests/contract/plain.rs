@@ -1,0 +1,157 @@
+//! Plain messages, which run before they are logged, and all that makes a leader admit them after all.
+
+use std::sync::{
+    Arc,
+    atomic::{AtomicU32, Ordering::Relaxed},
+};
+
+use tidegate_proto::*;
+
+use crate::{lab::*, puppet::*};
+
+fn ran_at_once(lab: &Lab) -> u64 {
+    lab.nodes().filter_map(|node| lab.status(node)).map(|it| it.counters.ran_at_once).sum()
+}
+
+/// Counts the tries at a letter's turn, each of which takes this long.
+fn count_tries(lab: &Lab, letter: &Letter, takes: Span) -> Arc<AtomicU32> {
+    let tries = Arc::new(AtomicU32::new(0));
+    let count = tries.clone();
+    lab.script(letter, move |turn, _| {
+        count.fetch_add(1, Relaxed);
+        turn.clock().spend(takes);
+    });
+    tries
+}
+
+#[track_caller]
+fn await_try(lab: &mut Lab, tries: &AtomicU32) {
+    assert!(lab.run_until(Span::secs(1), |_| tries.load(Relaxed) > 0));
+}
+
+#[test]
+fn messages_of_clients_and_actors_run_at_once_at_every_ordinary_priority() {
+    in_lab(|lab| {
+        let (before, mut onward) = (ran_at_once(lab), Vec::new());
+        for (priority, deadline) in
+            [(Priority::Control, 30), (Priority::Normal, 200), (Priority::Bulk, 2_000)]
+        {
+            let (trigger, letter) = (lab.note(planner(0, 0)), lab.note(carrier(4, 1)));
+            lab.relay(&trigger, &letter, terms(priority, deadline));
+            let sent = lab.send(&trigger, terms(priority, deadline));
+            lab.run_for(ms(500));
+            assert!(matches!(lab.reports(&sent, 0)[..], [(_, Outcome::Delivered(_))]));
+            onward.push(letter);
+        }
+        assert_eq!(ran_at_once(lab) - before, 6);
+        assert!(onward.iter().all(|letter| lab.turn_of(letter).is_some()));
+    });
+}
+
+/// The lab's audit checks the order.
+#[test]
+fn neighbours_that_are_refused_or_held_each_get_their_own_outcome_and_keep_their_places() {
+    in_lab(|lab| {
+        let to = planner(0, 0);
+        let (first, unknown) = (lab.send_note(to, control(100)), lab.letter(Address::Actor(to), UNKNOWN, 4));
+        let refused = lab.send(&unknown, control(100));
+        let rest = [control(100), window(40, 100), control(100)].map(|terms| lab.send_note(to, terms));
+        assert_eq!(lab.outcome(&refused), Outcome::Refused(Reason::NoHandler));
+        rest.iter().chain([&first]).for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+#[test]
+fn a_sender_s_messages_on_three_streams_run_at_once_and_in_order() {
+    in_lab(|lab| {
+        let before = ran_at_once(lab);
+        let sends = [Priority::Bulk, Priority::Normal, Priority::Control, Priority::Bulk, Priority::Control]
+            .map(|priority| lab.send_note(planner(0, 0), terms(priority, 200)));
+        sends.iter().for_each(|sent| lab.expect_delivered(sent));
+        assert_eq!(ran_at_once(lab) - before, 5);
+    });
+}
+
+#[test]
+fn a_turn_that_fails_is_tried_once() {
+    in_lab(|lab| {
+        let (poison, tries) = (lab.note(planner(0, 0)), Arc::new(AtomicU32::new(0)));
+        let count = tries.clone();
+        lab.script(&poison, move |_, _| panic!("try {}", count.fetch_add(1, Relaxed)));
+        let (sent, beside) = (lab.send(&poison, control(100)), lab.send_note(planner(0, 1), control(100)));
+        assert!(matches!(lab.failure(&sent), Reason::HandlerFailed(_)));
+        lab.expect_delivered(&beside);
+        assert_eq!(tries.load(Relaxed), 1);
+    });
+}
+
+#[test]
+fn a_sender_hears_of_acceptance_while_a_slow_turn_runs_and_that_turn_counts() {
+    in_lab(|lab| {
+        let slow = lab.note(planner(0, 0));
+        let (tries, sent) = (count_tries(lab, &slow, ms(150)), lab.send(&slow, control(200)));
+        lab.await_acceptance(&sent);
+        assert!(lab.now() - sent.at < ms(100));
+        lab.expect_delivered(&sent);
+        assert_eq!(tries.load(Relaxed), 1);
+    });
+}
+
+#[test]
+fn a_stop_that_comes_during_its_sender_s_turn_follows_it() {
+    in_lab(|lab| {
+        let ahead = lab.work(carrier(0, 0), Span::micros(1_900), Span::ZERO);
+        let (tries, sent) = (count_tries(lab, &ahead, Span::micros(1_900)), lab.send(&ahead, control(100)));
+        await_try(lab, &tries);
+        let stop = lab.send_stop([carrier(0, 0)]);
+        lab.expect_on_time(&stop);
+        lab.expect_delivered(&sent);
+        assert!(lab.turn_of(&ahead).unwrap().ended <= lab.turn_of(&stop.letters[0]).unwrap().started);
+    });
+}
+
+#[test]
+fn a_turn_that_began_after_a_safety_timer_s_is_run_again_and_sees_it() {
+    in_lab(|lab| {
+        let (to, micros) = (carrier(0, 0), Span::micros);
+        let (trigger, stop) = (lab.note(to), lab.stop(to));
+        lab.script(&trigger, move |turn, _| turn.set_timer(1, ms(3), Span::ZERO, STOP, stop.payload.clone()));
+        let (slow, behind) = (lab.note(carrier(0, 1)), lab.note(to));
+        count_tries(lab, &slow, micros(900));
+        let tries = count_tries(lab, &behind, Span::ZERO);
+        let at_once = Terms { unbatched: true, ..control(100) };
+        lab.send(&trigger, at_once);
+        lab.run_for(micros(2_550));
+        let sends = [&slow, &behind].map(|letter| lab.send(letter, at_once));
+        sends.iter().for_each(|sent| lab.expect_delivered(sent));
+        assert!(lab.turn_of(&behind).unwrap().latched);
+        assert_eq!(tries.load(Relaxed), 2, "the timer should ring during the batch");
+    });
+}
+
+#[test]
+fn a_turn_that_its_leader_never_logged_counts_once_under_the_next() {
+    in_lab(|lab| {
+        let (trigger, onward) = (lab.note(planner(4, 0)), lab.note(planner(0, 0)));
+        lab.relay(&trigger, &onward, control(1_000));
+        let tries = count_tries(lab, &onward, Span::micros(20));
+        lab.send(&trigger, control(100));
+        await_try(lab, &tries);
+        lab.kill(node(0));
+        lab.run_for(Span::secs(2));
+        assert!(lab.turn_of(&onward).is_some() && lab.reports_to(planner(4, 0)).is_empty());
+        assert_eq!(tries.load(Relaxed), 2);
+    });
+}
+
+#[test]
+fn turns_that_need_several_entries_all_count_once() {
+    for bytes in [15_000, 100_000] {
+        in_lab(|lab| {
+            let letters = Vec::from_iter((0..SLOTS).rev().map(|slot| lab.note(planner(0, slot))));
+            letters[1..].iter().for_each(|it| lab.script(it, move |_, state| state.ballast = vec![3; bytes]));
+            let sent = lab.send_all(letters, Together::Independent, control(500));
+            lab.expect_delivered(&sent);
+        });
+    }
+}
