@@ -169,9 +169,15 @@ impl Link {
         &self.network
     }
 
-    /// Gives the next node its address.
-    pub fn add_node(&mut self, address: SocketAddr) {
-        self.network.nodes.push(address);
+    /// Takes the addresses and host names of a network that has at least the same nodes.
+    pub fn readdress(&mut self, Network { nodes, host_names, .. }: Network) {
+        let old = std::mem::replace(&mut self.network.nodes, nodes);
+        self.network.host_names = host_names;
+        for (at, old) in old.into_iter().enumerate() {
+            if old != self.network.nodes[at] {
+                self.move_node(NodeId(at as u32), self.network.nodes[at]);
+            }
+        }
     }
 
     /// The nodes with names that may no longer be where they were last found.

@@ -12,7 +12,7 @@ pub const MTU_RANGE: RangeInclusive<usize> = 576..=65_000;
 pub const LANES: [Lane; 3] = [Lane::Safety, Lane::Prompt, Lane::Lazy];
 
 /// A fingerprint of any settings.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Digest(pub(crate) [u8; 16]);
 
 impl Digest {

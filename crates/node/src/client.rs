@@ -12,8 +12,9 @@ use std::{
 };
 
 use parking_lot::Mutex;
+use tidegate_layout::{Follower, Head, Heads, Mail, Update, Word};
 use tidegate_link::{ClientKey, LANES, Link, Network, Received, Refusal};
-use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, Peer, Transmit};
+use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, NodeId, Peer, Transmit};
 
 use crate::{
     Error, FaultHooks, IoCounters,
@@ -29,6 +30,11 @@ pub trait ClientTask: Send + 'static {
     /// Runs on the I/O thread in every cycle, so it must not block or use the [`ClientHandle`]. It takes
     /// the client's events, after any sends of its own, and says when it next wants to run.
     fn step(&mut self, client: &mut Client, now: Instant) -> Instant;
+
+    /// A layout that the task has found by itself, whose nodes and addresses the client is to take.
+    fn take_layout(&mut self) -> Option<Arc<Head>> {
+        None
+    }
 
     /// Runs once as the I/O thread ends, whether it was stopped or has panicked.
     fn end(&mut self, _: &mut Client, _: Instant) {}
@@ -60,6 +66,11 @@ pub struct ClientHandle<T> {
 struct State<T> {
     client: Client,
     task: T,
+    follower: Follower,
+    /// What nodes have said of the layout, while a caller [listens](ClientHandle::exchange_words).
+    overheard: Option<Vec<(NodeId, Word)>>,
+    /// The link has yet to take these.
+    updates: Vec<Update>,
     io: IoCounters,
     refusal: Option<Refusal>,
     is_stopping: bool,
@@ -81,6 +92,9 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let state = State {
         client,
         task,
+        follower: Follower::default(),
+        overheard: None,
+        updates: Vec::new(),
         io: IoCounters::default(),
         refusal: None,
         is_stopping: false,
@@ -155,7 +169,7 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
         if is_stopping || !flushes.is_empty() {
             locked.client.advance_last(clock.now());
         }
-        std::iter::from_fn(|| locked.client.poll_newcomer()).for_each(|address| wire.add_node(address));
+        locked.updates.drain(..).for_each(|update| wire.readdress(|network| update.readdress(network)));
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
         wire.is_resting = locked.client.is_resting();
@@ -227,8 +241,12 @@ impl<T: ClientTask> State<T> {
         let timer = self.client.next_wake();
         let now = clock.now();
         let task_wake = self.task.step(&mut self.client, now);
+        let overhear = |node, word| self.overheard.as_mut().map_or((), |words| words.push((node, word)));
+        self.follower.step(now, &mut self.client, &mut self.updates, overhear);
+        self.updates
+            .extend(self.task.take_layout().map(|head| self.follower.start_over(&mut self.client, &head)));
         self.client.advance(now);
-        self.client.next_wake().min(task_wake).min(timer)
+        self.client.next_wake().min(self.follower.next_wake()).min(task_wake).min(timer)
     }
 }
 
@@ -255,6 +273,22 @@ impl<T> ClientHandle<T> {
         };
         self.alarm.ring(lane);
         result
+    }
+
+    /// Sends words about the layout, and gives those that have come since the last call. `None` ends the listening.
+    pub fn exchange_words(&self, mail: Option<Mail>) -> Vec<(NodeId, Word)> {
+        let State { client, overheard, .. } = &mut *self.state.lock();
+        if let Some(mail) = mail.as_ref().filter(|mail| !mail.is_empty()) {
+            tidegate_layout::post(self.clock.now(), client, mail);
+            self.alarm.ring(Lane::Prompt);
+        }
+        std::mem::replace(overheard, mail.map(|_| Vec::new())).unwrap_or_default()
+    }
+
+    /// The cluster as the client has it now, and the versions that made it so.
+    pub fn layout(&self) -> (Arc<Cluster>, Heads) {
+        let state = self.state.lock();
+        (state.client.cluster().clone(), state.follower.heads().clone())
     }
 
     pub fn io(&self) -> IoCounters {

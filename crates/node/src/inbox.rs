@@ -1,15 +1,12 @@
 //! How other threads reach a node's I/O thread.
 
-use std::{
-    net::SocketAddr,
-    sync::{Arc, mpsc},
-};
+use std::sync::{Arc, mpsc};
 
 use tidegate_link::NodeKeys;
-use tidegate_proto::{Cluster, DiskRoom, JobResult, Lane, ShardId, Span, observe::Trouble};
+use tidegate_proto::{Blob, DiskRoom, JobResult, Lane, Peer, ShardId, Span, observe::Trouble};
 use tidegate_store::Event;
 
-use crate::{Error, Status, alarm::Alarm, restoring::Read};
+use crate::{Error, Status, alarm::Alarm, layouts::Renewal, restoring::Read};
 
 /// What other threads tell the I/O thread.
 pub(crate) enum Notice {
@@ -28,7 +25,9 @@ pub(crate) enum Notice {
     Sighting,
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
-    Nodes(String, Arc<Cluster>, Vec<SocketAddr>),
+    Layout(Box<Renewal>),
+    LayoutRemark(Option<String>),
+    LayoutWords(Vec<(Peer, Blob)>),
     Trouble(Trouble, String),
     Resign,
     Shutdown,

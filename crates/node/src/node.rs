@@ -2,12 +2,13 @@
 
 use std::{
     collections::BTreeSet,
-    net::{IpAddr, SocketAddr},
+    net::IpAddr,
     path::PathBuf,
     sync::{Arc, atomic::AtomicBool, mpsc},
 };
 
 use serde::{Deserialize, Serialize};
+use tidegate_layout::Version;
 use tidegate_link::{Link, Network, NodeKeys, lane_address};
 use tidegate_proto::{
     Clock, Cluster, Lane, Node, NodeId, NodeStatus, Program, ShardId,
@@ -21,6 +22,7 @@ use crate::{
     engine::{Engine, Outcome},
     host,
     inbox::{Inbox, Notice},
+    layouts::{Input, LayoutKeeping, LayoutSource},
     recall::Recall,
     restoring::{Read, Reading},
     wire::Wire,
@@ -32,6 +34,7 @@ pub struct NodeSetup {
     pub cluster_name: String,
     pub cluster: Arc<Cluster>,
     pub network: Network,
+    pub layout: LayoutSource,
     /// The local address to listen on, if not the one that the others know the node by.
     pub listen: Option<IpAddr>,
     pub keys: NodeKeys,
@@ -57,6 +60,7 @@ pub struct NodeHandle {
     identity: Identity,
     data_dir: PathBuf,
     inbox: Inbox,
+    layouts: mpsc::SyncSender<Input>,
     outcome: Outcome,
     _directory_watch: mpsc::Sender<()>,
 }
@@ -72,6 +76,7 @@ pub struct Starting {
     id: NodeId,
     node: Node,
     wire: Wire,
+    keeping: LayoutKeeping,
     opening: Opening,
     readings: Vec<Reading>,
     damaged: Vec<ShardId>,
@@ -82,11 +87,23 @@ impl Starting {
     /// `check` is given the disk before its shards are decoded, which under a wrong layout could fail obscurely.
     /// It also gives the number of shards that the data was written under, if it knows.
     pub fn new<T, E: From<Error>>(
-        setup: NodeSetup,
+        mut setup: NodeSetup,
         check: impl FnOnce(&Opening) -> Result<(T, Option<usize>), E>,
     ) -> Result<(Self, T), E> {
-        let NodeSetup { id, cluster_name, cluster, network, listen, keys, rules, program, data_dir, faults } =
-            setup;
+        let keeping = LayoutKeeping::new(&mut setup)?;
+        let NodeSetup {
+            id,
+            cluster_name,
+            cluster,
+            network,
+            listen,
+            keys,
+            rules,
+            program,
+            data_dir,
+            faults,
+            ..
+        } = setup;
         static IS_WARM: AtomicBool = AtomicBool::new(false);
         crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
         let marks = marks_of(&keys);
@@ -117,12 +134,12 @@ impl Starting {
         let set_aside =
             |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
         let readings = unread.into_iter().filter_map(set_aside).collect();
-        node.publish_layout(
-            crate::Published::encode(&identity.cluster, &cluster, wire.link.network()).into(),
-        );
-        node.list_nodes(cluster, wire.link.network().nodes.clone());
+        node.set_layout(cluster, keeping.edition());
         host::tell_boot(&mut node, &wire.clock)?;
-        Ok((Self { identity, id, node, wire, opening, readings, damaged: Vec::new(), data_dir }, checked))
+        Ok((
+            Self { identity, id, node, wire, keeping, opening, readings, damaged: Vec::new(), data_dir },
+            checked,
+        ))
     }
 
     /// Also reads the large planning shards, which are otherwise left until the node runs.
@@ -144,7 +161,7 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { identity, id, node, wire, opening, readings, damaged, data_dir } = self;
+        let Self { identity, id, node, wire, keeping, opening, readings, damaged, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), !crate::device::syncs_need_threads(&data_dir));
@@ -162,9 +179,17 @@ impl Starting {
         let watch = host::watch_directory(&data_dir, move |error| {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
         })?;
-        let outcome =
-            Engine::start(id, node, wire, store, Recall::start(&data_dir)?, (inbox.clone(), notices))?;
-        Ok(NodeHandle { identity, data_dir, inbox, outcome, _directory_watch: watch })
+        let (thread, layouts) = keeping.start(inbox.clone())?;
+        let outcome = Engine::start(
+            id,
+            node,
+            wire,
+            store,
+            Recall::start(&data_dir)?,
+            thread,
+            (inbox.clone(), notices),
+        )?;
+        Ok(NodeHandle { identity, data_dir, inbox, layouts, outcome, _directory_watch: watch })
     }
 }
 
@@ -185,7 +210,7 @@ impl NodeHandle {
         keys.current().map_err(Error::setup)?;
         let identity = Identity { keys: marks_of(&keys), ..self.identity.clone() };
         // First, since no revocation may wait for the disk.
-        self.inbox.post(Lane::Prompt, Notice::Keys(keys));
+        _ = self.layouts.send(Input::Keys(keys));
         identity.rewrite(&self.data_dir).map_err(|error| Error::Open(Arc::new(error.into())))
     }
 
@@ -194,9 +219,23 @@ impl NodeHandle {
         self.inbox.post(Lane::Lazy, Notice::Trouble(trouble, detail));
     }
 
-    /// Takes a cluster that is the present one with further nodes at the end, and the addresses of all.
-    pub fn add_nodes(&self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
-        self.inbox.post(Lane::Prompt, Notice::Nodes(self.identity.cluster.clone(), cluster, addresses));
+    /// The node's own files now say this. If that is an edit, the node runs it and proposes it to the others. False if
+    /// that needs a restart.
+    #[must_use]
+    pub fn reload(&self, files: Version) -> bool {
+        let (asker, answer) = mpsc::channel();
+        self.layouts.send(Input::Reload(files, asker)).is_ok() && answer.recv() == Ok(true)
+    }
+
+    /// Likewise, but the node only tells its operators how they differ from the agreed layout, or that they cannot be read.
+    pub fn note_files(&self, files: Option<Version>) {
+        _ = self.layouts.send(Input::Files(files));
+    }
+
+    /// The version whose nodes it works with. `None` once the node has stopped.
+    pub fn layout(&self) -> Option<Version> {
+        let (asker, answer) = mpsc::channel();
+        self.layouts.send(Input::Running(asker)).ok().and_then(|()| answer.recv().ok())
     }
 
     /// Hands over every shard that the node leads. It goes on as a follower.

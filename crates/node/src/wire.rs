@@ -9,7 +9,7 @@ use std::{
 
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
-use tidegate_link::{LANES, Link, Received, claimed_session};
+use tidegate_link::{LANES, Link, Network, Received, claimed_session};
 use tidegate_proto::{Cluster, Instant, Lane, Span};
 
 use crate::{
@@ -139,9 +139,21 @@ impl Wire {
         })
     }
 
-    pub(crate) fn add_node(&mut self, address: SocketAddr) {
-        self.link.add_node(address);
-        self.shaper.iter_mut().for_each(|shaper| shaper.add_node(address));
+    /// `edit` may add nodes and move them.
+    pub(crate) fn readdress(&mut self, edit: impl FnOnce(&mut Network)) {
+        let mut network = self.link.network().clone();
+        edit(&mut network);
+        for &address in &network.nodes[self.link.network().nodes.len()..] {
+            self.shaper.iter_mut().for_each(|shaper| shaper.add_node(address));
+        }
+        self.link.readdress(network);
+        if self.hosts.is_none() {
+            let started = crate::hosts::Hosts::start(&self.link);
+            self.hosts = started
+                .inspect_err(|why| tracing::error!(%why, "no host name can be looked up"))
+                .ok()
+                .flatten();
+        }
     }
 
     /// For another thread to see whether a stop is waiting.

@@ -154,6 +154,23 @@ impl Default for Settings {
     }
 }
 
+impl Settings {
+    /// These, but with the settings of `other` that a running process can change. Peers need not agree on those.
+    pub fn with_live(&self, other: &Self) -> Self {
+        let Self { takeover_delay, shard_memory, replace_after, .. } = *other;
+        Self { takeover_delay, shard_memory, replace_after, ..self.clone() }
+    }
+}
+
+/// Which layout a process has, in brief.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Edition {
+    /// Of the newest version that it knows the nodes to have agreed on. The first is 1.
+    pub number: u32,
+    /// How many nodes it knows. An edit of its own file may have added some.
+    pub nodes: u32,
+}
+
 /// What a client's key allows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {

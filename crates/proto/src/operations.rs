@@ -1,10 +1,8 @@
 //! What an operator can ask of a shard, and what it answers.
 
-use std::net::SocketAddr;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, NodeSpec, Order, Role, ShardId, Wait};
+use crate::{NodeId, Order, Role, ShardId, Wait};
 
 /// Where a shard should be. It is kept in the shard's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,14 +92,6 @@ pub(crate) enum Operation {
         attempt: u64,
         response: crate::inquiry::Response,
     },
-}
-
-/// A node that is not in a client's cluster file.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Newcomer {
-    pub id: NodeId,
-    pub spec: NodeSpec,
-    pub address: SocketAddr,
 }
 
 /// What a replica says of its program.

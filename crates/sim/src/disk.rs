@@ -10,6 +10,8 @@ use crate::Rng;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct DiskImage {
     pub shards: BTreeMap<ShardId, StoredShard>,
+    /// What a node [with files](crate::World::give_files) has stored of the layout.
+    pub layout: tidegate_proto::Blob,
 }
 
 impl DiskImage {

@@ -48,15 +48,18 @@ impl World {
             *it =
                 tidegate_proto::StoredShard { shard: it.shard, meta: it.meta.clone(), ..Default::default() };
         }
+        let registrar = self.new_registrar(node);
         let (now, setup) = (self.local_now(Peer::Node(node)), &self.setup);
+        let cluster = registrar.as_ref().map_or(&setup.cluster, |it| &it.1).clone();
         let program = self.machines[node.0 as usize].program.as_ref().unwrap_or(&setup.program).clone();
-        let mut core = Node::new(now, node, setup.cluster.clone(), setup.rules.clone(), program, stored)
+        let mut core = Node::new(now, node, cluster, setup.rules.clone(), program, stored)
             .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
         unread.into_iter().for_each(|shard| _ = core.set_aside(shard));
         core.note_appended(setup.appended.iter().filter(|it| it.0 == node).map(|it| it.1).collect());
         let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);
         core.handle_boot(now, Boot { id, ahead: Span::ZERO });
         self.start(node.0 as usize, Core::Node(Box::new(core)));
+        self.machine(node).process.as_mut().expect("it has started").layouts.registrar = registrar;
     }
 
     /// `None` unless the node is running.
@@ -92,7 +95,7 @@ impl World {
         std::sync::Arc::make_mut(&mut self.setup.cluster).retired.insert(retired);
         for process in self.machines.iter_mut().filter_map(|machine| machine.process.as_mut()) {
             if let Core::Node(core) = &mut process.core {
-                core.list_nodes(self.setup.cluster.clone(), Vec::new());
+                core.set_layout(self.setup.cluster.clone(), Default::default());
             }
         }
     }

@@ -125,6 +125,7 @@ impl Inbox {
 pub(crate) struct Process {
     pub(crate) core: Core,
     pub(crate) links: Links,
+    pub(crate) layouts: crate::layouts::Layouts,
     pub(crate) inbox: Inbox,
     pub(crate) io: IoThread,
     pub(crate) wake_at: Span,
@@ -144,6 +145,7 @@ impl Process {
         Self {
             core,
             links: Links::default(),
+            layouts: Default::default(),
             inbox: Inbox::default(),
             io: IoThread::default(),
             wake_at: NEVER,
@@ -183,6 +185,7 @@ pub(crate) struct Machine {
     pub(crate) disk: Disk,
     /// What its next process runs, if not the world's.
     pub(crate) program: Option<Arc<dyn Program>>,
+    pub(crate) files: Option<tidegate_layout::Version>,
     pub(crate) handler_slowdown: f64,
     pub(crate) workers_starved_until: Span,
     pub(crate) trap: Option<Trap>,
@@ -205,6 +208,7 @@ impl Machine {
             boots: 0,
             disk: Disk::default(),
             program: None,
+            files: None,
             handler_slowdown: 1.0,
             workers_starved_until: Span::ZERO,
             trap: None,

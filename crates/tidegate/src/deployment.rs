@@ -7,18 +7,21 @@ use std::{
 };
 
 use tidegate_node::{
-    NodeHandle, NodeSetup, Starting,
+    LayoutSource, NodeHandle, NodeSetup, Starting,
+    layout::{Texts, Version},
     link::{Digest, KeyError, Network, NodeKeys, Refusal},
+    read_stored_layout,
 };
 use tidegate_proto::{NodeId, Program, rules::Rules};
 use tidegate_rules::{self as rules, PlainWords};
 
 use crate::{
     ActorInfo, App, AppError, Catalogue, ClusterFile, FileError, Layout, Unknown,
-    file_error::{self, Source},
+    file_error::Source,
     layout::{
-        PlanError, RecordError,
+        PlanError, RecordError, meaning_of,
         record::{self, Records},
+        texts_of,
     },
 };
 
@@ -53,9 +56,9 @@ pub enum Error {
     /// A socket, the disk or a thread failed.
     #[error(transparent)]
     Node(#[from] tidegate_node::Error),
-    /// A running node was given a layout that differs by more than appended nodes.
+    /// A running node was given a layout that it cannot take.
     #[error(
-        "a running node takes only new nodes at the end of its cluster file, and `retired`; anything else needs a restart"
+        "a running node takes new nodes, `retired` and some settings, and addresses by `apply`; anything else needs a restart"
     )]
     NeedsRestart,
     /// A running node was given other rules.
@@ -64,7 +67,10 @@ pub enum Error {
     )]
     RulesEdited,
     /// The node is marked as gone for good.
-    #[error("this node is marked `retired` in the cluster file, so no other would hear it")]
+    #[error("this node is marked `retired` in the layout, so no other would hear it")]
+    #[diagnostic(help(
+        "to take it back into service, `apply` a file without the mark, and start it with an empty data directory"
+    ))]
     Retired,
     /// The node's own host name gives it no address at which others could reach it.
     #[error("{0}")]
@@ -86,6 +92,10 @@ pub enum Error {
 }
 
 impl Error {
+    pub(crate) fn unreadable_layout() -> Self {
+        Self::Unreachable("its layout cannot be read".into())
+    }
+
     pub(crate) fn unreachable(refusal: Option<Refusal>) -> Self {
         let silence = || "no node answered; check that they run, and that the key is this cluster's".into();
         Self::Unreachable(refusal.map_or_else(silence, |why| why.to_string()))
@@ -100,32 +110,39 @@ pub struct Deployment {
     rules: Arc<Rules>,
     rule_files: [Digest; 2],
     plain_words: Vec<PlainWords>,
-    catalogue: Catalogue,
+    app: App,
+    source: LayoutSource,
 }
 
 impl Deployment {
     /// `rules` is the text of a rules file, and may be empty.
     pub fn new(layout: Layout, app: &App, rules: &str) -> Result<Self, Error> {
-        Self::compile(layout, app, Source { name: "rules", text: rules })
+        Self::of_texts(layout, app, texts_of(None, vec![rules.into()]), &[])
     }
 
     /// Reads the rules that a cluster file names.
     pub fn from_file(file: &ClusterFile, app: &App) -> Result<Self, Error> {
-        let read = |path: &PathBuf| {
-            let text = file_error::read(path, "correct its name in the cluster file")?;
-            let source = Source { name: &path.to_string_lossy(), text: &text };
-            // A copy that failed must not switch every rule off.
-            if text.chars().all(|it| it.is_whitespace() || it == '\u{feff}') {
-                let fix = "restore it; if there are to be no rules, say so in a comment in it";
-                return Err(source.error(None, "the rules file is empty", fix).into());
-            }
-            Self::compile(file.layout.clone(), app, source)
-        };
-        let present = file.rules.as_ref().map_or_else(|| Self::new(file.layout.clone(), app, ""), read)?;
-        match &file.next_rules {
-            Some(path) => present.alongside(read(path)?),
-            None => Ok(present),
-        }
+        Self::of_texts(file.layout.clone(), app, file.texts()?, &Vec::from_iter(file.rules_files()))
+    }
+
+    /// `layout` is the version's own, as this machine sees it. One that is not agreed stands for the node's files.
+    pub(crate) fn of_version(
+        layout: Layout,
+        app: &App,
+        version: &Version,
+        is_agreed: bool,
+    ) -> Result<Self, Error> {
+        let own = Self::of_texts(layout, app, version.texts().ok_or_else(Error::unreadable_layout)?, &[])?;
+        Ok(if is_agreed { Self { source: LayoutSource::Agreed(version.clone()), ..own } } else { own })
+    }
+
+    fn of_texts(layout: Layout, app: &App, texts: Texts, paths: &[Option<&PathBuf>]) -> Result<Self, Error> {
+        let mut compiled = texts.rules.iter().enumerate().map(|(at, text)| {
+            let name = paths.get(at).copied().flatten().map_or("rules".into(), |path| path.to_string_lossy());
+            Self::compile(layout.clone(), app, Source { name: &name, text }, &texts)
+        });
+        let present = compiled.next().ok_or_else(Error::unreadable_layout)??;
+        compiled.try_fold(present, |present, next| present.alongside(next?))
     }
 
     /// Enforces these rules and those of `next`, and serves with nodes that have either.
@@ -137,7 +154,7 @@ impl Deployment {
         Ok(self)
     }
 
-    fn compile(layout: Layout, app: &App, source: Source<'_>) -> Result<Self, Error> {
+    fn compile(layout: Layout, app: &App, source: Source<'_>, texts: &Texts) -> Result<Self, Error> {
         let program = app.program(&layout)?;
         let compiled = rules::compile(source.text, layout.cluster(), &for_rules(app.catalogue()))
             .map_err(|why| source.error(Some(source.span_of_line(why.line)), why.problem, why.fix))?;
@@ -147,7 +164,8 @@ impl Deployment {
             program,
             rules: Arc::new(compiled.rules),
             rule_files,
-            catalogue: app.catalogue().clone(),
+            app: app.clone(),
+            source: LayoutSource::Files(texts.clone()),
             plain_words: compiled.plain_words,
         })
     }
@@ -174,13 +192,37 @@ impl Deployment {
 
     /// Starts a node in this process, unless the layout or the app contradicts the data in `data_dir`.
     /// A start that is refused changes no file.
+    ///
+    /// If the nodes have agreed on a later layout since this node first had this one, it runs the later one.
     pub fn start_node(
         &self,
         id: NodeId,
         keys: NodeKeys,
         data_dir: impl Into<PathBuf>,
     ) -> Result<NodeHandle, Error> {
-        self.start(self.node_setup(id, keys, data_dir))
+        let data_dir = data_dir.into();
+        let own = self.brought_up_to(&data_dir)?;
+        own.start(own.node_setup(id, keys, data_dir))
+    }
+
+    /// What a node with this data is to run: the agreed version there, unless these files have been edited since.
+    pub(crate) fn brought_up_to(&self, data_dir: &Path) -> Result<Self, Error> {
+        let LayoutSource::Files(texts) = &self.source else { return Ok(self.clone()) };
+        let (stored, files) = (read_stored_layout(data_dir)?, self.layout.draft(texts));
+        match (stored.overruling(files.head()), &stored.agreed) {
+            (Some(agreed), _) if agreed.head().content() != files.head().content() => {
+                let cluster = agreed.cluster().ok_or_else(Error::unreadable_layout)?;
+                return Self::of_version(
+                    self.layout.following(agreed.head(), cluster),
+                    &self.app,
+                    agreed,
+                    true,
+                );
+            }
+            (None, Some(agreed)) => record::check_nodes(data_dir, agreed.head(), self.layout.cluster())?,
+            _ => {}
+        }
+        Ok(self.clone())
     }
 
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
@@ -199,7 +241,7 @@ impl Deployment {
         let (mut starting, records) = Starting::new(setup, |disk| {
             let read =
                 |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
-            Records::check(read, &directory, id, &cluster, &self.catalogue, &rules)
+            Records::check(read, &directory, id, &cluster, self.app.catalogue(), &rules)
         })?;
         starting.node().note_appended(records.appended());
         if !records.know(program) {
@@ -215,48 +257,20 @@ impl Deployment {
         let read = |name, _| {
             tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
         };
+        let own = self.brought_up_to(data_dir)?;
         // Which node it is changes only what would be written.
-        Records::check(read, data_dir, NodeId(0), self.layout.cluster(), &self.catalogue, &self.rules)
+        Records::check(read, data_dir, NodeId(0), own.layout.cluster(), own.app.catalogue(), &own.rules)
             .map(drop)
     }
 
-    /// Gives a running node all that it can take of newly read files, and fails if that is not all of them.
-    #[cfg(feature = "cli")]
-    pub(crate) fn reload(
-        &mut self,
-        node: &NodeHandle,
-        data_dir: &Path,
-        file: &ClusterFile,
-        app: &App,
-    ) -> Result<(), Error> {
-        let count = self.add_nodes(node, data_dir, file.layout.clone())?;
-        if count > 0 {
-            tracing::info!(event = "nodes_added", count, "the cluster has new nodes");
-        }
-        if Self::from_file(file, app)?.rule_files == self.rule_files {
-            Ok(())
-        } else {
-            Err(Error::RulesEdited)
-        }
-    }
-
-    /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`.
-    /// Its clients learn of them from the node. Gives how many are new.
+    /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`. Once most
+    /// nodes have been told, that is the cluster's next version. Gives how many are new.
     pub fn add_nodes(&mut self, node: &NodeHandle, data_dir: &Path, layout: Layout) -> Result<usize, Error> {
-        if !layout.extends(&self.layout) {
-            return Err(Error::NeedsRestart);
-        }
-        let new = &layout.addresses()[self.layout.addresses().len()..];
-        if new.iter().any(|address| address.ip().is_unspecified()) {
-            return Err(Error::Unreachable("a new node's host cannot be found".into()));
-        }
-        let added = layout.addresses().len() - self.layout.addresses().len();
-        if added > 0 || layout.cluster().retired != self.layout.cluster().retired {
-            record::note_nodes(data_dir, layout.cluster())?;
-            node.add_nodes(layout.cluster().clone(), layout.addresses().to_vec());
-            self.layout = layout;
-        }
-        Ok(added)
+        let LayoutSource::Files(texts) = &mut self.source else { return Err(Error::NeedsRestart) };
+        texts.cluster = None;
+        reload(node, data_dir, &layout, texts)?;
+        let known = std::mem::replace(&mut self.layout, layout).addresses().len();
+        Ok(self.layout.addresses().len().saturating_sub(known))
     }
 
     /// What [`start_node`](Self::start_node) would run, for drills that inject faults.
@@ -265,6 +279,7 @@ impl Deployment {
             id,
             cluster: self.layout.cluster().clone(),
             network: Network { rules: self.rule_files, ..self.layout.network() },
+            layout: self.source.clone(),
             keys,
             rules: self.rules.clone(),
             program: self.program.clone(),
@@ -273,6 +288,24 @@ impl Deployment {
             listen: None,
             cluster_name: self.layout.name().into(),
         }
+    }
+}
+
+/// Has a running node take newly read files, if they have been edited. It takes all of the edit, or nothing.
+pub(crate) fn reload(
+    node: &NodeHandle,
+    data_dir: &Path,
+    layout: &Layout,
+    texts: &Texts,
+) -> Result<(), Error> {
+    let files = layout.draft(texts);
+    match (node.reload(files.clone()), node.layout()) {
+        (true, Some(running)) if running.head().content() == files.head().content() => {
+            record::note_nodes(data_dir, layout.cluster())
+        }
+        (true, _) => Ok(()),
+        (false, Some(running)) if running.head().rules != texts.meaning => Err(Error::RulesEdited),
+        (false, _) => Err(Error::NeedsRestart),
     }
 }
 
@@ -293,11 +326,7 @@ fn check_own_host(name: &str, own: IpAddr, all: &[IpAddr]) -> Result<(), Error> 
 /// What two nodes must agree on: all that the file says but `history`, however it is laid out. The compiled rules
 /// follow the program's handlers, which differ during an upgrade, so only the shared rules' identities count.
 fn digest(text: &str, rules: &Rules) -> Digest {
-    let mut file: serde_json::Map<_, _> = toml::from_str(text).expect("it has been compiled");
-    file.remove("history");
-    let mut file = serde_json::Value::Object(file);
-    file.sort_all_objects();
-    Digest::of(&(file.to_string(), rules.shared_ids().collect::<Vec<_>>()))
+    Digest::of(&(meaning_of(text, Some("history")), rules.shared_ids().collect::<Vec<_>>()))
 }
 
 fn for_rules(catalogue: &Catalogue) -> rules::Catalogue {

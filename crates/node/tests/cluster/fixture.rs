@@ -156,6 +156,7 @@ impl Site {
 
     pub(crate) fn setup(&self, at: usize) -> NodeSetup {
         NodeSetup {
+            layout: tidegate_node::LayoutSource::Files(Default::default()),
             id: NodeId(at as u32),
             cluster_name: "test".into(),
             cluster: self.cluster.clone(),

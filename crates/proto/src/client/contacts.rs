@@ -34,6 +34,7 @@ pub(super) struct Contacts {
     next_opened: usize,
     open_at: Instant,
     search_at: Instant,
+    called: NodeId,
 }
 
 impl Contacts {
@@ -52,6 +53,7 @@ impl Contacts {
             next_opened: 0,
             open_at: now + LIST_EVERY,
             search_at: now + LIST_EVERY,
+            called: NodeId(0),
         }
     }
 
@@ -85,10 +87,6 @@ impl Contacts {
         self.kept > 0 || self.nodes.is_empty()
     }
 
-    pub(super) fn has_sent(&self) -> bool {
-        self.has_sent
-    }
-
     pub(super) fn next_wake(&self) -> Instant {
         self.open_at
     }
@@ -98,6 +96,7 @@ impl Contacts {
         if self.list_at <= now {
             self.list_at = now + LIST_EVERY;
             self.list(net, attached);
+            self.call_afar(net);
         }
         // The cluster file only says where shards began, and all those nodes may have gone.
         if self.search_at <= now {
@@ -121,6 +120,19 @@ impl Contacts {
         }
     }
 
+    /// All the nodes that it knows in its zone may have been replaced. Those of any other have the layout that says by which.
+    fn call_afar(&mut self, net: &mut Net) {
+        let known = net.cluster.nodes.len() as u32;
+        let mut in_turn = (1..=known).map(|step| NodeId((self.called.0 + step) % known));
+        if net.is_searching()
+            && !in_turn.clone().any(|node| net.is_warm(node))
+            && let Some(node) = in_turn.find(|node| !net.cluster.retired.contains(node))
+        {
+            self.called = node;
+            net.call(node);
+        }
+    }
+
     /// Those that its key names, and that no attachment looks after.
     fn shards(&self) -> impl Iterator<Item = ShardId> {
         let attachable = self.attachable.iter().filter(|_| !self.is_gateway);
@@ -132,7 +144,8 @@ impl Contacts {
         let mut nodes: BTreeSet<_> = self.shards().flat_map(|shard| net.replicas(shard)).collect();
         // A key that may do nothing else is for watching.
         if self.granted.is_none() && self.may_send_to(ShardId(0)) || nodes.is_empty() && attached.is_empty() {
-            nodes.extend((0..net.cluster.nodes.len() as u32).map(NodeId));
+            let all = (0..net.cluster.nodes.len() as u32).map(NodeId);
+            nodes.extend(all.filter(|node| !net.cluster.retired.contains(node)));
         }
         self.nodes = nodes.difference(&attached).copied().collect();
         self.kept = self.nodes.len();

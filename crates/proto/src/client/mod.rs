@@ -1,7 +1,6 @@
 //! A program outside the cluster: a sender, and perhaps an endpoint.
 
 mod asker;
-mod census;
 mod commands;
 mod confirmations;
 mod contacts;
@@ -17,13 +16,12 @@ use std::{
 };
 
 use self::{
-    asker::Asker, census::Census, commands::Commands, contacts::Contacts, endpoints::Endpoints,
-    events::Events, sets::Roll,
+    asker::Asker, commands::Commands, contacts::Contacts, endpoints::Endpoints, events::Events, sets::Roll,
 };
 use crate::{
-    ActorId, Address, ClientId, Cluster, Command, EndpointId, Grant, Instant, Lane, Letter, Moment, NodeId,
-    Order, Outcome, Peer, Priority, Reason, Report, Seating, SetId, ShardId, Signal, Span, Terms, Ticket,
-    Timeline, Together, Transmit,
+    ActorId, Address, Blob, ClientId, Cluster, Command, Edition, EndpointId, Grant, Instant, Lane,
+    LayoutNews, Letter, Moment, NodeId, Order, Outcome, Peer, Priority, Reason, Report, Rights, Seating,
+    SetId, ShardId, Signal, Span, Terms, Ticket, Timeline, Together, Transmit,
     brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, ToGateway, gate::DEFAULT_STOP_DEADLINE},
     group::GroupMessage,
     inquiry::{Freshness, NoReply, Reply, Topic},
@@ -60,7 +58,6 @@ pub struct Client {
     seatings: VecDeque<(NodeId, Seating)>,
     answers: VecDeque<(NodeId, Answer)>,
     asker: Asker,
-    census: Census,
     is_closed: bool,
 }
 
@@ -86,7 +83,6 @@ impl Client {
             seatings: VecDeque::new(),
             answers: VecDeque::new(),
             asker: Asker::default(),
-            census: Census::new(),
             is_closed: false,
         }
     }
@@ -284,6 +280,36 @@ impl Client {
         !nodes.is_empty() && nodes.iter().all(|&node| self.has_reached(node))
     }
 
+    /// Likewise, and no node that it hears has a newer layout.
+    pub fn has_reached_all(&self) -> bool {
+        self.is_in_touch() && !self.lacks_layout()
+    }
+
+    pub fn lacks_layout(&self) -> bool {
+        self.net.lacks_layout()
+    }
+
+    pub fn cluster(&self) -> &Arc<Cluster> {
+        &self.net.cluster
+    }
+
+    /// Takes a cluster that differs at most in its spare or retired nodes, and in [live settings](crate::Settings::with_live).
+    pub fn set_layout(&mut self, cluster: Arc<Cluster>, edition: Edition) {
+        if cluster.nodes.len() != self.net.cluster.nodes.len() {
+            self.contacts.relist();
+        }
+        self.net.cluster = cluster;
+        self.net.set_edition(edition);
+    }
+
+    pub fn poll_layout_news(&mut self) -> Option<LayoutNews> {
+        self.net.poll_layout_news()
+    }
+
+    pub fn send_layout_word(&mut self, now: Instant, to: NodeId, bytes: Blob) {
+        self.net.send_layout_word(now, Peer::Node(to), bytes);
+    }
+
     /// Whether a stop would reach two of this shard's replicas, which is all that it needs.
     pub fn can_stop(&self, shard: ShardId) -> bool {
         let seated = self.net.route(shard).into_iter().flat_map(|route| route.seats.seated());
@@ -342,7 +368,6 @@ impl Client {
         if self.net.step.on_tick {
             self.contacts.tick(&mut self.net, self.endpoints.shards());
             self.renew_rolls();
-            self.take_census();
             self.asker.tick(&mut self.net);
             self.events.failed_stops.tell(&mut self.net);
         }
@@ -485,7 +510,7 @@ impl Client {
                 let arrived = self.net.handle_detour(from, detour);
                 arrived.into_iter().for_each(|(from, frame)| self.handle_frame(from, frame))
             }
-            Frame::Newcomer(newcomer) => self.handle_newcomer(newcomer.map(|boxed| *boxed)),
+            Frame::Layout(bytes) => self.net.hear_layout_word(from, Rights::Change, bytes),
             Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
             Frame::ToGateway(said) => {
                 if let ToGateway::Standing { ref withdrawn, as_of } = said.word {

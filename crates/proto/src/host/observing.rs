@@ -35,26 +35,11 @@ impl Host {
             last_node: (0..self.net.cluster.nodes.len() as u32)
                 .map(NodeId)
                 .rfind(|it| !self.net.cluster.retired.contains(it)),
+            layout: self.net.edition().number,
+            layout_remark: observer.layout_remark.clone(),
             clock_is_suspect: self.net.clock_is_suspect(),
             resigned: self.resigned,
             build: self.program.build().into(),
-        }
-    }
-
-    pub(crate) fn handle_question(&mut self, from: Peer, question: Question) {
-        let Question::Layout { offset } = question else {
-            return self.observer.take_question(from, question);
-        };
-        self.observer.handout.ask(from, offset);
-        self.hand_out_layout();
-        if self.observer.handout.is_queued(from) {
-            self.net.send(from, self.net.step.at_once(Lane::Lazy), Frame::Answer(Answer::LayoutQueued));
-        }
-    }
-
-    fn hand_out_layout(&mut self) {
-        while let Some((to, part)) = self.observer.handout.poll(self.net.now()) {
-            self.net.send(to, self.net.step.at_once(Lane::Lazy), Frame::Answer(part));
         }
     }
 
@@ -75,7 +60,6 @@ impl Host {
         let (now, events) = (self.net.now(), &mut self.observer.events);
         roles.for_each(|(shard, role)| events.watch_recovery(now, shard, role == Role::Recovering));
         events.watch_clock(now, self.net.contradictions, self.net.clock_is_suspect());
-        self.hand_out_layout();
         self.report_clocks();
         self.report_slow_handlers();
         if let Some((fate, reason)) = self.observer.failures.take_failed_stop() {
@@ -94,7 +78,6 @@ impl Host {
             Question::Failures(filter) => {
                 Answer::Failures(self.observer.failures.latest(now, &filter, permit))
             }
-            Question::Layout { .. } => return,
             Question::StopFailed(actor) => {
                 let cluster = self.net.cluster.clone();
                 let spec = cluster.shard(actor.shard).and_then(|shard| shard.actors.get(actor.slot as usize));

@@ -2,7 +2,6 @@
 
 use std::{
     collections::VecDeque,
-    net::SocketAddr,
     ops::{Deref, DerefMut},
     sync::Arc,
 };
@@ -63,7 +62,6 @@ impl Owner {
             handlers: Default::default(),
             blocked: Default::default(),
             resigned: false,
-            addresses: Vec::new(),
         })
     }
 
@@ -82,10 +80,6 @@ impl Owner {
     /// Gives the one before.
     pub(crate) fn set_boot(&mut self, boot: Boot) -> Option<Boot> {
         self.0.boot.replace(boot)
-    }
-
-    pub(crate) fn list_nodes(&mut self, cluster: Arc<Cluster>, addresses: Vec<SocketAddr>) {
-        (self.0.net.cluster, self.0.addresses) = (cluster, addresses);
     }
 
     pub(crate) fn resign(&mut self) {

@@ -3,7 +3,6 @@
 mod events;
 mod failures;
 mod gateways;
-mod handout;
 mod stops;
 mod troubles;
 
@@ -32,10 +31,6 @@ pub enum Question {
     Failures(Filter),
     /// The asker's safety message to this actor failed.
     StopFailed(ActorId),
-    /// From this byte on.
-    Layout {
-        offset: usize,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,15 +39,6 @@ pub enum Answer {
     /// The newest first.
     Failures(Vec<Failure>),
     Noted(ActorId),
-    Layout {
-        /// Of the whole.
-        digest: u64,
-        offset: usize,
-        total: usize,
-        bytes: crate::Blob,
-    },
-    /// That part will come in its turn.
-    LayoutQueued,
 }
 
 /// What has happened at a node since it started.
@@ -77,8 +63,12 @@ pub struct Observation {
     pub closed_lanes: Vec<Lane>,
     /// Leaders of other shards that it has something for, and that do not answer it.
     pub unreached: Vec<NodeId>,
-    /// The last node in its cluster file that is not retired.
+    /// The last node in its layout that is not retired.
     pub last_node: Option<NodeId>,
+    /// The number of the newest agreed version that it has, or 0.
+    pub layout: u32,
+    /// How the node or its files differ from that.
+    pub layout_remark: Option<String>,
     pub clock_is_suspect: bool,
     pub resigned: bool,
     pub build: String,
@@ -92,7 +82,7 @@ pub(crate) struct Observer {
     pub stops: StopTimes,
     pub events: Events,
     pub troubles: Troubles,
-    pub handout: handout::Handout,
+    pub layout_remark: Option<String>,
     pub questions: VecDeque<(ClientId, Question)>,
 }
 
@@ -102,7 +92,7 @@ impl Observer {
         Self {
             started,
             wall_ahead: Span::ZERO,
-            handout: Default::default(),
+            layout_remark: None,
             failures,
             stops,
             events: Events::default(),

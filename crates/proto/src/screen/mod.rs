@@ -39,7 +39,7 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
         Frame::Group { message: GroupMessage::Forsaken(group), .. } => {
             matches!(group.from, Address::Client { client: sender, .. } if sender == client)
         }
-        Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Census { .. } => true,
+        Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Layout(_) => true,
         Frame::Operation { what, .. } => matches!(**what, Operation::Order(_) | Operation::Inquiry(_)),
         // What it carries is screened where it arrives.
         Frame::Detour(detour) => {

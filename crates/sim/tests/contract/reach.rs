@@ -2,7 +2,6 @@
 
 use tidegate_proto::{
     inquiry::{Freshness, Topic},
-    observe::{Answer, Question},
     *,
 };
 use tidegate_sim::{Conditions, Ends, World};
@@ -148,26 +147,5 @@ fn a_gateway_that_hears_no_replica_for_ten_seconds_is_told_to_go_safe_once() {
             lab.heal(cut);
             lab.run_for(Span::secs(3));
         }
-    });
-}
-
-#[test]
-fn clients_that_ask_for_the_layout_together_are_all_answered_at_once_and_served_in_turn() {
-    Lab::new(1, |_| {}).run(|lab| {
-        let clients: Vec<_> = (0..60).map(|_| lab.add_client(Grant::everything())).collect();
-        lab.run_for(ms(500));
-        for &client in &clients {
-            lab.with_client(client, |client, now| client.ask(now, NodeId(0), Question::Layout { offset: 0 }));
-        }
-        let answers = |lab: &mut Lab, after| {
-            lab.run_for(after);
-            let take = |client: &mut Client, _| client.poll_answer().map(|(_, answer)| answer);
-            clients.iter().filter_map(|&client| lab.with_client(client, take)).collect::<Vec<_>>()
-        };
-        let parts =
-            |answers: &[Answer]| answers.iter().filter(|it| matches!(it, Answer::Layout { .. })).count();
-        let (first, later) = (answers(lab, ms(50)), answers(lab, ms(500)));
-        assert_eq!((first.len(), parts(&first) + parts(&later)), (60, 60));
-        assert!(parts(&first) < 30);
     });
 }

@@ -136,6 +136,10 @@ impl ClientTask for Hub {
         Instant::NEVER
     }
 
+    fn take_layout(&mut self) -> Option<Arc<tidegate_node::layout::Head>> {
+        self.rereading.take()
+    }
+
     fn end(&mut self, client: &mut proto::Client, now: Instant) {
         self.open.close();
         let directory = self.directory.clone();

@@ -3,6 +3,7 @@
 mod attachment;
 mod hub;
 mod inquiries;
+mod layouts;
 mod orders;
 mod quiet;
 mod rereading;
@@ -21,6 +22,7 @@ pub use attachment::{Attachment, Detached};
 use futures_lite::{FutureExt, future::block_on};
 pub(crate) use inquiries::Inquiries;
 pub use inquiries::ReadError;
+pub(crate) use layouts::run_errand;
 pub use sender::{AskError, Disconnected, Sender};
 pub use sent::{Broadcast, Sent};
 use tidegate_node::{

@@ -1,10 +1,13 @@
 //! A client that hears no node reads its layout again. All the nodes that it knows may have been replaced.
 
-use std::thread::{self, JoinHandle};
+use std::{
+    sync::Arc,
+    thread::{self, JoinHandle},
+};
 
 use futures_lite::future::block_on;
-use tidegate_node::link::ClientKey;
-use tidegate_proto::{self as proto, Instant, NodeId, Span};
+use tidegate_node::{layout::Head, link::ClientKey};
+use tidegate_proto::{self as proto, Instant, Span};
 
 use crate::Layout;
 
@@ -15,7 +18,7 @@ pub(super) struct Rereading {
     key: ClientKey,
     look_at: Option<Instant>,
     /// Files and names can take seconds, which the I/O thread does not have.
-    reader: Option<JoinHandle<Option<Layout>>>,
+    reader: Option<JoinHandle<Option<(Layout, Arc<Head>)>>>,
 }
 
 impl Rereading {
@@ -24,28 +27,28 @@ impl Rereading {
     }
 
     /// It needs no wake-ups of its own, since a client keeps calling nodes that are silent.
-    pub(super) fn step(&mut self, client: &mut proto::Client, now: Instant) {
-        if let Some(Ok(Some(newer))) = self.reader.take_if(|it| it.is_finished()).map(JoinHandle::join) {
-            add_nodes(client, &newer);
-        }
+    pub(super) fn step(&mut self, client: &proto::Client, now: Instant) {
         if now < *self.look_at.get_or_insert(now + LOOK_EVERY) {
             return;
         }
         self.look_at = None;
         if self.reader.is_none() && self.layout.source().is_some() && client.nodes_connected() == 0 {
             let (old, key) = (self.layout.clone(), self.key.clone());
-            let read = move || block_on(Layout::open(old.source()?, &key)).ok().filter(|it| it.extends(&old));
+            let read = move || read_if_changed(&old, &key);
             self.reader = thread::Builder::new().name("tidegate-layout".into()).spawn(read).ok();
         }
     }
+
+    pub(super) fn take(&mut self) -> Option<Arc<Head>> {
+        let head;
+        (self.layout, head) = self.reader.take_if(|it| it.is_finished())?.join().ok()??;
+        Some(head)
+    }
 }
 
-fn add_nodes(client: &mut proto::Client, layout: &Layout) {
-    let cluster = layout.cluster();
-    for (id, (spec, &address)) in (0..).map(NodeId).zip(cluster.nodes.iter().zip(layout.addresses())) {
-        // A name that was not found is looked up again with the next reading.
-        if !address.ip().is_unspecified() || cluster.retired.contains(&id) {
-            client.add_node(id, spec.clone(), address);
-        }
-    }
+/// A file that has not changed may be older than what the client has learned since.
+fn read_if_changed(old: &Layout, key: &ClientKey) -> Option<(Layout, Arc<Head>)> {
+    let new = block_on(Layout::open(old.source()?, key)).ok()?;
+    let [before, after] = [old, &new].map(|it| it.draft(&Default::default()).head().clone());
+    (before.can_become(&after) && before.content() != after.content()).then_some((new, after))
 }

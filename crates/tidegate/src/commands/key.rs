@@ -2,13 +2,19 @@
 
 use std::{fs::File, path::PathBuf};
 
-use miette::{IntoDiagnostic, ensure, miette};
+use futures_lite::future::block_on;
+use miette::{IntoDiagnostic, WrapErr, ensure, miette};
 use tidegate_node::link::{NodeKeys, Secret};
 use tidegate_proto::{Grant, Kinds, Priority, name_hash};
 
-use super::{ClusterOption, say};
+use super::{
+    Access, ClusterOption,
+    amending::{Amender, names},
+    say,
+};
 use crate::{
-    ActorInfo, App, ClusterFile, Deployment, Directory, Error, Unknown, directory::actors_of, plain,
+    ActorInfo, App, Client, ClientKey, ClusterFile, Deployment, Directory, Error, Layout, Unknown,
+    directory::actors_of, layout::seeds_in, plain, secs,
 };
 
 const RESUME: &str = "resume";
@@ -26,13 +32,22 @@ pub struct Key {
 enum Action {
     /// Make a key for a client
     Issue(Issue),
-    /// Shut out every key that was issued under a name
-    Revoke {
-        /// The name that the key was issued under
-        name: String,
-    },
+    /// Shut out every key that was issued under a name, and wait until every node has done so
+    Revoke(Revoke),
     /// Replace the cluster's secret while it runs, in three steps
     Rotate { step: Step },
+}
+
+#[derive(Debug, clap::Args)]
+struct Revoke {
+    /// The name that the key was issued under
+    name: String,
+    /// An operator's key to act with [default: the nodes' key file, which then notes the name too]
+    #[arg(long, value_name = "FILE")]
+    key: Option<PathBuf>,
+    /// How long to wait for the nodes
+    #[arg(long, value_name = "SECONDS", default_value_t = 10)]
+    timeout: u64,
 }
 
 #[derive(Debug, clap::Args)]
@@ -80,25 +95,81 @@ enum Step {
 
 impl Key {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
-        let file = self.cluster.load()?;
-        // Of two changes at once, one would be lost.
-        let lock = File::open(&self.cluster.path).into_diagnostic()?;
-        lock.lock().into_diagnostic()?;
-        let mut keys = NodeKeys::load(&file.keys).map_err(Error::from)?;
-        let next = match self.action {
-            Action::Issue(issue) => return issue.run(&file, &keys, app),
-            Action::Revoke { name } => {
-                if !default_path(&file, &name).exists() {
-                    say!("note: there is no {}; check the name", default_path(&file, &name).display());
-                }
-                keys.revoked.insert(name);
-                ""
+        match self.action {
+            Action::Issue(issue) => {
+                let file = self.cluster.load()?;
+                issue.run(&file, &NodeKeys::load(&file.keys).map_err(Error::from)?, app)
             }
-            Action::Rotate { step } => rotate(&mut keys.secrets, step)?,
-        };
-        keys.save(&file.keys).map_err(Error::from)?;
-        say!("Changed {}. {SPREAD}{next}", file.keys.display());
-        Ok(())
+            Action::Revoke(revoke) => revoke.run(self.cluster),
+            Action::Rotate { step } => {
+                let (file, next) = change_keys(&self.cluster, |keys| rotate(&mut keys.secrets, step))?;
+                say!("Changed {}. {SPREAD}{next}", file.keys.display());
+                Ok(())
+            }
+        }
+    }
+}
+
+fn change_keys<T>(
+    cluster: &ClusterOption,
+    change: impl FnOnce(&mut NodeKeys) -> miette::Result<T>,
+) -> miette::Result<(ClusterFile, T)> {
+    let file = cluster.load()?;
+    // Of two changes at once, one would be lost.
+    let lock = File::open(&cluster.path).into_diagnostic()?;
+    lock.lock().into_diagnostic()?;
+    let mut keys = NodeKeys::load(&file.keys).map_err(Error::from)?;
+    let result = change(&mut keys)?;
+    keys.save(&file.keys).map_err(Error::from)?;
+    Ok((file, result))
+}
+
+impl Revoke {
+    fn run(self, cluster: ClusterOption) -> miette::Result<()> {
+        let (name, is_remote) = (&self.name, self.key.is_some() || seeds_in(&cluster.path).is_some());
+        if is_remote {
+            let (layout, key) = Access { cluster, key: self.key.clone() }.load()?;
+            ensure!(
+                key.grant().operator && key.name() != name,
+                help = "give `--key` another that was issued with `--operator`",
+                "this key cannot revoke {name}"
+            );
+            return self.spread(&layout, key);
+        }
+        let (file, key) = change_keys(&cluster, |keys| {
+            let key = keys.issue("key revoke", Grant::everything()).map_err(Error::from)?;
+            keys.revoked.insert(name.clone());
+            Ok(key)
+        })?;
+        if !default_path(&file, name).exists() {
+            say!("note: there is no {}; check the name", default_path(&file, name).display());
+        }
+        say!("Changed {}.", file.keys.display());
+        self.spread(&file.layout, key)
+            .wrap_err(format!("{name} may still work; a node also takes the changed key file, with a SIGHUP"))
+    }
+
+    fn spread(&self, layout: &Layout, key: ClientKey) -> miette::Result<()> {
+        // An edit of the cluster file that is not in force must not keep a key alive.
+        let running = block_on(layout.fetch_running(&key))?;
+        let fits = layout.network().cluster == running.network().cluster;
+        let client = Client::start(if fits { layout } else { &running }, key)?;
+        let amender = Amender::new(&client, secs(self.timeout));
+        loop {
+            let (parent, _) = amender.newest()?;
+            let is_known = parent.head().revoked.contains(&self.name);
+            let version = if is_known { parent.clone() } else { parent.revoking(&self.name) };
+            let Some(lacking) = amender.amend(&parent, &version, |_| true)? else { continue };
+            ensure!(
+                lacking.is_empty(),
+                help = "each does as soon as it hears another. Run the command again to see that",
+                "these nodes have not said that they shut {} out: {}",
+                self.name,
+                names(version.head(), &lacking)
+            );
+            say!("All {} nodes have shut {} out.", version.head().in_service().count(), self.name);
+            return Ok(());
+        }
     }
 }
 

@@ -1,15 +1,19 @@
 //! The standard commands of a node binary.
 
+mod amending;
 mod archive;
 mod check;
 mod code;
 mod history;
 mod init;
+mod joining;
 mod key;
+mod layout;
 mod node;
 mod observe;
 mod operate;
 mod output;
+mod own_files;
 mod revocations;
 mod send;
 mod up;
@@ -60,8 +64,12 @@ pub enum Standard {
     Check(check::Check),
     /// Run every node of the cluster on this machine, until Ctrl-C
     Up(up::Up),
-    /// Run one node. SIGTERM hands its actors over first; SIGHUP reloads its keys and takes new nodes
+    /// Run one node. SIGTERM hands its actors over first; SIGHUP reloads its keys and files
     Node(node::Node),
+    /// Change the running cluster to what the cluster file says
+    Apply(operate::Apply),
+    /// Print the cluster file that is in force
+    Layout(layout::Print),
     /// Issue, revoke and rotate keys
     Key(key::Key),
     /// Ask every node how it is, and say what any shard is waiting for
@@ -91,6 +99,8 @@ impl Standard {
             Self::Check(command) => command.run(app),
             Self::Up(command) => command.run(app),
             Self::Node(command) => command.run(app),
+            Self::Apply(command) => command.run(),
+            Self::Layout(command) => command.run(),
             Self::Key(command) => command.run(app),
             Self::Status(command) => command.run(),
             Self::Explain(command) => command.run(app),
@@ -137,7 +147,11 @@ impl Access {
             return Ok((futures_lite::future::block_on(Layout::open(&self.cluster.path, &key))?, key));
         }
         let file = self.cluster.load()?;
-        let key = self.key.clone().unwrap_or_else(|| file.keys.with_file_name("operator.key"));
-        Ok((file.layout, ClientKey::load(&key)?))
+        let key = self.key_for(&file)?;
+        Ok((file.layout, key))
+    }
+
+    fn key_for(&self, file: &ClusterFile) -> Result<ClientKey, Error> {
+        Ok(ClientKey::load(&self.key.clone().unwrap_or_else(|| file.keys.with_file_name("operator.key")))?)
     }
 }

@@ -4,10 +4,7 @@ use std::{
     io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        mpsc::{self, RecvTimeoutError},
-    },
+    sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
 };
@@ -21,9 +18,11 @@ use signal_hook::{
 use tidegate_node::{NodeHandle, NodeSetup};
 use tidegate_proto::{Cluster, observe::Trouble};
 
-use super::{ClusterOption, revocations::Revocations, say};
+use super::{ClusterOption, joining, own_files, revocations::Revocations, say};
 use crate::{
-    App, Deployment, Error, millis,
+    App, Deployment, Error,
+    layout::{DATA, KEYS, check_plain_name, seeds_in},
+    millis,
     observe::{hindrances, serve_metrics},
     secs,
 };
@@ -31,10 +30,6 @@ use crate::{
 /// How often a node that cannot serve yet says why.
 const REMINDER: Duration = secs(5);
 const KEYS_STALE: Trouble = Trouble::condition("keys_stale", "mend the file; the node's log says how");
-const FILES_NOT_IN_FORCE: Trouble = Trouble::condition(
-    "files_not_in_force",
-    "put the files back and reload again, or restart as the manual says for that change",
-);
 
 #[derive(Debug, clap::Args)]
 pub struct Node {
@@ -42,9 +37,12 @@ pub struct Node {
     name: String,
     #[command(flatten)]
     cluster: ClusterOption,
-    /// Its data directory [default: NAME, under the cluster file's `data`]
+    /// Its data directory [default: NAME, under the cluster file's `data`, or else under data]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    /// The nodes' key file [default: the cluster file's `keys`, or else keys/cluster.key]
+    #[arg(long, value_name = "FILE")]
+    keys: Option<PathBuf>,
     /// The local IP address to listen on, if others know the node by a different one
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
@@ -68,33 +66,48 @@ impl Node {
         Ok(self.serve(app, signals)?)
     }
 
-    fn serve(self, app: &App, signals: Signals) -> Result<(), Error> {
-        let file = self.cluster.load()?;
-        let id = file.layout.node(&self.name)?;
-        let data = self.data.unwrap_or_else(|| file.data.join(&self.name));
-        let mut deployment = Deployment::from_file(&file, app)?;
+    fn serve(self, app: &App, mut signals: Signals) -> Result<(), Error> {
+        let seeds = seeds_in(&self.cluster.path);
+        let file = seeds.is_none().then(|| self.cluster.load()).transpose()?;
+        file.iter().try_for_each(|file| file.layout.node(&self.name).map(drop))?;
+        check_plain_name("name", &self.name)?;
+        let (all_data, keys) = file.clone().map_or((DATA.into(), KEYS.into()), |file| (file.data, file.keys));
+        let (data, key_file) = (self.data.unwrap_or(all_data.join(&self.name)), self.keys.unwrap_or(keys));
+        let from_file = file.as_ref().map(|file| Deployment::from_file(file, app)).transpose()?;
         let mut revocations = Revocations::read(&data)?;
-        let setup = deployment.node_setup(id, revocations.load_keys(&file.keys)?, &data);
+        let keys = revocations.load_keys(&key_file)?;
+        let deployment = match from_file {
+            Some(deployment) => deployment,
+            None => {
+                let is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
+                let joined = joining::fetch(seeds.unwrap_or_default(), &keys, &data, app, is_stopped)?;
+                let Some(deployment) = joined else { return Ok(()) };
+                deployment
+            }
+        };
+        let deployment = deployment.brought_up_to(&data)?;
+        let (layout, id) = (deployment.layout(), deployment.layout().node(&self.name)?);
+        let setup = deployment.node_setup(id, keys, &data);
         if let Some(address) = self.metrics {
             // Tried first, so that a start that is refused for it has changed no file.
             std::net::TcpListener::bind(address).map_err(|cause| Error::Serve { address, cause })?;
         }
         let node = Arc::new(deployment.start(NodeSetup { listen: self.listen, ..setup })?);
-        let serve = |address| serve_metrics(node.clone(), &file.layout, address);
+        let serve = |address| serve_metrics(node.clone(), layout, address);
         let _metrics = match self.metrics {
             Some(address) => Some(serve(address)?),
             // A port that nobody asked for is no reason to keep a node down.
-            None => serve(on_loopback(file.layout.addresses()[id.0 as usize]))
+            None => serve(on_loopback(layout.addresses()[id.0 as usize]))
                 .inspect_err(|why| tracing::warn!(%why, "no metrics; give --metrics a free address"))
                 .ok(),
         };
-        let ((ask_for_keys, asked), keyed, key_file) = (mpsc::channel(), node.clone(), file.keys.clone());
+        let ((ask_for_keys, asked), keyed) = (mpsc::channel(), node.clone());
         thread::spawn(move || reload_keys(&keyed, &key_file, revocations, &asked));
         // Looking names up can take many seconds, for which no revocation or stop may wait.
-        let ((ask_for_files, asked), growing, app) = (mpsc::sync_channel(1), node.clone(), app.clone());
-        thread::spawn(move || {
-            reload_files(&growing, &asked, || deployment.reload(&growing, &data, &self.cluster.load()?, &app))
-        });
+        let ((ask_for_files, asked), growing) = (mpsc::sync_channel(1), node.clone());
+        if let Some(file) = file {
+            thread::spawn(move || own_files::watch(&growing, &self.cluster.path, file, &data, &asked));
+        }
         let signalled = node.clone();
         thread::spawn(move || {
             obey(signals, &signalled, || _ = (ask_for_keys.send(()), ask_for_files.try_send(())))
@@ -106,7 +119,7 @@ impl Node {
                 orphan.stop()
             });
         }
-        if becomes_ready(&node, file.layout.cluster()) {
+        if becomes_ready(&node, layout.cluster()) {
             tell_service_manager(&[NotifyState::Ready, NotifyState::Status("serving")]);
             // Its reader may be stuck, and this thread has yet to see the node end.
             thread::spawn(move || say!("{} is ready", self.name));
@@ -160,34 +173,6 @@ fn reload_keys(node: &NodeHandle, key_file: &Path, mut revocations: Revocations,
         insist(&mut revocations);
     }
     asked.iter().for_each(|()| insist(&mut revocations));
-}
-
-/// Reloads the cluster and rules files whenever it is asked. Whoever asked believes that they are now in force, so a
-/// failure stands as a trouble until a reload succeeds.
-fn reload_files(
-    node: &NodeHandle,
-    asked: &mpsc::Receiver<()>,
-    mut reload: impl FnMut() -> Result<(), Error>,
-) {
-    let mut failure = None;
-    loop {
-        match asked.recv_timeout(if failure.is_some() { millis(500) } else { Duration::MAX }) {
-            Ok(()) => {
-                failure = reload()
-                    .inspect_err(|why| tracing::error!(%why, "keeping the old cluster file and rules"))
-                    .err();
-            }
-            Err(RecvTimeoutError::Timeout) => {}
-            Err(RecvTimeoutError::Disconnected) => return,
-        }
-        if let Some(why) = &failure {
-            // Any key may read a trouble, and an error in a file can quote that file.
-            let is_plain = matches!(why, Error::NeedsRestart | Error::RulesEdited);
-            let detail =
-                if is_plain { why.to_string() } else { "its last reload failed; its log says why".into() };
-            node.report_trouble(FILES_NOT_IN_FORCE, detail);
-        }
-    }
 }
 
 /// Waits until the node can serve. Returns false if it stops first.

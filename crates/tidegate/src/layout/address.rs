@@ -13,7 +13,7 @@ const LOOK_UPS_AT_ONCE: usize = 64;
 
 #[derive(Clone, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "String")]
-pub(super) enum Location {
+pub(crate) enum Location {
     Ip(SocketAddr),
     /// The whole `host:port`, and the port.
     Host(String, u16),

@@ -3,14 +3,16 @@
 use std::{
     ops::Range,
     path::{Path, PathBuf},
+    sync::Arc,
     time::Duration,
 };
 
 use serde::Deserialize;
+use tidegate_node::{layout::Texts, link::Digest};
 use tidegate_proto::{Settings, Span};
 use toml::{Spanned, de::DeTable};
 
-use super::{Actors, Endpoints, Layout, Members, Node, Placement, Plan, plan::Entry};
+use super::{Actors, DATA, Endpoints, KEYS, Layout, Members, Node, Placement, Plan, plan::Entry};
 use crate::{
     FileError,
     file_error::{self, Source},
@@ -32,6 +34,7 @@ pub struct ClusterFile {
     pub keys: PathBuf,
     /// Each node keeps its data in a directory of its own name under this one.
     pub data: PathBuf,
+    text: Arc<str>,
 }
 
 impl ClusterFile {
@@ -91,10 +94,45 @@ impl ClusterFile {
             layout,
             rules: file.rules.map(beside),
             next_rules: file.next_rules.map(beside),
-            keys: beside(file.keys.unwrap_or_else(|| "keys/cluster.key".into())),
-            data: beside(file.data.unwrap_or_else(|| "data".into())),
+            keys: beside(file.keys.unwrap_or_else(|| KEYS.into())),
+            data: beside(file.data.unwrap_or_else(|| DATA.into())),
+            text: text.into(),
         })
     }
+
+    pub(crate) fn rules_files(&self) -> impl Iterator<Item = Option<&PathBuf>> {
+        [self.rules.as_ref()].into_iter().chain(self.next_rules.as_ref().map(Some))
+    }
+
+    /// Reads the rules files too. With none, the rules are empty.
+    pub(crate) fn texts(&self) -> Result<Texts, FileError> {
+        let read = |path: &PathBuf| {
+            let text = file_error::read(path, "correct its name in the cluster file")?;
+            // A copy that failed must not switch every rule off.
+            if text.chars().all(|it| it.is_whitespace() || it == '\u{feff}') {
+                let fix = "restore it; if there are to be no rules, say so in a comment in it";
+                let source = Source { name: &path.to_string_lossy(), text: &text };
+                return Err(source.error(None, "the rules file is empty", fix));
+            }
+            Ok(text.into())
+        };
+        let rules = self.rules_files().map(|path| path.map_or(Ok("".into()), read));
+        Ok(texts_of(Some(self.text.clone()), rules.collect::<Result<_, _>>()?))
+    }
+}
+
+pub(crate) fn texts_of(cluster: Option<Arc<str>>, rules: Vec<Arc<str>>) -> Texts {
+    let said = rules.iter().map(|text| meaning_of(text, None).unwrap_or_else(|| text.to_string()));
+    Texts { cluster, meaning: Digest::of(&Vec::from_iter(said)), rules }
+}
+
+/// All that a TOML file says but for one key, however it is laid out.
+pub(crate) fn meaning_of(text: &str, without: Option<&str>) -> Option<String> {
+    let mut file: serde_json::Map<_, _> = toml::from_str(text).ok()?;
+    without.and_then(|key| file.remove(key));
+    let mut file = serde_json::Value::Object(file);
+    file.sort_all_objects();
+    Some(file.to_string())
 }
 
 #[derive(Default, Deserialize)]

@@ -22,7 +22,7 @@ mod file;
 mod placement;
 mod plan;
 pub(crate) mod record;
-mod seeds;
+pub(crate) mod seeds;
 
 use std::{
     collections::BTreeMap,
@@ -33,14 +33,22 @@ use std::{
 
 pub(crate) use build::check_plain_name;
 pub use file::ClusterFile;
+pub(crate) use file::{meaning_of, texts_of};
 pub use placement::Placement;
 pub use plan::{Actors, Endpoints, Members, Node, Plan, PlanError};
 pub use record::RecordError;
 pub(crate) use seeds::seeds_in;
-use tidegate_node::link::{Digest, Network};
-use tidegate_proto::{Cluster, NodeId};
+use tidegate_node::{
+    layout::{Head, Texts, Version},
+    link::{Digest, Network},
+};
+use tidegate_proto::{Cluster, NodeId, Settings};
 
 use crate::{Directory, Unknown};
+
+/// Where the nodes' key file and data are, unless something says otherwise.
+pub(crate) const KEYS: &str = "keys/cluster.key";
+pub(crate) const DATA: &str = "data";
 
 /// A checked plan, with every actor placed. Cheap to clone.
 #[derive(Clone, Debug)]
@@ -80,37 +88,49 @@ impl Layout {
         self.host_names.get(&node).map(String::as_str)
     }
 
-    /// What a client needs to reach the nodes. Peers whose layouts differ refuse each other, unless one only
-    /// has more nodes at the end, with no actors. That is how a node is added to a running cluster.
+    /// What a client needs to reach the nodes. Peers refuse each other if their layouts differ in anything that cannot
+    /// change while they run.
     pub fn network(&self) -> Network {
         let mut shared = Cluster::clone(self.cluster());
         let last_used = shared.shards.iter().flat_map(|shard| shard.members).max();
         shared.nodes.truncate(last_used.map_or(0, |node| node.0 as usize + 1));
-        let cluster = Digest::of(&shared);
-        Network {
-            nodes: self.addresses.to_vec(),
-            host_names: self.host_names.clone(),
-            mtu: self.mtu,
-            cluster,
-            rules: Default::default(),
-        }
+        shared.settings = shared.settings.with_live(&Settings::default());
+        Network { cluster: Digest::of(&shared), ..self.places() }
     }
 
     pub(crate) fn source(&self) -> Option<&Path> {
         self.source.as_deref()
     }
 
-    /// Whether it differs from `earlier` at most by further nodes, with no actors.
-    pub(crate) fn extends(&self, earlier: &Self) -> bool {
-        (&self.name, self.mtu, self.network().cluster)
-            == (&earlier.name, earlier.mtu, earlier.network().cluster)
-            && (0..).map(NodeId).zip(&*earlier.addresses).all(|(node, address)| {
-                match earlier.host_name(node) {
-                    Some(name) => self.host_name(node) == Some(name),
-                    None => self.addresses.get(node.0 as usize) == Some(address),
-                }
-            })
-            && self.cluster().nodes.starts_with(&earlier.cluster().nodes)
+    /// What it would be as a cluster's first version.
+    pub(crate) fn draft(&self, texts: &Texts) -> Version {
+        Version::draft(&self.name, self.cluster(), &self.places(), texts)
+    }
+
+    /// Its network, without the digest.
+    fn places(&self) -> Network {
+        let (cluster, rules) = Default::default();
+        Network {
+            nodes: self.addresses.to_vec(),
+            host_names: self.host_names.clone(),
+            mtu: self.mtu,
+            cluster,
+            rules,
+        }
+    }
+
+    /// This layout as a process has it that has gone on to `head`, which comes with this cluster.
+    pub(crate) fn following(&self, head: &Head, cluster: Arc<Cluster>) -> Self {
+        let mut network = self.places();
+        head.readdress(&self.cluster().nodes, &mut network);
+        network.nodes.truncate(cluster.nodes.len());
+        let is_same = Arc::ptr_eq(&cluster, self.cluster());
+        Self {
+            directory: if is_same { self.directory.clone() } else { Directory::new(cluster).into() },
+            addresses: network.nodes.into(),
+            host_names: network.host_names,
+            ..self.clone()
+        }
     }
 
     /// The node of this name.

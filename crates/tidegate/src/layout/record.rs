@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustc_hash::FxHashSet;
-use tidegate_node::Record;
+use tidegate_node::{Record, layout::Head};
 use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, rules::Rules};
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
@@ -26,7 +26,8 @@ pub enum RecordError {
     #[error("the cluster file contradicts the data in {}: it was written with `{stored}`, but the file now gives {now}", directory.display())]
     #[diagnostic(help(
         "put the earlier entries back as they were, and add new nodes, actors and endpoints at the end of the \
-         file; or, to start a new cluster with no state, give `data` in the file another directory"
+         file; `layout --data DIR` prints the newest. Or, to start a new cluster with no state, give `data` in the \
+         file another directory"
     ))]
     Contradicted {
         /// The node's data.
@@ -173,6 +174,12 @@ impl Records {
 pub(crate) fn note_nodes(directory: &Path, cluster: &Cluster) -> Result<(), Error> {
     let written = Record::new(LAYOUT, facts(cluster)).rewrite(directory);
     Ok(written.map_err(|why| tidegate_node::Error::Open(std::sync::Arc::new(why.into())))?)
+}
+
+/// The record may lack the nodes that an agreed version has added while this node ran.
+pub(crate) fn check_nodes(directory: &Path, agreed: &Head, cluster: &Cluster) -> Result<(), RecordError> {
+    let nodes = agreed.renew(&Default::default());
+    extend_layout(&Record::new(LAYOUT, facts(&nodes)), directory, cluster).map(drop)
 }
 
 fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result<String, RecordError> {

@@ -7,27 +7,22 @@ use std::{
 };
 
 use tidegate_node::{
-    ClientHandle, ClientSetup, Published,
+    ClientHandle, ClientSetup,
+    layout::{Extent, Lookup, Version, Wanted},
     link::{ClientKey, Digest, MTU_DEFAULT, Network},
 };
-use tidegate_proto::{
-    self as proto, Cluster, Lane, NodeId, NodeSpec,
-    observe::{Answer, Question},
-};
+use tidegate_proto::{self as proto, Cluster, NodeId, NodeSpec};
 
 use super::{
     ClusterFile, Layout,
     address::{Location, resolve},
 };
-use crate::{Directory, Error, millis, secs};
+use crate::{Directory, Error, client::run_errand, secs};
 
 const SCHEME: &str = "tidegate://";
 /// Without a further answer.
 const PATIENCE: Duration = secs(5);
-const PATIENCE_WITH_ONE: Duration = secs(1);
-const ASK_AGAIN: Duration = millis(50);
-/// While it waits for its turn.
-const ASK_AGAIN_IN_QUEUE: Duration = millis(250);
+const PATIENCE_WHEN_REFUSED: Duration = secs(1);
 
 type Visitor = ClientHandle<fn(&mut proto::Client, proto::Instant) -> proto::Instant>;
 
@@ -35,10 +30,7 @@ impl Layout {
     /// Reads a cluster file, or given `tidegate://HOST:PORT,HOST:PORT` [fetches](Self::fetch) the layout from there.
     pub async fn open(cluster: impl AsRef<Path>, key: &ClientKey) -> Result<Self, Error> {
         match seeds_in(cluster.as_ref()) {
-            Some(seeds) => {
-                Self::fetch(&seeds.trim_end_matches('/').split(',').map(str::trim).collect::<Vec<_>>(), key)
-                    .await
-            }
+            Some(seeds) => Self::fetch(&split(seeds), key).await,
             None => Ok(ClusterFile::load(cluster)?.layout),
         }
     }
@@ -46,17 +38,48 @@ impl Layout {
     /// Asks any one of these nodes, each given as its `address` in the cluster file. Any key of the cluster will do.
     /// It fails if none answers within five seconds. Looking host names up blocks.
     pub async fn fetch(seeds: &[&str], key: &ClientKey) -> Result<Self, Error> {
-        let places = seeds.iter().map(|seed| seed.parse()).collect::<Result<Vec<Location>, _>>();
-        let places =
-            places.map_err(|why| Error::Unreachable(format!("{why}; write {SCHEME}HOST:PORT,HOST:PORT")))?;
+        Ok(Self::fetch_version(seeds, key, PATIENCE).await?.0)
+    }
+
+    /// Also gives the version that it is of.
+    pub(crate) async fn fetch_version(
+        seeds: &[&str],
+        key: &ClientKey,
+        patience: Duration,
+    ) -> Result<(Self, Version), Error> {
+        let places = parse(seeds)?;
         let visitor = visit(&places, key)?;
-        let bytes = download(&visitor, places.len() as u32)
-            .await
-            .ok_or_else(|| Error::unreachable(visitor.refusal()))?;
-        let Published { name, mut cluster, retired, mut addresses, host_names, mtu } =
-            postcard::from_bytes(&bytes)
-                .map_err(|_| Error::Unreachable("its layout cannot be read".into()))?;
-        cluster.retired = retired;
+        let nodes = (0..places.len() as u32).map(NodeId).collect();
+        let (mut lookup, mut answered) =
+            (Lookup::new(nodes, Wanted::Running, Extent::Actors, None), Instant::now());
+        run_errand(&visitor, &mut lookup, |lookup| {
+            if lookup.is_fetching() {
+                answered = Instant::now();
+            }
+            let is_refused = visitor.refusal().is_some() && answered.elapsed() >= PATIENCE_WHEN_REFUSED;
+            lookup.found().is_some() || is_refused || answered.elapsed() >= patience
+        })
+        .await;
+        let (version, _) = lookup.found().ok_or_else(|| Error::unreachable(visitor.refusal()))?;
+        let source = Some(format!("{SCHEME}{}", seeds.join(",")).into());
+        Ok((Self { source, ..Self::of(version)? }, version.clone()))
+    }
+
+    /// What the nodes at this layout's addresses run, however that differs from it.
+    #[cfg(feature = "cli")]
+    pub(crate) async fn fetch_running(&self, key: &ClientKey) -> Result<Self, Error> {
+        let nodes = (0..)
+            .map(NodeId)
+            .zip(self.addresses())
+            .filter(|(node, _)| !self.cluster().retired.contains(node));
+        let places =
+            nodes.map(|(node, address)| self.host_name(node).map_or(address.to_string(), String::from));
+        Self::fetch(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key).await
+    }
+
+    /// Looking host names up blocks.
+    pub(crate) fn of(version: &Version) -> Result<Self, Error> {
+        let Network { nodes: mut addresses, host_names, mtu, .. } = version.head().network();
         // A name may lead elsewhere from here, or now.
         let own_view = |(node, &address): (u32, _)| {
             host_names.get(&NodeId(node)).and_then(|name| name.parse().ok()).unwrap_or(Location::Ip(address))
@@ -67,10 +90,19 @@ impl Layout {
                 *address = found;
             }
         }
-        let directory = Arc::new(Directory::new(Arc::new(cluster)));
-        let source = Some(format!("{SCHEME}{}", seeds.join(",")).into());
-        Ok(Self { directory, addresses: addresses.into(), host_names, mtu, name, source })
+        let directory = Arc::new(Directory::new(version.cluster().ok_or_else(Error::unreadable_layout)?));
+        let name = version.head().name.clone();
+        Ok(Self { directory, addresses: addresses.into(), host_names, mtu, name, source: None })
     }
+}
+
+pub(crate) fn parse(seeds: &[&str]) -> Result<Vec<Location>, Error> {
+    let places = seeds.iter().map(|seed| seed.parse()).collect::<Result<_, _>>();
+    places.map_err(|why| Error::Unreachable(format!("{why}; write {SCHEME}HOST:PORT,HOST:PORT")))
+}
+
+pub(crate) fn split(seeds: &str) -> Vec<&str> {
+    seeds.trim_end_matches('/').split(',').map(str::trim).collect()
 }
 
 pub(crate) fn seeds_in(cluster: &Path) -> Option<&str> {
@@ -95,48 +127,4 @@ fn visit(seeds: &[Location], key: &ClientKey) -> Result<Visitor, Error> {
     let cluster = Arc::new(Cluster { nodes: vec![spec; seeds.len()], ..Cluster::default() });
     let idle: fn(&mut proto::Client, proto::Instant) -> proto::Instant = |_, _| proto::Instant::NEVER;
     Ok(tidegate_node::run_client(ClientSetup { cluster, network, key: key.clone(), faults: None }, idle)?)
-}
-
-/// It stays with one node while that answers. Another may have a newer file, and then it starts again.
-async fn download(visitor: &Visitor, seeds: u32) -> Option<Vec<u8>> {
-    let (mut layout, mut digest, mut asked) = (Vec::new(), 0, None);
-    let (mut answered, mut ask_at) = (Instant::now(), Instant::now());
-    while answered.elapsed() < PATIENCE
-        && (visitor.refusal().is_none() || asked.is_some() || answered.elapsed() < PATIENCE_WITH_ONE)
-    {
-        let is_whole = visitor.with(Lane::Lazy, |_, client, now| {
-            while let Some((from, answer)) = client.poll_answer() {
-                match answer {
-                    _ if asked.is_some_and(|asked| asked != from) => continue,
-                    Answer::LayoutQueued => ask_at = Instant::now() + ASK_AGAIN_IN_QUEUE,
-                    Answer::Layout { digest: theirs, .. } if theirs != digest && !layout.is_empty() => {
-                        layout.clear()
-                    }
-                    Answer::Layout { digest: theirs, offset, total, bytes } if offset == layout.len() => {
-                        layout.extend_from_slice(&bytes);
-                        (digest, ask_at) = (theirs, Instant::now());
-                        if layout.len() >= total {
-                            return true;
-                        }
-                    }
-                    _ => continue,
-                }
-                (asked, answered) = (Some(from), Instant::now());
-            }
-            asked.take_if(|_| answered.elapsed() > PATIENCE_WITH_ONE);
-            let reached = (0..seeds).map(NodeId).filter(|&node| client.has_reached(node)).collect::<Vec<_>>();
-            if let Some(node) =
-                asked.or_else(|| fastrand::choice(reached)).filter(|_| ask_at <= Instant::now())
-            {
-                client.ask(now, node, Question::Layout { offset: layout.len() });
-                ask_at = Instant::now() + ASK_AGAIN;
-            }
-            false
-        });
-        if is_whole {
-            return Some(layout);
-        }
-        async_io::Timer::after(millis(2)).await;
-    }
-    None
 }

@@ -22,7 +22,7 @@ pub struct TroubleView {
     pub advice: String,
 }
 
-/// The first node that knows of one which has been added since this file, and so is not asked.
+/// The first node that knows of one which the asker has yet to learn of, and so has not asked.
 pub(super) fn knows_more_nodes(cluster: &Cluster, readings: &[Option<&Reading>]) -> Option<NodeId> {
     let knows_more =
         |(_, it): &Reading| it.last_node.is_some_and(|last| last.0 as usize >= cluster.nodes.len());
@@ -44,8 +44,8 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
             continue;
         };
         if informant == Some(node) {
-            let detail = "it knows of a node that this cluster file lacks, whose counts are unknown";
-            add("node_unlisted", detail, "use the newest file");
+            let detail = "it knows of a node that has only just been added, whose counts are unknown";
+            add("node_unlisted", detail, "ask again");
         }
         for trouble in observation.troubles.iter().filter(|trouble| trouble.stands) {
             add(&trouble.name, &trouble.detail, &trouble.advice);

@@ -32,6 +32,10 @@ pub struct Overview {
     /// Every node answers and is ready, every shard has its three replicas, and no trouble stands.
     /// Gateways do not count, so that a machine which is switched off holds up no work on the nodes.
     pub healthy: bool,
+    /// The newest version of the layout that any node has; 0 until they have agreed on the first.
+    pub layout_version: u32,
+    /// What the asker's own cluster file would change in that.
+    pub file_differences: Vec<String>,
     /// What is wrong, apart from the shards' troubles.
     pub troubles: Vec<TroubleView>,
     /// In the cluster file's order.
@@ -74,6 +78,10 @@ pub struct NodeView {
     pub hindrances: Vec<String>,
     /// The [version](crate::App::version) of its program and of Tidegate, and the start of its binary's build id.
     pub build: String,
+    /// The version of the layout that it has.
+    pub layout_version: u32,
+    /// How it or its files differ from that version.
+    pub layout_remark: Option<String>,
     /// Since it started.
     pub uptime_s: f64,
     /// The shards that it leads.
@@ -179,6 +187,8 @@ impl Overview {
             healthy: troubles.is_empty()
                 && nodes.iter().all(|node| node.state != NodeState::Waiting)
                 && shards.iter().all(|shard| shard.trouble.is_none()),
+            layout_version: nodes.iter().map(|node| node.layout_version).max().unwrap_or(0),
+            file_differences: Vec::new(),
             zones: zones(cluster).into_iter().map(zone_view).collect(),
             troubles,
             nodes,
@@ -270,6 +280,8 @@ fn node_view(cluster: &Cluster, id: usize, reading: Option<&Reading>) -> NodeVie
         },
         hindrances: hindrances.unwrap_or_default(),
         build: observation.build.clone(),
+        layout_version: observation.layout,
+        layout_remark: observation.layout_remark.as_deref().map(words::printable),
         uptime_s: seconds(observation.now - observation.started),
         leads: status.shards.iter().filter(|shard| shard.role == Role::Leader).count(),
         holds: status.shards.len(),
@@ -327,7 +339,7 @@ pub(super) fn shard_view(
     let has_spare = cluster.zone_of(spec.members[0]).nth(3).is_some();
     let trouble = match (leader, waiting_for.len()) {
         _ if members.iter().any(|node| node.0 as usize >= cluster.nodes.len()) => {
-            Some("on a node that this cluster file lacks; use the newest file".into())
+            Some("on a node that has only just been added; ask again".into())
         }
         _ if let (Some(stuck), Some(first)) = (stuck, waiting_for.first()) => Some(match stuck.wait {
             Wait::Data => format!(

@@ -2,6 +2,8 @@
 
 use std::{collections::BTreeMap, fmt, io::Write};
 
+use tidegate_node::layout::in_brief;
+
 use super::{
     Contact, GatewayView, NodeState, Overview,
     words::{printable, time},
@@ -41,6 +43,31 @@ fn gateway_troubles(it: &GatewayView) -> impl Iterator<Item = &'static str> {
 }
 
 impl Overview {
+    fn write_layout(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.layout_version {
+            0 => writeln!(f, "The nodes have not agreed on a layout yet.")?,
+            number => writeln!(f, "The layout is at version {number}.")?,
+        }
+        if !self.file_differences.is_empty() {
+            writeln!(
+                f,
+                "This cluster file is not in force, and would {}.",
+                printable(&in_brief(&self.file_differences))
+            )?;
+        }
+        let mut remarks = BTreeMap::<_, Vec<_>>::new();
+        for node in self.nodes.iter().filter(|node| node.state != NodeState::Silent) {
+            let lag = (node.layout_version < self.layout_version)
+                .then(|| format!("has only version {}", node.layout_version));
+            lag.or(node.layout_remark.clone())
+                .into_iter()
+                .for_each(|it| remarks.entry(it).or_default().push(&node.name));
+        }
+        remarks.into_iter().try_for_each(|(remark, nodes)| {
+            writeln!(f, "{}{} {remark}.", if nodes.len() > 1 { "Each of " } else { "" }, in_brief(&nodes))
+        })
+    }
+
     fn write_gateways(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (all, count) =
             (self.gateways.len(), |is: fn(&&GatewayView) -> bool| self.gateways.iter().filter(is).count());
@@ -80,6 +107,7 @@ impl fmt::Display for Overview {
             self.shards.iter().filter(|shard| shard.leader.is_some()).count(),
             self.shards.len()
         )?;
+        self.write_layout(f)?;
         self.write_gateways(f)?;
         let mut troubles = BTreeMap::<_, Vec<_>>::new();
         for shard in &self.shards {

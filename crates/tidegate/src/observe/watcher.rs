@@ -1,6 +1,7 @@
 //! A client that only asks.
 
 use std::{
+    collections::BTreeMap,
     thread,
     time::{self, Duration},
 };
@@ -23,26 +24,30 @@ pub(crate) type Reading = (NodeStatus, Observation);
 /// Asks a cluster's nodes about themselves. Any client key will do.
 pub struct Watcher {
     pub(crate) client: Client,
-    pub(crate) layout: Layout,
 }
 
 impl Watcher {
     /// Starts connecting to every node, and does not wait for them.
     pub fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
-        Ok(Self { client: Client::start(layout, key)?, layout: layout.clone() })
+        Ok(Self { client: Client::start(layout, key)? })
     }
 
     /// The cluster as it is now. Blocks for two seconds if a node is silent, and fails if all are.
     pub fn overview(&self) -> Result<Overview, Error> {
-        let answers = self.survey(&Question::Status)?;
+        let (layout, answers) = self.survey(&Question::Status)?;
         let readings: Vec<_> = answers.into_iter().map(|answer| answer.and_then(reading)).collect();
-        Ok(Overview::new(&self.layout, &readings.iter().map(Option::as_ref).collect::<Vec<_>>()))
+        let overview = Overview::new(&layout, &readings.iter().map(Option::as_ref).collect::<Vec<_>>());
+        Ok(Overview {
+            file_differences: self.client.differences().iter().map(|it| it.to_string()).collect(),
+            ..overview
+        })
     }
 
     /// The latest failures, among messages that this key could have sent; with an operator's key, among all.
     /// The catalogue gives the kinds their names. Blocks and fails like [`overview`](Self::overview).
     pub fn explain(&self, filter: &Filter, catalogue: &Catalogue) -> Result<Findings, Error> {
-        Ok(Findings::new(&self.layout, catalogue, self.survey(&Question::Failures(filter.clone()))?))
+        let (layout, answers) = self.survey(&Question::Failures(filter.clone()))?;
+        Ok(Findings::new(&layout, catalogue, answers))
     }
 
     pub(super) fn ask(&self, question: &Question, wanted: impl Iterator<Item = NodeId>) {
@@ -56,30 +61,35 @@ impl Watcher {
             .with_protocol(Lane::Lazy, |client, _| std::iter::from_fn(|| client.poll_answer()).collect())
     }
 
-    pub(super) fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
-        (0..self.layout.addresses().len() as u32).map(NodeId)
-    }
-
     /// Why no node may be answering.
     pub(super) fn silence(&self) -> Error {
         Error::unreachable(self.client.refusal())
     }
 
-    /// Each node's answer, by node number.
-    fn survey(&self, question: &Question) -> Result<Vec<Option<Answer>>, Error> {
-        let (mut answers, began) = (vec![None; self.layout.addresses().len()], time::Instant::now());
+    /// The layout as it is now, and each node's answer, by node number.
+    fn survey(&self, question: &Question) -> Result<(Layout, Vec<Option<Answer>>), Error> {
+        let (mut answers, began) = (BTreeMap::new(), time::Instant::now());
         // Late answers to an earlier survey.
         self.answers();
-        while answers.iter().any(Option::is_none) && began.elapsed() < PATIENCE {
-            self.ask(question, self.nodes().filter(|node| answers[node.0 as usize].is_none()));
-            thread::sleep(ASK_EVERY);
-            for (node, answer) in self.answers() {
-                if matches!(question, Question::Status) == matches!(answer, Answer::Status(_)) {
-                    answers[node.0 as usize] = Some(answer);
-                }
+        while began.elapsed() < PATIENCE {
+            let (lacks_layout, mut silent) = (self.client.lacks_layout(), self.client.nodes_in_service());
+            silent.retain(|node| !answers.contains_key(node));
+            if silent.is_empty() && !lacks_layout {
+                break;
             }
+            self.ask(question, silent.into_iter());
+            thread::sleep(ASK_EVERY);
+            let fits =
+                |answer: &Answer| matches!(question, Question::Status) == matches!(answer, Answer::Status(_));
+            answers.extend(self.answers().into_iter().filter(|(_, answer)| fits(answer)));
         }
-        if answers.iter().any(Option::is_some) { Ok(answers) } else { Err(self.silence()) }
+        if answers.is_empty() {
+            return Err(self.silence());
+        }
+        let layout = self.client.layout();
+        let answers =
+            (0..layout.cluster().nodes.len() as u32).map(|node| answers.remove(&NodeId(node))).collect();
+        Ok((layout, answers))
     }
 }
 

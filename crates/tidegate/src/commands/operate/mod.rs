@@ -1,13 +1,15 @@
 //! The commands that move shards, or have them go on. Each repeats its orders until the shards' answers show their effect.
 
+mod apply;
 mod operator;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use clap::{Args, Subcommand};
-use miette::{IntoDiagnostic, ensure};
+use miette::{IntoDiagnostic, bail, ensure};
 use tidegate_proto::{NodeId, Order, Seating, ShardId, Wait, name_hash};
 
+pub(super) use self::apply::Apply;
 use self::operator::{Operator, OperatorOptions};
 use super::say;
 
@@ -98,6 +100,35 @@ fn has_joined(seating: &Seating, leader: NodeId, node: NodeId) -> bool {
         && (!seating.wishes.wants(node) || seating.in_step.contains(&node) && leads_if_home)
 }
 
+impl Operator {
+    /// The shards that must keep off these nodes. It fails if one has nowhere else to go.
+    fn plan_drains(&mut self, nodes: &[NodeId]) -> miette::Result<Vec<ShardId>> {
+        let mut shards = BTreeSet::new();
+        for &node in nodes {
+            shards.extend(self.shards_for(node)?);
+        }
+        for &shard in &shards {
+            let held =
+                nodes.iter().filter(|node| self.seating(shard).is_some_and(|it| it.members.contains(node)));
+            let spares = self.spares_for(shard).into_iter().filter(|spare| !nodes.contains(spare));
+            if let Some(&node) = held.clone().nth(spares.count()) {
+                bail!(
+                    help = "add a node to the zone and start it first. A restart needs no drain: SIGTERM hands over",
+                    "no running node can take {}'s place in {}",
+                    self.names(&[node]),
+                    self.describe(shard)
+                );
+            }
+        }
+        Ok(shards.into_iter().collect())
+    }
+
+    fn drain(&mut self, shards: &[ShardId], nodes: &[NodeId]) -> miette::Result<()> {
+        let orders = |_| nodes.iter().copied().map(Order::Drain).collect();
+        self.insist(shards, orders, |_, seating| nodes.iter().all(|&node| has_left(seating, node)))
+    }
+}
+
 impl OneNode {
     fn connect(&self) -> miette::Result<(Operator, NodeId)> {
         let operator = self.options.connect()?;
@@ -107,18 +138,8 @@ impl OneNode {
 
     fn drain(self) -> miette::Result<()> {
         let (mut operator, node) = self.connect()?;
-        let shards = operator.shards_for(node)?;
-        for &shard in &shards {
-            let held = operator.seating(shard).is_some_and(|seating| seating.members.contains(&node));
-            ensure!(
-                !held || operator.spares_for(shard).first().is_some_and(|&spare| spare != node),
-                help = "add a node to the zone first. A restart needs no drain: SIGTERM hands over",
-                "no running node can take {}'s place in {}",
-                self.node,
-                operator.describe(shard)
-            );
-        }
-        operator.insist(&shards, |_| vec![Order::Drain(node)], |_, seating| has_left(seating, node))?;
+        let shards = operator.plan_drains(&[node])?;
+        operator.drain(&shards, &[node])?;
         say!("{} is drained, and may be stopped", self.node);
         Ok(())
     }

@@ -10,7 +10,7 @@ use miette::{bail, ensure};
 use tidegate_proto::{NodeId, Order, Role, Seating, ShardId, ShardSpec, Wait};
 
 use crate::{
-    Client, Layout,
+    Client, ClientKey, Layout,
     commands::{Access, say},
     millis,
 };
@@ -22,7 +22,7 @@ const SURVEY_ROUNDS: usize = 5;
 #[derive(Debug, clap::Args)]
 pub(super) struct OperatorOptions {
     #[command(flatten)]
-    access: Access,
+    pub access: Access,
     /// How long to wait for the result
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
     timeout: u64,
@@ -31,8 +31,12 @@ pub(super) struct OperatorOptions {
 impl OperatorOptions {
     pub(super) fn connect(&self) -> miette::Result<Operator> {
         let (layout, key) = self.access.load()?;
-        let client = Client::blocking_connect(&layout, key)?;
-        let patience = Duration::from_secs(self.timeout);
+        self.connect_to(&layout, key)
+    }
+
+    pub(super) fn connect_to(&self, layout: &Layout, key: ClientKey) -> miette::Result<Operator> {
+        let client = Client::blocking_connect(layout, key)?;
+        let (layout, patience) = (client.layout(), Duration::from_secs(self.timeout));
         Ok(Operator { client, layout, patience, heard: BTreeMap::new() })
     }
 }
@@ -40,7 +44,7 @@ impl OperatorOptions {
 pub(super) struct Operator {
     pub client: Client,
     pub layout: Layout,
-    patience: Duration,
+    pub patience: Duration,
     heard: BTreeMap<ShardId, Heard>,
 }
 
@@ -122,6 +126,19 @@ impl Operator {
             self.name(node)
         );
         Ok(())
+    }
+
+    /// Of shards that have been surveyed.
+    pub(super) fn require_leaders(&self, shards: &[ShardId]) -> miette::Result<()> {
+        match shards.iter().find(|&&shard| self.seating(shard).is_none_or(|it| it.role != Role::Leader)) {
+            Some(&shard) => bail!(
+                help = "`status` says what it needs",
+                "nothing was changed, since {} {}",
+                self.describe(shard),
+                self.obstacle(shard)
+            ),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn require_zone(&self, node: NodeId, neighbour: NodeId) -> miette::Result<()> {

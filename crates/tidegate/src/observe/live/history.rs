@@ -101,6 +101,18 @@ impl History {
         while self.periods.pop_front_if(|(ended, _)| now - *ended > WINDOW).is_some() {}
     }
 
+    /// Takes the client's nodes, if they have changed. A new zone starts the charts anew.
+    pub(super) fn follow(&mut self, client: &crate::Client) {
+        if std::sync::Arc::ptr_eq(&client.cluster(), self.layout.cluster()) {
+            return;
+        }
+        self.layout = client.layout();
+        self.latest.resize(self.layout.addresses().len(), None);
+        if zones(self.layout.cluster()) != self.zones {
+            *self = Self::new(&self.layout);
+        }
+    }
+
     pub(super) fn overview(&self, now: Instant) -> Overview {
         let fresh =
             self.latest.iter().map(|latest| latest.as_ref().filter(|(at, _)| now - *at < SILENT_AFTER));

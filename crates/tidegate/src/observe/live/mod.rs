@@ -63,7 +63,8 @@ impl LiveOptions {
 
 /// Serves a page that shows the watcher's cluster as it runs.
 pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error> {
-    let (mut history, mut equipment) = (History::new(&watcher.layout), Equipment::new(&watcher.layout));
+    let layout = watcher.client.layout();
+    let (mut history, mut equipment) = (History::new(&layout), Equipment::new(&layout));
     let state = Arc::new(Mutex::new(picture(&watcher, &history, &mut equipment)));
     let shared = Arc::downgrade(&state);
     let respond = |content_type: &'static str, body: String| {
@@ -91,9 +92,10 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
     thread::spawn(move || {
         let inquiries = Inquiries::new(&watcher.client);
         for period in 0u64.. {
-            watcher.ask(&Question::Status, watcher.nodes());
+            watcher.ask(&Question::Status, watcher.client.nodes_in_service().into_iter());
             thread::sleep(PERIOD);
             let answers = watcher.answers().into_iter();
+            history.follow(&watcher.client);
             history.add(Instant::now(), answers.filter_map(|(node, answer)| Some((node, reading(answer)?))));
             if period % PERIODS_A_POLL == 0 {
                 equipment.poll(Instant::now(), &inquiries);

@@ -1,0 +1,185 @@
+//! How two versions differ, in plain words.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+};
+
+use tidegate_proto::{ActorId, Cluster, NodeId, Settings};
+
+use crate::{Head, Version};
+
+const NAMED_MAX: usize = 3;
+
+/// One difference. It prints as what the later version would do.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Change {
+    words: String,
+    is_live: bool,
+    /// The node that it retires.
+    pub retires: Option<NodeId>,
+    /// The node that it gives another address.
+    pub moves: Option<NodeId>,
+}
+
+impl Change {
+    fn live(words: String) -> Self {
+        Self { words, is_live: true, retires: None, moves: None }
+    }
+
+    fn at_restart(words: String) -> Self {
+        Self { is_live: false, ..Self::live(words) }
+    }
+
+    /// Whether running processes can take it.
+    pub fn is_live(&self) -> bool {
+        self.is_live
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.words)
+    }
+}
+
+/// The first few, on one line.
+pub fn in_brief(items: &[impl ToString]) -> String {
+    let (named, rest) = items.split_at(items.len().min(NAMED_MAX));
+    let more = if rest.is_empty() { String::new() } else { format!(" and {} more", rest.len()) };
+    Vec::from_iter(named.iter().map(ToString::to_string)).join(", ") + &more
+}
+
+impl Head {
+    /// What `new` says differently of the nodes and the settings.
+    pub fn changes_to(&self, new: &Self) -> Vec<Change> {
+        let (old, mut changes) = (self, of_nodes(self, new));
+        let fixed = settings(&old.settings.with_live(&new.settings));
+        let pairs = settings(&old.settings).into_iter().zip(settings(&new.settings)).zip(fixed);
+        for (((key, was), (_, is)), (_, taken)) in pairs.filter(|((old, new), _)| old != new) {
+            let change = Change::live(format!("change {key} from {was} to {is}"));
+            changes.push(Change { is_live: taken == is, ..change });
+        }
+        changes
+    }
+}
+
+impl Version {
+    /// All that the files of `next` mean differently. Both must have their actors.
+    pub fn changes_to(&self, next: &Self) -> Vec<Change> {
+        let (old, new) = (self.head(), next.head());
+        let (mut changes, mut rest) = (old.changes_to(new), Vec::new());
+        rest.extend((old.name != new.name).then(|| format!("rename the cluster to {}", new.name)));
+        rest.extend((old.mtu != new.mtu).then(|| format!("change mtu from {} to {}", old.mtu, new.mtu)));
+        if old.parts[0] != new.parts[0] {
+            let found = self.cluster().zip(next.cluster()).map(|(old, new)| of_actors(&old, &new));
+            let unnamed = || vec!["number the actors or endpoints anew".into()];
+            rest.extend(found.filter(|found| !found.is_empty()).unwrap_or_else(unnamed));
+        }
+        rest.extend((old.rules != new.rules).then(|| "change the rules".into()));
+        changes.extend(rest.into_iter().map(Change::at_restart));
+        changes
+    }
+}
+
+fn of_nodes(old: &Head, new: &Head) -> Vec<Change> {
+    let numbers =
+        |head: &Head| BTreeMap::from_iter(head.entries().map(|(id, it)| (it.spec.name.clone(), id)));
+    let (before, after, mut changes) = (numbers(old), numbers(new), Vec::new());
+    let gone = Vec::from_iter(before.keys().filter(|name| !after.contains_key(*name)));
+    if !gone.is_empty() {
+        changes.push(Change::at_restart(format!("leave out node {}", in_brief(&gone))));
+    } else if before.iter().any(|(name, id)| after[name] != *id) {
+        changes.push(Change::at_restart("list the nodes in another order".into()));
+    }
+    for (_, entry) in new.entries() {
+        let (name, place) = (&entry.spec.name, entry.place());
+        let Some(&node) = before.get(name) else {
+            let retired = if entry.is_retired { "retired " } else { "" };
+            changes.push(Change::live(format!(
+                "add {retired}node {name} at {place} to zone {}",
+                entry.spec.zone
+            )));
+            continue;
+        };
+        let was = &old.nodes[node.0 as usize];
+        if was.spec != entry.spec {
+            changes.push(Change::at_restart(format!("change the zone or domain of node {name}")));
+        }
+        if was.place() != place {
+            let change = Change::live(format!("move node {name} from {} to {place}", was.place()));
+            changes.push(Change { moves: Some(node), ..change });
+        }
+        match (was.is_retired, entry.is_retired) {
+            (false, true) => {
+                changes.push(Change { retires: Some(node), ..Change::live(format!("retire node {name}")) })
+            }
+            (true, false) => changes.push(Change::live(format!("take node {name} back into service"))),
+            _ => {}
+        }
+    }
+    changes
+}
+
+/// By their keys in the cluster file.
+fn settings(settings: &Settings) -> [(&'static str, String); 8] {
+    let Settings {
+        drift_ppm,
+        report_bound,
+        settle_within,
+        tick,
+        takeover_delay,
+        planning_workers,
+        shard_memory,
+        replace_after,
+    } = settings;
+    let time = |span: &tidegate_proto::Span| format!("{:?}", span.to_duration());
+    [
+        ("drift_ppm", drift_ppm.to_string()),
+        ("report_bound", time(report_bound)),
+        ("settle_within", time(settle_within)),
+        ("tick", time(tick)),
+        ("takeover_delay", time(takeover_delay)),
+        ("planning_workers", planning_workers.to_string()),
+        ("shard_memory_mib", (shard_memory >> 20).to_string()),
+        ("replace_after", time(replace_after)),
+    ]
+}
+
+fn of_actors(old: &Cluster, new: &Cluster) -> Vec<String> {
+    fn names<'a>(cluster: &'a Cluster, actors: &[ActorId]) -> BTreeSet<&'a String> {
+        let name = |id: &ActorId| Some(&cluster.shard(id.shard)?.actors.get(id.slot as usize)?.name);
+        actors.iter().filter_map(name).collect()
+    }
+    let actors = [old, new].map(|cluster| {
+        let all = cluster.shards.iter().flat_map(|shard| shard.actors.iter().map(move |it| (it, shard)));
+        all.map(|(actor, shard)| (&actor.name, (shard.pool, shard.members))).collect()
+    });
+    let endpoints = [old, new].map(|it| it.endpoints.iter().map(|spec| (&spec.name, spec)).collect());
+    let sets = [old, new].map(|cluster| {
+        let fixed = cluster.sets.iter().map(|(name, members)| (name, (names(cluster, members), None)));
+        let changing = cluster.changing_sets.values().map(|set| {
+            (
+                &set.name,
+                (names(cluster, &set.founders), Some((names(cluster, &set.candidates), &set.keepers))),
+            )
+        });
+        fixed.chain(changing).collect()
+    });
+    [
+        by_name("actor", "move", actors),
+        by_name("endpoint", "change", endpoints),
+        by_name("set", "change", sets),
+    ]
+    .concat()
+}
+
+fn by_name<T: PartialEq>(noun: &str, verb: &str, [old, new]: [BTreeMap<&String, T>; 2]) -> Vec<String> {
+    let added = Vec::from_iter(new.keys().filter(|name| !old.contains_key(*name)));
+    let gone = Vec::from_iter(old.keys().filter(|name| !new.contains_key(*name)));
+    let changed =
+        Vec::from_iter(new.keys().filter(|name| old.get(*name).is_some_and(|it| *it != new[*name])));
+    let kinds = [("add", added), ("leave out", gone), (verb, changed)].into_iter();
+    let words = |(verb, names): (_, Vec<_>)| format!("{verb} {noun} {}", in_brief(&names));
+    kinds.filter(|(_, names)| !names.is_empty()).map(words).collect()
+}

@@ -1,0 +1,140 @@
+//! A client's part: it fetches the head of each newer version from the node whose envelopes told of it.
+
+use std::sync::Arc;
+
+use tidegate_link::{Digest, Network};
+use tidegate_proto::{Client, Cluster, Edition, Instant, LayoutNews, NodeId, NodeSpec, Peer, Span};
+
+use crate::{
+    Extent, Head, Mail, Word,
+    download::{self, Download},
+};
+
+const ASK_AGAIN: Span = Span::millis(100);
+
+#[derive(Default)]
+pub struct Follower {
+    heads: Heads,
+    /// It has read a layout by itself since it fetched the agreed one, which must then be fetched again.
+    is_in_doubt: bool,
+    asked_at: Option<Instant>,
+    agreed: Option<Download>,
+    /// A node's own edit may have added nodes that too few others are up to agree on.
+    edit: Option<(NodeId, Digest)>,
+    edited: Option<Download>,
+}
+
+/// What a client has taken beyond the layout that it started with.
+#[derive(Clone, Default)]
+pub struct Heads {
+    pub agreed: Option<Arc<Head>>,
+    /// The last that gave it further nodes, without being known to be agreed.
+    pub edited: Option<Arc<Head>>,
+}
+
+/// What the client's link must take, before any further transmit.
+pub struct Update {
+    head: Arc<Head>,
+    known: Vec<NodeSpec>,
+}
+
+impl Update {
+    pub fn readdress(&self, network: &mut Network) {
+        self.head.readdress(&self.known, network);
+    }
+}
+
+impl Follower {
+    /// Call it in each of the client's cycles. `overhear` is given every word.
+    pub fn step(
+        &mut self,
+        now: Instant,
+        client: &mut Client,
+        updates: &mut Vec<Update>,
+        mut overhear: impl FnMut(NodeId, Word),
+    ) {
+        let mut mail = Mail::new();
+        while let Some(news) = client.poll_layout_news() {
+            match news {
+                LayoutNews::Newer(node) => {
+                    if self.is_idle() && self.asked_at.is_none_or(|at| now - at >= ASK_AGAIN) {
+                        self.asked_at = Some(now);
+                        mail.push((Peer::Node(node), Word::tell(None)));
+                    }
+                }
+                LayoutNews::Word { from: Peer::Node(node), bytes, .. } => {
+                    let Some(word) = Word::decode(&bytes) else { continue };
+                    self.hear(now, node, &word);
+                    overhear(node, word);
+                }
+                LayoutNews::Word { .. } => {}
+            }
+        }
+        if let Some(version) = download::finish(&mut self.agreed, now, &mut mail) {
+            let head = self.heads.agreed.insert(version.head().clone()).clone();
+            self.is_in_doubt = false;
+            updates.push(self.install(client, &head, head.renew(client.cluster())));
+        }
+        if let Some((node, edit)) = self.edit.take_if(|_| self.agreed.is_none()) {
+            self.edited = Some(Download::new(now, Peer::Node(node), edit, Extent::Head, None));
+        }
+        if let Some(version) = download::finish(&mut self.edited, now, &mut mail)
+            && version.head().nodes.len() > client.cluster().nodes.len()
+        {
+            self.heads.edited = Some(version.head().clone());
+            let mut cluster = Cluster::clone(client.cluster());
+            cluster
+                .nodes
+                .extend(version.head().nodes.iter().skip(cluster.nodes.len()).map(|it| it.spec.clone()));
+            updates.push(self.install(client, version.head(), cluster.into()));
+        }
+        crate::post(now, client, &mail);
+    }
+
+    pub fn heads(&self) -> &Heads {
+        &self.heads
+    }
+
+    fn number(&self) -> u32 {
+        self.heads.agreed.as_ref().filter(|_| !self.is_in_doubt).map_or(0, |head| head.number)
+    }
+
+    fn is_idle(&self) -> bool {
+        self.agreed.is_none() && self.edit.is_none() && self.edited.is_none()
+    }
+
+    fn hear(&mut self, now: Instant, node: NodeId, word: &Word) {
+        let from = Peer::Node(node);
+        [&mut self.agreed, &mut self.edited].into_iter().flatten().for_each(|it| it.hear(now, from, word));
+        if let Word::Answer { stance, .. } = word
+            && self.asked_at.take().is_some()
+        {
+            let newer = stance.agreed.filter(|agreed| agreed.number > self.number());
+            self.agreed = newer.map(|newer| Download::new(now, from, newer.digest, Extent::Head, None));
+            self.edit = (!stance.runs_agreed()).then_some((node, stance.running));
+        }
+    }
+
+    /// For a client that hears no node, and has read its layout anew. It takes every address.
+    pub fn start_over(&mut self, client: &mut Client, head: &Arc<Head>) -> Update {
+        if head.nodes.len() > client.cluster().nodes.len() {
+            self.heads.edited = Some(head.clone());
+        }
+        self.is_in_doubt = true;
+        Update { known: Vec::new(), ..self.install(client, head, head.renew(client.cluster())) }
+    }
+
+    fn install(&self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
+        let (known, nodes) = (client.cluster().nodes.clone(), cluster.nodes.len() as u32);
+        client.set_layout(cluster, Edition { number: self.number(), nodes });
+        Update { head: head.clone(), known }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        [&self.agreed, &self.edited]
+            .into_iter()
+            .flatten()
+            .map(Download::next_wake)
+            .fold(Instant::NEVER, Instant::min)
+    }
+}

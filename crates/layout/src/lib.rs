@@ -1,0 +1,29 @@
+//! A cluster's layout as a chain of versions, of which every node keeps the newest.
+//!
+//! Each node has a [`Registrar`], and each client a [`Follower`]. A command uses a [`Lookup`] to read a version, and an
+//! [`Amendment`] to make the next. All are state machines with no socket, disk, thread or clock. The protocol only
+//! carries their [`Word`]s, so no message waits for them, and they say nothing while the layout stays as it is.
+
+mod amendment;
+mod changes;
+mod download;
+mod follower;
+mod handout;
+mod head;
+mod lookup;
+mod proposal;
+mod registrar;
+mod stored;
+mod version;
+mod words;
+
+pub use amendment::{Amendment, Progress};
+pub use changes::{Change, in_brief};
+pub use follower::{Follower, Heads, Update};
+pub use head::{Head, LEVEL, NodeEntry};
+pub use lookup::{Lookup, Wanted};
+pub use proposal::can_agree;
+pub use registrar::{Origin, Registrar};
+pub use stored::Stored;
+pub use version::{Extent, Texts, Version, VersionId};
+pub use words::{Errand, Mail, Stance, Word, post};

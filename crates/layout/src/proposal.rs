@@ -1,0 +1,237 @@
+//! One attempt to have the nodes agree on the next version: a round of Paxos, led by a command or by a node.
+//!
+//! # Why it is safe
+//!
+//! The voters on a version are its parent's nodes that are not retired. Any two majorities of them share a node, so
+//! whoever has a majority's promises learns of any version that a majority has accepted, and proposes that instead.
+//!
+//! A node's disk may be old or empty, and then it has forgotten its votes. Two rules allow for one such disk at a time:
+//! - A majority must still share a node with every other if any one voter that is not [sure](crate::Stance::is_sure)
+//!   is left out.
+//! - A vote counts only once the same run of its node has repeated it in a later round. So there was a moment at which
+//!   the whole majority held it, and a node that forgets it afterwards hears of it before it is sure again.
+//!
+//! Nodes that are lost for good can leave too few voters. So an edit of the nodes' own files also passes once every node
+//! that it leaves in service runs it. That rests on the operator's word that the others are gone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidegate_link::Digest;
+use tidegate_proto::{Instant, NodeId, Peer, Span};
+
+use crate::{
+    Extent, Head, Mail, Stance, Version, VersionId, Word,
+    download::{Download, Fetched},
+    words::{Ballot, Request},
+};
+
+const ASK_AGAIN: Span = Span::millis(200);
+
+/// How many of `voters` nodes share one with every majority.
+pub(crate) fn blocking(voters: usize) -> usize {
+    voters - voters / 2
+}
+
+/// Whether these voters, of so many in all, may decide.
+fn is_majority(votes: impl Iterator<Item = Stance>, voters: usize) -> bool {
+    let (all, sure) = votes.fold((0, 0), |(all, sure), it| (all + 1, sure + usize::from(it.is_sure)));
+    all > voters / 2 && (sure >= blocking(voters) || all > blocking(voters) || all == voters)
+}
+
+/// Whether nodes that stand so are enough to agree on the version after this one.
+pub fn can_agree(parent: &Head, stances: &BTreeMap<NodeId, Stance>) -> bool {
+    is_majority(
+        parent.in_service().filter_map(|node| stances.get(&node).copied()),
+        parent.in_service().count(),
+    )
+}
+
+enum Phase {
+    /// Nothing is written until enough nodes are seen to answer.
+    Polling,
+    Promising,
+    /// An earlier proposal may have passed.
+    Fetching(Download),
+    Accepting(Version),
+}
+
+pub(crate) enum Verdict {
+    /// It need not be the version that was proposed.
+    Agreed(Version),
+    /// Another proposer is at work, or has been.
+    Overtaken,
+}
+
+struct Reply {
+    stance: Stance,
+    /// Its vote was in before this round began.
+    first: u64,
+    /// The latest round that it has answered.
+    last: u64,
+}
+
+pub(crate) struct Proposal {
+    parent: Option<Version>,
+    own: Version,
+    voters: BTreeSet<NodeId>,
+    /// Of an edit, with the nodes that it leaves in service.
+    intent: Option<(Digest, BTreeSet<NodeId>)>,
+    ballot: Ballot,
+    phase: Phase,
+    round: u64,
+    /// The round with which this phase began.
+    since: u64,
+    replies: BTreeMap<NodeId, Reply>,
+    /// Enough have replied, and are being asked again.
+    is_confirming: bool,
+    is_overtaken: bool,
+    ask_at: Instant,
+}
+
+impl Proposal {
+    /// `nonce` is random. An edit of a node's own files goes ahead only if enough nodes' files say the same.
+    pub(crate) fn new(
+        now: Instant,
+        nonce: u64,
+        parent: Option<Version>,
+        own: Version,
+        is_edit: bool,
+    ) -> Self {
+        // No answer to another proposal, or to a plain question, can pass for one to this.
+        let round = (nonce >> 1).max(1);
+        Self {
+            voters: parent.as_ref().unwrap_or(&own).head().in_service().collect(),
+            intent: is_edit.then(|| (own.head().intent(), own.head().in_service().collect())),
+            parent,
+            own,
+            ballot: Ballot { count: 1, nonce },
+            phase: Phase::Polling,
+            round,
+            since: round,
+            replies: BTreeMap::new(),
+            is_confirming: false,
+            is_overtaken: false,
+            ask_at: now,
+        }
+    }
+
+    /// What nodes are being asked to accept. Until there is one, the attempt can be dropped with no effect.
+    pub(crate) fn offered(&self) -> Option<&Version> {
+        if let Phase::Accepting(version) = &self.phase { Some(version) } else { None }
+    }
+
+    pub(crate) fn is_polling(&self) -> bool {
+        matches!(self.phase, Phase::Polling)
+    }
+
+    pub(crate) fn unheard(&self) -> Vec<NodeId> {
+        self.voters.iter().copied().filter(|node| !self.replies.contains_key(node)).collect()
+    }
+
+    fn parent_id(&self) -> Option<VersionId> {
+        self.parent.as_ref().map(Version::id)
+    }
+
+    pub(crate) fn hear(&mut self, now: Instant, from: NodeId, word: &Word) {
+        if let Phase::Fetching(download) = &mut self.phase {
+            return download.hear(now, Peer::Node(from), word);
+        }
+        let &Word::Answer { round, stance } = word else { return };
+        self.is_overtaken |= stance.agreed > self.parent_id();
+        let is_current = (self.since..=self.round).contains(&round) && stance.agreed == self.parent_id();
+        let Some(vote) = stance.vote.filter(|_| is_current) else { return };
+        let is_for = match &self.phase {
+            Phase::Polling => {
+                self.ballot.count = self.ballot.count.max(vote.promised.count.saturating_add(1));
+                true
+            }
+            Phase::Accepting(_) => vote.accepted.is_some_and(|(ballot, _)| ballot == self.ballot),
+            _ => vote.promised == self.ballot,
+        };
+        self.is_overtaken |= vote.promised > self.ballot;
+        match self.replies.get_mut(&from) {
+            _ if !is_for => {}
+            Some(reply) if reply.stance.run == stance.run => {
+                if reply.last <= round {
+                    (reply.stance, reply.last) = (stance, round);
+                }
+            }
+            _ => _ = self.replies.insert(from, Reply { stance, first: self.round + 1, last: round }),
+        }
+    }
+
+    fn is_quorum(&self, counts: impl Fn(&Reply) -> bool) -> bool {
+        let stance = |node| self.replies.get(node).filter(|reply| counts(reply)).map(|reply| reply.stance);
+        let is_edited = |it: &Stance| self.intent.as_ref().is_none_or(|(intent, _)| it.edit == Some(*intent));
+        let votes = self.voters.iter().filter_map(stance).filter(|it| !self.is_polling() || is_edited(it));
+        let is_unanimous = |(_, nodes): &(_, BTreeSet<_>)| {
+            let has_edit =
+                |node| self.replies.get(node).is_some_and(|it| counts(it) && is_edited(&it.stance));
+            nodes.len() > 1 && nodes.iter().all(has_edit)
+        };
+        is_majority(votes, self.voters.len()) || self.intent.as_ref().is_some_and(is_unanimous)
+    }
+
+    /// Whether a quorum held its votes at the moment at which some round began.
+    fn is_confirmed(&self) -> bool {
+        let rounds = BTreeSet::from_iter(self.replies.values().map(|reply| reply.first));
+        rounds.into_iter().any(|round| self.is_quorum(|reply| (reply.first..=reply.last).contains(&round)))
+    }
+
+    fn begin(&mut self, now: Instant, phase: Phase) {
+        (self.phase, self.since, self.ask_at, self.is_confirming) = (phase, self.round + 1, now, false);
+        self.replies.clear();
+    }
+
+    pub(crate) fn advance(&mut self, now: Instant, mail: &mut Mail) -> Option<Verdict> {
+        let (has_quorum, is_confirmed) =
+            (self.is_quorum(|_| true), self.is_confirming && self.is_confirmed());
+        match &self.phase {
+            Phase::Accepting(version) if is_confirmed => return Some(Verdict::Agreed(version.clone())),
+            _ if self.is_overtaken => return Some(Verdict::Overtaken),
+            Phase::Polling if has_quorum => self.begin(now, Phase::Promising),
+            Phase::Promising if is_confirmed => self.begin(now, self.after_promises(now)),
+            _ if has_quorum && !self.is_confirming => (self.is_confirming, self.ask_at) = (true, now),
+            _ => {}
+        }
+        if let Phase::Fetching(download) = &mut self.phase {
+            match download.advance(now, mail) {
+                Fetched::NotYet => return None,
+                Fetched::Never => return Some(Verdict::Overtaken),
+                Fetched::Whole(version) => self.begin(now, Phase::Accepting(version)),
+            }
+        }
+        if self.ask_at <= now {
+            self.ask(now, mail);
+        }
+        None
+    }
+
+    fn after_promises(&self, now: Instant) -> Phase {
+        let own = &self.own;
+        let accepted = self.replies.iter().filter_map(|(&node, it)| Some((it.stance.vote?.accepted?, node)));
+        match accepted.max() {
+            Some(((_, version), node)) => {
+                Phase::Fetching(Download::new(now, Peer::Node(node), version, Extent::Whole, Some(own)))
+            }
+            None => Phase::Accepting(own.clone()),
+        }
+    }
+
+    fn ask(&mut self, now: Instant, mail: &mut Mail) {
+        (self.round, self.ask_at) = (self.round + 1, now + ASK_AGAIN);
+        let (parent, ballot) = (self.parent_id(), self.ballot);
+        let request = match &self.phase {
+            Phase::Polling => Request::Learn(parent),
+            Phase::Accepting(version) => Request::Accept { parent, ballot, version: version.id().digest },
+            _ => Request::Promise { parent, ballot },
+        };
+        let further = self.intent.iter().flat_map(|(_, nodes)| nodes.difference(&self.voters));
+        let ask = |&node| (Peer::Node(node), Word::Ask { round: self.round, request });
+        mail.extend(self.voters.iter().chain(further).map(ask));
+    }
+
+    pub(crate) fn next_wake(&self) -> Instant {
+        if let Phase::Fetching(download) = &self.phase { download.next_wake() } else { self.ask_at }
+    }
+}

@@ -1,0 +1,461 @@
+//! One node's part: it keeps the newest version, votes on the next, and passes both on.
+//!
+//! A node also has files of its own. It runs an *edit* of those at once, as it must while too few nodes are up to
+//! agree on anything, and proposes it. Files that are merely older than the agreed version change nothing.
+
+use std::collections::BTreeSet;
+
+use tidegate_link::Digest;
+use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
+
+use crate::{
+    Extent, Head, Mail, NodeEntry, Stance, Stored, Version, VersionId, Word,
+    changes::in_brief,
+    download::{self, Download},
+    handout::Handout,
+    proposal::{Proposal, Verdict, blocking},
+    words::{Ballot, Request, Vote},
+};
+
+/// Neighbours are told until they answer, at gaps that double.
+const TELL_GAP_MIN: Span = Span::millis(100);
+const TELL_GAP_MAX: Span = Span::secs(2);
+/// Nodes that have the same reason to propose take turns, this far apart.
+const TURN: Span = Span::millis(300);
+/// After so many turns they begin again, since the first nodes may all be down.
+const TURNS: u32 = 16;
+/// A proposer that has been silent for this long is taken for dead.
+const PROPOSER_SILENCE: Span = Span::secs(1);
+const POLL_FOR: Span = Span::secs(1);
+const PROPOSE_FOR: Span = Span::secs(20);
+
+/// Where a starting node has its layout from.
+pub enum Origin {
+    Files(Version),
+    Agreed(Version),
+}
+
+/// Feed it words, call [`advance`](Self::advance), and then take what it has to install, save and send, in that order.
+pub struct Registrar {
+    me: NodeId,
+    run: u64,
+    random: fastrand::Rng,
+    stored: Stored,
+    /// How often that has changed, how many of those changes are being saved, and how many are on the disk.
+    changes: u64,
+    saving: Option<u64>,
+    saved: u64,
+    /// Its actors and rules are this process's for life.
+    started: Version,
+    /// Its nodes and live settings are in force.
+    running: Version,
+    /// The intent of that, while it is an edit.
+    edit: Option<Digest>,
+    is_uninstalled: bool,
+    /// The node's own files, as they were last read.
+    files: Option<Version>,
+    are_files_unreadable: bool,
+    /// Those who have had no vote to tell of since this node started. `None` once they are enough.
+    witnesses: Option<BTreeSet<NodeId>>,
+    /// Neighbours that may lack the agreed version, or have a newer one.
+    untold: BTreeSet<NodeId>,
+    tell_at: Instant,
+    tell_gap: Span,
+    /// Of a newer agreed version.
+    news: Option<Download>,
+    /// Of a version that it is asked to accept under `offer_ballot`.
+    offer: Option<Download>,
+    offer_ballot: Ballot,
+    /// The last request that had to wait for the disk or a download.
+    unanswered: Option<(Peer, u64)>,
+    proposal: Option<(Proposal, Instant)>,
+    propose_at: Instant,
+    handout: Handout,
+    mail: Mail,
+}
+
+impl Registrar {
+    /// `run` is random.
+    pub fn new(now: Instant, me: NodeId, run: u64, stored: Stored, origin: Origin) -> Self {
+        let (Origin::Files(started) | Origin::Agreed(started)) = &origin;
+        let mut registrar = Self {
+            me,
+            run,
+            random: fastrand::Rng::with_seed(run),
+            stored,
+            changes: 0,
+            saving: None,
+            saved: 0,
+            started: started.clone(),
+            running: started.clone(),
+            edit: None,
+            is_uninstalled: true,
+            files: None,
+            are_files_unreadable: false,
+            witnesses: Some(BTreeSet::new()),
+            untold: BTreeSet::new(),
+            tell_at: now,
+            tell_gap: TELL_GAP_MIN,
+            news: None,
+            offer: None,
+            offer_ballot: Ballot::default(),
+            unanswered: None,
+            proposal: None,
+            propose_at: now,
+            handout: Handout::new(now),
+            mail: Mail::new(),
+        };
+        match origin {
+            Origin::Files(files) => _ = registrar.reload(now, files),
+            Origin::Agreed(version) => registrar.adopt(now, version),
+        }
+        registrar.follow(now);
+        registrar
+    }
+
+    /// The node's files now say this, or cannot be read. That changes nothing until they are [reloaded](Self::reload).
+    pub fn note_files(&mut self, files: Option<Version>) {
+        (self.are_files_unreadable, self.is_uninstalled) = (files.is_none(), true);
+        self.files = files;
+        self.match_files();
+    }
+
+    /// Runs the files if they have been edited. False if that edit needs a restart.
+    pub fn reload(&mut self, now: Instant, files: Version) -> bool {
+        self.note_files(Some(files.clone()));
+        let overruling = self.stored.overruling(files.head());
+        if overruling.is_some() && self.edit.is_none() {
+            return true;
+        }
+        let can_take = self.running.head().can_become(overruling.unwrap_or(&files).head());
+        if !can_take || overruling.is_none() && !self.keeps_network(files.head()) {
+            return false;
+        }
+        self.edit = overruling.is_none().then(|| files.head().intent());
+        if self.edit.is_some() {
+            self.running = files;
+        }
+        self.follow(now);
+        true
+    }
+
+    /// Only a command moves a node, since only that can see that the node has stopped.
+    fn keeps_network(&self, files: &Head) -> bool {
+        let own = [self.started.head(), self.running.head()];
+        let stays = |(at, entry): (usize, &NodeEntry)| {
+            own.iter().any(|head| head.nodes.get(at).is_some_and(|it| it.place() == entry.place()))
+        };
+        own[0].mtu == files.mtu && files.nodes.iter().take(own[1].nodes.len()).enumerate().all(stays)
+    }
+
+    fn match_files(&mut self) {
+        if let Some(files) = self.files.as_ref().filter(|it| self.stored.overruling(it.head()).is_some()) {
+            self.settle_files(files.head().content());
+        }
+    }
+
+    fn settle_files(&mut self, content: Digest) {
+        self.changes += u64::from(self.stored.files.replace(content) != Some(content));
+    }
+
+    fn agreed(&self) -> Option<VersionId> {
+        self.stored.agreed.as_ref().map(Version::id)
+    }
+
+    fn adopt(&mut self, now: Instant, version: Version) {
+        if Some(version.id()) <= self.agreed() {
+            return;
+        }
+        let (content, own) = (version.head().content(), self.running.head().content());
+        let before = self.stored.agreed.replace(version.clone());
+        // A mere revocation overrules no edit. Nor can a version that lacks what the node has already taken on.
+        let is_revocation = before.is_some_and(|before| before.head().content() == content);
+        let overrules = !is_revocation && self.running.head().can_become(version.head());
+        if self.edit.take_if(|_| own == content || overrules).is_some() {
+            self.settle_files(own);
+        }
+        (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
+        self.changes += 1;
+        self.match_files();
+        self.follow(now);
+    }
+
+    /// Call it when the agreed version or the edit has changed.
+    fn follow(&mut self, now: Instant) {
+        match &self.stored.agreed {
+            Some(agreed) if self.edit.is_some() => self.running = self.running.after(agreed),
+            Some(agreed) if agreed.head().has_nodes_of(self.running.head()) => self.running = agreed.clone(),
+            _ => {}
+        }
+        let voters = self.voters();
+        let own = voters.partition_point(|&node| node <= self.me);
+        // So news reaches all in a few hops, by many ways, and a small cluster's nodes hear enough to be sure.
+        let is_neighbour = |step: &usize| *step <= 4 || step.is_power_of_two();
+        let neighbours =
+            (1..=voters.len()).filter(is_neighbour).map(|step| voters[(own + step - 1) % voters.len()]);
+        self.untold = neighbours.filter(|&node| node != self.me).collect();
+        (self.tell_at, self.tell_gap, self.is_uninstalled) = (now, TELL_GAP_MIN, true);
+        self.stand_back(now);
+    }
+
+    fn voters(&self) -> Vec<NodeId> {
+        self.stored.agreed.as_ref().unwrap_or(&self.running).head().in_service().collect()
+    }
+
+    fn stand_back(&mut self, until: Instant) {
+        let lot = Span(self.random.i64(0..TURN.0)) * i64::from(self.me.0 >= TURNS);
+        (self.proposal, self.propose_at) = (None, until + TURN * i64::from(self.me.0 % TURNS) + lot);
+    }
+
+    pub fn take_news(&mut self, now: Instant, news: LayoutNews) {
+        match news {
+            LayoutNews::Newer(_) if self.news.is_some() => {}
+            LayoutNews::Newer(node) => self.mail.push((Peer::Node(node), Word::tell(self.agreed()))),
+            LayoutNews::Word { from, rights, bytes } => {
+                Word::decode(&bytes).iter().for_each(|word| self.hear(now, from, rights, word))
+            }
+        }
+    }
+
+    fn hear(&mut self, now: Instant, from: Peer, rights: Rights, word: &Word) {
+        [&mut self.news, &mut self.offer].into_iter().flatten().for_each(|it| it.hear(now, from, word));
+        if let (Some((proposal, _)), Peer::Node(node)) = (&mut self.proposal, from) {
+            proposal.hear(now, node, word);
+        }
+        match (word, from) {
+            (&Word::Ask { round, request }, _) => {
+                if rights == Rights::Change {
+                    let is_busy = |it: &Self| (it.changes, it.news.is_some(), it.offer.is_some());
+                    let before = is_busy(self);
+                    self.obey(now, from, request);
+                    if is_busy(self) != before || self.unanswered.is_some_and(|(peer, _)| peer == from) {
+                        self.unanswered = Some((from, round));
+                    }
+                }
+                self.mail.push((from, Word::Answer { round, stance: self.stance() }));
+            }
+            (Word::Answer { stance, .. }, Peer::Node(node)) if node != self.me => {
+                self.compare(now, node, stance)
+            }
+            (Word::Fetch { .. }, _) => {
+                let Stored { agreed, accepted, .. } = &self.stored;
+                let offered = self.proposal.as_ref().and_then(|(proposal, _)| proposal.offered());
+                let versions = agreed.iter().chain(accepted.iter().map(|it| &it.1)).chain(offered);
+                let allowed = if rights == Rights::Follow { Extent::Actors } else { Extent::Whole };
+                self.handout.hear(from, word, allowed, versions.chain([&self.running]));
+            }
+            _ => {}
+        }
+    }
+
+    fn obey(&mut self, now: Instant, from: Peer, request: Request) {
+        let (Request::Learn(parent) | Request::Promise { parent, .. } | Request::Accept { parent, .. }) =
+            request;
+        self.learn(now, from, parent);
+        if let Peer::Node(node) = from
+            && self.untold.contains(&node)
+        {
+            // It has only just started, perhaps.
+            self.tell_at = self.tell_at.min(now + TELL_GAP_MIN);
+        }
+        let (Request::Promise { ballot, .. } | Request::Accept { ballot, .. }) = request else { return };
+        if parent != self.agreed() || ballot < self.stored.promised {
+            return;
+        }
+        self.promise(ballot);
+        if from != Peer::Node(self.me) {
+            self.stand_back(now + PROPOSER_SILENCE);
+        }
+        if let Request::Accept { version, .. } = request
+            && self.stored.accepted.as_ref().is_none_or(|(accepted, _)| *accepted != ballot)
+            && (self.offer.is_none() || self.offer_ballot != ballot)
+        {
+            self.offer = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)));
+            self.offer_ballot = ballot;
+        }
+    }
+
+    fn promise(&mut self, ballot: Ballot) {
+        if self.stored.promised < ballot {
+            (self.stored.promised, self.changes, self.offer) = (ballot, self.changes + 1, None);
+        }
+    }
+
+    fn learn(&mut self, now: Instant, from: Peer, agreed: Option<VersionId>) {
+        let Some(id) = agreed.filter(|_| agreed > self.agreed()) else { return };
+        if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
+            self.adopt(now, version);
+        } else if self.news.is_none() {
+            self.news = Some(Download::new(now, from, id.digest, Extent::Whole, Some(&self.running)));
+        }
+    }
+
+    fn compare(&mut self, now: Instant, node: NodeId, stance: &Stance) {
+        self.learn(now, Peer::Node(node), stance.agreed);
+        let Some(vote) = stance.vote else { return };
+        let is_level = stance.agreed == self.agreed();
+        if let Some(mut witnesses) = self.witnesses.take() {
+            if is_level {
+                self.promise(vote.promised);
+            }
+            if stance.agreed < self.agreed() || is_level && vote.accepted.is_none() {
+                witnesses.insert(node);
+            }
+            let voters = self.voters();
+            let heard = voters.iter().filter(|node| witnesses.contains(node)).count();
+            self.witnesses = (heard < blocking(voters.len())).then_some(witnesses);
+        }
+        if is_level && self.witnesses.as_ref().is_none_or(|witnesses| witnesses.contains(&node)) {
+            self.untold.remove(&node);
+        }
+    }
+
+    pub fn stance(&self) -> Stance {
+        let accepted = self.stored.accepted.as_ref().map(|(ballot, version)| (*ballot, version.id().digest));
+        Stance {
+            agreed: self.agreed(),
+            running: self.running.id().digest,
+            edit: self.edit,
+            vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
+            is_sure: self.witnesses.is_none(),
+            run: self.run,
+        }
+    }
+
+    /// Does all that is due.
+    pub fn advance(&mut self, now: Instant) {
+        loop {
+            self.finish_downloads(now);
+            self.propose(now);
+            self.handout.advance(now, &mut self.mail);
+            if self.tell_at <= now {
+                (self.tell_at, self.tell_gap) = (now + self.tell_gap, TELL_GAP_MAX.min(self.tell_gap * 2));
+                let word = Word::tell(self.agreed());
+                self.mail.extend(self.untold.iter().map(|&node| (Peer::Node(node), word.clone())));
+            }
+            let is_done = self.saved == self.changes && self.news.is_none() && self.offer.is_none();
+            if let Some((to, round)) = self.unanswered.take_if(|_| is_done) {
+                self.mail.push((to, Word::Answer { round, stance: self.stance() }));
+            }
+            let me = Peer::Node(self.me);
+            let own = Vec::from_iter(self.mail.extract_if(.., |(to, _)| *to == me));
+            if own.is_empty() {
+                return;
+            }
+            own.iter().for_each(|(_, word)| self.hear(now, me, Rights::Change, word));
+        }
+    }
+
+    fn finish_downloads(&mut self, now: Instant) {
+        let agreed = self.agreed();
+        self.news.take_if(|news| agreed.is_some_and(|agreed| agreed.digest == news.version));
+        if let Some(version) = download::finish(&mut self.news, now, &mut self.mail) {
+            self.adopt(now, version);
+        }
+        let is_from_node = self.offer.as_ref().is_some_and(|offer| matches!(offer.from, Peer::Node(_)));
+        if let Some(version) = download::finish(&mut self.offer, now, &mut self.mail) {
+            let parent = self.stored.agreed.as_ref();
+            // Nodes vouch for what needs a restart by running it. A command cannot.
+            let is_allowed = is_from_node || parent.is_some_and(|it| it.head().can_become(version.head()));
+            if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
+                (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
+            }
+        }
+    }
+
+    /// What it would propose, and whether as an edit. A version that it has accepted may be agreed already.
+    fn motion(&self) -> Option<(&Version, bool)> {
+        match &self.stored.accepted {
+            Some((_, version)) => Some((version, self.edit.is_some_and(|it| it == version.head().intent()))),
+            None => self.edit.map(|_| (&self.running, true)),
+        }
+    }
+
+    fn propose(&mut self, now: Instant) {
+        if self.proposal.is_none() && self.propose_at <= now {
+            let nonce = self.random.u64(..);
+            let propose = |(own, is_edit): (&Version, _)| {
+                (Proposal::new(now, nonce, self.stored.agreed.clone(), own.clone(), is_edit), now)
+            };
+            self.proposal = self.motion().map(propose);
+        }
+        let Some((proposal, began)) = &mut self.proposal else { return };
+        match proposal.advance(now, &mut self.mail) {
+            Some(Verdict::Agreed(version)) => self.adopt(now, version),
+            None if now - *began < if proposal.is_polling() { POLL_FOR } else { PROPOSE_FOR } => {}
+            _ => {
+                let pause = PROPOSER_SILENCE + Span(self.random.i64(0..TURN.0));
+                self.stand_back(now + pause)
+            }
+        }
+    }
+
+    pub fn next_wake(&self) -> Instant {
+        let has_motion = self.edit.is_some() || self.stored.accepted.is_some();
+        let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
+        let downloads = [&self.news, &self.offer].into_iter().flatten().map(Download::next_wake);
+        downloads
+            .chain(proposal.or(has_motion.then_some(self.propose_at)))
+            .chain((!self.untold.is_empty()).then_some(self.tell_at))
+            .fold(self.handout.next_wake(), Instant::min)
+    }
+
+    /// Whether [`running`](Self::running), [`edition`](Self::edition) or [`revoked`](Self::revoked) may have changed since
+    /// the last call.
+    pub fn take_change(&mut self) -> bool {
+        std::mem::take(&mut self.is_uninstalled)
+    }
+
+    /// The version whose nodes and live settings the node is to have.
+    pub fn running(&self) -> &Version {
+        &self.running
+    }
+
+    pub fn edition(&self) -> Edition {
+        Edition {
+            number: self.agreed().map_or(0, |id| id.number),
+            nodes: self.running.head().nodes.len() as u32,
+        }
+    }
+
+    pub fn revoked(&self) -> impl Iterator<Item = &String> {
+        self.stored.agreed.iter().flat_map(|version| &version.head().revoked)
+    }
+
+    /// What is to replace the last on the disk. There is no more until [`handle_saved`](Self::handle_saved).
+    pub fn take_unsaved(&mut self) -> Option<Stored> {
+        (self.saving.is_none() && self.saved < self.changes).then(|| {
+            self.saving = Some(self.changes);
+            self.stored.clone()
+        })
+    }
+
+    pub fn handle_saved(&mut self) {
+        self.saved = self.saving.take().unwrap_or(self.saved);
+    }
+
+    pub fn take_mail(&mut self) -> Mail {
+        std::mem::take(&mut self.mail)
+    }
+
+    /// How the node or its files differ from the agreed version, if they do.
+    pub fn remark(&self) -> Option<String> {
+        let Some(agreed) = &self.stored.agreed else {
+            return Some("runs its own files, until most nodes have started with the same".into());
+        };
+        let differs = |other: &Version| other.head().content() != agreed.head().content();
+        if self.edit.is_some() {
+            let changes = in_brief(&agreed.changes_to(&self.running));
+            Some(format!("runs an edit of its own files, which most nodes lack: {changes}"))
+        } else if !self.started.head().can_become(agreed.head()) {
+            let mut changes = self.started.changes_to(agreed);
+            changes.retain(|change| !change.is_live());
+            Some(format!("needs a restart, to {}", in_brief(&changes)))
+        } else if self.are_files_unreadable {
+            Some("has files that cannot be read, and would not start with them".into())
+        } else {
+            let changes = in_brief(&agreed.changes_to(self.files.as_ref().filter(|files| differs(files))?));
+            Some(format!("has files that are not in force, and would {changes}"))
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! One version of the layout: a head, and the parts that it names by their digests.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidegate_link::{Digest, Network};
+use tidegate_proto::{Blob, Cluster, NodeId};
+
+use crate::{Head, LEVEL, NodeEntry};
+
+/// What a version keeps of the files that it was made from.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Texts {
+    /// `None` if the layout was made in code.
+    pub cluster: Option<Arc<str>>,
+    /// The rules, and those that are replacing them.
+    pub rules: Vec<Arc<str>>,
+    /// Of what those say, however they are laid out.
+    pub meaning: Digest,
+}
+
+/// How much of a version a process wants.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Extent {
+    Head = 1,
+    /// All that a client needs, and that any key may read.
+    Actors = 2,
+    Whole = 4,
+}
+
+/// The newer of two is the greater.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct VersionId {
+    pub number: u32,
+    /// Of its head.
+    pub digest: Digest,
+}
+
+/// Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Version {
+    head: Arc<Head>,
+    digest: Digest,
+    /// The head's bytes, and as many of its parts as were wanted.
+    parts: Arc<[Blob]>,
+}
+
+pub(crate) fn encode(value: &impl Serialize) -> Blob {
+    postcard::to_stdvec(value).expect("a layout is plain data").into()
+}
+
+impl Version {
+    /// What these files would be as a cluster's first version.
+    pub fn draft(name: &str, cluster: &Cluster, network: &Network, texts: &Texts) -> Self {
+        let Cluster { nodes, shards, endpoints, sets, changing_sets, settings, retired } = cluster;
+        let parts =
+            [encode(&(shards, endpoints, sets, changing_sets)), encode(&texts.cluster), encode(&texts.rules)];
+        let nodes =
+            (0..).map(NodeId).zip(nodes).zip(&network.nodes).map(|((node, spec), &address)| NodeEntry {
+                spec: spec.clone(),
+                address,
+                host: network.host_names.get(&node).cloned(),
+                former: Default::default(),
+                is_retired: retired.contains(&node),
+            });
+        let head = Head {
+            level: LEVEL,
+            number: 1,
+            parent: None,
+            name: name.into(),
+            mtu: network.mtu,
+            settings: settings.clone(),
+            nodes: nodes.collect(),
+            revoked: Default::default(),
+            rules: texts.meaning,
+            parts: parts.each_ref().map(Digest::of),
+        };
+        Self::of(head, &parts)
+    }
+
+    fn of(head: Head, parts: &[Blob]) -> Self {
+        let parts: Arc<[_]> = [encode(&head)].into_iter().chain(parts.iter().cloned()).collect();
+        Self { head: head.into(), digest: Digest::of(&parts[0]), parts }
+    }
+
+    /// `None` unless the first is a sound head, and the others are what it names.
+    pub(crate) fn from_parts(parts: Arc<[Blob]>) -> Option<Self> {
+        let (first, rest) = parts.split_first()?;
+        let head: Head = postcard::from_bytes(first).ok().filter(Head::is_sound)?;
+        let is_whole = rest.iter().map(Digest::of).eq(head.parts.into_iter().take(rest.len()));
+        is_whole.then(|| Self { head: head.into(), digest: Digest::of(first), parts: parts.clone() })
+    }
+
+    fn edited(&self, edit: impl FnOnce(&mut Head)) -> Self {
+        let mut head = Head::clone(&self.head);
+        edit(&mut head);
+        Self::of(head, &self.parts[1..])
+    }
+
+    /// These files as the version that follows `parent`.
+    pub(crate) fn after(&self, parent: &Self) -> Self {
+        self.edited(|head| {
+            (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
+            head.revoked.extend(parent.head.revoked.iter().cloned());
+            for (new, old) in head.nodes.iter_mut().zip(&parent.head.nodes) {
+                new.former.extend(old.former.iter().cloned());
+                new.former.remove(&new.place());
+            }
+        })
+    }
+
+    /// Likewise, and every process is to follow the nodes whose addresses differ.
+    pub fn applied_to(&self, parent: &Self) -> Self {
+        let note_places = |head: &mut Head| {
+            let pairs = head.nodes.iter_mut().zip(&parent.head.nodes);
+            pairs.for_each(|(new, old)| _ = new.former.insert(old.place()))
+        };
+        self.edited(note_places).after(parent)
+    }
+
+    /// The next version, which differs only in shutting out a client key.
+    pub fn revoking(&self, name: &str) -> Self {
+        self.edited(|head| _ = head.revoked.insert(name.into())).after(self)
+    }
+
+    pub fn head(&self) -> &Arc<Head> {
+        &self.head
+    }
+
+    pub fn id(&self) -> VersionId {
+        VersionId { number: self.head.number, digest: self.digest }
+    }
+
+    pub(crate) fn parts(&self) -> &Arc<[Blob]> {
+        &self.parts
+    }
+
+    pub(crate) fn part(&self, digest: Digest, within: Extent) -> Option<&Blob> {
+        let digests = [self.digest].into_iter().chain(self.head.parts).take(within as usize);
+        digests.zip(&*self.parts).find(|(own, _)| *own == digest).map(|(_, part)| part)
+    }
+
+    /// `None` if only its head was fetched.
+    pub fn cluster(&self) -> Option<Arc<Cluster>> {
+        let (shards, endpoints, sets, changing_sets) = postcard::from_bytes(self.parts.get(1)?).ok()?;
+        let bare = Arc::new(Cluster { settings: self.head.settings.clone(), ..Cluster::default() });
+        let listed = Arc::unwrap_or_clone(self.head.renew(&bare));
+        Some(Arc::new(Cluster { shards, endpoints, sets, changing_sets, ..listed }))
+    }
+
+    /// `None` unless it was fetched whole.
+    pub fn texts(&self) -> Option<Texts> {
+        Some(Texts {
+            cluster: postcard::from_bytes(self.parts.get(2)?).ok()?,
+            rules: postcard::from_bytes(self.parts.get(3)?).ok()?,
+            meaning: self.head.rules,
+        })
+    }
+}

@@ -1,0 +1,239 @@
+//! A node's [`Registrar`] has a thread of its own, so that no stop waits while a layout is hashed, decoded or saved.
+
+use std::{
+    collections::BTreeSet,
+    path::{Path, PathBuf},
+    sync::{Arc, mpsc},
+    thread::JoinHandle,
+};
+
+use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version};
+use tidegate_link::NodeKeys;
+use tidegate_proto::{Cluster, Edition, Instant, Lane, LayoutNews, Span, observe::Trouble};
+use tidegate_store::{DiskError, read_layout_file, write_layout_file};
+
+use crate::{
+    Error, NodeSetup, host_now,
+    inbox::{Inbox, Notice},
+    sys::{Rank, spawn},
+};
+
+const INPUTS_MAX: usize = 2048;
+const SAVE_AGAIN: Span = Span::millis(500);
+const LAYOUT_UNSAVED: Trouble = Trouble::condition(
+    "layout_unsaved",
+    "mend its disk; until then it votes on no change, and a restart makes it fetch the layout again",
+);
+
+/// What a node's cluster, network and rules were made from.
+#[derive(Clone)]
+pub enum LayoutSource {
+    /// Its own files, or code that stands for them.
+    Files(Texts),
+    Agreed(Version),
+}
+
+pub(crate) enum Input {
+    News(LayoutNews),
+    /// `None` if they cannot be read.
+    Files(Option<Version>),
+    Reload(Version, mpsc::Sender<bool>),
+    Running(mpsc::Sender<Version>),
+    /// As the key file has them.
+    Keys(NodeKeys),
+    Saved(Result<(), DiskError>),
+    End,
+}
+
+/// For the I/O thread.
+pub(crate) struct Renewal {
+    pub(crate) head: Arc<Head>,
+    pub(crate) before: Arc<Cluster>,
+    pub(crate) cluster: Arc<Cluster>,
+    pub(crate) edition: Edition,
+}
+
+/// A damaged file counts as none, as on an empty disk. Its node may be running.
+pub fn read_stored_layout(data_dir: &Path) -> Result<Stored, Error> {
+    let bytes = read_layout_file(data_dir).map_err(|why| Error::Open(Arc::new(why.into())))?;
+    let stored = bytes.map_or(Some(Stored::default()), |bytes| Stored::decode(&bytes));
+    if stored.is_none() {
+        tracing::warn!(
+            "{}: its layout is damaged, and will be fetched from the other nodes",
+            data_dir.display()
+        );
+    }
+    Ok(stored.unwrap_or_default())
+}
+
+pub(crate) struct LayoutKeeping {
+    registrar: Registrar,
+    data_dir: PathBuf,
+    /// The one in force, and the one before, which the I/O thread must not be left to free.
+    clusters: [Arc<Cluster>; 2],
+    keys: NodeKeys,
+    /// By any version that this run has had.
+    revoked: BTreeSet<String>,
+    number: u32,
+    saver: Option<JoinHandle<()>>,
+    /// When to try again.
+    unsaved: Option<(Stored, Instant)>,
+}
+
+/// The thread, which ends when this is dropped.
+pub(crate) struct Layouts {
+    inputs: mpsc::SyncSender<Input>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Layouts {
+    /// What finds no room is lost, like any packet.
+    pub(crate) fn pass_on(&self, news: LayoutNews) {
+        _ = self.inputs.try_send(Input::News(news));
+    }
+}
+
+impl Drop for Layouts {
+    fn drop(&mut self) {
+        _ = self.inputs.send(Input::End);
+        _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+impl NodeSetup {
+    /// Its layout as a version.
+    pub fn version(&self) -> Version {
+        match &self.layout {
+            LayoutSource::Agreed(version) => version.clone(),
+            LayoutSource::Files(texts) => {
+                Version::draft(&self.cluster_name, &self.cluster, &self.network, texts)
+            }
+        }
+    }
+}
+
+impl LayoutKeeping {
+    /// Also brings the setup up to the version on the node's disk, unless its files have been edited since.
+    pub(crate) fn new(setup: &mut NodeSetup) -> Result<Self, Error> {
+        let origin = match &setup.layout {
+            LayoutSource::Agreed(_) => Origin::Agreed(setup.version()),
+            LayoutSource::Files(_) => Origin::Files(setup.version()),
+        };
+        let stored = read_stored_layout(&setup.data_dir)?;
+        let registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, origin);
+        let head = registrar.running().head();
+        head.readdress(&setup.cluster.nodes, &mut setup.network);
+        setup.cluster = head.renew(&setup.cluster);
+        let (keys, revoked) = (setup.keys.clone(), BTreeSet::from_iter(registrar.revoked().cloned()));
+        setup.keys.revoked.extend(revoked.iter().cloned());
+        Ok(Self {
+            number: registrar.edition().number,
+            registrar,
+            data_dir: setup.data_dir.clone(),
+            clusters: [setup.cluster.clone(), setup.cluster.clone()],
+            keys,
+            revoked,
+            saver: None,
+            unsaved: None,
+        })
+    }
+
+    pub(crate) fn edition(&self) -> Edition {
+        self.registrar.edition()
+    }
+
+    pub(crate) fn start(mut self, inbox: Inbox) -> Result<(Layouts, mpsc::SyncSender<Input>), Error> {
+        let (inputs, received) = mpsc::sync_channel(INPUTS_MAX);
+        let own = inputs.clone();
+        let thread = spawn("tidegate-layout", Rank::Background, move || {
+            let run = std::panic::AssertUnwindSafe(|| self.run(&inbox, &own, received));
+            if std::panic::catch_unwind(run).is_err() {
+                inbox.post(Lane::Prompt, Notice::Stop(Err(Error::Panicked)));
+            }
+            _ = self.saver.take().map(JoinHandle::join);
+        })?;
+        Ok((Layouts { inputs: inputs.clone(), thread: Some(thread) }, inputs))
+    }
+
+    fn run(&mut self, inbox: &Inbox, own: &mpsc::SyncSender<Input>, inputs: mpsc::Receiver<Input>) {
+        loop {
+            self.registrar.advance(host_now());
+            if self.registrar.take_change() {
+                self.install(inbox);
+            }
+            self.save(own);
+            let words =
+                Vec::from_iter(self.registrar.take_mail().iter().map(|(to, word)| (*to, word.encode())));
+            if !words.is_empty() {
+                inbox.post(Lane::Prompt, Notice::LayoutWords(words));
+            }
+            let wake = self.unsaved.iter().map(|(_, at)| *at).fold(self.registrar.next_wake(), Instant::min);
+            let first = inputs.recv_timeout((wake - host_now()).max(Span::ZERO).to_duration()).ok();
+            for input in first.into_iter().chain(inputs.try_iter().take(INPUTS_MAX)) {
+                if !self.take(inbox, input) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// False at the end.
+    fn take(&mut self, inbox: &Inbox, input: Input) -> bool {
+        match input {
+            Input::News(news) => self.registrar.take_news(host_now(), news),
+            Input::Files(files) => self.registrar.note_files(files),
+            Input::Reload(files, asker) => _ = asker.send(self.registrar.reload(host_now(), files)),
+            Input::Running(asker) => _ = asker.send(self.registrar.running().clone()),
+            Input::Keys(keys) => {
+                self.keys = keys;
+                self.post_keys(inbox);
+            }
+            Input::Saved(Ok(())) => {
+                self.unsaved = None;
+                self.registrar.handle_saved();
+            }
+            Input::Saved(Err(why)) => {
+                inbox.post(Lane::Lazy, Notice::Trouble(LAYOUT_UNSAVED, why.to_string()));
+                self.unsaved.iter_mut().for_each(|(_, at)| *at = host_now() + SAVE_AGAIN);
+            }
+            Input::End => return false,
+        }
+        true
+    }
+
+    fn install(&mut self, inbox: &Inbox) {
+        let (head, edition) = (self.registrar.running().head().clone(), self.edition());
+        let (before, cluster) = (self.clusters[0].clone(), head.renew(&self.clusters[0]));
+        self.clusters = [cluster.clone(), before.clone()];
+        if let count @ 1.. = cluster.nodes.len() - before.nodes.len() {
+            tracing::info!(event = "nodes_added", count, "the cluster has new nodes");
+        }
+        if std::mem::replace(&mut self.number, edition.number) != edition.number {
+            tracing::info!(event = "layout_agreed", version = edition.number, "the layout has a new version");
+        }
+        let known = self.revoked.len();
+        self.revoked.extend(self.registrar.revoked().cloned());
+        if self.revoked.len() > known {
+            self.post_keys(inbox);
+        }
+        inbox.post(Lane::Prompt, Notice::Layout(Renewal { head, before, cluster, edition }.into()));
+        inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
+    }
+
+    fn post_keys(&self, inbox: &Inbox) {
+        let revoked = &self.keys.revoked | &self.revoked;
+        inbox.post(Lane::Prompt, Notice::Keys(NodeKeys { revoked, ..self.keys.clone() }));
+    }
+
+    /// On yet another thread, since no revocation may wait for the disk.
+    fn save(&mut self, own: &mpsc::SyncSender<Input>) {
+        let now = host_now();
+        self.unsaved = self.unsaved.take().or_else(|| Some((self.registrar.take_unsaved()?, now)));
+        if let Some((stored, at)) = self.unsaved.as_mut().filter(|(_, at)| *at <= now) {
+            let (stored, directory, own) = (stored.clone(), self.data_dir.clone(), own.clone());
+            let save = move || _ = own.send(Input::Saved(write_layout_file(&directory, &stored.encode())));
+            self.saver = spawn("tidegate-layout", Rank::Background, save).ok();
+            *at = if self.saver.is_some() { Instant::NEVER } else { now + SAVE_AGAIN };
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Simulated processes keep and follow the layout as real ones do, once nodes have been given files of their own.
+
+use std::{cell::RefCell, rc::Rc, sync::Arc};
+
+use tidegate_layout::{Errand, Follower, Mail, Origin, Registrar, Stored, Texts, Version};
+use tidegate_link::{MTU_DEFAULT, Network};
+use tidegate_proto::{ClientId, Cluster, Instant, NodeId, Peer};
+
+use crate::{World, process::Core};
+
+#[derive(Default)]
+pub(crate) struct Layouts {
+    /// With the cluster that its node has.
+    pub(crate) registrar: Option<Box<(Registrar, Arc<Cluster>)>>,
+    follower: Follower,
+    errand: Option<Rc<RefCell<dyn Errand>>>,
+}
+
+/// The files of a simulated cluster. Its addresses are made up.
+pub fn files_of(cluster: &Cluster) -> Version {
+    let nodes = (1..=cluster.nodes.len() as u32).map(|node| (node.to_be_bytes(), 7100).into()).collect();
+    let (host_names, digest, rules) = Default::default();
+    let network = Network { nodes, host_names, mtu: MTU_DEFAULT, cluster: digest, rules };
+    Version::draft("simulated", cluster, &network, &Texts::default())
+}
+
+impl World {
+    /// From its next start the node has these files in place of the world's cluster, and agrees on versions with others.
+    pub fn give_files(&mut self, node: NodeId, files: Version) {
+        self.machines[node.0 as usize].files = Some(files);
+    }
+
+    /// `None` unless the node runs, and has [files](Self::give_files).
+    pub fn registrar(&self, node: NodeId) -> Option<&Registrar> {
+        Some(&self.machines[node.0 as usize].process.as_ref()?.layouts.registrar.as_ref()?.0)
+    }
+
+    /// A running client drives this errand, in place of its last.
+    pub fn send_on_errand<E: Errand + 'static>(&mut self, client: ClientId, errand: E) -> Rc<RefCell<E>> {
+        let (index, errand) = (self.index(Peer::Client(client)), Rc::new(RefCell::new(errand)));
+        self.machines[index].process.as_mut().expect("the client runs").layouts.errand = Some(errand.clone());
+        self.wake_by(index, self.now());
+        errand
+    }
+
+    pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<(Registrar, Arc<Cluster>)>> {
+        let (now, machine) = (self.local_now(Peer::Node(node)), &self.machines[node.0 as usize]);
+        let (files, stored) = (machine.files.clone()?, Stored::decode(&machine.disk.synced.layout));
+        let cluster = files.cluster().expect("files are whole");
+        let registrar =
+            Registrar::new(now, node, self.rng.u64(..), stored.unwrap_or_default(), Origin::Files(files));
+        let cluster = registrar.running().head().renew(&cluster);
+        Some(Box::new((registrar, cluster)))
+    }
+
+    /// Call it before a process advances. Returns when it wants to be called again.
+    pub(crate) fn tend_layout(&mut self, index: usize, now: Instant) -> Instant {
+        let process = self.machines[index].process.as_mut().expect("only a running process acts");
+        let Layouts { registrar, follower, errand } = &mut process.layouts;
+        match (&mut process.core, registrar.as_deref_mut()) {
+            (Core::Node(_), None) => Instant::NEVER,
+            (Core::Node(node), Some((registrar, cluster))) => {
+                std::iter::from_fn(|| node.poll_layout_news())
+                    .for_each(|news| registrar.take_news(now, news));
+                registrar.advance(now);
+                if registrar.take_change() {
+                    *cluster = registrar.running().head().renew(cluster);
+                    node.set_layout(cluster.clone(), registrar.edition());
+                    node.remark_on_layout(registrar.remark());
+                }
+                registrar
+                    .take_mail()
+                    .iter()
+                    .for_each(|(to, word)| node.send_layout_word(now, *to, word.encode()));
+                let (unsaved, wake) = (registrar.take_unsaved(), registrar.next_wake());
+                unsaved.into_iter().for_each(|stored| self.save_layout(index, stored));
+                wake
+            }
+            (Core::Client(client, _), _) => {
+                let overhear =
+                    |from, word| errand.iter().for_each(|it| it.borrow_mut().hear(now, from, &word));
+                follower.step(now, client, &mut Vec::new(), overhear);
+                let Some(errand) = errand else { return follower.next_wake() };
+                let mut mail = Mail::new();
+                errand.borrow_mut().advance(now, &mut mail);
+                tidegate_layout::post(now, client, &mail);
+                now + tidegate_proto::Span::millis(2)
+            }
+        }
+    }
+
+    fn save_layout(&mut self, index: usize, stored: Stored) {
+        let (machine, latency) = (&self.machines[index], self.setup.hardware.sync_latency);
+        // The file and its directory are each synced.
+        let done = machine.disk.stalled_until.max(self.now()) + (latency + machine.disk.extra_latency) * 2;
+        let run = machine.run;
+        self.at(done, move |world| {
+            let machine = &mut world.machines[index];
+            if let Some(process) = machine.process.as_mut().filter(|_| machine.run == run) {
+                machine.disk.synced.layout = stored.encode();
+                process.layouts.registrar.iter_mut().for_each(|it| it.0.handle_saved());
+                world.wake_by(index, done);
+            }
+        });
+    }
+}

@@ -1,0 +1,128 @@
+//! How a command reads the newest version of the layout, and has the nodes agree on the next.
+
+use std::{
+    collections::BTreeMap,
+    thread,
+    time::{Duration, Instant},
+};
+
+use miette::{bail, ensure};
+use tidegate_node::{
+    host_now,
+    layout::{Amendment, Extent, Head, Lookup, Progress, Stance, Version, Wanted},
+};
+use tidegate_proto::NodeId;
+
+use super::say;
+use crate::{Client, Error, millis, secs};
+
+/// How long it waits before it says for what, and again.
+const REMINDER: Duration = secs(2);
+const NAMED_MAX: usize = 12;
+
+pub(super) struct Amender<'a> {
+    client: &'a Client,
+    began: Instant,
+    patience: Duration,
+}
+
+pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
+    let (named, rest) = nodes.split_at(nodes.len().min(NAMED_MAX));
+    let named = Vec::from_iter(named.iter().map(|node| &*head.nodes[node.0 as usize].spec.name)).join(", ");
+    if rest.is_empty() { named } else { format!("{named} and {} more", rest.len()) }
+}
+
+impl<'a> Amender<'a> {
+    pub(super) fn new(client: &'a Client, patience: Duration) -> Self {
+        Self { client, began: Instant::now(), patience }
+    }
+
+    fn is_late(&self) -> bool {
+        self.began.elapsed() >= self.patience
+    }
+
+    /// The newest agreed version, and how the nodes that answer stand.
+    pub(super) fn newest(&self) -> miette::Result<(Version, BTreeMap<NodeId, Stance>)> {
+        loop {
+            let (nodes, mut has_said) = (self.client.nodes_in_service(), false);
+            let mut lookup = Lookup::new(nodes.clone(), Wanted::Newest, Extent::Whole, None);
+            self.client.run_errand(&mut lookup, |it| {
+                if it.stances().values().all(|it| it.agreed.is_none())
+                    && self.began.elapsed() > REMINDER
+                    && !std::mem::replace(&mut has_said, true)
+                {
+                    say!("Waiting for the nodes to agree on their first layout.");
+                }
+                it.found().is_some() || self.is_late() && self.began.elapsed() > REMINDER
+            });
+            match lookup.found() {
+                // Nodes that were not asked may have a newer one.
+                Some((version, _))
+                    if version.head().in_service().any(|it| !nodes.contains(&it)) && !self.is_late() => {}
+                Some((version, _)) => return Ok((version.clone(), lookup.stances().clone())),
+                None if lookup.stances().is_empty() => {
+                    return Err(Error::unreachable(self.client.refusal()).into());
+                }
+                None => bail!(
+                    help = "they do once most of them have started with the same files; `status` says which have not",
+                    "the nodes have not agreed on a layout yet"
+                ),
+            }
+        }
+    }
+
+    /// Waits until the version is agreed, and on the disks of all nodes that are `awaited`. Gives those that still lack
+    /// it, or `None` if another proposal came in between.
+    pub(super) fn amend(
+        &self,
+        parent: &Version,
+        version: &Version,
+        is_awaited: impl Fn(&NodeId) -> bool,
+    ) -> miette::Result<Option<Vec<NodeId>>> {
+        let mut amendment = Amendment::new(host_now(), fastrand::u64(..), parent.clone(), version.clone());
+        let (number, mut said, mut said_at) = (version.id().number, None, Instant::now());
+        self.client.run_errand(&mut amendment, |it| {
+            let progress = it.progress();
+            let (nodes, what) = match &progress {
+                Progress::Asking(nodes) | Progress::Offering(nodes) => {
+                    (nodes, "Too few nodes have voted.".into())
+                }
+                Progress::Agreed(nodes) if nodes.iter().any(&is_awaited) => {
+                    (nodes, format!("Version {number} is agreed."))
+                }
+                Progress::Agreed(_) | Progress::Overtaken => return true,
+            };
+            if said_at.elapsed() > REMINDER && said.as_ref() != Some(&progress) {
+                say!("{what} Waiting for {}.", names(parent.head(), nodes));
+                (said, said_at) = (Some(progress), Instant::now());
+            }
+            self.is_late()
+        });
+        match amendment.progress() {
+            Progress::Agreed(lacking) => Ok(Some(lacking)),
+            Progress::Overtaken => {
+                ensure!(
+                    !self.is_late(),
+                    help = "run the command again",
+                    "other changes kept coming in between"
+                );
+                thread::sleep(millis(fastrand::u64(50..500)));
+                Ok(None)
+            }
+            Progress::Asking(silent) => Err(too_few(parent.head(), &silent)),
+            Progress::Offering(silent) => bail!(
+                help = "run the command again to see which",
+                "too few nodes have voted, and the change may or may not be agreed once more answer. It waits for {}",
+                names(parent.head(), &silent)
+            ),
+        }
+    }
+}
+
+pub(super) fn too_few(head: &Head, silent: &[NodeId]) -> miette::Report {
+    miette::miette!(
+        help = "a change needs over half of the nodes, and one more while any that has restarted has not heard enough others",
+        "nothing was changed, since too few nodes answer. No vote came from {}",
+        names(head, silent)
+    )
+}

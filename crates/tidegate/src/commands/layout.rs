@@ -1,0 +1,56 @@
+//! `layout`: prints the files that are in force.
+
+use std::path::PathBuf;
+
+use futures_lite::future::block_on;
+use miette::miette;
+use tidegate_node::read_stored_layout;
+
+use super::{Access, amending::Amender, remark, say};
+use crate::{Client, Error, secs};
+
+#[derive(Debug, clap::Args)]
+pub struct Print {
+    #[command(flatten)]
+    access: Access,
+    /// Print the rules file instead
+    #[arg(long)]
+    rules: bool,
+    /// Print the rules file that is replacing it
+    #[arg(long, conflicts_with = "rules")]
+    next_rules: bool,
+    /// Ask no node, and read this node's data directory
+    #[arg(long, value_name = "DIR")]
+    data: Option<PathBuf>,
+}
+
+impl Print {
+    pub(super) fn run(self) -> miette::Result<()> {
+        let version = match &self.data {
+            Some(data) => {
+                let stored = read_stored_layout(data).map_err(Error::from)?;
+                stored
+                    .agreed
+                    .ok_or_else(|| miette!("{} has no layout that nodes have agreed on", data.display()))?
+            }
+            None => {
+                let (layout, key) = self.access.load()?;
+                let client = Client::start(&block_on(layout.fetch_running(&key))?, key)?;
+                Amender::new(&client, secs(10)).newest()?.0
+            }
+        };
+        let texts = version.texts().ok_or_else(Error::unreadable_layout)?;
+        let text = match (self.rules, self.next_rules) {
+            (true, _) => texts.rules.first().filter(|text| !text.is_empty()).ok_or("there is no rules file"),
+            (_, true) => texts.rules.get(1).ok_or("no rules are being replaced"),
+            _ => texts.cluster.as_ref().ok_or("this layout was made in code, and has no file"),
+        };
+        let text = text.map_err(|why| miette!("{why}"))?;
+        remark(format_args!("This is version {} of the layout.", version.id().number));
+        if !version.head().revoked.is_empty() {
+            remark(format_args!("It revokes the keys {:?}.", Vec::from_iter(&version.head().revoked)));
+        }
+        say!("{}", text.strip_suffix('\n').unwrap_or(text));
+        Ok(())
+    }
+}

@@ -1,0 +1,134 @@
+//! `apply`: makes the cluster file the next version of the layout.
+
+use std::collections::BTreeMap;
+
+use futures_lite::future::block_on;
+use miette::{bail, ensure};
+use tidegate_node::layout::{Change, Stance, Version, can_agree, in_brief};
+use tidegate_proto::NodeId;
+
+use super::operator::OperatorOptions;
+use crate::commands::{
+    amending::{Amender, names, too_few},
+    say,
+};
+
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "It adds and retires nodes, and changes addresses, replace_after, takeover_delay and \
+                        shard_memory_mib. It refuses a file with any other change, and says how that one is made."
+)]
+pub struct Apply {
+    #[command(flatten)]
+    options: OperatorOptions,
+    /// Only say what would change, or why it cannot
+    #[arg(long)]
+    dry_run: bool,
+}
+
+type Stances = BTreeMap<NodeId, Stance>;
+
+impl Apply {
+    pub(in crate::commands) fn run(self) -> miette::Result<()> {
+        let file = self.options.access.cluster.load()?;
+        let (files, key) = (file.layout.draft(&file.texts()?), self.options.access.key_for(&file)?);
+        ensure!(
+            key.grant().operator,
+            help = "use `--key` with a key that was issued with `--operator`",
+            "this is not an operator's key"
+        );
+        let mut operator = self.options.connect_to(&block_on(file.layout.fetch_running(&key))?, key)?;
+        let (client, patience) = (operator.client.clone(), operator.patience);
+        let (mut parent, stances) = Amender::new(&client, patience).newest()?;
+        let (changes, number) = (parent.changes_to(&files), parent.id().number);
+        if changes.is_empty() {
+            say!("Nothing to change: version {number} of the layout says the same.");
+            return Ok(());
+        }
+        say!("Compared with version {number} of the layout, these files would:");
+        changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
+        check(&parent, &files, &changes, &stances)?;
+        let leaving = Vec::from_iter(changes.iter().filter_map(|it| it.retires));
+        let drains = operator.plan_drains(&leaving)?;
+        operator.require_leaders(&drains)?;
+        if !leaving.is_empty() {
+            say!("Every replica is first moved off {}.", names(parent.head(), &leaving));
+        }
+        if !can_agree(files.head(), &stances) {
+            say!("After this, no further change can be agreed until more of the nodes run.");
+        }
+        if self.dry_run {
+            say!("No machine would stop. Nothing was changed.");
+            return Ok(());
+        }
+        operator.drain(&drains, &leaving)?;
+
+        let (amender, planned) = (Amender::new(&client, patience), parent.head().content());
+        let (version, lacking) = loop {
+            let version = files.applied_to(&parent);
+            if let Some(lacking) = amender.amend(&parent, &version, |node| stances.contains_key(node))? {
+                break (version, lacking);
+            }
+            let (newest, stances) = amender.newest()?;
+            if newest.head().content() == files.head().content() {
+                let lacks = |node: &_| stances.get(node).is_none_or(|it| it.agreed < Some(newest.id()));
+                let lacking = newest.head().in_service().filter(lacks).collect();
+                break (newest, lacking);
+            }
+            ensure!(
+                newest.head().content() == planned,
+                help = "see it with `layout`, and make your change in that file",
+                "this change was not made, since another was agreed meanwhile"
+            );
+            parent = newest;
+        };
+        say!("Version {} of the layout is in force.", version.id().number);
+        if !lacking.is_empty() {
+            say!(
+                "No word from {}. A node takes it as soon as it hears another.",
+                names(version.head(), &lacking)
+            );
+        }
+        Ok(())
+    }
+}
+
+fn check(parent: &Version, files: &Version, changes: &[Change], stances: &Stances) -> miette::Result<()> {
+    let (old, new) = (parent.head(), files.head());
+    ensure!(
+        old.nodes.len() <= new.nodes.len()
+            && old.nodes.iter().zip(&new.nodes).all(|(a, b)| a.spec.name == b.spec.name),
+        help = "start from the file that `layout` prints. New nodes go at its end, and one that is gone stays, with `retired = true`",
+        "nothing was changed, since the file does not begin with the cluster's nodes"
+    );
+    let fixed = Vec::from_iter(changes.iter().filter(|it| !it.is_live()));
+    if !fixed.is_empty() {
+        let help = match fixed.len() {
+            1 if old.rules != new.rules => "replace rules with `next_rules` and two rolling restarts",
+            1 if old.mtu != new.mtu => "copy the file to every node, and restart one at a time",
+            _ => "run `check`, copy the files to every node and client, stop them all, and start them again",
+        };
+        bail!(
+            help = format!("{help}. The nodes then agree on the next version by themselves"),
+            "nothing was changed, since a running cluster cannot {}",
+            in_brief(&fixed)
+        );
+    }
+    for node in changes.iter().filter_map(|it| it.moves).filter(|node| stances.contains_key(node)) {
+        let [was, is] = [old, new].map(|head| &head.nodes[node.0 as usize]);
+        ensure!(
+            was.address == is.address,
+            help = "stop it, apply the file, and start it at its new address",
+            "nothing was changed, since {} is running at {}",
+            was.spec.name,
+            was.place()
+        );
+    }
+    if !can_agree(old, stances) {
+        return Err(too_few(
+            old,
+            &Vec::from_iter(old.in_service().filter(|node| !stances.contains_key(node))),
+        ));
+    }
+    Ok(())
+}
