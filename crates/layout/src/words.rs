@@ -100,6 +100,11 @@ pub struct Stance {
 }
 
 impl Stance {
+    /// Whether its disk, had it been old or empty, would by now be as good as any.
+    pub fn has_recovered(&self) -> bool {
+        self.is_sure && self.vote.is_some()
+    }
+
     pub fn runs_agreed(&self) -> bool {
         self.agreed.is_some_and(|agreed| agreed.digest == self.running)
     }

@@ -1,5 +1,7 @@
 //! The standard commands, run as processes.
 
+#[path = "commands/applying.rs"]
+mod applying;
 #[path = "commands/calling.rs"]
 mod calling;
 #[path = "commands/deploying.rs"]
@@ -42,6 +44,7 @@ use std::{
     time::Instant,
 };
 
+use applying::*;
 use calling::*;
 use deploying::*;
 use guarding::*;
@@ -120,6 +123,12 @@ fn main() -> ExitCode {
         a_gateway_that_missed_the_replacement_of_its_zone_asks_another,
         a_stop_from_the_command_line_does_not_wait_for_a_dead_node,
         go_on_without_takes_each_node_whose_history_status_doubts,
+        a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_stays_attached,
+        a_stopped_node_gets_a_new_address_and_running_processes_follow,
+        a_file_that_cannot_be_applied_says_why_and_changes_nothing,
+        an_edit_and_a_restart_make_the_next_version,
+        a_revocation_says_which_nodes_lack_it_and_outlasts_an_empty_disk,
+        commands_that_are_killed_or_race_leave_one_layout,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,
@@ -461,12 +470,11 @@ fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     let mut added = site.node(3);
     added.says("is ready");
     eventually(|| old_client.nodes_connected() == 4 && gateway.nodes_connected() == 4);
-    // It holds no shard yet, and an old file vouches for nothing that it may come to count.
+    // It holds no shard yet, and an old file must not hide what it may come to count.
     eventually(|| {
         let status = site.command("status --json --cluster old.toml").output().unwrap().stdout;
         let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
-        let is_whole = status["healthy"] == true || status["zones"][0]["is_complete"] == true;
-        status["troubles"].to_string().contains("node_unlisted") && !is_whole
+        status["nodes"][3]["state"] == "ready" && status["file_differences"][0] == "leave out node node-3"
     });
     let seed = format!("tidegate://127.0.0.1:{}", site.port);
     eventually(|| site.run(&format!("undrain node-3 -c {seed}")).is_ok());
@@ -474,7 +482,7 @@ fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     let connect = || Client::open(site.path("old.toml"), site.path("keys/operator.key")).unwrap();
     eventually(|| connect().nodes_connected() == 4);
     let status = site.command("status --cluster old.toml").output().unwrap().stdout;
-    assert!(String::from_utf8(status).unwrap().contains("use the newest file"));
+    assert!(String::from_utf8(status).unwrap().contains("This cluster file is not in force"));
     // An answer comes from the leader alone.
     assert_eq!(note(&old_client, 1), [1]);
     nodes[1].signal(Signal::KILL);

@@ -21,6 +21,7 @@ mod hangs;
 mod histories;
 mod history;
 mod lab;
+mod layouts;
 mod links;
 mod lossy;
 mod lost_files;

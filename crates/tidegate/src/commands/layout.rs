@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use futures_lite::future::block_on;
-use miette::miette;
+use miette::{ensure, miette};
 use tidegate_node::read_stored_layout;
 
 use super::{Access, amending::Amender, remark, say};
@@ -35,6 +35,11 @@ impl Print {
             }
             None => {
                 let (layout, key) = self.access.load()?;
+                ensure!(
+                    key.grant().may_read(),
+                    help = "issue one with `--read`",
+                    "this key may not read the files"
+                );
                 let client = Client::start(&block_on(layout.fetch_running(&key))?, key)?;
                 Amender::new(&client, secs(10)).newest()?.0
             }

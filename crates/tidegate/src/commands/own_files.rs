@@ -35,7 +35,7 @@ pub(super) fn watch(
             seen = stamps;
             let texts = ClusterFile::load(path).and_then(|new| {
                 file = new;
-                file.texts()
+                file.parsed_texts()
             });
             node.note_files(texts.as_ref().ok().map(|texts| file.layout.draft(texts)));
             if is_asked {

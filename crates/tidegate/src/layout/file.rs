@@ -104,6 +104,17 @@ impl ClusterFile {
         [self.rules.as_ref()].into_iter().chain(self.next_rules.as_ref().map(Some))
     }
 
+    /// For a caller that will not compile the rules, and must still tell a broken file from an edited one.
+    #[cfg(feature = "cli")]
+    pub(crate) fn parsed_texts(&self) -> Result<Texts, FileError> {
+        let texts = self.texts()?;
+        for (path, text) in self.rules_files().zip(&texts.rules) {
+            let source = Source { name: &path.map(|it| it.to_string_lossy()).unwrap_or_default(), text };
+            toml::from_str::<toml::Table>(text).map_err(|why| syntax_error(source, &why))?;
+        }
+        Ok(texts)
+    }
+
     /// Reads the rules files too. With none, the rules are empty.
     pub(crate) fn texts(&self) -> Result<Texts, FileError> {
         let read = |path: &PathBuf| {

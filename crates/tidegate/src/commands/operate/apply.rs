@@ -31,7 +31,7 @@ type Stances = BTreeMap<NodeId, Stance>;
 impl Apply {
     pub(in crate::commands) fn run(self) -> miette::Result<()> {
         let file = self.options.access.cluster.load()?;
-        let (files, key) = (file.layout.draft(&file.texts()?), self.options.access.key_for(&file)?);
+        let (files, key) = (file.layout.draft(&file.parsed_texts()?), self.options.access.key_for(&file)?);
         ensure!(
             key.grant().operator,
             help = "use `--key` with a key that was issued with `--operator`",

@@ -1,0 +1,332 @@
+//! Nodes agree on one chain of layouts, whatever happens to them, to their disks or to the command that proposes.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
+
+use tidegate_layout::{Amendment, Errand, Extent, Lookup, Mail, Progress, Version, VersionId, Wanted, Word};
+use tidegate_proto::*;
+use tidegate_sim::{Conditions, DiskImage, Rng, Setup, World, files_of};
+
+use crate::{lab::*, puppet::Puppets};
+
+fn restart_with(world: &mut World, nodes: impl IntoIterator<Item = u32>, files: &Cluster) {
+    let files = files_of(files);
+    for number in nodes {
+        world.kill(node(number));
+        world.give_files(NodeId(number), files.clone());
+        world.restart(NodeId(number));
+    }
+}
+
+/// With no shards, nodes hear of each other only what their registrars say.
+fn bare_world(seed: u64, nodes: u32, network: impl FnOnce(&mut Conditions)) -> World {
+    let files = Cluster { nodes: cluster(nodes).nodes, ..Cluster::default() };
+    let mut setup = Setup::new(seed, Arc::new(files.clone()), Arc::new(Puppets::default()));
+    network(&mut setup.network);
+    let mut world = World::new(setup);
+    restart_with(&mut world, 0..nodes, &files);
+    await_version(&mut world, 0..nodes, 1);
+    world
+}
+
+fn agreed(world: &World, number: u32) -> Option<VersionId> {
+    world.registrar(NodeId(number))?.stance().agreed
+}
+
+fn running(world: &World, number: u32) -> Version {
+    world.registrar(NodeId(number)).unwrap().running().clone()
+}
+
+#[track_caller]
+fn await_that(world: &mut World, mut holds: impl FnMut(&mut World) -> bool) -> Span {
+    let began = world.now();
+    while !holds(world) {
+        assert!(world.now() - began < Span::secs(60), "it never came to hold");
+        world.run_for(ms(5));
+    }
+    world.now() - began
+}
+
+#[track_caller]
+fn await_version(world: &mut World, nodes: impl Iterator<Item = u32> + Clone, number: u32) -> Span {
+    await_that(world, |world| nodes.clone().all(|it| agreed(world, it).is_some_and(|id| id.number == number)))
+}
+
+fn propose(world: &mut World, parent: &Version, version: Version) -> (ClientId, Rc<RefCell<Amendment>>) {
+    propose_as(world, Grant::everything(), parent, version)
+}
+
+fn propose_as(
+    world: &mut World,
+    grant: Grant,
+    parent: &Version,
+    version: Version,
+) -> (ClientId, Rc<RefCell<Amendment>>) {
+    let client = world.add_client(grant);
+    let amendment = Amendment::new(world.local_now(Peer::Client(client)), client.0, parent.clone(), version);
+    (client, world.send_on_errand(client, amendment))
+}
+
+/// Commands race to revoke keys, and die at any point. One disk at a time is emptied or put back.
+fn storm(seed: u64) -> usize {
+    let mut rng = Rng::with_seed(seed);
+    let nodes = [3, 3, 4, 5][rng.usize(..4)];
+    let (loss, jitter) = ([0.0, 0.05, 0.2][rng.usize(..3)], ms([0, 5, 40][rng.usize(..3)]));
+    let world = &mut bare_world(seed, nodes, |network| (network.loss, network.jitter) = (loss, jitter));
+    let (mut chain, mut commands, mut confirmed) = (BTreeMap::new(), Vec::new(), Vec::new());
+    let mut copies = Vec::from_iter((0..nodes).map(|it| world.copy_disk(NodeId(it))));
+    let (mut cuts, mut forgetful) = (Vec::new(), None);
+    for step in 0..400 {
+        let (victim, other) = (rng.u32(..nodes), rng.u32(..nodes));
+        forgetful.take_if(|it| world.registrar(*it).is_some_and(|it| it.stance().has_recovered()));
+        match rng.u32(..12) {
+            0 | 1 if world.registrar(NodeId(victim)).is_some_and(|it| it.stance().runs_agreed()) => {
+                let (parent, name) = (running(world, victim), format!("key-{step}"));
+                let version = parent.revoking(&name);
+                let (client, amendment) = propose(world, &parent, version.clone());
+                commands.push((client, amendment, version.id(), name));
+                if rng.bool() {
+                    let ends = [Peer::Client(client), node(other)];
+                    world.impair_each(move |from, to| cut_if(ends.contains(&from) && ends.contains(&to)));
+                }
+            }
+            2 if !commands.is_empty() => {
+                world.kill(Peer::Client(commands.swap_remove(rng.usize(..commands.len())).0))
+            }
+            3 => world.cut_power(NodeId(victim)),
+            4 | 5 => {
+                let node = *forgetful.get_or_insert(NodeId(victim));
+                world.cut_power(node);
+                let old = copies[node.0 as usize].clone();
+                world.replace_disk(node, if rng.u32(..4) == 0 { DiskImage::default() } else { old });
+                world.restart(node);
+            }
+            6 => copies[victim as usize] = world.copy_disk(NodeId(victim)),
+            7 => world.pause(node(victim)),
+            8 => {
+                let ends = [node(victim), node(other)];
+                cuts.push(
+                    world.impair_each(move |from, to| cut_if(ends.contains(&from) && ends.contains(&to))),
+                );
+            }
+            _ => {
+                cuts.pop().into_iter().for_each(|cut| world.heal(cut));
+                world.nodes().for_each(|it| _ = (world.resume(Peer::Node(it)), world.restart(it)));
+            }
+        }
+        if commands.len() > 3 {
+            world.kill(Peer::Client(commands.remove(0).0));
+        }
+        for _ in 0..[1, 3, 10, 100][rng.usize(..4)] {
+            world.run_for(ms(2));
+            let done = commands.extract_if(.., |it| matches!(it.1.borrow().progress(), Progress::Agreed(_)));
+            let done = Vec::from_iter(done);
+            for id in (0..nodes).filter_map(|it| agreed(world, it)).chain(done.iter().map(|it| it.2)) {
+                assert_eq!(
+                    *chain.entry(id.number).or_insert(id),
+                    id,
+                    "seed {seed}: two versions have one number"
+                );
+            }
+            for (client, .., name) in done {
+                world.kill(Peer::Client(client));
+                confirmed.push(name);
+            }
+        }
+    }
+    commands.into_iter().for_each(|it| world.kill(Peer::Client(it.0)));
+    cuts.into_iter().for_each(|cut| world.heal(cut));
+    world.nodes().for_each(|it| _ = (world.resume(Peer::Node(it)), world.restart(it)));
+    await_that(world, |world| {
+        let has_all = |it| confirmed.iter().all(|name| running(world, it).head().revoked.contains(name));
+        (0..nodes).all(|it| agreed(world, it) == agreed(world, 0) && has_all(it))
+    });
+    confirmed.len()
+}
+
+fn cut_if(is_cut: bool) -> Conditions {
+    Conditions { loss: f64::from(u8::from(is_cut)), ..Conditions::PERFECT }
+}
+
+#[test]
+fn no_two_versions_have_one_number_and_no_confirmed_revocation_is_lost() {
+    let seeds = std::env::var("LAYOUT_SEEDS").map_or(40, |count| count.parse().unwrap());
+    let confirmed: usize = (0..seeds).inspect(|seed| eprintln!("seed {seed}")).map(storm).sum();
+    eprintln!("{confirmed} revocations were confirmed");
+    assert!(confirmed as u64 > seeds);
+}
+
+#[test]
+fn a_change_whose_command_dies_is_soon_in_force_everywhere_or_never() {
+    let mut outcomes = [0, 0];
+    for lives in 0..30 {
+        let world = &mut bare_world(lives, 5, |_| {});
+        let parent = running(world, 0);
+        let (client, _) = propose(world, &parent, parent.revoking("first"));
+        world.run_for(Span::micros(500) * lives as i64);
+        world.kill(Peer::Client(client));
+        world.run_for(Span::secs(5));
+        let settled = running(world, 0);
+        assert!((0..5).all(|it| agreed(world, it) == Some(settled.id())));
+        outcomes[settled.head().revoked.len()] += 1;
+        let (_, next) = propose(world, &settled, settled.revoking("second"));
+        await_that(world, |_| next.borrow().progress() == Progress::Agreed(Vec::new()));
+    }
+    assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
+}
+
+#[test]
+fn a_node_with_an_old_or_empty_disk_makes_no_majority_with_one_that_missed_a_version() {
+    for is_empty in [false, true] {
+        let world = &mut bare_world(1, 3, |_| {});
+        world.run_for(Span::secs(1));
+        let (first, old) = (running(world, 0), world.copy_disk(NodeId(1)));
+        world.kill(node(2));
+        let (client, _) = propose(world, &first, first.revoking("kept"));
+        await_version(world, 0..2, 2);
+        [Peer::Client(client), node(1)].into_iter().for_each(|it| world.kill(it));
+        let cut = world.partition([node(0)]);
+        world.replace_disk(NodeId(1), if is_empty { DiskImage::default() } else { old });
+        (1..3).for_each(|it| world.restart(NodeId(it)));
+        let (_, rival) = propose(world, &first, first.revoking("rival"));
+        world.run_for(Span::secs(10));
+        assert_eq!(rival.borrow().progress(), Progress::Asking(vec![NodeId(0)]));
+        world.heal(cut);
+        await_version(world, 0..3, 2);
+        assert!((0..3).all(|it| running(world, it).head().revoked.iter().eq(["kept"])));
+    }
+}
+
+#[test]
+fn an_edit_of_the_nodes_own_files_is_a_version_once_most_have_it_and_old_files_undo_nothing() {
+    let world = &mut bare_world(1, 5, |_| {});
+    let (old, mut new) = (world.cluster().clone(), world.cluster().clone());
+    new.settings.replace_after = Span::secs(7);
+    restart_with(world, 0..2, &new);
+    world.run_for(Span::secs(10));
+    assert_eq!([0, 4].map(|it| running(world, it).head().settings == new.settings), [true, false]);
+    assert!(world.observation(NodeId(0)).unwrap().layout_remark.unwrap().contains("which most nodes lack"));
+    restart_with(world, [2], &new);
+    await_version(world, 0..5, 2);
+    world.kill(node(4));
+    world.replace_disk(NodeId(4), DiskImage::default());
+    for _ in 0..2 {
+        restart_with(world, 3..5, &old);
+        world.run_for(Span::secs(10));
+        assert!((0..5).all(|it| running(world, it).id() == agreed(world, 0).unwrap()));
+        let remark = world.observation(NodeId(4)).unwrap().layout_remark.unwrap();
+        assert!(remark.contains("would change replace_after from 7s to 30s"), "{remark}");
+    }
+}
+
+#[test]
+fn the_nodes_that_are_left_retire_a_lost_majority_by_their_own_files() {
+    let world = &mut bare_world(1, 7, |_| {});
+    (0..4).for_each(|it| world.kill(node(it)));
+    let files = Cluster { retired: (0..4).map(NodeId).collect(), ..world.cluster().clone() };
+    restart_with(world, 4..6, &files);
+    world.run_for(Span::secs(10));
+    assert_eq!(agreed(world, 4).unwrap().number, 1);
+    restart_with(world, [6], &files);
+    await_version(world, 4..7, 2);
+    let parent = running(world, 4);
+    propose(world, &parent, parent.revoking("next"));
+    await_version(world, 4..7, 3);
+}
+
+#[test]
+fn only_an_operator_changes_the_layout_and_only_in_what_needs_no_restart() {
+    let world = &mut bare_world(1, 3, |_| {});
+    let (parent, plain) = (running(world, 0), Grant { operator: false, ..Grant::everything() });
+    propose_as(world, plain.clone(), &parent, parent.revoking("anyone"));
+    propose(world, &parent, files_of(&cluster(3)).applied_to(&parent));
+    let lookups = [Extent::Actors, Extent::Whole].map(|extent| {
+        let client = world.add_client(plain.clone());
+        world.send_on_errand(client, Lookup::new(vec![NodeId(0)], Wanted::Running, extent, None))
+    });
+    world.run_for(Span::secs(10));
+    assert!((0..3).all(|it| agreed(world, it) == Some(parent.id())));
+    assert_eq!(lookups.map(|it| it.borrow().found().is_some()), [true, false]);
+}
+
+#[test]
+fn stops_are_on_time_while_a_node_is_added_and_while_no_change_can_be_agreed() {
+    let with_spare = |setup: &mut Setup| {
+        let cluster = Arc::make_mut(&mut setup.cluster);
+        cluster.nodes.push(NodeSpec { name: "spare".into(), ..cluster.nodes[0].clone() });
+    };
+    Lab::new(1, with_spare).run(|lab| {
+        let (before, after) = (cluster(NODES), lab.cluster().clone());
+        lab.kill(node(NODES));
+        restart_with(lab, 0..NODES, &before);
+        await_version(lab, 0..NODES, 1);
+        *lab.cluster_mut() = before;
+        let gateway = lab.attach_gateway();
+        *lab.cluster_mut() = after.clone();
+        lab.run_for(Span::secs(3));
+
+        let (cut, parent) = (lab.partition((3..NODES).map(node)), running(lab, 0));
+        let (_, amendment) = propose(lab, &parent, files_of(&after).applied_to(&parent));
+        lab.keep_stopping(0, Span::secs(1));
+        assert!(matches!(amendment.borrow().progress(), Progress::Asking(_)));
+        lab.heal(cut);
+        lab.keep_stopping(0, Span::secs(3));
+        assert_eq!(amendment.borrow().progress(), Progress::Agreed(Vec::new()));
+        assert_eq!(lab.with_client(gateway, |client, _| client.cluster().nodes.clone()), after.nodes);
+
+        restart_with(lab, [NODES], &after);
+        lab.order_all(Order::Replace { old: NodeId(0), new: NodeId(NODES) });
+        await_that(lab, |world| world.leaders(ShardId(0)) == [NodeId(NODES)]);
+        lab.run_for(Span::secs(2));
+        lab.keep_stopping(0, ms(100));
+    });
+}
+
+#[test]
+fn a_layout_that_does_not_change_costs_no_packet() {
+    let world = &mut bare_world(1, 12, |_| {});
+    world.run_for(Span::secs(10));
+    let before = world.totals().bytes;
+    world.run_for(Span::secs(60));
+    assert_eq!(world.totals().bytes, before);
+}
+
+#[test]
+fn a_change_reaches_hundreds_of_nodes_in_seconds() {
+    let nodes = std::env::var("LAYOUT_NODES").map_or(200, |count| count.parse().unwrap());
+    let world = &mut bare_world(1, nodes, |_| {});
+    eprintln!("the first version took {:?} and {} bytes", world.now(), world.totals().bytes);
+    let (parent, bytes) = (running(world, 0), world.totals().bytes);
+    let (_, amendment) = propose(world, &parent, parent.revoking("key"));
+    let took = await_that(world, |_| amendment.borrow().progress() == Progress::Agreed(Vec::new()));
+    eprintln!("the second took {took:?} and {} bytes", world.totals().bytes - bytes);
+    assert!(took < Span::secs(5));
+}
+
+#[test]
+fn clients_that_ask_for_the_layout_together_are_all_answered_at_once_and_served_in_turn() {
+    struct AskOnce(Option<Word>, Vec<Word>);
+    impl Errand for AskOnce {
+        fn hear(&mut self, _: Instant, _: NodeId, word: &Word) {
+            self.1.push(word.clone());
+        }
+
+        fn advance(&mut self, _: Instant, mail: &mut Mail) {
+            mail.extend(self.0.take().map(|word| (node(0), word)));
+        }
+    }
+    let world = &mut bare_world(1, 3, |_| {});
+    let (parent, large) = (running(world, 0), running(world, 0).revoking(&"k".repeat(20_000)));
+    propose(world, &parent, large.clone());
+    let clients = Vec::from_iter((0..60).map(|_| world.add_client(Grant::everything())));
+    world.run_for(Span::secs(3));
+    let fetch = Word::Fetch { part: large.id().digest, offset: 0, most: usize::MAX };
+    let askers = Vec::from_iter(
+        clients.iter().map(|&it| world.send_on_errand(it, AskOnce(Some(fetch.clone()), Vec::new()))),
+    );
+    let served =
+        || askers.iter().filter(|it| matches!(it.borrow().1.last(), Some(Word::Piece { .. }))).count();
+    world.run_for(ms(50));
+    assert!(askers.iter().all(|it| !it.borrow().1.is_empty()) && served() < 30);
+    world.run_for(ms(500));
+    assert_eq!(served(), 60);
+}

@@ -1,0 +1,213 @@
+//! `apply`, `layout`, `key revoke`, and nodes that have only seeds.
+
+use std::{fs, thread};
+
+use rustix::process::Signal;
+use tidegate::{Client, NodeId, prelude::*};
+
+use super::{Running, Site, eventually, note, terminal};
+
+fn read(site: &Site, name: &str) -> String {
+    fs::read_to_string(site.path(name)).unwrap()
+}
+
+/// Edits the file that is in force, as `new.toml`. The nodes' own file stays as it is.
+fn draft(site: &Site, change: impl FnOnce(String) -> String) {
+    fs::write(site.path("new.toml"), change(site.run("layout").unwrap())).unwrap();
+}
+
+fn apply(site: &Site, change: impl FnOnce(String) -> String) -> Result<String, String> {
+    draft(site, change);
+    site.run("apply -c new.toml")
+}
+
+fn with_fourth_node(site: &Site) -> impl Fn(String) -> String {
+    let port = site.port + 9;
+    move |file| format!("{file}\n[[node]]\nname = \"node-3\"\naddress = \"127.0.0.1:{port}\"\n")
+}
+
+fn retiring(number: usize) -> impl Fn(String) -> String {
+    let name = format!("name = \"node-{number}\"\n");
+    move |file| file.replace(&name, &format!("{name}retired = true\n"))
+}
+
+fn from_seed(site: &Site, number: usize, seed: u16) -> Running {
+    site.spawn(&format!("node node-{number} --log error -c tidegate://127.0.0.1:{}", site.port + 3 * seed))
+}
+
+fn status(site: &Site) -> String {
+    String::from_utf8(site.command("status").output().unwrap().stdout).unwrap()
+}
+
+#[track_caller]
+fn await_version(site: &Site, number: u32) {
+    eventually(|| {
+        site.run("status")
+            .is_ok_and(|it| it.contains(&format!("at version {number}.")) && !it.contains("has only"))
+    });
+}
+
+pub(crate) fn a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_stays_attached(site: &Site) {
+    let mut nodes = site.nodes();
+    let client = site.client("operator").unwrap();
+    site.run("key issue gateway --endpoint hoist/0").unwrap();
+    let mut gateway = site.spawn("watch --as hoist/0 --key keys/gateway.key --count 1");
+    gateway.says("go_safe");
+    note(&client, 1);
+    assert_eq!(site.run("layout").unwrap().trim_end(), read(site, "cluster.toml").trim_end());
+    assert_eq!(site.run("layout --rules").unwrap().trim_end(), read(site, "rules.toml").trim_end());
+
+    draft(site, with_fourth_node(site));
+    assert!(site.run("apply -c new.toml --dry-run").unwrap().contains("add node node-3 at 127.0.0.1"));
+    await_version(site, 1);
+    assert!(site.run("apply -c new.toml").unwrap().contains("Version 2 of the layout is in force"));
+    assert!(site.run("apply -c new.toml").unwrap().contains("Nothing to change"));
+    let mut added = from_seed(site, 3, 1);
+    added.says("is ready");
+    apply(site, retiring(0)).unwrap();
+    nodes[0].ends_well_on(Signal::TERM);
+    await_version(site, 3);
+    eventually(|| {
+        status(site)
+            .contains("node-1, node-2 has files that are not in force, and would leave out node node-3")
+    });
+    assert_eq!(note(&client, 2), [1, 2]);
+    assert!(client.layout().cluster().retired.contains(&NodeId(0)) && client.layout().node("node-3").is_ok());
+    site.run("send crane/0 stop --priority safety --within 20s").unwrap();
+    gateway.says("\"command\"");
+
+    // After a blackout two have an old file, and the third has only a seed that is gone.
+    drop((nodes, added));
+    let _nodes = [site.node(1), site.node(2), from_seed(site, 3, 0)];
+    await_version(site, 3);
+    assert_eq!(note(&site.client("operator").unwrap(), 3), [1, 2, 3]);
+}
+
+pub(crate) fn a_stopped_node_gets_a_new_address_and_running_processes_follow(site: &Site) {
+    let mut nodes = site.nodes();
+    let client = site.client("operator").unwrap();
+    note(&client, 1);
+    let moved = |file: String| {
+        file.replace(&format!("127.0.0.1:{}", site.port), &format!("localhost:{}", site.port + 9))
+    };
+    assert!(apply(site, moved).unwrap_err().contains("node-0 is running"));
+    nodes[0].ends_well_on(Signal::TERM);
+    apply(site, |file| moved(file) + "\n[settings]\nreplace_after = '5m'\n").unwrap();
+    nodes[0] = site.spawn("node node-0 --log error -c new.toml");
+    await_version(site, 2);
+    nodes[1].signal(Signal::KILL);
+    site.run("move crane/0 --to node-0").unwrap();
+    assert_eq!(note(&client, 2), [1, 2]);
+    assert_eq!(client.layout().addresses()[0].port(), site.port + 9);
+    assert_eq!(client.layout().cluster().settings.replace_after.to_duration(), secs(300));
+}
+
+pub(crate) fn a_file_that_cannot_be_applied_says_why_and_changes_nothing(site: &Site) {
+    let nodes = site.nodes();
+    let file = with_fourth_node(site)(read(site, "cluster.toml"));
+    fs::write(site.path("other.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
+    let refuses = |edited: String, why| {
+        fs::write(site.path("new.toml"), edited).unwrap();
+        site.fails("apply -c new.toml --dry-run", why);
+        site.fails("apply -c new.toml", why);
+    };
+    refuses(format!("{file}[[actors]]\ntype = 'planner'\ncount = 1\n"), "cannot add actor planner/");
+    refuses(format!("{file}[settings]\ntick = '5ms'\n"), "stop them all");
+    refuses(file.replace("\"rules.toml\"", "\"other.toml\""), "`next_rules` and two rolling restarts");
+    refuses(file.replace("node-1", "other"), "does not begin with the cluster's nodes");
+    refuses(retiring(0)(file.clone()), "no running node can take node-0's place");
+    refuses(format!("{file}adress = 1"), "unknown field");
+    fs::write(site.path("new.toml"), &file).unwrap();
+    site.run("key issue reader --read").unwrap();
+    site.fails("apply -c new.toml --key keys/reader.key", "not an operator's key");
+    site.run("layout --key keys/reader.key").unwrap();
+    site.run("key issue tool --target crane").unwrap();
+    site.fails("layout --key keys/tool.key", "may not read");
+    nodes[1..].iter().for_each(Running::pause);
+    refuses(file, "No vote came from node-1, node-2");
+    nodes[1..].iter().for_each(|node| node.signal(Signal::CONT));
+    await_version(site, 1);
+}
+
+pub(crate) fn an_edit_and_a_restart_make_the_next_version(site: &Site) {
+    let nodes = site.nodes();
+    apply(site, with_fourth_node(site)).unwrap();
+    let added = from_seed(site, 3, 0);
+    await_version(site, 2);
+    note(&site.client("operator").unwrap(), 1);
+    drop((nodes, added));
+
+    let more = "\n[[actors]]\ntype = 'planner'\ncount = 1\nnode = 'node-1'\n";
+    fs::write(site.path("cluster.toml"), read(site, "cluster.toml") + more).unwrap();
+    site.fails("check", "node 3: node-3");
+    site.fails("node node-0", "node 3: node-3");
+    fs::write(site.path("cluster.toml"), site.run("layout --data data/node-0").unwrap() + more).unwrap();
+    let mut nodes = site.nodes();
+    let added = from_seed(site, 3, 0);
+    await_version(site, 3);
+    assert_eq!(site.run("layout").unwrap(), read(site, "cluster.toml"));
+
+    // The rules are part of a version too, so a node with no files gets them.
+    fs::write(site.path("next.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
+    fs::write(site.path("cluster.toml"), format!("next_rules = 'next.toml'\n{}", read(site, "cluster.toml")))
+        .unwrap();
+    eventually(|| status(site).contains("not in force, and would change the rules"));
+    for (number, node) in nodes.iter_mut().enumerate() {
+        node.ends_well_on(Signal::TERM);
+        *node = site.node(number);
+        node.says("is ready");
+    }
+    eventually(|| status(site).contains("node-3 needs a restart, to change the rules"));
+    drop(added);
+    let _added = from_seed(site, 3, 0);
+    eventually(|| site.run("status").is_ok_and(|it| !it.contains("needs a restart")));
+    assert!(site.run("layout --next-rules").unwrap().contains("50ms"));
+    assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
+}
+
+pub(crate) fn a_revocation_says_which_nodes_lack_it_and_outlasts_an_empty_disk(site: &Site) {
+    let mut nodes = site.nodes();
+    await_version(site, 1);
+    site.run("key issue lost --target crane").unwrap();
+    let lost = site.client("lost").unwrap();
+    nodes[2].pause();
+    let revoke = format!("key revoke lost -c tidegate://127.0.0.1:{}", site.port);
+    eventually(|| site.run(&format!("{revoke} --timeout 3")).unwrap_err().contains("shut lost out: node-2"));
+    nodes[2].signal(Signal::CONT);
+    assert!(site.run(&format!("{revoke} --timeout 30")).unwrap().contains("All 3 nodes have shut lost out"));
+    assert!(site.client("lost").is_err() && !read(site, "keys/cluster.key").contains("lost"));
+    eventually(|| lost.nodes_connected() == 0);
+
+    nodes[0].ends_well_on(Signal::TERM);
+    fs::remove_dir_all(site.path("data/node-0")).unwrap();
+    nodes[0] = site.node(0);
+    await_version(site, 2);
+    site.run(&format!("{revoke} --timeout 30")).unwrap();
+    drop(nodes);
+    let _alone = site.node(0);
+    eventually(|| site.client("operator").is_ok());
+    assert!(Client::open(site.path("cluster.toml"), site.path("keys/lost.key")).is_err());
+}
+
+pub(crate) fn commands_that_are_killed_or_race_leave_one_layout(site: &Site) {
+    let mut nodes = site.nodes();
+    let (file, client) = (read(site, "cluster.toml"), site.client("operator").unwrap());
+    for round in 0..6 {
+        fs::write(site.path("new.toml"), format!("{file}\n[settings]\nreplace_after = '{}s'\n", 40 + round))
+            .unwrap();
+        let mut revoking =
+            site.spawn(&format!("key revoke key-{round} --key keys/operator.key --timeout 30"));
+        let applying = site.spawn("apply -c new.toml");
+        thread::sleep(millis(40 * round));
+        let victim = round as usize % 3;
+        nodes[victim].signal(Signal::KILL);
+        nodes[victim].child.wait().unwrap();
+        drop(applying);
+        nodes[victim] = site.node(victim);
+        eventually(|| site.run("apply -c new.toml").is_ok());
+        assert!(revoking.child.wait().unwrap().success());
+        await_version(site, 3 + 2 * round as u32);
+        assert_eq!(site.run("layout").unwrap(), read(site, "new.toml"));
+        assert_eq!(note(&client, round as u32).len() as u64, round + 1);
+    }
+}
