@@ -53,13 +53,16 @@ impl<'a> Amender<'a> {
                 {
                     say!("Waiting for the nodes to agree on their first layout.");
                 }
-                it.found().is_some() || self.is_late() && self.began.elapsed() > REMINDER
+                it.found().is_some()
+                    || self.client.nodes_in_service() != nodes
+                    || self.is_late() && self.began.elapsed() > REMINDER
             });
             match lookup.found() {
                 // Nodes that were not asked may have a newer one.
                 Some((version, _))
                     if version.head().in_service().any(|it| !nodes.contains(&it)) && !self.is_late() => {}
                 Some((version, _)) => return Ok((version.clone(), lookup.stances().clone())),
+                None if !self.is_late() => {}
                 None if lookup.stances().is_empty() => {
                     return Err(Error::unreachable(self.client.refusal()).into());
                 }

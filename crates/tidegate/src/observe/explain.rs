@@ -81,6 +81,7 @@ impl Findings {
                 Some(Answer::Failures(found)) => {
                     failures.extend(found.iter().map(|it| Explanation::new(layout, catalogue, node, it)));
                 }
+                _ if layout.cluster().retired.contains(&node) => {}
                 _ => silent.push(node),
             }
         }

@@ -73,14 +73,14 @@ pub(crate) fn a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_st
     });
     assert_eq!(note(&client, 2), [1, 2]);
     assert!(client.layout().cluster().retired.contains(&NodeId(0)) && client.layout().node("node-3").is_ok());
-    site.run("send crane/0 stop --priority safety --within 20s").unwrap();
-    gateway.says("\"command\"");
 
     // After a blackout two have an old file, and the third has only a seed that is gone.
     drop((nodes, added));
     let _nodes = [site.node(1), site.node(2), from_seed(site, 3, 0)];
     await_version(site, 3);
     assert_eq!(note(&site.client("operator").unwrap(), 3), [1, 2, 3]);
+    site.run("send crane/0 stop --priority safety --within 20s").unwrap();
+    gateway.says("\"command\"");
 }
 
 pub(crate) fn a_stopped_node_gets_a_new_address_and_running_processes_follow(site: &Site) {
