@@ -13,12 +13,14 @@ use crate::Layout;
 
 const LOOK_EVERY: Span = Span::secs(2);
 
+type Reading = (Layout, Arc<Head>);
+
 pub(super) struct Rereading {
     layout: Layout,
     key: ClientKey,
     look_at: Option<Instant>,
     /// Files and names can take seconds, which the I/O thread does not have.
-    reader: Option<JoinHandle<Option<(Layout, Arc<Head>)>>>,
+    reader: Option<JoinHandle<Option<Reading>>>,
 }
 
 impl Rereading {
@@ -47,7 +49,7 @@ impl Rereading {
 }
 
 /// A file that has not changed may be older than what the client has learned since.
-fn read_if_changed(old: &Layout, key: &ClientKey) -> Option<(Layout, Arc<Head>)> {
+fn read_if_changed(old: &Layout, key: &ClientKey) -> Option<Reading> {
     let new = block_on(Layout::open(old.source()?, key)).ok()?;
     let [before, after] = [old, &new].map(|it| it.draft(&Default::default()).head().clone());
     (before.can_become(&after) && before.content() != after.content()).then_some((new, after))
