@@ -33,11 +33,14 @@ Both are a first start that lacks what older nodes know: that the shard has run,
 | A first start needs every zone's answer | Not built. A port is commissioned a zone at a time, and rests-11 was listed as a bug for less. |
 | The keeper's nodes refuse to start when shards are appended | Built as a prototype. It takes the old cluster down, and a new zone on new nodes starts all the same, now with nobody left to tell it. |
 | A new leader holds ordinary work until an older shard has sent its pages | Tried for 0.5.0 and left out ([tools-7](bugs/tools-7.md)). |
-| Nodes brief each other before a first election, and wait 2 s for silent zones | Chosen. The election is unchanged: a node only holds back its frames. |
+| Nodes brief each other before a first election, and wait 2 s for silent zones | Built first. The election was unchanged: a node only held back its frames. It left [mends-6](bugs/mends-6.md). |
+| Nodes brief each other, and informants are part of a first start's roll call | Chosen. |
 
 Each node's informants are at most nine, so a first start of 1,000 nodes opens 9,000 links and not 500,000. That size was not run.
 
-**What cannot be closed.** A zone on empty disks that reaches no informant has the same files, disks and packets as the first zone of a new cluster. One must serve, so both do, with their machines stopped. At first only listed members of sets were, until two independent tests (models) had another machine drive there. An informant also says how long it has known of each shard, so the zone learns of its earlier life and reports it. It learns of the interlocks when it first reaches an informant, its listed members wait for their wardens, and keepers [recount](recounts.md) it. Only a layout that nodes fetch from the cluster, instead of reading it from a file, ends the case.
+**A wrong guess: that the last case could not be closed.** A zone on empty disks that reaches no informant has the same files, disks and packets as the first zone of a new cluster. We took it that one must serve, so both did, after 2 s and with their machines stopped. Two independent tests (models) had a machine without a trip drive there. Informants then said how long they had known of each shard, so that the zone could learn of its earlier life and stop again. We thought that only a logged layout would end the case, but the zone that holds that log would meet it too.
+
+Neither has to serve. A first start already waited for every node of its zone and for other zones' spares, `status` already named them, and `go-on-without` already ended the wait. Adding the informants to that list took three lines, and the timeout, the ages and the second stop went. The price is one command for a port that lists zones before they exist, and a wait when a shard is appended while an informant is down. A zone still passes for new if its informants have lost their disks too; a cluster of one zone has none.
 
 What went wrong on the way:
 

@@ -62,6 +62,13 @@ impl Cluster {
             .collect()
     }
 
+    /// The nodes of other zones that remember which of this node's shards have run: the first three of up to three zones.
+    pub(crate) fn informants(&self, node: NodeId) -> Vec<NodeId> {
+        let mut zones = BTreeSet::from_iter(self.nodes.get(node.0 as usize).map(|spec| &spec.zone));
+        let firsts = (0..).map(NodeId).zip(&self.nodes).filter(|(_, spec)| zones.insert(&spec.zone));
+        firsts.take(3).flat_map(|(first, _)| self.zone_of(first).take(3)).collect()
+    }
+
     /// Whether the three nodes that a shard starts on are all retired.
     pub fn has_only_retired(&self, shard: ShardId) -> bool {
         self.shard(shard).is_some_and(|spec| spec.members.iter().all(|node| self.retired.contains(node)))

@@ -349,8 +349,9 @@ impl Replica {
                 let term = Term::of_epoch(highest.epoch() + 1).draw_stem(self.runs.trusted, false);
                 let is_doubtful =
                     |(node, _, it): &&(_, _, ProbeAnswer)| it.is_copy || self.has_lost_data(*node, it);
+                let may_have_run = self.roll.has_run() || self.impasse.waives_roll;
                 let was_restored =
-                    if founds { self.roll.has_run() } else { all.iter().filter(is_doubtful).count() >= 2 };
+                    if founds { may_have_run } else { all.iter().filter(is_doubtful).count() >= 2 };
                 let interregnum =
                     Interregnum { was_full_stop: healthy == 0, was_restored, is_whole: excused };
                 match recalled {

@@ -36,8 +36,9 @@ type Hearsay = (Seats, Position);
 pub(super) struct RollCall {
     /// Every node that can come to hold the shard. Until it is known, no roll is complete.
     zone: Option<Arc<[NodeId]>>,
-    /// A first start asks these too. Empty disks cannot tell that the file has moved a shard's nodes to another zone.
-    spares: Vec<NodeId>,
+    /// A first start asks these too. Empty disks cannot tell that their zone has run, or that the file has moved a
+    /// shard's nodes to another zone.
+    outsiders: Vec<NodeId>,
     pub is_first_start: bool,
     round: u32,
     /// Their present runs have answered some round...
@@ -75,8 +76,8 @@ impl RollCall {
     /// The seated members are not asked, since each shows by its vote that it has no news.
     fn silent(&self, seats: Seats) -> impl Iterator<Item = NodeId> {
         let zone = self.zone.as_deref().unwrap_or_default().iter().copied();
-        let spares = self.spares.iter().copied().filter(|_| self.is_first_start);
-        zone.chain(spares)
+        let outsiders = self.outsiders.iter().copied().filter(|_| self.is_first_start);
+        zone.chain(outsiders)
             .filter(|node| !self.waived.contains(node))
             .filter(move |node| seats.rank(*node).is_none() && !self.answered.contains_key(node))
     }
@@ -142,8 +143,8 @@ impl Replica {
     }
 
     /// Names nodes of other zones that a first start must hear too.
-    pub fn set_spares(&mut self, spares: Vec<NodeId>) {
-        self.roll.spares = spares;
+    pub fn set_outsiders(&mut self, outsiders: Vec<NodeId>) {
+        self.roll.outsiders = outsiders;
     }
 
     /// This node, or another, knows that the shard has had a leader.

@@ -29,7 +29,9 @@ impl Shard {
     /// Learns its zone, and lets the other shards on this node find this one.
     pub(crate) fn join(&mut self, host: &mut Host) {
         let near = host.net.cluster.nodes_near(self.id);
-        self.replica.set_spares(host.net.cluster.spares().difference(&near).copied().collect());
+        let mut outsiders = host.net.cluster.spares();
+        outsiders.extend(host.net.cluster.informants(host.id()));
+        self.replica.set_outsiders(outsiders.difference(&near).copied().collect());
         self.replica.set_zone(near.into_iter().collect());
         host.net.learn_seats(self.id, self.replica.seats());
         if host.has_run(self.id) {

@@ -351,7 +351,8 @@ pub(super) fn shard_view(
                  node whose disk is not the present one"
             ),
             _ => format!(
-                "stopped: waiting for {all} to say that it has not moved; start them, or see `go-on-without {first}`"
+                "stopped: waiting for {all} to say that it has not moved or lost its data; start them, or see \
+                 `go-on-without {first}`"
             ),
         }),
         (Some(_), 0) => None,

@@ -203,7 +203,7 @@ impl Move {
 impl Release {
     fn run(self) -> miette::Result<()> {
         let (mut operator, rule) = (self.options.connect()?, &self.rule);
-        let mut shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
+        let mut shards = operator.all_shards();
         operator.survey(&shards)?;
         let in_doubt = |shard| operator.seating(shard).into_iter().flat_map(|it| &it.rules_in_doubt);
         let all = BTreeSet::from_iter(shards.iter().flat_map(|&shard| in_doubt(shard)).map(String::as_str));
@@ -229,7 +229,7 @@ type Orders = BTreeMap<ShardId, Vec<Order>>;
 impl GoOnWithout {
     fn run(self) -> miette::Result<()> {
         let ((mut operator, missing), name) = (self.missing.connect()?, &self.missing.node);
-        let (is_running, shards) = (operator.client.has_reached(missing), operator.shards_that_ask(missing));
+        let (is_running, shards) = (operator.client.has_reached(missing), operator.all_shards());
         let (mut orders, waits) = self.plan(&mut operator, missing, is_running, &shards)?;
         ensure!(!orders.is_empty() || !is_running, "{name} is running, and no shard waits for its data");
         ensure!(!orders.is_empty(), "no shard waits for {name} alone");
@@ -301,7 +301,7 @@ impl GoOnWithout {
                     own
                 }
                 Wait::Zone if !is_running => {
-                    say!("{which} waits for {name} to say that it has not moved");
+                    say!("{which} waits for {name} to say that it has not moved or lost its data");
                     vec![waive(missing)]
                 }
                 Wait::Data => {
@@ -330,7 +330,8 @@ fn risk_of_ending(wait: Wait, name: &str) -> String {
              copy is replaced."
         ),
         Wait::Zone => "A shard would start from what its nodes have, which may be nothing. If it had moved to nodes\n\
-                       that do not answer, its actors would run twice, and one of the two histories would be lost."
+                       that do not answer, its actors would run twice, and one of the two histories would be lost.\n\
+                       One that starts from nothing stops its machines."
             .into(),
         Wait::History => format!(
             "A shard would give up what {name} has, and go on from the other history. If that is the wrong one,\n\

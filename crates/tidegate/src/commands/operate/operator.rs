@@ -73,16 +73,13 @@ impl Operator {
         self.layout.cluster().shards_near(node).collect()
     }
 
-    /// Those, or all if it is a spare, which every first start asks.
-    pub(super) fn shards_that_ask(&self, node: NodeId) -> Vec<ShardId> {
-        let cluster = self.layout.cluster();
-        let all = || (0..cluster.shards.len() as u32).map(ShardId).collect();
-        if cluster.spares().contains(&node) { all() } else { self.shards_near(node) }
+    pub(super) fn all_shards(&self) -> Vec<ShardId> {
+        (0..self.layout.cluster().shards.len() as u32).map(ShardId).collect()
     }
 
-    /// Those near it, and any that say that they have to do with it: its zone in the file may have been changed since.
+    /// The shards near a node, and any that say that they have to do with it: its zone in the file may have been changed since.
     pub(super) fn shards_for(&mut self, node: NodeId) -> miette::Result<Vec<ShardId>> {
-        let mut shards: Vec<_> = (0..self.layout.cluster().shards.len() as u32).map(ShardId).collect();
+        let mut shards = self.all_shards();
         self.survey(&shards)?;
         let near = self.shards_near(node);
         let names_it = |Seating { members, wishes, .. }: &Seating| {
