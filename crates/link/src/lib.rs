@@ -24,4 +24,4 @@ pub use keys::{ClientKey, KeyError, NodeKeys, Secret};
 pub use link::{ClientSession, Counters, Link, Misrouted, NarrowPath, NewSession, Received, SetupError};
 pub use network::{Digest, LANES, MTU_DEFAULT, MTU_RANGE, Network, NetworkError, lane_address};
 pub use outbox::{Burst, Outbox};
-pub use peers::{CLIENT_IDLE_MAX, SESSIONS_MAX};
+pub use peers::SESSIONS_MAX;

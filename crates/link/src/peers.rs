@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidegate_proto::{Instant, Lane, NodeId, Peer, Span, cache::fetch};
+use tidegate_proto::{CLIENT_IDLE_MAX, Instant, Lane, NodeId, Peer, Span, cache::fetch};
 
 use crate::{
     NewSession,
@@ -19,8 +19,6 @@ use crate::{
     path::Path,
 };
 
-/// A client that has been silent for this long is forgotten.
-pub const CLIENT_IDLE_MAX: Span = Span::secs(60);
 /// A node takes no new client beyond this many sessions.
 pub const SESSIONS_MAX: usize = 16_384;
 /// How long an attempt or an offer waits to be completed.

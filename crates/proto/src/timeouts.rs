@@ -36,6 +36,9 @@ pub(crate) const DEFAULT_STOP_UNSEEN_MAX: Span = Span(COMMAND_GRACE.0 / 2);
 /// How long a client may rely on a roll, on its own clock.
 pub(crate) const LEASE: Span = Span::secs(1);
 
+/// A node ends a client's session over which nothing has come for this long.
+pub const CLIENT_IDLE_MAX: Span = Span::secs(60);
+
 /// An idle leader is heard this often, so its followers wait longer for it.
 pub(crate) const IDLE_HEARTBEAT: Span = Span::millis(50);
 

@@ -4,12 +4,10 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{Lane, Peer, Span};
+use tidegate_proto::{CLIENT_IDLE_MAX, Lane, Peer, Span};
 
 /// A `Connect` is ignored this soon after the last one.
 const HELLO_GAP: Span = Span::millis(2);
-/// A node ends a client's session over which nothing has come for this long.
-pub(crate) const IDLE_LIMIT: Span = Span::secs(60);
 
 /// One run of a process. A later run compares greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -133,7 +131,7 @@ impl Links {
 
     pub(crate) fn end_idle(&mut self, now: Span) -> Vec<Peer> {
         let idle = self.0.iter_mut().filter(|(peer, link)| {
-            matches!(peer, Peer::Client(_)) && link.open && now - link.heard > IDLE_LIMIT
+            matches!(peer, Peer::Client(_)) && link.open && now - link.heard > CLIENT_IDLE_MAX
         });
         idle.map(|(peer, link)| {
             link.open = false;

@@ -135,7 +135,7 @@ fn a_secret_is_rotated_one_node_at_a_time() {
 fn an_idle_client_is_forgotten_and_can_come_back() {
     let mut net = Net::joined(CLIENT, B);
     assert!(net.opens(A, B) && net.carries(CLIENT, B));
-    net.pass(CLIENT_IDLE_MAX);
+    net.pass(tidegate_proto::CLIENT_IDLE_MAX);
     assert_eq!(net.links[B].expire(net.now), []);
     net.pass(Span::secs(1));
     assert_eq!(net.links[B].expire(net.now), [net.links[CLIENT].id()]);

@@ -83,7 +83,7 @@ fn one_in_a_shard_that_is_new_itself_waits_for_the_keeper_too() {
     let runs = |port: &mut Port| {
         [1, 2].map(|rig| port.sim.deliver(port.rig(rig), &Beat, Terms::control(secs(1))).is_delivered())
     };
-    port.start(0..3);
+    crate::edited_sets::start_alone(&mut port, 0..3);
     assert_eq!(runs(&mut port), [true, false]);
     (0..3).for_each(|it| port.sim.world().kill(node(it)));
     port.start(0..3);
