@@ -161,7 +161,7 @@ impl Deciding<'_> {
     }
 
     /// That a group is accepted is no news to an actor, so only a client's is logged.
-    fn accept(&mut self) {
+    pub(super) fn accept(&mut self) {
         let was_accepted = std::mem::replace(&mut self.tally.is_accepted, true);
         if !was_accepted && !matches!(self.group.from, Address::Actor(_)) {
             self.record(Vec::new(), false);

@@ -127,6 +127,8 @@ impl Deciding<'_> {
                 return self.remind();
             } else if let Phase::Booking(plan) = tally.phase {
                 if tally.all(Progress::Granted) {
+                    // The count can come right without a new answer, if members differ on the group's size.
+                    self.accept();
                     return self.go(plan);
                 } else if tally.voters.values().any(|it| it.progress == Progress::Clashed) {
                     return self.book_again(plan);
