@@ -60,12 +60,35 @@ class Stops:
     """Whether another thread computes in Python meanwhile."""
 
 
-TRIALS: dict[str, Flood | Stops] = {
+@dataclass
+class Awaits:
+    """Times sends until their outcomes, one after another."""
+
+    count: int
+    within_ms: int
+
+
+@dataclass
+class Inspections:
+    """Times inspections of one actor."""
+
+    count: int
+    state_bytes: int
+
+
+Trial = Flood | Stops | Awaits | Inspections
+EMPTY_NOTE: dict[str, Any] = {"text": "", "readings": []}
+
+TRIALS: dict[str, Trial] = {
     "small": Flood({"text": "MSKU 1234565", "readings": [20.5, 3.25]}, 500_000, 20_000, 1_000),
     "text": Flood({"text": "x" * (1 << 20), "readings": []}, 400, 12, 1_000),
     "numbers": Flood({"text": "", "readings": [n / 7 for n in range(10_000)]}, 2_000, 64, 1_000),
     "stop": Stops(500, 3),
     "stop-busy": Stops(200, 3, busy_thread=True),
+    "await": Awaits(300, 1_000),
+    "await-far": Awaits(300, 3_600_000),
+    "inspect": Inspections(50, 100),
+    "inspect-large": Inspections(5, 2_000_000),
 }
 
 
@@ -117,12 +140,35 @@ async def stops_asyncio(trial: Stops) -> list[float]:
         return seconds
 
 
+def awaits_blocking(trial: Awaits) -> list[float]:
+    with tidegate.connect(*FILES) as client:
+        terms, seconds = Terms("normal", within_ms=trial.within_ms), []
+        for sink in islice(cycle(SINKS), trial.count):
+            start = time.perf_counter()
+            assert client.send(sink, "note", EMPTY_NOTE, terms).outcome().delivered
+            seconds.append(time.perf_counter() - start)
+        return seconds
+
+
+async def awaits_asyncio(trial: Awaits) -> list[float]:
+    async with await aio.connect(*FILES) as client:
+        terms, seconds = Terms("normal", within_ms=trial.within_ms), []
+        for sink in islice(cycle(SINKS), trial.count):
+            start = time.perf_counter()
+            assert (await client.send(sink, "note", EMPTY_NOTE, terms).outcome()).delivered
+            seconds.append(time.perf_counter() - start)
+        return seconds
+
+
 def spin() -> None:
     while True:
         pass
 
 
-def run_python(trial: Flood | Stops, form: str) -> Flooded | list[float]:
+def run_python(trial: Trial, form: str) -> Flooded | list[float]:
+    assert not isinstance(trial, Inspections), "only Rust runs these"
+    if isinstance(trial, Awaits):
+        return asyncio.run(awaits_asyncio(trial)) if form == "asyncio" else awaits_blocking(trial)
     if isinstance(trial, Flood):
         return asyncio.run(flood_asyncio(trial)) if form == "asyncio" else flood_blocking(trial)
     if trial.busy_thread:
@@ -163,10 +209,24 @@ def stops_command_line(site: Site, trial: Stops) -> list[float]:
         return seconds[1:]
 
 
+def awaits_command_line(site: Site, trial: Awaits) -> list[float]:
+    """From a line written to a running `send`, until its outcome's line is read."""
+    with site.spawn(BINARY, "send", f"--within={trial.within_ms}ms") as send:
+        seconds = []
+        for sink in islice(cycle(SINKS), trial.count + 1):
+            start = time.perf_counter()
+            write_line(send, json.dumps({"to": sink, "kind": "note", "message": EMPTY_NOTE}))
+            read_line(send)
+            seconds.append(time.perf_counter() - start)
+        return seconds[1:]
+
+
 def run(site: Site, interface: str, name: str) -> Any:  # noqa: ANN401
     trial = TRIALS[name]
     language, form = interface.split()
-    if language == "command":
+    if language == "command" and isinstance(trial, Awaits):
+        return awaits_command_line(site, trial)
+    if language == "command" and isinstance(trial, Flood | Stops):
         return (
             flood_command_line(site, trial) if isinstance(trial, Flood) else stops_command_line(site, trial)
         )
@@ -221,7 +281,7 @@ def main() -> None:
     os.environ["PYTHONPATH"] = str(Path(__file__).resolve().parents[1] / "tests")
     for name in options.trials:
         rounds, loads = defaultdict[str, list[dict[str, float]]](list), []
-        only = "Python" if name == "stop-busy" else options.only
+        only = {"stop-busy": "Python", "inspect": "Rust", "inspect-large": "Rust"}.get(name, options.only)
         for interface in [i for i in interfaces if only in i] * options.rounds:
             rounds[interface].append(measure(interface, name, options.data))
             loads.append(os.getloadavg()[0])

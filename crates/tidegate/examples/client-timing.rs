@@ -35,11 +35,14 @@ struct Note {
 }
 #[derive(Serialize, Deserialize)]
 struct Stop;
-messages!(Note = "note", Stop = "stop");
+#[derive(Serialize, Deserialize)]
+struct Keep(String);
+messages!(Note = "note", Keep = "keep", Stop = "stop");
 
 #[derive(Default, Serialize, Deserialize)]
 struct Sink {
     notes: u64,
+    kept: String,
 }
 
 impl Actor for Sink {
@@ -51,6 +54,14 @@ impl Handle<Note> for Sink {
     const BUDGET: Duration = micros(2);
     fn handle(&mut self, _: Note, _: &mut Context<Self>) -> Handled {
         self.notes += 1;
+        Ok(())
+    }
+}
+
+impl Handle<Keep> for Sink {
+    const BUDGET: Duration = millis(5);
+    fn handle(&mut self, Keep(text): Keep, _: &mut Context<Self>) -> Handled {
+        self.kept = text;
         Ok(())
     }
 }
@@ -89,6 +100,8 @@ enum Cli {
 enum Trial {
     Flood { message: Note, count: usize, window: usize, within_ms: u64 },
     Stops { count: usize, gap_ms: u64 },
+    Awaits { count: usize, within_ms: u64 },
+    Inspections { count: usize, state_bytes: usize },
 }
 
 /// Whether to wait by `await` or by the `blocking_` calls.
@@ -125,6 +138,28 @@ async fn run(trial: Trial, style: Style) -> Result<serde_json::Value, Box<dyn Er
             }
             Ok(json!({"delivered": delivered, "seconds": start.elapsed().as_secs_f64()}))
         }
+        Trial::Awaits { count, within_ms } => {
+            let (note, mut seconds) = (Note { text: String::new(), readings: Vec::new() }, Vec::new());
+            let sinks: Vec<_> = client.directory().all::<Sink>().collect();
+            for &sink in sinks.iter().cycle().take(count) {
+                let start = Instant::now();
+                let report = style.outcome(client.send(sink, &note, Terms::normal(millis(within_ms)))?).await;
+                assert!(report.is_delivered(), "{report:?}");
+                seconds.push(start.elapsed().as_secs_f64());
+            }
+            Ok(json!(seconds))
+        }
+        Trial::Inspections { count, state_bytes } => {
+            let (sink, mut seconds) = (client.directory().nth::<Sink>(0)?, Vec::new());
+            let sent = client.send(sink, &Keep("x".repeat(state_bytes)), Terms::normal(secs(10)))?;
+            assert!(style.outcome(sent).await.is_delivered());
+            for _ in 0..count {
+                let start = Instant::now();
+                assert!(client.inspect("sink/0").await?.state.bytes >= state_bytes);
+                seconds.push(start.elapsed().as_secs_f64());
+            }
+            Ok(json!(seconds))
+        }
         Trial::Stops { count, gap_ms } => {
             let machine = client.directory().nth::<Machine>(0)?;
             let mut brake = client.attach(client.directory().endpoint("brake/0")?);
@@ -151,7 +186,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         }
         Cli::Standard(command) => {
             let app = App::new()
-                .actor(ActorDef::<Sink>::default().handles::<Note>())
+                .actor(ActorDef::<Sink>::default().handles::<Note>().handles::<Keep>())
                 .actor(ActorDef::<Machine>::default().handles_safety::<Stop>());
             Ok(command.run(&app.starter(ENTRIES, "# No rules.\n")))
         }

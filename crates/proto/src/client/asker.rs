@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crate::{
-    Instant, Lane, NodeId, Peer, ShardId, Span,
+    Instant, Lane, NodeId, Peer, Priority, ShardId, Span,
     inquiry::{Freshness, Inquiry, NoReply, Reply, Response, Topic},
     net::{Net, frame::Frame},
     operations::Operation,
@@ -36,13 +36,15 @@ struct Open {
 #[derive(Default)]
 pub(crate) struct Asker {
     numbered: u64,
+    /// An inquiry or a response has come since the last step.
+    has_news: bool,
     queues: BTreeMap<ShardId, VecDeque<Open>>,
     replies: VecDeque<(u64, Result<Reply, NoReply>)>,
 }
 
 impl Asker {
     pub(crate) fn open(&mut self, shard: ShardId, topic: Topic, freshness: Freshness) -> u64 {
-        self.numbered += 1;
+        (self.numbered, self.has_news) = (self.numbered + 1, true);
         let (id, inquiry) = (self.numbered, Inquiry { attempt: 0, topic, freshness, offset: 0 });
         let (attempts, from, bytes, advanced, unanswered) = Default::default();
         let open = Open { id, inquiry, attempts, from, bytes, advanced, unanswered, due: Instant::LONG_AGO };
@@ -70,6 +72,7 @@ impl Asker {
         if open.inquiry.attempt != attempt || open.from.is_some_and(|node| node != from) {
             return;
         }
+        self.has_news = true;
         match response {
             Response::Forbidden => self.close(shard, Err(NoReply::Forbidden)),
             Response::Working => {
@@ -90,9 +93,13 @@ impl Asker {
         }
     }
 
-    pub(crate) fn tick(&mut self, net: &mut Net) {
-        let now = net.now();
-        let mut due: Vec<_> = self.queues.iter().map(|(&shard, queue)| (queue[0].due, shard)).collect();
+    pub(crate) fn advance(&mut self, net: &mut Net) {
+        let (now, on_tick) = (net.now(), net.step.on_tick);
+        if !std::mem::take(&mut self.has_news) && !on_tick {
+            return;
+        }
+        let ready = self.queues.iter().filter(|(_, queue)| on_tick || queue[0].is_eager());
+        let mut due: Vec<_> = ready.map(|(&shard, queue)| (queue[0].due, shard)).collect();
         due.retain(|(due, _)| *due <= now);
         due.sort_unstable();
         for (_, shard) in due.into_iter().take(ASKED_PER_TICK) {
@@ -119,6 +126,11 @@ impl Asker {
 }
 
 impl Open {
+    /// Whether it waits for no tick. The other topics are asked of every shard at once, and again and again.
+    fn is_eager(&self) -> bool {
+        self.from.is_some() || matches!(self.inquiry.topic, Topic::Actor(_) | Topic::Rules(..))
+    }
+
     fn begin_attempt(&mut self, now: Instant, number: u64) {
         self.attempts += 1;
         (self.inquiry.attempt, self.from, self.advanced) = (number, None, Some((now, now)));
@@ -131,10 +143,14 @@ impl Open {
 
     fn ask(&mut self, net: &mut Net, shard: ShardId) {
         let what = Box::new(Operation::Inquiry(Inquiry { offset: self.bytes.len(), ..self.inquiry.clone() }));
-        let (frame, send_by) = (Frame::Operation { shard, what }, net.step.at_once(Lane::Lazy));
+        let frame = Frame::Operation { shard, what };
+        let send_by = match self.is_eager() {
+            true => net.step.send_by(Priority::Control, Span::ZERO),
+            false => net.step.at_once(Lane::Lazy),
+        };
         match self.from {
             Some(node) => net.send(Peer::Node(node), send_by, frame),
-            // A leader that confirms its lead answers only the second.
+            // One lost packet is no reason to doubt the leader.
             None if self.unanswered < 2 => net.send_to(Party::Shard(shard), send_by, frame),
             None => {
                 net.send_to_replicas(shard, send_by, &frame);

@@ -1,6 +1,7 @@
 //! A program outside the cluster: a sender, and perhaps an endpoint.
 
 mod asker;
+mod awaited;
 mod commands;
 mod confirmations;
 mod contacts;
@@ -16,7 +17,8 @@ use std::{
 };
 
 use self::{
-    asker::Asker, commands::Commands, contacts::Contacts, endpoints::Endpoints, events::Events, sets::Roll,
+    asker::Asker, awaited::Awaited, commands::Commands, contacts::Contacts, endpoints::Endpoints,
+    events::Events, sets::Roll,
 };
 use crate::{
     ActorId, Address, Blob, ClientId, Cluster, Command, Edition, EndpointId, Grant, Instant, Lane,
@@ -58,6 +60,7 @@ pub struct Client {
     seatings: VecDeque<(NodeId, Seating)>,
     answers: VecDeque<(NodeId, Answer)>,
     asker: Asker,
+    awaited: Awaited,
     is_closed: bool,
 }
 
@@ -83,6 +86,7 @@ impl Client {
             seatings: VecDeque::new(),
             answers: VecDeque::new(),
             asker: Asker::default(),
+            awaited: Awaited::default(),
             is_closed: false,
         }
     }
@@ -151,6 +155,11 @@ impl Client {
             }
         }
         ticket
+    }
+
+    /// The program waits for this send's outcome, so it should not wait for company. True if a step is now due.
+    pub fn note_awaited(&mut self, ticket: Ticket) -> bool {
+        self.awaited.note(ticket)
     }
 
     /// For when nothing drives it any more: later sends are refused. Gives the last report on each open
@@ -362,13 +371,14 @@ impl Client {
             self.outbound.ask_new_leader(&mut self.net, shard);
         }
         let now = self.timeline.at(self.net.now());
+        self.awaited.advance(&mut self.net, &mut self.outbound, Ticket(self.tickets));
         self.outbound.send_held(&mut self.net);
         self.outbound.advance(&mut self.net, &mut self.events.reporter(now));
         self.commands.advance(&mut self.net);
+        self.asker.advance(&mut self.net);
         if self.net.step.on_tick {
             self.contacts.tick(&mut self.net, self.endpoints.shards());
             self.renew_rolls();
-            self.asker.tick(&mut self.net);
             self.events.failed_stops.tell(&mut self.net);
         }
         self.net.flush(self.net.step.on_tick);

@@ -7,7 +7,7 @@
 //!
 //! A client has one case, and a replica a few. So no number of readers takes more than a few threads and replies.
 
-use super::{Freshness, Inquiry, PART_BYTES, Response};
+use super::{Freshness, Inquiry, PART_BYTES, Response, Topic};
 use crate::{Blob, ClientId, Instant, Span, Term};
 
 const CASES_MAX: usize = 4;
@@ -19,7 +19,7 @@ pub(crate) type Case = (ClientId, u64);
 
 #[derive(Debug)]
 enum Stage {
-    Confirming { term: Term, index: u64 },
+    Confirming { term: Term, index: u64, topic: Topic },
     Working,
     Ready(Blob),
 }
@@ -39,33 +39,20 @@ pub(crate) enum Next {
 }
 
 impl Desk {
-    /// `leads` has a leader's term and its last committed entry.
-    pub(crate) fn handle(
-        &mut self,
-        now: Instant,
-        client: ClientId,
-        inquiry: &Inquiry,
-        leads: Option<(Term, u64)>,
-    ) -> Next {
+    pub(crate) fn handle(&mut self, now: Instant, client: ClientId, inquiry: &Inquiry, leads: bool) -> Next {
         let case = (client, inquiry.attempt);
         if let Some((_, heard, stage)) = self.cases.iter_mut().find(|(open, ..)| *open == case) {
             *heard = now;
             return match *stage {
                 Stage::Ready(ref reply) => Next::Respond(Response::part(reply, inquiry.offset)),
                 Stage::Working => Next::Respond(Response::Working),
-                Stage::Confirming { term, index }
-                    if leads.is_some_and(|it| it.0 == term && it.1 >= index) =>
-                {
-                    *stage = Stage::Working;
-                    Next::Read
-                }
                 Stage::Confirming { .. } => Next::Ignore,
             };
         }
         self.tend(now);
         let is_superseded = |(asker, attempt): Case| asker == client && attempt < inquiry.attempt;
         self.cases.retain(|(open, _, stage)| !is_superseded(*open) || matches!(stage, Stage::Working));
-        let may_answer = leads.is_some() || inquiry.freshness == Freshness::Any;
+        let may_answer = leads || inquiry.freshness == Freshness::Any;
         if !may_answer || inquiry.offset > 0 || self.cases.iter().any(|(open, ..)| open.0 == client) {
             return Next::Ignore;
         }
@@ -77,8 +64,18 @@ impl Desk {
     }
 
     /// For the case that was just opened.
-    pub(crate) fn confirm_by(&mut self, term: Term, index: u64) {
-        self.cases.last_mut().expect("a case was opened").2 = Stage::Confirming { term, index };
+    pub(crate) fn confirm_by(&mut self, term: Term, index: u64, topic: Topic) {
+        self.cases.last_mut().expect("a case was opened").2 = Stage::Confirming { term, index, topic };
+    }
+
+    /// A case that the leader of this term may read, now that it has committed this much.
+    pub(crate) fn poll_confirmed(&mut self, led: Term, committed: u64) -> Option<(Case, Topic)> {
+        self.cases.iter_mut().find_map(|(case, _, stage)| {
+            let Stage::Confirming { term, index, topic } = stage else { return None };
+            let topic = (*term == led && *index <= committed).then(|| topic.clone())?;
+            *stage = Stage::Working;
+            Some((*case, topic))
+        })
     }
 
     /// Gives its first part.

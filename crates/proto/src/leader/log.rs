@@ -34,6 +34,8 @@ const ENTRY_BYTES_MAX: usize = 60 << 10;
 pub(super) const UNIT_BYTES_MAX: usize = 40 << 10;
 /// Nothing waits in the open entry for more ticks than this.
 const LINGER_TICKS_MAX: i64 = 3;
+/// With more parties than this waiting in one tick, the rest share its entry.
+const WAITING_MAX: usize = 16;
 
 /// What a [`LogWriter`] keeps from one step to the next. Each term has a new one.
 #[derive(Debug)]
@@ -50,6 +52,8 @@ pub(crate) struct LogTail {
     /// What the entries sealed since the shard last asked will take of the link.
     sealed_bytes: usize,
     draining: bool,
+    /// Those whose answers are not batched, and until when.
+    waiting: Vec<(Party, crate::Instant)>,
 }
 
 /// A leader's log and state, at one moment.
@@ -73,6 +77,7 @@ impl LogTail {
             sealed_until: 0,
             sealed_bytes: 0,
             draining: false,
+            waiting: Vec::new(),
         }
     }
 
@@ -363,8 +368,23 @@ impl LogWriter<'_> {
         self.after_commit(AfterCommit::Send { to, lane: Lane::Prompt, frame: Box::new(frame) });
     }
 
+    /// A party has sent something unbatched. For a tick, what it is told is not batched either.
+    pub(super) fn note_waiting(&mut self, party: Party) {
+        let now = self.step.now;
+        self.tail.waiting.retain(|&(other, until)| other != party && now < until);
+        if self.tail.waiting.len() < WAITING_MAX && !self.step.strained {
+            self.tail.waiting.push((party, now + self.step.tick));
+        }
+    }
+
+    pub(super) fn is_waiting(&self, party: Party) -> bool {
+        let mut recent = self.tail.waiting.iter().rev().take_while(|&&(_, until)| self.step.now < until);
+        recent.any(|&(other, _)| other == party)
+    }
+
     /// Has these messages' statuses reported, and their entry committed, in time for `needed`.
     pub(super) fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {
+        let needed = if self.is_waiting(stream.party) { needed.min(self.now.upper) } else { needed };
         self.seal_by(self.step.send_by(stream.track.priority(), needed - self.now.upper));
         self.after_commit(AfterCommit::Receipt { stream, range, needed });
     }

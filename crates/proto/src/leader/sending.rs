@@ -224,7 +224,10 @@ impl Sender {
         // The next stop supersedes a command that is still on its way, however far off its deadline is.
         let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
             && matches!(priority, Priority::Control | Priority::Normal);
-        let perishable = is_command || rules.is_perishable(message.kind) || outbound.is_urged(id.stream);
+        let perishable = is_command
+            || rules.is_perishable(message.kind)
+            || outbound.is_urged(id.stream)
+            || log.is_waiting(id.stream.party) && !id.stream.track.is_safety();
         // Catching up takes on all that is in the outbox.
         if outbound.end(id.stream) <= id.seq {
             outbound.push(id, message, ticket, settings);

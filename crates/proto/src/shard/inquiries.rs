@@ -5,11 +5,12 @@ use super::{
     inspector::{Inspector, Names},
 };
 use crate::{
-    ActorId, ClientId, Peer, Role, codec,
+    ActorId, ClientId, Peer, Priority, Role, Span, codec,
     history::{Page, Ring, RingMark, STOP},
     host::Host,
-    inquiry::{Case, Finding, Freshness, Inquiry, Next, Response, Topic},
+    inquiry::{Case, Finding, Inquiry, Next, Response, Topic},
     job::{Task, guarded},
+    net::frame::Frame,
     operations::Operation,
     state::{History, Op},
 };
@@ -22,8 +23,8 @@ impl Shard {
         if !host.permit(client).is_some_and(|permit| permit.grant.may_read()) {
             return self.respond(host, case, Response::Forbidden);
         }
-        let leads = (self.role() == Role::Leader).then(|| (self.replica.term(), self.replica.committed()));
-        if leads.is_none() {
+        let leads = self.role() == Role::Leader;
+        if !leads {
             self.redirect(host, Peer::Client(client));
         }
         match self.desk.handle(host.net.now(), client, &inquiry, leads) {
@@ -33,22 +34,35 @@ impl Shard {
                 self.lead(host)
                     .into_iter()
                     .for_each(|(router, ref mut cx)| router.record_now(cx, Op::Nothing));
-                self.desk.confirm_by(self.replica.term(), self.replica.log().last().index);
+                self.desk.confirm_by(self.replica.term(), self.replica.log().last().index, inquiry.topic);
             }
-            Next::Read => match inquiry.topic {
-                // Those who follow the history mostly find nothing new.
-                Topic::History { from, .. } if from == ends(&self.state.added.history) => {
-                    let nothing = Finding::History(Page { end: from, ..Page::default() });
-                    self.handle_reply(host, case, codec::exactly(&nothing));
-                }
-                Topic::Held => self.handle_reply(host, case, codec::exactly(&self.held(host))),
-                topic => {
-                    let read = self.reading(host, topic, inquiry.freshness == Freshness::Current);
-                    // An empty reply cannot be decoded, which its asker takes for none.
-                    let read = move || guarded(|| Ok(codec::exactly(&read()))).unwrap_or_default();
-                    self.start_in_background(host, Task::Read(case, Box::new(read)));
-                }
-            },
+            Next::Read => self.read(host, case, inquiry.topic, false),
+        }
+    }
+
+    pub(super) fn read_confirmed(&mut self, host: &mut Host) {
+        while self.role() == Role::Leader
+            && let Some((case, topic)) =
+                self.desk.poll_confirmed(self.replica.term(), self.replica.committed())
+        {
+            self.read(host, case, topic, true);
+        }
+    }
+
+    fn read(&mut self, host: &mut Host, case: Case, topic: Topic, is_current: bool) {
+        match topic {
+            // Those who follow the history mostly find nothing new.
+            Topic::History { from, .. } if from == ends(&self.state.added.history) => {
+                let nothing = Finding::History(Page { end: from, ..Page::default() });
+                self.handle_reply(host, case, codec::exactly(&nothing));
+            }
+            Topic::Held => self.handle_reply(host, case, codec::exactly(&self.held(host))),
+            topic => {
+                let read = self.reading(host, topic, is_current);
+                // An empty reply cannot be decoded, which its asker takes for none.
+                let read = move || guarded(|| Ok(codec::exactly(&read()))).unwrap_or_default();
+                self.start_in_background(host, Task::Read(case, Box::new(read)));
+            }
         }
     }
 
@@ -58,7 +72,9 @@ impl Shard {
     }
 
     fn respond(&self, host: &mut Host, (client, attempt): Case, response: Response) {
-        host.send_operation(Peer::Client(client), self.id, Operation::Response { attempt, response });
+        let what = Box::new(Operation::Response { attempt, response });
+        let send_by = host.net.step.send_by(Priority::Control, Span::ZERO);
+        host.net.send(Peer::Client(client), send_by, Frame::Operation { shard: self.id, what });
     }
 
     fn held(&self, host: &Host) -> Finding {

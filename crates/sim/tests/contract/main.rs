@@ -1,6 +1,7 @@
 //! One scripted test for each behaviour that the runtime promises, on the production protocol code.
 
 mod attaching;
+mod awaited;
 mod backlogs;
 mod blame;
 mod bookings;

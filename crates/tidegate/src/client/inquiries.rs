@@ -58,7 +58,7 @@ impl Inquiries {
     }
 
     pub(crate) fn ask(&self, shard: ShardId, topic: Topic, freshness: Freshness) {
-        self.client.connection().handle.with(Lane::Lazy, |hub, client, _| {
+        self.client.connection().handle.with(Lane::Prompt, |hub, client, _| {
             if hub.has_ended() {
                 _ = self.answered.try_send((shard, Err(ReadError::Disconnected)));
             } else {

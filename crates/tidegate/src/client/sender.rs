@@ -246,7 +246,7 @@ impl Sender {
             }
             (ticket, progress)
         });
-        Broadcast { ticket, progress, _connection: connection }
+        Broadcast { ticket, progress, connection }
     }
 }
 

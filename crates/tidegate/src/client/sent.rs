@@ -8,7 +8,7 @@ use std::{
 use async_io::Timer;
 use futures_lite::{FutureExt, future::block_on};
 use rustc_hash::FxHashSet;
-use tidegate_proto::{ActorId, Address, Instant, Outcome, Ticket};
+use tidegate_proto::{ActorId, Address, Instant, Lane, Outcome, Ticket};
 
 use super::Connection;
 use crate::{Report, tally::Ledger};
@@ -144,7 +144,7 @@ pub struct Broadcast {
     pub(super) ticket: Ticket,
     pub(super) progress: Arc<Progress>,
     /// The reports come only while the connection lives.
-    pub(super) _connection: Arc<Connection>,
+    pub(super) connection: Arc<Connection>,
 }
 
 impl Broadcast {
@@ -153,19 +153,30 @@ impl Broadcast {
         self.ticket
     }
 
+    async fn await_reports(&self, ready: fn(&Ledger) -> bool) -> Vec<Report> {
+        let (handle, is_ready) = (&self.connection.handle, ready(&self.progress.known().ledger));
+        if !is_ready
+            && !handle.is_forked()
+            && handle.with(Lane::Lazy, |_, client, _| client.note_awaited(self.ticket))
+        {
+            handle.with(Lane::Prompt, |_, _, _| ());
+        }
+        self.progress.reports_once(ready).await
+    }
+
     /// The first word on every recipient, or a later one: `Accepted`, or what stands in its place.
     pub async fn acceptances(&self) -> Vec<Report> {
-        self.progress.first_words().await
+        self.await_reports(Ledger::all_heard).await
     }
 
     /// An outcome for every recipient, by the deadline plus the report bound.
     pub async fn outcomes(&self) -> Vec<Report> {
-        self.progress.reports_once(Ledger::all_reported).await
+        self.await_reports(Ledger::all_reported).await
     }
 
     /// Like [`outcomes`](Self::outcomes), but waits for each `Unconfirmed` to settle.
     pub async fn settled(&self) -> Vec<Report> {
-        self.progress.reports_once(Ledger::all_settled).await
+        self.await_reports(Ledger::all_settled).await
     }
 
     /// Waits until every recipient's gateway has been handed this stop as a trip, and gives the recipients of which

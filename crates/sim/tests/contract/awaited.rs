@@ -1,0 +1,68 @@
+//! A cluster with time to spare keeps no program waiting for a tick.
+
+use tidegate_proto::{
+    inquiry::{Freshness, Topic},
+    *,
+};
+
+use crate::lab::*;
+
+/// How long until all of this many sends are delivered.
+fn time_to_deliver(lab: &mut Lab, count: u32, terms: Terms, is_awaited: bool) -> Span {
+    let (client, began) = (lab.client, lab.now());
+    let sent = Vec::from_iter((0..count).map(|at| lab.send_note(planner(at % 6, 0), terms)));
+    if is_awaited {
+        lab.with_client(client, |client, _| client.note_awaited(sent[0].ticket));
+    }
+    sent.iter().for_each(|sent| lab.expect_delivered(sent));
+    sent.iter().map(|sent| lab.reports(sent, 0).pop().unwrap().0).max().unwrap() - began
+}
+
+#[test]
+fn an_awaited_send_is_answered_within_half_a_tick_at_any_deadline() {
+    in_lab(|lab| {
+        for (priority, deadline) in
+            [(Priority::Control, 60), (Priority::Normal, 1_000), (Priority::Bulk, 3_600_000)]
+        {
+            for count in [1, 1, 1, 20, 1, 1] {
+                let took = time_to_deliver(lab, count, terms(priority, deadline), true);
+                assert!(took < ms(5), "{count} of {priority:?} took {took:?}");
+                lab.run_for(ms(3));
+            }
+        }
+    });
+}
+
+#[test]
+fn one_that_nobody_awaits_is_batched() {
+    in_lab(|lab| assert!(time_to_deliver(lab, 6, terms(Priority::Normal, 1_000), false) > ms(10)));
+}
+
+#[test]
+fn a_reply_to_an_awaited_send_is_not_batched() {
+    in_lab(|lab| {
+        let client = lab.client;
+        let question = lab.note(planner(0, 0));
+        let reply = Letter { to: Address::Client { client, sender: 0 }, ..lab.note(planner(0, 0)) };
+        lab.relay(&question, &reply, terms(Priority::Normal, 1_000));
+        let sent = lab.send(&question, terms(Priority::Normal, 1_000));
+        lab.with_client(client, |client, _| client.note_awaited(sent.ticket));
+        lab.run_for(ms(5));
+        assert_eq!(lab.handed_to(client).len(), 1);
+    });
+}
+
+#[test]
+fn an_inspection_is_current_within_half_a_tick() {
+    in_lab(|lab| {
+        let (client, actor) = (lab.client, planner(0, 0));
+        for _ in 0..5 {
+            lab.with_client(client, |it, _| {
+                it.inquire(actor.shard, Topic::Actor(actor.slot), Freshness::Current)
+            });
+            lab.run_for(ms(5));
+            let (_, reply) = lab.with_client(client, |it, _| it.poll_reply()).expect("it has been answered");
+            assert_eq!(reply.unwrap().freshness, Freshness::Current);
+        }
+    });
+}
