@@ -6,14 +6,18 @@
     bench/cost.py plain --top 40 --by misses
 
 `peak` is a tenth of peak.toml, in which each node is as busy as in the whole. `plain` is 50 ms of plain.toml.
+`stop` has only stops to zones with gateways, and counts one machine's part. `--check` fails if a count is over its
+budget in budgets.toml.
 
 The simulated cache is 1 MiB, like one core's own. The nodes take turns in it, so each wakes with its data cold, as it
 does on a shared machine. Prefetching does not lower the count of misses. Handlers and the simulator are left out.
 """
 
 import argparse
+import json
 import re
 import subprocess
+import sys
 import tempfile
 import tomllib
 from collections import Counter, defaultdict
@@ -29,10 +33,11 @@ WORKLOADS: dict[str, tuple[str, Table]] = {
         {"warmup": "700ms", "duration": "400ms", "traffic.zone-stop.rate": 10, "traffic.re-plan.rate": 0.5},
     ),
     "plain": ("plain.toml", {"warmup": "50ms", "duration": "50ms"}),
+    "stop": ("stops-alone.toml", {"warmup": "500ms", "duration": "500ms", "capacity": {}}),
 }
 CALLGRIND = ["valgrind", "-q", "--tool=callgrind", "--cache-sim=yes", "--I1=32768,8,64", "--D1=49152,12,64"]
 CALLGRIND += ["--LL=1048576,16,64", "--dump-instr=yes", "--compress-pos=no"]
-CALLGRIND += ["--toggle-collect=tidegate_drill::simulated::counted"]
+CALLGRIND += ["--toggle-collect=tidegate_drill::simulated::counts::counted"]
 COLUMNS = ["instructions", "fetches", "misses", "hashing", "allocations"]
 LEGEND = """fetches: lines of code that were not in the first cache; misses: lines of data that were in no cache;
 hashing: instructions inside hash tables"""
@@ -115,6 +120,7 @@ def main() -> None:
     parser.add_argument("--top", type=int, default=0, help="also list this many functions")
     parser.add_argument("--by", choices=COLUMNS, default="instructions")
     parser.add_argument("--keep", type=Path, help="leave callgrind's profile here")
+    parser.add_argument("--check", action="store_true", help="fail if a count is over its budget")
     arguments = parser.parse_args()
     file, settings = WORKLOADS[arguments.workload]
     scenario = with_settings(tomllib.loads((ROOT / "scenarios" / file).read_text()), settings)
@@ -122,18 +128,31 @@ def main() -> None:
         path, profile = Path(scratch, file), arguments.keep or Path(scratch, "profile")
         path.write_text(as_toml(scenario))
         command = [*CALLGRIND, f"--callgrind-out-file={profile}", arguments.program, path]
-        messages = int(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
-        report(profile, messages, arguments.top, arguments.by)
+        counts = json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
+        spent = report(profile, counts["delivered"], arguments.top, arguments.by)
+    spent["datagrams"] = sum(
+        it["datagrams"] for kind in ("nodes", "clients", "gateways") for it in counts[kind]
+    )
+    print(f"datagrams: {spent['datagrams'] / counts['delivered']:.3f} for each")
+    if arguments.check:
+        budget = tomllib.loads((ROOT / "bench/budgets.toml").read_text())[arguments.workload]
+        # A count of nothing means that the profiler no longer finds what it counts.
+        if wrong := [
+            name for name, most in budget.items() if not 0 < spent[name] / counts["delivered"] <= most
+        ]:
+            sys.exit(f"{arguments.workload}: {', '.join(wrong)} not within the budget {budget}")
 
 
-def report(profile: Path, messages: int, top: int, by: str) -> None:
+def report(profile: Path, messages: int, top: int, by: str) -> Costs:
     charged = charge_to_protocol(read_profile(profile))
+    total = sum(charged.values(), Costs())
     rows = sorted(charged.items(), key=lambda row: -row[1][by])[:top]
     print(*(f"{column:>12}" for column in COLUMNS))
-    for name, costs in [(f"each of {messages} messages", sum(charged.values(), Counter())), *rows]:
+    for name, costs in [(f"each of {messages} messages", total), *rows]:
         name = re.sub(r"tidegate_proto::|\w+::(?=<impl)|serde_core::\w+::", "", name)
         print(*(f"{costs[column] / messages:12.1f}" for column in COLUMNS), name)
     print(LEGEND)
+    return total
 
 
 if __name__ == "__main__":

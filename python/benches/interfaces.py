@@ -251,7 +251,7 @@ def measure(interface: str, name: str, data: Path | None) -> dict[str, float]:
             result = run(site, interface, name)
             cpu = children_cpu_seconds() - before
     trial = TRIALS[name]
-    if isinstance(trial, Stops):
+    if not isinstance(trial, Flood):
         percentiles = statistics.quantiles(result, n=100, method="inclusive")
         return {
             "median µs": percentiles[49] * 1e6,

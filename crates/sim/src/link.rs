@@ -78,6 +78,10 @@ impl Links {
         self.0.get(&peer).filter(|link| link.open).map(|link| link.newest)
     }
 
+    pub(crate) fn sessions(&self) -> usize {
+        self.0.values().filter(|link| link.open).count()
+    }
+
     /// Whether to send a `Hello`.
     pub(crate) fn connect(&mut self, now: Span, peer: Peer) -> bool {
         let link = self.0.entry(peer).or_default();

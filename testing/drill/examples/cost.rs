@@ -1,4 +1,4 @@
-//! Simulates a scenario for `bench/cost.py`, and prints how many messages were delivered after its warm-up.
+//! Simulates a scenario for `bench/cost.py` and `bench/growth.py`, and prints its counts as JSON.
 
 use anyhow::{Context, Result};
 use tidegate_scenario::Scenario;
@@ -8,6 +8,7 @@ static HEAP: tidegate::Heap = tidegate::Heap;
 
 fn main() -> Result<()> {
     let file = std::env::args_os().nth(1).context("give it a scenario file")?;
-    println!("{}", tidegate_drill::simulated::run_for_counting(&Scenario::load(file.as_ref())?)?);
+    let counts = tidegate_drill::simulated::count(&Scenario::load(file.as_ref())?)?;
+    println!("{}", serde_json::to_string(&counts)?);
     Ok(())
 }

@@ -82,7 +82,7 @@ pub(crate) fn cluster(nodes: u32) -> Cluster {
 pub(crate) struct Sent {
     pub(crate) at: Span,
     pub(crate) letters: Vec<Letter>,
-    ticket: Ticket,
+    pub(crate) ticket: Ticket,
     together: Together,
     terms: Terms,
 }

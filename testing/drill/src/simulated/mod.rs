@@ -1,5 +1,6 @@
 //! Drills in the seeded simulator: a scenario file as it is written, or a swarm of random ones.
 
+mod counts;
 mod meter;
 mod stage;
 pub mod swarm;
@@ -10,8 +11,8 @@ use anyhow::Result;
 use tidegate_check::{FileSink, Sink};
 use tidegate_proto::{NodeId, Span};
 use tidegate_scenario::{Effect, Incident, Scenario, Step};
-use tidegate_sim::World;
 
+pub use self::counts::{Counts, count};
 use self::stage::Stage;
 use crate::{progress::Progress, real::scratch, report::Report};
 
@@ -60,28 +61,6 @@ pub fn run(scenario: &Scenario, record: Option<&Path>) -> Result<Report> {
         records.into_iter().for_each(|record| sink.append(record));
     }
     Ok(report)
-}
-
-/// Runs the scenario with no faults and no checks, for `bench/cost.py`. Gives the messages delivered after the warm-up.
-pub fn run_for_counting(scenario: &Scenario) -> Result<u64> {
-    let mut stage =
-        Stage::new(scenario, |setup| (setup.compares_replicas, setup.checks_invariants) = (false, false))?;
-    let measured = stage.measured();
-    let delivered = |world: &World| -> u64 {
-        let nodes = (0..world.cluster().nodes.len() as u32).filter_map(|node| world.status(NodeId(node)));
-        nodes.flat_map(|status| status.counters.delivered).sum()
-    };
-    stage.world.run_to(measured.start);
-    let before = delivered(&stage.world);
-    counted(&mut stage.world, measured.end);
-    Ok(delivered(&stage.world) - before)
-}
-
-/// The profiler finds it by its name.
-#[inline(never)]
-fn counted(world: &mut World, until: Span) {
-    world.run_to(until);
-    std::hint::black_box(world);
 }
 
 /// In order, each with its time after the end of the warm-up.

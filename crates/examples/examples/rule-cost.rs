@@ -1,6 +1,6 @@
 //! What rules cost: the same lifts through the whole protocol in the simulator, under different rules.
 //!
-//! `cargo run --release -p tidegate-examples --example cost`
+//! `cargo run --release -p tidegate-examples --example rule-cost`
 
 use serde::{Deserialize, Serialize};
 use tidegate::{
