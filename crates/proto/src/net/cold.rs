@@ -1,7 +1,7 @@
 //! A message on a link whose clock sample is so old that drift would make it seem expired.
 
-use super::{CONNECT_EVERY, Net, SendBy, link::Link, sampling::FRESH_FOR};
-use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, timeouts::CLIENT_IDLE_MAX, wire::Party};
+use super::{Net, SendBy, link::Link, sampling::FRESH_FOR};
+use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, wire::Party};
 
 /// A stop waits for a fresh clock sample if drift may have added this much doubt.
 const DOUBT_MAX: Span = Span::millis(3);
@@ -47,11 +47,6 @@ impl Net {
         let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return send_by };
         if (now - link.sampled).ppm(4 * drift_ppm) < DOUBT_MAX {
             return send_by;
-        }
-        // After a long cut the session is gone, and the calls for a new one have become rare.
-        if now - link.heard > CLIENT_IDLE_MAX / 2 && now - link.connected > CONNECT_EVERY * 4 {
-            link.connected = now;
-            self.transmits.push_back(Transmit::Connect(node));
         }
         if !link.awaits_sample(now) && now - link.pinged > PATIENCE {
             link.pinged = now;

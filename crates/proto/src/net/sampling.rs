@@ -5,7 +5,7 @@
 //! answers from its tick.
 
 use super::{CONNECT_EVERY, Net, frame::Frame, link::Link};
-use crate::{Lane, NodeId, Peer, Span, Transmit};
+use crate::{Lane, NodeId, Peer, Span, Transmit, timeouts::CLIENT_IDLE_MAX};
 
 /// A link that a stop may need gets a fresh clock sample this often. Its doubt grows by 4 ms a second.
 pub(super) const FRESH_FOR: Span = Span::millis(500);
@@ -36,6 +36,14 @@ impl Net {
         };
         if !is_due {
             return;
+        }
+        // Calls grow rare to spare a stalled node. After a long cut the session is gone, and no stop passes before the next.
+        if every == FRESH_FOR
+            && matches!(self.me, Peer::Client(_))
+            && link.is_open()
+            && now - link.heard > CLIENT_IDLE_MAX / 2
+        {
+            link.calls = 0;
         }
         let was_ignored = link.pinged > link.heard;
         (link.pinged, link.wants_reply) = (now, true);
