@@ -293,7 +293,7 @@ impl Shard {
     pub(super) fn start_in_background(&self, host: &mut Host, task: Task) {
         host.jobs.push_back(Job {
             shard: self.id,
-            lane: Lane::Lazy,
+            lane: if matches!(task, Task::Read(..)) { Lane::Prompt } else { Lane::Lazy },
             cost: CODING_COST,
             background: true,
             task,

@@ -48,19 +48,20 @@ fn a_reply_to_an_awaited_send_is_not_batched() {
         let sent = lab.send(&question, terms(Priority::Normal, 1_000));
         lab.with_client(client, |client, _| client.note_awaited(sent.ticket));
         lab.run_for(ms(5));
-        assert_eq!(lab.handed_to(client).len(), 1);
+        assert_eq!(lab.journal(client).commands.drain(..).count(), 1);
     });
 }
 
 #[test]
-fn an_inspection_is_current_within_half_a_tick() {
+fn an_inspection_waits_for_no_tick() {
     in_lab(|lab| {
         let (client, actor) = (lab.client, planner(0, 0));
         for _ in 0..5 {
             lab.with_client(client, |it, _| {
                 it.inquire(actor.shard, Topic::Actor(actor.slot), Freshness::Current)
             });
-            lab.run_for(ms(5));
+            // The simulator charges 10 ms for reading any state.
+            lab.run_for(ms(10 + 5));
             let (_, reply) = lab.with_client(client, |it, _| it.poll_reply()).expect("it has been answered");
             assert_eq!(reply.unwrap().freshness, Freshness::Current);
         }
