@@ -65,11 +65,9 @@ def cluster_file(nodes: int) -> Table:
             }
             for it in range(nodes)
         ],
-        "actors": [
-            {"type": "crane", "count": 63, "zone": it, "equipment": True, "sets": [it]} for it in zones
-        ]
-        + [{"type": "planner", "count": 150, "zone": it} for it in zones],
-        "endpoint": [{"name": "hoist", "each": "crane"}],
+        "actors": [{"type": "crane", "count": 3, "zone": it, "equipment": True, "sets": [it]} for it in zones]
+        + [{"type": "carrier", "count": 60, "zone": it, "equipment": True, "sets": [it]} for it in zones],
+        "endpoint": [{"name": "hoist", "each": "crane"}, {"name": "drive", "each": "carrier"}],
     }
 
 
