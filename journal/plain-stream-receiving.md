@@ -31,6 +31,7 @@ No format changed. The change that turned away a stream's next messages already 
 | fe1b7cda | | 48,360 | 1,363 | 331 | 14.5 |
 | 1. Plain within one step | 38% | 45,520 | 1,199 | 310 | 14.3 |
 | 2. Plain messages may wait for the tick, or for the batch that is out | 92% | 41,890 | 1,125 | 300 | 13.7 |
+| 3. Plain timers | 92% | 41,190 | 1,064 | 275 | 13.6 |
 
 | `plain` | plain | instructions | fetches | misses | allocations |
 |---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-//! Plain messages, which run before they are logged, and all that makes a leader admit them after all.
+//! Plain messages and timers, which skip the schedule, and all that makes a leader put them there after all.
 
 use std::sync::{
     Arc,
@@ -154,4 +154,68 @@ fn turns_that_need_several_entries_all_count_once() {
             lab.expect_delivered(&sent);
         });
     }
+}
+
+/// Has a turn of `to` set a timer for each letter, with its wait and slack. The keys count from 0.
+fn set_timers(lab: &mut Lab, to: ActorId, timers: Vec<(Letter, Span, Span)>) {
+    let trigger = lab.note(to);
+    lab.script(&trigger, move |turn, _| {
+        for (key, (letter, after, slack)) in (0..).zip(&timers) {
+            turn.set_timer(key, *after, *slack, letter.kind, letter.payload.clone());
+        }
+    });
+    lab.send(&trigger, Terms { unbatched: true, ..control(100) });
+}
+
+fn timers_of(lab: &mut Lab, actor: ActorId) -> Vec<u32> {
+    let rung = |seen: Seen| if let Cause::Timer(note) = seen.cause { Some(note) } else { None };
+    lab.history(actor).body.into_iter().filter_map(rung).collect()
+}
+
+#[test]
+fn overdue_timers_keep_their_order_though_only_some_are_plain() {
+    in_lab(|lab| {
+        let to = planner(0, 0);
+        let timers = [(20, 10), (22, 10), (33, 1), (26, 10)]
+            .map(|(after, slack)| (lab.note(to), ms(after), ms(slack)));
+        set_timers(lab, to, timers.to_vec());
+        lab.run_for(ms(8));
+        lab.pause(node(0));
+        lab.run_for(ms(35));
+        lab.resume(node(0));
+        lab.run_for(ms(200));
+        assert_eq!(timers_of(lab, to), timers.map(|(letter, ..)| note_of(&letter.payload)));
+    });
+}
+
+#[test]
+fn a_timer_that_is_cancelled_just_before_it_rings_has_no_turn() {
+    in_lab(|lab| {
+        let to = planner(0, 0);
+        let timers = [(); 2].map(|()| (lab.note(to), ms(30), ms(10)));
+        set_timers(lab, to, timers.to_vec());
+        lab.run_for(ms(10));
+        let cancel = lab.note(to);
+        lab.script(&cancel, |turn, _| turn.cancel_timer(0));
+        lab.send(&cancel, Terms { unbatched: true, ..control(100) });
+        lab.run_for(ms(200));
+        assert_eq!(timers_of(lab, to), [note_of(&timers[1].0.payload)]);
+    });
+}
+
+#[test]
+fn a_timer_whose_turn_a_stop_undoes_counts_once_after_it() {
+    in_lab(|lab| {
+        let (slow, undone) = (lab.note(carrier(0, 1)), lab.note(carrier(0, 0)));
+        let tries = count_tries(lab, &undone, Span::ZERO);
+        count_tries(lab, &slow, Span::micros(950));
+        set_timers(lab, carrier(0, 1), vec![(slow, ms(30), ms(10))]);
+        set_timers(lab, carrier(0, 0), vec![(undone.clone(), ms(30), ms(10))]);
+        await_try(lab, &tries);
+        let stop = lab.send_stop([carrier(0, 0)]);
+        lab.expect_on_time(&stop);
+        lab.run_for(ms(100));
+        assert_eq!(timers_of(lab, carrier(0, 0)), [note_of(&undone.payload)]);
+        assert_eq!(tries.load(Relaxed), 2, "the stop should come during the batch");
+    });
 }

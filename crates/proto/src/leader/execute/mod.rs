@@ -83,7 +83,7 @@ impl Executor {
         schedule: &Schedule,
         staging: &Staging,
     ) {
-        self.check_plain();
+        self.check_plain(schedule);
         assert!(self.jobs.iter().is_sorted_by(|a, b| a.number < b.number));
         for job in self.jobs.iter().filter(|job| check.scans(job.items.len())) {
             let holder = |slot| self.actors.get(slot).map(|actor| actor.job[job.part() as usize]);

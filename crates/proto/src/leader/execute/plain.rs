@@ -21,7 +21,7 @@ use std::{ops::Range, sync::Arc};
 use super::{BATCH_TURNS_MAX, Executor};
 use crate::{
     Instant, Moment, Span, UpperTime,
-    leader::schedule::Cost,
+    leader::schedule::{Cost, Schedule},
     stream::{Inbound, Message, MessageId, Status, StreamKey},
 };
 
@@ -56,7 +56,7 @@ pub(in crate::leader) struct Plain {
     messages: Vec<PlainMessage>,
     takes: Span,
     bytes: usize,
-    /// The job that has the first of them, and how many.
+    /// The job that has plain turns, and how many of the messages are among those.
     job: Option<u64>,
     started: usize,
     /// The jobs whose messages were admitted while they were out, each with the first one's number.
@@ -77,7 +77,7 @@ pub(super) fn renumber(number: &mut u64, first: u64) {
 impl Plain {
     #[inline]
     pub(in crate::leader) fn is_empty(&self) -> bool {
-        self.messages.is_empty()
+        self.messages.is_empty() && self.job.is_none()
     }
 
     /// Of their worker's time, by those that wait.
@@ -120,11 +120,17 @@ impl Plain {
         self.messages.get(self.started)
     }
 
-    /// That one joins this job. Gives its turn's number.
+    /// A plain turn joins this job, a timer's or a message's.
     #[inline]
-    pub(super) fn start_next(&mut self, job: u64) -> u64 {
+    pub(super) fn join(&mut self, job: u64) {
+        self.job = Some(job);
+    }
+
+    /// The first that waits has joined. Gives its turn's number.
+    #[inline]
+    pub(super) fn start_next(&mut self) -> u64 {
         let at = self.started;
-        (self.job, self.started, self.takes) = (Some(job), at + 1, self.takes - self.messages[at].takes);
+        (self.started, self.takes) = (at + 1, self.takes - self.messages[at].takes);
         NUMBERS.start + at as u64
     }
 
@@ -180,15 +186,16 @@ impl Executor {
         messages
     }
 
-    /// From when the job with the plain messages counts as slow. It is neither overdue nor in the way before then.
+    /// From when the job with the plain turns counts as slow. It is neither overdue nor in the way before then.
     #[inline]
     pub(in crate::leader) fn plain_until(&self) -> Instant {
         let job = self.jobs.iter().find(|job| self.plain.is_in(job.number));
         job.map_or(Instant::NEVER, |job| job.started + job.overrun.allowed())
     }
 
-    pub(super) fn check_plain(&self) {
+    pub(super) fn check_plain(&self, schedule: &Schedule) {
         let is_out = self.plain_until() != Instant::NEVER;
-        assert_eq!(self.plain.started > 0, is_out, "a plain message has outlasted its job");
+        let has_running = self.plain.started > 0 || schedule.plain_timers.has_running();
+        assert!(is_out || !has_running, "a plain turn has outlasted its job");
     }
 }

@@ -117,10 +117,9 @@ impl Returned {
         self.job.number
     }
 
-    /// Whether each plain message's handler has returned in time.
-    pub(in crate::leader) fn has_run_plain(&self) -> bool {
-        let has_run = |turn: &PlannedTurn| matches!(turn.end, TurnEnd::Ran { .. });
-        self.batch.turns.iter().all(|turn| has_run(turn) || plain::place_of(turn.item).is_none())
+    /// Whether each handler has returned in time.
+    pub(in crate::leader) fn has_run_all(&self) -> bool {
+        self.batch.turns.iter().all(|turn| matches!(turn.end, TurnEnd::Ran { .. }))
     }
 
     /// Takes out the outcomes of its `count` plain messages, if all are delivered and the batch fits one entry.

@@ -232,6 +232,11 @@ impl Ledger {
             let first = self.calendar[part as usize].first().map(|&(rings, _)| rings);
             assert_eq!(self.first(part), first, "the first timer to ring is known");
         }
+        let is_set = |id| state.timers.get(&id).is_some() && self.number(Debt::Timer(id)).is_none();
+        assert!(
+            schedule.plain_timers.booked().all(|it| is_set(it.id)),
+            "a plain timer is set, and has no item"
+        );
         if !check.scans(self.entries.len()) {
             return;
         }

@@ -1,15 +1,15 @@
-//! Takes [plain messages](crate::leader::execute::Plain) past the inbox and the schedule, or admits them after all.
+//! Takes [plain messages](crate::leader::execute::Plain) and timers past the schedule, or admits them after all.
 
 use std::sync::Arc;
 
 use super::Router;
 use crate::{
-    Priority, Span,
+    Kind, Priority, Span,
     leader::{
         admission::{self, Vetted, claims},
         context::Context,
         execute::{Draft, PlainMessage, PlainRun, Returned},
-        schedule::{Cost, WorkerId},
+        schedule::{Cost, PlainTimer, WorkerId},
     },
     state::Op,
     stream::{INLINE_BYTES_MAX, Inbound, Message, MessageId},
@@ -52,16 +52,37 @@ impl Router {
         None
     }
 
-    /// Adds them to a batch that has all other turns that could start, up to the first that has to wait.
-    pub(super) fn draft_plain(&mut self, cx: &mut Context, draft: &mut Draft) {
-        while let Some(&Message { target: slot, kind, .. }) =
-            self.executor.plain.next().map(|it| &it.inbound.message)
-            && !self.rules.names(kind)
-            && self.staging.is_idle()
-            && !self.holds_body(cx, slot)
-            && !self.participant.has_groups(slot)
-            && self.executor.add_plain_turn(cx.view(), &mut self.schedule, draft)
+    /// Whether a plain turn could start.
+    #[inline]
+    pub(super) fn has_plain(&self) -> bool {
+        self.executor.plain.next().is_some() || self.schedule.plain_timers.next().is_some()
+    }
+
+    /// Adds them to a batch that has all other turns that could start. Timers and messages each go in order, up to
+    /// the first that has to wait.
+    pub(super) fn draft_plain(&mut self, cx: &Context, draft: &mut Draft) {
+        while let Some(&PlainTimer { id, .. }) = self.schedule.plain_timers.next()
+            && let Some(timer) = cx.state().timers.get(&id)
+            && self.is_clear_for(cx, id.0, timer.kind)
+            && self.executor.add_plain_timer(cx.view(), &mut self.schedule, draft, timer)
         {}
+        while let Some(PlainMessage { inbound, .. }) = self.executor.plain.next()
+            && self.is_clear_for(cx, inbound.message.target, inbound.message.kind)
+            && self.executor.add_plain_message(cx.view(), &mut self.schedule, draft)
+        {}
+    }
+
+    fn is_clear_for(&self, cx: &Context, slot: u32, kind: Kind) -> bool {
+        self.staging.is_idle()
+            && !(self.rules.names(kind) || self.holds_body(cx, slot) || self.participant.has_groups(slot))
+    }
+
+    /// Makes items of the timers that have rung and are in no job.
+    #[inline]
+    pub(super) fn schedule_rung(&mut self, cx: &Context) {
+        if self.schedule.plain_timers.next().is_some() {
+            self.owed.schedule_plain(cx.view(), &mut self.schedule, |it| it.rings <= cx.host.net.now());
+        }
     }
 
     /// Logs them all: those in a job as its running items, and the others as the test now says.
@@ -81,6 +102,7 @@ impl Router {
 
     #[inline(never)]
     fn admit_all_plain(&mut self, cx: &mut Context) {
+        self.owed.schedule_running(cx.view(), &mut self.schedule);
         let (first, started) = (cx.state().next_arrival(), self.executor.plain.started().len() as u64);
         for (number, PlainMessage { id, inbound, cost, ran, .. }) in
             (first..).zip(self.executor.end_plain(first))
@@ -125,7 +147,7 @@ impl Router {
     pub(super) fn review_plain(&mut self, cx: &mut Context, returned: &mut Returned) {
         let (plain, rules) = (&self.executor.plain, &self.rules);
         if plain.is_in(returned.job())
-            && (!returned.has_run_plain()
+            && (!returned.has_run_all()
                 || plain.started().iter().any(|it| rules.names(it.inbound.message.kind)))
         {
             self.admit_all_plain(cx);

@@ -117,10 +117,9 @@ impl Schedule {
         ahead: Span,
     ) -> Option<Span> {
         let (takes, worker) = (self.speed.takes(claim.cost), &self.workers[WorkerId::FIRST.at()]);
-        let fits = !self.uses_homes
+        let fits = self.is_nearly_idle()
             && ahead + takes <= LONG_TURN.min(step.tick / 2)
             && claim.cost.saving == Span::ZERO
-            && (worker.plan.total() <= BOOKED_BESIDE_MAX || worker.plan.loose() <= BOOKED_BESIDE_MAX)
             && (self.messages() == 0 || self.length(claim.queue) == 0)
             && fits_behind_all(
                 worker,
@@ -129,6 +128,13 @@ impl Schedule {
                 takes + ahead + ahead.min(UNDONE_MAX) + ahead / GREED_ONE_IN,
             );
         fits.then_some(takes)
+    }
+
+    /// Whether one worker has all ordinary turns, and its next batch can take all that are ready.
+    #[inline]
+    pub(in crate::leader) fn is_nearly_idle(&self) -> bool {
+        let plan = &self.workers[WorkerId::FIRST.at()].plan;
+        !self.uses_homes && (plan.total() <= BOOKED_BESIDE_MAX || plan.loose() <= BOOKED_BESIDE_MAX)
     }
 
     /// How many a message would lend to, how early it is booked, whether it shares a save, and its claim then.

@@ -115,12 +115,6 @@ impl Schedule {
         }
     }
 
-    /// Whether it has all the ordinary turns.
-    #[inline]
-    pub(in crate::leader) fn is_only_worker(&self, id: WorkerId) -> bool {
-        id == WorkerId::FIRST && !self.uses_homes
-    }
-
     /// A turn that has no item counts towards its priority's reserve all the same.
     #[inline]
     pub(in crate::leader) fn start_at_once(&mut self, priority: Priority, takes: Span) {
