@@ -1,0 +1,38 @@
+# What grows with the cluster
+
+The aim is that a message's cost and a node's memory grow by at most a fifth from 200 nodes to 1,000. This is the count that comes before any cure. [The manual](../docs/performance.md#what-grows-with-the-cluster) has the figures. The traffic is that of fe1b7cda with informants in the roll call, and the memory that of fe1b7cda.
+
+## Measured
+
+**Clients' clock samples are nearly all of the idle growth.** An idle node sends 109 datagrams a second more at 1,000 nodes than at 200, and has 80 more clients. Each client asks every node about twice a second, so the cluster's idle traffic grows with the square of its size. At 1,000 nodes it is 162 a second into each node, more than its ticks. No node can sleep through that unless a sample wakes nobody.
+
+**Sparse links cost a third more.** At 100 messages a second for each node, the load adds 251, 308 and 361 datagrams a second at the three sizes. With the idle part a node sends 34% more at 1,000 than at 200, so the aim is missed.
+
+**The layout is not the problem.** We expected each process's copy of it to matter. A node's own memory grows by 12%, and `check` takes 30 ms of processor time at 1,000 nodes. That is with 6,300 actors, and no sessions open.
+
+**A gateway is flat,** at three sessions and four datagrams a second.
+
+**Nine informants have a session with every node,** 1,120 where an idle node has 146. Those sessions are silent. Asking the three zones before one's own, and not the first three, would spread them. It was not built: any four neighbouring zones that lost their disks together would then start anew, where now only the first four can.
+
+## Read, not measured
+
+| What | Grows with | When |
+|---|---|---|
+| A restarted node greets every node, one each tick | nodes | 10 s after each restart at 1,000 |
+| A leader that has lost a client asks every node for it | nodes, for each such leader | every 2 s while a reply is owed |
+| A shared rule's keeper recounts | shards that may claim | after a full stop |
+| A change of the layout needs most nodes' votes | nodes | each `apply` |
+| `status`, `explain` and the live page ask every node; the page and `history` every shard | nodes | each poll |
+| Operators' commands survey every shard five times | shards | each command |
+| A wide stop has one letter for each shard, from one thread | shards | [each stop](scale.md#a-stop-to-the-whole-terminal) |
+| `nodes_near` and `zone_of` compare every node's zone by name | nodes | each announcement to the zone, and each search for a shard |
+| Routes | shards | once, in every process |
+| Streams between shards, which are kept once used | shards, for each shard | with traffic to any zone |
+
+Roll calls, announcements and gateways' rounds stay within a zone.
+
+## In order of expected gain
+
+1. Samples that wake nobody, or that a client takes only from the shards that it may stop.
+2. A stop through each zone, after which a terminal's stop button needs fresh samples of few nodes.
+3. Traffic between zones that shares packets.
