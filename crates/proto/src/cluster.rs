@@ -156,7 +156,7 @@ impl Default for Settings {
             takeover_delay: Span::millis(4),
             planning_workers: 1,
             shard_memory: 256 << 20,
-            replace_after: Span::secs(30),
+            replace_after: Span::secs(1),
         }
     }
 }

@@ -68,10 +68,16 @@ pub(crate) enum Operation {
         /// The size of the state, unless the node is a member already.
         new_bytes: Option<u64>,
     },
-    Willing,
+    Willing {
+        /// It has time for bulk.
+        is_calm: bool,
+    },
     /// Asks a member whether it still works.
     Hail,
-    Here,
+    Here {
+        /// It is about to stop.
+        has_resigned: bool,
+    },
     /// Asks the member that is out for its marks of the time.
     WantsMarks,
     /// Asks for a mark from before the outage in which the shard lost the time. Its last entry before that had this.

@@ -22,6 +22,7 @@ impl NodeStatus {
     pub fn has_handed_over(&self, node: NodeId) -> bool {
         self.shards.iter().all(|shard| match shard.role {
             Role::Leader => false,
+            Role::Follower if shard.is_reseating => false,
             Role::Follower => shard.leader.is_some_and(|leader| leader != node),
             Role::Recovering => true,
         })
@@ -35,6 +36,10 @@ pub struct ShardStatus {
     pub members: [NodeId; 3],
     /// The member that was silent, and that the other two do without until it returns or is replaced.
     pub out: Option<NodeId>,
+    /// The node that this leader copies the shard to, before it gives it a seat.
+    pub learner: Option<NodeId>,
+    /// A seat is changing hands, which needs this replica for a moment.
+    pub is_reseating: bool,
     /// The member that leads whenever it can.
     pub home: NodeId,
     pub role: Role,

@@ -86,6 +86,13 @@ impl Writes {
         if self.is_slow() { (self.times.usual / 3).min(GATHERING_MAX) } else { Span::ZERO }
     }
 
+    /// What is held cannot wait for the tick.
+    pub(crate) fn hurry(&mut self, now: Instant) {
+        if !self.held.is_empty() {
+            self.due = self.due.min(now);
+        }
+    }
+
     /// A tick has sealed its entries.
     pub(crate) fn handle_tick(&mut self, now: Instant, tick: Span) {
         let rest = (self.times.queueing() * REST_PER_QUEUEING).min(tick * REST_TICKS_MAX);

@@ -32,6 +32,10 @@ pub const QUICK: &[&str] = &[
      --bad-disks 10 --delayed 3 --swaps 8",
     "replication --walks 1500 --spells --twins --takeovers 6 --epochs 20 --proposals 8 --restarts 10 --bad-disks 2 \
      --delayed 3 --swaps 2",
+    "replication --walks 3000 --takeovers 6 --epochs 8 --proposals 4 --restarts 4 --bad-disks 3 --delayed 4 \
+     --spares 1 --swaps 3 --learners 6 --snapshots",
+    "replication --walks 1000 --spells --restores 2 --takeovers 4 --epochs 30 --proposals 8 --restarts 12 \
+     --bad-disks 10 --delayed 3 --spares 2 --swaps 6 --learners 10",
     "replication --takeovers 2 --instant-syncs",
     "replication --takeovers 1 --delayed 1",
     "replication --takeovers 1 --restarts 1 --bad-disks 1",
@@ -62,6 +66,11 @@ pub const DEEP: &[&str] = &[
      --bad-disks 14 --delayed 3 --spares 2 --swaps 8 --snapshots",
     "replication --walks 100000 --spells --twins --takeovers 6 --epochs 20 --proposals 8 --restarts 10 --bad-disks 2 \
      --delayed 3 --spares 1 --swaps 3",
+    "replication --walks 300000 --takeovers 6 --epochs 8 --proposals 4 --restarts 4 --bad-disks 3 --delayed 4 \
+     --spares 2 --swaps 4 --learners 8 --snapshots",
+    "replication --walks 50000 --spells --restores 3 --takeovers 4 --epochs 40 --proposals 8 --restarts 16 \
+     --bad-disks 14 --delayed 3 --spares 2 --swaps 8 --learners 12 --snapshots",
+    "replication --spares 1 --swaps 1 --learners 1 --instant-syncs",
     "replication --spares 1 --swaps 1 --restarts 1 --bad-disks 1 --epochs 1 --instant-syncs",
     "replication --takeovers 2 --proposals 1 --unheard-acks",
     "replication --takeovers 3 --instant-syncs",

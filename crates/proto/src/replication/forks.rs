@@ -11,7 +11,7 @@
 
 use std::cmp::Reverse;
 
-use super::{Action, Health, Log, Message, Replica, Unsynced, meta::Since4, recovery::ProbeAnswer};
+use super::{Action, Log, Message, Replica, Unsynced, meta::Since4, recovery::ProbeAnswer};
 use crate::{Entry, NodeId, Position, Snapshot, Write};
 
 impl Replica {
@@ -44,13 +44,17 @@ impl Replica {
         false
     }
 
-    /// Whether a leader's message shows that what this replica took for committed is not.
-    pub(super) fn contradicts_commit(&self, previous: Position, entries: &[Entry], tip: Position) -> bool {
+    /// Whether a leader's message shows that what this replica took for committed is not. Only the `tip` of its
+    /// first message is sure to be newer than that commit.
+    pub(super) fn contradicts_commit(
+        &self,
+        previous: Position,
+        entries: &[Entry],
+        tip: Option<Position>,
+    ) -> bool {
         let known = self.log.base().index..=self.committed;
         let differs = |it: Position| known.contains(&it.index) && !self.log.holds(it);
-        // Only its first word is sure to be newer than the commit.
-        let is_first = self.health == Health::CatchingUp { target: None };
-        is_first && (tip.index < self.committed || differs(tip))
+        tip.is_some_and(|tip| tip.index < self.committed || differs(tip))
             || differs(previous)
             || entries.iter().any(|entry| differs(entry.position))
     }

@@ -32,6 +32,7 @@ mod claims;
 mod earlier;
 mod election;
 mod forks;
+mod learner;
 mod log;
 mod meta;
 mod recovery;
@@ -223,6 +224,8 @@ enum Office {
     Follower { leader: Option<NodeId>, matched: u64 },
     /// Indexed by rank.
     Leader([Progress; 3]),
+    /// It has no seat, and [copies](learner) what this leader has committed.
+    Learner { leader: NodeId, term: Term },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -243,6 +246,8 @@ pub struct Replica {
     /// Whose welcome a newcomer still needs, by rank.
     unwelcomed: [bool; 3],
     newcomer: Option<Newcomer>,
+    /// Only a leader has one.
+    learner: Option<(NodeId, Progress)>,
     kept: Since4,
     history: Since5,
     tenure: Option<Seats>,
@@ -288,6 +293,7 @@ impl Replica {
             synced_mark: Some(seats.mark()),
             unwelcomed: Self::welcomers(me, seats),
             newcomer: None,
+            learner: None,
             kept: since_4,
             history: since_5,
             tenure: tenure.filter(|it| it.members.contains(&me)),
@@ -362,12 +368,14 @@ impl Replica {
         match self.office {
             Office::Leader(_) => Some(self.me),
             Office::Follower { leader, .. } => leader,
+            Office::Learner { leader, .. } => Some(leader),
         }
     }
 
     pub fn progress(&self, follower: NodeId) -> Option<Progress> {
         let Office::Leader(progress) = &self.office else { return None };
-        Some(progress[self.rank(follower)?])
+        let learner = || self.learner.filter(|(node, _)| *node == follower).map(|(_, progress)| progress);
+        self.rank(follower).map(|rank| progress[rank]).or_else(learner)
     }
 
     /// The index up to which this replica counts toward a commit. Anyone who sees two replicas vouch
@@ -387,6 +395,9 @@ impl Replica {
     }
 
     pub fn handle(&mut self, from: NodeId, message: &Message) -> Effect {
+        if self.concerns_learner(from, message) {
+            return self.handle_for_learner(from, message);
+        }
         let Some(rank) = self.rank(from).filter(|_| from != self.me) else { return Effect::None };
         match *message {
             Message::Append { term, previous, ref entries, committed, tip } => {
@@ -417,7 +428,10 @@ impl Replica {
         while let Some((_, what)) = self.unsynced.pop_front_if(|(write, _)| *write <= number) {
             match what {
                 Unsynced::Index(index) => self.synced = self.synced.max(index),
-                Unsynced::Seats(mark) => self.synced_mark = Some(mark),
+                Unsynced::Seats(mark) => {
+                    self.synced_mark = Some(mark);
+                    self.answer_early_knock();
+                }
                 Unsynced::Epoch(epoch) => {
                     self.synced_epoch = epoch;
                     self.advance_full_election();
@@ -442,14 +456,19 @@ impl Replica {
 
     /// Likewise, with about this many bytes of entries.
     pub fn append_up_to(&mut self, follower: NodeId, bytes: Option<usize>) -> Option<Message> {
-        let rank = self.rank(follower).filter(|_| !self.is_stranger(follower))?;
-        let Office::Leader(progress) = &mut self.office else { return None };
-        let from = progress[rank].sent.max(self.log.base().index);
+        let rank = self.rank(follower).filter(|_| !self.is_stranger(follower));
+        let (progress, until) = match (&mut self.office, &mut self.learner) {
+            (_, Some((learner, progress))) if *learner == follower => (progress, self.committed),
+            (Office::Leader(progress), _) => (&mut progress[rank?], self.log.last().index),
+            _ => return None,
+        };
+        let from = progress.sent.max(self.log.base().index);
         let previous = self.log.position(from)?;
         let mut entries = Vec::new();
-        if let Some(bytes) = bytes.filter(|_| from == progress[rank].sent) {
+        if let Some(bytes) = bytes.filter(|_| from == progress.sent) {
             entries = self.log.entries_after(from, bytes);
-            progress[rank].sent += entries.len() as u64;
+            entries.truncate((until - from) as usize);
+            progress.sent += entries.len() as u64;
         }
         let (term, committed, tip) = (self.term, self.committed, self.log.last().index);
         Some(Message::Append { term, previous, entries, committed, tip })
@@ -465,6 +484,10 @@ impl Replica {
 
     /// This follower's acknowledgement as it stands, and whom it is for.
     pub fn ack(&self, gap: bool) -> Option<(NodeId, Message)> {
+        if let Office::Learner { leader, term } = self.office {
+            let synced = Some(self.synced.min(self.committed));
+            return Some((leader, Message::Ack { term, matched: self.committed, synced, gap }));
+        }
         let Office::Follower { leader: Some(leader), matched } = self.office else { return None };
         Some((leader, Message::Ack { term: self.term, matched, synced: self.acknowledged(), gap }))
     }
@@ -473,11 +496,14 @@ impl Replica {
     /// must now switch to it.
     pub fn install(&mut self, term: Term, snapshot: Snapshot, ancestry: &Ancestry) -> bool {
         let position = snapshot.position;
-        let Office::Follower { leader: Some(_), matched } = &mut self.office else { return false };
-        if term != self.term || position.index <= self.committed {
+        if term != self.leaders_term() || position.index <= self.committed {
             return false;
         }
-        *matched = position.index.max(*matched);
+        match &mut self.office {
+            Office::Follower { leader: Some(_), matched } => *matched = position.index.max(*matched),
+            Office::Learner { .. } => {}
+            _ => return false,
+        }
         // Entries after the snapshot may have been acknowledged, so a log that agrees with it stays.
         let replaces = !self.log.holds(position);
         if replaces {
@@ -532,7 +558,8 @@ impl Replica {
         if self.role() == Role::Leader {
             return Effect::None;
         }
-        if self.contradicts_commit(previous, entries, Position { term, index: tip }) {
+        let is_first = self.health == Health::CatchingUp { target: None };
+        if self.contradicts_commit(previous, entries, is_first.then_some(Position { term, index: tip })) {
             // It has kept its promises, and this leader has all that is committed.
             self.set_log_aside();
             self.health = Health::CatchingUp { target: None };
@@ -561,7 +588,8 @@ impl Replica {
         if term < self.term {
             return;
         }
-        let follower = &mut progress[rank];
+        // A newcomer asks for entries before it knows whether its log is of this history.
+        let (follower, matched) = (&mut progress[rank], matched.min(self.log.last().index));
         if gap && synced.is_none() {
             // It may have set aside the log that it spoke of before.
             (follower.matched, follower.synced) = (matched, None);
@@ -670,6 +698,7 @@ impl Replica {
     pub fn step_down(&mut self) {
         if self.role() == Role::Leader {
             self.office = Office::Follower { leader: None, matched: self.committed };
+            self.learner = None;
             self.actions.push_back(Action::StepDown);
         }
     }

@@ -103,6 +103,9 @@ impl Replica {
         self.rivals.forget(node);
         self.roll.handle_restart(node);
         self.newcomer.take_if(|newcomer| newcomer.node == node && newcomer.is_welcomed);
+        if self.learner() == Some(node) {
+            self.set_learner(Some(node));
+        }
         if let Some(rank) = self.rank(node) {
             self.runs.in_session[rank] = Some(run);
             self.forget_rank(rank);
@@ -304,6 +307,7 @@ impl Replica {
             if let Health::Lost { .. } = self.health {
                 self.raise_term(highest);
                 self.health = Health::CatchingUp { target: None };
+                self.ask_for_entries();
             }
             return Some(());
         }

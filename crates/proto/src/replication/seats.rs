@@ -45,6 +45,8 @@ pub struct Seats {
 pub(super) struct Newcomer {
     pub node: NodeId,
     pub is_welcomed: bool,
+    /// It knocked before the seats were on this disk.
+    is_waiting: bool,
 }
 
 /// The form that state version 2 gave them. A member that is out has [`Self::OUT`] set.
@@ -193,6 +195,7 @@ impl Replica {
         let is_current = stays || keeps_place && seats.version() - old.version() <= OUT_AND_IN;
         self.rivals.forget_all();
         self.seats = seats;
+        self.learner.take_if(|(node, _)| seats.members.contains(node));
         self.coming_seats.take_if(|(_, coming)| coming.version() <= seats.version());
         for rank in (0..3).filter(|&rank| !follow || seats.since[rank] != old.since[rank]) {
             self.forget_rank(rank);
@@ -204,7 +207,11 @@ impl Replica {
         (self.full_bid, self.unwelcomed) = (None, [false; 3]);
         let newcomer = seats.seated().find(|&node| seats.is_newcomer(node));
         let has_watched = stays && self.health == Health::Healthy;
-        self.newcomer = newcomer.filter(|_| has_watched).map(|node| Newcomer { node, is_welcomed: false });
+        self.newcomer = newcomer.filter(|_| has_watched).map(|node| Newcomer {
+            node,
+            is_welcomed: false,
+            is_waiting: false,
+        });
         if !stays {
             self.lose_health();
             self.unwelcomed = Self::welcomers(me, seats);
@@ -227,7 +234,7 @@ impl Replica {
 
     fn on_leaving(&mut self, from: NodeId) {
         let is_healthy = |node| self.progress(node).is_some_and(|it| it.synced.is_some());
-        if self.others().all(is_healthy) {
+        if self.others().all(is_healthy) && self.learner() != Some(from) {
             self.send(from, Message::Dismissed);
         }
     }
@@ -292,7 +299,7 @@ impl Replica {
             _ => {
                 self.rivals.forget(from);
                 let is_heard = self.is_seated() && (self.is_welcome() || *message == Message::Welcome);
-                return is_heard && self.trusts(from, run, message);
+                return self.concerns_learner(from, message) || is_heard && self.trusts(from, run, message);
             }
         }
         false
@@ -308,9 +315,25 @@ impl Replica {
     }
 
     pub(super) fn on_knock(&mut self, from: NodeId) {
-        if self.synced_mark == Some(self.seats.mark()) {
+        let is_synced = self.synced_mark == Some(self.seats.mark());
+        self.newcomer.iter_mut().for_each(|newcomer| newcomer.is_waiting = !is_synced);
+        if is_synced {
             self.newcomer.iter_mut().for_each(|newcomer| newcomer.is_welcomed = true);
             self.send(from, Message::Welcome);
+        }
+    }
+
+    pub(super) fn answer_early_knock(&mut self) {
+        if let Some(Newcomer { node, is_waiting: true, .. }) = self.newcomer {
+            self.on_knock(node);
+        }
+    }
+
+    /// The shard cannot afford to lose a member until its newcomer has caught up, so that waits for no heartbeat.
+    pub(super) fn ask_for_entries(&mut self) {
+        if self.seats.is_newcomer(self.me) && self.term_owner() != self.me {
+            let ack = Message::Ack { term: self.term, matched: self.committed, synced: None, gap: true };
+            self.send(self.term_owner(), ack);
         }
     }
 

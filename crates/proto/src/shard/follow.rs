@@ -94,8 +94,11 @@ impl Shard {
             self.failover.new_term(now);
             self.following = Following::after(&self.following);
         }
-        if self.replica.term() != term || self.replica.leader() != Some(from) {
+        if self.replica.leaders_term() != term || self.replica.leader() != Some(from) {
             return;
+        }
+        if self.replica.is_learning() {
+            self.learning.hear_leader(now);
         }
         host.net.learn_leader(Party::Shard(self.id), self.leadership());
         self.failover.heard_leader(now, committed, tip, idle);

@@ -1,7 +1,7 @@
 //! A leader keeps its shard on three good nodes, and where its operator wants it.
 //!
-//! It changes one seat at a time, and only while the other follower is up to date. It never gives away its
-//! own seat: it hands over first.
+//! It changes one seat at a time, and only while the other follower is up to date. A newcomer first copies the
+//! shard as a [learner](super::learner). A leader never gives away its own seat: it hands over first.
 //!
 //! Only the follower that stays can commit a change, and none can be withdrawn. So a leader hails that follower, and
 //! logs the change as the answer arrives.
@@ -13,13 +13,17 @@ use super::{
     absence::{Absence, OUT_AFTER},
 };
 use crate::{
-    Instant, NodeId, Peer, ShardId, Span, Wishes, host::Host, operations::Operation, replication::Seats,
-    state::Op,
+    Instant, Lane, NodeId, Peer, ShardId, Span, Wishes, host::Host, net::frame::Frame, operations::Operation,
+    replication::Seats, state::Op,
 };
 
 const REVIEW_EVERY: Span = Span::millis(100);
 /// A node that has not answered an invitation for this long must start again.
 const WILLING_FOR: Span = Span::millis(450);
+/// The best node for a seat has this long to answer, before another is chosen.
+const CHOICE_AFTER: Span = Span::millis(250);
+/// A node that is told to stop waits this long for a change of seats that may need it.
+const RESEATING_FOR: Span = Span::millis(200);
 /// A good replica makes way only for a node that has answered for this long.
 const STEADY_AFTER: Span = Span::secs(2);
 const TELL_ZONE_EVERY: Span = Span::secs(1);
@@ -43,8 +47,12 @@ pub(super) struct Membership {
     committed: u64,
     willing: Vec<Willing>,
     pub absence: Absence,
+    /// Since when it has wanted a change.
+    wanted_since: Option<Instant>,
     /// When the invitations began.
     inviting_since: Option<Instant>,
+    /// When it last answered a hail, or its seats changed.
+    needed_at: Instant,
     /// The changes for which the last review hailed. By the answer, a slower follower would be behind again.
     hailed_for: Vec<Swap>,
 }
@@ -54,6 +62,7 @@ struct Willing {
     node: NodeId,
     since: Instant,
     last: Instant,
+    is_calm: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -62,6 +71,8 @@ struct Swap {
     joining: NodeId,
     /// The one that leaves is away or drained, so any node of the zone will do.
     urgent: bool,
+    /// The one that leaves is out, and has until `replace_after` to return.
+    is_early: bool,
 }
 
 impl Membership {
@@ -78,7 +89,9 @@ impl Membership {
             committed: 0,
             willing: Vec::new(),
             absence: Absence::new(),
+            wanted_since: None,
             inviting_since: None,
+            needed_at: Instant::LONG_AGO,
             hailed_for: Vec::new(),
         }
     }
@@ -87,14 +100,14 @@ impl Membership {
     pub(super) fn reseat(&mut self, now: Instant, members: [NodeId; 3]) -> bool {
         let has_moved = members != self.members;
         let moved_at = if has_moved { now } else { self.moved_at };
-        *self = Self { moved_at, ..Self::new(now, self.places, members) };
+        *self = Self { moved_at, needed_at: now, ..Self::new(now, self.places, members) };
         has_moved
     }
 
-    fn note_willing(&mut self, now: Instant, node: NodeId) {
+    fn note_willing(&mut self, now: Instant, node: NodeId, is_calm: bool) {
         match self.willing.iter_mut().find(|willing| willing.node == node) {
-            Some(willing) => willing.last = now,
-            None => self.willing.push(Willing { node, since: now, last: now }),
+            Some(willing) => (willing.last, willing.is_calm) = (now, is_calm),
+            None => self.willing.push(Willing { node, since: now, last: now, is_calm }),
         }
     }
 
@@ -146,7 +159,7 @@ impl Shard {
         membership.reviewed_at = now;
         membership.hailed_for.clear();
         membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
-        let inviting_since = membership.inviting_since.take().unwrap_or(now);
+        let since = [&mut membership.wanted_since, &mut membership.inviting_since].map(Option::take);
         if self.leader.is_some() {
             // A stand-in that has lost its disk does not know whom to call.
             self.replica
@@ -156,15 +169,16 @@ impl Shard {
             self.tell_zone(host);
             self.tell_drains(host);
             self.look_for_absence(host);
-            self.review_seats(host, inviting_since);
+            self.review_learner(now, REVIEW_EVERY);
+            self.review_seats(host, since);
         }
         self.membership.committed =
             self.membership.committed.min(self.replica.log().last().index).max(self.replica.committed());
     }
 
     /// A member that is out returns at once, since the pair cannot afford to lose either of its own.
-    pub(super) fn handle_willing(&mut self, host: &mut Host, node: NodeId) {
-        self.membership.note_willing(host.net.now(), node);
+    pub(super) fn handle_willing(&mut self, host: &mut Host, node: NodeId, is_calm: bool) {
+        self.membership.note_willing(host.net.now(), node, is_calm);
         if self.replica.seats().out() == Some(node)
             && !self.wishes().drained.contains(&node)
             && self.in_step(host).len() == 2
@@ -200,21 +214,39 @@ impl Shard {
         self.replica.members().into_iter().enumerate().filter(in_step).map(|(_, node)| node).collect()
     }
 
-    fn review_seats(&mut self, host: &mut Host, inviting_since: Instant) {
-        let swaps = self.wanted_swaps(host);
-        if swaps.is_empty() || self.replica.is_changing_seats() {
+    fn review_seats(&mut self, host: &mut Host, [wanted_since, inviting_since]: [Option<Instant>; 2]) {
+        let (now, mut swaps) = (host.net.now(), self.wanted_swaps(host));
+        if !swaps.iter().any(|swap| Some(swap.joining) == self.replica.learner()) {
+            self.replica.set_learner(None);
+        }
+        if swaps.is_empty() {
+            return self.learning.forgive();
+        }
+        let wanted_since = wanted_since.unwrap_or(now);
+        (self.membership.wanted_since, self.membership.inviting_since) = (Some(wanted_since), inviting_since);
+        let (members, in_step, learner) =
+            (self.replica.members(), self.in_step(host), self.replica.learner());
+        swaps.retain(|swap| {
+            members.iter().all(|node| *node == swap.leaving || in_step.contains(node))
+                && learner.is_none_or(|node| node == swap.joining || swap.joining == swap.leaving)
+        });
+        if swaps.is_empty() || self.replica.is_changing_seats() || host.has_resigned() {
             return;
         }
         for node in swaps.iter().map(|swap| swap.joining).collect::<BTreeSet<_>>() {
-            let new_bytes = (!self.replica.members().contains(&node)).then_some(self.state_bytes() as u64);
+            let is_new = !members.contains(&node) && learner != Some(node);
+            let new_bytes = is_new.then_some(self.state_bytes() as u64);
             host.send_operation(Peer::Node(node), self.id, Operation::Invite { new_bytes });
             host.net.doubt(node);
         }
-        self.membership.inviting_since = Some(inviting_since);
-        let Some(seats) = self.due_seats(host, swaps.clone()) else { return };
+        let inviting_for = now - *self.membership.inviting_since.get_or_insert(now);
+        if learner.is_none() {
+            return self.choose_newcomer(host, swaps, inviting_for, now - wanted_since);
+        }
+        let Some(seats) = self.due_seats(host, &swaps) else { return };
         if self.replica.seats().out().is_some() {
             // A pair needs both of its own in any case.
-            return self.record(host, Op::Seats(seats));
+            return self.seat_learner(host, seats);
         }
         self.membership.hailed_for = swaps;
         self.replica
@@ -223,33 +255,82 @@ impl Shard {
             .for_each(|node| self.hail(host, node));
     }
 
-    pub(super) fn handle_here(&mut self, host: &mut Host, node: NodeId) {
-        self.hear_member(host.net.now(), node);
-        if self.leader.is_some()
-            && !self.replica.is_changing_seats()
-            && self.replica.rank(node).is_some()
-            && let Some(seats) = self.due_seats(host, self.membership.hailed_for.clone())
-            && seats.rank(node).is_some()
+    fn choose_newcomer(&mut self, host: &mut Host, swaps: Vec<Swap>, inviting_for: Span, wanted_for: Span) {
+        let Some(&Swap { leaving, joining, urgent, .. }) = self.best_answered(host, swaps.iter()) else {
+            return;
+        };
+        if joining == leaving {
+            // A drained member that is out returns only if no other node wants its seat.
+            if let Some(seats) =
+                self.replica.seats().swap(leaving, joining).filter(|_| inviting_for >= WILLING_FOR)
+            {
+                self.record(host, Op::Seats(seats));
+            }
+            return;
+        }
+        let first = swaps.iter().find(|swap| swap.joining != swap.leaving);
+        if inviting_for >= CHOICE_AFTER
+            || first.is_some_and(|swap| swap.joining == joining) && self.keeps_a_pair(host, leaving, joining)
         {
-            self.record(host, Op::Seats(seats));
+            let is_calm = self.membership.willing.iter().any(|it| it.node == joining && it.is_calm);
+            let is_for_absence = urgent && !self.wishes().drained.contains(&leaving);
+            self.begin_copy(host, joining, is_calm, is_for_absence, wanted_for);
         }
     }
 
-    /// The best of these changes whose newcomer has answered for long enough.
-    fn due_seats(&self, host: &Host, swaps: Vec<Swap>) -> Option<Seats> {
-        let (now, inviting_since) = (host.net.now(), self.membership.inviting_since?);
-        // Waiting gives each time to answer, so that the choice is not just the quickest.
-        let answered = |swap: &Swap| {
-            let steady = if swap.urgent { Span::ZERO } else { STEADY_AFTER };
-            now - inviting_since >= WILLING_FOR && self.membership.has_answered_for(swap.joining, steady)
-        };
-        let mut swaps: Vec<_> = swaps.into_iter().filter(answered).collect();
+    /// Until this answer has led to a change and that is over, the shard cannot afford to lose this node.
+    pub(super) fn answer_hail(&mut self, host: &mut Host, from: Peer) {
+        let has_resigned = host.has_resigned();
+        if !has_resigned {
+            self.membership.needed_at = host.net.now();
+        }
+        let here = Frame::Operation { shard: self.id, what: Box::new(Operation::Here { has_resigned }) };
+        host.net.send(from, host.net.step.at_once(Lane::Prompt), here);
+    }
+
+    pub(super) fn is_reseating(&self, now: Instant) -> bool {
+        now - self.membership.needed_at < RESEATING_FOR
+    }
+
+    pub(super) fn handle_here(&mut self, host: &mut Host, node: NodeId, has_resigned: bool) {
+        self.hear_member(host.net.now(), node);
+        if !has_resigned
+            && !host.has_resigned()
+            && !self.replica.is_changing_seats()
+            && self.replica.rank(node).is_some()
+            && let Some(seats) = self.due_seats(host, &self.membership.hailed_for)
+            && seats.rank(node).is_some()
+        {
+            self.seat_learner(host, seats);
+        }
+    }
+
+    fn seat_learner(&mut self, host: &mut Host, seats: Seats) {
+        self.replica.learner().into_iter().for_each(|node| self.snapshots.transfers.promote(node));
+        self.membership.needed_at = host.net.now();
+        self.record(host, Op::Seats(seats));
+    }
+
+    /// The best of these changes that seats a learner which is in step.
+    fn due_seats(&self, host: &Host, swaps: &[Swap]) -> Option<Seats> {
+        let due = swaps.iter().filter(|swap| !swap.is_early && self.has_learned(swap.joining));
+        self.best_answered(host, due).and_then(|swap| self.replica.seats().swap(swap.leaving, swap.joining))
+    }
+
+    /// The first of these changes whose newcomer has answered for long enough.
+    fn best_answered<'a>(
+        &self,
+        host: &Host,
+        swaps: impl Iterator<Item = &'a Swap> + Clone,
+    ) -> Option<&'a Swap> {
+        let mut answered = swaps.filter(|swap| {
+            // A learner was steady when it was chosen.
+            let is_chosen = swap.urgent || self.replica.learner() == Some(swap.joining);
+            self.membership.has_answered_for(swap.joining, if is_chosen { Span::ZERO } else { STEADY_AFTER })
+        });
         // A seat that nobody fills is better given to a node that can only follow.
-        swaps.sort_by_key(|swap| !self.keeps_a_pair(host, swap.leaving, swap.joining));
-        let swap = swaps.into_iter().find(|swap| {
-            self.keeps_a_pair(host, swap.leaving, swap.joining) || !self.in_step(host).contains(&swap.leaving)
-        })?;
-        self.replica.seats().swap(swap.leaving, swap.joining)
+        let able = answered.clone().find(|swap| self.keeps_a_pair(host, swap.leaving, swap.joining));
+        able.or_else(|| answered.find(|swap| !self.in_step(host).contains(&swap.leaving)))
     }
 
     /// The changes that would improve the shard, best first.
@@ -263,11 +344,8 @@ impl Shard {
             if leaving == host.id() || wishes.wants(leaving) && !away && !is_out {
                 continue;
             }
-            let in_step = self.in_step(host);
-            if members.iter().any(|node| *node != leaving && !in_step.contains(node)) {
-                continue;
-            }
-            let urgent = away || wishes.drained.contains(&leaving);
+            let is_early = is_out && !away && wishes.wants(leaving);
+            let urgent = away || is_out || wishes.drained.contains(&leaving);
             let mut stand_ins: Vec<_> = cluster.zone_of(wishes.places[0]).filter(|_| urgent).collect();
             stand_ins.retain(|node| !members.contains(node));
             // Each shard starts elsewhere, so that one node's shards spread over the zone.
@@ -276,15 +354,21 @@ impl Shard {
             let free = |node: &NodeId| !members.contains(node) && !wishes.drained.contains(node);
             let places = wishes.places.into_iter().filter(|node| !cluster.retired.contains(node));
             let candidates = places.chain(stand_ins).filter(free);
-            let candidates = candidates.filter(|_| away || !wishes.wants(leaving));
-            swaps.extend(candidates.map(|joining| Swap { leaving, joining, urgent }));
-            swaps.extend(is_out.then_some(Swap { leaving, joining: leaving, urgent: true }));
+            swaps.extend(candidates.map(|joining| Swap { leaving, joining, urgent, is_early }));
+            swaps.extend(is_out.then_some(Swap { leaving, joining: leaving, urgent: true, is_early: false }));
         }
         let domain = |node: NodeId| cluster.nodes.get(node.0 as usize)?.domain.as_deref();
-        swaps.sort_by_key(|&Swap { leaving, joining, urgent }| {
+        swaps.sort_by_key(|&Swap { leaving, joining, urgent, .. }| {
             let beside =
                 |&node: &NodeId| node != leaving && domain(node).is_some() && domain(node) == domain(joining);
-            (!urgent, wishes.drained.contains(&joining), !wishes.wants(joining), members.iter().any(beside))
+            let failed = self.learning.place_in_line(joining);
+            (
+                !urgent,
+                wishes.drained.contains(&joining),
+                failed,
+                !wishes.wants(joining),
+                members.iter().any(beside),
+            )
         });
         swaps
     }

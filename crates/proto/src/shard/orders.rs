@@ -12,11 +12,11 @@ const NEW_ORDER_AFTER: Span = Span::secs(1);
 impl Shard {
     pub(super) fn handle_operation(&mut self, host: &mut Host, from: Peer, operation: Operation) {
         match (from, operation) {
-            (Peer::Node(node), Operation::Willing) => self.handle_willing(host, node),
-            (_, Operation::Hail) if host.disk().hung_for().is_none() => {
-                host.send_operation(from, self.id, Operation::Here)
+            (Peer::Node(node), Operation::Willing { is_calm }) => self.handle_willing(host, node, is_calm),
+            (_, Operation::Hail) if host.disk().hung_for().is_none() => self.answer_hail(host, from),
+            (Peer::Node(node), Operation::Here { has_resigned }) => {
+                self.handle_here(host, node, has_resigned)
             }
-            (Peer::Node(node), Operation::Here) => self.handle_here(host, node),
             (Peer::Node(leader), Operation::Missing(node)) => self.handle_missing(host, leader, node),
             (Peer::Node(witness), Operation::Gone(node)) => self.handle_gone(host, witness, node),
             (Peer::Node(_), Operation::Drained(nodes)) => self.inherit_drains(host, nodes),

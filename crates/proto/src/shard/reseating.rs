@@ -83,11 +83,17 @@ impl Shard {
         }
         self.following = Following::after(&self.following);
         host.net.learn_seats(self.id, self.replica.seats());
+        // The shard cannot afford a death until its newcomer counts, so nothing on the way there waits for a tick.
+        host.writes.hurry(now);
+        if has_moved && self.replica.seats().is_newcomer(host.id()) {
+            self.replica.probe();
+            self.failover.probe_soon(now);
+        }
         if self.leader.is_none() {
             // An acknowledgement on its way was made under the old seats.
             return self.send_ack(host, Lane::Safety, false);
         }
-        self.feed.forget(self.replica.seats().newest_rank());
+        self.feed.forget(self.replica.seats().newest_rank(), self.replica.log().last().index);
         if has_moved {
             self.announce(host, Leadership { term: self.replica.term(), node: host.id() });
         }

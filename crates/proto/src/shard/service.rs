@@ -67,7 +67,9 @@ impl Shard {
         }
         if now - service.asked_to_leave_at >= ASK_EVERY {
             service.asked_to_leave_at = now;
-            self.replica.ask_to_leave();
+            if !self.learning.keeps_copy(now) {
+                self.replica.ask_to_leave();
+            }
             self.replica.ask_rivals();
         }
     }

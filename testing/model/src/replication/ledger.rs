@@ -42,6 +42,12 @@ impl Ledger {
             && (base.index == 0 || self.is_committed(base))
     }
 
+    /// Whether all that this log has in memory, up to `index`, is committed.
+    pub(super) fn is_of_this_history(&self, log: &Log, index: u64) -> bool {
+        (log.base().index.max(1)..=index)
+            .all(|index| log.position(index).is_some_and(|it| self.is_committed(it)))
+    }
+
     /// Takes in all that a node could now tell anyone.
     pub(super) fn observe(ledger: &mut Arc<Self>, id: usize, node: &Node) -> Result<(), Stop> {
         let (replica, log) = (&node.replica, node.replica.log());
@@ -103,7 +109,9 @@ impl Ledger {
                 let must = replica.role() == Role::Leader && replica.term() >= term;
                 ensure(holds || !must, "a leader lacks a committed entry")?;
             }
-            let copies = nodes.iter().filter(|node| node.bad_disk || node.disk.synced.holds(entry)).count();
+            let counts =
+                |node: &&Arc<Node>| node.bad_disk || !node.has_learned && node.disk.synced.holds(entry);
+            let copies = nodes.iter().filter(counts).count();
             ensure(copies >= copies_needed, "a committed entry would not survive one bad disk")?;
         }
         Ok(())

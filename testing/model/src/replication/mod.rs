@@ -8,17 +8,18 @@
 //! - no term has two leaders;
 //! - an entry never changes once a replica, or a client that counts acknowledgements, could call it
 //!   committed, and every later leader has it;
-//! - such an entry is on two disks, counting a bad one whose replica has not yet recovered.
+//! - such an entry is on two disks, counting a bad one whose replica has not yet recovered, and no learner's.
 //!
 //! Checked in every state: if the faults end there, the seated members become healthy and commit a new entry.
 //! Where two of them are blank, or nothing shows which of two histories is the present one, that takes an
-//! operator's word.
+//! operator's word. Each other node can then copy the whole log as a learner.
 //!
 //! One disk among the shard's *keepers* may be bad. They are its members, except that one that has left counts
 //! until its seat's next holder has caught up. Any other disk may be anything that it has ever been.
 //! That includes what it was in a history that a restore has abandoned.
 
 mod disk;
+mod learners;
 mod ledger;
 mod pasts;
 mod seats;
@@ -96,6 +97,9 @@ pub struct Replication {
     /// Proposals to give a seat to another node
     #[arg(long, default_value_t = 0)]
     pub swaps: u8,
+    /// How often a leader may take a learner
+    #[arg(long, default_value_t = 0)]
+    pub learners: u8,
     /// Let a lost replica once go on without another, which is safe only while no disk is bad
     #[arg(long)]
     pub forced: bool,
@@ -141,7 +145,14 @@ impl Model for Replication {
         let node = |id| {
             let disk = Disk { past: (self.bad_disks > 0).then(Vec::new), ..Disk::default() };
             let replica = self.open(id, &disk.synced);
-            Arc::new(Node { replica, disk, bad_disk: false, is_deluded: false, runs: Default::default() })
+            Arc::new(Node {
+                replica,
+                disk,
+                bad_disk: false,
+                is_deluded: false,
+                has_learned: false,
+                runs: Default::default(),
+            })
         };
         let mut world = World {
             nodes: (0..3 + usize::from(self.spares)).map(node).collect(),
@@ -184,7 +195,7 @@ impl Model for Replication {
         let mut step = Step::new(self, world, choices, true);
         let Some(leader) = step.recover()? else { return Ok(()) };
         step.drive(leader, |replica| replica.propose(self.entry_bytes()))?;
-        step.recover().map(drop)
+        step.recover()?.map_or(Ok(()), |leader| step.teach_each_spare(leader))
     }
 }
 
@@ -193,6 +204,9 @@ impl Step<'_> {
         let id = self.choices.pick(self.world.nodes.len());
         if self.model.swaps > 0 && self.choices.rarely(10) {
             return self.change_seats(id);
+        }
+        if self.model.learners > 0 && self.choices.rarely(5) {
+            return self.tend_learner(id);
         }
         if self.choices.rarely(12) {
             return if self.choices.either() { self.restart(id, None) } else { self.take_over(id) };

@@ -19,6 +19,9 @@ impl Step<'_> {
             let leaders: Vec<_> = self.ids().filter(|&id| self.replica(id).role() == Role::Leader).collect();
             require(!leaders.is_empty())?;
             let leader = leaders[self.choices.pick(leaders.len())];
+            if self.model.learners > 0 && self.choices.either() {
+                return self.tend_learner(leader);
+            }
             return if self.choices.either() { self.change_seats(leader) } else { self.lead(leader) };
         }
         self.calm_spell()
@@ -71,7 +74,7 @@ impl Step<'_> {
         let is_led = replica.leader().is_some_and(|leader| self.cut & 1 << leader.0 == 0);
         let is_electing = replica.in_full_election();
         match replica.role() {
-            Role::Leader => self.replica(id).others().try_for_each(|follower| {
+            Role::Leader => replica.others().chain(replica.learner()).try_for_each(|follower| {
                 self.node_mut(id).replica.rewind(follower);
                 if_possible(self.replicate(id, follower.0 as usize, true))
             }),

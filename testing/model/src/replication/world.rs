@@ -33,6 +33,8 @@ pub(super) struct Node {
     pub(super) bad_disk: bool,
     /// It has been replaced, and has yet to find out.
     pub(super) is_deluded: bool,
+    /// It has been a learner since it was last healthy, so its disk must not be needed.
+    pub(super) has_learned: bool,
     /// The run of each node that it is in session with. Its own place holds its own run.
     pub(super) runs: [u8; NODES_MAX],
 }
@@ -71,6 +73,7 @@ pub(super) struct Spent {
     pub(super) restarts: u8,
     pub(super) bad_disks: u8,
     pub(super) swaps: u8,
+    pub(super) learners: u8,
     pub(super) forced: u8,
     pub(super) restores: u8,
 }
@@ -158,6 +161,7 @@ impl<'a> Step<'a> {
         let (seats, is_recovering) = (node.replica.seats(), node.replica.role() == Role::Recovering);
         node.is_deluded = node.is_deluded && node.has_standing();
         node.bad_disk &= is_recovering || node.is_deluded;
+        node.has_learned = is_recovering && (node.has_learned || node.replica.is_learning());
         let is_new = seats.is_newcomer(node_id(id)) || !self.world.keepers.members.contains(&node_id(id));
         if !is_recovering && is_new && seats.version() > self.world.keepers.version() {
             self.world.keepers = seats;

@@ -162,7 +162,17 @@ impl Shard {
             && transfers.intake.offered().is_none()
             && *transfers.fetched_at_commit.get_or_insert(committed) < committed
         {
-            let earlier = transfers.stash.clear();
+            self.drop_stash(host);
+        }
+    }
+
+    pub(in crate::shard) fn stop_fetching(&mut self, host: &mut Host) {
+        self.set_intake(host, Intake::Idle);
+    }
+
+    pub(in crate::shard) fn drop_stash(&mut self, host: &mut Host) {
+        if !self.snapshots.transfers.stash.is_empty() {
+            let earlier = self.snapshots.transfers.stash.clear();
             self.discard(host, earlier);
             self.stash(host, 0, Vec::new());
         }
@@ -175,7 +185,7 @@ impl Shard {
     pub(super) fn advance_intake(&mut self, host: &mut Host) {
         let (now, owner, transfers) = (host.net.now(), (self.id, self.pool), &mut self.snapshots.transfers);
         let is_of_use = |offered: &Offered| {
-            offered.term.stem() == self.replica.term().stem()
+            offered.term.stem() == self.replica.leaders_term().stem()
                 && offered.edition.position.index > self.replica.committed()
                 && self.leader.is_none()
         };
@@ -266,7 +276,11 @@ impl Shard {
         };
         let (Offered { edition, stamp, .. }, bytes, mut state) = *decoded;
         let snapshot = Snapshot { position: edition.position, bytes: bytes.into() };
-        if self.replica.install(self.replica.term(), snapshot.clone(), &self.snapshots.transfers.ancestry) {
+        if self.replica.install(
+            self.replica.leaders_term(),
+            snapshot.clone(),
+            &self.snapshots.transfers.ancestry,
+        ) {
             if let Some(spec) = host.net.cluster.shard(self.id) {
                 state.declare(spec);
             }

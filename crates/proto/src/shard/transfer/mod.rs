@@ -1,4 +1,4 @@
-//! Brings back a follower that is far behind. It asks for a snapshot, and then for entries, at its own pace.
+//! Brings a learner, or a follower that is far behind, up to date. It asks for a snapshot, and then for entries, at its own pace.
 //!
 //! It tells both other members where it stands. They keep the log from there on, and the snapshot's source keeps the
 //! snapshot, so a pause, a cut or a new leader costs it nothing that it has fetched. After a restart of either end,
@@ -52,10 +52,12 @@ pub(super) struct Transfers {
     wanted_at: Instant,
     /// The followers that are sent entries only when they ask.
     behind: Vec<NodeId>,
-    /// By rank, the bytes logged since it last asked.
-    grown: [u32; 3],
+    /// The learner that was seated last, until it has caught up or is out.
+    promoted: Option<NodeId>,
+    /// By rank and then for the learner, the bytes logged since it last asked.
+    grown: [u32; 4],
     /// Likewise, how many it asked for.
-    pulled: [usize; 3],
+    pulled: [usize; 4],
 }
 
 impl Transfers {
@@ -74,8 +76,9 @@ impl Transfers {
             offer,
             wanted_at: never,
             behind,
-            grown: [0; 3],
-            pulled: [0; 3],
+            promoted: None,
+            grown: [0; 4],
+            pulled: [0; 4],
         }
     }
 
@@ -121,6 +124,17 @@ impl Transfers {
         self.standing_of(now, node).lacks_room
     }
 
+    /// Whether this node says that it is catching up, and is getting what it asks for.
+    pub(super) fn is_asking(&self, now: Instant, node: NodeId) -> bool {
+        let standing = self.standing_of(now, node);
+        standing.after.is_some() && !standing.is_stalled
+    }
+
+    /// This learner is about to be seated.
+    pub(super) fn promote(&mut self, node: NodeId) {
+        self.promoted = Some(node);
+    }
+
     fn standing_of(&self, now: Instant, node: NodeId) -> FollowerReport {
         let fresh = self.heard.iter().find(|&&(other, _, at)| other == node && now - at < FRESH_FOR);
         fresh.map_or(FollowerReport::WELL, |&(_, standing, _)| standing)
@@ -133,6 +147,10 @@ impl Shard {
         let (now, transfers) = (host.net.now(), &mut self.snapshots.transfers);
         transfers.heard.retain(|&(.., at)| now - at < RESUMABLE_FOR);
         transfers.behind.retain(|&node| self.replica.progress(node).is_some());
+        transfers.promoted.take_if(|&mut node| {
+            self.replica.learner() != Some(node)
+                && self.replica.progress(node).is_none_or(|it| it.synced.is_some())
+        });
         self.advance_intake(host);
         self.clear_stash(host);
         self.withdraw_offer(host);
@@ -148,7 +166,7 @@ impl Shard {
         let is_leader = self.replica.leader() == Some(from);
         match what {
             Transfer::Offer { offered, base, index_bytes, ancestry }
-                if is_leader && offered.term == self.replica.term() =>
+                if is_leader && offered.term == self.replica.leaders_term() =>
             {
                 self.consider_offer(host, offered, base, index_bytes, ancestry);
             }

@@ -64,13 +64,14 @@ impl Shard {
     ) -> bool {
         let (log, Some(progress)) = (self.replica.log(), self.replica.progress(node)) else { return false };
         let (unsent, is_short) = (log.bytes_after(progress.sent), self.is_short(now, node));
-        let Transfers { behind, pulled, .. } = &mut self.snapshots.transfers;
+        let Transfers { behind, pulled, promoted, .. } = &mut self.snapshots.transfers;
+        let near = if *promoted == Some(node) { IN_STEP_BYTES } else { NEAR_BYTES };
         // The rest would leave in one burst, and the follower knows best how much its link takes at once.
         let at_once = self.replica.rank(node).map_or(0, |rank| pulled[rank]).max(ONE_DATAGRAM_BYTES);
         let is_behind = is_short
             || progress.sent < log.base().index
             || unsent > at_once && behind.contains(&node)
-            || unsent > NEAR_BYTES && (progress.synced.is_none() || is_resend && unsent > RESENT_BYTES_MAX);
+            || unsent > near && (progress.synced.is_none() || is_resend && unsent > RESENT_BYTES_MAX);
         behind.retain(|&other| other != node);
         if !is_behind {
             return false;
@@ -98,6 +99,7 @@ impl Shard {
 
     fn is_listening(&self, now: Instant, node: NodeId) -> bool {
         self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank))
+            || self.hears_learner(now, node)
     }
 
     /// Whether a follower is better left behind until its disk has room. Equipment spares one only as a last resort.
@@ -116,6 +118,7 @@ impl Shard {
         let roomiest =
             standings().filter(|&(node, _)| counts(node)).map(|(_, standing)| standing.affords).max();
         let pins = standings()
+            .chain(self.replica.learner().map(|node| (node, transfers.standing_of(now, node))))
             .filter(|&(node, _)| !self.is_short(now, node))
             .filter_map(|(_, standing)| standing.after);
         let lag =
@@ -127,9 +130,14 @@ impl Shard {
 
     pub(super) fn call_followers(&mut self, host: &mut Host) {
         let (now, base) = (host.net.now(), self.replica.log().base().index);
-        for node in self.replica.others() {
+        for node in self.replica.others().chain(self.replica.learner()) {
             let Some((progress, timeline)) = self.replica.progress(node).zip(self.timeline) else { continue };
-            let is_spared = self.is_short(now, node)
+            let is_learner = self.replica.learner() == Some(node);
+            if is_learner && let Some(heartbeat) = self.replica.append_up_to(node, None) {
+                self.send(host, node, Lane::Prompt, heartbeat, self.log_note(host, Lane::Lazy, false));
+            }
+            let is_spared = !is_learner
+                && self.is_short(now, node)
                 && self.replica.others().any(|other| self.can_commit_with(now, other));
             if !self.is_listening(now, node) || is_spared {
                 continue;
@@ -141,7 +149,8 @@ impl Shard {
                     - self.replica.log().bytes_after(self.replica.committed())
                     > REPLAYED_BYTES_MAX;
             if progress.sent >= base && !starts_afresh {
-                if transfers.behind.contains(&node) {
+                if transfers.behind.contains(&node) || is_learner && progress.sent < self.replica.committed()
+                {
                     self.send_transfer(host, node, Transfer::Behind);
                 }
             } else if is_stalled || after.is_none_or(|after| after < base.max(1)) {
@@ -193,8 +202,9 @@ impl Shard {
     }
 
     pub(super) fn answer_pull(&mut self, host: &mut Host, node: NodeId, ticket: u64, bytes: usize) {
-        let (now, mut largest) = (host.net.now(), 0);
-        let is_behind = self.snapshots.transfers.behind.contains(&node) && !self.is_short(now, node);
+        let (now, is_learner, mut largest) = (host.net.now(), self.replica.learner() == Some(node), 0);
+        let is_behind =
+            self.snapshots.transfers.behind.contains(&node) && !self.is_short(now, node) || is_learner;
         let append =
             is_behind.then(|| self.replica.append_up_to(node, Some(bytes.min(BATCH_BYTES_MAX)))).flatten();
         if let Some(append) = append {
@@ -204,7 +214,7 @@ impl Shard {
             self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, false));
         }
         let transfers = &mut self.snapshots.transfers;
-        let grown = self.replica.rank(node).map_or(0, |rank| {
+        let grown = self.replica.rank(node).or(is_learner.then_some(3)).map_or(0, |rank| {
             transfers.pulled[rank] = bytes.min(NEAR_BYTES);
             std::mem::take(&mut transfers.grown[rank])
         });
