@@ -23,6 +23,8 @@ pub struct SeatsClaim {
     /// Where its log ends.
     pub(crate) last: Position,
     pub(super) tenure: Option<Seats>,
+    /// Its log was only copied, by a [learner](super::learner).
+    pub(super) is_a_learners: bool,
 }
 
 /// What the replica that makes a claim has to show for it.
@@ -65,7 +67,15 @@ impl Replica {
             _ => Backing::Nothing,
         };
         let (last, tenure) = (self.log.last(), self.tenure);
-        SeatsClaim { seats: self.seats, proven: self.history.proven.clone(), backing, last, tenure }
+        let is_a_learners = !self.members().contains(&self.me) && tenure.is_none() && last.index > 0;
+        SeatsClaim {
+            seats: self.seats,
+            proven: self.history.proven.clone(),
+            backing,
+            last,
+            tenure,
+            is_a_learners,
+        }
     }
 
     pub(super) fn proven_seats(&self) -> (Seats, &Ancestry) {
@@ -101,7 +111,9 @@ impl Replica {
             self.learn_seats(claim.seats);
             return true;
         }
-        self.hear_rival(from, claim);
+        if !claim.is_a_learners {
+            self.hear_rival(from, claim);
+        }
         false
     }
 
@@ -186,7 +198,14 @@ mod tests {
             let last = Position { term: old, index: 5 };
             replica.hear_claim(
                 NodeId(3),
-                &SeatsClaim { seats, proven, backing: Backing::Log, last, tenure: Some(seats) },
+                &SeatsClaim {
+                    seats,
+                    proven,
+                    backing: Backing::Log,
+                    last,
+                    tenure: Some(seats),
+                    is_a_learners: false,
+                },
             );
             assert_eq!(replica.seats() == seats, is_news);
         }

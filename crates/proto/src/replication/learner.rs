@@ -10,7 +10,7 @@
 //!
 //! It takes only committed entries, so it need not know whether its leader has been deposed. Its disk is thus one that
 //! a former member could have: a log, and seats that leave it out. Elections and roll calls already allow for any
-//! number of those, however old.
+//! number of those, however old. No commit rests on it, so one that is of another history cannot even object.
 
 use super::{Effect, Message, Office, Progress, Replica};
 use crate::{Entry, NodeId, Position, Role, Term};

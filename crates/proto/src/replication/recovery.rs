@@ -36,6 +36,7 @@ pub struct ProbeAnswer {
     is_registered: bool,
     /// It can vote in its term's epoch only once its disk is done.
     is_syncing: bool,
+    waived_before_recall: Option<NodeId>,
     /// The members' [runs](super::runs), unless it has promised nothing yet.
     pub(super) trusted: Option<[Option<u64>; 3]>,
 }
@@ -59,6 +60,8 @@ pub(super) struct Impasse {
     /// who cannot be the only witness to anything.
     waives_data: Option<NodeId>,
     waives_roll: bool,
+    /// The data that was given up when it recalled a node with a better log. That node has had no such order.
+    waived_before_recall: Option<NodeId>,
 }
 
 impl Impasse {
@@ -222,6 +225,7 @@ impl Replica {
             has_run: self.history.proven.last.index > 0,
             is_registered: self.roll.has_run(),
             is_syncing: self.term.epoch() > self.synced_epoch,
+            waived_before_recall: self.impasse.waived_before_recall,
             trusted: (!self.has_promised_nothing()).then_some(self.runs.trusted),
         }
     }
@@ -322,7 +326,8 @@ impl Replica {
         let founds = last.index == 0 && !all.iter().any(|(.., it)| it.has_run);
         self.roll.is_first_start = founds;
         let blanks = if founds && !self.roll.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
-        let waived = self.impasse.waives_data;
+        let waived =
+            self.impasse.waives_data.or_else(|| all.iter().find_map(|(.., it)| it.waived_before_recall));
         if waived.is_none() {
             self.impasse.blanks = blanks.clone();
         }
@@ -359,7 +364,10 @@ impl Replica {
                 let interregnum =
                     Interregnum { was_full_stop: healthy == 0, was_restored, is_whole: excused };
                 match recalled {
-                    Some((holder, blank)) => self.recall(holder, blank),
+                    Some((holder, blank)) => {
+                        self.recall(holder, blank);
+                        self.impasse.waived_before_recall = waived;
+                    }
                     None => self.bid_in_full(term.next_for(own_rank), founds, interregnum),
                 }
             } else {

@@ -164,8 +164,10 @@ impl Replica {
         let seats = self.seats;
         self.roll.has_run |= has_run;
         let is_rival = held.is_some_and(|claim| !self.hear_claim(node, claim));
+        // A learner of another history is no witness to it, and its disk might as well be empty.
+        let held = held.filter(|claim| !(is_rival && claim.is_a_learners));
         self.hear_stance(node, held);
-        let objects = is_rival && !held.is_some_and(|claim| self.is_hearsay(claim));
+        let objects = is_rival && held.is_some_and(|claim| !self.is_hearsay(claim));
         if objects || self.seats != seats || self.rank(node).is_some() {
             return;
         }

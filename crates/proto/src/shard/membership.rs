@@ -47,8 +47,8 @@ pub(super) struct Membership {
     committed: u64,
     willing: Vec<Willing>,
     pub absence: Absence,
-    /// Since when it has wanted a change.
-    wanted_since: Option<Instant>,
+    /// Since when it has wanted a change, and whether that is urgent.
+    wanted_since: Option<(Instant, bool)>,
     /// When the invitations began.
     inviting_since: Option<Instant>,
     /// When it last answered a hail, or its seats changed.
@@ -100,7 +100,15 @@ impl Membership {
     pub(super) fn reseat(&mut self, now: Instant, members: [NodeId; 3]) -> bool {
         let has_moved = members != self.members;
         let moved_at = if has_moved { now } else { self.moved_at };
-        *self = Self { moved_at, needed_at: now, ..Self::new(now, self.places, members) };
+        let (willing, inviting_since) =
+            (std::mem::take(&mut self.willing), self.inviting_since.filter(|_| !has_moved));
+        *self = Self {
+            moved_at,
+            willing,
+            inviting_since,
+            needed_at: now,
+            ..Self::new(now, self.places, members)
+        };
         has_moved
     }
 
@@ -159,7 +167,8 @@ impl Shard {
         membership.reviewed_at = now;
         membership.hailed_for.clear();
         membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
-        let since = [&mut membership.wanted_since, &mut membership.inviting_since].map(Option::take);
+        let (wanted_since, inviting_since) =
+            (membership.wanted_since.take(), membership.inviting_since.take());
         if self.leader.is_some() {
             // A stand-in that has lost its disk does not know whom to call.
             self.replica
@@ -170,7 +179,7 @@ impl Shard {
             self.tell_drains(host);
             self.look_for_absence(host);
             self.review_learner(now, REVIEW_EVERY);
-            self.review_seats(host, since);
+            self.review_seats(host, wanted_since, inviting_since);
         }
         self.membership.committed =
             self.membership.committed.min(self.replica.log().last().index).max(self.replica.committed());
@@ -214,7 +223,12 @@ impl Shard {
         self.replica.members().into_iter().enumerate().filter(in_step).map(|(_, node)| node).collect()
     }
 
-    fn review_seats(&mut self, host: &mut Host, [wanted_since, inviting_since]: [Option<Instant>; 2]) {
+    fn review_seats(
+        &mut self,
+        host: &mut Host,
+        wanted_since: Option<(Instant, bool)>,
+        inviting_since: Option<Instant>,
+    ) {
         let (now, mut swaps) = (host.net.now(), self.wanted_swaps(host));
         if !swaps.iter().any(|swap| Some(swap.joining) == self.replica.learner()) {
             self.replica.set_learner(None);
@@ -222,8 +236,10 @@ impl Shard {
         if swaps.is_empty() {
             return self.learning.forgive();
         }
-        let wanted_since = wanted_since.unwrap_or(now);
-        (self.membership.wanted_since, self.membership.inviting_since) = (Some(wanted_since), inviting_since);
+        let urgent = swaps[0].urgent;
+        let wanted_since = wanted_since.filter(|&(_, was)| was == urgent).map_or(now, |(at, _)| at);
+        (self.membership.wanted_since, self.membership.inviting_since) =
+            (Some((wanted_since, urgent)), inviting_since);
         let (members, in_step, learner) =
             (self.replica.members(), self.in_step(host), self.replica.learner());
         swaps.retain(|swap| {

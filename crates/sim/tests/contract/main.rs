@@ -19,6 +19,7 @@ mod groups;
 mod hand_overs;
 mod handlers;
 mod hangs;
+mod healing;
 mod histories;
 mod history;
 mod lab;

@@ -85,10 +85,13 @@ fn a_node_that_is_back_in_time_keeps_its_seats() {
     in_one_zone(|lab| {
         lab.kill(node(0));
         lab.keep_stopping(0, REPLACE_AFTER - ms(500));
+        assert_eq!(lab.holds(3), 6);
         lab.restart(NodeId(0));
         lab.keep_stopping(0, CHANGES);
         lab.expect_members([0, 1, 2]);
-        assert!(!lab.copy_disk(NodeId(3)).shards.contains_key(&SHARD));
+        assert_eq!(lab.holds(3), 6);
+        lab.run_for(CHANGES);
+        assert!(!lab.has_copy(NodeId(3)));
     });
 }
 

@@ -111,6 +111,8 @@ mod tests {
             pool: spec.pool,
             members,
             out: None,
+            learner: None,
+            is_reseating: false,
             home: members[0],
             role: Role::Recovering,
             program: ProgramStanding::Adopted,

@@ -25,8 +25,8 @@ const FIRST_COMMIT_ROUNDS: usize = 8;
 
 #[derive(Hash)]
 pub(super) struct Backup {
-    /// Each with whether it was bad, which that of a member that is out can be.
-    disks: Vec<(Contents, bool)>,
+    /// Each with whether it was bad, which that of a member that is out can be, and whether it was a learner's.
+    disks: Vec<(Contents, bool, bool)>,
     ledger: Arc<Ledger>,
     keepers: Seats,
     seats: Seats,
@@ -54,7 +54,12 @@ impl Step<'_> {
             self.propose_seats(leader, seats.vacate(node_id(missing)))?;
             require(self.recover()?.is_some())?;
         }
-        let disks = self.world.nodes.iter().map(|node| (node.disk.synced.clone(), node.bad_disk)).collect();
+        let disks = self
+            .world
+            .nodes
+            .iter()
+            .map(|node| (node.disk.synced.clone(), node.bad_disk, node.has_learned))
+            .collect();
         let (ledger, keepers, seats) = (self.world.ledger.clone(), self.world.keepers, self.latest_seats().1);
         self.world.backup = Some(Arc::new(Backup { disks, ledger, keepers, seats }));
         Ok(())
@@ -109,6 +114,7 @@ impl Step<'_> {
                 *node.disk.change() = backup.disks[id].0.clone();
             }
             (node.replica, node.bad_disk) = (model.open(id, &node.disk.synced), backup.disks[id].1);
+            node.has_learned = backup.disks[id].2;
             node.runs[id] += 1;
         }
         (self.reliable, self.cut) = (true, late.map_or(0, |id| 1 << id));
