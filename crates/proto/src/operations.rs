@@ -86,6 +86,10 @@ pub(crate) enum Operation {
     Missing(NodeId),
     /// That has long been in vain.
     Gone(NodeId),
+    /// The sender is [slow](crate::host::steadiness).
+    Drag(crate::Span),
+    /// The answer of a node that is not. The slow one then hands over what it leads.
+    Shunned(crate::Span),
     /// An older shard keeps off these nodes.
     Drained(Vec<NodeId>),
     /// Which program the sender has. With `asks`, it wants to be told the same.

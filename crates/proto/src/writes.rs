@@ -132,6 +132,10 @@ impl Writes {
         self.times.observe(took);
     }
 
+    pub(crate) fn sync_time(&self) -> Span {
+        self.times.usual
+    }
+
     pub(crate) fn is_slow(&self) -> bool {
         self.times.usual > SLOW
     }

@@ -61,6 +61,7 @@ impl Owner {
             permits: Permits::default(),
             handlers: Default::default(),
             blocked: Default::default(),
+            steadiness: Default::default(),
             resigned: false,
         })
     }

@@ -13,8 +13,12 @@ use super::{
     absence::{Absence, OUT_AFTER},
 };
 use crate::{
-    Instant, Lane, NodeId, Peer, ShardId, Span, Wishes, host::Host, net::frame::Frame, operations::Operation,
-    replication::Seats, state::Op,
+    Instant, Lane, NodeId, Peer, ShardId, Span, Wishes,
+    host::{Host, steadiness::NODE_UNSTEADY},
+    net::frame::Frame,
+    operations::Operation,
+    replication::Seats,
+    state::Op,
 };
 
 const REVIEW_EVERY: Span = Span::millis(100);
@@ -139,6 +143,11 @@ impl Shard {
     /// A leader that must give up its seat cannot wait for a home whose program may not lead.
     pub(super) fn able_home(&self, host: &Host) -> NodeId {
         let home = self.home();
+        if host.steadiness.shuns(home) {
+            // A leader that is to leave has only the third member to hand over to.
+            let third = self.replica.others().find(|&node| node != home && self.wishes().wants(node));
+            return third.filter(|_| !self.wishes().wants(host.id())).unwrap_or(host.id());
+        }
         if !self.is_barred(host, home) || self.wishes().wants(host.id()) {
             return home;
         }
@@ -169,7 +178,9 @@ impl Shard {
         membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
         let (wanted_since, inviting_since) =
             (membership.wanted_since.take(), membership.inviting_since.take());
+        self.replica.others().for_each(|node| host.tell_drag(Peer::Node(node), self.id));
         if self.leader.is_some() {
+            self.report_shunned(host);
             // A stand-in that has lost its disk does not know whom to call.
             self.replica
                 .others()
@@ -183,6 +194,20 @@ impl Shard {
         }
         self.membership.committed =
             self.membership.committed.min(self.replica.log().last().index).max(self.replica.committed());
+    }
+
+    fn report_shunned(&self, host: &mut Host) {
+        let wishes = self.wishes();
+        for node in wishes.places.into_iter().filter(|&node| wishes.wants(node)) {
+            if let Some(failing) = host.steadiness.failing_of(node)
+                && let Some(name) = host.net.cluster.nodes.get(node.0 as usize).map(|it| it.name.clone())
+            {
+                host.report_trouble(
+                    NODE_UNSTEADY,
+                    format_args!("{name} {failing}, so spares take its seats"),
+                );
+            }
+        }
     }
 
     /// A member that is out returns at once, since the pair cannot afford to lose either of its own.
@@ -356,7 +381,8 @@ impl Shard {
         for (leaving, heard) in members.into_iter().zip(self.membership.heard) {
             let is_out = self.replica.seats().out() == Some(leaving);
             let heard = if is_out { self.membership.seated_at - OUT_AFTER } else { heard };
-            let away = host.net.now() - heard >= cluster.settings.replace_after;
+            let is_gone = host.net.now() - heard >= cluster.settings.replace_after;
+            let away = is_gone || host.steadiness.shuns(leaving);
             if leaving == host.id() || wishes.wants(leaving) && !away && !is_out {
                 continue;
             }
@@ -367,7 +393,13 @@ impl Shard {
             // Each shard starts elsewhere, so that one node's shards spread over the zone.
             let first = self.id.0 as usize % stand_ins.len().max(1);
             stand_ins.rotate_left(first);
-            let free = |node: &NodeId| !members.contains(node) && !wishes.drained.contains(node);
+            // A node that is shunned is still better than none.
+            let takes_any = is_gone || is_out || wishes.drained.contains(&leaving);
+            let free = |node: &NodeId| {
+                !members.contains(node)
+                    && !wishes.drained.contains(node)
+                    && (takes_any || !host.steadiness.shuns(*node))
+            };
             let places = wishes.places.into_iter().filter(|node| !cluster.retired.contains(node));
             let candidates = places.chain(stand_ins).filter(free);
             swaps.extend(candidates.map(|joining| Swap { leaving, joining, urgent, is_early }));
@@ -377,7 +409,7 @@ impl Shard {
         swaps.sort_by_key(|&Swap { leaving, joining, urgent, .. }| {
             let beside =
                 |&node: &NodeId| node != leaving && domain(node).is_some() && domain(node) == domain(joining);
-            let failed = self.learning.place_in_line(joining);
+            let failed = (self.learning.place_in_line(joining), host.steadiness.shuns(joining));
             (
                 !urgent,
                 wishes.drained.contains(&joining),

@@ -2,8 +2,12 @@
 
 use super::{Shard, absence::OUT_AFTER};
 use crate::{
-    NodeId, Order, Peer, Role, Seating, Span, Wait, history::Happened, host::Host, leader::recorder,
-    operations::Operation, state::Op,
+    NodeId, Order, Peer, Role, Seating, Span, Wait,
+    history::Happened,
+    host::{Host, steadiness::Failing},
+    leader::recorder,
+    operations::Operation,
+    state::Op,
 };
 
 /// A command repeats its order more often than this.
@@ -19,6 +23,10 @@ impl Shard {
             }
             (Peer::Node(leader), Operation::Missing(node)) => self.handle_missing(host, leader, node),
             (Peer::Node(witness), Operation::Gone(node)) => self.handle_gone(host, witness, node),
+            (Peer::Node(node), Operation::Drag(drag)) => host.hear_drag(node, self.id, drag),
+            (_, Operation::Shunned(drag)) => {
+                host.steadiness.shun(host.net.now(), host.id(), Failing::Drag(drag))
+            }
             (Peer::Node(_), Operation::Drained(nodes)) => self.inherit_drains(host, nodes),
             (Peer::Node(node), Operation::Build { build, asks }) => self.hear_build(host, node, build, asks),
             (Peer::Client(client), Operation::Inquiry(inquiry)) => self.handle_inquiry(host, client, inquiry),

@@ -196,13 +196,86 @@ fn a_member_that_is_out_again_and_again_causes_few_copies() {
     Lab::new(1, make_one_zone).run(|lab| {
         let mut copies = 0;
         for _ in 0..20 {
-            lab.pause(node(1));
+            let cut = lab.partition([node(1)]);
             lab.run_for(ms(1_700));
             copies += u32::from(learner(lab).is_some());
-            lab.resume(node(1));
+            lab.heal(cut);
             lab.run_for(ms(300));
         }
         // Three at once, and one more for each ten seconds.
         assert!((3..=7).contains(&copies), "{copies}");
+    });
+}
+
+/// What the nodes report as `node_unsteady`.
+fn complaints(lab: &Lab) -> Vec<String> {
+    let troubles = lab.nodes().filter_map(|node| lab.observation(node)).flat_map(|it| it.troubles);
+    troubles.filter(|it| it.stands && it.name == "node_unsteady").map(|it| it.detail).collect()
+}
+
+#[track_caller]
+fn expect_shunned_until_it_is_well(lab: &mut Lab, why: &str) {
+    assert!(lab.status(NodeId(0)).unwrap().shards.is_empty());
+    assert!(complaints(lab).iter().any(|it| it.starts_with(why)), "{:?}", complaints(lab));
+    lab.slow_disk(NodeId(0), Span::ZERO);
+    lab.run_for(Span::secs(45));
+    lab.expect_members([0, 1, 2]);
+    assert_eq!((lab.leaders(SHARD), complaints(lab)), (vec![NodeId(0)], vec![]));
+}
+
+#[test]
+fn a_node_that_hardly_runs_loses_its_seats_and_a_fellows_death_then_loses_no_stop() {
+    for asleep in [30, 200] {
+        one_zone(1).run(|lab| {
+            for _ in 0..15_000 / (asleep + asleep / 6) {
+                lab.pause(node(0));
+                lab.run_for(ms(asleep));
+                lab.resume(node(0));
+                lab.run_for(ms(asleep / 6));
+            }
+            lab.pause(node(0));
+            lab.cut_power(NodeId(1));
+            lab.expect_service(ms(200));
+            lab.resume(node(0));
+            lab.restart(NodeId(1));
+            expect_shunned_until_it_is_well(lab, "node-0 usually waits");
+        });
+    }
+}
+
+#[test]
+fn a_node_with_a_slow_disk_stays_without_seats_for_as_long_as_that_lasts() {
+    one_zone(1).run(|lab| {
+        lab.slow_disk(NodeId(0), ms(40));
+        lab.expect_service(Span::secs(15));
+        for _ in 0..70 {
+            lab.expect_members([1, 2, 3]);
+            lab.run_for(Span::secs(1));
+        }
+        expect_shunned_until_it_is_well(lab, "node-0 usually waits");
+    });
+}
+
+#[test]
+fn nothing_moves_while_all_nodes_are_slow() {
+    one_zone(1).run(|lab| {
+        (0..NODES).for_each(|node| lab.slow_disk(NodeId(node), ms(12 + 4 * i64::from(node))));
+        lab.load(Span::secs(20));
+        lab.expect_members([0, 1, 2]);
+        assert_eq!(complaints(lab), [""; 0]);
+    });
+}
+
+#[test]
+fn a_node_that_restarts_again_and_again_loses_its_seats() {
+    one_zone(1).run(|lab| {
+        for restarts in 1..=8 {
+            lab.kill(node(0));
+            lab.expect_service(ms(100));
+            lab.restart(NodeId(0));
+            lab.expect_service(Span::secs(3));
+            lab.expect_members(if restarts < 4 { [0, 1, 2] } else { [1, 2, 3] });
+        }
+        expect_shunned_until_it_is_well(lab, "node-0 restarts");
     });
 }
