@@ -31,6 +31,17 @@ pub struct Cluster {
 }
 
 impl Cluster {
+    /// The failure domain that two different nodes are both in.
+    pub fn shared_domain(&self, nodes: [NodeId; 2]) -> Option<&str> {
+        let [one, other] = nodes.map(|node| self.nodes.get(node.0 as usize)?.domain.as_deref());
+        one.filter(|_| one == other && nodes[0] != nodes[1])
+    }
+
+    /// The failure domain that holds two of a shard's nodes, and so can halt it.
+    pub fn fatal_domain(&self, [a, b, c]: [NodeId; 3]) -> Option<&str> {
+        [[a, b], [a, c], [b, c]].into_iter().find_map(|pair| self.shared_domain(pair))
+    }
+
     pub fn shard(&self, id: ShardId) -> Option<&ShardSpec> {
         self.shards.get(id.0 as usize)
     }
@@ -306,4 +317,10 @@ pub enum Order {
     },
     /// Trust again what is known of the shared rule whose name has this [hash](crate::name_hash).
     Release(u32),
+    /// The only member that is left gives away both other seats. A second node that is named as its own successor is out.
+    /// What was committed without that member is lost.
+    GoOnAlone {
+        missing: [NodeId; 2],
+        new: [NodeId; 2],
+    },
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{NodeId, Order, Role, ShardId, Wait};
+use crate::{Cluster, NodeId, Order, Role, ShardId, Wait};
 
 /// Where a shard should be. It is kept in the shard's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -13,21 +13,31 @@ pub struct Wishes {
 }
 
 impl Wishes {
-    pub(crate) fn obey(&mut self, order: Order) {
+    pub(crate) fn obey(&mut self, order: Order, cluster: &Cluster) {
         let place = |node| self.places.iter().position(|&place| place == node);
         match order {
             Order::Drain(node) if !self.drained.contains(&node) => self.drained.push(node),
             Order::Undrain(node) => self.drained.retain(|&drained| drained != node),
             Order::MoveTo(node) => match place(node) {
                 Some(at) => self.places.swap(0, at),
-                None => self.places[0] = node,
+                None => {
+                    // It takes the place of the node that it may fail with, which keeps the domains apart.
+                    let beside =
+                        self.places.iter().position(|&it| cluster.shared_domain([it, node]).is_some());
+                    self.places.swap(0, beside.unwrap_or(0));
+                    self.places[0] = node;
+                }
             },
             Order::Replace { old, new } => {
                 if let (Some(at), None) = (place(old), place(new)) {
                     self.places[at] = new;
                 }
             }
-            Order::Drain(_) | Order::Report | Order::GoOnWithout { .. } | Order::Release(_) => {}
+            Order::Drain(_)
+            | Order::Report
+            | Order::GoOnWithout { .. }
+            | Order::GoOnAlone { .. }
+            | Order::Release(_) => {}
         }
     }
 

@@ -6,6 +6,8 @@ mod applying;
 mod calling;
 #[path = "commands/deploying.rs"]
 mod deploying;
+#[path = "commands/failing.rs"]
+mod failing;
 #[path = "commands/guarding.rs"]
 mod guarding;
 #[path = "commands/looking_back.rs"]
@@ -47,6 +49,7 @@ use std::{
 use applying::*;
 use calling::*;
 use deploying::*;
+use failing::*;
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
@@ -129,6 +132,10 @@ fn main() -> ExitCode {
         an_edit_and_a_restart_make_the_next_version,
         a_revocation_says_which_nodes_lack_it_and_outlasts_an_empty_disk,
         commands_that_are_killed_or_race_leave_one_layout,
+        the_page_on_failures_runs_as_written,
+        the_command_that_status_prints_ends_a_halt_with_one_spare,
+        the_command_that_status_prints_ends_the_halt_of_a_pair,
+        failure_domains_are_kept_by_a_move_and_shown_by_check_and_status,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,

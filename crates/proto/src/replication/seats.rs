@@ -130,6 +130,19 @@ impl Seats {
         Some(self)
     }
 
+    /// The second is out if it is its own successor.
+    fn without_both(self, missing: [NodeId; 2], joining: [NodeId; 2]) -> Option<Self> {
+        let first =
+            self.without(missing[0], joining[0]).filter(|it| it.rank(missing[1]) == self.rank(missing[1]))?;
+        let rank = self.rank(missing[1])?;
+        let mut both = match joining[1] {
+            node if node == missing[1] => first.vacate(node)?,
+            node => first.swap(missing[1], node).filter(|_| node != missing[0])?,
+        };
+        both.since[rank] = first.version();
+        Some(both)
+    }
+
     /// Whether this node took its seat in the latest change.
     pub fn is_newcomer(&self, node: NodeId) -> bool {
         self.version() > 0 && self.seated_since(node) == Some(self.version())
@@ -264,17 +277,19 @@ impl Replica {
     /// it did.
     pub fn go_on_without(&mut self, missing: NodeId, joining: NodeId) -> bool {
         let is_awaited = self.unheard() == [missing] || self.is_seated() && self.others().eq([missing]);
-        is_awaited && self.give_away(missing, joining)
-    }
-
-    /// Likewise for a node that can never answer, whoever else is awaited. A backup can seat two of those.
-    pub fn go_on_without_retired(&mut self, retired: NodeId, joining: NodeId) -> bool {
-        self.unheard().contains(&retired) && self.give_away(retired, joining)
-    }
-
-    fn give_away(&mut self, missing: NodeId, joining: NodeId) -> bool {
-        let Some(seats) = self.seats.without(missing, joining) else { return false };
+        let Some(seats) = self.seats.without(missing, joining).filter(|_| is_awaited) else { return false };
         self.step_down();
+        self.adopt_and_tell(seats);
+        true
+    }
+
+    /// Gives away both other seats. Whatever their holders committed without this replica is lost. True if it did.
+    pub fn go_on_alone(&mut self, missing: [NodeId; 2], joining: [NodeId; 2]) -> bool {
+        let is_left = self.is_seated() && !missing.contains(&self.me);
+        let Some(seats) = self.seats.without_both(missing, joining).filter(|_| is_left) else { return false };
+        // Its disk may lack turns that counted, as a copy may. So the election that follows stops the machines.
+        self.is_copy = true;
+        self.lose_health();
         self.adopt_and_tell(seats);
         true
     }
@@ -307,7 +322,9 @@ impl Replica {
 
     /// Whom a replica must hear a welcome from, by rank.
     pub(super) fn welcomers(me: NodeId, seats: Seats) -> [bool; 3] {
-        seats.members.map(|member| seats.is_newcomer(me) && member != me && seats.out != Some(member))
+        seats
+            .members
+            .map(|member| seats.is_newcomer(me) && !seats.is_newcomer(member) && seats.out != Some(member))
     }
 
     pub(super) fn is_welcome(&self) -> bool {

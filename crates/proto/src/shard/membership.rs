@@ -377,6 +377,9 @@ impl Shard {
     /// The changes that would improve the shard, best first.
     fn wanted_swaps(&self, host: &Host) -> Vec<Swap> {
         let (cluster, wishes, members) = (&host.net.cluster, self.wishes(), self.replica.members());
+        let is_beside = |leaving, joining| {
+            members.iter().any(|&node| node != leaving && cluster.shared_domain([node, joining]).is_some())
+        };
         let mut swaps = Vec::new();
         for (leaving, heard) in members.into_iter().zip(self.membership.heard) {
             let is_out = self.replica.seats().out() == Some(leaving);
@@ -388,7 +391,9 @@ impl Shard {
             }
             let is_early = is_out && !away && wishes.wants(leaving);
             let urgent = away || is_out || wishes.drained.contains(&leaving);
-            let mut stand_ins: Vec<_> = cluster.zone_of(wishes.places[0]).filter(|_| urgent).collect();
+            let is_further_apart = |&node: &NodeId| is_beside(leaving, leaving) && !is_beside(leaving, node);
+            let mut stand_ins: Vec<_> =
+                cluster.zone_of(wishes.places[0]).filter(|node| urgent || is_further_apart(node)).collect();
             stand_ins.retain(|node| !members.contains(node));
             // Each shard starts elsewhere, so that one node's shards spread over the zone.
             let first = self.id.0 as usize % stand_ins.len().max(1);
@@ -405,17 +410,14 @@ impl Shard {
             swaps.extend(candidates.map(|joining| Swap { leaving, joining, urgent, is_early }));
             swaps.extend(is_out.then_some(Swap { leaving, joining: leaving, urgent: true, is_early: false }));
         }
-        let domain = |node: NodeId| cluster.nodes.get(node.0 as usize)?.domain.as_deref();
         swaps.sort_by_key(|&Swap { leaving, joining, urgent, .. }| {
-            let beside =
-                |&node: &NodeId| node != leaving && domain(node).is_some() && domain(node) == domain(joining);
             let failed = (self.learning.place_in_line(joining), host.steadiness.shuns(joining));
             (
                 !urgent,
                 wishes.drained.contains(&joining),
                 failed,
                 !wishes.wants(joining),
-                members.iter().any(beside),
+                is_beside(leaving, joining),
             )
         });
         swaps

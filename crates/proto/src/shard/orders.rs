@@ -72,6 +72,11 @@ impl Shard {
             (Some(node), (wait, nodes)) if wait != Wait::History || !nodes.contains(&node) => {
                 (Wait::Replicas, vec![node])
             }
+            (None, (Wait::Replicas, _))
+                if self.is_seated() && self.replica.others().all(|node| is_silent(host, node)) =>
+            {
+                (Wait::Replicas, self.replica.others().collect())
+            }
             // Only a leader hears both followers all the time.
             _ if self.replica.role() != Role::Follower && self.is_halted(host) => {
                 (Wait::Replicas, self.replica.others().filter(|&node| is_silent(host, node)).collect())
@@ -134,16 +139,21 @@ impl Shard {
                 self.replica.start_over()
             }
             Order::GoOnWithout { missing, new } => {
-                if is_silent(host, missing)
-                    && !self.replica.go_on_without(missing, new)
-                    && host.net.cluster.retired.contains(&missing)
+                if is_silent(host, missing) {
+                    self.replica.go_on_without(missing, new);
+                }
+            }
+            Order::GoOnAlone { missing, new } => {
+                if missing.into_iter().all(|node| is_silent(host, node))
+                    && new.into_iter().all(|node| is_near(node) || missing.contains(&node))
+                    && self.replica.go_on_alone(missing, new)
                 {
-                    self.replica.go_on_without_retired(missing, new);
+                    self.unlogged_order = Some(record);
                 }
             }
             _ => {
                 let mut wishes = self.wishes();
-                wishes.obey(order);
+                wishes.obey(order, &host.net.cluster);
                 if wishes != self.wishes() {
                     self.lead(host)
                         .into_iter()

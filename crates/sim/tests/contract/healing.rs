@@ -279,3 +279,37 @@ fn a_node_that_restarts_again_and_again_loses_its_seats() {
         expect_shunned_until_it_is_well(lab, "node-0 restarts");
     });
 }
+
+#[test]
+fn a_stand_in_shares_a_rack_only_until_a_node_of_the_third_is_back() {
+    one_zone(1).run(|lab| {
+        [0, 3].into_iter().for_each(|number| lab.kill(node(number)));
+        lab.run_for(CHANGES * 2);
+        lab.expect_members([1, 2, 4]);
+        lab.restart(SPARE);
+        lab.expect_service(CHANGES * 2);
+        lab.expect_members([1, 2, 3]);
+    });
+}
+
+#[test]
+fn the_last_member_goes_on_alone_on_an_order_and_the_two_that_were_given_up_undo_nothing() {
+    for (missing, new) in [([0, 1], [3, 4]), ([1, 2], [3, 4]), ([0, 1], [3, 1]), ([1, 2], [3, 2])] {
+        let (mut lab, missing, new) = (one_zone(1), missing.map(NodeId), new.map(NodeId));
+        lab.insist(Order::GoOnAlone { missing, new });
+        lab.expect_members([0, 1, 2]);
+        missing.into_iter().for_each(|node| lab.cut_power(node));
+        lab.run_for(CHANGES);
+        for _ in 0..10 {
+            lab.order_as(lab.client, SHARD, Order::GoOnAlone { missing, new });
+            for node in [new[0], missing[0], missing[1]] {
+                lab.order_as(lab.client, SHARD, Order::GoOnWithout { missing: node, new: node });
+            }
+        }
+        let stop = lab.stop_crane();
+        missing.into_iter().for_each(|node| lab.restart(node));
+        lab.run_for(CHANGES * 5);
+        lab.expect_members([0, 1, 2]);
+        lab.expect_kept(&stop);
+    }
+}

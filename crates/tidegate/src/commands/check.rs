@@ -2,11 +2,11 @@
 
 use std::{collections::BTreeSet, fs, net::SocketAddr, path::PathBuf};
 
-use miette::{IntoDiagnostic, WrapErr};
-use tidegate_proto::{Cluster, ShardSpec};
+use miette::{IntoDiagnostic, WrapErr, ensure};
+use tidegate_proto::{Cluster, NodeId, ShardSpec};
 
 use super::{ClusterOption, say};
-use crate::{App, Deployment};
+use crate::{App, Deployment, Layout};
 
 #[derive(Debug, clap::Args)]
 pub struct Check {
@@ -15,6 +15,12 @@ pub struct Check {
     /// Also list each shard's nodes and actors
     #[arg(long)]
     shards: bool,
+    /// Say which shards would halt if these nodes failed together, while every shard is where the file puts it
+    #[arg(long, value_name = "NODES", num_args = 1.., value_delimiter = ',')]
+    lose: Vec<String>,
+    /// Likewise for every node of this failure domain
+    #[arg(long, value_name = "NAME", num_args = 1.., value_delimiter = ',')]
+    lose_domain: Vec<String>,
     /// The node's data directory to compare the files with [default: those under the cluster file's `data` that
     /// are on this machine]
     #[arg(long, value_name = "DIR")]
@@ -26,6 +32,7 @@ impl Check {
         let file = self.cluster.load()?;
         let deployment = Deployment::from_file(&file, app)?;
         let cluster = deployment.layout().cluster();
+        let lost = self.lost_nodes(deployment.layout())?;
         let directories: Vec<_> = match self.data {
             Some(directory) => {
                 fs::read_dir(&directory)
@@ -85,7 +92,51 @@ impl Check {
         {
             say!("note: {note}");
         }
+        if !lost.is_empty() {
+            tell_of_loss(cluster, &lost);
+        }
         Ok(())
+    }
+
+    fn lost_nodes(&self, layout: &Layout) -> miette::Result<BTreeSet<NodeId>> {
+        let named = self.lose.iter().map(|name| layout.node(name));
+        let mut lost = named.collect::<Result<BTreeSet<_>, _>>().into_diagnostic()?;
+        let nodes = || (0..).map(NodeId).zip(&layout.cluster().nodes);
+        let domains = BTreeSet::from_iter(nodes().filter_map(|(_, spec)| spec.domain.as_deref()));
+        for name in &self.lose_domain {
+            ensure!(
+                domains.contains(&**name),
+                help = match domains.is_empty() {
+                    true => "give each [[node]] a `domain`".into(),
+                    false => format!("the file has {}", Vec::from_iter(domains).join(", ")),
+                },
+                "no node is in a failure domain named {name:?}"
+            );
+            lost.extend(nodes().filter(|(_, spec)| spec.domain.as_ref() == Some(name)).map(|(id, _)| id));
+        }
+        Ok(lost)
+    }
+}
+
+fn tell_of_loss(cluster: &Cluster, lost: &BTreeSet<NodeId>) {
+    let name = |node: &NodeId| cluster.nodes[node.0 as usize].name.as_str();
+    let count = |shard: &ShardSpec, nodes: &dyn Fn(&NodeId) -> bool| {
+        shard.members.iter().filter(|it| nodes(it)).count()
+    };
+    let is_retired = |node: &NodeId| cluster.retired.contains(node);
+    let is_lost = |node: &NodeId| lost.contains(node) && !is_retired(node);
+    let halted = Vec::from_iter(cluster.shards.iter().enumerate().filter(|(_, it)| count(it, &is_lost) >= 2));
+    let names = Vec::from_iter(lost.iter().map(name)).join(", ");
+    say!("\nLosing {names} would halt {} of {} shards", halted.len(), cluster.shards.len());
+    for (id, shard) in halted {
+        let nodes = shard.members.each_ref().map(name).join(", ");
+        let actors = Vec::from_iter(shard.actors.iter().map(|actor| actor.name.as_str())).join(" ");
+        let left = if count(shard, &is_lost) == 3 { "no replica" } else { "one replica" };
+        say!("shard {id} on {nodes} would have {left}: {actors}");
+    }
+    let unknown = cluster.shards.iter().filter(|it| count(it, &is_retired) > 0).count();
+    if unknown > 0 {
+        say!("note: {unknown} shards have left retired nodes. `status --json` says where they are");
     }
 }
 
@@ -113,7 +164,6 @@ fn weakness(cluster: &Cluster, shard: &ShardSpec) -> Option<String> {
             "zone {zone} has under three nodes, so its actors also depend on nodes outside it"
         ));
     }
-    let pairs = [(home, second), (home, third), (second, third)];
-    let shared = pairs.into_iter().find_map(|(a, b)| a.domain.as_ref().filter(|_| a.domain == b.domain))?;
+    let shared = cluster.fatal_domain(shard.members)?;
     Some(format!("zone {zone} has under three failure domains, so some of its actors stop if {shared} fails"))
 }

@@ -272,6 +272,9 @@ fn order_in_words(names: &Directory, order: Order) -> String {
         Order::Undrain(node) => format!("undrain {}", name(node)),
         Order::MoveTo(node) => format!("move to {}", name(node)),
         Order::Replace { old, new } => format!("replace {} with {}", name(old), name(new)),
+        Order::GoOnAlone { missing, .. } => {
+            format!("go on without {}, accepting loss", missing.map(name).join(" and "))
+        }
         Order::GoOnWithout { missing, .. } => format!("go on without {}, accepting loss", name(missing)),
     }
 }

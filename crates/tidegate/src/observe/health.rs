@@ -128,7 +128,7 @@ mod tests {
         };
         let advice = |cluster: &Cluster, lacks| {
             let replicas = [(members[1], &waiting(lacks)), (members[2], &waiting((false, false)))];
-            shard_view(cluster, ShardId(0), &spec, &replicas).trouble.unwrap()
+            shard_view(cluster, ShardId(0), &spec, &replicas, &Default::default()).trouble.unwrap()
         };
         let lacks = [(false, false), (true, false), (false, true)];
         assert_eq!(

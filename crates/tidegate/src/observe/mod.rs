@@ -23,6 +23,7 @@ mod live;
 #[cfg(feature = "http")]
 mod metrics;
 mod overview;
+mod remedies;
 mod table;
 mod totals;
 mod watcher;

@@ -12,6 +12,7 @@ use super::{
     GatewayView, JSON_VERSION, OutcomeCount, StopFigures, TroubleView,
     gateways::gateway_views,
     health,
+    remedies::Remedies,
     totals::Totals,
     watcher::Reading,
     words::{self, hindrances, ms, node_name, node_names, seconds},
@@ -110,6 +111,10 @@ pub struct ShardView {
     pub waiting_for: Vec<String>,
     /// What is wrong, and what to do.
     pub trouble: Option<String>,
+    /// The node that is copying it, in order to take a seat.
+    pub learner: Option<String>,
+    /// The failure domain that holds two of its members, and whose loss would halt it.
+    pub shared_domain: Option<String>,
 }
 
 /// One zone.
@@ -153,8 +158,9 @@ impl Overview {
             }
         }
         let shards = (0..).map(ShardId).zip(&cluster.shards).zip(&replicas);
+        let remedies = Remedies::new(cluster, answered().map(|(node, _)| node).collect(), &replicas);
         let shards = shards.map(|((id, spec), replicas)| {
-            let view = shard_view(cluster, id, spec, replicas);
+            let view = shard_view(cluster, id, spec, replicas, &remedies);
             match view.leader.as_ref().and_then(|_| stall(cluster, readings, replicas)) {
                 None => view,
                 trouble => ShardView { leader: None, trouble, ..view },
@@ -296,6 +302,7 @@ pub(super) fn shard_view(
     id: ShardId,
     spec: &ShardSpec,
     replicas: &[(NodeId, &ShardStatus)],
+    remedies: &Remedies,
 ) -> ShardView {
     // A leader that is cut off goes on claiming the lead.
     let is_followed = |leader| replicas.iter().any(|(node, it)| *node != leader && it.leader == Some(leader));
@@ -336,44 +343,53 @@ pub(super) fn shard_view(
     let is_awaited = |node: &NodeId| cluster.retired.contains(node) && leader.is_none() && is_missed(node);
     let retired = node_names(cluster, members.into_iter().filter(is_awaited));
     let is_changing = replicas.iter().any(|(_, it)| it.role == Role::Leader && !can_commit(it));
-    let has_spare = cluster.zone_of(spec.members[0]).nth(3).is_some();
+    let has_spare = remedies.has_spare(cluster, id, members, out);
+    let command = remedies.command(cluster, id);
+    let learner = leader.and_then(|(_, it)| it.learner).map(|node| node_name(cluster, node));
+    let last_resort = match has_spare && replicas.iter().any(|(node, _)| out != Some(*node)) {
+        true => format!("run `{command}`"),
+        false => "use any machine and an empty data directory, and run `status` again".into(),
+    };
     let trouble = match (leader, waiting_for.len()) {
         _ if members.iter().any(|node| node.0 as usize >= cluster.nodes.len()) => {
             Some("on a node that has only just been added; ask again".into())
         }
-        _ if let (Some(stuck), Some(first)) = (stuck, waiting_for.first()) => Some(match stuck.wait {
+        _ if let Some(stuck) = stuck.filter(|_| !waiting_for.is_empty()) => Some(match stuck.wait {
             Wait::Data => format!(
                 "stopped: its data is missing on {all}; restart them with their disks, or if those are gone for \
-                 good run `go-on-without {first} --accept-loss`"
+                 good run `{command}`"
             ),
             Wait::History => format!(
                 "stopped: its history is in doubt on {all}, as after a restore; see `go-on-without` for the \
                  node whose disk is not the present one"
             ),
+            _ if remedies.are_running(&stuck.waiting_for) => {
+                format!(
+                    "stopped: waiting for {all} to say that it has not moved; if this lasts, check the links"
+                )
+            }
             _ => format!(
-                "stopped: waiting for {all} to say that it has not moved or lost its data; start them, or see \
-                 `go-on-without {first}`"
+                "stopped: waiting for {all} to say that it has not moved or lost its data; start them, or if they \
+                 are gone for good run `{command}`"
             ),
         }),
         (Some(_), 0) => None,
         (Some(_), _) if silent.is_empty() => Some(format!("serving, while {all} catches up")),
         (Some(_), _) if !has_spare => Some(format!("serving on two nodes; start {all} before another fails")),
-        (Some(_), _) => Some(format!(
-            "serving on two nodes until {all} is back or replaced; `drain {all}` replaces it now"
-        )),
+        (Some(_), _) if let Some(learner) = &learner => {
+            Some(format!("serving on two nodes, while {learner} copies it to stand in for {all}"))
+        }
+        (Some(_), _) => Some(format!("serving on two nodes until {all} is back or replaced")),
         (None, 0) => Some("choosing a leader; if this lasts, check the links among its nodes".into()),
         (None, _) if silent.is_empty() => {
             Some(format!("stopped: waiting to hear from {all}; check the links"))
         }
-        (None, 2) if recovering.is_empty() && out.is_none() && !is_changing => {
-            Some(format!("stopped: waiting for {any}; start either"))
-        }
         (None, 1) if recovering.is_empty() && out.is_none() && !is_changing => {
             Some(format!("choosing a leader without {all}"))
         }
-        (None, _) if let Some(first) = retired.first() => Some(format!(
+        (None, _) if !retired.is_empty() => Some(format!(
             "stopped: waiting for {all}; take `retired` off {}, and start each on any machine, with its copy after \
-             a restore; or see `go-on-without {first}`",
+             a restore; or run `{command}`",
             retired.join(" and ")
         )),
         (None, 1)
@@ -382,14 +398,21 @@ pub(super) fn shard_view(
             }) =>
         {
             Some(format!(
-                "stopped: waiting for {all}; start it with its disk, which may have the only copy of the latest turns"
+                "stopped: waiting for {all}; start it with its disk, which may have the only copy of the latest turns. If that is gone for good, {last_resort}"
             ))
         }
+        (None, 1) if !has_spare => {
+            Some(format!("stopped: waiting for {all}; start it, on any machine (an empty disk will do)"))
+        }
         (None, 1) => Some(format!(
-            "stopped: waiting for {all}; start it (an empty disk will do), or if it is gone for good see \
-             `go-on-without {all}`"
+            "stopped: waiting for {all}; start it (an empty disk will do), or if it is gone for good run `{command}`"
         )),
-        (None, _) => Some(format!("stopped: waiting for {all}; start them")),
+        (None, 2) if recovering.is_empty() && out.is_none() => {
+            Some(format!("stopped: waiting for {any}; start them. If both are gone for good, {last_resort}"))
+        }
+        (None, _) => {
+            Some(format!("stopped: waiting for {all}; start them. If they are gone for good, {last_resort}"))
+        }
     };
     ShardView {
         shard: id.0,
@@ -397,5 +420,7 @@ pub(super) fn shard_view(
         leader: leader.map(|(node, _)| node_name(cluster, *node)),
         waiting_for,
         trouble,
+        learner,
+        shared_domain: cluster.fatal_domain(members).map(Into::into),
     }
 }

@@ -119,6 +119,17 @@ impl fmt::Display for Overview {
         let troubles =
             self.troubles.iter().map(|it| format!("{}\t{}\t{}; {}", it.node, it.name, it.detail, it.advice));
         section(f, "NODE\tTROUBLE\tDETAIL", troubles)?;
+        let mut domains = BTreeMap::<_, Vec<_>>::new();
+        for shard in &self.shards {
+            shard
+                .shared_domain
+                .iter()
+                .for_each(|it| domains.entry(it).or_default().push(shard.shard.to_string()));
+        }
+        let notes = domains.into_iter().map(|(domain, shards)| {
+            format!("{}\ttwo members are in {domain}, whose loss would halt the shard", shards.join(" "))
+        });
+        section(f, "AT RISK\tNOTE", notes)?;
 
         let nodes = self.nodes.iter().map(|node| {
             let state = match node.state {

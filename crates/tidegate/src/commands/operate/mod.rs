@@ -23,7 +23,7 @@ pub enum Operate {
     Replace(Replace),
     /// Have another node run an actor, with all that share its shard
     Move(Move),
-    /// Restart shards that wait for a node, or for its data, that is gone for good. This can lose data
+    /// Restart shards that wait for nodes, or for their data, that are gone for good. This can lose data
     GoOnWithout(GoOnWithout),
     /// Reopen a shared rule that is closed because turns may have been lost. Check first who holds it
     Release(Release),
@@ -59,8 +59,11 @@ pub struct Move {
 
 #[derive(Debug, Args)]
 pub struct GoOnWithout {
+    /// Their names in the cluster file. `status` prints those that are needed
+    #[arg(required = true, value_name = "NODE")]
+    nodes: Vec<String>,
     #[command(flatten)]
-    missing: OneNode,
+    options: OperatorOptions,
     /// Do it. Without this, only say what may be lost
     #[arg(long)]
     accept_loss: bool,
@@ -228,49 +231,70 @@ type Orders = BTreeMap<ShardId, Vec<Order>>;
 
 impl GoOnWithout {
     fn run(self) -> miette::Result<()> {
-        let ((mut operator, missing), name) = (self.missing.connect()?, &self.missing.node);
-        let (is_running, shards) = (operator.client.has_reached(missing), operator.all_shards());
-        let (mut orders, waits) = self.plan(&mut operator, missing, is_running, &shards)?;
-        ensure!(!orders.is_empty() || !is_running, "{name} is running, and no shard waits for its data");
-        ensure!(!orders.is_empty(), "no shard waits for {name} alone");
-        waits.iter().for_each(|&wait| say!("{}", risk_of_ending(wait, name)));
+        let mut operator = self.options.connect()?;
+        let named = self.nodes.iter().map(|name| operator.layout.node(name).into_diagnostic());
+        let named = Vec::from_iter(named.collect::<miette::Result<BTreeSet<_>>>()?);
+        let gone = Vec::from_iter(named.iter().copied().filter(|&node| !operator.client.has_reached(node)));
+        let (mut orders, mut doubted, mut risks) = (Orders::new(), Vec::new(), BTreeSet::new());
+        for &missing in &named {
+            let mut shards = operator.all_shards();
+            shards.retain(|shard| !orders.contains_key(shard));
+            let (own, own_risks) = Self::plan(&mut operator, missing, &gone, &shards)?;
+            if gone.contains(&missing) && own_risks.contains(&Wait::History) {
+                doubted.push((missing, Vec::from_iter(own.keys().copied())));
+            }
+            orders.extend(own);
+            risks.extend(own_risks);
+        }
+        let names = operator.names(&named);
+        ensure!(
+            !orders.is_empty() || !gone.is_empty(),
+            "{names} is running, and no shard waits for its data"
+        );
+        ensure!(
+            !orders.is_empty(),
+            help = "`status` prints the command for each shard that waits",
+            "no shard waits for {names} alone"
+        );
+        risks.iter().for_each(|&wait| say!("{}", risk_of_ending(wait, &names)));
         ensure!(self.accept_loss, help = "to do it, add --accept-loss", "nothing was changed");
-        if !is_running && waits.contains(&Wait::History) {
+        for (missing, shards) in doubted {
             // A stopped node cannot join the other history. Once its own is given up, a shard may wait for its seat.
-            let shards = operator.give_up_history(missing, &Vec::from_iter(orders.keys().copied()));
-            let (next, waits) = self.plan(&mut operator, missing, is_running, &shards)?;
+            let shards = operator.give_up_history(missing, &shards);
+            let (next, waits) = Self::plan(&mut operator, missing, &gone, &shards)?;
             if waits.contains(&Wait::Replicas) {
-                say!("{}", risk_of_ending(Wait::Replicas, name));
+                say!("{}", risk_of_ending(Wait::Replicas, &names));
             }
             orders.extend(next);
         }
         let done = |_, seating: &Seating| seating.in_step.len() + usize::from(seating.out.is_some()) == 3;
         operator.insist(&orders.keys().copied().collect::<Vec<_>>(), |shard| orders[&shard].clone(), done)?;
-        say!("{} shards go on without {name}", orders.len());
+        say!("{} shards go on without {names}", orders.len());
         Ok(())
     }
 
-    /// Says which of these shards wait for the node. Gives their orders, and what they wait for.
+    /// Says which of these shards wait for the node, alone or with others that are `gone`. Gives their orders, and what
+    /// they wait for.
     fn plan(
-        &self,
         operator: &mut Operator,
         missing: NodeId,
-        is_running: bool,
+        gone: &[NodeId],
         shards: &[ShardId],
     ) -> miette::Result<(Orders, BTreeSet<Wait>)> {
-        let name = &self.missing.node;
+        let (name, is_running) = (operator.names(&[missing]), !gone.contains(&missing));
         operator.survey(shards)?;
         let (in_doubt, alone) = (operator.in_doubt_on(missing, shards), [missing]);
         let unfounded = operator.unfounded_on(missing, shards);
         let (mut orders, mut waits) = (Orders::new(), BTreeSet::new());
         let is_retired = |node: &NodeId| operator.layout.cluster().retired.contains(node);
+        let is_gone = |node: &NodeId| gone.contains(node) || is_retired(node);
         let waive = |missing| Order::GoOnWithout { missing, new: missing };
         for &shard in shards {
             let ((wait, awaited), which) = (operator.waiting_for(shard), operator.describe(shard));
             let is_doubted = in_doubt.contains(&shard);
             let (wait, awaited) = if is_doubted { (Wait::History, &alone[..]) } else { (wait, awaited) };
             let wait = if unfounded.contains(&shard) { Wait::Data } else { wait };
-            let own = match wait {
+            let mut own = match wait {
                 _ if unfounded.contains(&shard) => {
                     say!(
                         "{which} has no replica that runs. It would start empty, if a node saw it appended and none \
@@ -279,10 +303,10 @@ impl GoOnWithout {
                     vec![waive(missing)]
                 }
                 _ if !awaited.contains(&missing) => continue,
-                Wait::Replicas if !is_running && (awaited == [missing] || awaited.iter().all(is_retired)) => {
+                Wait::Replicas if !is_running && awaited.iter().all(is_gone) => {
                     let (spares, names) = (operator.last_resorts_for(shard), operator.names(awaited));
                     ensure!(
-                        spares.len() >= awaited.len(),
+                        !spares.is_empty(),
                         help = match is_retired(&missing) {
                             true => "add a node to the cluster file, and start it".into(),
                             false => format!("start {name} on another machine, with an empty data directory"),
@@ -290,15 +314,15 @@ impl GoOnWithout {
                         "no running node can take {name}'s place in {which}"
                     );
                     say!("{which} waits for its replica on {names}");
-                    let swaps = awaited.iter().zip(&spares);
-                    let mut own: Vec<_> =
-                        swaps.map(|(&missing, &new)| Order::GoOnWithout { missing, new }).collect();
-                    // With two empty newcomers, it goes on from one disk.
-                    if awaited.len() > 1 {
-                        own.push(waive(spares[0]));
-                        waits.insert(Wait::Data);
+                    match *awaited {
+                        [first, second] => {
+                            // It goes on from one disk, beside newcomers that are empty.
+                            waits.insert(Wait::Data);
+                            let new = [spares[0], spares.get(1).copied().unwrap_or(second)];
+                            vec![Order::GoOnAlone { missing: [first, second], new }, waive(spares[0])]
+                        }
+                        _ => vec![Order::GoOnWithout { missing, new: spares[0] }],
                     }
-                    own
                 }
                 Wait::Zone if !is_running => {
                     say!("{which} waits for {name} to say that it has not moved or lost its data");
@@ -314,6 +338,12 @@ impl GoOnWithout {
                 }
                 _ => continue,
             };
+            // The roll call that follows must not wait for them either.
+            if wait != Wait::History {
+                let more: Vec<_> =
+                    gone.iter().map(|&node| waive(node)).filter(|it| !own.contains(it)).collect();
+                own.extend(more);
+            }
             orders.insert(shard, own);
             waits.insert(wait);
         }
