@@ -111,7 +111,7 @@ impl Replica {
             self.learn_seats(claim.seats);
             return true;
         }
-        if !claim.is_a_learners {
+        if !claim.is_a_learners || self.rank(from).is_some() {
             self.hear_rival(from, claim);
         }
         false

@@ -36,7 +36,8 @@ pub struct ProbeAnswer {
     is_registered: bool,
     /// It can vote in its term's epoch only once its disk is done.
     is_syncing: bool,
-    waived_before_recall: Option<NodeId>,
+    /// The data that an operator has given up. A node that was recalled since has not had that order.
+    waives_data: Option<NodeId>,
     /// The members' [runs](super::runs), unless it has promised nothing yet.
     pub(super) trusted: Option<[Option<u64>; 3]>,
 }
@@ -58,10 +59,8 @@ pub(super) struct Impasse {
     unanswered: Vec<NodeId>,
     /// An operator has said to go on without this member's data, or without the answers of those in the zone
     /// who cannot be the only witness to anything.
-    waives_data: Option<NodeId>,
+    pub waives_data: Option<NodeId>,
     waives_roll: bool,
-    /// The data that was given up when it recalled a node with a better log. That node has had no such order.
-    waived_before_recall: Option<NodeId>,
 }
 
 impl Impasse {
@@ -225,7 +224,7 @@ impl Replica {
             has_run: self.history.proven.last.index > 0,
             is_registered: self.roll.has_run(),
             is_syncing: self.term.epoch() > self.synced_epoch,
-            waived_before_recall: self.impasse.waived_before_recall,
+            waives_data: self.impasse.waives_data.filter(|_| self.health != Health::Healthy),
             trusted: (!self.has_promised_nothing()).then_some(self.runs.trusted),
         }
     }
@@ -326,8 +325,7 @@ impl Replica {
         let founds = last.index == 0 && !all.iter().any(|(.., it)| it.has_run);
         self.roll.is_first_start = founds;
         let blanks = if founds && !self.roll.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
-        let waived =
-            self.impasse.waives_data.or_else(|| all.iter().find_map(|(.., it)| it.waived_before_recall));
+        let waived = self.impasse.waives_data.or_else(|| all.iter().find_map(|(.., it)| it.waives_data));
         if waived.is_none() {
             self.impasse.blanks = blanks.clone();
         }
@@ -364,10 +362,7 @@ impl Replica {
                 let interregnum =
                     Interregnum { was_full_stop: healthy == 0, was_restored, is_whole: excused };
                 match recalled {
-                    Some((holder, blank)) => {
-                        self.recall(holder, blank);
-                        self.impasse.waived_before_recall = waived;
-                    }
+                    Some((holder, blank)) => self.recall(holder, blank),
                     None => self.bid_in_full(term.next_for(own_rank), founds, interregnum),
                 }
             } else {

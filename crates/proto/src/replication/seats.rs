@@ -206,6 +206,7 @@ impl Replica {
         let stays = follow && self.is_seated() && seats.seated_since(me) == old.seated_since(me);
         let keeps_place = follow && old.place(me).is_some() && old.place(me) == seats.place(me);
         let is_current = stays || keeps_place && seats.version() - old.version() <= OUT_AND_IN;
+        let waives_data = self.impasse.waives_data.filter(|_| stays && self.health != Health::Healthy);
         self.rivals.forget_all();
         self.seats = seats;
         self.learner.take_if(|(node, _)| seats.members.contains(node));
@@ -217,7 +218,7 @@ impl Replica {
                 leader.take_if(|leader| *leader == old.members[rank]);
             }
         }
-        (self.full_bid, self.unwelcomed) = (None, [false; 3]);
+        (self.full_bid, self.unwelcomed, self.impasse.waives_data) = (None, [false; 3], waives_data);
         let newcomer = seats.seated().find(|&node| seats.is_newcomer(node));
         let has_watched = stays && self.health == Health::Healthy;
         self.newcomer = newcomer.filter(|_| has_watched).map(|node| Newcomer {

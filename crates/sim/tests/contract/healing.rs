@@ -313,3 +313,27 @@ fn the_last_member_goes_on_alone_on_an_order_and_the_two_that_were_given_up_undo
         lab.expect_kept(&stop);
     }
 }
+
+#[test]
+fn a_seat_changes_hands_in_a_few_milliseconds_however_large_the_shard() {
+    for seed in 1..=3 {
+        let mut lab = one_zone(seed);
+        lab.fill(24 * MB);
+        lab.order_as(lab.client, SHARD, Order::Drain(NodeId(1)));
+        let (mut began, step) = (None, Span::micros(100));
+        for count in 0.. {
+            if count % 20 == 0 {
+                lab.send_note(carrier(0, 1), control(200));
+            }
+            lab.run_for(step);
+            began = began.or(shard(&lab).filter(|it| it.is_reseating).map(|_| lab.now() - step));
+            if lab.views(SHARD) == [[0, 2, 4]; 3] {
+                break;
+            }
+            assert!(step * count < CHANGES);
+        }
+        let took = lab.now() - began.unwrap();
+        eprintln!("the change took {took:?}");
+        assert!(took < ms(8), "{took:?}");
+    }
+}

@@ -225,7 +225,7 @@ fn a_drained_node_holds_nothing_and_stands_in_for_nobody_until_it_is_undrained()
 #[test]
 fn a_shard_moves_to_the_node_that_an_operator_names() {
     in_one_zone(|lab| {
-        for (to, members) in [(4, [1, 2, 4]), (2, [1, 2, 4]), (0, [0, 1, 4])] {
+        for (to, members) in [(4, [0, 2, 4]), (2, [0, 2, 4]), (3, [2, 3, 4])] {
             lab.order_as(lab.client, SHARD, Order::MoveTo(NodeId(to)));
             lab.keep_stopping(0, CHANGES * 2);
             lab.expect_members(members);
