@@ -118,7 +118,9 @@ impl Shard {
         if let Some(synced) = synced.filter(|&synced| synced >= goal) {
             // Each goal may take longer than the last, or a learner with a slow disk would never be seated.
             lesson.goals_met += 1;
-            lesson.is_in_step = synced >= committed || now - set_at < every * (1 + lesson.goals_met);
+            let is_near = synced >= committed || now - set_at < every * (1 + lesson.goals_met);
+            // A pair cannot afford a death in any case, so its newcomer may as well fetch the rest in its seat.
+            lesson.is_in_step = is_near || self.replica.seats().out().is_some();
             lesson.goal = (committed, now);
         }
     }
