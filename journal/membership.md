@@ -13,7 +13,7 @@ Only this design was built. Two others were rejected on paper:
 - **The latest members in the log count at once**, as in Raft. A node that restarts with an uncommitted change in its log would wait for a newcomer that never joins.
 - **The leader stops counting the node that leaves.** Senders count followers' acknowledgements too, and each later leader would need the rule. Having that node itself stop acknowledging covers all of them in one place.
 
-The price is that a shard has two working replicas from the entry until the newcomer has caught up, even when the node that leaves is healthy. Copying the state first would shorten that, and is not built.
+The price is that a shard has two working replicas from the entry until the newcomer has caught up, even when the node that leaves is healthy. A [learner](learner.md) now copies the state first, which shortens that to milliseconds.
 
 The preferred leader is kept apart from rank, so `move` to a present follower changes no seat, and a replacement causes no second hand-over.
 

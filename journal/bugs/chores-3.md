@@ -8,8 +8,10 @@ Cause: from the entry that changes a seat until the newcomer has caught up, only
 
 Fix, for the refusal: that of [chores-2](chores-2.md). `status` names the node, and `go-on-without` ends the halt.
 
-Open: the halt itself. The newcomer would have to copy the state before it takes the seat, and the old member count until then. That is another protocol for changing seats, and there was no time to build and check it. Going on without an order is not safe, since the survivor cannot tell a dead member from one that is cut off with a newcomer that has caught up.
+Fix, for the copy: a [learner](../learner.md) makes it while the old member still counts.
 
-Tests: `moves::a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_without_it_on_an_order` in `crates/sim/tests/contract` kills either member at 32 moments of a move. `testing/bugs/chores/leaders-end-during-a-copy-halts-shard.py` is expected to fail.
+Open: both members that stay are still needed from the entry until the newcomer has recovered. That takes 5 ms in the simulator, whatever the shard's size. Closing it needs joint consensus. Going on without an order is not safe, since the survivor cannot tell a dead member from one that is cut off with a newcomer that has caught up.
+
+Tests: `moves::a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_without_it_on_an_order` in `crates/sim/tests/contract` kills either member at 32 moments of a move. It requires that some of them halt the shard. `healing::no_death_during_a_copy_loses_a_stop` covers the copy.
 
 The swarm finds it too, as a late report: seed 1009100257 at 9d3b4184 ([swarm-4](swarm-4.md)).
