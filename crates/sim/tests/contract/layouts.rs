@@ -214,7 +214,7 @@ fn an_edit_of_the_nodes_own_files_is_a_version_once_most_have_it_and_old_files_u
         world.run_for(Span::secs(10));
         assert!((0..5).all(|it| running(world, it).id() == agreed(world, 0).unwrap()));
         let remark = world.observation(NodeId(4)).unwrap().layout_remark.unwrap();
-        assert!(remark.contains("would change replace_after from 7s to 30s"), "{remark}");
+        assert!(remark.contains("would change replace_after from 7s to 1s"), "{remark}");
     }
 }
 
