@@ -76,7 +76,9 @@ impl Version {
             let unnamed = || vec!["number the actors or endpoints anew".into()];
             rest.extend(found.filter(|found| !found.is_empty()).unwrap_or_else(unnamed));
         }
-        rest.extend((old.rules != new.rules).then(|| "change the rules".into()));
+        if old.rules != new.rules {
+            changes.extend(of_rules(self, next).into_iter().map(Change::live));
+        }
         changes.extend(rest.into_iter().map(Change::at_restart));
         changes
     }
@@ -172,6 +174,23 @@ fn of_actors(old: &Cluster, new: &Cluster) -> Vec<String> {
         by_name("set", "change", sets),
     ]
     .concat()
+}
+
+fn of_rules(old: &Version, new: &Version) -> Vec<String> {
+    let [old, new] = [old, new].map(|version| {
+        let texts = version.texts().unwrap_or_default().rules;
+        let files = texts.iter().filter_map(|text| text.parse::<toml::Table>().ok());
+        let mut by_name = BTreeMap::<_, Vec<_>>::new();
+        for entry in files.filter_map(|file| file.get("synchronizer")?.as_array().cloned()).flatten() {
+            let name = entry.get("name").and_then(toml::Value::as_str).unwrap_or_default().to_owned();
+            let forms = by_name.entry(name).or_default();
+            forms.push(entry);
+            forms.dedup();
+        }
+        by_name
+    });
+    let named = by_name("synchronizer", "change", [&old, &new].map(|all| all.iter().collect()));
+    if named.is_empty() { vec!["change the rules".into()] } else { named }
 }
 
 fn by_name<T: PartialEq>(noun: &str, verb: &str, [old, new]: [BTreeMap<&String, T>; 2]) -> Vec<String> {

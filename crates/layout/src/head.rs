@@ -22,8 +22,8 @@ pub struct Head {
     pub nodes: Vec<NodeEntry>,
     /// Names of client keys. Each version has all of its parent's.
     pub revoked: BTreeSet<String>,
-    /// Of what the rules say, however they are laid out.
-    pub rules: Digest,
+    /// Of what each rules file says, however it is laid out. A second is replacing the first.
+    pub rules: Vec<Digest>,
     /// Of the version's other parts: the actors, the cluster file and the rules files.
     pub(crate) parts: [Digest; 3],
 }
@@ -67,12 +67,12 @@ impl Head {
     /// Likewise, but for the addresses and the MTU, in which machines may see one network differently.
     pub(crate) fn intent(&self) -> Digest {
         let nodes = Vec::from_iter(self.nodes.iter().map(|entry| (&entry.spec, entry.is_retired)));
-        Digest::of(&(self.fixed(), &self.settings, nodes))
+        Digest::of(&(self.fixed(), &self.settings, nodes, &self.rules))
     }
 
     /// Of what a process keeps from its start to its end.
     pub fn fixed(&self) -> Digest {
-        Digest::of(&(&self.name, self.settings.with_live(&Settings::default()), self.rules, self.parts[0]))
+        Digest::of(&(&self.name, self.settings.with_live(&Settings::default()), self.parts[0]))
     }
 
     /// Whether it has the nodes of `earlier`, under the same numbers.
@@ -84,6 +84,11 @@ impl Head {
     /// Whether a node that runs this can take all of `next` with no restart.
     pub fn can_become(&self, next: &Self) -> bool {
         self.fixed() == next.fixed() && next.has_nodes_of(self)
+    }
+
+    /// Whether nodes that have either can serve together.
+    pub fn shares_rules_with(&self, other: &Self) -> bool {
+        self.rules == other.rules || self.rules.iter().any(|file| other.rules.contains(file))
     }
 
     /// Whether a process could use it.
@@ -103,10 +108,10 @@ impl Head {
         Arc::new(Cluster { nodes, retired, settings, ..Cluster::clone(cluster) })
     }
 
-    /// Its addresses, with no digests.
+    /// Its addresses, with no digest.
     pub fn network(&self) -> Network {
-        let (nodes, host_names, cluster, rules) = Default::default();
-        let mut network = Network { nodes, host_names, mtu: self.mtu, cluster, rules };
+        let (nodes, host_names, cluster) = Default::default();
+        let mut network = Network { nodes, host_names, mtu: self.mtu, cluster };
         self.readdress(&[], &mut network);
         network
     }

@@ -15,6 +15,7 @@ mod proposal;
 mod registrar;
 mod stored;
 mod version;
+mod vetting;
 mod words;
 
 pub use amendment::{Amendment, Progress};
@@ -26,4 +27,5 @@ pub use proposal::can_agree;
 pub use registrar::{Origin, Registrar};
 pub use stored::Stored;
 pub use version::{Extent, Texts, Version, VersionId};
+pub use vetting::Vetting;
 pub use words::{Errand, Mail, Stance, Word, post};

@@ -26,6 +26,7 @@ const TURN: Span = Span::millis(300);
 const TURNS: u32 = 16;
 /// A proposer that has been silent for this long is taken for dead.
 const PROPOSER_SILENCE: Span = Span::secs(1);
+const OBJECTION_CHARS_MAX: usize = 2000;
 const POLL_FOR: Span = Span::secs(1);
 const PROPOSE_FOR: Span = Span::secs(20);
 
@@ -45,11 +46,13 @@ pub struct Registrar {
     changes: u64,
     saving: Option<u64>,
     saved: u64,
-    /// Its actors and rules are this process's for life.
+    /// Its actors are this process's for life.
     started: Version,
-    /// Its nodes and live settings are in force.
+    /// Its nodes, live settings and rules are in force, or about to be.
     running: Version,
-    /// The intent of that, while it is an edit.
+    /// The rules under which every turn here runs, unless others are being taken up.
+    taken_rules: Option<Vec<Digest>>,
+    /// The intent of the running version, while it is an edit.
     edit: Option<Digest>,
     is_uninstalled: bool,
     /// The node's own files, as they were last read.
@@ -66,6 +69,9 @@ pub struct Registrar {
     /// Of a version that it is asked to accept under `offer_ballot`.
     offer: Option<Download>,
     offer_ballot: Ballot,
+    /// Of a version that it is asked to vet, and then that version, with who asked.
+    trial: Option<Download>,
+    unvetted: Option<(Peer, Version)>,
     /// The last request that had to wait for the disk or a download.
     unanswered: Option<(Peer, u64)>,
     proposal: Option<(Proposal, Instant)>,
@@ -88,6 +94,7 @@ impl Registrar {
             saved: 0,
             started: started.clone(),
             running: started.clone(),
+            taken_rules: Some(started.head().rules.clone()),
             edit: None,
             is_uninstalled: true,
             files: None,
@@ -99,6 +106,8 @@ impl Registrar {
             news: None,
             offer: None,
             offer_ballot: Ballot::default(),
+            trial: None,
+            unvetted: None,
             unanswered: None,
             proposal: None,
             propose_at: now,
@@ -128,7 +137,7 @@ impl Registrar {
             return true;
         }
         let can_take = self.running.head().can_become(overruling.unwrap_or(&files).head());
-        if !can_take || overruling.is_none() && !self.keeps_network(files.head()) {
+        if !can_take || overruling.is_none() && self.needs_command(files.head()) {
             return false;
         }
         self.edit = overruling.is_none().then(|| files.head().intent());
@@ -139,13 +148,15 @@ impl Registrar {
         true
     }
 
-    /// Only a command moves a node, since only that can see that the node has stopped.
-    fn keeps_network(&self, files: &Head) -> bool {
+    /// Only a command can see that a node which is to move has stopped, or take all nodes to other rules in step.
+    fn needs_command(&self, files: &Head) -> bool {
         let own = [self.started.head(), self.running.head()];
         let stays = |(at, entry): (usize, &NodeEntry)| {
             own.iter().any(|head| head.nodes.get(at).is_some_and(|it| it.place() == entry.place()))
         };
-        own[0].mtu == files.mtu && files.nodes.iter().take(own[1].nodes.len()).enumerate().all(stays)
+        own[0].mtu != files.mtu
+            || own[1].rules != files.rules
+            || !files.nodes.iter().take(own[1].nodes.len()).enumerate().all(stays)
     }
 
     fn match_files(&mut self) {
@@ -168,9 +179,13 @@ impl Registrar {
         }
         let (content, own) = (version.head().content(), self.running.head().content());
         let before = self.stored.agreed.replace(version.clone());
-        // A mere revocation overrules no edit. Nor can a version that lacks what the node has already taken on.
-        let is_revocation = before.is_some_and(|before| before.head().content() == content);
-        let overrules = !is_revocation && self.running.head().can_become(version.head());
+        // A version overrules no edit that it has no bearing on. Nor can one that lacks what the node has taken on.
+        let (new, edited) = (version.head(), self.running.head());
+        let is_beside = before.is_some_and(|before| {
+            before.head().content() == content
+                || before.head().rules == new.rules && edited.rules != new.rules
+        });
+        let overrules = !is_beside && edited.can_become(new);
         if self.edit.take_if(|_| own == content || overrules).is_some() {
             self.settle_files(own);
         }
@@ -187,6 +202,7 @@ impl Registrar {
             Some(agreed) if agreed.head().has_nodes_of(self.running.head()) => self.running = agreed.clone(),
             _ => {}
         }
+        self.taken_rules.take_if(|taken| *taken != self.running.head().rules);
         let voters = self.voters();
         let own = voters.partition_point(|&node| node <= self.me);
         // So news reaches all in a few hops, by many ways, and a small cluster's nodes hear enough to be sure.
@@ -218,7 +234,10 @@ impl Registrar {
     }
 
     fn hear(&mut self, now: Instant, from: Peer, rights: Rights, word: &Word) {
-        [&mut self.news, &mut self.offer].into_iter().flatten().for_each(|it| it.hear(now, from, word));
+        [&mut self.news, &mut self.offer, &mut self.trial]
+            .into_iter()
+            .flatten()
+            .for_each(|it| it.hear(now, from, word));
         if let (Some((proposal, _)), Peer::Node(node)) = (&mut self.proposal, from) {
             proposal.hear(now, node, word);
         }
@@ -236,6 +255,9 @@ impl Registrar {
             }
             (Word::Answer { stance, .. }, Peer::Node(node)) if node != self.me => {
                 self.compare(now, node, stance)
+            }
+            (&Word::Vet(version), _) if rights == Rights::Change && self.trial.is_none() => {
+                self.trial = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)))
             }
             (Word::Fetch { .. }, _) => {
                 let Stored { agreed, accepted, .. } = &self.stored;
@@ -315,6 +337,11 @@ impl Registrar {
         Stance {
             agreed: self.agreed(),
             running: self.running.id().digest,
+            has_taken_rules: self
+                .stored
+                .agreed
+                .as_ref()
+                .is_some_and(|it| self.taken_rules.as_ref() == Some(&it.head().rules)),
             edit: self.edit,
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
             is_sure: self.witnesses.is_none(),
@@ -352,11 +379,17 @@ impl Registrar {
         if let Some(version) = download::finish(&mut self.news, now, &mut self.mail) {
             self.adopt(now, version);
         }
+        let asker = self.trial.as_ref().map(|trial| trial.from);
+        self.unvetted =
+            asker.zip(download::finish(&mut self.trial, now, &mut self.mail)).or(self.unvetted.take());
         let is_from_node = self.offer.as_ref().is_some_and(|offer| matches!(offer.from, Peer::Node(_)));
         if let Some(version) = download::finish(&mut self.offer, now, &mut self.mail) {
             let parent = self.stored.agreed.as_ref();
             // Nodes vouch for what needs a restart by running it. A command cannot.
-            let is_allowed = is_from_node || parent.is_some_and(|it| it.head().can_become(version.head()));
+            let is_allowed = is_from_node
+                || parent.is_some_and(|it| {
+                    it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
+                });
             if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
                 (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
             }
@@ -393,7 +426,7 @@ impl Registrar {
     pub fn next_wake(&self) -> Instant {
         let has_motion = self.edit.is_some() || self.stored.accepted.is_some();
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
-        let downloads = [&self.news, &self.offer].into_iter().flatten().map(Download::next_wake);
+        let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads
             .chain(proposal.or(has_motion.then_some(self.propose_at)))
             .chain((!self.untold.is_empty()).then_some(self.tell_at))
@@ -406,7 +439,7 @@ impl Registrar {
         std::mem::take(&mut self.is_uninstalled)
     }
 
-    /// The version whose nodes and live settings the node is to have.
+    /// The version whose nodes, live settings and rules the node is to have.
     pub fn running(&self) -> &Version {
         &self.running
     }
@@ -420,6 +453,21 @@ impl Registrar {
 
     pub fn revoked(&self) -> impl Iterator<Item = &String> {
         self.stored.agreed.iter().flat_map(|version| &version.head().revoked)
+    }
+
+    /// Every turn here now runs under these rules.
+    pub fn handle_rules_taken(&mut self, rules: Vec<Digest>) {
+        if self.taken_rules.is_none() && rules == self.running.head().rules {
+            (self.taken_rules, self.is_uninstalled) = (Some(rules), true);
+        }
+    }
+
+    /// If it has been asked whether the node could run a version, `vet` says why not.
+    pub fn vet(&mut self, vet: impl FnOnce(&Version) -> Option<String>) {
+        if let Some((asker, version)) = self.unvetted.take() {
+            let objection = vet(&version).map(|why| why.chars().take(OBJECTION_CHARS_MAX).collect());
+            self.mail.push((asker, Word::Vetted { version: version.id().digest, objection }));
+        }
     }
 
     /// What is to replace the last on the disk. There is no more until [`handle_saved`](Self::handle_saved).
@@ -451,6 +499,10 @@ impl Registrar {
             let mut changes = self.started.changes_to(agreed);
             changes.retain(|change| !change.is_live());
             Some(format!("needs a restart, to {}", in_brief(&changes)))
+        } else if self.taken_rules.is_none() {
+            Some("has yet to take up the rules of this version".into())
+        } else if agreed.head().rules.len() > 1 {
+            Some("enforces two rules files, until either is applied alone".into())
         } else if self.are_files_unreadable {
             Some("has files that cannot be read, and would not start with them".into())
         } else {

@@ -15,8 +15,8 @@ pub struct Texts {
     pub cluster: Option<Arc<str>>,
     /// The rules, and those that are replacing them.
     pub rules: Vec<Arc<str>>,
-    /// Of what those say, however they are laid out.
-    pub meaning: Digest,
+    /// Of what each of those says, however it is laid out.
+    pub meanings: Vec<Digest>,
 }
 
 /// How much of a version a process wants.
@@ -72,7 +72,7 @@ impl Version {
             settings: settings.clone(),
             nodes: nodes.collect(),
             revoked: Default::default(),
-            rules: texts.meaning,
+            rules: texts.meanings.clone(),
             parts: parts.each_ref().map(Digest::of),
         };
         Self::of(head, &parts)
@@ -118,6 +118,20 @@ impl Version {
         self.edited(note_places).after(parent)
     }
 
+    /// The files by which the nodes get from `parent` to these, in order. Other rules first hold beside the old ones.
+    pub fn steps_from(&self, parent: &Self) -> Option<Vec<Self>> {
+        if parent.head.shares_rules_with(&self.head) {
+            return Some(vec![self.clone()]);
+        }
+        let both = encode(&vec![parent.texts()?.rules.first()?, self.texts()?.rules.first()?]);
+        let mut head = Head {
+            rules: vec![*parent.head.rules.first()?, *self.head.rules.first()?],
+            ..Head::clone(&self.head)
+        };
+        head.parts[2] = Digest::of(&both);
+        Some(vec![Self::of(head, &[self.parts[1].clone(), self.parts[2].clone(), both]), self.clone()])
+    }
+
     /// The next version, which differs only in shutting out a client key.
     pub fn revoking(&self, name: &str) -> Self {
         self.edited(|head| _ = head.revoked.insert(name.into())).after(self)
@@ -153,7 +167,7 @@ impl Version {
         Some(Texts {
             cluster: postcard::from_bytes(self.parts.get(2)?).ok()?,
             rules: postcard::from_bytes(self.parts.get(3)?).ok()?,
-            meaning: self.head.rules,
+            meanings: self.head.rules.clone(),
         })
     }
 }

@@ -50,6 +50,12 @@ pub enum Word {
     },
     /// That piece will come in its turn.
     Queued,
+    /// Could the node's program run under the rules of this version? The sender can supply it.
+    Vet(Digest),
+    Vetted {
+        version: Digest,
+        objection: Option<String>,
+    },
 }
 
 impl Word {
@@ -90,7 +96,9 @@ pub struct Stance {
     pub agreed: Option<VersionId>,
     /// The version whose nodes it works with. After an edit of its own files, that is not agreed yet.
     pub running: Digest,
-    /// The [intent](crate::Head::intent) of such an edit.
+    /// No turn can run there under other rules than those of the agreed version.
+    pub has_taken_rules: bool,
+    /// The [intent](crate::Head::intent) of its edit, if it runs one.
     pub(crate) edit: Option<Digest>,
     /// `None` while its disk lacks any of this.
     pub(crate) vote: Option<Vote>,
@@ -103,6 +111,11 @@ impl Stance {
     /// Whether its disk, had it been old or empty, would by now be as good as any.
     pub fn has_recovered(&self) -> bool {
         self.is_sure && self.vote.is_some()
+    }
+
+    /// Whether it has accepted a further version, which may be agreed already or yet come to be.
+    pub fn is_undecided(&self) -> bool {
+        self.vote.is_some_and(|vote| vote.accepted.is_some())
     }
 
     pub fn runs_agreed(&self) -> bool {

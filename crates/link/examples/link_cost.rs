@@ -24,13 +24,8 @@ fn carry(from: &mut Link, to: &mut Link, buffer: &mut Vec<u8>) -> usize {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     const ROUNDS: u32 = 10_000;
     let nodes = vec!["127.0.0.1:7000".parse()?];
-    let network = Network {
-        nodes,
-        host_names: Default::default(),
-        mtu: MTU_DEFAULT,
-        cluster: Digest::default(),
-        rules: Default::default(),
-    };
+    let network =
+        Network { nodes, host_names: Default::default(), mtu: MTU_DEFAULT, cluster: Digest::default() };
     let (keys, buffer) = (NodeKeys::generate(), &mut Vec::new());
     let key = keys.issue("bench", Grant::everything())?;
     let mut node = Link::node(NodeId(0), network.clone(), keys)?;

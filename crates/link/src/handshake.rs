@@ -41,8 +41,6 @@ pub enum Refusal {
     Revoked,
     #[error("the two ends have different cluster files")]
     Cluster,
-    #[error("the two nodes have different synchronizers")]
-    Rules,
     #[error("the two ends disagree on which node has which address")]
     WrongNode,
     #[error("the node has too many sessions")]
@@ -71,7 +69,7 @@ impl Caller {
     pub(crate) fn peer(&self) -> Peer {
         match self {
             Self::Node(id) => Peer::Node(*id),
-            Self::Client { .. } => Peer::Client(ClientId(u128::from_le_bytes(Digest::of(self).0) as u64)),
+            Self::Client { .. } => Peer::Client(ClientId(Digest::of(self).brief())),
         }
     }
 
@@ -128,7 +126,6 @@ struct Hello {
     from: Caller,
     to: NodeId,
     cluster: Digest,
-    rules: [Digest; 2],
     run: u64,
     nonce: [u8; 16],
 }
@@ -175,8 +172,8 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub(crate) fn new(me: &Identity, network: &Network, to: NodeId, session: SessionId) -> Self {
-        let Network { cluster, rules, .. } = *network;
-        let body = Hello { from: me.caller.clone(), to, cluster, rules, run: me.run, nonce: random() };
+        let body =
+            Hello { from: me.caller.clone(), to, cluster: network.cluster, run: me.run, nonce: random() };
         let body = (LINK_VERSION, &me.versions, body);
         let mut hello = append(&body, Prefix::plain(Type::Hello, session).encode().into());
         hello.extend(me.key.sign(Purpose::Hello, &[&hello]));
@@ -262,9 +259,6 @@ fn objection(hello: &Hello, me: &Identity, keys: &NodeKeys, network: &Network) -
         _ if Peer::Node(hello.to) != me.caller.peer() => Some(Refusal::WrongNode),
         Caller::Node(id) if id == hello.to || id.0 as usize >= network.nodes.len() => {
             Some(Refusal::WrongNode)
-        }
-        Caller::Node(_) if !hello.rules.iter().any(|file| network.rules.contains(file)) => {
-            Some(Refusal::Rules)
         }
         _ => None,
     }

@@ -19,6 +19,11 @@ impl Digest {
     /// As the cluster of a client that has yet to learn it. Any node gives it a session, with no rights.
     pub const UNKNOWN: Self = Self([0xff; 16]);
 
+    /// Its first half.
+    pub fn brief(self) -> u64 {
+        u128::from_le_bytes(self.0) as u64
+    }
+
     /// The value must serialize alike in every process, so it may hold no `HashMap`.
     pub fn of(value: &(impl Serialize + ?Sized)) -> Self {
         let bytes = postcard::to_stdvec(value).expect("settings are plain data");
@@ -36,9 +41,6 @@ pub struct Network {
     pub mtu: usize,
     /// Of what nodes and clients must agree on.
     pub cluster: Digest,
-    /// Of the rules in force and of those that are replacing them, or else of the same twice. Two nodes
-    /// must have one in common.
-    pub rules: [Digest; 2],
 }
 
 #[derive(Debug, PartialEq, thiserror::Error)]

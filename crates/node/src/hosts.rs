@@ -114,7 +114,6 @@ mod tests {
             host_names: (0..3).map(|n| (NodeId(n), format!("edge-{n}:7400"))).collect(),
             mtu: 1500,
             cluster: Default::default(),
-            rules: Default::default(),
         };
         let mut link = Link::node(NodeId(0), network, NodeKeys::generate()).unwrap();
         let (mut hosts, began) = (Hosts::start_with(&link, look_up).unwrap().unwrap(), host_now());

@@ -8,8 +8,10 @@ use std::{
 };
 
 use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version};
-use tidegate_link::NodeKeys;
-use tidegate_proto::{Cluster, Edition, Instant, Lane, LayoutNews, Span, observe::Trouble};
+use tidegate_link::{Digest, NodeKeys};
+use tidegate_proto::{
+    Cluster, Edition, Instant, Lane, LayoutNews, Node, Span, observe::Trouble, rules::Rules,
+};
 use tidegate_store::{DiskError, read_layout_file, write_layout_file};
 
 use crate::{
@@ -19,6 +21,7 @@ use crate::{
 };
 
 const INPUTS_MAX: usize = 2048;
+const FIXED_RULES: &str = "it was started with no means to compile rules";
 const SAVE_AGAIN: Span = Span::millis(500);
 const LAYOUT_UNSAVED: Trouble = Trouble::condition(
     "layout_unsaved",
@@ -33,7 +36,18 @@ pub enum LayoutSource {
     Agreed(Version),
 }
 
+/// Makes a version's rules for the node's program. An error is for an operator to read.
+pub trait RulesCompiler: Send + Sync {
+    /// Also refuses rules that would make the node's data forget something.
+    fn vet(&self, version: &Version) -> Result<(), String>;
+
+    /// For rules that are agreed. It notes beside the node's data what a later start must know of them.
+    fn take_up(&self, version: &Version) -> Result<Arc<Rules>, String>;
+}
+
 pub(crate) enum Input {
+    /// The I/O thread has carried out the renewal with this number, rules and all.
+    Renewed(u64),
     News(LayoutNews),
     /// `None` if they cannot be read.
     Files(Option<Version>),
@@ -51,6 +65,9 @@ pub(crate) struct Renewal {
     pub(crate) before: Arc<Cluster>,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) edition: Edition,
+    /// If they differ.
+    pub(crate) rules: Option<Arc<Rules>>,
+    pub(crate) number: u64,
 }
 
 /// A damaged file counts as none, as on an empty disk. Its node may be running.
@@ -75,6 +92,10 @@ pub(crate) struct LayoutKeeping {
     /// By any version that this run has had.
     revoked: BTreeSet<String>,
     number: u32,
+    compiler: Option<Arc<dyn RulesCompiler>>,
+    /// Of the rules that the I/O thread was last given.
+    rules: Vec<Digest>,
+    renewals: u64,
     saver: Option<JoinHandle<()>>,
     /// When to try again.
     unsaved: Option<(Stored, Instant)>,
@@ -84,12 +105,21 @@ pub(crate) struct LayoutKeeping {
 pub(crate) struct Layouts {
     inputs: mpsc::SyncSender<Input>,
     thread: Option<JoinHandle<()>>,
+    /// The renewal whose rules the node is taking up.
+    pub(crate) renewing: Option<u64>,
 }
 
 impl Layouts {
     /// What finds no room is lost, like any packet.
-    pub(crate) fn pass_on(&self, news: LayoutNews) {
+    fn pass_on(&self, news: LayoutNews) {
         _ = self.inputs.try_send(Input::News(news));
+    }
+
+    pub(crate) fn tend(&mut self, node: &mut Node) {
+        std::iter::from_fn(|| node.poll_layout_news()).for_each(|news| self.pass_on(news));
+        self.renewing.take_if(|&mut number| {
+            node.has_taken_rules() && self.inputs.try_send(Input::Renewed(number)).is_ok()
+        });
     }
 }
 
@@ -115,9 +145,11 @@ impl NodeSetup {
 impl LayoutKeeping {
     /// Also brings the setup up to the version on the node's disk, unless its files have been edited since.
     pub(crate) fn new(setup: &mut NodeSetup) -> Result<Self, Error> {
+        let version = setup.version();
+        let rules = version.head().rules.clone();
         let origin = match &setup.layout {
-            LayoutSource::Agreed(_) => Origin::Agreed(setup.version()),
-            LayoutSource::Files(_) => Origin::Files(setup.version()),
+            LayoutSource::Agreed(_) => Origin::Agreed(version),
+            LayoutSource::Files(_) => Origin::Files(version),
         };
         let stored = read_stored_layout(&setup.data_dir)?;
         let registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, origin);
@@ -133,6 +165,9 @@ impl LayoutKeeping {
             clusters: [setup.cluster.clone(), setup.cluster.clone()],
             keys,
             revoked,
+            compiler: setup.compiler.clone(),
+            rules,
+            renewals: 0,
             saver: None,
             unsaved: None,
         })
@@ -152,7 +187,7 @@ impl LayoutKeeping {
             }
             _ = self.saver.take().map(JoinHandle::join);
         })?;
-        Ok((Layouts { inputs: inputs.clone(), thread: Some(thread) }, inputs))
+        Ok((Layouts { inputs: inputs.clone(), thread: Some(thread), renewing: None }, inputs))
     }
 
     fn run(&mut self, inbox: &Inbox, own: &mpsc::SyncSender<Input>, inputs: mpsc::Receiver<Input>) {
@@ -161,6 +196,8 @@ impl LayoutKeeping {
             if self.registrar.take_change() {
                 self.install(inbox);
             }
+            let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
+            self.registrar.vet(|version| compiler.and_then(|it| it.vet(version)).err());
             self.save(own);
             let words =
                 Vec::from_iter(self.registrar.take_mail().iter().map(|(to, word)| (*to, word.encode())));
@@ -181,6 +218,10 @@ impl LayoutKeeping {
     fn take(&mut self, inbox: &Inbox, input: Input) -> bool {
         match input {
             Input::News(news) => self.registrar.take_news(host_now(), news),
+            Input::Renewed(number) if number == self.renewals => {
+                self.registrar.handle_rules_taken(self.rules.clone())
+            }
+            Input::Renewed(_) => {}
             Input::Files(files) => self.registrar.note_files(files),
             Input::Reload(files, asker) => _ = asker.send(self.registrar.reload(host_now(), files)),
             Input::Running(asker) => _ = asker.send(self.registrar.running().clone()),
@@ -216,8 +257,24 @@ impl LayoutKeeping {
         if self.revoked.len() > known {
             self.post_keys(inbox);
         }
-        inbox.post(Lane::Prompt, Notice::Layout(Renewal { head, before, cluster, edition }.into()));
+        self.renewals += 1;
+        let (rules, number) = (self.compile(), self.renewals);
+        inbox.post(
+            Lane::Prompt,
+            Notice::Layout(Renewal { head, before, cluster, edition, rules, number }.into()),
+        );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
+    }
+
+    /// The running version's rules, if the node lacks them.
+    fn compile(&mut self) -> Option<Arc<Rules>> {
+        let version = Some(self.registrar.running()).filter(|it| it.head().rules != self.rules)?;
+        let compiled =
+            self.compiler.as_deref().ok_or_else(|| FIXED_RULES.into()).and_then(|it| it.take_up(version));
+        let rules =
+            compiled.inspect_err(|why| tracing::error!(why, "cannot take up the agreed rules")).ok()?;
+        self.rules = version.head().rules.clone();
+        Some(rules)
     }
 
     fn post_keys(&self, inbox: &Inbox) {

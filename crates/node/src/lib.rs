@@ -42,7 +42,7 @@ pub use engine::JobCounters;
 pub use error::Error;
 pub use hooks::{Direction, FaultHooks, Shaper};
 pub use hosts::look_up;
-pub use layouts::{LayoutSource, read_stored_layout};
+pub use layouts::{LayoutSource, RulesCompiler, read_stored_layout};
 pub use logging::{LogGuard, is_steering, log_to_stderr, printable};
 pub use node::{NodeHandle, NodeSetup, Starting, Status, run_node};
 pub use sys::refuse_unasked_huge_pages;

@@ -22,7 +22,7 @@ use crate::{
     engine::{Engine, Outcome},
     host,
     inbox::{Inbox, Notice},
-    layouts::{Input, LayoutKeeping, LayoutSource},
+    layouts::{Input, LayoutKeeping, LayoutSource, RulesCompiler},
     recall::Recall,
     restoring::{Read, Reading},
     wire::Wire,
@@ -39,6 +39,8 @@ pub struct NodeSetup {
     pub listen: Option<IpAddr>,
     pub keys: NodeKeys,
     pub rules: Arc<Rules>,
+    /// Without one, the node keeps those rules for life.
+    pub compiler: Option<Arc<dyn RulesCompiler>>,
     pub program: Arc<dyn Program>,
     pub data_dir: PathBuf,
     pub faults: Option<Arc<dyn FaultHooks>>,

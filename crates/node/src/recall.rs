@@ -157,8 +157,8 @@ mod tests {
     #[test]
     fn clients_that_are_gone_are_called_in_batches_a_few_times_and_then_forgotten() {
         let address = |port| SocketAddr::from((Ipv4Addr::LOCALHOST, port));
-        let (host_names, cluster, rules) = Default::default();
-        let network = Network { nodes: vec![address(7000)], host_names, mtu: 1500, cluster, rules };
+        let (host_names, cluster) = Default::default();
+        let network = Network { nodes: vec![address(7000)], host_names, mtu: 1500, cluster };
         let mut link = Link::node(NodeId(0), network, NodeKeys::generate()).unwrap();
         let gone = (1..=200).map(|port| ClientSession { address: address(port), id: 1 }).collect();
         let (writer, lists) = mpsc::sync_channel(100);

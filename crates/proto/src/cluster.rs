@@ -189,6 +189,19 @@ pub struct Edition {
     pub nodes: u32,
 }
 
+/// Digests of the rules file in force and of the one that is replacing it, or else of the same twice.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RuleFiles(pub [u64; 2]);
+
+impl RuleFiles {
+    /// Those that both have, if any. Two nodes serve together only if there is one.
+    pub(crate) fn shared_with(self, other: Self) -> Option<Self> {
+        let mut shared = self.0.into_iter().filter(|file| other.0.contains(file));
+        let first = shared.next()?;
+        Some(Self([first, shared.next().unwrap_or(first)]))
+    }
+}
+
 /// What a client's key allows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {

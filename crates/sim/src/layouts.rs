@@ -19,8 +19,8 @@ pub(crate) struct Layouts {
 /// The files of a simulated cluster. Its addresses are made up.
 pub fn files_of(cluster: &Cluster) -> Version {
     let nodes = (1..=cluster.nodes.len() as u32).map(|node| (node.to_be_bytes(), 7100).into()).collect();
-    let (host_names, digest, rules) = Default::default();
-    let network = Network { nodes, host_names, mtu: MTU_DEFAULT, cluster: digest, rules };
+    let (host_names, digest) = Default::default();
+    let network = Network { nodes, host_names, mtu: MTU_DEFAULT, cluster: digest };
     Version::draft("simulated", cluster, &network, &Texts::default())
 }
 
@@ -41,6 +41,21 @@ impl World {
         self.machines[index].process.as_mut().expect("the client runs").layouts.errand = Some(errand.clone());
         self.wake_by(index, self.now());
         errand
+    }
+
+    /// A running node takes up the [world's rules](Self::set_rules), as after `apply`.
+    pub fn renew_rules(&mut self, node: NodeId) {
+        let (index, now) = (node.0 as usize, self.local_now(Peer::Node(node)));
+        if let Some(Core::Node(core)) = self.machines[index].process.as_mut().map(|it| &mut it.core) {
+            core.set_rules(now, self.setup.rules.clone()).expect("the rules fit the data");
+            self.wake_by(index, self.now());
+        }
+    }
+
+    /// Whether no running node leads under other rules than its last.
+    pub fn have_taken_rules(&self) -> bool {
+        let mut cores = self.machines.iter().filter_map(|it| Some(&it.process.as_ref()?.core));
+        cores.all(|core| !matches!(core, Core::Node(node) if !node.has_taken_rules()))
     }
 
     pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<(Registrar, Arc<Cluster>)>> {

@@ -7,9 +7,9 @@ use std::{
 };
 
 use tidegate_node::{
-    LayoutSource, NodeHandle, NodeSetup, Starting,
+    LayoutSource, NodeHandle, NodeSetup, RulesCompiler, Starting,
     layout::{Texts, Version},
-    link::{Digest, KeyError, Network, NodeKeys, Refusal},
+    link::{Digest, KeyError, NodeKeys, Refusal},
     read_stored_layout,
 };
 use tidegate_proto::{NodeId, Program, rules::Rules};
@@ -62,9 +62,7 @@ pub enum Error {
     )]
     NeedsRestart,
     /// A running node was given other rules.
-    #[error(
-        "the rules have been edited, and a running node keeps its old ones; replace them with `next_rules` and two rolling restarts"
-    )]
+    #[error("the rules have been edited, and a running node keeps its old ones; run `apply`")]
     RulesEdited,
     /// The node is marked as gone for good.
     #[error("this node is marked `retired` in the layout, so no other would hear it")]
@@ -108,7 +106,6 @@ pub struct Deployment {
     layout: Layout,
     program: Arc<dyn Program>,
     rules: Arc<Rules>,
-    rule_files: [Digest; 2],
     plain_words: Vec<PlainWords>,
     app: App,
     source: LayoutSource,
@@ -148,7 +145,6 @@ impl Deployment {
     /// Enforces these rules and those of `next`, and serves with nodes that have either.
     fn alongside(mut self, next: Self) -> Result<Self, Error> {
         self.rules = Arc::new(self.rules.alongside(&next.rules)?);
-        self.rule_files[1] = next.rule_files[0];
         self.plain_words.retain(|old| next.plain_words.iter().all(|new| new.text != old.text));
         self.plain_words.extend(next.plain_words);
         Ok(self)
@@ -158,12 +154,11 @@ impl Deployment {
         let program = app.program(&layout)?;
         let compiled = rules::compile(source.text, layout.cluster(), &for_rules(app.catalogue()))
             .map_err(|why| source.error(Some(source.span_of_line(why.line)), why.problem, why.fix))?;
-        let rule_files = [digest(source.text, &compiled.rules); 2];
+        let file = digest(source.text, &compiled.rules);
         Ok(Self {
             layout,
             program,
-            rules: Arc::new(compiled.rules),
-            rule_files,
+            rules: Arc::new(compiled.rules.of_file(file)),
             app: app.clone(),
             source: LayoutSource::Files(texts.clone()),
             plain_words: compiled.plain_words,
@@ -275,20 +270,58 @@ impl Deployment {
 
     /// What [`start_node`](Self::start_node) would run, for drills that inject faults.
     pub fn node_setup(&self, id: NodeId, keys: NodeKeys, data_dir: impl Into<PathBuf>) -> NodeSetup {
+        let data_dir = data_dir.into();
         NodeSetup {
             id,
             cluster: self.layout.cluster().clone(),
-            network: Network { rules: self.rule_files, ..self.layout.network() },
+            network: self.layout.network(),
+            compiler: Some(Arc::new(Compiler {
+                layout: self.layout.clone(),
+                app: self.app.clone(),
+                data_dir: data_dir.clone(),
+            })),
             layout: self.source.clone(),
             keys,
             rules: self.rules.clone(),
             program: self.program.clone(),
-            data_dir: data_dir.into(),
+            data_dir,
             faults: None,
             listen: None,
             cluster_name: self.layout.name().into(),
         }
     }
+}
+
+struct Compiler {
+    layout: Layout,
+    app: App,
+    data_dir: PathBuf,
+}
+
+impl Compiler {
+    fn compile(&self, version: &Version) -> Result<Arc<Rules>, Error> {
+        Ok(Deployment::of_version(self.layout.clone(), &self.app, version, false)?.rules)
+    }
+}
+
+impl RulesCompiler for Compiler {
+    fn vet(&self, version: &Version) -> Result<(), String> {
+        let check = |rules: Arc<_>| record::check_keepers(&self.data_dir, self.layout.cluster(), &rules);
+        self.compile(version).and_then(check).map_err(with_help)
+    }
+
+    fn take_up(&self, version: &Version) -> Result<Arc<Rules>, String> {
+        let rules = self.compile(version).map_err(with_help)?;
+        // A full disk must not leave the node out of the cluster.
+        if let Err(why) = record::note_keepers(&self.data_dir, self.layout.cluster(), &rules) {
+            tracing::error!(%why, "cannot record where the shared rules are kept; copy keepers.txt from another node");
+        }
+        Ok(rules)
+    }
+}
+
+fn with_help(why: Error) -> String {
+    miette::Diagnostic::help(&why).map_or_else(|| why.to_string(), |help| format!("{why}; {help}"))
 }
 
 /// Has a running node take newly read files, if they have been edited. It takes all of the edit, or nothing.
@@ -304,7 +337,7 @@ pub(crate) fn reload(
             record::note_nodes(data_dir, layout.cluster())
         }
         (true, _) => Ok(()),
-        (false, Some(running)) if running.head().rules != texts.meaning => Err(Error::RulesEdited),
+        (false, Some(running)) if running.head().rules != texts.meanings => Err(Error::RulesEdited),
         (false, _) => Err(Error::NeedsRestart),
     }
 }
@@ -325,8 +358,8 @@ fn check_own_host(name: &str, own: IpAddr, all: &[IpAddr]) -> Result<(), Error> 
 
 /// What two nodes must agree on: all that the file says but `history`, however it is laid out. The compiled rules
 /// follow the program's handlers, which differ during an upgrade, so only the shared rules' identities count.
-fn digest(text: &str, rules: &Rules) -> Digest {
-    Digest::of(&(meaning_of(text, Some("history")), rules.shared_ids().collect::<Vec<_>>()))
+fn digest(text: &str, rules: &Rules) -> u64 {
+    Digest::of(&(meaning_of(text, Some("history")), rules.shared_ids().collect::<Vec<_>>())).brief()
 }
 
 fn for_rules(catalogue: &Catalogue) -> rules::Catalogue {

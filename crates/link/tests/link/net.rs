@@ -37,13 +37,7 @@ pub(crate) fn address(end: usize) -> SocketAddr {
 
 pub(crate) fn network() -> Network {
     let nodes = vec![address(A), address(B)];
-    Network {
-        nodes,
-        host_names: Default::default(),
-        mtu: MTU_DEFAULT,
-        cluster: Digest::of("cluster"),
-        rules: [Digest::of("rules"); 2],
-    }
+    Network { nodes, host_names: Default::default(), mtu: MTU_DEFAULT, cluster: Digest::of("cluster") }
 }
 
 pub(crate) fn node(end: usize, network: Network, keys: &NodeKeys) -> Link {

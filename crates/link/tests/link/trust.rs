@@ -25,22 +25,11 @@ fn a_node_that_disagrees_is_told_why() {
     let swapped = vec![address(B), address(B), address(A)];
     for (id, network, why) in [
         (A, Network { cluster: other, ..network() }, Refusal::Cluster),
-        (A, Network { rules: [other; 2], ..network() }, Refusal::Rules),
         (2, Network { nodes: swapped, ..network() }, Refusal::WrongNode),
     ] {
         let mut net = Net::new();
         net.links[A] = node(id, network, &net.keys);
         assert_eq!(refusal_of(&mut net, A), Some(why));
-    }
-}
-
-#[test]
-fn a_node_that_is_replacing_its_rules_serves_with_nodes_that_have_either() {
-    let (theirs, other) = (network().rules[0], Digest::of("other"));
-    for rules in [[theirs, other], [other, theirs]] {
-        let mut net = Net::new();
-        net.links[A] = node(A, Network { rules, ..network() }, &net.keys);
-        assert!(net.opens(A, B));
     }
 }
 
@@ -68,7 +57,7 @@ fn another_clusters_keys_open_nothing() {
 fn a_node_learns_a_clients_id_and_grant_and_asks_no_rules_of_it() {
     let mut net = Net::new();
     let key = net.keys.issue("planner", bulk_only()).unwrap();
-    let start = || Link::client(Network { rules: Default::default(), ..network() }, key.clone()).unwrap();
+    let start = || Link::client(network(), key.clone()).unwrap();
     net.links[CLIENT] = start();
     net.connect(CLIENT, B);
     net.settle();

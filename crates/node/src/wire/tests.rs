@@ -25,13 +25,8 @@ impl Pair {
         // An address of their own keeps these ports from any other program's.
         let ip = Ipv4Addr::new(127, fastrand::u8(1..), fastrand::u8(..), fastrand::u8(1..255));
         let nodes: Vec<SocketAddr> = vec![(ip, 7300).into(), (ip, 7303).into()];
-        let network = Network {
-            nodes: nodes.clone(),
-            host_names: Default::default(),
-            mtu,
-            cluster: Digest::default(),
-            rules: Default::default(),
-        };
+        let network =
+            Network { nodes: nodes.clone(), host_names: Default::default(), mtu, cluster: Digest::default() };
         let faults = [(); 2].map(|()| Arc::<Slow>::default());
         let [mut sender, mut receiver] = [0, 1].map(|at| {
             let link = Link::node(NodeId(at as u32), network.clone(), keys.clone()).unwrap();

@@ -142,7 +142,6 @@ impl Site {
             host_names: Default::default(),
             mtu: MTU_DEFAULT,
             cluster: Digest::of(&*cluster),
-            rules: Default::default(),
         };
         let faults = [0, 1, 2].map(|at| Faults::new(at, Span::secs(1000) * at as i64));
         let ((sender, hangs), dir) = (mpsc::channel(), tempfile::tempdir().unwrap());
@@ -156,6 +155,7 @@ impl Site {
 
     pub(crate) fn setup(&self, at: usize) -> NodeSetup {
         NodeSetup {
+            compiler: None,
             layout: tidegate_node::LayoutSource::Files(Default::default()),
             id: NodeId(at as u32),
             cluster_name: "test".into(),

@@ -328,7 +328,12 @@ impl Client {
     /// How many nodes it has a clock bound with, and has heard in the last four seconds.
     pub fn nodes_connected(&self) -> usize {
         let nodes = (0..self.net.cluster.nodes.len() as u32).map(NodeId);
-        nodes.filter(|&node| self.has_reached(node) && self.net.is_warm(node)).count()
+        nodes.filter(|&node| self.hears(node)).count()
+    }
+
+    /// Whether this node is one of those.
+    pub fn hears(&self, node: NodeId) -> bool {
+        self.has_reached(node) && self.net.is_warm(node)
     }
 
     /// Whether it has a link and a clock bound with this node.

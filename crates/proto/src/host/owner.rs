@@ -83,6 +83,10 @@ impl Owner {
         self.0.boot.replace(boot)
     }
 
+    pub(crate) fn set_rules(&mut self, rules: Arc<Rules>) {
+        self.0.rules = rules;
+    }
+
     pub(crate) fn resign(&mut self) {
         self.0.resigned = true;
     }

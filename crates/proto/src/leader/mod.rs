@@ -32,10 +32,17 @@ mod waits;
 pub(crate) use self::log::{LogTail, LogWriter};
 pub(crate) use self::{context::Context, route::Router};
 
+use std::sync::Arc;
+
 use self::{context::Urgency, recorder::Recorder, traces::Traces};
 use crate::{
-    Instant, Pool, ShardId, Timeline, host::Host, invariants::Check, net::frame::Leadership,
-    replication::Replica, state::State,
+    Instant, Pool, ShardId, Timeline,
+    host::{Host, Services},
+    invariants::Check,
+    net::frame::Leadership,
+    replication::Replica,
+    rules::Rules,
+    state::State,
 };
 
 pub(crate) struct Leader {
@@ -43,6 +50,8 @@ pub(crate) struct Leader {
     pool: Pool,
     leadership: Leadership,
     pub timeline: Timeline,
+    /// The node's, when the term began. Only the start of a term brings a shard's cells into line with other rules.
+    pub rules: Arc<Rules>,
     urgency: Urgency,
     traces: Traces,
     recorder: Recorder,
@@ -51,10 +60,26 @@ pub(crate) struct Leader {
 
 impl Leader {
     /// [`Router::begin`] must follow.
-    pub(crate) fn new(shard: ShardId, pool: Pool, leadership: Leadership, timeline: Timeline) -> Self {
+    pub(crate) fn new(
+        shard: ShardId,
+        pool: Pool,
+        leadership: Leadership,
+        timeline: Timeline,
+        rules: Arc<Rules>,
+    ) -> Self {
         let (urgency, traces) = (Urgency { eager: true, ..Urgency::default() }, Traces::new(shard));
         let router = Router::new(shard, leadership, timeline);
-        Self { shard, pool, leadership, timeline, urgency, traces, recorder: Default::default(), router }
+        Self {
+            shard,
+            pool,
+            leadership,
+            timeline,
+            rules,
+            urgency,
+            traces,
+            recorder: Default::default(),
+            router,
+        }
     }
 
     /// What one call works with.
@@ -66,7 +91,7 @@ impl Leader {
         replica: &'a mut Replica,
         host: &'a mut Host,
     ) -> (&'a mut Router, Context<'a>) {
-        let Self { shard, pool, leadership, timeline, urgency, traces, recorder, router } = self;
+        let Self { shard, pool, leadership, timeline, rules, urgency, traces, recorder, router } = self;
         let now = timeline.at(host.net.now());
         let log = tail.writer(state, replica, host.net.step, now);
         let (shard, pool, leadership) = (*shard, *pool, *leadership);
@@ -79,7 +104,7 @@ impl Leader {
                 now,
                 timeline,
                 log,
-                host: host.services(),
+                host: Services { rules, ..host.services() },
                 traces,
                 recorder,
                 urgency,

@@ -1,12 +1,16 @@
 //! Tells peers which layout a node has, and carries what they say about it. The protocol does not read those words.
 //!
 //! A node's edition goes ahead of the frames in each of its envelopes, until that peer has noted it. So nobody acts on
-//! a frame without knowing that its sender has a newer layout, and a layout that does not change costs no byte.
+//! a frame without knowing that its sender has a newer layout or other rules, and a layout that does not change costs
+//! no byte.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
-use super::{Net, frame::Frame};
-use crate::{Blob, Edition, Instant, Lane, NodeId, Peer, Span};
+use super::{
+    Net,
+    frame::{Announcement, Frame},
+};
+use crate::{Blob, Edition, Instant, Lane, NodeId, Peer, RuleFiles, Span};
 
 const NEWS_MAX: usize = 2048;
 /// Only those who may change the layout have anything longer to say.
@@ -37,7 +41,9 @@ pub enum LayoutNews {
 
 #[derive(Default)]
 pub(super) struct Editions {
-    own: Edition,
+    own: Announcement,
+    /// Nodes that have no rules file in common with this one.
+    pub(super) dissenters: BTreeSet<Peer>,
     /// The last node that was heard to have a newer one, and when that was last passed on.
     newer: Option<(NodeId, Instant)>,
     news: VecDeque<LayoutNews>,
@@ -50,34 +56,66 @@ fn is_newer(me: Peer, theirs: Edition, own: Edition) -> bool {
 
 impl Net {
     pub(crate) fn edition(&self) -> Edition {
-        self.editions.own
+        self.editions.own.edition
     }
 
     pub(crate) fn set_edition(&mut self, edition: Edition) {
-        if std::mem::replace(&mut self.editions.own, edition) != edition {
-            let (unnoted, me) = (self.edition_to_tell(), self.me);
-            for link in self.links.values_mut() {
-                link.unnoted = unnoted;
-                link.newer.take_if(|theirs| !is_newer(me, *theirs, edition));
-            }
+        self.announce(Announcement { edition, ..self.editions.own });
+    }
+
+    pub(crate) fn announced_rules(&self) -> RuleFiles {
+        self.editions.own.rules
+    }
+
+    pub(crate) fn announce_rules(&mut self, rules: RuleFiles) {
+        self.announce(Announcement { rules, ..self.editions.own });
+    }
+
+    fn announce(&mut self, own: Announcement) {
+        if own != self.editions.own {
+            self.editions.own = Announcement { serial: own.serial + 1, ..own };
+            let unnoted = self.edition_to_tell();
+            self.links.values_mut().for_each(|link| link.unnoted = unnoted.clone());
+            Vec::from_iter(self.links.keys().copied())
+                .into_iter()
+                .for_each(|peer| self.compare_editions(peer));
         }
     }
 
-    pub(super) fn edition_to_tell(&self) -> Option<Edition> {
-        Some(self.editions.own).filter(|own| matches!(self.me, Peer::Node(_)) && *own != Edition::default())
+    pub(super) fn edition_to_tell(&self) -> Option<Box<Announcement>> {
+        let own = self.editions.own;
+        (matches!(self.me, Peer::Node(_)) && own.edition != Edition::default()).then(|| own.into())
     }
 
-    pub(super) fn hear_edition(&mut self, from: Peer, theirs: Edition) {
-        if let Some(link) = self.links.get_mut(&from).filter(|_| is_newer(self.me, theirs, self.editions.own))
+    fn compare_editions(&mut self, peer: Peer) {
+        let (Some(link), own) = (self.links.get_mut(&peer), self.editions.own) else { return };
+        let Some(theirs) = &link.announced else { return };
+        link.has_newer_layout = is_newer(self.me, theirs.edition, own.edition);
+        if matches!(self.me, Peer::Node(_)) && theirs.rules.shared_with(own.rules).is_none() {
+            self.editions.dissenters.insert(peer);
+        } else {
+            self.editions.dissenters.remove(&peer);
+        }
+    }
+
+    pub(super) fn hear_edition(&mut self, from: Peer, theirs: Announcement) {
+        if let Some(link) = self.links.get_mut(&from)
+            && link.announced.as_ref().is_none_or(|known| known.serial < theirs.serial)
         {
-            link.newer = link.newer.max(Some(theirs));
+            link.announced = Some(theirs.into());
+            self.compare_editions(from);
         }
-        self.send(from, self.step.at_once(Lane::Lazy), Frame::EditionNoted(theirs));
+        self.send(from, self.step.at_once(Lane::Lazy), Frame::EditionNoted(theirs.serial));
         self.tell_of_newer(from);
     }
 
-    pub(super) fn hear_noted(&mut self, from: Peer, noted: Edition) {
-        self.links.get_mut(&from).and_then(|link| link.unnoted.take_if(|unnoted| *unnoted == noted));
+    pub(super) fn hear_noted(&mut self, from: Peer, serial: u32) {
+        self.links.get_mut(&from).and_then(|link| link.unnoted.take_if(|unnoted| unnoted.serial == serial));
+    }
+
+    #[inline]
+    pub(crate) fn has_other_rules(&self, peer: Peer) -> bool {
+        self.editions.dissenters.contains(&peer)
     }
 
     pub(super) fn tell_of_newer(&mut self, from: Peer) {
@@ -92,7 +130,7 @@ impl Net {
     }
 
     pub(crate) fn has_newer_layout(&self, peer: Peer) -> bool {
-        self.links.get(&peer).is_some_and(|link| link.newer.is_some())
+        self.links.get(&peer).is_some_and(|link| link.has_newer_layout)
     }
 
     pub(crate) fn lacks_layout(&self) -> bool {

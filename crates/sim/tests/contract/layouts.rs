@@ -330,3 +330,47 @@ fn clients_that_ask_for_the_layout_together_are_all_answered_at_once_and_served_
     world.run_for(ms(500));
     assert_eq!(served(), 60);
 }
+
+fn renew_rules(lab: &mut Lab, nodes: impl IntoIterator<Item = u32>, files: [u64; 2]) {
+    let [present, next] = files.map(|file| rules::Rules::default().of_file(file));
+    lab.set_rules(present.alongside(&next).unwrap());
+    nodes.into_iter().for_each(|number| lab.renew_rules(NodeId(number)));
+}
+
+fn in_lab_with_files(test: impl Fn(&mut Lab)) {
+    in_lab(|lab| {
+        restart_with(lab, 0..NODES, &cluster(NODES));
+        lab.run_for(Span::secs(4));
+        test(lab);
+    });
+}
+
+#[test]
+fn stops_are_on_time_while_all_nodes_take_up_other_rules_at_once() {
+    in_lab_with_files(|lab| {
+        for files in [[0, 1], [1, 1]] {
+            renew_rules(lab, 0..NODES, files);
+            assert!(!lab.have_taken_rules());
+            lab.keep_stopping(0, ms(300));
+            assert!(lab.have_taken_rules());
+        }
+        lab.keep_stopping(0, Span::secs(2));
+        assert!(lab.is_settled());
+    });
+}
+
+#[test]
+fn a_node_serves_only_with_those_that_have_one_of_its_rules_files() {
+    for (files, serves) in [([0, 1], true), ([1, 0], true), ([1, 1], false)] {
+        in_lab_with_files(|lab| {
+            renew_rules(lab, [0], files);
+            lab.run_for(Span::secs(5));
+            assert_eq!(lab.leaders(ShardId(0)) == [NodeId(0)], serves);
+            let troubles = lab.observation(NodeId(0)).unwrap().troubles;
+            assert_eq!(troubles.iter().all(|it| it.name != "rules_differ"), serves);
+            lab.keep_stopping(0, ms(50));
+            renew_rules(lab, 1..NODES, files);
+            lab.await_settled(Span::secs(10));
+        });
+    }
+}

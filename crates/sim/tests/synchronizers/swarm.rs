@@ -91,6 +91,17 @@ fn replace(trial: &mut Trial, old: &Rules, new: Rules, specs: &[Spec]) -> [Span;
     [began, between, trial.world.now()]
 }
 
+/// Likewise with no restart, as `apply` does, unless it would refuse.
+fn apply(trial: &mut Trial, old: &Rules, new: Rules, specs: &[Spec]) -> [Span; 3] {
+    let Ok(both) = old.alongside(&new) else { return replace(trial, old, new, specs) };
+    trial.recover();
+    let began = trial.world.now();
+    trial.apply(both, specs);
+    let between = trial.world.now();
+    trial.apply(new, specs);
+    [began, between, trial.world.now()]
+}
+
 /// From when a safety alarm for the actor's own demand is due, its ordinary turns wait for that alarm.
 fn check_watchdog(spec: &Spec, turns: &[Run], tally: &mut Tally) {
     let Shape::Demand { within, send: STOP, to: None } = spec.shape else { return };
@@ -129,11 +140,15 @@ fn check_joiners(spec: &Spec, books: &Books<'_>, tally: &mut Tally) {
 }
 
 fn trial(seed: u64, tally: &mut Tally) {
+    trial_with(seed, false, tally);
+}
+
+fn trial_with(seed: u64, is_applied: bool, tally: &mut Tally) {
     let rng = &mut Rng::with_seed(seed);
     let (roaming, is_edited, has_outage) = (rng.u8(..3) == 0, rng.u8(..4) == 0, rng.u8(..8) == 0);
     let mix = Mix { lively: true, failing: rng.bool(), far_deadlines: rng.u8(..6) == 0 };
     let mut specs = spec::draw_with_brakes(rng, roaming);
-    let edits = is_edited.then(|| draw_edits(rng, &specs, roaming));
+    let edits = (is_edited || is_applied).then(|| draw_edits(rng, &specs, roaming));
     let next: Vec<_> = edits.iter().flat_map(|(edits, _)| edits).filter_map(Edit::next).collect();
     let _context = Context(format!("{mix:?}\n{}# The next file:\n{}", spec::text(&specs), spec::text(&next)));
     let (rules, all) = (spec::compile(&specs).unwrap(), [specs.clone(), next].concat());
@@ -146,7 +161,7 @@ fn trial(seed: u64, tally: &mut Tally) {
         trial.world.run_for(lasts - STORM / 3);
     }
     if let Some((edits, new)) = edits {
-        let times = replace(&mut trial, &rules, new, &all);
+        let times = if is_applied { apply } else { replace }(&mut trial, &rules, new, &all);
         let regathers = |edit: &Edit| {
             !matches!(edit, Edit::Kept(_))
                 && edit.clone().eras(times).iter().any(|it| matches!(it.shape, Shape::Gathered { .. }))
@@ -230,6 +245,11 @@ fn every_rule_holds_for_every_source_of_turns() {
         assert!(tally.values().all(|&count| count > 0));
         assert_eq!(tally.len(), 26, "some check was never made, or is not counted here");
     }
+}
+
+#[test]
+fn every_rule_holds_while_running_nodes_take_up_others() {
+    assert!(trials(|seed, tally| trial_with(seed, true, tally)).contains_key("edits"));
 }
 
 /// A stale member of a group runs since it closes a rule. Its verdict comes to a new leader, whose file lacks that rule.

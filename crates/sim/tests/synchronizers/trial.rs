@@ -244,6 +244,23 @@ impl Trial {
         self.recover();
     }
 
+    /// Has the running nodes take up these rules, nearly at once, under traffic and faults.
+    pub(crate) fn apply(&mut self, rules: Rules, specs: &[Spec]) {
+        self.world.set_rules(rules);
+        for node in self.world.nodes() {
+            let gap = up_to(&mut self.rng, Span::millis(40));
+            self.upset(gap);
+            self.world.renew_rules(node);
+            self.traffic(specs, gap, true);
+        }
+        let began = self.world.now();
+        while !self.world.have_taken_rules() {
+            assert!(self.world.now() - began < Span::secs(30), "a leader kept its old rules");
+            self.upset(Span::millis(20));
+            self.traffic(specs, Span::millis(20), true);
+        }
+    }
+
     /// Stops every node, and starts them all with these rules.
     pub(crate) fn restart_all(&mut self, rules: Rules) {
         self.upset(Span::ZERO);

@@ -57,6 +57,12 @@ impl Client {
         (0..cluster.nodes.len() as u32).map(NodeId).filter(|node| !cluster.retired.contains(node)).collect()
     }
 
+    /// Whether the node has been heard in the last four seconds.
+    #[cfg(feature = "cli")]
+    pub(crate) fn hears(&self, node: NodeId) -> bool {
+        self.with_protocol(Lane::Lazy, |client, _| client.hears(node))
+    }
+
     pub(crate) fn lacks_layout(&self) -> bool {
         self.with_protocol(Lane::Lazy, |client, _| client.lacks_layout())
     }

@@ -1,7 +1,7 @@
 //! How a command reads the newest version of the layout, and has the nodes agree on the next.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     thread,
     time::{Duration, Instant},
 };
@@ -9,7 +9,8 @@ use std::{
 use miette::{bail, ensure};
 use tidegate_node::{
     host_now,
-    layout::{Amendment, Extent, Head, Lookup, Progress, Stance, Version, Wanted},
+    layout::{Amendment, Extent, Head, Lookup, Progress, Stance, Version, Vetting, Wanted, can_agree},
+    printable,
 };
 use tidegate_proto::NodeId;
 
@@ -24,6 +25,8 @@ pub(super) struct Amender<'a> {
     client: &'a Client,
     began: Instant,
     patience: Duration,
+    /// Whether a node has a version only once it has taken up its rules.
+    pub awaits_rules: bool,
 }
 
 pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
@@ -34,7 +37,7 @@ pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
 
 impl<'a> Amender<'a> {
     pub(super) fn new(client: &'a Client, patience: Duration) -> Self {
-        Self { client, began: Instant::now(), patience }
+        Self { client, began: Instant::now(), patience, awaits_rules: false }
     }
 
     fn is_late(&self) -> bool {
@@ -61,6 +64,21 @@ impl<'a> Amender<'a> {
                 // Nodes that were not asked may have a newer one.
                 Some((version, _))
                     if version.head().in_service().any(|it| !nodes.contains(&it)) && !self.is_late() => {}
+                // A command that died has left a version open, which the nodes settle by themselves if they are enough.
+                Some((version, _))
+                    if lookup
+                        .stances()
+                        .values()
+                        .any(|it| it.agreed == Some(version.id()) && it.is_undecided())
+                        && can_agree(version.head(), lookup.stances()) =>
+                {
+                    ensure!(
+                        !self.is_late(),
+                        help = "run the command again",
+                        "the nodes are still voting on another change"
+                    );
+                    thread::sleep(millis(100));
+                }
                 Some((version, _)) => return Ok((version.clone(), lookup.stances().clone())),
                 None if !self.is_late() => {}
                 None if lookup.stances().is_empty() => {
@@ -74,6 +92,24 @@ impl<'a> Amender<'a> {
         }
     }
 
+    /// Fails unless the programs of all these nodes can run under its rules.
+    pub(super) fn vet(&self, version: &Version, nodes: BTreeSet<NodeId>) -> miette::Result<()> {
+        let mut vetting = Vetting::new(host_now(), version.clone(), nodes);
+        self.client.run_errand(&mut vetting, |it| {
+            it.objection().is_some() || it.unheard().is_empty() || self.is_late()
+        });
+        if let Some((node, why)) = vetting.objection() {
+            bail!(
+                "nothing was changed, since {} refuses the rules: {}",
+                names(version.head(), &[*node]),
+                printable(why)
+            );
+        }
+        let unheard = names(version.head(), &vetting.unheard());
+        ensure!(unheard.is_empty(), "nothing was changed, since the rules were not checked by {unheard}");
+        Ok(())
+    }
+
     /// Waits until the version is agreed, and on the disks of all nodes that are `awaited`. Gives those that still lack
     /// it, or `None` if another proposal came in between.
     pub(super) fn amend(
@@ -82,7 +118,8 @@ impl<'a> Amender<'a> {
         version: &Version,
         is_awaited: impl Fn(&NodeId) -> bool,
     ) -> miette::Result<Option<Vec<NodeId>>> {
-        let mut amendment = Amendment::new(host_now(), fastrand::u64(..), parent.clone(), version.clone());
+        let mut amendment = Amendment::new(host_now(), fastrand::u64(..), parent.clone(), version.clone())
+            .awaiting_rules(self.awaits_rules);
         let (number, mut said, mut said_at) = (version.id().number, None, Instant::now());
         self.client.run_errand(&mut amendment, |it| {
             let progress = it.progress();

@@ -134,7 +134,7 @@ impl ClusterFile {
 
 pub(crate) fn texts_of(cluster: Option<Arc<str>>, rules: Vec<Arc<str>>) -> Texts {
     let said = rules.iter().map(|text| meaning_of(text, None).unwrap_or_else(|| text.to_string()));
-    Texts { cluster, meaning: Digest::of(&Vec::from_iter(said)), rules }
+    Texts { cluster, meanings: said.map(|it| Digest::of(&it)).collect(), rules }
 }
 
 /// All that a TOML file says but for one key, however it is laid out.

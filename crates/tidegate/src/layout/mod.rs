@@ -109,13 +109,11 @@ impl Layout {
 
     /// Its network, without the digest.
     fn places(&self) -> Network {
-        let (cluster, rules) = Default::default();
         Network {
             nodes: self.addresses.to_vec(),
             host_names: self.host_names.clone(),
             mtu: self.mtu,
-            cluster,
-            rules,
+            cluster: Default::default(),
         }
     }
 

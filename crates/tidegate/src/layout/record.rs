@@ -15,6 +15,7 @@ use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, rules::Rules};
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
 const LAYOUT: &str = "layout.txt";
+const KEEPERS: &str = "keepers.txt";
 const PROGRAM: &str = "last program: ";
 const ZONE: &str = "one zone: nodes ";
 const HEADER: &str = "layout format: 1";
@@ -119,7 +120,7 @@ impl Records {
         app: &Catalogue,
         rules: &Rules,
     ) -> Result<(Self, Option<usize>), Error> {
-        let (layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read("keepers.txt", 4)?);
+        let (layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(KEEPERS, 4)?);
         let renew = |old: &Record, text: Result<String, RecordError>| match text {
             Ok(text) => Ok(Record::new(old.name, text)),
             Err(why) if old.is_verified => Err(why),
@@ -172,8 +173,25 @@ impl Records {
 
 /// Records a layout that only adds nodes to the one that a running node has checked.
 pub(crate) fn note_nodes(directory: &Path, cluster: &Cluster) -> Result<(), Error> {
-    let written = Record::new(LAYOUT, facts(cluster)).rewrite(directory);
-    Ok(written.map_err(|why| tidegate_node::Error::Open(std::sync::Arc::new(why.into())))?)
+    rewrite(directory, Record::new(LAYOUT, facts(cluster)))
+}
+
+/// Whether a running node could take up these rules.
+pub(crate) fn check_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
+    let record = Record::peek(directory, KEEPERS).map_err(|why| tidegate_node::Error::Open(why.into()))?;
+    Ok(extend_keepers(&record, directory, cluster, rules).map(drop)?)
+}
+
+/// Records the rules that it takes up.
+pub(crate) fn note_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
+    let text = extend_keepers(&Record::new(KEEPERS, String::new()), directory, cluster, rules)?;
+    rewrite(directory, Record::new(KEEPERS, text))
+}
+
+fn rewrite(directory: &Path, record: Record) -> Result<(), Error> {
+    Ok(record
+        .rewrite(directory)
+        .map_err(|why| tidegate_node::Error::Open(std::sync::Arc::new(why.into())))?)
 }
 
 /// The record may lack the nodes that an agreed version has added while this node ran.

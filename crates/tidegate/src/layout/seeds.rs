@@ -119,7 +119,6 @@ fn visit(seeds: &[Location], key: &ClientKey) -> Result<Visitor, Error> {
         host_names: names.collect(),
         mtu: MTU_DEFAULT,
         cluster: Digest::UNKNOWN,
-        rules: Default::default(),
     };
     if !seeds.is_empty() && network.nodes.iter().all(|node| node.ip().is_unspecified()) {
         return Err(Error::Unreachable("none of those hosts can be found".into()));

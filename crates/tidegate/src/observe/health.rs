@@ -50,8 +50,12 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
         for trouble in observation.troubles.iter().filter(|trouble| trouble.stands) {
             add(&trouble.name, &trouble.detail, &trouble.advice);
         }
-        // The network is not to blame for links whose handshakes are refused.
-        if observation.troubles.iter().any(|trouble| trouble.stands && trouble.name == "session_refused") {
+        // The network is not to blame for links whose ends refuse each other.
+        if observation
+            .troubles
+            .iter()
+            .any(|trouble| trouble.stands && matches!(&*trouble.name, "session_refused" | "rules_differ"))
+        {
             continue;
         }
         let unheard = node_names(cluster, observation.unanswering.iter().copied().filter(answers));

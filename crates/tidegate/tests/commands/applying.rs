@@ -5,7 +5,7 @@ use std::{fs, thread};
 use rustix::process::Signal;
 use tidegate::{Client, NodeId, prelude::*};
 
-use super::{Running, Site, eventually, note, terminal};
+use super::{Crane, Running, Site, eventually, lift, locked, note, terminal};
 
 fn read(site: &Site, name: &str) -> String {
     fs::read_to_string(site.path(name)).unwrap()
@@ -105,7 +105,7 @@ pub(crate) fn a_stopped_node_gets_a_new_address_and_running_processes_follow(sit
 pub(crate) fn a_file_that_cannot_be_applied_says_why_and_changes_nothing(site: &Site) {
     let nodes = site.nodes();
     let file = with_fourth_node(site)(read(site, "cluster.toml"));
-    fs::write(site.path("other.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
+    fs::write(site.path("other.toml"), "no rules at all").unwrap();
     let refuses = |edited: String, why| {
         fs::write(site.path("new.toml"), edited).unwrap();
         site.fails("apply -c new.toml --dry-run", why);
@@ -113,7 +113,7 @@ pub(crate) fn a_file_that_cannot_be_applied_says_why_and_changes_nothing(site: &
     };
     refuses(format!("{file}[[actors]]\ntype = 'planner'\ncount = 1\n"), "cannot add actor planner/");
     refuses(format!("{file}[settings]\ntick = '5ms'\n"), "stop them all");
-    refuses(file.replace("\"rules.toml\"", "\"other.toml\""), "`next_rules` and two rolling restarts");
+    refuses(file.replace("\"rules.toml\"", "\"other.toml\""), "other.toml, line 1");
     refuses(file.replace("node-1", "other"), "does not begin with the cluster's nodes");
     refuses(retiring(0)(file.clone()), "no running node can take node-0's place");
     refuses(format!("{file}adress = 1"), "unknown field");
@@ -143,7 +143,7 @@ pub(crate) fn an_edit_and_a_restart_make_the_next_version(site: &Site) {
     site.fails("node node-0", "node 3: node-3");
     fs::write(site.path("cluster.toml"), site.run("layout --data data/node-0").unwrap() + more).unwrap();
     let mut nodes = site.nodes();
-    let added = from_seed(site, 3, 0);
+    let _added = from_seed(site, 3, 0);
     await_version(site, 3);
     assert_eq!(site.run("layout").unwrap(), read(site, "cluster.toml"));
 
@@ -151,16 +151,13 @@ pub(crate) fn an_edit_and_a_restart_make_the_next_version(site: &Site) {
     fs::write(site.path("next.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
     fs::write(site.path("cluster.toml"), format!("next_rules = 'next.toml'\n{}", read(site, "cluster.toml")))
         .unwrap();
-    eventually(|| status(site).contains("not in force, and would change the rules"));
+    eventually(|| status(site).contains("not in force, and would change synchronizer twistlock"));
     for (number, node) in nodes.iter_mut().enumerate() {
         node.ends_well_on(Signal::TERM);
         *node = site.node(number);
         node.says("is ready");
     }
-    eventually(|| status(site).contains("node-3 needs a restart, to change the rules"));
-    drop(added);
-    let _added = from_seed(site, 3, 0);
-    eventually(|| site.run("status").is_ok_and(|it| !it.contains("needs a restart")));
+    eventually(|| status(site).contains("node-2 and 1 more enforces two rules files"));
     assert!(site.run("layout --next-rules").unwrap().contains("50ms"));
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
 }
@@ -209,5 +206,94 @@ pub(crate) fn commands_that_are_killed_or_race_leave_one_layout(site: &Site) {
         await_version(site, 3 + 2 * round as u32);
         assert_eq!(site.run("layout").unwrap(), read(site, "new.toml"));
         assert_eq!(note(&client, round as u32).len() as u64, round + 1);
+    }
+}
+
+/// Whether a lift at `crane/0` runs after a confirmation to this crane.
+fn lifts(client: &Client, confirmed_to: u32, patience: Duration) -> bool {
+    let [lifting, confirmed] = [0, confirmed_to].map(|n| client.directory().nth::<Crane>(n).unwrap());
+    let container = format!("{:x}", fastrand::u64(..));
+    let confirmation = client.send(confirmed, &locked(&container), Terms::normal(secs(20))).unwrap();
+    assert!(confirmation.blocking_outcome().is_delivered());
+    client
+        .send(lifting, &lift(&container), Terms::normal(patience))
+        .unwrap()
+        .blocking_outcome()
+        .is_delivered()
+}
+
+/// The first rules take only a confirmation to the lifting crane, and those of `new.toml` one to any.
+fn with_two_rules_files(site: &Site) -> [Running; 3] {
+    let old = terminal::RULES.replace("150ms", "1h");
+    fs::write(site.path("rules.toml"), &old).unwrap();
+    fs::write(site.path("shared.toml"), format!("{old}shared = true\n")).unwrap();
+    fs::write(site.path("new.toml"), read(site, "cluster.toml").replace("\"rules.toml", "\"shared.toml"))
+        .unwrap();
+    site.nodes()
+}
+
+pub(crate) fn rules_are_applied_with_no_restart_and_outlast_one(site: &Site) {
+    let (nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
+    assert!(site.run("apply -c new.toml --dry-run").unwrap().contains("change synchronizer twistlock"));
+    assert!(!lifts(&client, 1, millis(200)));
+    assert!(site.run("apply -c new.toml").unwrap().contains("Version 3 of the layout is in force"));
+    assert!(lifts(&client, 1, secs(20)));
+
+    let shared = read(site, "shared.toml");
+    for (edited, why) in
+        [(shared.replace("\"lift\"", "\"lfit\""), "line 6"), (shared + "kept_by = 'crane/0'", "would forget")]
+    {
+        fs::write(site.path("shared.toml"), edited).unwrap();
+        site.fails("apply -c new.toml --dry-run", why);
+        site.fails("apply -c new.toml", why);
+    }
+    drop(nodes);
+    let _nodes = site.nodes();
+    assert!(lifts(&client, 1, secs(20)));
+    site.run("apply").unwrap();
+    assert!(!lifts(&client, 1, millis(200)) && lifts(&client, 0, secs(20)));
+    await_version(site, 5);
+}
+
+pub(crate) fn a_node_that_missed_both_steps_of_the_rules_catches_up(site: &Site) {
+    let (mut nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
+    await_version(site, 1);
+    for (round, file) in (0..).zip(["new", "cluster", "new"]) {
+        if round == 0 {
+            nodes[0].pause()
+        } else {
+            nodes[0].ends_well_on(Signal::TERM)
+        }
+        assert!(site.run(&format!("apply -c {file}.toml")).unwrap().contains("No word from node-0"));
+        if round == 2 {
+            fs::remove_dir_all(site.path("data/node-0")).unwrap();
+        }
+        if round == 0 {
+            nodes[0].signal(Signal::CONT)
+        } else {
+            nodes[0] = site.node(0)
+        }
+        await_version(site, 3 + 2 * round);
+        site.run("move crane/0 --to node-0").unwrap();
+        let is_shared = file == "new";
+        assert_eq!(lifts(&client, 1, if is_shared { secs(20) } else { millis(200) }), is_shared);
+    }
+}
+
+pub(crate) fn rules_whose_command_was_killed_can_be_finished_or_withdrawn(site: &Site) {
+    let (_nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
+    for (last_words, then) in [("both hold", "cluster"), ("starts empty", "cluster"), ("both hold", "new")] {
+        site.spawn("apply -c new.toml").says(last_words);
+        let unconfirmed = client.send(
+            client.directory().nth::<Crane>(0).unwrap(),
+            &lift("never"),
+            Terms::normal(millis(200)),
+        );
+        assert!(!unconfirmed.unwrap().blocking_outcome().is_delivered());
+        eventually(|| site.run(&format!("apply -c {then}.toml")).is_ok());
+        thread::sleep(secs(3));
+        let is_shared = then == "new";
+        assert_eq!(lifts(&client, 1, if is_shared { secs(20) } else { millis(200) }), is_shared);
+        assert!(!status(site).contains("two rules files"));
     }
 }

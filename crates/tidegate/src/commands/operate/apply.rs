@@ -1,21 +1,22 @@
 //! `apply`: makes the cluster file the next version of the layout.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
 use futures_lite::future::block_on;
 use miette::{bail, ensure};
 use tidegate_node::layout::{Change, Stance, Version, can_agree, in_brief};
-use tidegate_proto::NodeId;
+use tidegate_proto::{NodeId, ShardId};
 
 use super::operator::OperatorOptions;
 use crate::commands::{
     amending::{Amender, names, too_few},
     say,
 };
+use crate::{Client, Error};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "It adds and retires nodes, and changes addresses, replace_after, takeover_delay and \
+    after_help = "It adds and retires nodes, and changes the rules, addresses, replace_after, takeover_delay and \
                         shard_memory_mib. It refuses a file with any other change, and says how that one is made."
 )]
 pub struct Apply {
@@ -39,15 +40,30 @@ impl Apply {
         );
         let mut operator = self.options.connect_to(&block_on(file.layout.fetch_running(&key))?, key)?;
         let (client, patience) = (operator.client.clone(), operator.patience);
-        let (mut parent, stances) = Amender::new(&client, patience).newest()?;
+        let (parent, stances) = Amender::new(&client, patience).newest()?;
         let (changes, number) = (parent.changes_to(&files), parent.id().number);
         if changes.is_empty() {
             say!("Nothing to change: version {number} of the layout says the same.");
-            return Ok(());
+            // An earlier run may have ended before every node had it.
+            return if self.dry_run { Ok(()) } else { carry_out(&client, patience, parent, &[]) };
         }
         say!("Compared with version {number} of the layout, these files would:");
         changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
         check(&parent, &files, &changes, &stances)?;
+        let steps = files.steps_from(&parent).ok_or_else(Error::unreadable_layout)?;
+        if parent.head().rules != files.head().rules {
+            let in_service = || files.head().in_service().filter(|node| stances.contains_key(node)).collect();
+            steps
+                .iter()
+                .rev()
+                .try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
+            let shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
+            operator.survey(&shards)?;
+            operator.require_leaders(&shards)?;
+            say!(
+                "A new rule starts empty. Where a rule ends, commands that rules had permitted are withdrawn."
+            );
+        }
         let leaving = Vec::from_iter(changes.iter().filter_map(|it| it.retires));
         let drains = operator.plan_drains(&leaving)?;
         operator.require_leaders(&drains)?;
@@ -58,38 +74,72 @@ impl Apply {
             say!("After this, no further change can be agreed until more of the nodes run.");
         }
         if self.dry_run {
-            say!("No machine would stop. Nothing was changed.");
+            say!("No machine would need a resume. Nothing was changed.");
             return Ok(());
         }
         operator.drain(&drains, &leaving)?;
+        carry_out(&client, patience, parent, &steps)
+    }
+}
 
-        let (amender, planned) = (Amender::new(&client, patience), parent.head().content());
-        let (version, lacking) = loop {
-            let version = files.applied_to(&parent);
-            if let Some(lacking) = amender.amend(&parent, &version, |node| stances.contains_key(node))? {
-                break (version, lacking);
-            }
-            let (newest, stances) = amender.newest()?;
-            if newest.head().content() == files.head().content() {
-                let lacks = |node: &_| stances.get(node).is_none_or(|it| it.agreed < Some(newest.id()));
-                let lacking = newest.head().in_service().filter(lacks).collect();
-                break (newest, lacking);
-            }
-            ensure!(
-                newest.head().content() == planned,
-                help = "see it with `layout`, and make your change in that file",
-                "this change was not made, since another was agreed meanwhile"
-            );
-            parent = newest;
-        };
-        say!("Version {} of the layout is in force.", version.id().number);
-        if !lacking.is_empty() {
-            say!(
-                "No word from {}. A node takes it as soon as it hears another.",
-                names(version.head(), &lacking)
-            );
+/// Each step waits until every node that answers has the one before in force. Others take only the newest, later.
+fn carry_out(
+    client: &Client,
+    patience: Duration,
+    mut version: Version,
+    steps: &[Version],
+) -> miette::Result<()> {
+    let mut amender = Amender::new(client, patience);
+    amender.awaits_rules = steps.last().is_none_or(|last| last.head().rules != version.head().rules);
+    let settle = |version: &Version| {
+        let lacking = amender.amend(version, version, |&node| client.hears(node))?.unwrap_or_default();
+        let slow = Vec::from_iter(lacking.iter().copied().filter(|&node| client.hears(node)));
+        ensure!(
+            slow.is_empty(),
+            help = "`status` says why. Run the command again to go on",
+            "version {} is not in force yet on {}",
+            version.id().number,
+            names(version.head(), &slow)
+        );
+        Ok(lacking)
+    };
+    for step in steps {
+        if amender.awaits_rules {
+            settle(&version)?;
         }
-        Ok(())
+        if version.head().rules.len() > step.head().rules.len() {
+            say!("Under version {}, the old rules and the new both hold.", version.id().number);
+        }
+        version = agree(&amender, version, step)?;
+    }
+    let lacking = settle(&version)?;
+    say!("Version {} of the layout is in force.", version.id().number);
+    if !lacking.is_empty() {
+        say!(
+            "No word from {}. A node takes it as soon as it hears another.",
+            names(version.head(), &lacking)
+        );
+    }
+    Ok(())
+}
+
+/// Gives the agreed version that says what these files do.
+fn agree(amender: &Amender<'_>, mut parent: Version, files: &Version) -> miette::Result<Version> {
+    let planned = parent.head().content();
+    loop {
+        let version = files.applied_to(&parent);
+        if amender.amend(&parent, &version, |_| false)?.is_some() {
+            return Ok(version);
+        }
+        (parent, _) = amender.newest()?;
+        if parent.head().content() == files.head().content() {
+            return Ok(parent);
+        }
+        ensure!(
+            parent.head().content() == planned,
+            help = "see it with `layout`, and make your change in that file",
+            "this change was not made, since another was agreed meanwhile"
+        );
     }
 }
 
@@ -104,7 +154,6 @@ fn check(parent: &Version, files: &Version, changes: &[Change], stances: &Stance
     let fixed = Vec::from_iter(changes.iter().filter(|it| !it.is_live()));
     if !fixed.is_empty() {
         let help = match fixed.len() {
-            1 if old.rules != new.rules => "replace rules with `next_rules` and two rolling restarts",
             1 if old.mtu != new.mtu => "copy the file to every node, and restart one at a time",
             _ => "run `check`, copy the files to every node and client, stop them all, and start them again",
         };
