@@ -94,7 +94,7 @@ impl Registrar {
             saved: 0,
             started: started.clone(),
             running: started.clone(),
-            taken_rules: Some(started.head().rules.clone()),
+            taken_rules: None,
             edit: None,
             is_uninstalled: true,
             files: None,

@@ -52,7 +52,7 @@ impl World {
         }
     }
 
-    /// Whether no running node leads under other rules than its last.
+    /// Whether every running node [has its last rules in force](tidegate_proto::Node::has_taken_rules).
     pub fn have_taken_rules(&self) -> bool {
         let mut cores = self.machines.iter().filter_map(|it| Some(&it.process.as_ref()?.core));
         cores.all(|core| !matches!(core, Core::Node(node) if !node.has_taken_rules()))
@@ -77,6 +77,8 @@ impl World {
             (Core::Node(node), Some((registrar, cluster))) => {
                 std::iter::from_fn(|| node.poll_layout_news())
                     .for_each(|news| registrar.take_news(now, news));
+                // Simulated rules come by `renew_rules`, and not with a version.
+                registrar.handle_rules_taken(registrar.running().head().rules.clone());
                 registrar.advance(now);
                 if registrar.take_change() {
                     *cluster = registrar.running().head().renew(cluster);

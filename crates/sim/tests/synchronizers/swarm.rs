@@ -252,6 +252,12 @@ fn every_rule_holds_while_running_nodes_take_up_others() {
     assert!(trials(|seed, tally| trial_with(seed, true, tally)).contains_key("edits"));
 }
 
+/// A new shared interlock is closed after every leader has it, and before its keeper has all their promises.
+#[test]
+fn the_first_step_lasts_until_new_shared_rules_have_started() {
+    trial_with(832, true, &mut Tally::new());
+}
+
 /// A stale member of a group runs since it closes a rule. Its verdict comes to a new leader, whose file lacks that rule.
 #[test]
 fn a_new_leader_judges_the_age_of_a_member_that_has_run() {

@@ -104,7 +104,8 @@ fn carry_out(
         Ok(lacking)
     };
     for step in steps {
-        if amender.awaits_rules {
+        // Going back to the old rules must not wait for a node that cannot take the new ones.
+        if amender.awaits_rules && !version.head().rules.starts_with(&step.head().rules) {
             settle(&version)?;
         }
         if version.head().rules.len() > step.head().rules.len() {
