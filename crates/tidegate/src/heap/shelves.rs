@@ -1,4 +1,4 @@
-//! Each thread shelves the small blocks that it frees, and fetches the next into the cache before it is asked for.
+//! Each thread shelves the smaller blocks that it frees, and fetches the next into the cache before it is asked for.
 //!
 //! A node's memory is cold after every sleep. mimalloc keeps its free lists inside the blocks, so each allocation
 //! would wait for one miss, and filling the block for more.
@@ -10,16 +10,22 @@ use std::{
     sync::atomic::{AtomicBool, Ordering},
 };
 
+use libmimalloc_sys::mi_malloc;
 use mimalloc::MiMalloc;
 
 const ALIGN: usize = 16;
 const LINE_BYTES: usize = 64;
-const BLOCK_BYTES_MAX: usize = 2048;
+const BLOCK_BYTES_MAX: usize = 16 << 10;
 const SHELVES: usize = shelf_for(BLOCK_BYTES_MAX) + 1;
+/// The other shelves are for buffers that come and go within a tick. They are short, and fetch nothing.
+const SMALL_SHELVES: usize = shelf_for(2048) + 1;
+const LARGE_BLOCKS_MAX: u16 = 8;
 /// Not a power of two, so that the shelves spread over the cache.
 const SHELF_BLOCKS: usize = 504;
 /// A block is fetched this many allocations before its turn.
 const AHEAD: usize = 2;
+/// The processor fetches the rest of a longer block by itself, if it is used at all.
+const FETCHED_LINES: usize = 4;
 
 /// The allocator of the `tidegate` command, for a node binary of your own. It keeps freed memory for a minute, unless
 /// the node nears its bound.
@@ -89,8 +95,11 @@ impl Shelves {
         let left = self.counts[shelf].get().checked_sub(1)?;
         self.counts[shelf].set(left);
         let (blocks, left) = (&self.blocks[shelf], usize::from(left));
-        let (soon, bytes) = (blocks[left.saturating_sub(AHEAD)].get(), block_of(shelf).size());
-        (0..bytes).step_by(LINE_BYTES).chain([bytes - 1]).for_each(|at| fetch(soon.wrapping_add(at)));
+        if shelf < SMALL_SHELVES {
+            let (soon, bytes) = (blocks[left.saturating_sub(AHEAD)].get(), block_of(shelf).size());
+            (0..FETCHED_LINES).for_each(|line| fetch(soon.wrapping_add((line * LINE_BYTES).min(bytes - 1))));
+            fetch(blocks[left].as_ptr().cast::<u8>().wrapping_sub(2 * LINE_BYTES));
+        }
         Some(blocks[left].get())
     }
 
@@ -98,6 +107,9 @@ impl Shelves {
     #[inline]
     fn put(&self, shelf: usize, block: *mut u8) -> Option<()> {
         let count = &self.counts[shelf];
+        if shelf >= SMALL_SHELVES && count.get() == LARGE_BLOCKS_MAX {
+            return None;
+        }
         self.blocks[shelf].get(usize::from(count.get()))?.set(block);
         count.set(count.get() + 1);
         Some(())
@@ -114,6 +126,17 @@ impl Drop for Own {
         }
         // SAFETY: likewise.
         unsafe { MiMalloc.dealloc(self.0.as_ptr().cast(), Layout::new::<Shelves>()) }
+    }
+}
+
+/// mimalloc's aligned call takes a slower way and a larger block, though every block of such a size is aligned.
+unsafe fn alloc_afresh(layout: Layout) -> *mut u8 {
+    // SAFETY: the caller's layout is not empty, and mimalloc frees the blocks of both calls alike.
+    unsafe {
+        match layout.align() {
+            ..=ALIGN => mi_malloc(layout.size().next_multiple_of(ALIGN)).cast(),
+            _ => MiMalloc.alloc(layout),
+        }
     }
 }
 
@@ -134,7 +157,7 @@ unsafe impl GlobalAlloc for Heap {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         let shelf = shelf_of(layout);
         let shelved = shelf.and_then(|shelf| Own::with(|own| own.take(shelf)));
-        shelved.unwrap_or_else(|| unsafe { MiMalloc.alloc(shelf.map_or(layout, block_of)) })
+        shelved.unwrap_or_else(|| unsafe { alloc_afresh(shelf.map_or(layout, block_of)) })
     }
 
     #[inline(never)]
@@ -193,12 +216,14 @@ mod tests {
 
     #[test]
     fn blocks_keep_their_bytes_as_they_grow_shrink_and_change_threads() {
-        let filled = |number: usize| vec![number as u8; 1 + number % (2 * BLOCK_BYTES_MAX)];
+        let filled =
+            |number: usize| vec![number as u8; 1 + number * 7 % (2 * BLOCK_BYTES_MAX >> (number % 8))];
         let made = std::thread::spawn(move || (0..20_000).map(filled).collect::<Vec<_>>());
         let mut blocks = made.join().unwrap();
         for (number, block) in blocks.iter_mut().enumerate() {
-            block.resize(1 + fastrand::usize(..2 * BLOCK_BYTES_MAX), number as u8);
+            block.resize(1 + fastrand::usize(..2 * BLOCK_BYTES_MAX >> fastrand::u32(..8)), number as u8);
             block.shrink_to_fit();
+            assert!(block.as_ptr().addr().is_multiple_of(ALIGN));
             assert!(vec![0_u8; block.len()].iter().all(|&byte| byte == 0));
         }
         assert!(blocks.iter().enumerate().all(|(number, it)| it.iter().all(|&byte| byte == number as u8)));
