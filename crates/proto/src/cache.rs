@@ -3,7 +3,7 @@
 //! A node's memory is cold after every sleep, and code that handles one thing after another waits for each
 //! miss in turn. A short loop that first fetches what all of them need has its misses overlap.
 
-use std::ptr;
+use std::{collections::VecDeque, ptr};
 
 const LINE_BYTES: usize = 64;
 /// The processor fetches the rest of anything longer by itself.
@@ -25,17 +25,39 @@ impl<T: Prefetch> Prefetch for Option<T> {
 
 #[inline]
 pub fn fetch<T: ?Sized>(value: &T) {
-    let (start, bytes) = (ptr::from_ref(value).cast::<u8>(), size_of_val(value).min(FETCHED_BYTES_MAX));
-    let lines = (start.addr() % LINE_BYTES + bytes).div_ceil(LINE_BYTES);
-    (0..lines).for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
+    fetch_bytes(ptr::from_ref(value).cast(), size_of_val(value).min(FETCHED_BYTES_MAX));
+}
+
+/// For a large structure, whose fields are read in no order that the processor could foresee.
+#[inline]
+pub fn fetch_whole<T: ?Sized>(value: &T) {
+    fetch_bytes(ptr::from_ref(value).cast(), size_of_val(value));
+}
+
+/// With a constant size it has no branch.
+#[inline]
+fn fetch_bytes(start: *const u8, bytes: usize) {
+    (0..bytes.div_ceil(LINE_BYTES)).for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
+    fetch_line(start.wrapping_add(bytes.saturating_sub(1)));
 }
 
 /// What lies this many places after an item of a list, whether or not the list goes that far.
 #[inline]
 pub(crate) fn fetch_after<T>(item: &T, places: usize) {
-    let start = ptr::from_ref(item).wrapping_add(places).cast::<u8>();
-    (0..size_of::<T>().div_ceil(LINE_BYTES))
-        .for_each(|line| fetch_line(start.wrapping_add(line * LINE_BYTES)));
+    fetch_bytes(ptr::from_ref(item).wrapping_add(places).cast(), size_of::<T>());
+}
+
+/// Where a queue's next item will lie, unless the queue wraps or grows there.
+#[inline]
+pub fn fetch_back<T>(queue: &VecDeque<T>) {
+    let (front, back) = queue.as_slices();
+    fetch_end(if back.is_empty() { front } else { back });
+}
+
+/// Likewise for a list.
+#[inline]
+pub fn fetch_end<T>(list: &[T]) {
+    fetch_bytes(list.as_ptr_range().end.cast(), size_of::<T>());
 }
 
 /// The counts of references, which lie just before a shared value.

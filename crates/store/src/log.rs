@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{Pool, ShardId};
+use tidegate_proto::{Pool, ShardId, cache::fetch_whole};
 
 use crate::{
     DiskError,
@@ -89,6 +89,13 @@ impl Log {
             taken: [0; 2],
             limits: None,
         })
+    }
+
+    /// A frame looks at every shard, and a node that has slept finds them all cold.
+    pub(crate) fn prefetch(&self) {
+        fetch_whole(self);
+        self.shards.values().for_each(fetch_whole);
+        self.shards.values().for_each(Queue::prefetch);
     }
 
     /// Bounds the frames that a stop may have to wait for. One record always fits.

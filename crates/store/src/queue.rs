@@ -2,7 +2,10 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use tidegate_proto::{Lane, Pool, Position, Rope, ShardId, Snapshot, Write};
+use tidegate_proto::{
+    Lane, Pool, Position, Rope, ShardId, Snapshot, Write,
+    cache::{fetch_back, fetch_end},
+};
 
 use crate::{
     DiskError,
@@ -143,6 +146,13 @@ impl Queue {
             skipped_bytes: 0,
             lacks_credit: false,
         }
+    }
+
+    /// Fetches the places of its next record.
+    pub(crate) fn prefetch(&self) {
+        fetch_back(&self.requests);
+        fetch_end(&self.unsynced);
+        self.state.iter().for_each(|state| fetch_end(&state.entries));
     }
 
     pub(crate) fn push(&mut self, arrival: u64, request: Request) {

@@ -106,6 +106,7 @@ impl BriefWrite {
     pub fn run(mut self) -> Option<Event> {
         let desk = self.shared.desk.try_lock()?;
         self.is_taken_up = true;
+        desk.iter().for_each(|desk| desk.log.prefetch());
         self.shared.write_frame(desk, self.pool, false).map_err(|error| self.shared.fail(error)).ok()?
     }
 }
