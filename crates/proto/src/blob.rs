@@ -5,7 +5,7 @@ use std::{cmp::Ordering, fmt, hash::Hash, ops::Deref};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Visitor};
 use triomphe::Arc;
 
-use crate::cache::{Prefetch, fetch_counts};
+use crate::cache::{Prefetch, fetch, fetch_counts};
 
 /// Shared immutable bytes.
 // The standard `Arc` takes a locked instruction to learn that it is not shared, which waits for every earlier miss.
@@ -31,6 +31,13 @@ impl Blob {
     /// Whether both are the very same bytes.
     pub(crate) fn is(&self, other: &Self) -> bool {
         self.is_empty() && other.is_empty() || std::ptr::eq(&**self, &**other)
+    }
+
+    /// Fetches what sharing and reading it would touch.
+    #[inline]
+    pub(crate) fn prefetch_bytes(&self) {
+        self.prefetch();
+        fetch(&**self);
     }
 
     /// Copies the bytes first if they are shared.

@@ -27,7 +27,7 @@ use crate::{
         frame::{Leadership, Receipt},
     },
     rules::Rules,
-    state::{Op, Reports, State, StreamChange},
+    state::{Op, State, StreamChange},
     stream::{Epoch, Flight, Message, MessageId, Outbound, Party, SEQ_MAX, Sieve, Status, StreamKey, Track},
 };
 
@@ -37,6 +37,8 @@ const SKIP_MAX: u64 = SEQ_MAX >> 6;
 const SLICE: usize = 2048;
 /// So few to one party are taken on for the sake of a safety message, which then need not supersede them.
 const OUT_OF_TURN: usize = 128;
+/// So many receipts, of so many messages each, are read together. A stop may have to wait for that.
+const RECEIPTS_MAX: usize = 32;
 
 #[derive(Debug, Default)]
 pub(super) struct Sender {
@@ -47,6 +49,8 @@ pub(super) struct Sender {
     resuming: FxHashSet<Party>,
     /// Commands that were withdrawn before they had been pushed.
     withdrawn: FxHashSet<MessageId>,
+    /// Those that have arrived since the last step.
+    receipts: Vec<(Peer, Receipt)>,
 }
 
 impl Sender {
@@ -239,28 +243,54 @@ impl Sender {
         }
     }
 
-    /// Gives the outcomes that are to be logged. [`skip_to`](Self::skip_to) must follow them.
-    pub(super) fn handle_receipt(
+    /// Each receipt needs a stream, its messages and their payloads, which have all gone cold. So receipts are read
+    /// together, and wait for memory three times in all. True if they should be read now.
+    pub(super) fn keep_receipt(&mut self, from: Peer, receipt: Receipt) -> bool {
+        let is_urgent = receipt.stream.track.is_safety() || matches!(receipt.stream.to, Party::Client(_));
+        let is_large = receipt.runs.iter().map(|run| run.count as usize).sum::<usize>() > RECEIPTS_MAX;
+        self.receipts.push((from, receipt));
+        is_urgent || is_large || self.receipts.len() == RECEIPTS_MAX
+    }
+
+    pub(super) fn has_receipts(&self) -> bool {
+        !self.receipts.is_empty()
+    }
+
+    /// Gives the outcomes that are to be logged, and the streams that must then [skip ahead](Self::skip_to).
+    pub(super) fn read_receipts(
         &mut self,
         log: &mut LogWriter<'_>,
         outbound: &mut Outbound,
         net: &mut Net,
-        from: Peer,
-        receipt: Receipt,
-    ) -> Vec<Settled> {
-        let stream = receipt.stream.at_sender();
-        outbound.prefetch_stream(stream);
-        log.state().outbox.prefetch(stream);
-        if let Some((first, last)) = receipt.runs.first().zip(receipt.runs.last()) {
-            outbound.prefetch_flights(stream, first.first..last.range().end);
-            log.state().outbox.prefetch_places(stream, first.first..last.range().end);
+    ) -> (Vec<Settled>, Vec<MessageId>) {
+        self.prefetch_receipts(log.state(), outbound);
+        let (mut settled, mut ahead) = (Vec::with_capacity(self.receipts.len()), Vec::new());
+        for (from, receipt) in self.receipts.drain(..) {
+            let stream = receipt.stream.at_sender();
+            if receipt.wanted.is_some() {
+                reopen(log, outbound, stream);
+            }
+            if receipt.seen.end > log.state().outbox.end(stream) {
+                ahead.push(MessageId { stream, seq: receipt.seen.end });
+            }
+            outbound.handle_receipt(net, from, receipt, &mut collect(log.state(), &mut settled));
         }
-        if receipt.wanted.is_some() {
-            self.reopen(log, outbound, stream);
+        (self.wide_sends.filter(log.state(), settled, self.knows_all()), ahead)
+    }
+
+    fn prefetch_receipts(&self, state: &State, outbound: &Outbound) {
+        let answered = self.receipts.iter().filter_map(|(_, Receipt { stream, runs, .. })| {
+            Some((stream.at_sender(), runs.first()?.first..runs.last()?.range().end))
+        });
+        for (stream, _) in answered.clone() {
+            outbound.prefetch_stream(stream);
+            state.outbox.prefetch(stream);
         }
-        let mut settled = Vec::new();
-        outbound.handle_receipt(net, from, receipt, &mut collect(log.state(), &mut settled));
-        self.wide_sends.filter(log.state(), settled, self.knows_all())
+        for (stream, range) in answered.clone() {
+            outbound.prefetch_flights(stream, range.clone());
+            state.outbox.prefetch_places(stream, range);
+        }
+        answered.for_each(|(stream, range)| outbound.prefetch_payloads(stream, range));
     }
 
     /// Sends what is due, and gives the outcomes that are to be logged. [`sift`](Self::sift) must follow them.
@@ -284,21 +314,12 @@ impl Sender {
         }
     }
 
-    /// A shard asks about a stream that may have been idle since an earlier term. It is then told the floor.
-    fn reopen(&self, log: &mut LogWriter<'_>, outbound: &mut Outbound, stream: StreamKey) {
-        let floor = log.state().outbox.end(stream);
-        if matches!(stream.party, Party::Shard(_)) && outbound.open(stream, floor) {
-            log.after_commit(AfterCommit::Floor { stream, floor });
-        }
-    }
-
     /// A receiver has had a stream up to `seen`. After a restore that can lie ahead, and new messages go on there.
     pub(super) fn skip_to(
         &self,
         log: &mut LogWriter<'_>,
         outbound: &mut Outbound,
-        stream: StreamKey,
-        seen: u64,
+        MessageId { stream, seq: seen }: MessageId,
     ) {
         let end = log.state().outbox.end(stream);
         // A forgotten stream to a client starts above all that the client has seen.
@@ -320,6 +341,14 @@ impl Sender {
             let sieve = Box::new(Sieve::over(range.clone(), outbox.aside(range).map(|(seq, _)| seq)));
             log.after_commit(AfterCommit::Sieve { stream, sieve });
         }
+    }
+}
+
+/// A shard asks about a stream that may have been idle since an earlier term. It is then told the floor.
+fn reopen(log: &mut LogWriter<'_>, outbound: &mut Outbound, stream: StreamKey) {
+    let floor = log.state().outbox.end(stream);
+    if matches!(stream.party, Party::Shard(_)) && outbound.open(stream, floor) {
+        log.after_commit(AfterCommit::Floor { stream, floor });
     }
 }
 
@@ -350,8 +379,7 @@ fn collect(state: &State, runs: &mut Vec<Settled>) -> impl FnMut(MessageId, &Fli
             return;
         }
         let is_untold = matches!(status, Status::Delivered { .. })
-            && matches!(state.outbox.item(id.stream, id.seq),
-                Some(Some(sent)) if !sent.unconfirmed && sent.outgoing.reports != Reports::All);
+            && matches!(state.outbox.item(id.stream, id.seq), Some(Some(sent)) if sent.expects_success());
         let follows = |(first, count, _): &&mut Settled| {
             (first.stream, first.seq + u64::from(*count)) == (id.stream, id.seq)
         };

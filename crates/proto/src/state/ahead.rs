@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::{Numbered, Op, PendingReport, State, Unsettled};
 use crate::{
-    cache::{AHEAD_MAX, Prefetch, fetch, fetch_after, fetch_counts},
+    cache::{AHEAD_MAX, Prefetch, fetch, fetch_counts},
     stream::{Slot, StreamKey},
     tables::window::Windows,
 };
@@ -21,10 +21,6 @@ impl State {
         match op {
             Op::Floor { stream, .. } | Op::Admit { stream, .. } => self.inbox.prefetch_end(*stream),
             Op::Decide { first, count, .. } => self.inbox.prefetch_items(first.stream, first.seq, *count),
-            Op::Settle { first, count, .. } => self.outbox.prefetch_items(first.stream, first.seq, *count),
-            Op::Send { posts, .. } => {
-                posts.iter().take(AHEAD_MAX).for_each(|(stream, _)| self.outbox.prefetch_end(*stream))
-            }
             Op::State { slot, part, delta, .. } => {
                 if let Some(actor) = self.actors.get(slot) {
                     fetch(actor);
@@ -47,7 +43,7 @@ impl<T: Prefetch> Windows<StreamKey, T> {
         }
     }
 
-    fn prefetch_items(&self, stream: StreamKey, first: u64, count: u32) {
+    pub(super) fn prefetch_items(&self, stream: StreamKey, first: u64, count: u32) {
         let range = first..first.saturating_add(u64::from(count).min(AHEAD_MAX as u64));
         if let Some(window) = self.get(&stream) {
             window.visit(range, |_, item| item.prefetch());
@@ -57,10 +53,7 @@ impl<T: Prefetch> Windows<StreamKey, T> {
 
 impl<K: Numbered, T> Windows<K, T> {
     pub(crate) fn prefetch_end(&self, key: K) {
-        if let Some(last) = self.get(&key).and_then(|window| window.get(window.end().wrapping_sub(1))) {
-            fetch(last);
-            fetch_after(last, 1);
-        }
+        self.get(&key).into_iter().for_each(|window| window.items.prefetch_back());
     }
 }
 

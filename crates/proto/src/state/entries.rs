@@ -41,7 +41,11 @@ impl State {
         self.set_time(index, now);
         self.changed_at = now.upper;
         let (mut messages, mut patches) = (0, Patches::new());
+        let mut fetched_until = usize::MAX;
         for _ in 0..count {
+            if reader.rest().first() == Some(&SETTLE) && reader.rest().len() <= fetched_until {
+                fetched_until = self.prefetch_settled(reader.rest());
+            }
             messages += self.apply_next(index, &mut reader, &mut patches)?;
         }
         self.patch(index, &mut patches)?;
@@ -118,6 +122,20 @@ impl State {
             }
         }
         Ok(0)
+    }
+
+    /// Fetches the messages that the next few changes settle, and says how many bytes follow those changes.
+    fn prefetch_settled(&self, changes: &[u8]) -> usize {
+        let (mut reader, mut settled) = (Reader::new(changes), SmallVec::<[_; PATCHES_AHEAD]>::new());
+        while settled.len() < PATCHES_AHEAD
+            && reader.rest().first() == Some(&SETTLE)
+            && let Ok((_, MessageId { stream, seq }, count, _)) = reader.read::<(u8, _, u32, Status)>()
+        {
+            self.outbox.prefetch_places(stream, seq..seq.saturating_add(count.into()));
+            settled.push((stream, seq, count));
+        }
+        settled.into_iter().for_each(|(stream, seq, count)| self.outbox.prefetch_items(stream, seq, count));
+        reader.rest().len()
     }
 
     fn patch(&mut self, index: u64, patches: &mut Patches<'_>) -> Result<(), Unreadable> {

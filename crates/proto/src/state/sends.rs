@@ -1,17 +1,15 @@
 //! What actors send: it stays in an outbox until it settles, and then its sender is told.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Alarm, Author, Event, Events, Outgoing, PendingReport, Reports, State, Unreadable};
 use crate::{
-    Address, Reason, Span,
-    cache::Prefetch,
-    meter,
+    Address, Reason, Span, meter,
     sets::as_written,
-    stream::{MessageId, Party, Status, StreamKey},
+    stream::{Message, MessageId, Party, Status, StreamKey},
 };
 
 /// The targets of safety turns that an actor remembers one by one.
@@ -26,6 +24,13 @@ pub(crate) struct Unsettled {
     /// Orders it among the messages of all streams.
     pub order: u64,
     pub unconfirmed: bool,
+}
+
+impl Unsettled {
+    /// Whether its sender takes a success for granted, and is not told of it.
+    pub(crate) fn expects_success(&self) -> bool {
+        !self.unconfirmed && self.outgoing.reports != Reports::All
+    }
 }
 
 /// Where safety turns have sent. What an earlier ordinary turn sends there must not follow.
@@ -57,38 +62,73 @@ impl State {
     }
 
     /// Puts one message in its outbox, unless it may no longer leave.
+    #[inline]
     pub(super) fn post(
         &mut self,
         index: u64,
         author: Author,
         is_overtaken: bool,
         stream: StreamKey,
-        mut outgoing: Outgoing,
+        outgoing: Outgoing,
         events: &mut Events<'_>,
     ) {
         meter::add(meter::CHANGE);
-        let (slot, is_command) = (outgoing.message.sender, matches!(stream.party, Party::Client(_)));
-        let is_superseded = is_overtaken
-            || self.is_overtaken(slot, author, stream.party.address(outgoing.message.target))
-            || is_command && self.is_withdrawn(&outgoing);
-        if is_superseded || is_command && self.mark(stream, &mut outgoing).is_none() {
-            if outgoing.reports != Reports::None {
-                let reason = if is_superseded { Reason::Superseded } else { Reason::NotAttached };
-                self.notify(index, slot, outgoing.notice(stream, Status::missed(reason)), events);
-            }
-            return;
+        let Message { sender, target, .. } = outgoing.message;
+        if is_overtaken || self.is_overtaken(sender, author, stream.party.address(target)) {
+            self.give_back(index, stream, outgoing, Reason::Superseded, events);
+        } else if let Party::Client(_) = stream.party {
+            self.post_command(index, stream, outgoing, events);
+        } else {
+            self.push_to_outbox(index, stream, outgoing, events);
         }
-        self.counter += 1;
+    }
+
+    #[inline(never)]
+    fn post_command(
+        &mut self,
+        index: u64,
+        stream: StreamKey,
+        mut outgoing: Outgoing,
+        events: &mut Events<'_>,
+    ) {
+        if self.is_withdrawn(&outgoing) {
+            return self.give_back(index, stream, outgoing, Reason::Superseded, events);
+        } else if self.mark(stream, &mut outgoing).is_none() {
+            return self.give_back(index, stream, outgoing, Reason::NotAttached, events);
+        }
         let guarded = outgoing.guarded();
-        if is_command {
-            self.open_outbox(index, stream, events);
-        }
+        self.open_outbox(index, stream, events);
+        let id = self.push_to_outbox(index, stream, outgoing, events);
+        self.follow_guard(index, guarded, Some(id));
+    }
+
+    #[inline]
+    fn push_to_outbox(
+        &mut self,
+        index: u64,
+        stream: StreamKey,
+        outgoing: Outgoing,
+        events: &mut Events<'_>,
+    ) -> MessageId {
+        self.counter += 1;
         let unsettled = Unsettled { outgoing, order: self.counter, unconfirmed: false };
         let id = MessageId { stream, seq: self.outbox.edit(index, stream).push(Some(unsettled)) };
-        if is_command {
-            self.follow_guard(index, guarded, Some(id));
-        }
         events.emit(|| Event::Posted { id });
+        id
+    }
+
+    #[cold]
+    fn give_back(
+        &mut self,
+        index: u64,
+        stream: StreamKey,
+        outgoing: Outgoing,
+        why: Reason,
+        events: &mut Events<'_>,
+    ) {
+        if outgoing.reports != Reports::None {
+            self.notify(index, outgoing.message.sender, outgoing.notice(stream, Status::missed(why)), events);
+        }
     }
 
     pub(super) fn note_latch_sends(
@@ -131,6 +171,8 @@ impl State {
         actor.and_then(|actor| actor.latch_sends.as_ref()).is_some_and(|sends| sends.since(saw, to))
     }
 
+    /// Most messages are delivered in order and with nobody to tell, and then the outbox only moves on.
+    #[inline]
     pub(super) fn settle(
         &mut self,
         index: u64,
@@ -139,15 +181,36 @@ impl State {
         status: &Status,
         events: &mut Events<'_>,
     ) {
-        self.settle_withdrawn(index, first, count, status, events);
-        let (stream, mut notices) = (first.stream, Vec::new());
-        let (mut outbox, range) =
-            (self.outbox.edit(index, stream), first.seq..first.seq.saturating_add(count.into()));
+        let (stream, mut range) = (first.stream, first.seq..first.seq.saturating_add(count.into()));
+        if let Party::Client(_) = stream.party {
+            self.settle_withdrawn(index, first, count, status, events);
+        }
+        let mut outbox = self.outbox.edit(index, stream);
+        if matches!(status, Status::Delivered { .. }) && range.start == outbox.base {
+            outbox.pop_while(|seq, it| it.as_ref().is_none_or(|it| seq < range.end && it.expects_success()));
+            range.start = outbox.base;
+        }
+        if range.is_empty() {
+            events.emit(|| Event::OutboxFloor { stream, floor: outbox.first() });
+        } else {
+            self.settle_each(index, stream, range, status, events);
+        }
+    }
+
+    #[inline(never)]
+    fn settle_each(
+        &mut self,
+        index: u64,
+        stream: StreamKey,
+        range: Range<u64>,
+        status: &Status,
+        events: &mut Events<'_>,
+    ) {
+        let (mut outbox, mut notices) = (self.outbox.edit(index, stream), Vec::new());
         // A candidate that is not in the set was never among the recipients that the actor meant.
         let bystander = matches!(status, Status::Refused(why) if **why == Reason::NotAMember);
         outbox.visit(range.clone(), |_, unsettled| {
             let Some(Unsettled { outgoing, unconfirmed, .. }) = unsettled else { return };
-            outgoing.message.payload.prefetch();
             // After a takeover, a new leader hears again what the old one had already logged.
             let repeated = *unconfirmed && !status.is_final();
             let expected = matches!(status, Status::Delivered { .. }) && !unconfirmed;

@@ -12,11 +12,15 @@ use std::{
 use rustc_hash::FxHashMap;
 
 use super::{
-    Epoch, INLINE_BYTES_MAX, Message, Party, Room, Share, Sieve, Status, StreamKey, Track, throttle::Throttle,
+    Epoch, INLINE_BYTES_MAX, Message, MessageId, Party, Room, Share, Sieve, Status, StreamKey, Track,
+    throttle::Throttle,
 };
 use crate::{
-    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, meter, net::SendBy,
-    tables::journal::shrink_queue,
+    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket,
+    cache::fetch_back,
+    meter,
+    net::SendBy,
+    tables::journal::{shrink, shrink_queue},
 };
 
 /// The most messages that one frame asks about.
@@ -46,14 +50,14 @@ pub(crate) struct Flight {
     pub(super) epoch: Epoch,
     /// What [`Room::take`] said.
     pub(super) charged: bool,
-    pub(super) after: Vec<(Track, u64)>,
+    pub(super) after: Box<[(Track, u64)]>,
     /// The receiver has logged it.
     pub(super) answered: bool,
     pub(super) told: Told,
     /// Further copies say that it is withdrawn. The receiver still knows the outcome of an earlier one.
     pub(super) withdrawn: bool,
     /// A follower that has vouched for its outcome.
-    pub(super) voucher: Option<(Term, NodeId)>,
+    pub(super) voucher: Option<Box<(Term, NodeId)>>,
     pub(super) resend_at: Instant,
 }
 
@@ -73,21 +77,54 @@ pub(super) struct BackedUp {
     pub closed: u64,
 }
 
-/// Its cursors are sequence numbers, none below `base`.
+/// What a stream keeps only while messages settle out of order, or are overdue.
+#[derive(Debug)]
+struct Stragglers {
+    aside: BTreeMap<u64, Flight>,
+    /// No outcome of those is overdue before this.
+    review_aside_at: LowerTime,
+    /// Those set aside that have just become final.
+    final_aside: Vec<u64>,
+    /// Of the other flights that are final.
+    final_bytes: usize,
+    finals: usize,
+    /// How many are `Unconfirmed`, and when that becomes final. Some of these may have settled since.
+    unconfirmed: usize,
+    last_words: BinaryHeap<Reverse<(LowerTime, u64)>>,
+}
+
+impl Stragglers {
+    const fn new() -> Self {
+        Self {
+            aside: BTreeMap::new(),
+            review_aside_at: LowerTime::NEVER,
+            final_aside: Vec::new(),
+            final_bytes: 0,
+            finals: 0,
+            unconfirmed: 0,
+            last_words: BinaryHeap::new(),
+        }
+    }
+
+    #[cold]
+    fn get(&self, seq: u64) -> Option<&Flight> {
+        self.aside.get(&seq)
+    }
+
+    #[cold]
+    fn get_mut(&mut self, seq: u64) -> Option<&mut Flight> {
+        self.aside.get_mut(&seq)
+    }
+}
+
+/// Its cursors are sequence numbers, none below `base`. A message finds it cold four times, so what is rare is boxed.
 #[derive(Debug)]
 pub(super) struct Outflow {
     pub base: u64,
     flights: VecDeque<Flight>,
-    aside: BTreeMap<u64, Flight>,
-    /// Of `flights`, and of those of them that are final.
+    /// Of `flights`.
     bytes: usize,
-    final_bytes: usize,
-    finals: usize,
-    /// Those set aside that have just become final.
-    final_aside: Vec<u64>,
-    /// How many are `Unconfirmed`, and when that becomes final. Some of these may have settled since.
-    unconfirmed: usize,
-    last_words: BinaryHeap<Reverse<(LowerTime, u64)>>,
+    stragglers: Option<Box<Stragglers>>,
     /// What the receiver may forget, and what it was last told of that.
     pub floor: u64,
     pub floor_said: u64,
@@ -117,12 +154,11 @@ pub(super) struct Outflow {
     /// Each channel's latest message below `indexed`. Entries below `unanswered` mean nothing.
     latest: FxHashMap<(u32, u32), u64>,
     indexed: u64,
-    pub throttle: Option<Throttle>,
+    pub throttle: Option<Box<Throttle>>,
     pub send_by: SendBy,
     pub listed: bool,
     /// No open flight's outcome is overdue before this.
     review_at: LowerTime,
-    review_aside_at: LowerTime,
     /// When an overdue one must be reported, and the exact alarm for that.
     pub give_up_at: LowerTime,
     pub alarm_at: Instant,
@@ -143,13 +179,8 @@ impl Outflow {
         Self {
             base,
             flights: VecDeque::new(),
-            aside: BTreeMap::new(),
             bytes: 0,
-            final_bytes: 0,
-            finals: 0,
-            final_aside: Vec::new(),
-            unconfirmed: 0,
-            last_words: BinaryHeap::new(),
+            stragglers: None,
             floor: 0,
             floor_said: 0,
             began_at: base,
@@ -172,7 +203,6 @@ impl Outflow {
             send_by: SendBy::NONE,
             listed: false,
             review_at: LowerTime::NEVER,
-            review_aside_at: LowerTime::NEVER,
             give_up_at: LowerTime::NEVER,
             alarm_at: Instant::NEVER,
             resend_at: Instant::NEVER,
@@ -185,27 +215,40 @@ impl Outflow {
         }
     }
 
+    fn stragglers(&self) -> &Stragglers {
+        static NONE: Stragglers = Stragglers::new();
+        self.stragglers.as_deref().unwrap_or(&NONE)
+    }
+
+    fn stragglers_mut(&mut self) -> &mut Stragglers {
+        self.stragglers.get_or_insert_with(|| Box::new(Stragglers::new()))
+    }
+
+    fn has_aside(&self) -> bool {
+        self.stragglers.as_ref().is_some_and(|it| !it.aside.is_empty())
+    }
+
     pub(super) fn end(&self) -> u64 {
         self.base + self.flights.len() as u64
     }
 
     /// The lowest number that it has, or else its end.
     pub(super) fn first(&self) -> u64 {
-        self.aside.first_key_value().map_or(self.base, |(&seq, _)| seq)
+        self.stragglers().aside.first_key_value().map_or(self.base, |(&seq, _)| seq)
     }
 
     pub(super) fn is_empty(&self) -> bool {
-        self.flights.is_empty() && self.aside.is_empty()
+        self.flights.is_empty() && !self.has_aside()
     }
 
     pub(super) fn has_unconfirmed(&self) -> bool {
-        self.unconfirmed > 0
+        self.stragglers().unconfirmed > 0
     }
 
     /// How many have had no report of an outcome.
     pub(super) fn untold(&self) -> usize {
-        (self.flights.len() + self.aside.len())
-            .saturating_sub(self.finals + self.final_aside.len() + self.unconfirmed)
+        let Stragglers { aside, finals, final_aside, unconfirmed, .. } = self.stragglers();
+        (self.flights.len() + aside.len()).saturating_sub(finals + final_aside.len() + unconfirmed)
     }
 
     pub(super) fn is_stalled(&self) -> bool {
@@ -218,11 +261,15 @@ impl Outflow {
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &Flight)> {
-        self.aside.iter().map(|(&seq, flight)| (seq, flight)).chain((self.base..).zip(&self.flights))
+        self.aside().chain((self.base..).zip(&self.flights))
+    }
+
+    fn aside(&self) -> impl Iterator<Item = (u64, &Flight)> {
+        self.stragglers().aside.iter().map(|(&seq, flight)| (seq, flight))
     }
 
     pub(super) fn aside_from(&self, from: u64) -> impl Iterator<Item = u64> {
-        self.aside.range(from..).map(|(&seq, _)| seq)
+        self.stragglers().aside.range(from..).map(|(&seq, _)| seq)
     }
 
     /// The numbers that it has of this range.
@@ -242,17 +289,29 @@ impl Outflow {
         meter::walk((start..).zip(flights))
     }
 
+    /// Fetches the place of its next message.
+    pub(super) fn prefetch_end(&self) {
+        fetch_back(&self.flights);
+    }
+
+    /// Leaves out those set aside.
+    #[inline]
+    pub(super) fn range(&self, range: Range<u64>) -> impl Iterator<Item = &Flight> {
+        (range.start.max(self.base)..range.end).map_while(|seq| self.flights.get((seq - self.base) as usize))
+    }
+
+    #[inline]
     pub(super) fn flight(&self, seq: u64) -> Option<&Flight> {
         match seq.checked_sub(self.base) {
             Some(at) => self.flights.get(at as usize),
-            None => self.aside.get(&seq),
+            None => self.stragglers().get(seq),
         }
     }
 
     pub(super) fn flight_mut(&mut self, seq: u64) -> Option<&mut Flight> {
         match seq.checked_sub(self.base) {
             Some(at) => self.flights.get_mut(at as usize),
-            None => self.aside.get_mut(&seq),
+            None => self.stragglers.as_mut()?.get_mut(seq),
         }
     }
 
@@ -261,31 +320,53 @@ impl Outflow {
         let flight = self.flight_mut(seq).expect("it is still here");
         let (before, bytes, expired) =
             (std::mem::replace(&mut flight.told, told), flight.message.bytes(), flight.message.expired());
-        self.unconfirmed -= usize::from(before == Told::Unconfirmed);
+        let (is_aside, stragglers) = (seq < self.base, self.stragglers_mut());
+        stragglers.unconfirmed -= usize::from(before == Told::Unconfirmed);
         if told == Told::Unconfirmed {
-            self.unconfirmed += 1;
-            self.last_words.push(Reverse((expired + settings.settle_within, seq)));
-        } else if seq < self.base {
-            self.final_aside.push(seq);
+            stragglers.unconfirmed += 1;
+            stragglers.last_words.push(Reverse((expired + settings.settle_within, seq)));
+        } else if is_aside {
+            stragglers.final_aside.push(seq);
         } else {
-            self.final_bytes += bytes;
-            self.finals += 1;
+            stragglers.final_bytes += bytes;
+            stragglers.finals += 1;
         }
         self.flight(seq).expect("it is still here")
     }
 
-    /// When something may next have to be asked about or reported.
-    pub(super) fn review_at(&self) -> LowerTime {
-        let last_word = self.last_words.peek().map_or(LowerTime::NEVER, |first| first.0.0);
-        self.review_at.min(self.review_aside_at).min(last_word)
+    /// Notes a final outcome that its sender has been told. Most come in order, and only move the cursors.
+    #[inline]
+    pub(super) fn finish(&mut self, id: MessageId, room: &mut Room, settings: &Settings) {
+        let is_next = |first: &mut Flight| id.seq == self.base && first.told == Told::Nothing;
+        let Some(flight) = self.flights.pop_front_if(is_next) else {
+            self.mark(id.seq, Told::Final, settings);
+            return;
+        };
+        if (self.unanswered..self.sent).contains(&id.seq) {
+            self.bytes_in_flight = self.bytes_in_flight.saturating_sub(flight.message.window_bytes());
+        }
+        self.bytes -= flight.message.bytes();
+        self.unsieved += 1;
+        self.raise_cursors(id.seq + 1);
+        flight.give_back(id.stream, room);
     }
 
+    /// When something may next have to be asked about or reported.
+    pub(super) fn review_at(&self) -> LowerTime {
+        let Some(stragglers) = &self.stragglers else { return self.review_at };
+        let last_word = stragglers.last_words.peek().map_or(LowerTime::NEVER, |first| first.0.0);
+        self.review_at.min(stragglers.review_aside_at).min(last_word)
+    }
+
+    #[inline]
     pub(super) fn push(&mut self, flight: Flight, settings: &Settings) {
         meter::add(meter::CHANGE);
         self.review_at = self.review_at.min(flight.message.expired() + settings.ask_after());
         self.bytes += flight.message.bytes();
         self.flights.push_back(flight);
-        self.index_until(self.end().saturating_sub(UNINDEXED_MAX));
+        if self.flights.len() as u64 > UNINDEXED_MAX {
+            self.index_until(self.end() - UNINDEXED_MAX);
+        }
     }
 
     /// The latest unanswered message from this sender to this target.
@@ -303,10 +384,18 @@ impl Outflow {
         self.indexed = self.indexed.max(end);
     }
 
+    fn is_shut(&self, track: Track, from: Party) -> bool {
+        self.is_held || !track.is_safety() && self.bytes_in_flight >= track.window(from)
+    }
+
+    /// Whether nothing holds its messages back.
+    pub(super) fn is_free(&self, track: Track, from: Party) -> bool {
+        self.throttle.is_none() && self.backed_up.is_none() && !self.is_shut(track, from)
+    }
+
     /// When the first message was sent that waits for the window to open.
     pub(super) fn stuck_since(&self, track: Track, from: Party) -> Option<LowerTime> {
-        let is_shut = self.is_held || !track.is_safety() && self.bytes_in_flight >= track.window(from);
-        self.flight(self.sent).filter(|_| is_shut).map(|first| first.message.sent.lower)
+        self.flight(self.sent).filter(|_| self.is_shut(track, from)).map(|first| first.message.sent.lower)
     }
 
     /// Whether a new message of this sender would wait long behind another's: for the window, or for a large payload.
@@ -349,7 +438,7 @@ impl Outflow {
 
     /// After a receipt. Nothing else would show that the next is lost, until the deadline.
     pub(super) fn await_outcomes(&mut self, until: Instant, has_got_on: bool) {
-        if self.closed == self.unanswered && self.aside.is_empty() {
+        if self.closed == self.unanswered && !self.has_aside() {
             self.ask_at = Instant::NEVER;
         } else if has_got_on || self.ask_at == Instant::NEVER {
             (self.ask_at, self.vain_asks) = (until, 0);
@@ -390,14 +479,42 @@ impl Outflow {
     /// Frees what is settled.
     pub(super) fn tidy(&mut self, stream: StreamKey, room: &mut Room, now: LowerTime) {
         self.move_cursors();
-        for seq in self.final_aside.drain(..) {
-            self.aside.remove(&seq).into_iter().for_each(|flight| flight.give_back(stream, room));
+        if self.has_stragglers() {
+            self.free_stragglers(stream, room, now);
+        }
+        let open = (self.end() - self.unanswered) as usize;
+        if open == 0 {
+            self.latest.clear();
+            self.resend_at = Instant::NEVER;
+        } else if self.latest.len() > 2 * open + 64 {
+            self.latest.retain(|_, seq| *seq >= self.unanswered);
+        }
+        if self.flights.is_empty() {
+            self.review_at = LowerTime::NEVER;
+            shrink(&mut self.latest);
+        }
+        if !self.has_aside() {
+            self.unsieved = 0;
+        }
+        shrink_queue(&mut self.flights);
+    }
+
+    #[inline]
+    pub(super) fn has_stragglers(&self) -> bool {
+        self.stragglers.is_some()
+    }
+
+    #[cold]
+    fn free_stragglers(&mut self, stream: StreamKey, room: &mut Room, now: LowerTime) {
+        let Some(stragglers) = self.stragglers.as_deref_mut() else { return };
+        for seq in stragglers.final_aside.drain(..) {
+            stragglers.aside.remove(&seq).into_iter().for_each(|flight| flight.give_back(stream, room));
             self.unsieved += 1;
         }
         let slice_end = self.base + ASIDE_SLICE;
         while let Some(first) = self.flights.front() {
             let is_in_the_way = || {
-                self.final_bytes >= ASIDE_FREES_MIN.max(self.bytes / 2)
+                self.stragglers().final_bytes >= ASIDE_FREES_MIN.max(self.bytes / 2)
                     && self.base < self.unanswered.min(self.published).min(slice_end)
                     && now - first.message.sent.lower > ASIDE_AFTER
             };
@@ -412,24 +529,14 @@ impl Outflow {
             }
         }
         self.move_cursors();
-        let open = (self.end() - self.unanswered) as usize;
-        if open == 0 {
-            self.latest.clear();
-            self.resend_at = Instant::NEVER;
-        } else if self.latest.len() > 2 * open + 64 {
-            self.latest.retain(|_, seq| *seq >= self.unanswered);
+        let stragglers = self.stragglers_mut();
+        if stragglers.aside.is_empty() {
+            stragglers.review_aside_at = LowerTime::NEVER;
         }
-        if self.flights.is_empty() {
-            self.review_at = LowerTime::NEVER;
-            self.latest.shrink_to(UNINDEXED_MAX as usize);
+        if stragglers.unconfirmed == 0 {
+            stragglers.last_words = BinaryHeap::new();
         }
-        if self.aside.is_empty() {
-            (self.review_aside_at, self.unsieved) = (LowerTime::NEVER, 0);
-        }
-        if self.unconfirmed == 0 {
-            self.last_words = BinaryHeap::new();
-        }
-        shrink_queue(&mut self.flights);
+        self.stragglers.take_if(|it| it.aside.is_empty() && it.finals == 0 && it.unconfirmed == 0);
     }
 
     /// Moves on to `base`, which may lie past its end. All below have arrived or expired.
@@ -440,6 +547,10 @@ impl Outflow {
             self.pass_first(stream, room);
             self.asks_aside = true;
         }
+        self.raise_cursors(base);
+    }
+
+    fn raise_cursors(&mut self, base: u64) {
         for cursor in [&mut self.base, &mut self.closed, &mut self.unanswered, &mut self.sent] {
             *cursor = base.max(*cursor);
         }
@@ -448,14 +559,16 @@ impl Outflow {
     fn pass_first(&mut self, stream: StreamKey, room: &mut Room) {
         let flight = self.flights.pop_front().expect("there is a first");
         self.bytes -= flight.message.bytes();
+        let (seq, review_at, stragglers) = (self.base, self.review_at, self.stragglers_mut());
         if flight.told == Told::Final {
-            self.final_bytes -= flight.message.bytes();
-            self.finals -= 1;
+            stragglers.final_bytes -= flight.message.bytes();
+            stragglers.finals -= 1;
             self.unsieved += 1;
             flight.give_back(stream, room);
         } else {
-            self.review_aside_at = self.review_aside_at.min(flight.message.expired().max(self.review_at));
-            self.aside.insert(self.base, flight);
+            stragglers.review_aside_at =
+                stragglers.review_aside_at.min(flight.message.expired().max(review_at));
+            stragglers.aside.insert(seq, flight);
         }
         self.base += 1;
     }
@@ -514,8 +627,9 @@ impl Outflow {
             next
         };
         let kept = if now < self.give_up_at { self.give_up_at } else { LowerTime::NEVER };
-        if self.review_aside_at <= now {
-            self.review_aside_at = look(&mut self.aside.iter().map(|(&seq, flight)| (seq, flight)));
+        if self.stragglers().review_aside_at <= now {
+            let next = look(&mut self.aside());
+            self.stragglers_mut().review_aside_at = next;
         }
         if self.review_at <= now {
             let open = self.flights.range((self.closed - self.base) as usize..);
@@ -528,10 +642,12 @@ impl Outflow {
             tell(seq, self.mark(seq, Told::Unconfirmed, settings), &Status::Unconfirmed { last: false });
         }
         for _ in 0..left {
-            let Some(&Reverse((_, seq))) = self.last_words.peek().filter(|first| first.0.0 <= now) else {
+            let Some(&Reverse((_, seq))) =
+                self.stragglers().last_words.peek().filter(|first| first.0.0 <= now)
+            else {
                 break;
             };
-            self.last_words.pop();
+            self.stragglers_mut().last_words.pop();
             if self.flight(seq).is_some_and(|flight| flight.told == Told::Unconfirmed) {
                 tell(seq, self.mark(seq, Told::Final, settings), &Status::Unconfirmed { last: true });
             }
@@ -554,7 +670,8 @@ impl Outflow {
 }
 
 impl Flight {
-    fn give_back(self, stream: StreamKey, room: &mut Room) {
+    #[inline]
+    fn give_back(&self, stream: StreamKey, room: &mut Room) {
         room.give_back(Share::sent(stream.party, stream.track.priority(), &self.message), self.charged);
     }
 }

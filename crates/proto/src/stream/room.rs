@@ -41,6 +41,11 @@ impl Share {
         Self { priority, party: from, far: message.sender, near: message.target, bytes: message.bytes() }
     }
 
+    /// What it adds to each priority together with those below it.
+    fn by_level(self) -> [usize; 4] {
+        std::array::from_fn(|level| if level <= self.priority as usize { self.bytes } else { 0 })
+    }
+
     fn owners(self) -> [(Priority, Owner); 3] {
         let owners = [Owner::Party(self.party), Owner::Far(self.party, self.far), Owner::Near(self.near)];
         owners.map(|owner| (self.priority, owner))
@@ -70,7 +75,13 @@ impl Room {
         self.held[0]
     }
 
+    #[inline]
     pub(crate) fn admits(&self, memory: usize, share: Share) -> bool {
+        let least = memory / 16 * MEMORY_SHARE[Priority::Bulk as usize];
+        self.owners.is_empty() && self.held() + share.bytes <= least || self.admits_fairly(memory, share)
+    }
+
+    fn admits_fairly(&self, memory: usize, share: Share) -> bool {
         let limit = |level: usize| memory / 16 * MEMORY_SHARE[level];
         let held = within_limits(self.held, limit);
         let left = |level: usize| limit(level).saturating_sub(held[level]);
@@ -81,7 +92,7 @@ impl Room {
 
     /// Says whether its owners were charged, which [`give_back`](Self::give_back) must be told.
     pub(crate) fn take(&mut self, share: Share) -> bool {
-        self.held[..=share.priority as usize].iter_mut().for_each(|held| *held += share.bytes);
+        self.held.iter_mut().zip(share.by_level()).for_each(|(held, bytes)| *held += bytes);
         let charged = self.held() > UNCOUNTED_MAX;
         if charged {
             share
@@ -92,11 +103,15 @@ impl Room {
         charged
     }
 
+    #[inline]
     pub(crate) fn give_back(&mut self, share: Share, charged: bool) {
-        self.held[..=share.priority as usize].iter_mut().for_each(|held| *held -= share.bytes);
-        if !charged {
-            return;
+        self.held.iter_mut().zip(share.by_level()).for_each(|(held, bytes)| *held -= bytes);
+        if charged {
+            self.discharge(share);
         }
+    }
+
+    fn discharge(&mut self, share: Share) {
         for owner in share.owners() {
             let owned = self.owners.get_mut(&owner).expect("it was charged");
             *owned -= share.bytes;

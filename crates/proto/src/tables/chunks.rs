@@ -7,7 +7,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 
-use crate::cache::fetch_after;
+use crate::cache::{fetch_after, fetch_back};
 
 const CHUNK: usize = 64;
 /// The end moves through memory that has long gone cold, so it is fetched this many items early.
@@ -66,6 +66,11 @@ impl<T> Chunks<T> {
 
     pub(crate) fn iter(&self) -> impl Iterator<Item = &T> {
         self.range(0..usize::MAX)
+    }
+
+    /// Fetches the place of the next item, if the queue is short.
+    pub(crate) fn prefetch_back(&self) {
+        fetch_back(&self.head);
     }
 
     pub(crate) fn push_front(&mut self, item: T) {
@@ -132,16 +137,11 @@ impl<T: Clone> Chunks<T> {
     /// Takes the first items, as long as they are `wanted`.
     #[inline]
     pub(crate) fn pop_front_while(&mut self, mut wanted: impl FnMut(&T) -> bool, mut take: impl FnMut(T)) {
-        loop {
-            let count = self.head.iter().take_while(|item| wanted(item)).count();
-            if count == 0 {
-                return;
+        while let Some(item) = self.head.pop_front_if(|item| wanted(item)) {
+            take(item);
+            if self.head.is_empty() && self.rest.is_some() {
+                self.refill_head();
             }
-            self.head.drain(..count).for_each(&mut take);
-            if !self.head.is_empty() || self.rest.is_none() {
-                return;
-            }
-            self.refill_head();
         }
     }
 

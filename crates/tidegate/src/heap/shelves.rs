@@ -217,11 +217,11 @@ mod tests {
     #[test]
     fn blocks_keep_their_bytes_as_they_grow_shrink_and_change_threads() {
         let filled =
-            |number: usize| vec![number as u8; 1 + number * 7 % (2 * BLOCK_BYTES_MAX >> (number % 8))];
+            |number: usize| vec![number as u8; 1 + number * 7 % ((2 * BLOCK_BYTES_MAX) >> (number % 8))];
         let made = std::thread::spawn(move || (0..20_000).map(filled).collect::<Vec<_>>());
         let mut blocks = made.join().unwrap();
         for (number, block) in blocks.iter_mut().enumerate() {
-            block.resize(1 + fastrand::usize(..2 * BLOCK_BYTES_MAX >> fastrand::u32(..8)), number as u8);
+            block.resize(1 + fastrand::usize(..(2 * BLOCK_BYTES_MAX) >> fastrand::u32(..8)), number as u8);
             block.shrink_to_fit();
             assert!(block.as_ptr().addr().is_multiple_of(ALIGN));
             assert!(vec![0_u8; block.len()].iter().all(|&byte| byte == 0));

@@ -2,6 +2,8 @@
 
 use std::ops::Range;
 
+use smallvec::SmallVec;
+
 use super::{
     Executor, Failed,
     compile::Compiler,
@@ -9,8 +11,8 @@ use super::{
     plain, spawns,
 };
 use crate::{
-    Address, Instant, Part, Reason,
-    cache::{Prefetch, fetch},
+    Address, Instant, Letter, Part, Reason,
+    cache::{AHEAD_MAX, Prefetch, fetch},
     job::{Batch, PlannedTurn, TurnEnd},
     leader::{
         context::{Context, View},
@@ -288,15 +290,20 @@ fn prefetch_batch(view: View, schedule: &Schedule, outbound: &Outbound, batch: &
     let items = batch.turns.iter().map(|turn| turn.item).take_while(|&it| plain::place_of(it).is_none());
     items.filter_map(|item| schedule.get(item)).for_each(fetch);
     batch.actors.iter().for_each(|batch_actor| batch_actor.saved.prefetch());
-    for effect in &batch.effects {
-        if let Effect::Send { letter, terms, .. } = effect
-            && let Address::Actor(to) = letter.to
-        {
-            let stream = StreamKey::to_actor(to, letter, terms);
-            letter.payload.prefetch();
-            outbound.prefetch(stream, 0);
-            view.state.outbox.prefetch_end(stream);
+    let streams = batch.effects.iter().take(AHEAD_MAX).filter_map(|effect| match effect {
+        Effect::Send { letter: letter @ Letter { to: Address::Actor(to), .. }, terms, .. } => {
+            Some(StreamKey::to_actor(*to, letter, terms))
         }
+        _ => None,
+    });
+    let streams: SmallVec<[_; 32]> = streams.collect();
+    for &stream in &streams {
+        outbound.prefetch_stream(stream);
+        view.state.outbox.prefetch(stream);
+    }
+    for stream in streams {
+        outbound.prefetch_end(stream);
+        view.state.outbox.prefetch_end(stream);
     }
 }
 

@@ -2,8 +2,9 @@
 
 use super::Router;
 use crate::{
-    Lane, Priority, Span,
+    Lane, Peer, Priority, Span,
     leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled},
+    net::frame::Receipt,
     state::Op,
     stream::Status,
 };
@@ -44,14 +45,31 @@ impl Router {
         }
     }
 
+    pub(super) fn take_receipt(&mut self, cx: &mut Context, from: Peer, receipt: Receipt) {
+        if self.sender.keep_receipt(from, receipt) {
+            self.read_receipts(cx);
+        }
+    }
+
+    #[inline]
+    pub(super) fn read_receipts(&mut self, cx: &mut Context) {
+        if self.sender.has_receipts() {
+            let (settled, ahead) = self.sender.read_receipts(&mut cx.log, &mut self.outbound, cx.host.net);
+            self.settle(cx, settled);
+            ahead.into_iter().for_each(|next| self.sender.skip_to(&mut cx.log, &mut self.outbound, next));
+            self.route(cx);
+        }
+    }
+
     pub(super) fn tend_sends(&mut self, cx: &mut Context) {
+        self.read_receipts(cx);
         let settled = self.sender.advance(cx.log.state(), &mut self.outbound, cx.host.net);
         self.settle(cx, settled);
         self.sender.sift(&mut cx.log, &mut self.outbound);
         self.route(cx);
     }
 
-    pub(super) fn settle(&mut self, cx: &mut Context, settled: Vec<Settled>) {
+    fn settle(&mut self, cx: &mut Context, settled: Vec<Settled>) {
         for (first, count, status) in settled {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {

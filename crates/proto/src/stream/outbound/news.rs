@@ -3,7 +3,6 @@
 use super::{Outbound, patience_for_outcomes};
 use crate::{
     Instant, Lane, Peer, Reason, Span,
-    cache::Prefetch,
     net::{
         Net,
         frame::{Path, Receipt},
@@ -35,7 +34,7 @@ impl Outbound {
         let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
         let settle_within = net.cluster.settings.settle_within;
         let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
-        let (mut settled, mut refusers) = (false, Vec::new());
+        let (closed, mut settled, mut refusers) = (flow.closed, false, Vec::new());
         for mut run in receipt.runs {
             run.status.convert(theirs, now);
             let range = run.range();
@@ -55,10 +54,11 @@ impl Outbound {
                 let instead = is_another.then(|| displaced(&run.status, is_new));
                 let status = instead.as_ref().unwrap_or(&run.status);
                 if let (Some(term), Peer::Node(node)) = (receipt.vouched, from) {
-                    let second = flight.voucher.is_some_and(|first| first.0 == term && first.1 != node);
+                    let second =
+                        flight.voucher.as_ref().is_some_and(|first| first.0 == term && first.1 != node);
                     if !second || !run.status.is_final() {
                         flight.voucher =
-                            Some((term, node)).filter(|_| run.status.is_final()).max(flight.voucher);
+                            run.status.is_final().then(|| Box::new((term, node))).max(flight.voucher.take());
                         continue;
                     }
                 }
@@ -71,22 +71,18 @@ impl Outbound {
                 };
                 (flight.answered, answered_until) = (true, seq);
                 if news && !forgotten {
-                    let mut flight = &*flight;
+                    let id = MessageId { stream, seq };
+                    tell(id, flight, status);
                     if status.is_final() {
-                        flight.message.payload.prefetch();
-                        self.reports.cancel(
-                            &net.cluster.settings,
-                            flight.message.deadline,
-                            flight.message.expires(),
-                        );
-                        (flight, settled) = (flow.mark(seq, Told::Final, &net.cluster.settings), true);
-                        self.open_groups.note_ended(&flight.message);
+                        let (settings, message) = (&net.cluster.settings, &flight.message);
+                        self.reports.cancel(settings, message.deadline, message.expires());
+                        self.open_groups.note_ended(message);
+                        flow.finish(id, &mut self.room, settings);
+                        settled = true;
                     }
-                    tell(MessageId { stream, seq }, flight, status);
                 }
             }
         }
-        let closed = flow.closed;
         flow.tidy(stream, &mut self.room, now.lower);
         flow.await_outcomes(net.now() + patience_for_outcomes(self.me), flow.closed > closed);
         flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
@@ -99,7 +95,8 @@ impl Outbound {
         if let Some(throttle) = &mut flow.throttle {
             throttle.adjust(net.now(), end, answered, refused);
         } else if refused.is_some() && !stream.track.is_safety() {
-            flow.throttle = Some(Throttle::new(net.now(), stream.track.priority(), unanswered..end));
+            flow.throttle =
+                Some(Box::new(Throttle::new(net.now(), stream.track.priority(), unanswered..end)));
             if !self.throttled.contains(&stream) {
                 self.throttled.push(stream);
             }
