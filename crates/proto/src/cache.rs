@@ -3,7 +3,7 @@
 //! A node's memory is cold after every sleep, and code that handles one thing after another waits for each
 //! miss in turn. A short loop that first fetches what all of them need has its misses overlap.
 
-use std::{collections::VecDeque, ptr};
+use std::{collections::VecDeque, mem::MaybeUninit, ptr};
 
 const LINE_BYTES: usize = 64;
 /// The processor fetches the rest of anything longer by itself.
@@ -28,10 +28,14 @@ pub fn fetch<T: ?Sized>(value: &T) {
     fetch_bytes(ptr::from_ref(value).cast(), size_of_val(value).min(FETCHED_BYTES_MAX));
 }
 
-/// For a large structure, whose fields are read in no order that the processor could foresee.
+/// Reads a large structure through, which the processor streams many times faster than it finds fields one by one.
+/// Asking for so many lines at once gains little, as `journal/plain-stream-sending.md` shows.
 #[inline]
-pub fn fetch_whole<T: ?Sized>(value: &T) {
-    fetch_bytes(ptr::from_ref(value).cast(), size_of_val(value));
+pub fn sweep<T: ?Sized>(value: &mut T) {
+    let (bytes, start) = (size_of_val(value), ptr::from_mut(value).cast::<MaybeUninit<u8>>());
+    #[expect(unsafe_code, reason = "safe code cannot read a value's bytes, nor keep an unused read")]
+    // SAFETY: each byte lies within the value, which nobody else can write, and it need not be initialized.
+    (0..bytes).step_by(LINE_BYTES).for_each(|at| _ = unsafe { start.add(at).read_volatile() });
 }
 
 /// With a constant size it has no branch.

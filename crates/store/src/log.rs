@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{Pool, ShardId, cache::fetch_whole};
+use tidegate_proto::{Pool, ShardId, cache::sweep};
 
 use crate::{
     DiskError,
@@ -92,9 +92,9 @@ impl Log {
     }
 
     /// A frame looks at every shard, and a node that has slept finds them all cold.
-    pub(crate) fn prefetch(&self) {
-        fetch_whole(self);
-        self.shards.values().for_each(fetch_whole);
+    pub(crate) fn prefetch(&mut self) {
+        sweep(self);
+        self.shards.values_mut().for_each(sweep);
         self.shards.values().for_each(Queue::prefetch);
     }
 

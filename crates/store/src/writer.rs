@@ -104,9 +104,9 @@ pub struct BriefWrite {
 impl BriefWrite {
     /// What it gives is not reported as well.
     pub fn run(mut self) -> Option<Event> {
-        let desk = self.shared.desk.try_lock()?;
+        let mut desk = self.shared.desk.try_lock()?;
         self.is_taken_up = true;
-        desk.iter().for_each(|desk| desk.log.prefetch());
+        desk.iter_mut().for_each(|desk| desk.log.prefetch());
         self.shared.write_frame(desk, self.pool, false).map_err(|error| self.shared.fail(error)).ok()?
     }
 }
