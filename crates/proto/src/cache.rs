@@ -58,7 +58,14 @@ pub fn fetch_back<T>(queue: &VecDeque<T>) {
     fetch_end(if back.is_empty() { front } else { back });
 }
 
-/// Likewise for a list.
+/// Has an empty queue begin again at the start of its memory, where [`fetch_back`] expects it.
+#[inline]
+pub(crate) fn rewind<T>(queue: &mut VecDeque<T>) {
+    debug_assert!(queue.is_empty());
+    queue.clear();
+}
+
+/// Where a list's next item will lie.
 #[inline]
 pub fn fetch_end<T>(list: &[T]) {
     fetch_bytes(list.as_ptr_range().end.cast(), size_of::<T>());

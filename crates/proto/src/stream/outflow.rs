@@ -17,7 +17,7 @@ use super::{
 };
 use crate::{
     Instant, LowerTime, NodeId, Settings, Span, Term, Ticket,
-    cache::fetch_back,
+    cache::{fetch_back, rewind},
     meter,
     net::SendBy,
     tables::journal::{shrink, shrink_queue},
@@ -172,10 +172,11 @@ pub(super) struct Outflow {
     pub ask_at: Instant,
     vain_asks: u32,
     pub check_at: Instant,
+    pub check_place: u32,
 }
 
 impl Outflow {
-    pub(super) fn starting_at(base: u64) -> Self {
+    pub(super) fn starting_at(base: u64, check_place: u32) -> Self {
         Self {
             base,
             flights: VecDeque::new(),
@@ -212,6 +213,7 @@ impl Outflow {
             ask_at: Instant::NEVER,
             vain_asks: 0,
             check_at: Instant::NEVER,
+            check_place,
         }
     }
 
@@ -490,6 +492,7 @@ impl Outflow {
             self.latest.retain(|_, seq| *seq >= self.unanswered);
         }
         if self.flights.is_empty() {
+            rewind(&mut self.flights);
             self.review_at = LowerTime::NEVER;
             shrink(&mut self.latest);
         }

@@ -7,7 +7,7 @@ use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 
-use crate::cache::{fetch_after, fetch_back};
+use crate::cache::{fetch_after, fetch_back, rewind};
 
 const CHUNK: usize = 64;
 /// The end moves through memory that has long gone cold, so it is fetched this many items early.
@@ -139,8 +139,10 @@ impl<T: Clone> Chunks<T> {
     pub(crate) fn pop_front_while(&mut self, mut wanted: impl FnMut(&T) -> bool, mut take: impl FnMut(T)) {
         while let Some(item) = self.head.pop_front_if(|item| wanted(item)) {
             take(item);
-            if self.head.is_empty() && self.rest.is_some() {
-                self.refill_head();
+            match (self.head.is_empty(), &self.rest) {
+                (true, Some(_)) => self.refill_head(),
+                (true, None) => rewind(&mut self.head),
+                (false, _) => {}
             }
         }
     }
