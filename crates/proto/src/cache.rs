@@ -38,6 +38,12 @@ pub fn sweep<T: ?Sized>(value: &mut T) {
     (0..bytes).step_by(LINE_BYTES).for_each(|at| _ = unsafe { start.add(at).read_volatile() });
 }
 
+/// Likewise for bytes that are about to be read by leaps.
+#[inline]
+pub(crate) fn sweep_bytes(bytes: &[u8]) {
+    std::hint::black_box(bytes.iter().step_by(LINE_BYTES).fold(0, |all, byte| all | byte));
+}
+
 /// With a constant size it has no branch.
 #[inline]
 fn fetch_bytes(start: *const u8, bytes: usize) {
