@@ -213,7 +213,7 @@ impl Commands {
         let send_by = net.step.at_once(std::mem::replace(&mut self.send_by, SendBy::NONE).lane);
         self.unreported.sort_unstable_by_key(|(stream, range)| (*stream, range.start));
         for ranges in std::mem::take(&mut self.unreported).chunk_by(|a, b| a.0 == b.0) {
-            let (stream, mut found, mut covered) = (ranges[0].0, Vec::new(), 0);
+            let (stream, mut found, mut covered) = (ranges[0].0, Default::default(), 0);
             let inbox = &self.inbox[&stream];
             for (_, range) in ranges {
                 forgotten(
@@ -232,7 +232,7 @@ impl Commands {
                     leader: None,
                     stamp,
                     vouched: None,
-                    runs: found.to_vec(),
+                    runs: found.into(),
                     seen: Seen::of(inbox.end(), self.epochs.get(&stream), found),
                     wanted: None,
                 };

@@ -172,7 +172,7 @@ impl Bench {
     fn receipt(&self, why: Reason) -> Vec<u8> {
         let Submit { stream, stamp, .. } = self.submit(Priority::Normal);
         let stream = StreamId { from: stream.to, to: stream.from, ..stream };
-        let runs = vec![Run { first: 0, count: 1, status: Status::missed(why) }];
+        let runs = [Run { first: 0, count: 1, status: Status::missed(why) }].into();
         encoded(&Frame::Receipt(Receipt {
             stream,
             leader: None,

@@ -432,7 +432,7 @@ impl Intake {
             leader: self.leader,
             stamp: Stamp::of(&self.timeline, net.now()),
             vouched: None,
-            runs: Vec::new(),
+            runs: Default::default(),
             seen: Seen::default(),
             wanted: Some(wanted),
         };

@@ -5,7 +5,11 @@ use std::{ops::Range, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 use super::{Message, Status};
-use crate::{Priority, net::frame::Run, tables::window::Window};
+use crate::{
+    Priority,
+    net::frame::{Run, Runs},
+    tables::window::Window,
+};
 
 /// An accepted message, with its terms as the rules left them.
 #[derive(Clone, Debug, PartialEq)]
@@ -70,7 +74,7 @@ impl Slot {
 }
 
 /// Appends the statuses in `range` that rest on no entry after `index`.
-pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &mut Vec<Run>) {
+pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &mut Runs) {
     window.visit(range, |seq, slot| {
         let status = match slot {
             _ if slot.index() > index => return,
@@ -90,7 +94,7 @@ pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &m
 }
 
 /// Appends the numbers in `range` that have come and gone. Nothing more can be said of them, or happen to them.
-pub(crate) fn forgotten(window: &Window<Slot>, range: Range<u64>, out: &mut Vec<Run>) {
+pub(crate) fn forgotten(window: &Window<Slot>, range: Range<u64>, out: &mut Runs) {
     let (mut first, end) = (range.start, range.end.min(window.base));
     if first >= end {
         return;

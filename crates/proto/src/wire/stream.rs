@@ -3,6 +3,7 @@
 use std::{ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::GroupMembership;
 use crate::{
@@ -304,6 +305,9 @@ pub(crate) struct Run {
     pub count: u32,
     pub status: Status,
 }
+
+/// Most receipts have one.
+pub(crate) type Runs = SmallVec<[Run; 1]>;
 
 impl Run {
     pub(crate) fn range(&self) -> Range<u64> {

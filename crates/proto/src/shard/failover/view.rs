@@ -117,7 +117,7 @@ impl View<'_> {
         else {
             return None;
         };
-        let (mut found, index) = (Vec::new(), vouched.unwrap_or(self.replica.committed()));
+        let (mut found, index) = (Default::default(), vouched.unwrap_or(self.replica.committed()));
         runs(inbox, range.start..range.end.min(range.start.saturating_add(1024)), index, &mut found);
         found.truncate(128);
         if found.is_empty() || self.replica.role() == Role::Recovering {
