@@ -49,5 +49,5 @@ pub use sys::refuse_unasked_huge_pages;
 pub use tidegate_layout as layout;
 pub use tidegate_link as link;
 pub use tidegate_store::{Opening, Record};
-pub use trimming::trim_heap_with;
+pub use trimming::{OwnHeap, use_own_heap};
 pub use wire::IoCounters;

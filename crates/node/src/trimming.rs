@@ -25,11 +25,22 @@ const SLACK_BYTES: u64 = 200 << 20;
 /// What is in use cannot be given back, so it tries again only after this much growth.
 const STEP_BYTES: u64 = 48 << 20;
 
-static OWN_HEAP: OnceLock<fn()> = OnceLock::new();
+static OWN_HEAP: OnceLock<OwnHeap> = OnceLock::new();
 
-/// Says how the process's allocator gives its free pages back, if that is not the C library's.
-pub fn trim_heap_with(trim: fn()) {
-    OWN_HEAP.get_or_init(|| trim);
+/// The process's allocator, if that is not the C library's.
+pub struct OwnHeap {
+    /// Gives its free pages back.
+    pub trim: fn(),
+    /// Gets it ready for the calling thread, which has slept.
+    pub warm: fn(),
+}
+
+pub fn use_own_heap(heap: OwnHeap) {
+    OWN_HEAP.get_or_init(|| heap);
+}
+
+pub(crate) fn warm_own_heap() {
+    OWN_HEAP.get().into_iter().for_each(|heap| (heap.warm)());
 }
 
 /// The watch ends when this is dropped.
@@ -48,7 +59,7 @@ impl MemoryWatch {
                 trimmed_to = resident.min(trimmed_to);
                 if resident > limit.max(trimmed_to + STEP_BYTES) {
                     trim_heap();
-                    OWN_HEAP.get().into_iter().for_each(|trim| trim());
+                    OWN_HEAP.get().into_iter().for_each(|heap| (heap.trim)());
                     trimmed_to = resident_bytes().unwrap_or(resident);
                 }
                 thread::sleep(LOOK_EVERY * if resident < limit / 2 { FAR_FACTOR } else { 1 });

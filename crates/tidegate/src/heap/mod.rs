@@ -7,6 +7,7 @@ mod shelves;
 use std::{thread, time::Duration};
 
 use libmimalloc_sys::{mi_collect, mi_option_set, mi_option_t};
+use tidegate_node::OwnHeap;
 
 pub use self::shelves::Heap;
 
@@ -25,7 +26,7 @@ pub(crate) fn keep_free_pages() {
     }
     // SAFETY: no other thread is reading the options.
     unsafe { mi_option_set(PURGE_DELAY, 2 * KEPT_FOR.as_millis() as std::ffi::c_long) }
-    tidegate_node::trim_heap_with(collect);
+    tidegate_node::use_own_heap(OwnHeap { trim: collect, warm: shelves::fetch_tops });
     thread::spawn(|| {
         loop {
             thread::sleep(KEPT_FOR);

@@ -140,6 +140,17 @@ unsafe fn alloc_afresh(layout: Layout) -> *mut u8 {
     }
 }
 
+/// For a thread that has slept. The first use of each shelf would otherwise wait for its top.
+pub(super) fn fetch_tops() {
+    Own::with(|own| {
+        for (blocks, count) in own.blocks.iter().zip(&own.counts) {
+            let top = blocks.as_ptr().wrapping_add(count.get().into()).cast::<u8>();
+            [top.wrapping_sub(LINE_BYTES), top].into_iter().for_each(fetch);
+        }
+        Some(())
+    });
+}
+
 fn fetch(_line: *const u8) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch has no effect on the program, whatever the address.
