@@ -133,6 +133,36 @@ fn a_refusal_reaches_an_actor_within_the_bound_with_a_long_tick() {
 }
 
 #[test]
+fn a_run_of_successes_hides_no_report_and_settles_no_later_message() {
+    in_lab(|lab| {
+        let (sender, plain) = (planner(0, 0), control(400));
+        let (asking, held) = (Terms { report_success: true, ..plain }, Terms { release: ms(300), ..plain });
+        let mut sent = Vec::new();
+        for (slot, terms) in [(0, plain), (0, asking), (0, plain), (0, plain), (1, held)] {
+            let (order, onward) = (lab.note(sender), lab.note(planner(3, slot)));
+            lab.relay(&order, &onward, terms);
+            lab.send(&order, control(100));
+            sent.push(onward);
+            if sent.len() == 3 {
+                lab.run_for(ms(500));
+            }
+        }
+        lab.run_for(ms(280));
+        let cut = lab.partition([3, 4, 5].map(node));
+        lab.run_for(ms(500));
+        lab.heal(cut);
+        lab.run_for(Span::secs(2));
+        assert!(sent.iter().all(|letter| lab.turn_of(letter).is_some()));
+        let outcomes = Vec::from_iter(lab.reports_to(sender).into_iter().map(|(.., outcome)| outcome));
+        use Outcome::{Delivered, Unconfirmed};
+        assert!(
+            matches!(outcomes[..], [Delivered(_), Unconfirmed { last: false }, Delivered(_)]),
+            "{outcomes:?}"
+        );
+    });
+}
+
+#[test]
 fn the_turn_that_takes_a_last_moment_report_counts_before_a_takeover_can_lose_it() {
     in_lab(|lab| {
         let (order, onward) = (lab.note(planner(0, 0)), lab.note(planner(3, 0)));
