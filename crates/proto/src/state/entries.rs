@@ -133,8 +133,11 @@ impl State {
             && reader.rest().first() == Some(&SETTLE)
             && let Ok((_, MessageId { stream, seq }, count, _)) = reader.read::<(u8, _, u32, Status)>()
         {
-            self.outbox.prefetch_places(stream, seq..seq.saturating_add(count.into()));
+            self.outbox.prefetch(stream);
             settled.push((stream, seq, count));
+        }
+        for &(stream, seq, count) in &settled {
+            self.outbox.prefetch_places(stream, seq..seq.saturating_add(count.into()));
         }
         settled.into_iter().for_each(|(stream, seq, count)| self.outbox.prefetch_items(stream, seq, count));
         reader.rest().len()

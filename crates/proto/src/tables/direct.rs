@@ -52,7 +52,10 @@ impl Numbered for StreamKey {
     #[inline]
     fn number(self) -> usize {
         match (self.party, self.track.number()) {
-            (Party::Shard(shard), track @ ..16) => shard.0 as usize * 16 + track,
+            // Few tracks are in use, so 32 neighbours share a line of the index for each.
+            (Party::Shard(shard), track @ ..16) => {
+                (shard.0 as usize / 32 * 16 + track) * 32 + shard.0 as usize % 32
+            }
             _ => usize::MAX,
         }
     }
