@@ -1,4 +1,7 @@
 //! What the kernel says of the idle time of the cores that this process may use.
+//!
+//! A virtual machine's core counts as idle until its host lets it wake, and a host that withholds one core has none to
+//! spare for another. So stolen time is taken off.
 
 use std::fs::read_to_string;
 
@@ -10,7 +13,8 @@ const EVERY: Span = Span::millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Reading {
-    idle_ticks: u64,
+    /// Less those that were stolen.
+    idle_ticks: i64,
     cores: u32,
     /// How often its control group has used up its quota.
     throttled: u64,
@@ -32,9 +36,9 @@ impl IdleWatch {
         let reading = read();
         let (at, before) = self.last.replace((now, reading)).filter(|&(at, _)| now - at < EVERY * 10)?;
         let both = before.zip(reading).filter(|(before, after)| before.throttled == after.throttled);
-        let ticks = both.map_or(0, |(before, after)| after.idle_ticks.saturating_sub(before.idle_ticks));
+        let ticks = both.map_or(0, |(before, after)| (after.idle_ticks - before.idle_ticks).max(0));
         let tick = Span::secs(1) / rustix::param::clock_ticks_per_second() as i64;
-        Some((tick * ticks as i64, now - at, reading.map_or(1, |it| it.cores)))
+        Some((tick * ticks, now - at, reading.map_or(1, |it| it.cores)))
     }
 }
 
@@ -46,11 +50,13 @@ fn read() -> Option<Reading> {
 }
 
 /// A core that waits for a disk is idle too.
-fn idle_of(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Option<(u64, u32)> {
+fn idle_of(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Option<(i64, u32)> {
     let of_core = |line: &str| {
         let mut words = line.strip_prefix("cpu").filter(|rest| !rest.starts_with(' '))?.split(' ');
-        let is_ours = is_allowed(words.next()?.parse().ok()?);
-        words.skip(3).take(2).map(|word| word.parse::<u64>().ok()).sum::<Option<u64>>().filter(|_| is_ours)
+        words.next()?.parse().ok().filter(|&core| is_allowed(core))?;
+        let mut ticks = |skipped| words.nth(skipped)?.parse::<i64>().ok();
+        let (idle, awaiting_disk, stolen) = (ticks(3)?, ticks(0)?, ticks(2)?);
+        Some(idle + awaiting_disk - stolen)
     };
     let lines = stat.lines().take_while(|line| line.starts_with("cpu"));
     lines.filter_map(of_core).map(|ticks| (ticks, 1)).reduce(|sum, core| (sum.0 + core.0, sum.1 + core.1))
@@ -68,9 +74,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_allowed_cores_count() {
-        let stat = "cpu  9 9 9 700 70 0\ncpu0 1 1 1 100 10 0\ncpu1 1 1 1 200 20 0\ncpu12 1 1 1 400 40 0\nintr 5 5 5 5 5\n";
-        assert_eq!(idle_of(stat, |core| core != 1), Some((550, 2)));
+    fn only_the_allowed_cores_count_and_stolen_time_counts_against_them() {
+        let stat = "cpu  9 9 9 700 70 0\ncpu0 1 1 1 100 10 0 1 7\ncpu1 1 1 1 200 20 0 1 90\ncpu12 1 1 1 400 40 0 1 43\nintr 5 5 5 5 5\n";
+        assert_eq!(idle_of(stat, |core| core != 1), Some((500, 2)));
         assert_eq!(idle_of(stat, |_| false), None);
     }
 
