@@ -3,6 +3,9 @@
 //! A thread that is queueing for a core cannot raise its own priority, so a second one, which does nothing
 //! else, watches the safety socket. This needs `CAP_SYS_NICE`; without it, nothing changes.
 //!
+//! Threads of one real-time priority do not preempt each other. So where several nodes queue for the same cores, one that
+//! worked off its backlog while raised would hold up the others' stops. There, ordinary jobs wait until it is down again.
+//!
 //! The raised thread may be spinning in a handler. So its standby is raised above it, and the watcher above both.
 //!
 //! Raised threads can starve the kernel's own, which finish syncs, and stops that wait for those would keep them
@@ -16,7 +19,10 @@ use std::{
     os::fd::{AsFd, OwnedFd},
     sync::{
         Arc, Once,
-        atomic::{AtomicBool, AtomicI32, AtomicU32, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicI32, AtomicI64, AtomicU32,
+            Ordering::{Relaxed, SeqCst},
+        },
     },
     thread,
     time::Duration,
@@ -29,11 +35,12 @@ use rustix::{
     thread::gettid,
 };
 use tidegate_link::claimed_session;
-use tidegate_proto::{Lane, Span};
+use tidegate_proto::{Instant, Lane, Span};
 
 use crate::{
     Error,
     clock::timespec,
+    host_now,
     sys::{Rank, RealTime, spawn},
 };
 
@@ -42,10 +49,15 @@ const NICENESS: i32 = -15;
 const IO_THREAD: u32 = 1;
 const STANDBY: u32 = 2;
 const WATCHER: u32 = 3;
-/// About as long as a stop takes.
-const LASTS: Span = Span::millis(3);
-/// After this many in a row, other threads get a moment.
-const IN_A_ROW_MAX: u32 = 16;
+/// After its last safety packet. That is just short of the time for which a crowded node puts off its tick.
+const LASTS: Span = Span::micros(2800);
+/// For a datagram that it has yet to read, behind other raised threads or its own last step.
+const UNREAD_MAX: Span = Span::millis(10);
+/// An ordinary job that has waited this long has the thread lowered, which takes about so long.
+const HOLDS_MAX: Span = Span::millis(10);
+const LOWERING_TAKES: Span = Span::micros(100);
+/// After this long, other threads get a moment.
+const RAISED_MAX: Span = Span::millis(46);
 const BREAK: Duration = Duration::from_millis(1);
 /// Sessions that share a slot push each other out. Their stops then wait for the I/O thread to see them.
 const SESSION_SLOTS: usize = 8192;
@@ -58,8 +70,11 @@ struct Shared {
     /// The I/O thread, which changes when a job holds it up.
     thread: AtomicI32,
     standby: AtomicI32,
+    /// Whether the I/O thread has met safety traffic since it was last lowered, and the host's time of the latest.
     seen: AtomicBool,
+    seen_at: AtomicI64,
     raised: AtomicBool,
+    gives_way: AtomicBool,
     yielding: AtomicBool,
     closed: AtomicBool,
     bell: OwnedFd,
@@ -75,9 +90,20 @@ pub(crate) struct Boost {
 impl Boost {
     pub(crate) fn start(safety: Arc<OwnedFd>, starving: Arc<OwnedFd>) -> Result<Self, Error> {
         let bell = eventfd(0, EventfdFlags::CLOEXEC).map_err(Error::system("create an event"))?;
-        let (thread, standby, seen, raised, yielding, closed) = Default::default();
+        let (thread, standby, seen, seen_at, raised, gives_way, yielding, closed) = Default::default();
         let sessions = (0..SESSION_SLOTS).map(|_| AtomicU32::new(0)).collect();
-        let shared = Arc::new(Shared { thread, standby, seen, raised, yielding, closed, bell, sessions });
+        let shared = Arc::new(Shared {
+            thread,
+            standby,
+            seen,
+            seen_at,
+            raised,
+            gives_way,
+            yielding,
+            closed,
+            bell,
+            sessions,
+        });
         let watched = shared.clone();
         let watcher = spawn("tidegate-boost", Rank::Urgent, move || watched.watch(safety, starving))?;
         Ok(Self { shared, watcher: Some(watcher) })
@@ -89,8 +115,6 @@ impl Boost {
         self.shared.ring();
         // The watcher holds the port open.
         let _ = self.watcher.take().map(thread::JoinHandle::join);
-        // So that nobody rings for it.
-        self.shared.raised.store(true, Relaxed);
     }
 
     /// The I/O thread has opened a datagram of this session, or has failed to.
@@ -125,9 +149,21 @@ impl Boost {
 
     /// The I/O thread has read or written safety traffic, perhaps before the watcher saw it.
     pub(crate) fn extend(&self) {
-        if !self.shared.seen.swap(true, Relaxed) && !self.shared.raised.load(Relaxed) {
+        self.shared.seen_at.store(host_now().0, SeqCst);
+        self.shared.note_seen();
+    }
+
+    pub(crate) fn is_raised_for_stop(&self) -> bool {
+        self.shared.raised.load(Relaxed) && self.shared.seen.load(Relaxed)
+    }
+
+    /// In how long the thread will be lowered, for a job that has `waited` for that. The next stop raises it again.
+    pub(crate) fn come_down(&self, waited: Span) -> Span {
+        let left = (self.shared.passed_at() - host_now()).min(HOLDS_MAX - waited);
+        if left <= Span::ZERO && !self.shared.gives_way.swap(true, Relaxed) {
             self.shared.ring();
         }
+        left.max(Span::ZERO) + LOWERING_TAKES
     }
 }
 
@@ -177,7 +213,7 @@ impl Shared {
 
     fn watch(&self, socket: impl AsFd, starving: impl AsFd) {
         let Ok(_own) = RealTime::raise(gettid(), WATCHER).inspect_err(|error| note_refusal(error)) else {
-            return self.raised.store(true, Relaxed);
+            return;
         };
         while !self.closed.load(Relaxed) {
             let files = [self.bell.as_fd(), starving.as_fd(), socket.as_fd()];
@@ -190,34 +226,61 @@ impl Shared {
             if !is_starving && (self.yielding.load(Relaxed) || !is_wanted()) {
                 continue;
             }
+            self.gives_way.store(false, Relaxed);
             self.raised.store(true, Relaxed);
-            let periods = self.hold_raised();
-            if periods == 0 || periods == IN_A_ROW_MAX {
+            let needs_break = self.hold_raised(&socket, is_starving);
+            self.raised.store(false, Relaxed);
+            if needs_break {
                 thread::sleep(BREAK);
             }
-            self.raised.store(false, Relaxed);
-            self.seen.store(false, Relaxed);
+            self.seen.store(false, SeqCst);
+            if !self.gives_way.load(Relaxed) && self.passed_at() > host_now() {
+                self.note_seen();
+            }
         }
     }
 
-    /// Stops that follow each other closely keep the thread raised, as long as it is the I/O thread. Gives the
-    /// number of periods in which it saw one.
-    fn hold_raised(&self) -> u32 {
+    /// Stops that follow each other closely keep the thread raised, as long as it is the I/O thread. True if that took
+    /// too long, or was for a datagram that held no stop.
+    fn hold_raised(&self, socket: impl AsFd, is_starving: bool) -> bool {
         let raise = |thread, priority| Pid::from_raw(thread).map(|thread| RealTime::raise(thread, priority));
         let (thread, standby) = (self.thread.load(Relaxed), self.standby.load(Relaxed));
         // A standby that has just taken over has no successor yet.
         let _raised = (raise(thread, IO_THREAD), (standby != thread).then(|| raise(standby, STANDBY)));
-        let mut periods = 0;
-        while periods < IN_A_ROW_MAX && self.thread.load(Relaxed) == thread && !self.closed.load(Relaxed) {
+        let is_unread =
+            || poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timespec(Span::ZERO))) == Ok(1);
+        let (began, mut left) = (host_now(), LASTS);
+        loop {
             let mut bell = [PollFd::new(&self.bell, PollFlags::IN)];
-            let _ = poll(&mut bell, Some(&timespec(LASTS)));
+            let _ = poll(&mut bell, Some(&timespec(left)));
             self.hush(&bell[0]);
-            if !self.seen.swap(false, Relaxed) || self.yielding.load(Relaxed) {
-                break;
+            if self.thread.load(Relaxed) != thread
+                || [&self.closed, &self.yielding, &self.gives_way].iter().any(|it| it.load(Relaxed))
+            {
+                return false;
             }
-            periods += 1;
+            let (now, is_seen) = (host_now(), self.seen.load(SeqCst));
+            left = match is_seen {
+                true => self.passed_at() - now,
+                false => began + if is_unread() { UNREAD_MAX } else { LASTS } - now,
+            };
+            if left <= Span::ZERO {
+                return !is_seen && !is_starving;
+            } else if now - began >= RAISED_MAX {
+                return true;
+            }
+            left = left.min(LASTS);
         }
-        periods
+    }
+
+    fn passed_at(&self) -> Instant {
+        Instant(self.seen_at.load(SeqCst)) + LASTS
+    }
+
+    fn note_seen(&self) {
+        if !self.seen.swap(true, SeqCst) && !self.raised.load(Relaxed) {
+            self.ring();
+        }
     }
 }
 
@@ -294,8 +357,28 @@ mod tests {
         boost.note_session(SESSION, true);
         leave_unread_stop(&socket);
         assert!(!is_raised_within(200));
-        watchdog.feed(crate::host_now(), Span::secs(1));
+        watchdog.feed(host_now(), Span::secs(1), false);
         assert!(is_raised_within(100_000));
+    }
+
+    #[test]
+    fn a_job_that_has_waited_for_long_has_the_thread_lowered_although_stops_go_on() {
+        if RealTime::raise(gettid(), WATCHER).is_err() {
+            return eprintln!("no thread may be raised here");
+        }
+        let (socket, starving) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), Watchdog::new(LASTS).unwrap().timer());
+        let boost = Boost::start(Arc::new(socket.into()), starving).unwrap();
+        boost.follow_this_thread();
+        boost.shared.seen_at.store((host_now() + Span::secs(3600)).0, SeqCst);
+        for _ in 0..2 {
+            boost.shared.note_seen();
+            assert!(is_raised_within(100_000));
+            assert_eq!(boost.come_down(Span::ZERO), HOLDS_MAX + LOWERING_TAKES);
+            let wait = |_: &u32| thread::sleep(boost.come_down(HOLDS_MAX).to_duration());
+            assert!((0..100_000).inspect(wait).any(|_| !boost.shared.seen.load(SeqCst)));
+            assert!(!boost.is_raised_for_stop() && !is_raised_within(50));
+        }
     }
 
     #[test]

@@ -24,6 +24,9 @@ pub(crate) struct InlineTasks {
     cost: Span,
     /// The last task was for a stop.
     pub(crate) is_hurried: bool,
+    /// Only safety jobs may begin now. Others have been waiting since then.
+    pub(crate) is_held: bool,
+    held_since: Option<Instant>,
     /// Until then only safety jobs are run here.
     wary_until: Option<Instant>,
 }
@@ -69,10 +72,19 @@ impl InlineTasks {
     /// Says whether jobs are left for the next.
     pub(crate) fn end_cycle(&mut self) -> bool {
         self.cost = Span::ZERO;
+        self.held_since.take_if(|_| self.jobs.is_empty());
         !self.jobs.is_empty()
     }
 
+    /// For how long the jobs that are left have been held, if they still are.
+    pub(crate) fn held_for(&mut self, now: Instant) -> Option<Span> {
+        self.is_held.then(|| now - *self.held_since.get_or_insert(now))
+    }
+
     fn has_time_for(&self, job: &Job) -> bool {
-        self.cost + job.cost() <= INLINE_COST_MAX * if job.lane() == Lane::Safety { 2 } else { 1 }
+        match job.lane() {
+            Lane::Safety => self.cost + job.cost() <= INLINE_COST_MAX * 2,
+            _ => self.cost + job.cost() <= INLINE_COST_MAX && !self.is_held,
+        }
     }
 }

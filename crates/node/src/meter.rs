@@ -121,7 +121,7 @@ impl Meter {
     }
 }
 
-fn is_asleep(thread: Pid) -> bool {
+pub(crate) fn is_asleep(thread: Pid) -> bool {
     let text = read_to_string(format!("/proc/self/task/{}/stat", thread.as_raw_pid())).unwrap_or_default();
     text.rsplit_once(") ").is_some_and(|(_, fields)| fields.starts_with(['S', 'D']))
 }

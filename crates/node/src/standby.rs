@@ -2,6 +2,9 @@
 //!
 //! The thread puts the node's state down while the job runs. A standby thread sleeps on a timer, and
 //! picks the state up if it has lain too long. That thread is the I/O thread from then on.
+//!
+//! On a crowded host it does not replace a thread that only waits for a core. It would wait as long itself, and the old
+//! thread, which no stop raises any more, would keep its actors or the log.
 
 use std::{
     os::fd::OwnedFd,
@@ -20,6 +23,7 @@ use crate::{
     Error,
     clock::timespec,
     host_now,
+    meter::is_asleep,
     sys::{Rank, last_halt, spawn_for_jobs},
 };
 
@@ -47,7 +51,7 @@ struct Shared<S> {
 
 enum Slot<S> {
     Empty,
-    Lent { state: S, since: Instant, by: Pid },
+    Lent { state: S, since: Instant, by: Pid, is_crowded: bool },
     Closed,
 }
 
@@ -90,9 +94,10 @@ impl<S: Send + 'static> Standby<S> {
 
 impl<S> Post<S> {
     /// Runs `job`, and gives the state back unless the standby has taken it.
-    pub(crate) fn lend<R>(self, state: S, job: impl FnOnce() -> R) -> (R, Option<S>) {
+    pub(crate) fn lend<R>(self, state: S, is_crowded: bool, job: impl FnOnce() -> R) -> (R, Option<S>) {
         thread_local!(static THREAD: Pid = gettid());
-        *self.0.slot.lock() = Slot::Lent { state, since: host_now(), by: THREAD.with(|thread| *thread) };
+        *self.0.slot.lock() =
+            Slot::Lent { state, since: host_now(), by: THREAD.with(|thread| *thread), is_crowded };
         let result = job();
         let slot = std::mem::replace(&mut *self.0.slot.lock(), Slot::Empty);
         (result, if let Slot::Lent { state, .. } = slot { Some(state) } else { None })
@@ -101,14 +106,22 @@ impl<S> Post<S> {
 
 impl<S> Shared<S> {
     fn watch(&self, safety_socket: Weak<OwnedFd>, overruns: impl Fn(Pid) -> bool) -> Option<(S, Pid)> {
-        let is_overdue = |since, thread| {
+        let mut stop_seen = None;
+        let mut is_overdue = |since, thread, is_crowded: bool| {
             let has_stop = |socket: Arc<OwnedFd>| {
                 poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timespec(Span::ZERO))) == Ok(1)
             };
-            let taken = host_now() - since;
-            taken >= PATIENCE_WITHOUT_STOP
+            let now = host_now();
+            if now - since < PATIENCE {
+                return last_halt() >= since;
+            }
+            let sees_stop = || safety_socket.upgrade().is_some_and(has_stop).then_some(now);
+            stop_seen = stop_seen.filter(|&at| at >= since).or_else(sees_stop);
+            // The stop has only just got the thread a core.
+            stop_seen.is_some_and(|at| !is_crowded || now - at >= PATIENCE)
+                || now - since >= PATIENCE_WITHOUT_STOP && (!is_crowded || is_asleep(thread))
                 || last_halt() >= since
-                || taken >= PATIENCE && (safety_socket.upgrade().is_some_and(has_stop) || overruns(thread))
+                || overruns(thread)
         };
         loop {
             // A signal only makes it look early.
@@ -116,7 +129,7 @@ impl<S> Shared<S> {
             let mut slot = self.slot.lock();
             match std::mem::replace(&mut *slot, Slot::Empty) {
                 Slot::Closed => return None,
-                Slot::Lent { state, since, by } if is_overdue(since, by) => {
+                Slot::Lent { state, since, by, is_crowded } if is_overdue(since, by, is_crowded) => {
                     self.set_timer(Span::ZERO);
                     return Some((state, by));
                 }
@@ -144,18 +157,28 @@ mod tests {
 
     use super::*;
 
+    /// Whether the standby took the state from this job, which is told so.
+    fn is_overtaken(is_crowded: bool, job: fn(&mpsc::Receiver<()>)) -> bool {
+        let take_over = |state: mpsc::Sender<()>, _| _ = state.send(());
+        let mut standby = Standby::start(Weak::new(), || (), |_| false, take_over).unwrap();
+        let (state, taken_over) = mpsc::channel();
+        standby.arm().lend(state, is_crowded, || job(&taken_over)).1.is_none()
+    }
+
     #[test]
     fn the_standby_takes_the_state_from_a_job_that_does_not_return() {
-        let mut standby = Standby::start(
-            Weak::new(),
-            || (),
-            |_| false,
-            |state: mpsc::Sender<()>, _| state.send(()).unwrap(),
-        )
-        .unwrap();
-        let (state, taken_over) = mpsc::channel();
-        let hang = || taken_over.recv_timeout(Duration::from_secs(30));
-        let (result, state) = standby.arm().lend(state, hang);
-        assert!(result.is_ok() && state.is_none());
+        for is_crowded in [false, true] {
+            assert!(is_overtaken(is_crowded, |it| it.recv_timeout(Duration::from_secs(30)).unwrap()));
+        }
+    }
+
+    #[test]
+    fn on_a_crowded_host_it_leaves_the_state_with_a_thread_that_only_lacks_a_core() {
+        assert!(!is_overtaken(true, |_| {
+            let until = host_now() + PATIENCE_WITHOUT_STOP * 10;
+            while host_now() < until {
+                std::thread::yield_now();
+            }
+        }));
     }
 }

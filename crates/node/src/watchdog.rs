@@ -24,6 +24,8 @@ const CORES_MIN: u32 = 4;
 const WARY_FOR: Span = Span::secs(10);
 /// How late a tick may be.
 const PATIENCE: Span = Span::millis(12);
+/// On a crowded host most ticks can be that late. With most threads raised, being raised would do nothing for a stop.
+const PATIENCE_IN_A_CROWD: Span = Span::millis(50);
 
 pub(crate) struct Watchdog {
     timer: Arc<OwnedFd>,
@@ -46,7 +48,7 @@ impl Watchdog {
     }
 
     /// For the I/O thread to call after each wait.
-    pub(crate) fn feed(&mut self, now: Instant, overslept: Span) {
+    pub(crate) fn feed(&mut self, now: Instant, overslept: Span, is_crowded: bool) {
         if overslept > PILED_UP {
             if self.wary_until.is_none_or(|until| now - (until - WARY_FOR) > CALM_BEFORE_MOVE) {
                 leave_core();
@@ -55,7 +57,8 @@ impl Watchdog {
         }
         if self.wary_until.is_some() && now - self.put_off_at > self.tick * 3 / 4 {
             (self.put_off_at, self.wary_until) = (now, self.wary_until.filter(|&until| now < until));
-            let period = timespec(self.wary_until.map_or(Span::ZERO, |_| self.tick + PATIENCE));
+            let patience = if is_crowded { PATIENCE_IN_A_CROWD } else { PATIENCE };
+            let period = timespec(self.wary_until.map_or(Span::ZERO, |_| self.tick + patience));
             let setting = Itimerspec { it_interval: period, it_value: period };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
                 .expect("a valid timer and period");
@@ -87,11 +90,14 @@ mod tests {
         let timer = watchdog.timer();
         let expires =
             |within| poll(&mut [PollFd::new(&timer, PollFlags::IN)], Some(&timespec(within))) == Ok(1);
-        watchdog.feed(Instant(0), PILED_UP);
+        watchdog.feed(Instant(0), PILED_UP, false);
         assert!(!expires(PATIENCE * 4));
-        watchdog.feed(Instant(0), PILED_UP * 2);
+        watchdog.feed(Instant(0), PILED_UP * 2, false);
         assert!(expires(Span::secs(30)) && sched_getaffinity(None).unwrap() == cores);
-        watchdog.feed(Instant(0) + WARY_FOR, Span::ZERO);
+        watchdog.feed(Instant(0) + PATIENCE, Span::ZERO, true);
+        let period = rustix::time::timerfd_gettime(&timer).unwrap().it_interval;
+        assert_eq!(period, timespec(Span::millis(1) + PATIENCE_IN_A_CROWD));
+        watchdog.feed(Instant(0) + WARY_FOR, Span::ZERO, false);
         assert!(!expires(PATIENCE * 4));
     }
 }

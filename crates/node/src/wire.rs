@@ -232,6 +232,9 @@ impl Wire {
                 });
                 if let Some(arrived) = through {
                     open(now, host - arrived, from, datagram);
+                } else if lane == Lane::Safety && datagram.len() > EMPTY_BYTES_MAX {
+                    // The watcher will not see it come out of the shaper.
+                    self.boost.extend();
                 }
             } else if let Some(shaper) = &mut self.shaper
                 && let due = shaper.next_due(Direction::Incoming, lane)
@@ -333,8 +336,8 @@ impl Wire {
     }
 
     /// For a thread that ticks, after each [`wait`](Self::wait).
-    pub(crate) fn feed_watchdog(&mut self, overslept: Option<Span>) {
-        self.watchdog.feed(self.woke, overslept.unwrap_or_default());
+    pub(crate) fn feed_watchdog(&mut self, overslept: Option<Span>, is_crowded: bool) {
+        self.watchdog.feed(self.woke, overslept.unwrap_or_default(), is_crowded);
     }
 }
 

@@ -246,11 +246,6 @@ impl Shedder {
         self.level > GRACE || self.embargo != Embargo::NONE
     }
 
-    /// Whether even control's heaviest kind is refused more often than not.
-    pub(crate) fn refuses_most(&self) -> bool {
-        self.level > start_of(Priority::Control) + RANGE / 2
-    }
-
     /// For want of which it refuses.
     pub(crate) fn short_of(&self) -> Resource {
         self.short_of
