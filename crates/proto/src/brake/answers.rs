@@ -30,6 +30,9 @@ pub(super) fn back_off(net: &Net, tries: u32) -> Span {
     net.gateway_queue() * (4 << tries.min(DOUBLINGS_MAX))
 }
 
+/// On a crowded host an answer is late because a replica has yet to read it, and a repeat would make it later.
+pub(super) const WAIT_IN_A_CROWD: Span = Span::millis(40);
+
 /// What has just been sent to a gateway.
 #[derive(Clone, Copy, Debug)]
 pub(super) enum Sent {
@@ -70,10 +73,17 @@ impl Answers {
     }
 
     /// The same for anything, once it has been sent this many times before.
-    pub(super) fn repeat_after(&self, endpoint: EndpointId, tries: u32, sent: Sent) -> Span {
+    pub(super) fn repeat_after(
+        &self,
+        is_crowded: bool,
+        endpoint: EndpointId,
+        tries: u32,
+        sent: Sent,
+    ) -> Span {
         match sent {
             Sent::Late => SLOWLY,
             _ if tries >= QUICK_REPEATS_MAX => SLOWLY,
+            Sent::Tripped if is_crowded && !self.lossy.contains(&endpoint) => WAIT_IN_A_CROWD,
             Sent::Tripped if tries == 0 && !self.lossy.contains(&endpoint) => WAIT_MAX,
             Sent::Tripped | Sent::Untripped => self.patience(endpoint),
         }
