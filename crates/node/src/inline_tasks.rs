@@ -33,16 +33,10 @@ pub(crate) struct InlineTasks {
 
 impl InlineTasks {
     /// Gives back a job that needs a thread of its own. With no standby, that is all but those of stops.
-    pub(crate) fn offer(
-        &mut self,
-        now: Instant,
-        job: Job,
-        has_standby: bool,
-        is_crowded: bool,
-    ) -> Option<Job> {
+    pub(crate) fn offer(&mut self, now: Instant, job: Job, has_standby: bool) -> Option<Job> {
         let is_wary =
             (!has_standby || self.wary_until.is_some_and(|until| now < until)) && job.lane() != Lane::Safety;
-        if job.is_background() || job.cost() > Job::brief(is_crowded) || is_wary {
+        if job.is_background() || job.cost() > INLINE_COST_MAX || is_wary {
             return Some(job);
         }
         self.jobs.push(job);
@@ -70,7 +64,7 @@ impl InlineTasks {
         let most_urgent = (0..self.jobs.len()).min_by_key(|&at| self.jobs[at].lane());
         let job = self.jobs.remove(most_urgent.filter(|&at| self.has_time_for(&self.jobs[at]))?);
         // Even a job that costs nothing is charged, so that every cycle ends.
-        self.cost += job.cost().clamp(INLINE_COST_MAX / 16, INLINE_COST_MAX);
+        self.cost += job.cost().max(INLINE_COST_MAX / 16);
         self.is_hurried = job.lane() == Lane::Safety;
         Some(InlineTask::Job(job))
     }
@@ -88,10 +82,9 @@ impl InlineTasks {
     }
 
     fn has_time_for(&self, job: &Job) -> bool {
-        let cost = self.cost + job.cost().min(INLINE_COST_MAX);
         match job.lane() {
-            Lane::Safety => cost <= INLINE_COST_MAX * 2,
-            _ => cost <= INLINE_COST_MAX && !self.is_held,
+            Lane::Safety => self.cost + job.cost() <= INLINE_COST_MAX * 2,
+            _ => self.cost + job.cost() <= INLINE_COST_MAX && !self.is_held,
         }
     }
 }

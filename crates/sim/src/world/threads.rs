@@ -158,8 +158,7 @@ impl World {
     }
 
     pub(super) fn place_job(&mut self, index: usize, job: Job) {
-        let is_crowded = matches!(&self.process(index).core, Core::Node(node) if node.is_crowded());
-        if job.is_background() || job.cost() > Job::brief(is_crowded) {
+        if job.is_background() || job.cost() > Job::BRIEF {
             let (host, count) = (self.host_of(index), self.machines[index].run.count);
             let ran = self.process(index).io.worker_ran;
             self.request(host, Thread::Worker(index, count, Box::new(job), self.now), ran);
