@@ -2,7 +2,7 @@
 """Runs the scripts that bugs.toml lists. Start it as root, from the root of a checkout with a release build.
 
   run                 every one
-  run chores drill-6  those of one folder, and one bug
+  run drills drill-6  those of one folder, and one bug
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
   run --listed        none: only compares the README's known issues with bugs.toml

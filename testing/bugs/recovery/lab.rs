@@ -41,9 +41,9 @@ macro_rules! on {
     };
 }
 unsafe extern "C" {
-    fn syscall(number: i64, ...) -> i64;
+    fn raise(signal: i32) -> i32;
 }
-const EXIT_GROUP: i64 = if cfg!(target_arch = "x86_64") { 231 } else { 94 };
+const SIGKILL: i32 = 9;
 on!(Add, |me, it, _| me.ids.push(it.id));
 on!(Grow, |_, it, _| {
     let mut kept = std::collections::LinkedList::new();
@@ -52,7 +52,7 @@ on!(Grow, |_, it, _| {
 });
 on!(Quit, |_, it, _| if it.raw {
     unsafe {
-        syscall(EXIT_GROUP, 7);
+        raise(SIGKILL);
     }
 } else {
     std::process::exit(7)
