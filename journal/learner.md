@@ -30,6 +30,26 @@ A node measures its own mean lateness and sync time, and its fellows compare tha
 
 `go-on-without` gave away a seat only if that node alone was awaited, unless both were marked `retired`. One order now names both, and replaces that special case. With one spare, the second is out. The survivor marks its disk as a copy, since a single empty newcomer would not have stopped the machines.
 
+## Results
+
+In the simulator, a shard of 24 MB was whole again 1.86 s after a death, and 2.04 s after the next. Of that, 1.1 to 1.2 s pass before the member is out. Seating a pair's learner at its first goal then brought both under 2 s. Surviving a second death after 1 s would need copies to begin at about 250 ms of silence, which any shortage gives, so that was not built. The change of seats takes 4.9 to 5.4 ms.
+
+On real processes: zones of six and three nodes, a 20 ms stop to all machines every 25 ms, and data in memory. It was a test build on 25 shared cores at a load of 95 to 170, so some stops were braked late even in the calm. With large shards, 4 to 42% of ordinary messages failed in a phase, before the first death too. No count was wrong.
+
+| Failure | Runs | Stops that were not confirmed |
+|---|---|---|
+| A second death 3 s after the first, 24 MB | 2 | none in the 6 s after it. In one run, 12 of 18,900 once both nodes were back |
+| The same after 2 s, which became 2.6 s | 1 | none |
+| One of three domains | 1 | none of 2,889 |
+| A node frozen for 200 ms in 220, and 40 s later a fellow's death | 1 | none |
+| A member killed just as the first of a drain's three seats has changed, 24 MB | 9 | **one shard halted in one run**, none in eight |
+
+That halt was not traced. The three copies end at about the same time, so the kill probably fell into another shard's change, which a busy machine stretches.
+
+The model has `--learners`, and does not count a learner's disk as a copy. It found no violation in all 15,145 states of `--spares 1 --swaps 1 --learners 1 --instant-syncs`, in 30,000 walks, or in 10,000 with restores. The quick suite catches the five mutants of the learner, that of its recovery only by a panic. They were switched on in one build, and not by `mutants.py`. The model does not have the order that gives up two members. The swarm's seeds 7310000 to 7310299 passed; how many had a learner was not counted.
+
+Not measured: what copies cost a cluster that is short of processors or links.
+
 ## Wrong guesses
 
 - **"A learner is just a former member."** Safe, but two scripted tests stopped. A learner from before a restore objected in the roll call, so the operator had to give up a node that never had a seat. Such a claim now counts as an empty disk. My first version ignored it even from a node that is a member in the hearer's seats, and two random tests then waited for ever.

@@ -10,7 +10,7 @@ Fix, for the refusal: that of [chores-2](chores-2.md). `status` names the node, 
 
 Fix, for the copy: a [learner](../learner.md) makes it while the old member still counts.
 
-Open: both members that stay are still needed from the entry until the newcomer has recovered. That takes 5 ms in the simulator, whatever the shard's size. Closing it needs joint consensus. Going on without an order is not safe, since the survivor cannot tell a dead member from one that is cut off with a newcomer that has caught up.
+Open: both members that stay are still needed from the entry until the newcomer has recovered. That takes 5 ms in the simulator, whatever the shard's size. On an overloaded machine, one of nine kills that were aimed at a drain's changes still halted a shard. Closing it needs joint consensus. Going on without an order is not safe, since the survivor cannot tell a dead member from one that is cut off with a newcomer that has caught up.
 
 Tests: `moves::a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_without_it_on_an_order` in `crates/sim/tests/contract` kills either member at 32 moments of a move. It requires that some of them halt the shard. `healing::no_death_during_a_copy_loses_a_stop` covers the copy.
 
