@@ -69,11 +69,10 @@ impl Amendment {
         }
     }
 
-    /// Nodes that it adds or moves have yet to be started, so they are not waited for.
+    /// Nodes that it adds or moves have yet to be started, so they are not waited for. Those that it retires are told.
     fn begin_telling(&mut self, now: Instant) {
         let pairs = self.version.head().entries().zip(&self.parent.head().nodes);
-        let running =
-            pairs.filter(|((_, new), old)| !new.is_retired && !old.is_retired && new.place() == old.place());
+        let running = pairs.filter(|((_, new), old)| !old.is_retired && new.place() == old.place());
         let lacking = running.map(|((node, _), _)| node).collect();
         self.stage = Stage::Telling { lacking, at: now };
     }

@@ -20,11 +20,13 @@ pub struct Change {
     pub retires: Option<NodeId>,
     /// The node that it gives another address.
     pub moves: Option<NodeId>,
+    /// It comes with actors on other nodes, which not even a restart can do.
+    pub displaces: bool,
 }
 
 impl Change {
     fn live(words: String) -> Self {
-        Self { words, is_live: true, retires: None, moves: None }
+        Self { words, is_live: true, retires: None, moves: None, displaces: false }
     }
 
     fn at_restart(words: String) -> Self {
@@ -71,15 +73,17 @@ impl Version {
         let (mut changes, mut rest) = (old.changes_to(new), Vec::new());
         rest.extend((old.name != new.name).then(|| format!("rename the cluster to {}", new.name)));
         rest.extend((old.mtu != new.mtu).then(|| format!("change mtu from {} to {}", old.mtu, new.mtu)));
-        if old.parts[0] != new.parts[0] {
-            let found = self.cluster().zip(next.cluster()).map(|(old, new)| of_actors(&old, &new));
+        let clusters = (old.parts[0] != new.parts[0]).then(|| self.cluster().zip(next.cluster()));
+        let displaces = clusters.iter().flatten().any(|(old, new)| displaces(old, new));
+        if let Some(clusters) = clusters {
+            let found = clusters.map(|(old, new)| of_actors(&old, &new));
             let unnamed = || vec!["number the actors or endpoints anew".into()];
             rest.extend(found.filter(|found| !found.is_empty()).unwrap_or_else(unnamed));
         }
         if old.rules != new.rules {
             changes.extend(of_rules(self, next).into_iter().map(Change::live));
         }
-        changes.extend(rest.into_iter().map(Change::at_restart));
+        changes.extend(rest.into_iter().map(|words| Change { displaces, ..Change::at_restart(words) }));
         changes
     }
 }
@@ -146,6 +150,13 @@ fn settings(settings: &Settings) -> [(&'static str, String); 8] {
         ("shard_memory_mib", (shard_memory >> 20).to_string()),
         ("replace_after", time(replace_after)),
     ]
+}
+
+fn displaces(old: &Cluster, new: &Cluster) -> bool {
+    let mut pairs = old.shards.iter().zip(&new.shards);
+    pairs.any(|(old, new)| {
+        old.members != new.members || old.actors.iter().zip(&new.actors).any(|(a, b)| a != b)
+    })
 }
 
 fn of_actors(old: &Cluster, new: &Cluster) -> Vec<String> {

@@ -14,6 +14,7 @@ use crate::{
     download::{self, Download},
     handout::Handout,
     proposal::{Proposal, Verdict, blocking},
+    stored::Files,
     words::{Ballot, Request, Vote},
 };
 
@@ -161,12 +162,12 @@ impl Registrar {
 
     fn match_files(&mut self) {
         if let Some(files) = self.files.as_ref().filter(|it| self.stored.overruling(it.head()).is_some()) {
-            self.settle_files(files.head().content());
+            self.settle_files(Files::of(files.head()));
         }
     }
 
-    fn settle_files(&mut self, content: Digest) {
-        self.changes += u64::from(self.stored.files.replace(content) != Some(content));
+    fn settle_files(&mut self, files: Files) {
+        self.changes += u64::from(self.stored.files.replace(files) != Some(files));
     }
 
     fn agreed(&self) -> Option<VersionId> {
@@ -187,7 +188,7 @@ impl Registrar {
         });
         let overrules = !is_beside && edited.can_become(new);
         if self.edit.take_if(|_| own == content || overrules).is_some() {
-            self.settle_files(own);
+            self.settle_files(Files::of(self.running.head()));
         }
         (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
         self.changes += 1;
@@ -468,6 +469,11 @@ impl Registrar {
             let objection = vet(&version).map(|why| why.chars().take(OBJECTION_CHARS_MAX).collect());
             self.mail.push((asker, Word::Vetted { version: version.id().digest, objection }));
         }
+    }
+
+    /// `None` while the node runs an edit of its own files.
+    pub fn settled(&self) -> Option<&Stored> {
+        self.edit.is_none().then_some(&self.stored)
     }
 
     /// What is to replace the last on the disk. There is no more until [`handle_saved`](Self::handle_saved).

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
 use tidegate_proto::Blob;
 
@@ -11,22 +12,57 @@ use crate::{Extent, Head, Version, version::encode, words::Ballot};
 pub struct Stored {
     /// The newest version that it knows to be agreed.
     pub agreed: Option<Version>,
-    /// The [content](Head::content) that the node's own files had when a version last matched or overruled them.
-    pub(crate) files: Option<Digest>,
+    /// The node's own files, as they were when a version last matched or overruled them.
+    pub(crate) files: Option<Files>,
     pub(crate) promised: Ballot,
     pub(crate) accepted: Option<(Ballot, Version)>,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Files {
+    content: Digest,
+    intent: Digest,
+}
+
+impl Files {
+    pub(crate) fn of(head: &Head) -> Self {
+        Self { content: head.content(), intent: head.intent() }
+    }
+}
+
 type Parts = Arc<[Blob]>;
-type Fields = (Option<Parts>, Option<Digest>, Ballot, Option<(Ballot, Parts)>);
+type Fields = (Option<Parts>, Option<Files>, Ballot, Option<(Ballot, Parts)>);
 
 impl Stored {
     /// The agreed version, unless the node's files have been edited since. Files that are merely old change nothing.
     pub fn overruling(&self, files: &Head) -> Option<&Version> {
         let content = files.content();
+        self.agreed.as_ref().filter(|agreed| {
+            self.files.is_some_and(|it| it.content == content) || agreed.head().content() == content
+        })
+    }
+
+    /// Whether the node would know less than the agreed version says, if it had only its own files.
+    pub fn exceeds_files(&self) -> bool {
         self.agreed
             .as_ref()
-            .filter(|agreed| self.files == Some(content) || agreed.head().content() == content)
+            .is_some_and(|agreed| self.files.is_none_or(|it| it.intent != agreed.head().intent()))
+    }
+
+    /// Without its vote, for a copy that outlives the data directory.
+    #[must_use]
+    pub fn copy(&self) -> Self {
+        Self { agreed: self.agreed.clone(), files: self.files, ..Self::default() }
+    }
+
+    /// This, unless the copy is newer.
+    #[must_use]
+    pub fn or_newer(self, copy: Self) -> Self {
+        if copy.agreed.as_ref().map(Version::id) > self.agreed.as_ref().map(Version::id) {
+            copy
+        } else {
+            self
+        }
     }
 
     pub fn encode(&self) -> Blob {

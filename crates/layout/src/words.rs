@@ -50,7 +50,7 @@ pub enum Word {
     },
     /// That piece will come in its turn.
     Queued,
-    /// Could the node's program run under the rules of this version? The sender can supply it.
+    /// Could the node keep this version, and run under its rules? The sender can supply it.
     Vet(Digest),
     Vetted {
         version: Digest,

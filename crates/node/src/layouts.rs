@@ -2,7 +2,6 @@
 
 use std::{
     collections::BTreeSet,
-    path::{Path, PathBuf},
     sync::{Arc, mpsc},
     thread::JoinHandle,
 };
@@ -12,11 +11,12 @@ use tidegate_link::{Digest, NodeKeys};
 use tidegate_proto::{
     Cluster, Edition, Instant, Lane, LayoutNews, Node, Span, observe::Trouble, rules::Rules,
 };
-use tidegate_store::{DiskError, read_layout_file, write_layout_file};
+use tidegate_store::{DiskError, LayoutFile};
 
 use crate::{
-    Error, NodeSetup, host_now,
+    Error, LayoutCopy, NodeSetup, host_now,
     inbox::{Inbox, Notice},
+    read_stored_layout,
     sys::{Rank, spawn},
 };
 
@@ -26,6 +26,11 @@ const SAVE_AGAIN: Span = Span::millis(500);
 const LAYOUT_UNSAVED: Trouble = Trouble::condition(
     "layout_unsaved",
     "mend its disk; until then it votes on no change, and a restart makes it fetch the layout again",
+);
+const LAYOUT_UNCOPIED: Trouble = Trouble::condition(
+    "layout_uncopied",
+    "with an old or empty disk it would forget the newest layout; let it write there, or give it the newest cluster, \
+     rules and key files and a SIGHUP",
 );
 
 /// What a node's cluster, network and rules were made from.
@@ -55,7 +60,8 @@ pub(crate) enum Input {
     Running(mpsc::Sender<Version>),
     /// As the key file has them.
     Keys(NodeKeys),
-    Saved(Result<(), DiskError>),
+    /// How the write to the data directory went, if there was one, and that of the copy.
+    Saved(Option<Result<(), DiskError>>, Result<(), DiskError>),
     End,
 }
 
@@ -70,25 +76,15 @@ pub(crate) struct Renewal {
     pub(crate) number: u64,
 }
 
-/// A damaged file counts as none, as on an empty disk. Its node may be running.
-pub fn read_stored_layout(data_dir: &Path) -> Result<Stored, Error> {
-    let bytes = read_layout_file(data_dir).map_err(|why| Error::Open(Arc::new(why.into())))?;
-    let stored = bytes.map_or(Some(Stored::default()), |bytes| Stored::decode(&bytes));
-    if stored.is_none() {
-        tracing::warn!(
-            "{}: its layout is damaged, and will be fetched from the other nodes",
-            data_dir.display()
-        );
-    }
-    Ok(stored.unwrap_or_default())
-}
-
 pub(crate) struct LayoutKeeping {
     registrar: Registrar,
-    data_dir: PathBuf,
+    file: LayoutFile,
+    copy: LayoutCopy,
     /// The one in force, and the one before, which the I/O thread must not be left to free.
     clusters: [Arc<Cluster>; 2],
     keys: NodeKeys,
+    /// They may have changed whether a copy is needed.
+    has_new_keys: bool,
     /// By any version that this run has had.
     revoked: BTreeSet<String>,
     number: u32,
@@ -97,8 +93,9 @@ pub(crate) struct LayoutKeeping {
     rules: Vec<Digest>,
     renewals: u64,
     saver: Option<JoinHandle<()>>,
-    /// When to try again.
-    unsaved: Option<(Stored, Instant)>,
+    unsaved: Option<Stored>,
+    /// `None` while the saver is at work.
+    save_at: Option<Instant>,
 }
 
 /// The thread, which ends when this is dropped.
@@ -151,7 +148,7 @@ impl LayoutKeeping {
             LayoutSource::Agreed(_) => Origin::Agreed(version),
             LayoutSource::Files(_) => Origin::Files(version),
         };
-        let stored = read_stored_layout(&setup.data_dir)?;
+        let stored = read_stored_layout(&setup.data_dir, Some(&setup.layout_copy.file))?;
         let registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, origin);
         let head = registrar.running().head();
         head.readdress(&setup.cluster.nodes, &mut setup.network);
@@ -161,15 +158,18 @@ impl LayoutKeeping {
         Ok(Self {
             number: registrar.edition().number,
             registrar,
-            data_dir: setup.data_dir.clone(),
+            file: LayoutFile::inside(&setup.data_dir),
+            copy: setup.layout_copy.clone(),
             clusters: [setup.cluster.clone(), setup.cluster.clone()],
             keys,
+            has_new_keys: false,
             revoked,
             compiler: setup.compiler.clone(),
             rules,
             renewals: 0,
             saver: None,
             unsaved: None,
+            save_at: Some(host_now()),
         })
     }
 
@@ -196,15 +196,21 @@ impl LayoutKeeping {
             if self.registrar.take_change() {
                 self.install(inbox);
             }
-            let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
-            self.registrar.vet(|version| compiler.and_then(|it| it.vet(version)).err());
+            self.registrar.vet(|version| {
+                let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
+                let has_same_rules = version.head().rules == self.rules;
+                self.copy
+                    .probe()
+                    .and_then(|()| if has_same_rules { Ok(()) } else { compiler?.vet(version) })
+                    .err()
+            });
             self.save(own);
             let words =
                 Vec::from_iter(self.registrar.take_mail().iter().map(|(to, word)| (*to, word.encode())));
             if !words.is_empty() {
                 inbox.post(Lane::Prompt, Notice::LayoutWords(words));
             }
-            let wake = self.unsaved.iter().map(|(_, at)| *at).fold(self.registrar.next_wake(), Instant::min);
+            let wake = self.save_at.into_iter().fold(self.registrar.next_wake(), Instant::min);
             let first = inputs.recv_timeout((wake - host_now()).max(Span::ZERO).to_duration()).ok();
             for input in first.into_iter().chain(inputs.try_iter().take(INPUTS_MAX)) {
                 if !self.take(inbox, input) {
@@ -226,16 +232,22 @@ impl LayoutKeeping {
             Input::Reload(files, asker) => _ = asker.send(self.registrar.reload(host_now(), files)),
             Input::Running(asker) => _ = asker.send(self.registrar.running().clone()),
             Input::Keys(keys) => {
-                self.keys = keys;
+                (self.keys, self.has_new_keys) = (keys, true);
                 self.post_keys(inbox);
             }
-            Input::Saved(Ok(())) => {
-                self.unsaved = None;
-                self.registrar.handle_saved();
-            }
-            Input::Saved(Err(why)) => {
-                inbox.post(Lane::Lazy, Notice::Trouble(LAYOUT_UNSAVED, why.to_string()));
-                self.unsaved.iter_mut().for_each(|(_, at)| *at = host_now() + SAVE_AGAIN);
+            Input::Saved(saved, copied) => {
+                if matches!(saved, Some(Ok(()))) {
+                    self.unsaved = None;
+                    self.registrar.handle_saved();
+                }
+                self.save_at = Some(Instant::NEVER);
+                for (trouble, result) in
+                    [(LAYOUT_UNSAVED, saved.unwrap_or(Ok(()))), (LAYOUT_UNCOPIED, copied)]
+                {
+                    let Err(why) = result else { continue };
+                    inbox.post(Lane::Lazy, Notice::Trouble(trouble, why.to_string()));
+                    self.save_at = Some(host_now() + SAVE_AGAIN);
+                }
             }
             Input::End => return false,
         }
@@ -284,13 +296,19 @@ impl LayoutKeeping {
 
     /// On yet another thread, since no revocation may wait for the disk.
     fn save(&mut self, own: &mpsc::SyncSender<Input>) {
-        let now = host_now();
-        self.unsaved = self.unsaved.take().or_else(|| Some((self.registrar.take_unsaved()?, now)));
-        if let Some((stored, at)) = self.unsaved.as_mut().filter(|(_, at)| *at <= now) {
-            let (stored, directory, own) = (stored.clone(), self.data_dir.clone(), own.clone());
-            let save = move || _ = own.send(Input::Saved(write_layout_file(&directory, &stored.encode())));
-            self.saver = spawn("tidegate-layout", Rank::Background, save).ok();
-            *at = if self.saver.is_some() { Instant::NEVER } else { now + SAVE_AGAIN };
+        let (now, Some(at)) = (host_now(), self.save_at) else { return };
+        let news = self.registrar.take_unsaved();
+        if !std::mem::take(&mut self.has_new_keys) && news.is_none() && now < at {
+            return;
         }
+        self.unsaved = news.or(self.unsaved.take());
+        let (unsaved, settled) = (self.unsaved.clone(), self.registrar.settled().cloned());
+        let (file, copy, keys, own) = (self.file.clone(), self.copy.clone(), self.keys.clone(), own.clone());
+        let save = move || {
+            let copied = settled.map_or(Ok(()), |stored| copy.keep(&stored, &keys));
+            _ = own.send(Input::Saved(unsaved.map(|stored| file.write(&stored.encode())), copied));
+        };
+        self.saver = spawn("tidegate-layout", Rank::Background, save).ok();
+        self.save_at = self.saver.is_none().then_some(now + SAVE_AGAIN);
     }
 }

@@ -35,6 +35,7 @@ pub struct NodeSetup {
     pub cluster: Arc<Cluster>,
     pub network: Network,
     pub layout: LayoutSource,
+    pub layout_copy: crate::LayoutCopy,
     /// The local address to listen on, if not the one that the others know the node by.
     pub listen: Option<IpAddr>,
     pub keys: NodeKeys,

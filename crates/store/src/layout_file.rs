@@ -1,20 +1,48 @@
-//! The file in which a node keeps the cluster's layout, and its vote on the next.
+//! The files in which a node keeps the cluster's layout.
 
-use std::{path::Path, sync::Arc};
+use std::{path::PathBuf, sync::Arc};
 
 use crate::{
     DiskError,
     disk::{Directory, RealDisk},
+    store::create_directory,
 };
 
-const NAME: &str = "layout.version";
-
-/// It needs no lock, since the file is only ever replaced whole.
-pub fn read_layout_file(directory: &Path) -> Result<Option<Vec<u8>>, DiskError> {
-    Directory::new(Arc::new(RealDisk), directory.into()).read(NAME)
+/// It is only ever replaced whole, so it can be read while its node runs.
+#[derive(Clone, Debug)]
+pub struct LayoutFile {
+    pub directory: PathBuf,
+    pub name: String,
 }
 
-/// For the process whose store has the directory open.
-pub fn write_layout_file(directory: &Path, bytes: &[u8]) -> Result<(), DiskError> {
-    Directory::new(Arc::new(RealDisk), directory.into()).replace(NAME, bytes, &[])
+impl LayoutFile {
+    /// The one in a data directory, which has the node's vote too.
+    pub fn inside(directory: impl Into<PathBuf>) -> Self {
+        Self { directory: directory.into(), name: "layout.version".into() }
+    }
+
+    pub fn read(&self) -> Result<Option<Vec<u8>>, DiskError> {
+        if self.directory.is_dir() { self.open().read(&self.name) } else { Ok(None) }
+    }
+
+    pub fn write(&self, bytes: &[u8]) -> Result<(), DiskError> {
+        self.open().replace(&self.name, bytes, &[])
+    }
+
+    /// Also makes its directory, and writes nothing if the file has these bytes.
+    pub fn provide(&self, bytes: &[u8]) -> Result<(), DiskError> {
+        if self.read()?.as_deref() == Some(bytes) {
+            return Ok(());
+        }
+        create_directory(&self.directory)?;
+        self.write(bytes)
+    }
+
+    pub fn remove(&self) -> Result<(), DiskError> {
+        self.read()?.map_or(Ok(()), |_| self.open().remove(&self.name))
+    }
+
+    fn open(&self) -> Directory {
+        Directory::new(Arc::new(RealDisk), self.directory.clone())
+    }
 }

@@ -58,7 +58,7 @@ pub use disk::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
 pub use error::{DiskError, OpenError};
 pub use files::Unread;
 pub use identity::{FORMAT_VERSION, Identity};
-pub use layout_file::{read_layout_file, write_layout_file};
+pub use layout_file::LayoutFile;
 pub use opening::Opening;
 pub use records::Record;
 pub use store::{BACKLOG_BYTES_MAX, Event, Store};

@@ -1,13 +1,14 @@
 //! An app, a layout and rules that have been checked against each other.
 
 use std::{
+    collections::BTreeSet,
     net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use tidegate_node::{
-    LayoutSource, NodeHandle, NodeSetup, RulesCompiler, Starting,
+    LayoutCopy, LayoutFile, LayoutSource, NodeHandle, NodeSetup, RulesCompiler, Starting,
     layout::{Texts, Version},
     link::{Digest, KeyError, NodeKeys, Refusal},
     read_stored_layout,
@@ -67,7 +68,7 @@ pub enum Error {
     /// The node is marked as gone for good.
     #[error("this node is marked `retired` in the layout, so no other would hear it")]
     #[diagnostic(help(
-        "to take it back into service, `apply` a file without the mark, and start it with an empty data directory"
+        "to take it back into service, `apply` a file without the mark, and start it with that file or from seeds"
     ))]
     Retired,
     /// The node's own host name gives it no address at which others could reach it.
@@ -109,6 +110,8 @@ pub struct Deployment {
     plain_words: Vec<PlainWords>,
     app: App,
     source: LayoutSource,
+    /// The nodes that the files, or else the seeds, call retired.
+    told_retired: BTreeSet<NodeId>,
 }
 
 impl Deployment {
@@ -156,6 +159,7 @@ impl Deployment {
             .map_err(|why| source.error(Some(source.span_of_line(why.line)), why.problem, why.fix))?;
         let file = digest(source.text, &compiled.rules);
         Ok(Self {
+            told_retired: layout.cluster().retired.clone(),
             layout,
             program,
             rules: Arc::new(compiled.rules.of_file(file)),
@@ -189,6 +193,7 @@ impl Deployment {
     /// A start that is refused changes no file.
     ///
     /// If the nodes have agreed on a later layout since this node first had this one, it runs the later one.
+    /// It keeps a copy of that in a directory `layouts` beside `data_dir`, which must never be restored from a backup.
     pub fn start_node(
         &self,
         id: NodeId,
@@ -196,23 +201,27 @@ impl Deployment {
         data_dir: impl Into<PathBuf>,
     ) -> Result<NodeHandle, Error> {
         let data_dir = data_dir.into();
-        let own = self.brought_up_to(&data_dir)?;
+        let own = self.brought_up_to(&data_dir, Some(&self.copy_beside(&data_dir, id).file))?;
         own.start(own.node_setup(id, keys, data_dir))
     }
 
+    fn copy_beside(&self, data_dir: &Path, id: NodeId) -> LayoutCopy {
+        LayoutCopy::beside(
+            data_dir,
+            self.layout.cluster().nodes.get(id.0 as usize).map_or("", |spec| &spec.name),
+        )
+    }
+
     /// What a node with this data is to run: the agreed version there, unless these files have been edited since.
-    pub(crate) fn brought_up_to(&self, data_dir: &Path) -> Result<Self, Error> {
+    pub(crate) fn brought_up_to(&self, data_dir: &Path, copy: Option<&LayoutFile>) -> Result<Self, Error> {
         let LayoutSource::Files(texts) = &self.source else { return Ok(self.clone()) };
-        let (stored, files) = (read_stored_layout(data_dir)?, self.layout.draft(texts));
+        let (stored, files) = (read_stored_layout(data_dir, copy)?, self.layout.draft(texts));
         match (stored.overruling(files.head()), &stored.agreed) {
             (Some(agreed), _) if agreed.head().content() != files.head().content() => {
                 let cluster = agreed.cluster().ok_or_else(Error::unreadable_layout)?;
-                return Self::of_version(
-                    self.layout.following(agreed.head(), cluster),
-                    &self.app,
-                    agreed,
-                    true,
-                );
+                let own =
+                    Self::of_version(self.layout.following(agreed.head(), cluster), &self.app, agreed, true)?;
+                return Ok(Self { told_retired: self.told_retired.clone(), ..own });
             }
             (None, Some(agreed)) => record::check_nodes(data_dir, agreed.head(), self.layout.cluster())?,
             _ => {}
@@ -221,7 +230,8 @@ impl Deployment {
     }
 
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
-        if setup.cluster.retired.contains(&setup.id) {
+        // One that is retired only by its stored layout must run, to hear if it has been taken back.
+        if setup.cluster.retired.contains(&setup.id) && self.told_retired.contains(&setup.id) {
             return Err(Error::Retired);
         }
         if let Some(name) = setup.network.host_names.get(&setup.id).filter(|_| setup.listen.is_none()) {
@@ -252,7 +262,7 @@ impl Deployment {
         let read = |name, _| {
             tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
         };
-        let own = self.brought_up_to(data_dir)?;
+        let own = self.brought_up_to(data_dir, None)?;
         // Which node it is changes only what would be written.
         Records::check(read, data_dir, NodeId(0), own.layout.cluster(), own.app.catalogue(), &own.rules)
             .map(drop)
@@ -281,6 +291,7 @@ impl Deployment {
                 data_dir: data_dir.clone(),
             })),
             layout: self.source.clone(),
+            layout_copy: self.copy_beside(&data_dir, id),
             keys,
             rules: self.rules.clone(),
             program: self.program.clone(),

@@ -156,6 +156,10 @@ impl Site {
     pub(crate) fn setup(&self, at: usize) -> NodeSetup {
         NodeSetup {
             compiler: None,
+            layout_copy: tidegate_node::LayoutCopy::beside(
+                &self.dir.path().join(at.to_string()),
+                &format!("node-{at}"),
+            ),
             layout: tidegate_node::LayoutSource::Files(Default::default()),
             id: NodeId(at as u32),
             cluster_name: "test".into(),

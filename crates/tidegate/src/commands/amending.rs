@@ -92,7 +92,7 @@ impl<'a> Amender<'a> {
         }
     }
 
-    /// Fails unless the programs of all these nodes can run under its rules.
+    /// Fails unless all these nodes can keep it, and run under its rules.
     pub(super) fn vet(&self, version: &Version, nodes: BTreeSet<NodeId>) -> miette::Result<()> {
         let mut vetting = Vetting::new(host_now(), version.clone(), nodes);
         self.client.run_errand(&mut vetting, |it| {
@@ -100,13 +100,13 @@ impl<'a> Amender<'a> {
         });
         if let Some((node, why)) = vetting.objection() {
             bail!(
-                "nothing was changed, since {} refuses the rules: {}",
+                "nothing was changed, since {} refuses it: {}",
                 names(version.head(), &[*node]),
                 printable(why)
             );
         }
         let unheard = names(version.head(), &vetting.unheard());
-        ensure!(unheard.is_empty(), "nothing was changed, since the rules were not checked by {unheard}");
+        ensure!(unheard.is_empty(), "nothing was changed, since it was not checked by {unheard}");
         Ok(())
     }
 

@@ -1,7 +1,6 @@
 //! A node with no cluster file has its layout from other nodes, or else from its own last run.
 
 use std::{
-    path::Path,
     thread,
     time::{Duration, Instant},
 };
@@ -10,7 +9,6 @@ use futures_lite::future::block_on;
 use tidegate_node::{
     layout::{Extent, Lookup, Version, Wanted},
     link::{ClientKey, NodeKeys},
-    read_stored_layout,
 };
 use tidegate_proto::Grant;
 
@@ -24,13 +22,12 @@ const PATIENCE: Duration = secs(2);
 pub(super) fn fetch(
     seeds: &str,
     keys: &NodeKeys,
-    data: &Path,
+    stored: Option<Version>,
     app: &App,
     mut is_stopped: impl FnMut() -> bool,
 ) -> Result<Option<Deployment>, Error> {
     let (seeds, key) = (seeds::split(seeds), keys.issue("a starting node", Grant::everything())?);
     seeds::parse(&seeds)?;
-    let stored = read_stored_layout(data)?.agreed;
     let (version, is_agreed) = loop {
         match (ask(&seeds, &key, if stored.is_some() { PATIENCE_WITH_LAYOUT } else { PATIENCE }), &stored) {
             (Ok(found), None) => break found,

@@ -127,6 +127,8 @@ fn change_keys<T>(
 impl Revoke {
     fn run(self, cluster: ClusterOption) -> miette::Result<()> {
         let (name, is_remote) = (&self.name, self.key.is_some() || seeds_in(&cluster.path).is_some());
+        crate::layout::check_plain_name("name", name)
+            .map_err(|why| miette!(help = "give the name that `key issue` was given", "{}", why.problem))?;
         if is_remote {
             let (layout, key) = Access { cluster, key: self.key.clone() }.load()?;
             ensure!(
@@ -134,6 +136,7 @@ impl Revoke {
                 help = "give `--key` another that was issued with `--operator`",
                 "this key cannot revoke {name}"
             );
+            say!("note: nodes keep no list of keys, so a misspelt name passes too");
             return self.spread(&layout, key);
         }
         let (file, key) = change_keys(&cluster, |keys| {
@@ -224,7 +227,7 @@ impl Issue {
         ensure!(path.symlink_metadata().is_err(), help = help, "{} already exists", path.display());
         let grant = self.grant(file.layout.directory(), app, self.kinds(file, app)?).map_err(Error::from)?;
         keys.issue(&self.name, grant.clone()).and_then(|key| key.save(&path)).map_err(Error::from)?;
-        say!("Wrote {}. Nodes accept it at once.", path.display());
+        say!("Wrote {}. Nodes accept it at once, unless `layout` lists its name as revoked.", path.display());
         if let Kinds::AllBut(barred) = grant.kinds {
             say!("It may not send {}; --kind or --any-kind would allow that.", barred.join(" or "));
         }

@@ -15,7 +15,7 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
-use tidegate_node::{NodeHandle, NodeSetup};
+use tidegate_node::{LayoutCopy, NodeHandle, NodeSetup, read_stored_layout};
 use tidegate_proto::{Cluster, observe::Trouble};
 
 use super::{ClusterOption, joining, own_files, revocations::Revocations, say};
@@ -76,23 +76,26 @@ impl Node {
         let from_file = file.as_ref().map(|file| Deployment::from_file(file, app)).transpose()?;
         let mut revocations = Revocations::read(&data)?;
         let keys = revocations.load_keys(&key_file)?;
+        let copy = LayoutCopy { is_only_source: file.is_none(), ..LayoutCopy::beside(&key_file, &self.name) };
         let deployment = match from_file {
             Some(deployment) => deployment,
             None => {
                 let is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
-                let joined = joining::fetch(seeds.unwrap_or_default(), &keys, &data, app, is_stopped)?;
+                let stored = read_stored_layout(&data, Some(&copy.file))?.agreed;
+                let joined = joining::fetch(seeds.unwrap_or_default(), &keys, stored, app, is_stopped)?;
                 let Some(deployment) = joined else { return Ok(()) };
                 deployment
             }
         };
-        let deployment = deployment.brought_up_to(&data)?;
+        let deployment = deployment.brought_up_to(&data, Some(&copy.file))?;
         let (layout, id) = (deployment.layout(), deployment.layout().node(&self.name)?);
         let setup = deployment.node_setup(id, keys, &data);
         if let Some(address) = self.metrics {
             // Tried first, so that a start that is refused for it has changed no file.
             std::net::TcpListener::bind(address).map_err(|cause| Error::Serve { address, cause })?;
         }
-        let node = Arc::new(deployment.start(NodeSetup { listen: self.listen, ..setup })?);
+        let node =
+            Arc::new(deployment.start(NodeSetup { listen: self.listen, layout_copy: copy, ..setup })?);
         let serve = |address| serve_metrics(node.clone(), layout, address);
         let _metrics = match self.metrics {
             Some(address) => Some(serve(address)?),

@@ -28,7 +28,7 @@ pub enum RecordError {
     #[diagnostic(help(
         "put the earlier entries back as they were, and add new nodes, actors and endpoints at the end of the \
          file; `layout --data DIR` prints the newest. Or, to start a new cluster with no state, give `data` in the \
-         file another directory"
+         file another directory, and delete any `layouts` beside the keys"
     ))]
     Contradicted {
         /// The node's data.

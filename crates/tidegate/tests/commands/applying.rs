@@ -1,11 +1,11 @@
 //! `apply`, `layout`, `key revoke`, and nodes that have only seeds.
 
-use std::{fs, thread};
+use std::{fs, process::Command, thread};
 
 use rustix::process::Signal;
 use tidegate::{Client, NodeId, prelude::*};
 
-use super::{Crane, Running, Site, eventually, lift, locked, note, terminal};
+use super::{Crane, Note, Running, Site, eventually, lift, locked, note, ports, terminal};
 
 fn read(site: &Site, name: &str) -> String {
     fs::read_to_string(site.path(name)).unwrap()
@@ -18,7 +18,7 @@ fn draft(site: &Site, change: impl FnOnce(String) -> String) {
 
 fn apply(site: &Site, change: impl FnOnce(String) -> String) -> Result<String, String> {
     draft(site, change);
-    site.run("apply -c new.toml")
+    site.run("apply new.toml")
 }
 
 fn with_fourth_node(site: &Site) -> impl Fn(String) -> String {
@@ -72,7 +72,9 @@ pub(crate) fn a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_st
             .contains("node-1, node-2 has files that are not in force, and would leave out node node-3")
     });
     assert_eq!(note(&client, 2), [1, 2]);
-    assert!(client.layout().cluster().retired.contains(&NodeId(0)) && client.layout().node("node-3").is_ok());
+    eventually(|| {
+        client.layout().cluster().retired.contains(&NodeId(0)) && client.layout().node("node-3").is_ok()
+    });
 
     // After a blackout two have an old file, and the third has only a seed that is gone.
     drop((nodes, added));
@@ -98,7 +100,7 @@ pub(crate) fn a_stopped_node_gets_a_new_address_and_running_processes_follow(sit
     nodes[1].signal(Signal::KILL);
     site.run("move crane/0 --to node-0").unwrap();
     assert_eq!(note(&client, 2), [1, 2]);
-    assert_eq!(client.layout().addresses()[0].port(), site.port + 9);
+    eventually(|| client.layout().addresses()[0].port() == site.port + 9);
     assert_eq!(client.layout().cluster().settings.replace_after.to_duration(), secs(300));
 }
 
@@ -115,6 +117,8 @@ pub(crate) fn a_file_that_cannot_be_applied_says_why_and_changes_nothing(site: &
     refuses(format!("{file}[settings]\ntick = '5ms'\n"), "stop them all");
     refuses(file.replace("\"rules.toml\"", "\"other.toml\""), "other.toml, line 1");
     refuses(file.replace("node-1", "other"), "does not begin with the cluster's nodes");
+    let early = with_fourth_node(site)(String::new()) + "[[actors]]";
+    refuses(read(site, "cluster.toml").replacen("[[actors]]", &early, 1), "at the very end");
     refuses(retiring(0)(file.clone()), "no running node can take node-0's place");
     refuses(format!("{file}adress = 1"), "unknown field");
     fs::write(site.path("new.toml"), &file).unwrap();
@@ -296,4 +300,62 @@ pub(crate) fn rules_whose_command_was_killed_can_be_finished_or_withdrawn(site: 
         assert_eq!(lifts(&client, 1, if is_shared { secs(20) } else { millis(200) }), is_shared);
         assert!(!status(site).contains("two rules files"));
     }
+}
+
+pub(crate) fn former_members_with_old_files_and_old_or_empty_disks_do_not_run_their_shard_again(site: &Site) {
+    let copy = |from: &str, to: &str| {
+        assert!(
+            Command::new("cp").arg("-r").args([from, to].map(|it| site.path(it))).status().unwrap().success()
+        )
+    };
+    let nodes = site.nodes();
+    await_version(site, 1);
+    note(&site.client("operator").unwrap(), 1);
+    drop(nodes);
+    copy("data", "old");
+
+    let (nodes, (port, _ports)) = (site.nodes(), ports::reserve(9));
+    let entry =
+        |n: u16| format!("\n[[node]]\nname = \"node-{}\"\naddress = \"127.0.0.1:{}\"\n", n + 3, port + 3 * n);
+    apply(site, |file| (0..3).map(entry).fold(file, |file, entry| file + &entry)).unwrap();
+    let start_new = || [3, 4, 5].map(|n| site.spawn(&format!("node node-{n} --log error -c new.toml")));
+    let new = start_new();
+    await_version(site, 2);
+    apply(site, |file| (0..3).fold(file, |file, n| retiring(n)(file))).unwrap();
+    site.run("key issue lost --target crane").unwrap();
+    site.run("key revoke lost --key keys/operator.key -c new.toml --timeout 30").unwrap();
+    let connect = |key: &str| Client::open(site.path("new.toml"), site.path(&format!("keys/{key}.key")));
+    note(&connect("operator").unwrap(), 2);
+    drop((nodes, new));
+
+    for is_empty in [false, true] {
+        for n in 0..3 {
+            fs::remove_dir_all(site.path(&format!("data/node-{n}"))).unwrap();
+            if !is_empty {
+                copy(&format!("old/node-{n}"), "data");
+            }
+        }
+        let _former = [0, 1, 2].map(|n| site.node(n));
+        let client = site.client("operator").unwrap();
+        let crane = client.directory().nth::<Crane>(0).unwrap();
+        assert!(
+            !client.send(crane, &Note(9), Terms::normal(secs(3))).unwrap().blocking_outcome().is_delivered()
+        );
+    }
+    (3..6).for_each(|n| fs::remove_file(site.path(&format!("data/node-{n}/layout.version"))).unwrap());
+    let _new = start_new();
+    assert_eq!(note(&connect("operator").unwrap(), 3), [1, 2, 3]);
+    assert!(connect("lost").is_err());
+}
+
+pub(crate) fn a_node_that_can_keep_no_copy_of_the_layout_refuses_what_its_files_lack(site: &Site) {
+    fs::write(site.path("keys/layouts"), "not a directory").unwrap();
+    let nodes = site.nodes();
+    await_version(site, 1);
+    assert!(apply(site, with_fourth_node(site)).unwrap_err().contains("keys/layouts"));
+    site.fails("key revoke keys/lost.key", "has a slash");
+    site.run("key revoke lost --timeout 30").unwrap();
+    eventually(|| status(site).contains("layout_uncopied"));
+    nodes.iter().for_each(|node| node.signal(Signal::HUP));
+    await_version(site, 2);
 }

@@ -1,6 +1,6 @@
 //! `apply`: makes the cluster file the next version of the layout.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 
 use futures_lite::future::block_on;
 use miette::{bail, ensure};
@@ -12,7 +12,7 @@ use crate::commands::{
     amending::{Amender, names, too_few},
     say,
 };
-use crate::{Client, Error};
+use crate::{Client, ClusterFile, Error};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -20,6 +20,9 @@ use crate::{Client, Error};
                         shard_memory_mib. It refuses a file with any other change, and says how that one is made."
 )]
 pub struct Apply {
+    /// The cluster file, in place of --cluster
+    #[arg(conflicts_with = "path")]
+    file: Option<PathBuf>,
     #[command(flatten)]
     options: OperatorOptions,
     /// Only say what would change, or why it cannot
@@ -31,7 +34,7 @@ type Stances = BTreeMap<NodeId, Stance>;
 
 impl Apply {
     pub(in crate::commands) fn run(self) -> miette::Result<()> {
-        let file = self.options.access.cluster.load()?;
+        let file = ClusterFile::load(self.file.as_ref().unwrap_or(&self.options.access.cluster.path))?;
         let (files, key) = (file.layout.draft(&file.parsed_texts()?), self.options.access.key_for(&file)?);
         ensure!(
             key.grant().operator,
@@ -51,12 +54,9 @@ impl Apply {
         changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
         check(&parent, &files, &changes, &stances)?;
         let steps = files.steps_from(&parent).ok_or_else(Error::unreadable_layout)?;
+        let in_service = || files.head().in_service().filter(|node| stances.contains_key(node)).collect();
+        steps.iter().rev().try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
         if parent.head().rules != files.head().rules {
-            let in_service = || files.head().in_service().filter(|node| stances.contains_key(node)).collect();
-            steps
-                .iter()
-                .rev()
-                .try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
             let shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
             operator.survey(&shards)?;
             operator.require_leaders(&shards)?;
@@ -111,7 +111,7 @@ fn carry_out(
         if version.head().rules.len() > step.head().rules.len() {
             say!("Under version {}, the old rules and the new both hold.", version.id().number);
         }
-        version = agree(&amender, version, step)?;
+        version = agree(client, &amender, version, step)?;
     }
     let lacking = settle(&version)?;
     say!("Version {} of the layout is in force.", version.id().number);
@@ -125,11 +125,19 @@ fn carry_out(
 }
 
 /// Gives the agreed version that says what these files do.
-fn agree(amender: &Amender<'_>, mut parent: Version, files: &Version) -> miette::Result<Version> {
+fn agree(
+    client: &Client,
+    amender: &Amender<'_>,
+    mut parent: Version,
+    files: &Version,
+) -> miette::Result<Version> {
     let planned = parent.head().content();
     loop {
         let version = files.applied_to(&parent);
-        if amender.amend(&parent, &version, |_| false)?.is_some() {
+        // No other node will tell one that it is retired.
+        let is_leaving =
+            |&node: &NodeId| files.head().nodes[node.0 as usize].is_retired && client.hears(node);
+        if amender.amend(&parent, &version, is_leaving)?.is_some() {
             return Ok(version);
         }
         (parent, _) = amender.newest()?;
@@ -153,6 +161,11 @@ fn check(parent: &Version, files: &Version, changes: &[Change], stances: &Stance
         "nothing was changed, since the file does not begin with the cluster's nodes"
     );
     let fixed = Vec::from_iter(changes.iter().filter(|it| !it.is_live()));
+    ensure!(
+        !changes.iter().any(|it| it.displaces),
+        help = "entries are placed from the top down, so put new ones at the very end of the file",
+        "nothing was changed, since no cluster that has run can move its actors"
+    );
     if !fixed.is_empty() {
         let help = match fixed.len() {
             1 if old.mtu != new.mtu => "copy the file to every node, and restart one at a time",
