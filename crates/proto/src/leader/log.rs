@@ -343,6 +343,8 @@ impl LogWriter<'_> {
         let (index, tail) = (self.index(), &mut *self.tail);
         let lane = std::mem::replace(&mut tail.seal_by, SendBy::NONE).lane;
         if tail.open.is_empty() {
+            // What asks for this lane may be in an entry that has just been sealed for its size.
+            tail.sealed = tail.sealed.map(|sealed| sealed.min(lane));
             return;
         }
         debug_assert!(!tail.events.iter().any(Event::is_delivery), "rules have yet to hear of a turn");

@@ -120,7 +120,11 @@ impl Staging {
 
     /// Whether a large turn holds this actor, or is about to again.
     pub(super) fn wants_actor(&self, slot: u32) -> bool {
-        self.holds_actor(slot) || self.put_off.iter().any(|&(actor, _)| actor == slot)
+        self.holds_actor(slot) || self.has_given_way(slot)
+    }
+
+    pub(super) fn has_given_way(&self, slot: u32) -> bool {
+        self.put_off.iter().any(|&(actor, _)| actor == slot)
     }
 
     /// What is left to log of large turns.

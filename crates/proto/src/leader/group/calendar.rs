@@ -28,8 +28,9 @@ pub struct Promise {
 }
 
 impl Promise {
+    /// Until its release, it has no use for its actor, however much its worker has to do.
     pub(super) fn free_by(&self) -> UpperTime {
-        self.expires - self.work
+        (self.expires - self.work).max(self.opens)
     }
 
     /// It could be running, and was admitted so as to leave the booked holds their time.

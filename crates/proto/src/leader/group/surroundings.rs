@@ -8,6 +8,7 @@ use crate::{
         admission::claims::VERDICT_WAIT,
         execute::Executor,
         schedule::{Item, LONG_TURN, Queue, Schedule, WAKE_UP},
+        staged::Staging,
     },
     net::Net,
     rules::Rules,
@@ -59,9 +60,8 @@ impl Joiner {
 pub(in crate::leader) struct Around<'a> {
     pub schedule: &'a Schedule,
     pub executor: &'a Executor,
-
+    pub staging: &'a Staging,
     pub rules: &'a Rules,
-
     pub state: &'a State,
     pub net: &'a Net,
     pub at: Present,
@@ -256,6 +256,7 @@ impl Surroundings for Around<'_> {
                 || schedule.long_turn_until(member) > now + LONG_TURN
                 || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
             is_held_by_rule: is_held,
+            has_large_turn: self.staging.wants_actor(item.slot),
             can_be_passed: self.is_redoable(item),
             promises: self.promises(item.slot, Some(member)).map(|(_, promise)| promise).collect(),
         }

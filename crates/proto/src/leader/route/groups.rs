@@ -36,9 +36,8 @@ macro_rules! around {
         Around {
             schedule: &$this.schedule,
             executor: &$this.executor,
-
+            staging: &$this.staging,
             rules: &$this.rules,
-
             state: $cx.state(),
             net: &$cx.host.net,
             at: present($cx),
@@ -126,6 +125,10 @@ impl Router {
         let Some(new) = Joiner::of(id, message, 0, cost) else {
             return Ok(around.delay_beside_holds(&self.participant, id, message, cost));
         };
+        if self.staging.has_given_way(message.target) {
+            // Each further hold could undo that turn again.
+            return Err(Reason::Overloaded { retry_after: around.at.retry_after });
+        }
         self.participant.vet(&new, around.round_trip(new.membership.decider), &around.at).map(|()| None)
     }
 
@@ -258,12 +261,14 @@ impl Router {
                 Action::RecordNothing => self.record(cx, Op::Nothing),
                 Action::Reserve { member, from, until } => {
                     cx.urgency.hurry_if(self.schedule.get(member).is_some_and(|it| it.previous.is_some()));
+                    self.schedule.postpone(now, member, until);
                     self.schedule.pin(now, member, from, until);
                 }
                 Action::Expect => self.executor.expect_pressing(step.now),
                 Action::Run(member) => {
                     let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
                     self.let_pass(cx, slot);
+                    self.schedule.postpone(now, member, now + cost);
                     self.schedule.pin(
                         now,
                         member,

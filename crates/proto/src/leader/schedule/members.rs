@@ -2,7 +2,7 @@
 
 use super::{
     Schedule,
-    item::{Item, Rigidity, WorkerPlace},
+    item::{Item, Rigidity, Stage, WorkerPlace},
     placing::{TimeClaim, first_fit},
     plan::Need,
     shares::OWED,
@@ -59,6 +59,28 @@ impl Schedule {
         if place.rigidity.is_none() && claim.cost.saving == Span::ZERO {
             let last = self.backwards(claim.queue).next();
             place.early = place.early.max(last.map_or(delay, |(_, last)| delay.min(claim.due - last.due)));
+        }
+    }
+
+    /// Lets a member be due as late as this, if it and its queue allow. One that stayed due at a booking that is over
+    /// would go ahead of all else, and make its worker's whole plan look late.
+    pub(in crate::leader) fn postpone(&mut self, now: UpperTime, number: u64, until: UpperTime) {
+        let next = self.get(number).and_then(|item| self.get(item.next?));
+        let until = next.map_or(until, |next| next.due.min(until));
+        let Some(item) = self.items.get_mut(number).filter(|item| item.is_waiting()) else { return };
+        let limits = [item.message().map(|(_, it)| it.message.expires()), item.place.guest_until];
+        let due = limits.into_iter().flatten().fold(until, UpperTime::min);
+        if due <= item.due {
+            return;
+        }
+        let worker = &mut self.workers[item.place.worker.at()];
+        let was_booked = worker.cancel(number, item);
+        item.due = due;
+        if was_booked {
+            worker.book(now, number, item);
+        }
+        if item.stage == Stage::Ready {
+            worker.list(number, item);
         }
     }
 

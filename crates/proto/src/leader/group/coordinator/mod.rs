@@ -141,6 +141,12 @@ impl Coordinator {
         self.tallies.len()
     }
 
+    /// A group that is decided has none.
+    pub(crate) fn deadlines(&self) -> impl Iterator<Item = UpperTime> {
+        let is_decided = |tally: &Tally| matches!(tally.phase, Phase::Decided(_));
+        self.tallies.values().map(move |it| if is_decided(it) { UpperTime::NEVER } else { it.expires })
+    }
+
     pub(crate) fn knows(&self, group: GroupId) -> bool {
         self.tallies.contains_key(&group)
     }

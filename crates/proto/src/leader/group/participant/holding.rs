@@ -233,16 +233,19 @@ impl<S: Surroundings> Reviewing<'_, S> {
         }
         // However a backlog has fallen behind, this time is not its own.
         let is_booked_now = claim.start - claim.spare <= now && now <= claim.lapses();
+        // A hold that could be over before its booking begins takes no chances, since the next may follow at once.
+        let is_early = claim.start != UpperTime::NEVER && now + claim.length + claim.spare < claim.start;
+        let takes = claim.length + claim.spare + if is_early { claim.length } else { Span::ZERO };
         let of_member = |member: &super::Member| {
             let outlook = self.around.outlook(member.number);
-            if outlook.is_blocked {
+            if outlook.is_blocked || is_early && outlook.has_large_turn {
                 return UpperTime::LONG_AGO;
             }
             let waiting = outlook
                 .promises
                 .iter()
                 .filter(|it| !(it.goes_first(now) || is_booked_now && it.is_backlog(now)));
-            waiting.map(|it| it.free_by() - claim.length - claim.spare).min().unwrap_or(UpperTime::NEVER)
+            waiting.map(|it| it.free_by() - takes).min().unwrap_or(UpperTime::NEVER)
         };
         self.part.members.iter().map(of_member).min().unwrap_or(UpperTime::NEVER)
     }

@@ -66,6 +66,8 @@ pub struct Outlook {
     /// Something other than a group keeps it from running now.
     pub is_blocked: bool,
     pub is_held_by_rule: bool,
+    /// Its actor has a turn that is being logged in pieces, or has given way, and that a hold would undo.
+    pub has_large_turn: bool,
     /// Other turns can go ahead of its provisional one.
     pub can_be_passed: bool,
     /// Its actor's, by deadline, apart from those that must follow it.
@@ -229,6 +231,10 @@ impl Participant {
 
     pub(crate) fn len(&self) -> usize {
         self.parts.len()
+    }
+
+    pub(crate) fn deadlines(&self) -> impl Iterator<Item = UpperTime> {
+        self.parts.values().map(|part| part.expires)
     }
 
     pub fn join(&mut self, new: Joiner, at: &Present) {

@@ -145,6 +145,10 @@ impl<S: Surroundings> Reviewing<'_, S> {
             // Another group may be granted an actor while this is on its way.
             offer.from += self.speeds.hop * 2;
         }
+        if !self.part.members.iter().all(|it| it.is_committed) {
+            // Its grant waits for that commit.
+            offer.from = offer.from.max(self.part.offset(self.at.now.upper) + self.speeds.commit);
+        }
         let from = room.from.max(self.part.origin + offer.from.max(offer.opens));
         offer.from = self.part.offset(self.first_chance(from, self.own_length()));
         let is_in_reach = |it: &Busy| it.until > offer.from.max(offer.opens);

@@ -15,6 +15,8 @@ const SMALL_BYTES_MAX: i64 = 2_000;
 /// About how long a group holds its actors beyond its turns, and a sequence for each member.
 const HOLD_US: i64 = 5_000;
 const HAND_ON_US: i64 = 2_000;
+/// A verdict can come this long after its group's deadline.
+const VERDICT_WAIT_MS: i64 = 30;
 /// With no longer turn, a shard with one planning worker uses only that.
 const SHORT_US_MAX: i64 = 1_900;
 /// Refusals that are reported this close together keep lower priorities out throughout.
@@ -65,6 +67,17 @@ impl Load {
             && as_urgent().all(|it| is_steady(it) && has_room(it))
     }
 
+    /// The manual has a message waitlisted if it is due before the verdict on its sender's earlier group must be in.
+    fn follows_own_group(&self, flow: &Flow) -> bool {
+        let deadline_ms = |it: &Flow| it.release_ms + it.window_ms;
+        let is_ahead = |other: &Flow| {
+            other.group.is_some()
+                && other.from == flow.from
+                && deadline_ms(flow) < deadline_ms(other) + VERDICT_WAIT_MS
+        };
+        flow.group.is_none() && flow.from != "client" && self.flows.iter().any(is_ahead)
+    }
+
     pub(in super::super) fn problems(
         &self,
         report: &Report,
@@ -87,7 +100,8 @@ impl Load {
             problems.push(format!("stops: {} of {} were on time; {:?}", it.on_time, it.valid, it.reasons));
         }
         let offered = report.verdict.offered_messages;
-        if self.flows.iter().all(|flow| self.has_its_place(flow)) && waitlisted > offered.div_ceil(100) {
+        let is_promised = |flow| self.has_its_place(flow) && !self.follows_own_group(flow);
+        if self.flows.iter().all(is_promised) && waitlisted > offered.div_ceil(100) {
             problems.push(format!(
                 "waitlisted: {waitlisted} messages, beside {offered} offered after the warm-up"
             ));
