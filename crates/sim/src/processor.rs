@@ -97,8 +97,15 @@ impl<T> Host<T> {
 
     /// The idle time of all its cores so far. Call it before any is taken or released.
     pub(crate) fn idle(&mut self, now: Span) -> Span {
-        self.idle = (self.idle.0 + (now - self.idle.1) * i64::from(self.cores - self.busy), now);
+        self.idle =
+            (self.idle.0 + (now - self.idle.1) * i64::from(self.cores.saturating_sub(self.busy)), now);
         self.idle.0
+    }
+
+    /// A core that is taken away goes when its thread lets go.
+    pub(crate) fn set_cores(&mut self, now: Span, cores: u32) {
+        self.idle(now);
+        self.cores = cores;
     }
 
     pub(crate) fn release(&mut self) {

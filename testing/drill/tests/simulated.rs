@@ -139,6 +139,7 @@ fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
             .chain((60..180).filter(|&seed| swarm::has_gateways(seed)))
             .chain(once_failed)
             .chain((swarm::SHORT_FROM..).take(12))
+            .chain((swarm::STARVED_FROM..).take(8))
             .chain((swarm::WIDE_FROM..).take(8)),
         |_| {},
     );

@@ -12,7 +12,6 @@ use super::{
     events::{Event, Local},
 };
 use crate::{
-    NEVER,
     network::datagrams,
     process::{Core, Input, Machine},
     processor::{Host, Processors, Runnable, SLICE, cost},
@@ -31,8 +30,10 @@ pub(super) enum Thread {
     Io(usize, u32),
     /// The same, and since when it has wanted a core.
     Worker(usize, u32, Box<Job>, Span),
-    /// It only takes time: a busy loop, or the rest of a job.
+    /// The rest of a job, which only takes time.
     Spin(Span),
+    /// It ends once its host is to have no more loops than its number.
+    BusyLoop(u32),
 }
 
 impl Thread {
@@ -101,6 +102,22 @@ impl World {
         std::mem::take(&mut self.stalls)
     }
 
+    /// From now on, in a world that was made with processors. Whether they are shared cannot change.
+    pub fn set_processors(&mut self, new: Processors) {
+        let old = self.processors();
+        assert_eq!(new.shared, old.shared, "processes stay on their hosts");
+        self.setup.hardware.processors = Some(new);
+        for host in 0..self.hosts.len() {
+            self.hosts[host].set_cores(self.now, new.cores);
+            self.start_busy_loops(host, old.busy_loops..new.busy_loops);
+        }
+    }
+
+    fn start_busy_loops(&mut self, host: usize, numbers: Range<u32>) {
+        numbers.for_each(|number| self.request(host, Thread::BusyLoop(number), Span::ZERO));
+        self.dispatch(host);
+    }
+
     fn processors(&self) -> Processors {
         self.setup.hardware.processors.expect("only a world with processors has threads")
     }
@@ -110,7 +127,7 @@ impl World {
         let host = if shared { 0 } else { index };
         while self.hosts.len() <= host {
             self.hosts.push(Host::new(cores));
-            (0..busy_loops).for_each(|_| self.request(self.hosts.len() - 1, Thread::Spin(NEVER), Span::ZERO));
+            self.start_busy_loops(self.hosts.len() - 1, 0..busy_loops);
         }
         host
     }
@@ -184,6 +201,7 @@ impl World {
                 (work.min(SLICE), Thread::Spin(work - SLICE))
             }
             Thread::Spin(left) => (left.min(SLICE), Thread::Spin(left - SLICE)),
+            busy_loop @ Thread::BusyLoop(_) => (SLICE, busy_loop),
             Thread::Io(..) | Thread::Worker(..) => (Span::ZERO, Thread::Spin(Span::ZERO)),
         };
         stay.runnable = Runnable { thread: next, ran: stay.runnable.ran + takes };
@@ -196,6 +214,7 @@ impl World {
                 self.is_in_run(index, count) && self.finish_step(index, stay.runnable.ran)
             }
             Thread::Spin(left) => left > Span::ZERO,
+            Thread::BusyLoop(number) => number < self.processors().busy_loops,
             Thread::Worker(..) => unreachable!("a job that has begun only takes time"),
         };
         let is_raised =

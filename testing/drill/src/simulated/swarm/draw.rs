@@ -215,6 +215,17 @@ pub(super) fn scenario(
             STORM.as_millis()
         );
     }
+    // Enough small messages that a batch has many, of several priorities, from senders that also send stops and groups.
+    let chatter = [("carrier", "normal", 150), ("planner", "bulk", 300), ("planner", "control", 40)];
+    for (from, priority, deadline_ms) in chatter.into_iter().filter(|_| seed % 5 == 1) {
+        let _ = write!(
+            text,
+            "\n[[traffic]]\nname = \"{priority}-chatter\"\nrate = 1500\nstop = \"{}ms\"\nkind = \"message\"\n\
+             from = \"{from}\"\nto = \"carrier\"\npriority = \"{priority}\"\ndeadline = \"{deadline_ms}ms\"\n\
+             work = \"20us\"\nzipf = 1.0\n",
+            STORM.as_millis()
+        );
+    }
     // A timer is never early, so it is late by however long a blackout lasted. A sender that slept from
     // the storm until the calm would oversleep, through no fault of the runtime. Where no node restarts
     // there is no blackout, and the calm starts on idle shards.

@@ -21,18 +21,18 @@ use rayon::prelude::*;
 use strum::VariantArray;
 use tidegate_check::Packed;
 use tidegate_proto::Span;
-use tidegate_scenario::{Capacity, Scenario};
+use tidegate_scenario::Scenario;
 use tidegate_sim::Rng;
 
 use self::{
     loads::Load,
-    short::ShortLinks,
+    short::Shortage,
     storm::{Blow, Storm},
     wide::Wide,
 };
 pub use self::{
     loads::{LOADS_FROM, MIXED_FROM},
-    short::SHORT_FROM,
+    short::{SHORT_FROM, STARVED_FROM},
     wide::WIDE_FROM,
 };
 use super::stage::Stage;
@@ -107,8 +107,8 @@ fn trial_with(seed: u64, processors: &str) -> Trial {
     } else {
         REST_AFTER_HEAL
     };
-    let (mut wide, short) = (Wide::draw(seed), ShortLinks::draw(seed));
-    let rest = short.iter().map(ShortLinks::rest).fold(rest, Duration::max);
+    let (mut wide, short) = (Wide::draw(seed), Shortage::draw(seed));
+    let rest = short.map_or(rest, |short| short.rest().max(rest));
     let rest = rest + wide.as_ref().map_or(Duration::ZERO, |wide| wide.quiet(equipment.is_some()));
     let scenario = draw::scenario(seed, &mut rng, rest, restarts, equipment)
         + &wide.as_mut().map(Wide::traffic).unwrap_or_default()
@@ -161,11 +161,12 @@ fn weather(
     scenario: &str,
     mut rng: Rng,
     blows: &[Blow],
-    (mut wide, short): (Option<Wide>, Option<ShortLinks>),
+    (mut wide, short): (Option<Wide>, Option<Shortage>),
     log: &mut Vec<String>,
 ) -> Ran {
     let mut stage = Stage::new(&Scenario::parse("swarm", scenario)?, |setup| {
         setup.hardware.sync_latency = Span::micros(rng.i64(20..=500));
+        setup.hardware.processors = short.and_then(Shortage::ample_processors).or(setup.hardware.processors);
         wide.iter().for_each(|wide| wide.adjust(&mut Arc::make_mut(&mut setup.cluster).settings));
         if blows.contains(&Blow::Absence) {
             // A healthy node is heard only once a tick, and must keep its seats.
@@ -179,7 +180,7 @@ fn weather(
     wide.iter_mut().for_each(|wide| wide.invite(&mut stage));
     short.iter().for_each(|short| short.begin(&mut stage));
     Storm::new(&mut stage, rng, blows, start + draw::STORM.into(), log).rage();
-    short.iter().for_each(|_| stage.limit_links(Capacity::default()));
+    short.iter().for_each(|short| short.end(&mut stage));
     let (report, records) = stage.finish();
     let mut problems = problems(&report, wide.as_ref().is_none_or(Wide::keeps_pace));
     problems.extend(wide.and_then(|wide| wide.leak(&mut stage, &before)));
