@@ -39,7 +39,30 @@ impl FromIterator<Loss> for Losses {
     }
 }
 
+/// How much of this span at least two lost wholly at once. They need not be the same two throughout.
+pub(crate) fn lost_by_two<'a>(each: impl Iterator<Item = &'a Losses>, span: &Range<Nanos>) -> Nanos {
+    let edges = each.flat_map(|losses| losses.whole(span)).flat_map(|it| [(it.start, 1), (it.end, -1)]);
+    let mut edges = Vec::from_iter(edges);
+    edges.sort_unstable();
+    let (mut losers, mut lost) = (0, 0);
+    for pair in edges.windows(2) {
+        losers += pair[0].1;
+        lost += if losers >= 2 { pair[1].0 - pair[0].0 } else { 0 };
+    }
+    lost
+}
+
 impl Losses {
+    /// The parts of this span that were lost wholly, none overlapping.
+    fn whole(&self, span: &Range<Nanos>) -> impl Iterator<Item = Range<Nanos>> {
+        let (mut from, until) = (span.start, span.end);
+        self.all.iter().filter(|loss| loss.lost == Nanos::MAX).filter_map(move |Loss { during, .. }| {
+            let part = during.start.max(from)..during.end.min(until);
+            from = from.max(part.end);
+            (!part.is_empty()).then_some(part)
+        })
+    }
+
     /// The most that can have been lost in this span. No moment is lost twice.
     pub(crate) fn within(&self, span: &Range<Nanos>) -> Nanos {
         let near = &self.all[self.reach.partition_point(|&end| end <= span.start)..];

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use rayon::prelude::*;
 use tidegate_drill::{
     report::{Conclusion, Report},
     simulated,
@@ -23,9 +24,11 @@ fn keeps_its_promises(scenario: &Scenario) -> Report {
 #[test]
 fn nothing_that_is_accepted_misses() {
     let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/workloads");
-    for file in folder.read_dir().unwrap() {
-        keeps_its_promises(&read(file.unwrap().path()));
-    }
+    folder
+        .read_dir()
+        .unwrap()
+        .par_bridge()
+        .for_each(|file| _ = keeps_its_promises(&read(file.unwrap().path())));
 }
 
 #[test]

@@ -48,6 +48,34 @@ fn a_group_with_a_narrow_window_never_misses() {
     });
 }
 
+/// Nodes 0 and 1 take their shards back, each at some moment of a group's life.
+#[test]
+fn a_shard_that_goes_home_costs_no_group_its_booking() {
+    for seed in 1..=24 {
+        Lab::new(seed, |_| {}).run(|lab| {
+            for away in [0, 1].map(node) {
+                lab.pause(away);
+                lab.keep_stopping(0, ms(30));
+                lab.resume(away);
+                lab.run_for(ms(30));
+            }
+            assert_ne!(lab.leaders(carrier(0, 0).shard), [NodeId(0)]);
+            lab.run_for(ms(200 + 3 * seed as i64));
+            let mut groups = Vec::new();
+            for _ in 0..40 {
+                let letters = [0, 1, 2].map(|home| lab.note(carrier(home, 0))).to_vec();
+                groups.push(lab.send_all(letters, Together::Atomic, window(10, 22)));
+                lab.run_for(ms(30));
+            }
+            assert_eq!(lab.leaders(carrier(0, 0).shard), [NodeId(0)]);
+            let outcomes = Vec::from_iter(groups.iter().map(|sent| lab.outcomes(sent)));
+            let missed = outcomes.iter().find(|it| !is_delivered(it) && !is_refused(it));
+            assert_eq!(missed, None, "seed {seed}");
+            assert!(outcomes.iter().filter(|it| is_delivered(it)).count() > 20, "seed {seed}");
+        });
+    }
+}
+
 /// Three senders offer groups of three on twelve actors for a second. Gives how many were delivered.
 fn offer_groups(every: Span, deadline_ms: i64) -> usize {
     let delivered = std::cell::Cell::new(0);

@@ -238,6 +238,22 @@ fn an_actor_is_excused_only_while_its_own_shard_may_lack_a_leader_or_a_quorum() 
 }
 
 #[test]
+fn a_shard_has_no_quorum_while_any_two_of_its_nodes_are_absent() {
+    let late_with = |pauses: &[(u32, Nanos, Nanos)]| {
+        let mut drill = Drill::new();
+        let (id, due) = quiet_position(&drill);
+        drill.fail(id, FAILED, due + 1500 * MS);
+        let own_zone = 3 * drill.plan.roster.zone(drill.plan.sender(id).unwrap());
+        for &(node, from, until) in pauses {
+            drill.fault(Effect::Pause, &[own_zone + node], due + from * MS, due + until * MS);
+        }
+        drill.verdict().violations[&LateReport]
+    };
+    assert_eq!(late_with(&[(0, 0, 1490), (1, 0, 500), (2, 500, 1490)]), 0);
+    assert_eq!(late_with(&[(0, 0, 1490), (1, 0, 200), (2, 900, 1490)]), 1, "a quorum in between");
+}
+
+#[test]
 fn an_actor_is_excused_by_a_long_turn_only_if_that_is_its_own() {
     // The report is taken 200 ms after its message was due, and is expected by 170 ms.
     let late_with = |is_own: bool, from_ms: Nanos, took_ms: Nanos| {

@@ -38,6 +38,11 @@ impl Promise {
         self.opens <= now && (self.own > CHEAP || self.work > BACKLOG)
     }
 
+    /// As [`free_by`](Self::free_by), if it went ahead of its worker's backlog.
+    pub(super) fn last_moment(&self) -> UpperTime {
+        self.expires - self.own.min(BACKLOG).max(self.cost)
+    }
+
     /// It runs before any hold that has not begun.
     pub(super) fn goes_first(&self, now: UpperTime) -> bool {
         self.opens <= now && self.own <= CHEAP

@@ -323,9 +323,9 @@ impl Router {
                 work <= CHEAP
             })
         };
-        let parked = self.executor.parked(slot);
+        let (parked, spare) = (self.executor.parked(slot), self.schedule.rigid_must_start(slot) - now);
         for number in promised.chain(parked.filter(is_cheap)).collect::<Vec<_>>() {
-            if !self.around(cx).is_behind_a_backlog(number) {
+            if !self.around(cx).is_behind_a_backlog(number, spare) {
                 self.schedule.lend(now, Some(number), now);
             }
         }

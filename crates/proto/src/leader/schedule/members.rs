@@ -99,6 +99,11 @@ impl Schedule {
         self.lend(now, Some(number), until);
     }
 
+    /// When this actor's worker must begin its held messages and long turns.
+    pub(in crate::leader) fn rigid_must_start(&self, slot: u32) -> UpperTime {
+        self.worker_of(slot).plan.rigid_must_start()
+    }
+
     /// Until when a long turn keeps a member's worker. A batch of short ones can be cut short.
     pub(in crate::leader) fn long_turn_until(&self, number: u64) -> UpperTime {
         let worker = self.get(number).map(|item| &self.workers[item.place.worker.at()]);

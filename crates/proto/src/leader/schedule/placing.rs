@@ -67,9 +67,8 @@ impl Behind {
     /// Counts a predecessor that is due later.
     pub(super) fn add(&mut self, now: UpperTime, group_wait: Span, item: &Item) {
         let rigidity = item.place.rigidity.as_deref();
-        let is_member = item.message().is_some_and(|(_, inbound)| inbound.message.group.is_some());
-        let cleared =
-            rigidity.map_or(now, |it| it.opens.max(now)) + if is_member { group_wait } else { Span::ZERO };
+        let cleared = rigidity.map_or(now, |it| it.opens.max(now))
+            + if item.is_member() { group_wait } else { Span::ZERO };
         self.cleared = self.cleared.max(Some(cleared));
         if item.booking.is_some() {
             self.ahead += item.place.takes;

@@ -20,6 +20,10 @@ const PASSED_MAX: usize = 256;
 const REPORT_TAKES: Span = Span::micros(2);
 
 impl Item {
+    pub(in crate::leader) fn is_member(&self) -> bool {
+        self.message().is_some_and(|(_, inbound)| inbound.message.group.is_some())
+    }
+
     fn group(&self) -> Option<GroupId> {
         let (id, inbound) = self.message()?;
         Some(inbound.message.group.as_ref()?.group(id.stream.party.address(inbound.message.sender)))

@@ -263,7 +263,10 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let promises = held.flat_map(|it| self.around.outlook(it.number).promises).filter(|it| !it.can_pass);
         // The actor's worker may have just begun another batch when it is freed.
         let last_call = |promise: Promise| match promise.free_by() - LONG_TURN {
-            free_by if promise.is_backlog(now) => (ends + spare * 2).max(free_by - spare),
+            free_by if promise.is_backlog(now) => {
+                let last_moment = promise.last_moment() - LONG_TURN - spare;
+                last_moment.clamp(ends, ends + spare * 2).max(free_by - spare)
+            }
             free_by if free_by < ends => free_by - spare,
             free_by => ends.max(free_by - spare),
         };

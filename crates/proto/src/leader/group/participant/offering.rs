@@ -109,12 +109,14 @@ impl<S: Surroundings> Reviewing<'_, S> {
             }
         }
         busy.sort_unstable();
+        // In an ordered group, each waits for the worker anew.
+        let start_ups = if part.membership.ordered { part.members.len() as i64 } else { 1 };
         Offer {
             opens: part.offset(self.at.upper(part.opens)),
             from: part.offset(from),
             until: part.offset(room.until.min(part.expires - room.lag(part.priority))),
             busy,
-            work: part.work() + start_up,
+            work: part.work() + start_up * start_ups,
             speeds: self.speeds,
             doubt: part.doubt,
             priority: part.priority,
