@@ -18,6 +18,7 @@ impl World {
     /// Ends the process. Its clock runs on, and some of its unsynced writes survive.
     pub fn kill(&mut self, peer: Peer) {
         let index = self.index(peer);
+        self.note_last_wait(index);
         let machine = &mut self.machines[index];
         (machine.process, machine.trap) = (None, None);
         machine.disk.keep_some_unsynced(&mut self.rng);

@@ -282,6 +282,13 @@ impl World {
         self.own_work(index, takes)
     }
 
+    /// A process may be killed while it waits for a core.
+    pub(crate) fn note_last_wait(&mut self, index: usize) {
+        if self.machines[index].process.as_ref().is_some_and(|it| it.io.is_awake) {
+            self.note_wait(index);
+        }
+    }
+
     fn note_wait(&mut self, index: usize) {
         let time = self.now;
         let io = &mut self.process(index).io;

@@ -1,6 +1,6 @@
 //! What the rest of a leader means for its groups: the members' workers, and their actors' accepted messages.
 
-use super::{CHEAP, Joiner, Outlook, Participant, Present, Promise, Surroundings, calendar::BACKLOG};
+use super::{Joiner, Outlook, Participant, Present, Promise, Surroundings, calendar::BACKLOG};
 use crate::{
     Job, Part, ShardId, Span, UpperTime,
     group::{GroupId, GroupMembership},
@@ -140,15 +140,14 @@ impl Around<'_> {
         )
     }
 
-    /// Whether hurrying this turn would take a backlog along, or more than its worker can `spare`. Predecessors that
-    /// have begun, or have been hurried already, add nothing.
-    pub(in crate::leader) fn is_behind_a_backlog(&self, number: u64, spare: Span) -> bool {
-        let (schedule, now, mut work) = (self.schedule, self.at.now.upper, Span::ZERO);
+    /// The work that hurrying this turn would take along, unless that is a backlog. Predecessors that have begun, or
+    /// have been hurried already, add nothing.
+    pub(in crate::leader) fn taken_along(&self, number: u64) -> Option<Span> {
+        let (schedule, now) = (self.schedule, self.at.now.upper);
         let before = std::iter::successors(schedule.get(number), |it| schedule.get(it.previous?)).skip(1);
         let taken_along = before.take_while(|it| it.due > now && it.is_waiting());
-        taken_along.enumerate().any(|(count, earlier)| {
-            work += earlier.cost;
-            work > spare.clamp(CHEAP, BACKLOG) || count == LOOKED_AT_MAX
+        taken_along.enumerate().try_fold(Span::ZERO, |work, (count, earlier)| {
+            Some(work + earlier.cost).filter(|&work| work <= BACKLOG && count < LOOKED_AT_MAX)
         })
     }
 

@@ -323,9 +323,12 @@ impl Router {
                 work <= CHEAP
             })
         };
-        let (parked, spare) = (self.executor.parked(slot), self.schedule.rigid_must_start(slot) - now);
+        let parked = self.executor.parked(slot);
+        // What they take along must leave the worker's held messages their time.
+        let mut spare = ((self.schedule.rigid_must_start(slot) - now) / 2).max(CHEAP);
         for number in promised.chain(parked.filter(is_cheap)).collect::<Vec<_>>() {
-            if !self.around(cx).is_behind_a_backlog(number, spare) {
+            if let Some(along) = self.around(cx).taken_along(number).filter(|&along| along <= spare) {
+                spare = spare - along;
                 self.schedule.lend(now, Some(number), now);
             }
         }
