@@ -113,21 +113,15 @@ impl<'a> Delays<'a> {
     }
 
     pub(crate) fn of_quorum(&self, home: u32, cause: Cause, span: &Range<Nanos>) -> Nanos {
-        let absences = self
-            .nodes_of(home, span)
-            .into_iter()
-            .map(|it| &self.harms[cause as usize].nodes[it as usize].absent);
-        self.worst(home, cause, span, |harm| &harm.absent)[1].max(lost_by_two(absences, span))
-    }
-
-    fn nodes_of(&self, home: u32, span: &Range<Nanos>) -> Vec<u32> {
-        let (moved_at, anywhere) = &self.moves[self.plan.scenario.zone_of(home) as usize];
-        if span.end > *moved_at { anywhere.clone() } else { self.plan.scenario.replicas_of(home).to_vec() }
+        let absent = |node: u32| &self.harms[cause as usize].nodes[node as usize].absent;
+        let by_turns = lost_by_two(self.plan.scenario.replicas_of(home).into_iter().map(absent), span);
+        self.worst(home, cause, span, |harm| &harm.absent)[1].max(by_turns)
     }
 
     /// The two largest losses among the nodes of a home's shards.
     fn worst(&self, home: u32, cause: Cause, span: &Range<Nanos>, of: fn(&Harm) -> &Losses) -> [Nanos; 2] {
-        let nodes = self.nodes_of(home, span);
+        let (moved_at, anywhere) = &self.moves[self.plan.scenario.zone_of(home) as usize];
+        let nodes = if span.end > *moved_at { anywhere } else { &self.plan.scenario.replicas_of(home)[..] };
         let lost = |&node: &u32| {
             of(&self.harms[cause as usize].nodes[node as usize]).within(span)
                 + self.stalled(Author::Node(node), cause, span)

@@ -16,6 +16,8 @@ use crate::{
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
+/// With this much time left, a group can lose a booking.
+const GROUP_SPARES: Span = Span::millis(100);
 /// Reports declare no budget. Those that take longer count in full once they are owed.
 const REPORT_TAKES: Span = Span::micros(2);
 
@@ -267,6 +269,7 @@ impl Schedule {
 
     /// Leaves a waitlisted message that was just taken waiting, if starting it so late would make an accepted one late.
     /// It was planned with no allowance for waking. It must not wait for one that may be behind it in its queue.
+    /// So does a long member whose word to go comes late, if its group has time to spare.
     pub(in crate::leader) fn is_too_late(
         &mut self,
         starts: UpperTime,
@@ -274,12 +277,20 @@ impl Schedule {
         number: u64,
     ) -> bool {
         let is_waitlisted = |it: &Item| it.message().is_some_and(|(_, it)| !it.is_promised());
-        let item = self.get(number).filter(|it| it.place.rigidity.is_some() && it.next.is_none());
-        let Some(item) = item.filter(|it| is_waitlisted(it) && starts < it.due) else { return false };
+        let holds_up =
+            |it: &Item| it.next.and_then(|next| self.get(next)).is_some_and(|next| next.opens() < it.due);
+        let has_time =
+            |it: &Item| it.message().is_some_and(|(_, it)| starts + GROUP_SPARES < it.message.expires());
+        let may_wait =
+            |it: &&Item| is_waitlisted(it) && !holds_up(it) || it.is_member() && it.is_long() && has_time(it);
+        let item = self.get(number).filter(|it| it.place.rigidity.is_some() && starts < it.due);
+        let Some(item) = item.filter(may_wait) else { return false };
         let (due, mut passed) = (item.due, 0);
         let mut is_in_the_way = |other| {
             passed += 1;
-            let is_accepted = |it: &Item| it.message().is_some_and(|(_, it)| it.is_promised());
+            let is_accepted = |it: &Item| {
+                !(it.is_member() && item.is_member()) && it.message().is_some_and(|(_, it)| it.is_promised())
+            };
             passed > PASSED_MAX || self.get(other).is_some_and(|it| is_accepted(it) && !it.is_held_by_rule())
         };
         let plan = &self.workers[item.place.worker.at()].plan;

@@ -78,6 +78,16 @@ impl Load {
         flow.group.is_none() && flow.from != "client" && self.flows.iter().any(is_ahead)
     }
 
+    fn turns_behind_groups(&self, records: &[Packed]) -> u64 {
+        let is_behind = |event| match event {
+            Event::Delivery { message, .. } => {
+                self.flows.get(message.traffic()).is_some_and(|it| self.follows_own_group(it))
+            }
+            _ => false,
+        };
+        records.iter().filter_map(Packed::unpack).filter(|record| is_behind(record.event)).count() as u64
+    }
+
     pub(in super::super) fn problems(
         &self,
         report: &Report,
@@ -100,8 +110,8 @@ impl Load {
             problems.push(format!("stops: {} of {} were on time; {:?}", it.on_time, it.valid, it.reasons));
         }
         let offered = report.verdict.offered_messages;
-        let is_promised = |flow| self.has_its_place(flow) && !self.follows_own_group(flow);
-        if self.flows.iter().all(is_promised) && waitlisted > offered.div_ceil(100) {
+        let allowed = offered.div_ceil(100) + self.turns_behind_groups(records);
+        if self.flows.iter().all(|flow| self.has_its_place(flow)) && waitlisted > allowed {
             problems.push(format!(
                 "waitlisted: {waitlisted} messages, beside {offered} offered after the warm-up"
             ));
