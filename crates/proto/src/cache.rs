@@ -31,7 +31,7 @@ pub fn fetch<T: ?Sized>(value: &T) {
 /// Reads a large structure through, which the processor streams many times faster than it finds fields one by one.
 /// Asking for so many lines at once gains little, as `journal/plain-stream-sending.md` shows.
 #[inline]
-pub fn sweep<T: ?Sized>(value: &mut T) {
+pub fn read_through<T: ?Sized>(value: &mut T) {
     let (bytes, start) = (size_of_val(value), ptr::from_mut(value).cast::<MaybeUninit<u8>>());
     #[expect(unsafe_code, reason = "safe code cannot read a value's bytes, nor keep an unused read")]
     // SAFETY: each byte lies within the value, which nobody else can write, and it need not be initialized.
@@ -40,7 +40,7 @@ pub fn sweep<T: ?Sized>(value: &mut T) {
 
 /// Likewise for bytes that are about to be read by leaps.
 #[inline]
-pub(crate) fn sweep_bytes(bytes: &[u8]) {
+pub(crate) fn read_bytes_through(bytes: &[u8]) {
     std::hint::black_box(bytes.iter().step_by(LINE_BYTES).fold(0, |all, byte| all | byte));
 }
 

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{Pool, ShardId, cache::sweep};
+use tidegate_proto::{Pool, ShardId, cache::read_through};
 
 use crate::{
     DiskError,
@@ -93,8 +93,8 @@ impl Log {
 
     /// A frame looks at every shard, and a node that has slept finds them all cold.
     pub(crate) fn prefetch(&mut self) {
-        sweep(self);
-        self.shards.values_mut().for_each(sweep);
+        read_through(self);
+        self.shards.values_mut().for_each(read_through);
         self.shards.values().for_each(Queue::prefetch);
     }
 

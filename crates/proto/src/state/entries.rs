@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 use super::{Author, Delta, Events, Op, Record, State, Unreadable};
 use crate::{
     Part,
-    cache::sweep_bytes,
+    cache::read_bytes_through,
     codec::Reader,
     stream::{Inbound, MessageId, Status},
 };
@@ -37,7 +37,7 @@ type Patches<'a> = SmallVec<[(u32, Delta<&'a [u8]>, u64); PATCHES_AHEAD]>;
 impl State {
     /// Gives about how many messages that touched.
     pub(crate) fn apply_entry(&mut self, index: u64, bytes: &[u8]) -> Result<usize, Unreadable> {
-        sweep_bytes(bytes);
+        read_bytes_through(bytes);
         let mut reader = Reader::new(bytes);
         let Record { now, ops: count, .. } = reader.read::<Record<usize>>()?;
         self.set_time(index, now);
