@@ -36,6 +36,11 @@ impl Span {
     /// Multiplies by a ratio of two small numbers, exactly and without a slow 128-bit division.
     #[inline]
     fn scaled(self, times: i64, over: i64) -> Self {
+        self.0.checked_mul(times).map_or_else(|| self.scaled_in_parts(times, over), |it| Self(it / over))
+    }
+
+    #[inline(never)]
+    fn scaled_in_parts(self, times: i64, over: i64) -> Self {
         Self(self.0 / over) * times + Self(self.0 % over * times / over)
     }
 
@@ -206,6 +211,7 @@ impl Timeline {
         Self { anchor, at_anchor, drift_ppm: error_ppm(drift_ppm) }
     }
 
+    #[inline]
     pub fn at(&self, now: Instant) -> Moment {
         let elapsed = now - self.anchor;
         let doubt = elapsed.scaled(self.drift_ppm.into(), 1_000_000);

@@ -101,20 +101,24 @@ impl Actors {
         tickets: u64,
     ) -> Option<()> {
         let (actor, side) = (self.rows.get_mut(&slot)?, part as usize);
-        if self.journal.needs(index) {
-            // The journal must stay in proportion to the log, so an old state is kept only if much of it goes.
-            let undo = if whole.is_none() && delta.is_patch()
-                || delta.dropped()? < actor.saved[side].len() / 4
-            {
-                Undo::Patch { part, tickets: actor.tickets[side], back: delta.reverse(&actor.saved[side])? }
-            } else {
-                Undo::Row(Some(actor.clone()))
-            };
-            self.journal.note(index, || (slot, undo));
-        }
-        match whole {
-            Some(whole) => actor.saved[side] = whole.clone(),
-            None => delta.apply(&mut actor.saved[side])?,
+        let (needs_undo, old_tickets) = (self.journal.needs(index), actor.tickets[side]);
+        let patch = |back| Undo::Patch { part, tickets: old_tickets, back };
+        if needs_undo && whole.is_none() && delta.is_patch() {
+            let back = delta.exchange(&mut actor.saved[side])?;
+            self.journal.note(index, || (slot, patch(back)));
+        } else {
+            if needs_undo {
+                // The journal must stay in proportion to the log, so an old state is kept only if much of it goes.
+                let undo = match delta.dropped()? < actor.saved[side].len() / 4 {
+                    true => patch(delta.reverse(&actor.saved[side])?),
+                    false => Undo::Row(Some(actor.clone())),
+                };
+                self.journal.note(index, || (slot, undo));
+            }
+            match whole {
+                Some(whole) => actor.saved[side] = whole.clone(),
+                None => delta.apply(&mut actor.saved[side])?,
+            }
         }
         if actor.saved[side].len() > LARGE_BYTES {
             self.has_large = true;

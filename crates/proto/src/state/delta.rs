@@ -168,12 +168,20 @@ impl<'a> Delta<&'a [u8]> {
 
     pub(super) fn prefetch(&self, state: &Blob) {
         state.prefetch();
-        self.edits()
-            .flatten()
-            .next()
-            .and_then(|edit| state.get(edit.keep..)?.get(..edit.drop))
-            .into_iter()
-            .for_each(fetch);
+        let first = Reader::new(self.0).read::<u32>().ok().and_then(|keep| state.get(keep as usize));
+        first.into_iter().for_each(fetch);
+    }
+
+    /// Applies a [patch](Self::is_patch), and gives the one that leads back. That has the same edits, with the old bytes.
+    pub(super) fn exchange(&self, state: &mut Blob) -> Option<Delta> {
+        let (mut back, mut reader, mut end) = (SmallVec::from_slice(self.0), Reader::new(self.0), 0);
+        while !reader.rest().is_empty() {
+            let Edit { keep, insert, .. } = reader.read().ok()?;
+            let (read, length) = (self.0.len() - reader.rest().len(), insert.len());
+            end += keep + length;
+            state.make_mut().get_mut(end - length..end)?.swap_with_slice(&mut back[read - length..read]);
+        }
+        Some(Delta(back))
     }
 
     /// The change that leads back to `old`.
@@ -243,6 +251,11 @@ mod tests {
                 prop_assert_eq!(&state[..], &new[..]);
                 delta.borrowed().reverse(&old).unwrap().apply(&mut state).unwrap();
                 prop_assert_eq!(&state[..], &old[..]);
+            }
+            if delta.is_patch() {
+                let mut state = shared.clone();
+                let back = delta.borrowed().exchange(&mut state).unwrap();
+                prop_assert_eq!((&state[..], back.0), (&new[..], delta.borrowed().reverse(&old).unwrap().0));
             }
             prop_assert_eq!(&shared[..], &old[..]);
         }

@@ -10,6 +10,7 @@ use crate::{
         schedule::{Cost, Costs},
         sets::{is_granted, overhear, unwrap_for_member},
     },
+    rules::Tightened,
     stream::{Message, MessageId, Party},
 };
 
@@ -33,14 +34,16 @@ pub(in crate::leader) fn vet(
     message.kind = cx.host.program.true_kind(message.kind, &message.payload);
     let is_default_stop = unwrap_default_stop(cx, id, message)?;
     let view = cx.view();
-    if !view.state.actors.contains_key(&message.target) {
+    let Some(actor_type) = view.state.actors.get(&message.target).map(|actor| actor.actor_type) else {
         return Err(view.state.absence(message.target));
-    }
-    let (subject, asked) = (rules.subject(view, id, message), id.stream.track.priority());
+    };
+    let (asked, mut tightened) = (id.stream.track.priority(), Tightened::default());
     if message.group.is_some() {
-        rules.bars_from_group(&subject).map_or(Ok(()), Err)?;
+        rules.bars_from_group(&rules.subject(view, id, message)).map_or(Ok(()), Err)?;
     }
-    let (tightened, actor_type) = (rules.tighten(&subject), subject.actor_type);
+    if rules.has_terms(message.kind) {
+        tightened = rules.tighten(&rules.subject(view, id, message));
+    }
     let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));
     if let Party::Client(client) = id.stream.party
         && !is_default_stop
@@ -48,7 +51,9 @@ pub(in crate::leader) fn vet(
         let claimed = if priority == Priority::Safety { priority } else { asked };
         let is_in_set = |set| is_granted(view, set, broadcast, message);
         let permit = view.host.permit(client);
-        if !permit.is_some_and(|it| it.may_send(claimed, subject.kind, subject.to, actor_type, is_in_set)) {
+        if !permit.is_some_and(|it| {
+            it.may_send(claimed, message.kind, view.actor(message.target), actor_type, is_in_set)
+        }) {
             return Err(Reason::Forbidden);
         }
     }

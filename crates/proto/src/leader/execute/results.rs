@@ -244,7 +244,9 @@ impl Executor {
         }
         prefetch_batch(cx.view(), schedule, outbound, &batch);
         let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
-        batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);
+        if !batch.turns.is_sorted_by_key(|turn| turn.batch_actor) {
+            batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);
+        }
         let (changes, unit, next) = Default::default();
         let is_crowded_out = !self.spawns.fit(cx.state(), staging, spawns::count(&batch.effects));
         Some(Returned { job, batch, redos, bundle_bytes, next, unit, changes, is_crowded_out })
