@@ -73,6 +73,16 @@ fn a_sender_s_messages_on_three_streams_run_at_once_and_in_order() {
 }
 
 #[test]
+fn a_message_that_has_no_time_for_its_budget_is_refused_untried() {
+    in_lab(|lab| {
+        let letter = lab.work(planner(0, 0), Span::micros(1_900), Span::ZERO);
+        let (tries, sent) = (count_tries(lab, &letter, Span::micros(1_900)), lab.send(&letter, control(2)));
+        assert!(matches!(lab.outcome(&sent), Outcome::Refused(_)));
+        assert_eq!(tries.load(Relaxed), 0);
+    });
+}
+
+#[test]
 fn a_turn_that_fails_is_tried_once() {
     in_lab(|lab| {
         let (poison, tries) = (lab.note(planner(0, 0)), Arc::new(AtomicU32::new(0)));
@@ -94,6 +104,21 @@ fn a_sender_hears_of_acceptance_while_a_slow_turn_runs_and_that_turn_counts() {
         assert!(lab.now() - sent.at < ms(100));
         lab.expect_delivered(&sent);
         assert_eq!(tries.load(Relaxed), 1);
+    });
+}
+
+#[test]
+fn another_sender_s_message_waits_for_an_actor_whose_job_is_overdue() {
+    in_lab(|lab| {
+        let [slow, behind] = [(); 2].map(|()| lab.note(planner(0, 0)));
+        let trigger = lab.note(planner(1, 0));
+        lab.relay(&trigger, &behind, control(300));
+        count_tries(lab, &slow, ms(200));
+        let sent = lab.send(&slow, control(300));
+        lab.run_for(ms(90));
+        lab.send(&trigger, control(50));
+        lab.expect_delivered(&sent);
+        assert!(lab.turn_of(&slow).unwrap().ended <= lab.turn_of(&behind).unwrap().started);
     });
 }
 

@@ -18,7 +18,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use super::{BATCH_TURNS_MAX, Executor};
+use super::{
+    BATCH_TURNS_MAX, Executor,
+    jobs::{Class, Running},
+};
 use crate::{
     Instant, Moment, Span, UpperTime,
     leader::schedule::{Cost, Schedule},
@@ -186,15 +189,18 @@ impl Executor {
         messages
     }
 
-    /// From when the job with the plain turns counts as slow. It is neither overdue nor in the way before then.
+    /// From when the job counts as slow that has plain turns, or that they wait for. It is neither overdue nor in the
+    /// way before then.
     #[inline]
     pub(in crate::leader) fn plain_until(&self) -> Instant {
-        let job = self.jobs.iter().find(|job| self.plain.is_in(job.number));
+        let is_ahead =
+            |job: &Running| self.plain.next().is_some() && job.class == Class::Short && !job.is_overdue();
+        let job = self.jobs.iter().find(|job| self.plain.is_in(job.number) || is_ahead(job));
         job.map_or(Instant::NEVER, |job| job.started + job.overrun.allowed())
     }
 
     pub(super) fn check_plain(&self, schedule: &Schedule) {
-        let is_out = self.plain_until() != Instant::NEVER;
+        let is_out = self.jobs.iter().any(|job| self.plain.is_in(job.number));
         let has_running = self.plain.started > 0 || schedule.plain_timers.has_running();
         assert!(is_out || !has_running, "a plain turn has outlasted its job");
     }
