@@ -205,10 +205,13 @@ fn overdue_timers_keep_their_order_though_only_some_are_plain() {
             .map(|(after, slack)| (lab.note(to), ms(after), ms(slack)));
         set_timers(lab, to, timers.to_vec());
         lab.run_for(ms(8));
-        lab.pause(node(0));
+        (0..3).for_each(|n| lab.pause(node(n)));
         lab.run_for(ms(35));
-        lab.resume(node(0));
+        (0..3).for_each(|n| lab.resume(node(n)));
+        let resumed = lab.now();
         lab.run_for(ms(200));
+        let is_early = |it: &Seen| matches!(it.cause, Cause::Timer(_)) && it.started < resumed;
+        assert!(!lab.history(to).body.iter().any(is_early), "all should be overdue");
         assert_eq!(timers_of(lab, to), timers.map(|(letter, ..)| note_of(&letter.payload)));
     });
 }
