@@ -83,6 +83,40 @@ fn a_message_that_has_no_time_for_its_budget_is_refused_untried() {
 }
 
 #[test]
+fn bulk_is_refused_while_the_disks_are_nearly_full() {
+    in_lab(|lab| {
+        (0..3).for_each(|node| lab.report_room(NodeId(node), DiskRoom { free: 36 << 20, unsaved: 0 }));
+        lab.run_for(Span::secs(2));
+        let sent = lab.send_note(planner(0, 0), terms(Priority::Bulk, 200));
+        assert!(matches!(lab.failure(&sent), Reason::Overloaded { .. }));
+        (0..3).for_each(|node| lab.report_room(NodeId(node), DiskRoom { free: 1 << 40, unsaved: 0 }));
+        lab.run_for(Span::secs(2));
+    });
+}
+
+#[test]
+fn a_turn_that_sends_a_stop_is_run_once() {
+    in_lab(|lab| {
+        for is_timer in [false, true] {
+            let (trigger, stop) = (lab.note(planner(0, 0)), lab.stop(carrier(1, 0)));
+            let tries = Arc::new(AtomicU32::new(0));
+            let (count, onward) = (tries.clone(), stop.clone());
+            lab.script(&trigger, move |turn, _| {
+                count.fetch_add(1, Relaxed);
+                turn.send([onward.clone()], Together::Independent, terms(Priority::Safety, 20));
+            });
+            match is_timer {
+                true => set_timers(lab, planner(0, 0), vec![(trigger, ms(30), ms(10))]),
+                false => _ = lab.send(&trigger, control(100)),
+            }
+            lab.run_for(ms(200));
+            assert!(lab.turn_of(&stop).is_some());
+            assert_eq!(tries.load(Relaxed), 1);
+        }
+    });
+}
+
+#[test]
 fn a_turn_that_fails_is_tried_once() {
     in_lab(|lab| {
         let (poison, tries) = (lab.note(planner(0, 0)), Arc::new(AtomicU32::new(0)));
