@@ -119,7 +119,9 @@ impl Schedule {
         let fits = self.is_nearly_idle()
             && ahead + takes <= LONG_TURN.min(step.tick / 2)
             && claim.cost.saving == Span::ZERO
-            && (self.messages() == 0 || self.length(claim.queue) == 0)
+            && self
+                .last_of(claim.queue)
+                .is_none_or(|last| last.place.rigidity.is_none() && last.held_by.is_none())
             && fits_behind_all(
                 worker,
                 now,
