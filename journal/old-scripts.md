@@ -32,7 +32,7 @@ the other notes. Most name a module, or the note of a bug with the same cause. N
 
 **Do they still pass?** 388 commands ran on fe1b7cda, at a load average of 50 to 140. Changing sets now start stopped, so a script that waits for a
 machine to move in a stopped set would have passed whatever the code did. For this run the rigs of `turns` and `brakes` first resumed every changing set with a trip, in 43 commands.
-376 passed at once.
+376 passed at once. So did the 15 scripts of heavy loads, each in its plain form.
 
 | the other 12 | why | then |
 |---|---|---|

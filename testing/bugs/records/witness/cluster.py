@@ -130,6 +130,7 @@ class Cluster:
         (self.dir / "rules.toml").write_text(self.stops + (self.dir / "rules.toml").read_text())
         code, text = self.command("check")
         self.expect(not code, "recovery", text)
+        self.stops = ""
         self.note("upgraded")
 
     def follow_history(self):
@@ -224,6 +225,8 @@ class Cluster:
     def frozen(self, name):
         process, start = self.running[name], now()
         process.send_signal(SIGSTOP)
+        # Its threads run on until one of them gets a core for the signal.
+        os.waitid(os.P_PID, process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
         try:
             yield
         finally:
