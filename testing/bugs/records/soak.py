@@ -43,7 +43,7 @@ WITNESS = [
 ]
 BRIEF = "--faults kill,term,pause,stutter,handover,overlap,cut,mute,deaf,link,loss,narrow,two,reboot,blackout,calm"
 FAULTS = f"{BRIEF},restore,restore,old_disk,flip,full_stop,wipe"
-COPIES = '--nodes 5 --stretch 2 --set replace_after="3s" --faults second,second,broken_drain,handover,narrow,wipe,copy,old_disk'
+COPIES = '--nodes 5 --stretch 2 --faults second,second,broken_drain,handover,narrow,wipe,copy,old_disk'
 LEDGERS = [
     f"all --rate 80 {FAULTS}",
     f"restarts --rate 80 {FAULTS},power,edit",
