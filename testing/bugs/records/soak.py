@@ -43,11 +43,13 @@ WITNESS = [
 ]
 BRIEF = "--faults kill,term,pause,stutter,handover,overlap,cut,mute,deaf,link,loss,narrow,two,reboot,blackout,calm"
 FAULTS = f"{BRIEF},restore,restore,old_disk,flip,full_stop,wipe"
-COPIES = '--nodes 5 --stretch 2 --faults second,second,broken_drain,handover,narrow,wipe,copy,old_disk'
+COPIES = "--nodes 5 --stretch 2 --faults second,second,broken_drain,handover,narrow,wipe,copy,old_disk"
+LAYOUTS = "--faults apply,apply,apply,revoke,revoke,seeds,wipe,restore,old_disk"
 LEDGERS = [
     f"all --rate 80 {FAULTS}",
     f"restarts --rate 80 {FAULTS},power,edit",
     f"heavy --rate 30 --cranes 20 {COPIES}",
+    f"all --rate 60 --nodes 4 {LAYOUTS}",
     f"timers --rate 80 {FAULTS}",
     f'shared --rate 60 --nodes 5 --stretch 3 --set replace_after="3s" {FAULTS}',
     "skewed all --nodes 6 --rate 60 --faults pause,kill,link,two",
@@ -61,7 +63,7 @@ LEDGERS = [
     f'all --rate 60 --stretch 3 --set tick="25ms" --set settle_within="2s" {FAULTS}',
 ]
 STREAMS = [
-    f"streams --rate 40 --cranes 12 {BRIEF},calm,starve",
+    f"streams --rate 40 --cranes 12 {BRIEF},calm,starve,apply,apply",
     f"plain --rate 40 --cranes 12 {FAULTS},starve",
     f"streams --rate 40 --cranes 12 {COPIES}",
     f"streams --rate 40 --cranes 12 --set shard_memory_mib=16 --set planning_workers=2 {FAULTS},power",

@@ -141,6 +141,8 @@ class Judge:
 
     def lives(self):
         self.need("node_died", not any(it[0] == "DIED" for it in self.record["faults"]))
+        for name, text in self.record["troubles"]:
+            self.need(name, False, text)
         children = Counter(a["child"] for a in self.acts.values() if a["do"] == "spawn")
         for child, times in children.items():
             self.need("address_reused", times == 1, child)
@@ -407,7 +409,7 @@ class Judge:
 
     def was_superseded(self, actor, kind, key, since, until, setter=None):
         """An opening that was decided at `since` gives way to a later closing, but not to the turn that set it."""
-        is_edited = any(it[0] == "edit" for it in self.record["faults"])
+        is_edited = any(it[0] in ("edit", "apply") for it in self.record["faults"])
         closers = (CLOSERS | SHARED_CLOSERS).get(kind, set()) | EDITED_CLOSERS.get(is_edited and kind, set())
         return since < self.upgraded or any(
             turn is not setter

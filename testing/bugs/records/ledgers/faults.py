@@ -14,6 +14,7 @@ from world import HERE, World, now
 
 MEANWHILE = "kill term pause cut link loss two copy".split()
 BAD_DISKS = {"old_disk", "flip", "wipe"}
+SINCE_0_6 = {"edit", "apply", "revoke", "seeds"}
 CAUGHT_UP_S = 2.5
 
 
@@ -24,6 +25,14 @@ def ports(n):
 def shell(*lines):
     for line in lines:
         subprocess.run(line.split(), check=True, stdout=subprocess.DEVNULL)
+
+
+def tightened_rules():
+    text = open(f"{HERE}/rules.toml").read()
+    for old, new in random.sample(TIGHTER, random.randrange(len(TIGHTER))):
+        text = text.replace(old, new)
+    text += open(f"{HERE}/crossed.toml").read() * (random.random() < 0.3)
+    return text
 
 
 @contextmanager
@@ -40,7 +49,7 @@ class Faults(World):
     def fault(self, name):
         if self.args.upgrade_from and len(self.faults) >= 10 and not self.is_nested:
             name = "upgrading"
-        elif self.args.upgrade_from and name == "edit":  # 0.5.0 would refuse the edited file's `stops`.
+        elif self.args.upgrade_from and name in SINCE_0_6:
             name = "full_stop"
         if name == "calm":
             return time.sleep(4)
@@ -213,10 +222,7 @@ class Faults(World):
 
     def edit(self, *_):
         """Two rolling restarts bring in the first rules with some limits tightened, and maybe more rules."""
-        text = open(f"{HERE}/rules.toml").read()
-        for old, new in random.sample(TIGHTER, random.randrange(len(TIGHTER))):
-            text = text.replace(old, new)
-        text += open(f"{HERE}/crossed.toml").read() * (random.random() < 0.3)
+        text = tightened_rules()
         file = open(f"{self.dir}/cluster.toml").read()
         old, new = file.split('rules = "')[1].split('"')[0], f"rules-{now()}.toml"
         open(f"{self.dir}/{new}", "w").write(text)
@@ -229,6 +235,43 @@ class Faults(World):
                 self.ready()
                 time.sleep(random.uniform(0, 0.5))
                 random.random() < 0.3 and self.fault(random.choice(["pause", "loss", "link"]))
+
+    def change_layout(self, n, span, *words):
+        """A node fails during the command, which may be killed too. It must then succeed when it is run again."""
+        first = self.order(*words)
+        time.sleep(random.uniform(0, random.choice([0.1, 1, 2])))
+        if random.random() < 0.4:
+            first.kill()
+        random.choice([self.kill, self.pause, self.cut, self.two, self.blackout, lambda *_: None])(n, span)
+        first.wait()
+        self.ready()
+        again = subprocess.run(
+            [self.lab, *words, "--timeout", "30"], cwd=self.dir, capture_output=True, text=True
+        )
+        if again.returncode:
+            self.troubles.append(("layout_unchanged", f"{words}: {(again.stdout + again.stderr)[-500:]}"))
+        return again.returncode == 0
+
+    def apply(self, n, span):
+        """As `edit`, but the nodes' own files stay as they were. Do not mix the two."""
+        Path(self.dir, "applied-rules.toml").write_text(tightened_rules())
+        file = Path(self.dir, "cluster.toml").read_text()
+        Path(self.dir, "applied.toml").write_text(file.replace('"rules.toml"', '"applied-rules.toml"'))
+        self.change_layout(n, span, "apply", "-c", "applied.toml")
+
+    def revoke(self, n, span):
+        """A revoked key stays so through every later fault and restore."""
+        self.command("key", "issue", name := f"key-{now()}", "--any-target")
+        if self.is_heard(name) and self.change_layout(
+            n, span, "key", "revoke", name, "--key", "keys/operator.key"
+        ):
+            self.revoked.append(name)
+            self.try_revoked_keys()
+
+    def seeds(self, n, span):
+        """From now on this node starts with no cluster file, unless another does."""
+        self.seeded = self.seeded or {n}
+        self.kill(n, span)
 
     def restore(self, *_):
         """Backs all nodes up, runs on, and puts the backup back. The record keeps only the history that goes on."""

@@ -16,6 +16,7 @@ from check import MS
 from profiles import BASE, PROFILES
 
 HERE = os.path.dirname(os.path.abspath(__file__))
+SEEDS = "tidegate://127.0.0.1:20000,127.0.0.1:20003,127.0.0.1:20006"
 
 
 def now():
@@ -36,6 +37,7 @@ class World:
         self.mix = {**BASE, **PROFILES[args.profile], "cranes": self.cranes, "planners": self.planners[1:]}
         self.command("init", "--nodes", str(args.nodes), "--port", "20000")
         self.copies, self.posts, self.lock = {}, {}, threading.Lock()
+        self.seeded, self.revoked, self.troubles = set(), [], []
         for folder in "trace", "given-up", "stalls":
             os.mkdir(f"{self.dir}/{folder}")
         head = open(f"{self.dir}/cluster.toml").read().split("[[actors]]")[0]
@@ -62,9 +64,10 @@ class World:
     def start(self, n):
         log = open(f"{self.dir}/log-{n}", "a")
         mount = f'mount --bind boot-{n} /proc/sys/kernel/random/boot_id && exec "$@"'
+        seeds = ["-c", SEEDS] * (n in self.seeded)
         env = {**os.environ, "TRACE": f"{self.dir}/trace", "MIX": json.dumps(self.mix)}
         self.nodes[n] = subprocess.Popen(
-            ["unshare", "-m", "sh", "-c", mount, "sh", self.lab, "node", f"node-{n}"],
+            ["unshare", "-m", "sh", "-c", mount, "sh", self.lab, "node", f"node-{n}", *seeds],
             cwd=self.dir,
             stdout=log,
             stderr=log,
@@ -205,6 +208,15 @@ class World:
             before = seats
             time.sleep(1.5)
 
+    def try_revoked_keys(self):
+        for name in self.revoked[:1] + self.revoked[1:][-1:]:
+            if self.is_heard(name):
+                self.troubles.append(("revoked_key_works", name))
+
+    def is_heard(self, key):
+        ask = [self.lab, *f"send planner/0 where --ask --within 2s --key keys/{key}.key".split()]
+        return subprocess.run(ask, cwd=self.dir, capture_output=True).returncode == 0
+
     def run(self):
         for n in range(self.args.nodes):
             self.start(n)
@@ -229,5 +241,6 @@ class World:
             a: it["results"][0].get("answer", {}).get("message", it["results"]) for a, it in asked.items()
         }
         self.faults += [("DIED", n, now(), now()) for n, it in self.nodes.items() if it.poll() is not None]
-        record = dict(sends=self.sends, faults=self.faults, ends=ends, end=now())
+        self.try_revoked_keys()
+        record = dict(sends=self.sends, troubles=self.troubles, faults=self.faults, ends=ends, end=now())
         json.dump(record, open(f"{self.dir}/record.json", "w"))

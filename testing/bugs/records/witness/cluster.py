@@ -126,6 +126,7 @@ class Cluster:
 
     def upgrade(self):
         """Of nodes and clients that are not running, by the steps in CHANGELOG.md."""
+        self.program.unlink()  # The wire may still run it.
         shutil.copy(self.built, self.program)
         (self.dir / "rules.toml").write_text(self.stops + (self.dir / "rules.toml").read_text())
         code, text = self.command("check")
