@@ -16,10 +16,10 @@ Tests: the unit tests in `crates/node/src/scales.rs`, `crashes::a_turn_that_take
 
 Cost: a turn that takes between three fifths and three quarters of the free memory no longer gives it back by ending.
 
-Fix, for `exit_group`: on x86-64 the node stands in for the C library's `syscall`, as it does for `_exit`. The script, which then made that call, had one restart and 336 of 336 stops delivered, in one run. `crashes::after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops` has the case now.
-
-Open: `exit_group` in inline assembly, and `SIGKILL`, which the script now sends. The next leader cannot tell it from any other loss of a node, and runs the turn again within milliseconds. Two fixes were weighed, and neither was tried. Counting deaths for each turn needs several of them, and would blame a sound turn for an operator's kills. A seccomp filter could trap the call, but would pass to every program that the node's threads start, and needs `no_new_privs`.
+Open: a raw `exit_group`. The next leader cannot tell it from any other loss of a node, and runs the turn again within milliseconds. Two fixes were weighed, and neither was tried. Counting deaths for each turn needs several of them, and would blame a sound turn for an operator's kills. A seccomp filter could trap the call, but would pass to every program that the node's threads start, and needs `no_new_privs`.
 
 A filter was drafted later, but neither built nor tested. It would trap only calls from the program's own code and from the C library's `syscall`, at their addresses in this process, so that programs which inherit it go unharmed. It would need `no_new_privs`, which the documented unit sets. A handler that sends its own process `SIGKILL` would still look like any other loss of the node.
+
+Standing in for the C library's `syscall`, as the node does for `_exit`, was built for x86-64 (eb1fa232) and removed. It worked: the script had one restart and 336 of 336 stops delivered, in one run. But an executable exports that symbol (`nm -D`). So it took over every futex of a user's program and every such call of its shared libraries, ahead of any preloaded library, and with no node running too. It was compiled code where the C library's is a stub that leaves the stack alone, on which a raw `clone` or `rt_sigreturn` relies. No failure was seen. But it caught one way to write a call that no handler makes by accident, and inline assembly, other processors and `SIGKILL` kept the bug open.
 
 Test, expected to fail: `testing/bugs/recovery/one-message-ends-all-nodes.py exit`.

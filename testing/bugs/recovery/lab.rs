@@ -41,9 +41,9 @@ macro_rules! on {
     };
 }
 unsafe extern "C" {
-    fn raise(signal: i32) -> i32;
+    fn syscall(number: i64, ...) -> i64;
 }
-const SIGKILL: i32 = 9;
+const EXIT_GROUP: i64 = if cfg!(target_arch = "x86_64") { 231 } else { 94 };
 on!(Add, |me, it, _| me.ids.push(it.id));
 on!(Grow, |_, it, _| {
     let mut kept = std::collections::LinkedList::new();
@@ -52,7 +52,7 @@ on!(Grow, |_, it, _| {
 });
 on!(Quit, |_, it, _| if it.raw {
     unsafe {
-        raise(SIGKILL);
+        syscall(EXIT_GROUP, 7);
     }
 } else {
     std::process::exit(7)

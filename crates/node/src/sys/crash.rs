@@ -330,42 +330,6 @@ std::arch::global_asm!(
     sym exit_at_once,
 );
 
-/// Stands in for `syscall`, by which a handler could pass every other hook. Arguments that the caller left out are
-/// read as the C library reads them, and the kernel ignores them.
-#[cfg(target_arch = "x86_64")]
-unsafe extern "C" fn system_call(number: i64, a: i64, b: i64, c: i64, d: i64, e: i64, f: i64) -> i64 {
-    if number == libc::SYS_exit_group {
-        on_exit();
-    }
-    let result: i64;
-    // SAFETY: these are the kernel's registers, and the caller answers for the call itself.
-    unsafe {
-        std::arch::asm!(
-            "syscall",
-            inlateout("rax") number => result,
-            in("rdi") a, in("rsi") b, in("rdx") c, in("r10") d, in("r8") e, in("r9") f,
-            lateout("rcx") _, lateout("r11") _,
-            options(nostack),
-        );
-        if (-4095..0).contains(&result) {
-            *libc::__errno_location() = -result as c_int;
-            return -1;
-        }
-    }
-    result
-}
-
-#[cfg(target_arch = "x86_64")]
-std::arch::global_asm!(
-    ".pushsection .text.tidegate_exit, \"ax\"",
-    ".weak syscall",
-    ".type syscall, %function",
-    "syscall:",
-    "jmp {}",
-    ".popsection",
-    sym system_call,
-);
-
 /// Holds up a thread of the program's own that is about to end the process. One nap commits a turn that has
 /// returned, and the others are for one that waits for this thread.
 fn linger() {

@@ -66,9 +66,6 @@ pub(crate) fn misbehave(how: &[u8]) {
         b"block" => std::thread::sleep(std::time::Duration::from_secs(1)),
         b"exit" => std::process::exit(3),
         b"exit at once" => _exit(3),
-        #[allow(unsafe_code)]
-        // SAFETY: it touches no memory.
-        b"exit by number" => _ = unsafe { libc::syscall(libc::SYS_exit_group, 3) },
         b"exit quickly" => quick_exit(3),
         b"exit from a library" => exit_as_a_library_would(),
         b"exit on another thread" => _ = std::thread::spawn(|| std::process::exit(3)).join(),
@@ -178,8 +175,6 @@ fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
         "another thread",
         "exit",
         "exit at once",
-        #[cfg(target_arch = "x86_64")]
-        "exit by number",
         "exit quickly",
         "exit from a library",
         "exit on another thread",
