@@ -24,6 +24,8 @@ pub struct Head {
     pub revoked: BTreeSet<String>,
     /// Of what each rules file says, however it is laid out. A second is replacing the first.
     pub rules: Vec<Digest>,
+    /// Of all rules, and all live settings, that a command has replaced. Files that still have those are merely old.
+    pub(crate) replaced: BTreeSet<Digest>,
     /// Of the version's other parts: the actors, the cluster file and the rules files.
     pub(crate) parts: [Digest; 3],
 }
@@ -37,6 +39,8 @@ pub struct NodeEntry {
     /// The places that it has been moved from.
     pub former: BTreeSet<String>,
     pub is_retired: bool,
+    /// A command has retired it, so only a command takes it back.
+    pub(crate) stays_retired: bool,
 }
 
 impl NodeEntry {
@@ -68,6 +72,11 @@ impl Head {
     pub(crate) fn intent(&self) -> Digest {
         let nodes = Vec::from_iter(self.nodes.iter().map(|entry| (&entry.spec, entry.is_retired)));
         Digest::of(&(self.fixed(), &self.settings, nodes, &self.rules))
+    }
+
+    /// Of its rules, and of its live settings.
+    pub(crate) fn replaceable(&self) -> [Digest; 2] {
+        [Digest::of(&self.rules), Digest::of(&Settings::default().with_live(&self.settings))]
     }
 
     /// Of what a process keeps from its start to its end.

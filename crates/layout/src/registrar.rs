@@ -53,8 +53,10 @@ pub struct Registrar {
     running: Version,
     /// The rules under which every turn here runs, unless others are being taken up.
     taken_rules: Option<Vec<Digest>>,
-    /// The intent of the running version, while it is an edit.
-    edit: Option<Digest>,
+    /// The files that the running version was made from, while it is an edit.
+    edit: Option<Files>,
+    /// Of the running version.
+    intent: Digest,
     is_uninstalled: bool,
     /// The node's own files, as they were last read.
     files: Option<Version>,
@@ -97,6 +99,7 @@ impl Registrar {
             running: started.clone(),
             taken_rules: None,
             edit: None,
+            intent: started.head().intent(),
             is_uninstalled: true,
             files: None,
             are_files_unreadable: false,
@@ -133,17 +136,18 @@ impl Registrar {
     /// Runs the files if they have been edited. False if that edit needs a restart.
     pub fn reload(&mut self, now: Instant, files: Version) -> bool {
         self.note_files(Some(files.clone()));
-        let overruling = self.stored.overruling(files.head());
-        if overruling.is_some() && self.edit.is_none() {
-            return true;
-        }
-        let can_take = self.running.head().can_become(overruling.unwrap_or(&files).head());
-        if !can_take || overruling.is_none() && self.needs_command(files.head()) {
-            return false;
-        }
-        self.edit = overruling.is_none().then(|| files.head().intent());
-        if self.edit.is_some() {
-            self.running = files;
+        match (self.stored.overruling(&files), self.running.head()) {
+            (Some(_), _) if self.edit.is_none() => return true,
+            (Some(agreed), running) if running.can_become(agreed.head()) => self.edit = None,
+            (Some(_), _) => return false,
+            (None, running) => {
+                let edit =
+                    self.stored.agreed.as_ref().map_or(files.clone(), |agreed| files.as_edit_of(agreed));
+                if !running.can_become(edit.head()) || self.needs_command(edit.head()) {
+                    return false;
+                }
+                (self.edit, self.running) = (Some(Files::of(files.head())), edit);
+            }
         }
         self.follow(now);
         true
@@ -156,12 +160,12 @@ impl Registrar {
             own.iter().any(|head| head.nodes.get(at).is_some_and(|it| it.place() == entry.place()))
         };
         own[0].mtu != files.mtu
-            || own[1].rules != files.rules
+            || !self.stored.agreed.iter().chain([&self.running]).any(|it| it.head().rules == files.rules)
             || !files.nodes.iter().take(own[1].nodes.len()).enumerate().all(stays)
     }
 
     fn match_files(&mut self) {
-        if let Some(files) = self.files.as_ref().filter(|it| self.stored.overruling(it.head()).is_some()) {
+        if let Some(files) = self.files.as_ref().filter(|it| self.stored.overruling(it).is_some()) {
             self.settle_files(Files::of(files.head()));
         }
     }
@@ -178,7 +182,7 @@ impl Registrar {
         if Some(version.id()) <= self.agreed() {
             return;
         }
-        let (content, own) = (version.head().content(), self.running.head().content());
+        let (content, own) = (version.head().content(), self.running.as_edit_of(&version).head().content());
         let before = self.stored.agreed.replace(version.clone());
         // A version overrules no edit that it has no bearing on. Nor can one that lacks what the node has taken on.
         let (new, edited) = (version.head(), self.running.head());
@@ -187,8 +191,8 @@ impl Registrar {
                 || before.head().rules == new.rules && edited.rules != new.rules
         });
         let overrules = !is_beside && edited.can_become(new);
-        if self.edit.take_if(|_| own == content || overrules).is_some() {
-            self.settle_files(Files::of(self.running.head()));
+        if let Some(files) = self.edit.take_if(|_| own == content || overrules) {
+            self.settle_files(files);
         }
         (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
         self.changes += 1;
@@ -199,10 +203,11 @@ impl Registrar {
     /// Call it when the agreed version or the edit has changed.
     fn follow(&mut self, now: Instant) {
         match &self.stored.agreed {
-            Some(agreed) if self.edit.is_some() => self.running = self.running.after(agreed),
+            Some(agreed) if self.edit.is_some() => self.running = self.running.as_edit_of(agreed),
             Some(agreed) if agreed.head().has_nodes_of(self.running.head()) => self.running = agreed.clone(),
             _ => {}
         }
+        self.intent = self.running.head().intent();
         self.taken_rules.take_if(|taken| *taken != self.running.head().rules);
         let voters = self.voters();
         let own = voters.partition_point(|&node| node <= self.me);
@@ -343,7 +348,7 @@ impl Registrar {
                 .agreed
                 .as_ref()
                 .is_some_and(|it| self.taken_rules.as_ref() == Some(&it.head().rules)),
-            edit: self.edit,
+            edit: self.edit.map(|_| self.intent),
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
             is_sure: self.witnesses.is_none(),
             run: self.run,
@@ -400,7 +405,9 @@ impl Registrar {
     /// What it would propose, and whether as an edit. A version that it has accepted may be agreed already.
     fn motion(&self) -> Option<(&Version, bool)> {
         match &self.stored.accepted {
-            Some((_, version)) => Some((version, self.edit.is_some_and(|it| it == version.head().intent()))),
+            Some((_, version)) => {
+                Some((version, self.edit.is_some() && self.intent == version.head().intent()))
+            }
             None => self.edit.map(|_| (&self.running, true)),
         }
     }

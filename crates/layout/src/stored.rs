@@ -35,11 +35,12 @@ type Fields = (Option<Parts>, Option<Files>, Ballot, Option<(Ballot, Parts)>);
 
 impl Stored {
     /// The agreed version, unless the node's files have been edited since. Files that are merely old change nothing.
-    pub fn overruling(&self, files: &Head) -> Option<&Version> {
-        let content = files.content();
-        self.agreed.as_ref().filter(|agreed| {
-            self.files.is_some_and(|it| it.content == content) || agreed.head().content() == content
-        })
+    pub fn overruling(&self, files: &Version) -> Option<&Version> {
+        let adds_nothing =
+            |agreed: &Version| files.as_edit_of(agreed).head().content() == agreed.head().content();
+        self.agreed
+            .as_ref()
+            .filter(|agreed| self.files == Some(Files::of(files.head())) || adds_nothing(agreed))
     }
 
     /// Whether the node would know less than the agreed version says, if it had only its own files.

@@ -62,6 +62,7 @@ impl Version {
                 host: network.host_names.get(&node).cloned(),
                 former: Default::default(),
                 is_retired: retired.contains(&node),
+                stays_retired: false,
             });
         let head = Head {
             level: LEVEL,
@@ -72,6 +73,7 @@ impl Version {
             settings: settings.clone(),
             nodes: nodes.collect(),
             revoked: Default::default(),
+            replaced: Default::default(),
             rules: texts.meanings.clone(),
             parts: parts.each_ref().map(Digest::of),
         };
@@ -98,24 +100,52 @@ impl Version {
     }
 
     /// These files as the version that follows `parent`.
-    pub(crate) fn after(&self, parent: &Self) -> Self {
+    fn after(&self, parent: &Self) -> Self {
         self.edited(|head| {
             (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
+            head.replaced.extend(&parent.head.replaced);
             head.revoked.extend(parent.head.revoked.iter().cloned());
             for (new, old) in head.nodes.iter_mut().zip(&parent.head.nodes) {
                 new.former.extend(old.former.iter().cloned());
+                new.stays_retired = new.is_retired && (new.stays_retired || old.stays_retired);
                 new.former.remove(&new.place());
             }
         })
     }
 
-    /// Likewise, and every process is to follow the nodes whose addresses differ.
+    /// Likewise for a node's own files. Whatever a command has replaced is merely old in them, and gives way.
+    pub fn as_edit_of(&self, agreed: &Self) -> Self {
+        let [has_old_rules, has_old_settings] =
+            self.head.replaceable().map(|it| agreed.head.replaced.contains(&it));
+        let (mut head, mut parts) = (Head::clone(&self.head), self.parts[1..].to_vec());
+        if has_old_rules {
+            (head.rules, head.parts[2]) = (agreed.head.rules.clone(), agreed.head.parts[2]);
+            parts[2] = agreed.parts[3].clone();
+        }
+        if has_old_settings {
+            head.settings = head.settings.with_live(&agreed.head.settings);
+        }
+        for (own, agreed) in head.nodes.iter_mut().zip(&agreed.head.nodes) {
+            own.is_retired |= agreed.stays_retired;
+            if agreed.former.contains(&own.place()) {
+                (own.address, own.host) = (agreed.address, agreed.host.clone());
+            }
+        }
+        Self::of(head, &parts).after(agreed)
+    }
+
+    /// Likewise for a command's files, and every process is to follow the nodes whose addresses differ.
     pub fn applied_to(&self, parent: &Self) -> Self {
-        let note_places = |head: &mut Head| {
+        let note_past = |head: &mut Head| {
+            let own = head.replaceable();
+            head.replaced.extend(parent.head.replaceable().into_iter().filter(|old| !own.contains(old)));
             let pairs = head.nodes.iter_mut().zip(&parent.head.nodes);
-            pairs.for_each(|(new, old)| _ = new.former.insert(old.place()))
+            for (new, old) in pairs {
+                new.former.insert(old.place());
+                new.stays_retired = !old.is_retired;
+            }
         };
-        self.edited(note_places).after(parent)
+        self.edited(note_past).after(parent)
     }
 
     /// The files by which the nodes get from `parent` to these, in order. Other rules first hold beside the old ones.

@@ -216,14 +216,24 @@ impl Deployment {
     pub(crate) fn brought_up_to(&self, data_dir: &Path, copy: Option<&LayoutFile>) -> Result<Self, Error> {
         let LayoutSource::Files(texts) = &self.source else { return Ok(self.clone()) };
         let (stored, files) = (read_stored_layout(data_dir, copy)?, self.layout.draft(texts));
-        match (stored.overruling(files.head()), &stored.agreed) {
+        match (stored.overruling(&files), &stored.agreed) {
             (Some(agreed), _) if agreed.head().content() != files.head().content() => {
                 let cluster = agreed.cluster().ok_or_else(Error::unreadable_layout)?;
                 let own =
                     Self::of_version(self.layout.following(agreed.head(), cluster), &self.app, agreed, true)?;
                 return Ok(Self { told_retired: self.told_retired.clone(), ..own });
             }
-            (None, Some(agreed)) => record::check_nodes(data_dir, agreed.head(), self.layout.cluster())?,
+            (None, Some(agreed)) => {
+                record::check_nodes(data_dir, agreed.head(), self.layout.cluster())?;
+                let edit = files.as_edit_of(agreed);
+                let layout = self.layout.following(edit.head(), edit.head().renew(self.layout.cluster()));
+                let own = Self::of_version(layout, &self.app, &edit, false)?;
+                return Ok(Self {
+                    source: self.source.clone(),
+                    told_retired: self.told_retired.clone(),
+                    ..own
+                });
+            }
             _ => {}
         }
         Ok(self.clone())

@@ -219,6 +219,22 @@ fn an_edit_of_the_nodes_own_files_is_a_version_once_most_have_it_and_old_files_u
 }
 
 #[test]
+fn an_edit_of_old_files_takes_back_no_retirement_or_revocation() {
+    let world = &mut bare_world(1, 5, |_| {});
+    let (mut files, first) = (world.cluster().clone(), running(world, 0));
+    let second = files_of(&Cluster { retired: [NodeId(4)].into(), ..files.clone() }).applied_to(&first);
+    propose(world, &first, second.clone());
+    await_version(world, 0..5, 2);
+    propose(world, &second, second.revoking("lost"));
+    await_version(world, 0..4, 3);
+    files.settings.takeover_delay = ms(9);
+    restart_with(world, 0..4, &files);
+    await_version(world, 0..4, 4);
+    let head = running(world, 0).head().clone();
+    assert_eq!((head.in_service().count(), head.revoked.len(), &head.settings), (4, 1, &files.settings));
+}
+
+#[test]
 fn the_nodes_that_are_left_retire_a_lost_majority_by_their_own_files() {
     let world = &mut bare_world(1, 7, |_| {});
     (0..4).for_each(|it| world.kill(node(it)));

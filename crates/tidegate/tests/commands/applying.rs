@@ -359,3 +359,22 @@ pub(crate) fn a_node_that_can_keep_no_copy_of_the_layout_refuses_what_its_files_
     nodes.iter().for_each(|node| node.signal(Signal::HUP));
     await_version(site, 2);
 }
+
+pub(crate) fn what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else(site: &Site) {
+    let (mut nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
+    let [first, new] = ["cluster.toml", "new.toml"].map(|name| read(site, name));
+    let with_setting = |file: &str, seconds| format!("{file}\n[settings]\nreplace_after = '{seconds}s'\n");
+    apply(site, |_| with_setting(&first, 40)).unwrap();
+    apply(site, |_| with_setting(&new, 50)).unwrap();
+    // The second version's file reaches the nodes late. Then the first's gets another MTU, and is read twice.
+    let narrow = format!("mtu = 1400\n{first}");
+    for (file, version) in [(with_setting(&first, 40), 4), (narrow.clone(), 5), (narrow, 5)] {
+        drop(nodes);
+        fs::write(site.path("cluster.toml"), file).unwrap();
+        nodes = site.nodes();
+        assert!(lifts(&client, 1, secs(20)));
+        await_version(site, version);
+        assert!(site.run("layout --rules").unwrap().contains("shared = true"));
+        assert_eq!(client.layout().cluster().settings.replace_after.to_duration(), secs(50));
+    }
+}
