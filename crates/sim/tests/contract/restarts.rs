@@ -247,6 +247,25 @@ fn an_actor_that_runs_is_told_at_once_since_its_deadline_may_have_passed() {
     });
 }
 
+/// So the pair cannot keep the message after the short outage, and also report it in time after the long one.
+#[test]
+fn a_pair_that_has_booted_reports_as_soon_after_a_short_outage_as_after_one_past_the_deadline() {
+    let reported_after = |outage| {
+        let lab = &mut Lab::new(1, |_| {});
+        hold_within_shard(lab, window(9_000, 9_200));
+        lab.kill(node(2));
+        lab.run_for(Span::secs(2));
+        [0, 1].into_iter().for_each(|it| lab.cut_power(NodeId(it)));
+        lab.run_for(outage);
+        let restarted = lab.now();
+        [0, 1].into_iter().for_each(|it| lab.restart(NodeId(it)));
+        lab.run_for(Span::secs(2));
+        lab.reports_to(planner(0, 0)).pop().expect("it has been told").0 - restarted
+    };
+    let waits = [OUTAGE, Span::secs(20)].map(reported_after);
+    assert!(waits.iter().all(|&wait| wait < ms(500)), "{waits:?}");
+}
+
 /// The open bug recovery-5.
 #[test]
 #[should_panic(expected = "recovery-5")]
