@@ -64,3 +64,38 @@ Traced and left:
 | 1,000 from 2001100000 | with all five | 3, all with misses: 2001100541, 2001100667 and 2001100871. They were not traced. |
 
 So late reports have gone from these searches, but the rate of misses has not measurably fallen: each seed has had a cause of its own.
+
+## Causes beside groups
+
+One failing seed says little, so each failing workload was run on eight more seeds. Most failed on several of those, which gives a measure for a fix.
+
+| Workload | Cause | Fix | Of 8 seeds, failed before and after |
+|---|---|---|---|
+| 2001100667 | A member's turn was in an entry that had just been sealed for its size, as lazy. The request for haste found the open entry empty, and the vote waited a tick. | It applies to what was sealed in that step. | 2, 0 |
+| 2001200697 | A large timer turn went ahead of each hold and was undone by its member, 247 times. The actor's reports waited 0.9 s. | Such an actor grants nothing early, and takes no new group once the turn has given way. | 8, 0 |
+| 2001300166 | A held burst made its messages look overdue long before their release, so booked groups were never granted. | A message needs its actor only from its release. | 5, 0 |
+| 2001300004, 2001201038 | Holds that began far ahead of their bookings followed each other too closely for a waiting message. | An early hold leaves room for two. | 3 and 2, 0 |
+| 2000111116 | A booking left no time for the commit that a client's group waits for, as was guessed above. | The offer begins after it. | 8, 6 |
+| 2001100541 | A member stayed due at a booking that was over, and passed the cheap turns that should go first. | Its due time moves with its booking. | 5, 5 |
+
+These six were measured together, so the rows do not show each one's gain alone. Over ten such workloads, failures fell from 40 of 80 runs to 19. It cost the saturated ones up to 9% of one flow.
+
+| Workload | Further cause | Fix |
+|---|---|---|
+| `sequences-beside-a-backlog`, 2001400087 | Each member of a sequence waited for two or three batches, but the booking allowed one for each shard. | Each is allowed one, and nothing dear joins a batch behind a member. |
+| the same | An overdue hold had a grace of four repeats, which could outlast the waiting message. | The grace ends at that message's last moment. |
+| 2001100541 | Cheap turns that pass a hold each took up to 4 ms of their queues along, ahead of held messages. | Together they take half of the worker's slack at most. |
+| `waitlisted-turn-starts-late` | A late waitlisted turn did not give way if it had any successor. | It does, unless that successor opens before it is due. |
+| `long-timers-beside-sequences` | A long member that was told to go late pushed an accepted turn. | It waits, if its group has 100 ms left. |
+
+After the first two, `sequences-beside-a-backlog` passed 20 seeds of 20, against 6 of 8 before, and 2001400087 still failed 4 of 20. The last three were checked only on the seeds in `testing/drill/tests/workloads/`.
+
+Traced and left:
+
+- 2001400087: a word to go cuts a batch short, and a message that was in it then finds its actor held. It was no promise in the grant's view, since it was running.
+- 2001100871: a turn of 37 ms yields to groups until its last moment, at which its actor is booked. It failed 5 of 8 seeds before these fixes and 6 after.
+- 2001201478: two stops undo long turns beside windows of 5 ms.
+
+Not traced: 2001500676 (misses beside timers of 40 ms), 2001600051 (late reports at three times a worker's load), and the needless refusals of 2001500289 and 2001500807.
+
+2001200494 was the judge's mistake. It counted as needless the waitlisting of messages behind their own sender's group, which the manual describes.

@@ -29,3 +29,14 @@ Nothing that was confirmed is lost: no turn ran, the reason is true, and the sen
 Test: `restarts::the_host_of_a_member_that_is_out_keeps_the_time_for_the_pair`, and the three after it, in `crates/sim/tests/contract`. The last of them checks that a message which was given back stays so.
 
 Cost: a pair whose third node stays away serves up to 250 ms later after one of its hosts has booted.
+
+## Why no design keeps both promises
+
+Take two runs. In both, an actor's message with 9 s left is waiting, the third member is down, and the pair's hosts boot.
+
+1. The outage lasts 0.7 s, and the third member returns 2 s later. A host has kept its boot, so the message must run.
+2. The outage lasts 20 s, and the third never returns. The deadline has passed, so the actor must have its report as soon as the pair serves. Every report says that the message can no longer start.
+
+Until the third returns, the pair has the same disks and packets in both runs, and clocks that began at the boot. Wall clocks may show anything. So it does the same in both, and breaks the promise of one. Each proposal above either adds an assumption or chooses the other promise. The runtime keeps the report, since a sender that is told can act, and `docs/restarts.md` says so.
+
+`restarts::a_pair_that_has_booted_reports_as_soon_after_a_short_outage_as_after_one_past_the_deadline` has both outages. The bug stays listed while the contract asks for both.
