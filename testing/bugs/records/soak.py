@@ -107,11 +107,7 @@ def rounds(name, args, logs):
         said = f"{turns[1] or turns[2]} turns, {failed or 'held'}" if turns else "COULD NOT BE JUDGED"
         print(f"{log}: {said}", flush=True)
         kept = re.search(r"/dev/shm/(witness|ledgers)-[\w-]+", text)
-        if (
-            kept
-            and turns
-            and all(it.endswith("_in_stall") or is_timed(it) and not args.timed for it in failed)
-        ):
+        if kept and turns and all(it.endswith("_in_stall") for it in failed):
             shutil.rmtree(kept[0], ignore_errors=True)
 
 

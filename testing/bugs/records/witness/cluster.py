@@ -12,6 +12,7 @@ import sys
 import tempfile
 import threading
 import time
+import tomllib
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
@@ -128,7 +129,8 @@ class Cluster:
         """Of nodes and clients that are not running, by the steps in CHANGELOG.md."""
         self.program.unlink()  # The wire may still run it.
         shutil.copy(self.built, self.program)
-        (self.dir / "rules.toml").write_text(self.stops + (self.dir / "rules.toml").read_text())
+        rules = self.dir / tomllib.loads((self.dir / "cluster.toml").read_text())["rules"]
+        rules.write_text(self.stops + rules.read_text())
         code, text = self.command("check")
         self.expect(not code, "recovery", text)
         self.stops = ""
