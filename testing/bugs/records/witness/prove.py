@@ -126,7 +126,12 @@ def corruptions(j):
     yield "false_age", lambda: shift(send(**plain).reports[-1:], 400, "at")
     yield "refused_after_accepted", lambda: alter(send(accepted, **plain).reports[-1], outcome="refused")
     yield "silent_loss", lambda: alter(send(lambda s: s.run, how="one").reports[-1], outcome="accepted")
-    yield "far_deadline_unreported", lambda: alter(send(within=3_600_000).reports[-1], outcome="accepted")
+    yield (
+        "far_deadline_unreported",
+        lambda: alter(
+            send(lambda s: s.id >> 32 not in j.ended, within=3_600_000).reports[-1], outcome="accepted"
+        ),
+    )
     yield "never_settled", lambda: alter(send(**plain).reports[-1], outcome="unconfirmed")
     yield (
         "ran_after_unconfirmed",
@@ -271,7 +276,10 @@ def corruptions(j):
     yield "command_survives_closing", lambda: shift(kinds["haul"], 900, "t1")
     yield "stops_timer_lost", rename_cancels
 
-    yield "moves_on_older_restart", lambda: shift(sends(kind="clear", run=0), -60_000, "hi")
+    yield (
+        "moves_on_older_restart",
+        lambda: shift(sends(lambda s: s.kind in ("clear", "go"), run=0), -60_000, "hi"),
+    )
     yield "needless_supersession", lambda: rename([*kinds["stop"], *kinds["halt"], *kinds["bar"]], "ping")
     yield "moves_with_no_history", lambda: alter(j.r["no_history"][0], at=kinds["drive"][0].t0 - 1)
     yield "joined_with_no_history", unstopped_join
