@@ -84,6 +84,7 @@ The prototype kept one timer for each actor in a slot, and could not cancel it. 
 - **That lazy frames are read at the tick, and so run in the step that reads them.** In the simulator 18% of the peak's messages came in other steps, and 26% more were admitted only because a frame came while their job was out. Counting the fallbacks by their cause showed that in one run.
 - **That a message which is admitted late can keep the promise that it would have had.** On a node that keeps losing its core, 24 of 10,034 were then accepted and missed. Its sender has heard nothing, so a running message is now promised only what the time that is left allows, and a waiting one is judged afresh.
 - **That every turn which cannot be compiled fails loudly.** A turn that sent a stop looked for its item, found none, and so was undone and run again. Every outcome was right, so no checker saw it. It was found by reading. A fallback that is always correct hides its own needless use, so the tests now count tries.
+- **That following a predecessor changed only the order check.** The fallback relied on the queue being short, so that no plain message needs a loan and holds its stream. Behind a released backlog of over 2,048 it did, and the leader panicked. That too was found by reading, and not by 400 seeds of the swarm.
 
 ## Not built
 
@@ -93,5 +94,7 @@ The prototype kept one timer for each actor in a slot, and could not cancel it. 
 What is left has no centre. Taking a message in, filling its batch and logging it cost about 1,300, 1,000 and 2,000 instructions, and no line of them has over 180.
 
 ## Limits
+
+The workload `waitlisted-turn-starts-late` broke admission on 14 of 400 seeds before this work and on 21 after step 4, which chance can explain. Both builds lack the later fix for waitlisted turns that have a successor.
 
 A shard with several planning workers, or with a long turn in the last minute, has no plain messages: each would need its actor's home. Nor has an actor whose state is over 4 KiB, since its save must be booked. More than 2 ms of work in one tick goes on the schedule, where deadlines decide.
