@@ -49,7 +49,7 @@ const NICENESS: i32 = -15;
 const IO_THREAD: u32 = 1;
 const STANDBY: u32 = 2;
 const WATCHER: u32 = 3;
-/// After its last safety packet. That is just short of the time for which a crowded node puts off its tick.
+/// After its last safety packet. That spans the gaps between a stop's packets.
 const LASTS: Span = Span::micros(2800);
 /// For a datagram that it has yet to read, behind other raised threads or its own last step.
 const UNREAD_MAX: Span = Span::millis(10);

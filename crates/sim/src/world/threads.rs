@@ -248,6 +248,7 @@ impl World {
     fn work(&mut self, index: usize) -> Span {
         let time = self.now;
         self.note_wait(index);
+        let real_time = self.processors().real_time;
         let process = self.process(index);
         let io = &mut process.io;
         if process.paused {
@@ -256,6 +257,11 @@ impl World {
         }
         let most_urgent = (0..io.errands.len()).min_by_key(|&at| io.errands[at].lane());
         if let Some(at) = most_urgent.filter(|_| io.errands_took < Job::BRIEF && !io.left.1) {
+            let is_crowded = real_time && matches!(&process.core, Core::Node(node) if node.is_crowded());
+            if is_crowded && io.errands[at].lane() != Lane::Safety && io.raised_at.take().is_some() {
+                // It comes down first, and so gives way to raised threads.
+                return Span::ZERO;
+            }
             let job = io.errands.remove(at);
             let takes = self.charge_job(index, job, 1.0);
             let io = &mut self.process(index).io;
