@@ -22,15 +22,14 @@ const RANGE: i32 = 1000;
 const GRACE: i32 = 200;
 /// What the sum gains in 10 ms at an excess of 100%.
 const RISE: i32 = 10;
-/// What it loses in 10 ms while nothing queues, and how much more after each second of that. A refusal shows in the queue
-/// only some ticks later, so a steady quick fall would make the level swing. This one still ends within 2 s.
-const FALL: i32 = 3;
+/// What it loses in 10 ms while nothing queues, at least and for each second of that. A refusal shows in the queue only
+/// some ticks later, so a quicker fall would make the level swing. A slower one keeps it up on a host with bursts.
+const FALL: i32 = 12;
 const FALL_EACH_SECOND: i32 = 25;
 /// A longer queue, or a longer time between ticks, raises the level no faster.
 const EXCESS_MAX: i32 = 800;
 /// In the range of control the sum rises and falls about equally fast, or a stall each second would keep it there.
 const CONTROL_EXCESS_MAX: i32 = 150;
-const CONTROL_FALL: i32 = 12;
 const ELAPSED_MAX: Span = Span::millis(30);
 /// For this long after a priority was refused, every lower one is.
 const BARS_FOR: Span = Span::millis(100);
@@ -140,15 +139,13 @@ impl Shedder {
     ) {
         let moved = |excess: i32| {
             let calm = (now - self.pressed_at).min(Span::secs(2)).0 / 1_000_000;
-            let (excess, least_fall) = match self.sum > start_of(Priority::Control) {
-                true => (excess.min(CONTROL_EXCESS_MAX), CONTROL_FALL),
-                false => (excess, 0),
+            let excess = match self.sum > start_of(Priority::Control) {
+                true => excess.min(CONTROL_EXCESS_MAX),
+                false => excess,
             };
             let (rate, during) = match excess > 0 {
                 true => (RISE, elapsed.min(ELAPSED_MAX)),
-                false => {
-                    (least_fall.max(FALL + calm as i32 * FALL_EACH_SECOND / 1000), elapsed.min(Span::secs(2)))
-                }
+                false => (FALL.max(calm as i32 * FALL_EACH_SECOND / 1000), elapsed.min(Span::secs(2))),
             };
             self.sum + (during.0 / 1000 * i64::from(excess * rate) / 1_000_000) as i32
         };
