@@ -13,6 +13,8 @@ use crate::Priority;
 const UNCOUNTED_MAX: usize = 2 << 20;
 /// A message's three owners may together hold this many times what is free. One pair alone gets 8/11 of a share.
 const GREED_MAX: usize = 8;
+/// However small they are, a shard holds no more accepted messages. Its tables would take too long to grow.
+const ACCEPTED_MAX: usize = 1 << 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Owner {
@@ -68,15 +70,26 @@ pub(crate) struct Room {
     /// By each priority together with those below it.
     held: [usize; 4],
     owners: FxHashMap<(Priority, Owner), usize>,
+    /// No message counts for less.
+    least_bytes: usize,
 }
 
 impl Room {
+    pub(crate) fn for_accepted(memory: usize) -> Self {
+        Self { least_bytes: memory / ACCEPTED_MAX, ..Self::default() }
+    }
+
+    fn counted(&self, share: Share) -> Share {
+        Share { bytes: share.bytes.max(self.least_bytes), ..share }
+    }
+
     pub(crate) fn held(&self) -> usize {
         self.held[0]
     }
 
     #[inline]
     pub(crate) fn admits(&self, memory: usize, share: Share) -> bool {
+        let share = self.counted(share);
         let least = memory / 16 * MEMORY_SHARE[Priority::Bulk as usize];
         self.owners.is_empty() && self.held() + share.bytes <= least || self.admits_fairly(memory, share)
     }
@@ -92,6 +105,7 @@ impl Room {
 
     /// Says whether its owners were charged, which [`give_back`](Self::give_back) must be told.
     pub(crate) fn take(&mut self, share: Share) -> bool {
+        let share = self.counted(share);
         self.held.iter_mut().zip(share.by_level()).for_each(|(held, bytes)| *held += bytes);
         let charged = self.held() > UNCOUNTED_MAX;
         if charged {
@@ -105,6 +119,7 @@ impl Room {
 
     #[inline]
     pub(crate) fn give_back(&mut self, share: Share, charged: bool) {
+        let share = self.counted(share);
         self.held.iter_mut().zip(share.by_level()).for_each(|(held, bytes)| *held -= bytes);
         if charged {
             self.discharge(share);

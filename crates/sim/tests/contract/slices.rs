@@ -208,3 +208,16 @@ fn a_flood_beside_a_group_is_admitted_in_smaller_slices() {
         assert!((1..200).contains(&largest), "{largest} in one step");
     });
 }
+
+#[test]
+fn a_backlog_of_tiny_messages_ends_at_its_limit_and_leaves_room_for_others() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let flooder = Flooder::new(lab);
+        flooder.fill(lab, planner(0, 0), 100_000, |_| held(Span::secs(200)));
+        let refused =
+            flooder.count(lab, |it| matches!(it.outcome, Outcome::Refused(Reason::Overloaded { .. })));
+        assert!((1_000..10_000).contains(&refused), "{refused}");
+        let other = lab.send_note(planner(0, 1), terms(Priority::Bulk, 1000));
+        lab.expect_delivered(&other);
+    });
+}

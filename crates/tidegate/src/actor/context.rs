@@ -236,8 +236,24 @@ impl<'a> Turn<'a> {
     }
 
     /// Sends a message to each member of a set. Each has its own outcome, under the one ticket.
+    ///
+    /// The turn fails if a fixed set has over 10,000 members, unless this is a safety message.
     pub fn broadcast<M: Message>(&self, set: Set, message: &M, terms: Terms) -> Ticket {
-        self.post(Parcel::broadcast(self.directory(), set, message), terms)
+        /// A node applies a turn's sends in one step, and would be taken for dead during a longer one.
+        const RECIPIENTS_MAX: usize = 10_000;
+        let parcel = match Parcel::broadcast(self.directory(), set, message) {
+            Ok(Parcel::Copies { to, .. })
+                if to.len() > RECIPIENTS_MAX && terms.0.priority != Priority::Safety =>
+            {
+                Err(CodecError::new(format!(
+                    "an actor may broadcast to {RECIPIENTS_MAX} members, and this set has {}; \
+                     send to a part in each turn, or broadcast from a client",
+                    to.len()
+                )))
+            }
+            parcel => parcel,
+        };
+        self.post(parcel, terms)
     }
 
     /// Sends a group, which has one outcome.

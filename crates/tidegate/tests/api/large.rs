@@ -17,6 +17,7 @@ enum Make {
     Timer,
     Command,
     ManyMessages,
+    Broadcast,
 }
 messages!(Plan = "plan", Make = "make");
 
@@ -55,6 +56,7 @@ impl Handle<Make> for Yard {
             Make::Message => _ = cx.send(other, &plan, terms),
             Make::FailingMessage => _ = cx.send(other, &Plan("!".repeat(LARGE)), terms),
             Make::Group => _ = cx.send_group(Group::atomic().with(other, &plan).with(cx.me(), &plan), terms),
+            Make::Broadcast => _ = cx.broadcast(cx.directory().set("all")?, &Plan("x".into()), terms),
             Make::Timer => cx.set_timer(Timer::after(secs(1)), &plan),
             Make::Command => _ = cx.send(cx.own_endpoint("screen")?, &plan, terms),
             Make::ManyMessages => (0..20_000).for_each(|_| _ = cx.send(other, &Plan("x".repeat(10)), terms)),
@@ -76,6 +78,23 @@ fn after(make: Make) -> (Simulation, [Yard; 2]) {
     sim.run_for(secs(12));
     let yards = yards.map(|yard| sim.state(yard));
     (sim, yards)
+}
+
+#[test]
+fn a_broadcast_to_ten_thousand_is_delivered_and_a_wider_one_fails_its_turn() {
+    for (count, fits) in [(10_000, true), (10_001, false)] {
+        let app = App::new().actor(ActorDef::<Yard>::default().handles::<Plan>().handles::<Make>());
+        let entries = format!(
+            "actors = [{{ type = 'yard', count = {count} }}]\nset = [{{ name = 'all', members = ['yard'] }}]"
+        );
+        let mut sim = Simulation::new(&app, &entries, "").unwrap();
+        let [first, last] = ["yard/0", "yard/9999"].map(|name| sim.find::<Yard>(name));
+        let report = sim.deliver(first, &Make::Broadcast, Terms::normal(secs(10)));
+        let is_explained = format!("{report:?}").contains("this set has 10001");
+        sim.run_for(secs(2));
+        assert_eq!((report.is_delivered(), is_explained), (fits, !fits), "{report:?}");
+        assert_eq!(sim.state(last).bytes_received, usize::from(fits));
+    }
 }
 
 #[test]

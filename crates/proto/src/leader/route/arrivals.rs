@@ -28,9 +28,9 @@ const PASSES_MAX: usize = 1024;
 
 impl Router {
     pub(super) fn begin_schedule(&mut self, cx: &mut Context) {
-        if cx.pool == Pool::Planning {
-            self.schedule = Schedule::new(cx.host.net.cluster.settings.planning_workers.max(1) as usize);
-        }
+        let settings = &cx.host.net.cluster.settings;
+        let workers = if cx.pool == Pool::Planning { settings.planning_workers.max(1) } else { 1 };
+        self.schedule = Schedule::new(workers as usize, settings.shard_memory);
         self.tend_schedule(cx);
     }
 
