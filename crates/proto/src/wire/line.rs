@@ -12,7 +12,7 @@ pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
 pub(crate) const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
 
 /// A default stop's machine has braked already. One late stop brings one from each of its machines, so they wait this
-/// long for a repeat, and three times as long for each further one, or they would keep a slow cluster slow.
+/// long for a repeat, and up to five times as long for further ones, or they would keep a slow cluster slow.
 pub(crate) const DEFAULT_STOP_PATIENCE: Span = Span::millis(100);
 
 /// Default stops have a sender of their own, so that they wait behind nothing. To rules it is nobody.

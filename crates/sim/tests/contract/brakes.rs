@@ -585,3 +585,22 @@ fn an_idle_gateway_talks_only_to_its_own_replicas() {
         assert!((60..=200).contains(&own) && foreign == 0, "{own} {foreign}");
     });
 }
+
+#[test]
+fn a_gateway_s_own_stop_is_repeated_at_once_although_its_default_stops_have_backed_off() {
+    with_trips(|quay| {
+        let gateway = Ends::only([quay.gateway_peer()]);
+        let mute = quay.lab.impair(gateway.clone(), gateway.rest(), false, Conditions::CUT);
+        let failing = quay.lab.stop(MACHINE);
+        quay.lab.script(&failing, |_, _| panic!("this stop cannot be read"));
+        quay.lab.send(&failing, terms(Priority::Safety, 20));
+        quay.lab.run_for(ms(700));
+        let own = quay.lab.stop(MACHINE);
+        let cause = Cause::Message(note_of(&own.payload));
+        World::send(quay.lab, quay.gateway, [own], Together::Independent, terms(Priority::Safety, 20));
+        quay.lab.run_for(ms(1));
+        quay.lab.heal(mute);
+        quay.lab.run_for(ms(500));
+        assert!(quay.lab.history(MACHINE).latch.iter().any(|seen| seen.cause == cause));
+    });
+}
