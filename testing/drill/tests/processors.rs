@@ -109,3 +109,37 @@ fn a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports
     assert!(matches!(shares(&tight), [5..=80, 90..=100, 99..=100, 100]), "{tight}");
     assert!(matches!(shares(&tenfold), [0, 0, 60..=90, 90..=100]), "{tenfold}");
 }
+
+fn on_three_nodes(rest: &str) -> Report {
+    let head = "name = 'crowd'\nwarmup = '1s'\nduration = '2s'\ncluster = { nodes = 3 }\nnetwork = { delay = '250us' }";
+    simulated::run(&Scenario::parse("test", &format!("{head}\n{rest}")).unwrap(), None).unwrap()
+}
+
+/// If that bulk were logged to be refused, under 1% would be on time.
+#[test]
+fn a_short_node_refuses_what_its_long_turns_send_without_logging_it() {
+    let report = on_three_nodes(
+        "terminal = { zones = 1, carriers = 3, planners = 60 }
+        processors = { cores = 1, slowdown = 4 }
+        traffic = [
+            { name = 'position', kind = 'message', from = 'planner', to = 'planner', rate = 20000, \
+              priority = 'control', deadline = '100ms', work = '20us' },
+            { name = 'survey', kind = 'message', from = 'carrier', to = 'planner', rate = 40000, \
+              priority = 'bulk', deadline = '2s', timer_work = '3ms' },
+        ]",
+    );
+    assert!(percent_on_time(&report) >= 15, "{report}");
+}
+
+/// Asking every 100 ms would take 36 a second.
+#[test]
+fn gateways_whose_default_stops_go_unanswered_ask_ever_less_often() {
+    let report = on_three_nodes(
+        "terminal = { zones = 1, carriers = 12, planners = 3, gateways = true }
+        traffic = [{ name = 'stop', kind = 'stop', from = 'client', to = 'equipment', rate = 2, \
+                     priority = 'safety', deadline = '20ms' }]
+        fault = [{ at = '0s', lasts = '2s', do = 'pause', nodes = [0, 1] }]",
+    );
+    let gateways = report.gateways.as_ref().unwrap();
+    assert!((10.0..27.0).contains(&(gateways.sent_per_s / f64::from(gateways.count))), "{report}");
+}
