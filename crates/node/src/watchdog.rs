@@ -24,7 +24,7 @@ const CORES_MIN: u32 = 4;
 const WARY_FOR: Span = Span::secs(10);
 /// How late a tick may be.
 const PATIENCE: Span = Span::millis(12);
-/// On a crowded host most ticks can be that late. With most threads raised, being raised would do nothing for a stop.
+/// On an overcrowded host most ticks can be that late. With most threads raised, being raised would do nothing for a stop.
 const PATIENCE_IN_A_CROWD: Span = Span::millis(50);
 
 pub(crate) struct Watchdog {
@@ -48,7 +48,7 @@ impl Watchdog {
     }
 
     /// For the I/O thread to call after each wait.
-    pub(crate) fn feed(&mut self, now: Instant, overslept: Span, is_crowded: bool) {
+    pub(crate) fn feed(&mut self, now: Instant, overslept: Span, is_overcrowded: bool) {
         if overslept > PILED_UP {
             if self.wary_until.is_none_or(|until| now - (until - WARY_FOR) > CALM_BEFORE_MOVE) {
                 leave_core();
@@ -57,7 +57,7 @@ impl Watchdog {
         }
         if self.wary_until.is_some() && now - self.put_off_at > self.tick * 3 / 4 {
             (self.put_off_at, self.wary_until) = (now, self.wary_until.filter(|&until| now < until));
-            let patience = if is_crowded { PATIENCE_IN_A_CROWD } else { PATIENCE };
+            let patience = if is_overcrowded { PATIENCE_IN_A_CROWD } else { PATIENCE };
             let period = timespec(self.wary_until.map_or(Span::ZERO, |_| self.tick + patience));
             let setting = Itimerspec { it_interval: period, it_value: period };
             timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)

@@ -336,8 +336,8 @@ impl Wire {
     }
 
     /// For a thread that ticks, after each [`wait`](Self::wait).
-    pub(crate) fn feed_watchdog(&mut self, overslept: Option<Span>, is_crowded: bool) {
-        self.watchdog.feed(self.woke, overslept.unwrap_or_default(), is_crowded);
+    pub(crate) fn feed_watchdog(&mut self, overslept: Option<Span>, is_overcrowded: bool) {
+        self.watchdog.feed(self.woke, overslept.unwrap_or_default(), is_overcrowded);
     }
 }
 

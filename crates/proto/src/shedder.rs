@@ -243,6 +243,10 @@ impl Shedder {
         self.level > GRACE || self.embargo != Embargo::NONE
     }
 
+    pub(crate) fn refuses_control(&self) -> bool {
+        self.sum > start_of(Priority::Control)
+    }
+
     /// For want of which it refuses.
     pub(crate) fn short_of(&self) -> Resource {
         self.short_of
