@@ -120,3 +120,5 @@ Load 4 beside a real-time burner that takes a quarter of each core looks the sam
 The first was our guess at the loop, and was not it. We kept it, since it stops a turn from being undone for bytes that are never logged. The second is kept, as five stalls, but only while most control is refused: three nodes that shared a core with eight busy loops had 47% on time with it, and 61% without. With both, the burner's run carried 7,438 a second and braked 44%. The third would leave a handler that crashes with nobody to blame.
 
 That ends the loop, but not the collapse: there the timers and the refusals' own reports need more than the cores that are left. Two such runs also broke `lost_brake`: a default stop's command reached its gateway 335 ms after its turn, in the one that was read. A later build, still without these changes, collapsed in a whole `peak-faults` with 4,829 core-seconds withheld in 492 s: none of 31,218 stops, and 5,806 jobs written off. Its whole `peak-equipment`, with 172 withheld, braked 95.0% and confirmed 90.7%, at 165,826 a second with 1,721 takeovers. Neither has been repeated. Stolen time is not counted against a host's idle time, which is an untried lead.
+
+[Crowded hosts](crowded-hosts.md) follows that lead. It also replaces the tick that is put off, and the five stalls.

@@ -35,3 +35,5 @@ Whole runs of 42022e6 on a calmer host confirm that: 245,000 and 283,000 a secon
 Test: `meter::tests::a_job_soon_after_a_mark_asks_the_kernel_nothing`, in `crates/node`. The other two changes only save time, and have no test of their own.
 
 The shedder and patient followers [end the regression on a calm host](../short-of-processors.md#whole-runs): 399,992 a second with 5 takeovers, in one whole run. Groups of four are still at 95%, and a host that withholds its cores [still collapses it](../short-of-processors.md#open-a-host-that-withholds-its-cores).
+
+[Four loops of that collapse](../crowded-hosts.md) are cut, by measurements on a fifth of the peak. The whole has not been run since on a host that withholds cores.

@@ -18,3 +18,5 @@ A wrong guess was that the client loses its priority while it queues for a core.
 After the later fixes of [drill-1](drill-1.md), three runs of 10 s with no fault confirmed 97.9% to 99.8% of stops. Just before those fixes, two confirmed 98.9% and 99.5%, and one collapsed, with 4.2%, while the host withheld most. That run had 24,903 default stops, and the other five 30 to 527. A gateway asks for one about every second for each trip that stays open, and each is safety work that no node may refuse for its load. So they are a further suspect. No back-off was built, for lack of time, and nothing shows that a collapse would now end.
 
 Test, expected to fail: `testing/bugs/run.py drill-2`.
+
+The suspicion was right: [default stops were the loop](../crowded-hosts.md#four-loops), and they now back off. The whole drill has not been run since.
