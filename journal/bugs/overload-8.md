@@ -1,6 +1,6 @@
 # overload-8: admission ignores the time to save large states
 
-Status: fixed
+Status: partly fixed
 
 An independent test of overload (a model) found it, with `testing/bugs/overload/large-states-miss.py`. Of 1,000 accepted messages to actors with states of 500 KB, 792 missed.
 
@@ -13,3 +13,5 @@ The first version timed only states that were large before their turn. The first
 Tests: `crates/sim/tests/contract/saves.rs`.
 
 Cost: in the script, 84 of the 1,000 are delivered and the rest refused, where 208 were delivered before. Held messages share no save. A turn whose save takes over 2 ms is planned as a long one.
+
+The script still fails in about one run of four on idle cores: 30 accepted messages missed in one series, and 29 in a later one, all in one burst. That was not traced. The estimate forgets a slow save within about 16 saves, so a burst may be planned with the warm end of the last. Test, expected to fail now and then: the script.
