@@ -44,9 +44,10 @@ The standby and the write-offs were not paired alone. In whole runs of 6 s at lo
 | default stops on the lazy lane, to the leader alone | 558 | 32 | 8 |
 | **they back off, and a tripped machine's command is repeated slowly** | 6,235 | 67 | 50 |
 | the same in a later run, with trips repeated slowly too | 2,469 | 38 | 18 |
-| both | 1,954 | 37 | 16 |
+| the final form, in a still later run | 426 | 31 | 10 |
+| the lazy lane and the back-off together | 1,954 | 37 | 16 |
 
-There the ticks, the timers and the stops need more than is left, so no row is good. The first back-off lengthened each message's patience. A test then showed that it did nothing once one default stop was past its deadline, since the question about that one carried them all. It now lengthens the stream's wait.
+There the ticks, the timers and the stops need more than is left, so no row is good, and the cliff has only moved. With a burner of 30% the final form confirmed 52 and 77%, and the starting code 53%. The first back-off lengthened each message's patience. A test then showed that it did nothing once one default stop was past its deadline, since the question about that one carried them all. It now lengthens the stream's wait.
 
 ## Refusing too much
 
@@ -71,14 +72,19 @@ At load 1.3, 90% of bulk was refused with 1.3 cores idle. Stops come in bursts, 
 
 ## Where it stands
 
-`bench/overload.py` **does not pass** on this host. One run, in its slow state, before the watchdog was narrowed:
+`bench/overload.py` **does not pass** on this host. Its two runs, before and after the watchdog was narrowed:
 
-| load | on time a second | braked, % | confirmed, % | lifts, % | takeovers |
+| load | on time a second | braked, % | confirmed, % | lifts, % | takeovers in 8 s |
 |---|---|---|---|---|---|
-| 1 | 51,868 | 100 | 98 | 93 | 10 |
-| 2 | 34,876 | 95 | 85 | 68 | 8 |
-| 4 | 38,978 | 97 | 88 | 68 | 5 |
+| 0.5 | 40,510; 37,383 | 100; 98.1 | 100; 95 | 100; 98 | 5; 10 |
+| 1 | 51,868; 50,536 | 100; 100 | 98; 96 | 93; 98 | 10; 12 |
+| 2 | 34,876; 67,023 | 94.8; 98.7 | 85; 94 | 68; 91 | 8; 4 |
+| 4 | 38,978; 64,395 | 96.8; 97.4 | 88; 91 | 68; 77 | 5; 5 |
 
-Stops were back 1 s after the pause, and everything 1 s after the surge. Position reports stayed near the 43 to 72% that they had before the pause, which the check takes for no recovery. Over a dozen runs at load 4, 96 to 99.7% of stops braked, 83 to 98% were confirmed, and 67 to 93% of lifts were on time. The starting build had 73 to 99, 65 to 94 and 76 to 94. So stops gained, and **lifts paid for some of it**: ordinary work no longer borrows their rank.
+The second was back 2 s after the pause, and at once after the surge. In the first, position reports stayed near the 43 to 72% that they had before the pause, which the check takes for no recovery.
+
+**Beside a burner of a quarter at load 2, this build carries less than the starting one:** 17,452 and 23,554 a second for 35,477 and 31,253, and 75 and 74% of lifts for 87 and 89. It braked 92% for 87 and 91, and confirmed 83% for 75 and 80. Held jobs and the longer patience are the suspects, but the build also has the plain path, and they were not told apart. Lowering the thread at once instead of holding the job gave 67% of lifts for 60, and 67% of stops for 69, paired, and is the next thing to try.
+
+In some twenty runs of its variants at load 4, 96 to 99.7% of stops braked, 82 to 98% were confirmed, and 67 to 93% of lifts were on time. The starting build had 73 to 99, 65 to 94 and 76 to 94. So stops gained, and **lifts paid for some of it**: ordinary work no longer borrows their rank.
 
 The rate at load 4 is arithmetic. From the curve, about 2.9 cores go to ticks and stops, and 250,000 refusals of about 8 µs take two more. The profile is flat. Only cheaper ticks and refusals can move that.
