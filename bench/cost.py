@@ -33,7 +33,15 @@ WORKLOADS: dict[str, tuple[str, Table]] = {
         {"warmup": "700ms", "duration": "400ms", "traffic.zone-stop.rate": 10, "traffic.re-plan.rate": 0.5},
     ),
     "plain": ("plain.toml", {"warmup": "50ms", "duration": "50ms"}),
-    "stop": ("stops-alone.toml", {"warmup": "500ms", "duration": "500ms", "capacity": {}}),
+    "stop": (
+        "stops-alone.toml",
+        {
+            "warmup": "200ms",
+            "duration": "300ms",
+            "traffic.zone-stop.rate": 100,
+            "network": {"delay": "250us", "jitter": "250us"},
+        },
+    ),
 }
 CALLGRIND = ["valgrind", "-q", "--tool=callgrind", "--cache-sim=yes", "--I1=32768,8,64", "--D1=49152,12,64"]
 CALLGRIND += ["--LL=1048576,16,64", "--dump-instr=yes", "--compress-pos=no"]
