@@ -38,6 +38,8 @@ pub(crate) struct Kept<'a> {
     pub rules: &'a Rules,
     pub cells: &'a Cells,
     pub loans: &'a Loans,
+    /// Of the loans, by pass.
+    pub pairs: &'a FxHashMap<Serial, u64>,
     pub permitted: &'a Permitted,
     pub forgotten: Forgotten,
 }
@@ -50,9 +52,9 @@ pub(crate) struct Keeper {
     tickets: u64,
     /// When each leadership last made or renewed a claim.
     claimants: FxHashMap<(ShardId, Term), UpperTime>,
-    /// The cells that a pass is out for, and the claims that have one, with their [pairs](Decided::pair).
+    /// The cells that a pass is out for, and the claims that have one.
     lent: FxHashSet<CellKey>,
-    borrowers: FxHashMap<Serial, Option<u64>>,
+    borrowers: FxHashSet<Serial>,
     /// Cells whose queues may be able to move, and the first ticket in each that is still to be judged.
     stirred: BTreeMap<CellKey, u64>,
     /// Until then, a claim that an earlier leader knew may still be on its way.
@@ -142,7 +144,7 @@ impl Keeper {
             tickets: FRONT,
             claimants: FxHashMap::default(),
             lent: FxHashSet::default(),
-            borrowers: FxHashMap::default(),
+            borrowers: FxHashSet::default(),
             stirred: BTreeMap::new(),
             has_heard_all: LowerTime::LONG_AGO,
         }
@@ -150,7 +152,7 @@ impl Keeper {
 
     pub(crate) fn resume(&mut self, loans: &Loans, now: LowerTime) {
         self.has_heard_all = now + RENEWALS_WITHIN;
-        loans.values().for_each(|loan| self.note(loan, None));
+        loans.values().for_each(|loan| self.note(loan));
     }
 
     /// The rules have changed, so any queue may be able to move.
@@ -158,9 +160,9 @@ impl Keeper {
         self.stirred.extend(self.queues.keys().map(|cell| (cell.clone(), FRONT)));
     }
 
-    fn note(&mut self, loan: &Loan, pair: Option<u64>) {
+    fn note(&mut self, loan: &Loan) {
         self.lent.extend(cells_of(&loan.touches).cloned());
-        self.borrowers.insert(loan.claim, pair);
+        self.borrowers.insert(loan.claim);
     }
 
     pub(crate) fn is_empty(&self) -> bool {
@@ -178,7 +180,7 @@ impl Keeper {
             self.claimants.insert((claim.shard, claim.term), present.ours.upper);
         }
         match word {
-            ToKeeper::PassClaim { claim, .. } if self.borrowers.contains_key(&claim) => {}
+            ToKeeper::PassClaim { claim, .. } if self.borrowers.contains(&claim) => {}
             ToKeeper::PassClaim { claim, actor, touches, deadline, stale_at, waited, decided } => {
                 let (heard, arrived) = (present.ours.upper, present.ours.upper - waited);
                 if let Some(waiter) = self.waiters.get_mut(&claim) {
@@ -219,7 +221,7 @@ impl Keeper {
                 );
             }
             // Its pass will come back unused, so it need not wait for a recall.
-            ToKeeper::Withdraw { claim } if self.borrowers.contains_key(&claim) => {
+            ToKeeper::Withdraw { claim } if self.borrowers.contains(&claim) => {
                 out.extend(loans.iter().find(|(_, it)| it.claim == claim).map(|(&pass, it)| it.offer(pass)));
             }
             ToKeeper::Withdraw { claim } => drop(self.remove(claim)),
@@ -232,7 +234,8 @@ impl Keeper {
                     if commands_last > Span::ZERO {
                         loan.note_commands(commands_last, kept, present.ours, out);
                     }
-                    let (pair, mut changes) = (self.borrowers.remove(&loan.claim).flatten(), Vec::new());
+                    self.borrowers.remove(&loan.claim);
+                    let (pair, mut changes) = (kept.pairs.get(&pass).copied(), Vec::new());
                     if let Some(theirs) = used {
                         let (timing, started) = (loan.timing(theirs, present, cells), theirs.started.upper);
                         changes = rules.record(cells, &loan.touches, &timing, pass.term < self.serial.term);
@@ -338,9 +341,9 @@ impl Keeper {
         let (pass, loan) =
             (self.serial.next(), Loan { claim, touches: waiter.touches.clone(), since: now, until });
         self.remove(claim);
-        self.note(&loan, pair);
+        self.note(&loan);
         let next = loan.advance(pass, kept, now, Action::Say);
-        out.push(Action::Lend(pass, Box::new(loan)));
+        out.push(Action::Lend(pass, Box::new(loan), pair));
         out.extend(next);
         true
     }

@@ -161,7 +161,8 @@ pub(crate) enum Action {
     Insist(ShardId, RuleMessage),
     /// Say it once all that has been logged so far is committed.
     Vouch(ShardId, RuleMessage),
-    Lend(Serial, Box<Loan>),
+    /// With its message's [pair](Decided::pair).
+    Lend(Serial, Box<Loan>, Option<u64>),
     /// The end of a loan, the shard that used it, and what that turn did to the cells. They count together or not at all.
     TakeBack(Serial, Option<ShardId>, Vec<Change>),
     /// Add a pass that is being used to the sums of these rules.
@@ -187,7 +188,7 @@ impl Action {
     /// The room that it needs in the open entry.
     pub(crate) fn bytes(&self) -> usize {
         match self {
-            Self::Lend(_, loan) => OVERHEAD + serialized_size(loan).unwrap_or(0),
+            Self::Lend(_, loan, _) => OVERHEAD + serialized_size(loan).unwrap_or(0),
             Self::Use(..) | Self::Join(..) => OVERHEAD,
             Self::Permit(_, shards) => 64 + shards.len() * 16,
             _ => 0,
