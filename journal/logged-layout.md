@@ -46,7 +46,9 @@ An edit and a restart must work with no quorum, as after a restore. So a node ru
 
 The handshake refused nodes with other rules, so one that missed both steps could never have fetched them. That check moved into the protocol, which lets only the layout's words through.
 
-**Wrong guess:** that step 1 is over when every leader has both files. The swarm of rules broke that in 1 seed of 800 (832). A new shared interlock drops what it has heard until its keeper has every shard's promise. Restarts had always taken longer than that. Step 1 now waits for it, and seeds 800 to 3,199 pass.
+**Wrong guess:** that step 1 is over when every leader has both files. The swarm of rules broke that in 1 seed of 800 (832). A new shared interlock drops what it has heard until its keeper has every shard's promise. Restarts had always taken longer than that. Step 1 now waits for it, and seeds 800 to 3,199 passed.
+
+After other changes had shifted the seeds, seed 10 showed a second such gap. A command outlived an `atomic` rule's new window of 22 ms, within its old one of 44. A gathered group keeps the window that its keeper gave it, so a step now also outlasts any window that it shortens. That cause was read in the code, and the seed was not replayed with the fix.
 
 ## Figures
 
