@@ -281,3 +281,18 @@ fn a_timer_whose_turn_a_stop_undoes_counts_once_after_it() {
         assert_eq!(tries.load(Relaxed), 2, "the stop should come during the batch");
     });
 }
+
+#[test]
+fn urgent_messages_behind_their_sender_s_released_backlog_lend_it_their_deadline() {
+    let (mut lab, to) = (Lab::new(1, |_| {}), planner(0, 0));
+    let held = lab.letter(Address::Actor(to), BUSY, 4);
+    for _ in 0..40 {
+        (0..100).for_each(|_| _ = lab.send(&held, window(500, 4_000)));
+        lab.run_for(ms(1));
+    }
+    lab.run_for(ms(520));
+    lab.send_note(to, control(4_000));
+    lab.run_for(ms(20));
+    let urgent = [(); 2].map(|()| lab.send_note(to, control(2_000)));
+    urgent.iter().for_each(|sent| lab.expect_delivered(sent));
+}

@@ -22,6 +22,8 @@ pub(crate) const UNKNOWN: Kind = Kind(2);
 pub(crate) const QUIET: Kind = Kind(19);
 /// Likewise, and a whole batch of them is brief.
 pub(crate) const TINY: Kind = Kind(5_003);
+/// Likewise, and it takes its whole budget.
+pub(crate) const BUSY: Kind = Kind(101);
 /// Declares that it writes and sends 4 MB.
 pub(crate) const WRITES_MEGABYTES: Kind = Kind(23);
 /// Answered with the actor's [`History`].
@@ -145,6 +147,10 @@ impl Live for Puppet {
                 return Ok(());
             }
             Input::Message { kind: QUIET | TINY, .. } => return Ok(()),
+            Input::Message { kind: BUSY, .. } => {
+                turn.clock().spend(Span::micros(BUSY.0.into()));
+                return Ok(());
+            }
             Input::Start => (Cause::Start, 0),
             Input::Message { payload, .. } => (Cause::Message(note_of(payload)), payload.len()),
             Input::Timer { payload, .. } => (Cause::Timer(note_of(payload)), payload.len()),

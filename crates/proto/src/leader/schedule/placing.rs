@@ -21,6 +21,8 @@ const GREED_ONE_IN: i64 = 16;
 const GAPS_TRIED: i64 = 8;
 /// With more work ready than this, the next batch has little room, and deadlines must decide who gets it.
 const BOOKED_BESIDE_MAX: Span = Span::millis(1);
+/// Plain messages cannot wait for a long loan, so even all of them together must leave a queue too short for one.
+const QUEUED_AHEAD_MAX: usize = LENT_MAX / 2;
 /// A stop does not wait for this many of its sender's messages, however brief they are.
 pub(in crate::leader) const HURRIED_MAX: usize = 2048;
 
@@ -119,9 +121,11 @@ impl Schedule {
         let fits = self.is_nearly_idle()
             && ahead + takes <= LONG_TURN.min(step.tick / 2)
             && claim.cost.saving == Span::ZERO
-            && self
-                .last_of(claim.queue)
-                .is_none_or(|last| last.place.rigidity.is_none() && last.held_by.is_none())
+            && self.last_of(claim.queue).is_none_or(|last| {
+                last.place.rigidity.is_none()
+                    && last.held_by.is_none()
+                    && self.length(claim.queue) <= QUEUED_AHEAD_MAX
+            })
             && fits_behind_all(
                 worker,
                 now,
