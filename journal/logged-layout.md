@@ -48,7 +48,7 @@ The handshake refused nodes with other rules, so one that missed both steps coul
 
 **Wrong guess:** that step 1 is over when every leader has both files. The swarm of rules broke that in 1 seed of 800 (832). A new shared interlock drops what it has heard until its keeper has every shard's promise. Restarts had always taken longer than that. Step 1 now waits for it, and seeds 800 to 3,199 passed.
 
-After other changes had shifted the seeds, seed 10 showed a second such gap. A command outlived an `atomic` rule's new window of 22 ms, within its old one of 44. A gathered group keeps the window that its keeper gave it, so a step now also outlasts any window that it shortens. That cause was read in the code, and the seed was not replayed with the fix.
+**A second wrong guess.** At dc4e3bce, seed 10 had a command outlive an `atomic` rule's new window of 22 ms. A gathered group keeps the window that its keeper gave it, so a step was made to outlast any window that it shortens. That gap was real, but the seed still failed. Its files could not hold together, so it had made a full stop, of no length. The group was gathered at 1.657 s under 44 ms, all nodes restarted at 1.664 s, and a member ran at 1.670 s. The manual allows that, and the judge now holds such a group to its old window.
 
 ## Figures
 
