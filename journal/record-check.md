@@ -75,3 +75,5 @@ In the last `run.py --prove`, 95 checks noticed their doctored record. `two_gate
   it, so the excuse is gone. It shows on 0.5.0 and on an early build. It did not in 160 s of such edits on a later one.
 - Since two of a trip's three copies now wait, one replica alone might have been too late. With the other two paused, a lone follower braked in 3.6 ms at the median
   and 9.8 ms at worst, and a lone leader in 9.7 and 9.9 ms.
+
+[Later runs](record-check-of-streams.md) tightened the 50 ms, and cover plain messages.
