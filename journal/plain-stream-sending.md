@@ -96,8 +96,8 @@ The nodes' processor time for each message on time, new over old, with both buil
 | steps 1, 2 and 4, and the store's queues | 0.92, 0.95 | 0.98, 0.91, 0.78 |
 | step 5's structures and shelves, by themselves | 0.97, 0.98, 0.98 | |
 | all but the index, against fe1b7cda | | 0.93, 0.92, 1.00, 0.99, 0.95 |
-| all, with plain messages and timers at the receiver in both builds | | 0.93, 0.97, 0.99 |
-| the same with gateways | | 0.94, 0.90, 0.97 |
+| all, with plain messages and timers at the receiver in both builds | | 0.93, 0.97, 0.99, 0.94, 0.94, 0.90 |
+| the same with gateways | | 0.94, 0.90, 0.97, 0.93, 0.91 |
 
 Steps 1 to 4 and 6 were not timed one by one, since each is below that noise. The last two builds also ran these, at a load of 70 to 123. A small node took up to 7 MB more.
 
