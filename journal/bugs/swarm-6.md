@@ -12,7 +12,18 @@ Each trace printed every frame, logged change and step of the schedule in true t
 | 500020081, 500020145 | Three seconds after the shortage, one node still planned 4 ms of queue on each hop. It booked each hold for 34 ms instead of 5, and groups found no room. | It belongs to the links' send window. |
 | 94000279, 1009300102, each with its own commit | The checker was wrong. It took a shard's time without a quorum to be the second longest absence of any one node. Where different pairs are absent in turn, that is too short. | It also counts the time in which any two of the three were absent. |
 | 750000031, 750000036 | A client was killed while it waited for a core. The simulator recorded a wait only when it ended, so the checker saw a silent loss. | The wait is recorded at the kill. |
+| 14, on one branch | A `Delivered` overstated its turn's age by 0.3 µs. The simulator had changed a clock's rate by 1,080 ppm during a job that had already read it, 420 µs ahead. | A new rate waits for such a job. |
 
 We first took the third row for drill-9, because one seed had a blackout. The report had been late before that began.
 
-Left: a hand-over that finds no lull in 2 s can still cost a tight group its booking.
+## Left
+
+A hand-over that finds no lull in 2 s can still cost a tight group its booking. These seeds failed at 20a32e4c:
+
+| Seeds | Has |
+|---|---|
+| 96000387 | After a blackout of 3 ms, a gateway on a radio and without trips was told to go safe 1,148 ms late, where the checker allows about 1,100. Nodes that lose power cannot call it back. It spoke after 0.95 s, and heard its first answer 0.19 s later. |
+| 13 of 200 from 750001000 | Clients' reports are late during a shortage of processors. In 750001176 the client ran for 125 ms between waits of up to 1.2 s, and only waits are excused. |
+| 750001076 | A shortage of processors left 4 ms of queue planned on each hop, as in the second row above. |
+| 1009600115 | A held message missed beside a flood and large turns, before the first fault. Its actor was not free, and the batch that then had it ended after its deadline. The cause was not found. |
+| 96000175 | A group missed while the other zone's disks were slow. Not traced. |

@@ -257,8 +257,19 @@ impl World {
 
     /// The clock runs this many millionths fast; with `None`, at its own rate again.
     pub fn set_drift(&mut self, peer: Peer, ppm: Option<f64>) {
-        let (index, now) = (self.index(peer), self.now());
-        self.machines[index].oscillator.set_drift(now, ppm);
+        let index = self.index(peer);
+        self.machines[index].wanted_drift = ppm;
+        self.apply_drift(index);
+    }
+
+    /// A job runs in one piece, so the rate must hold for as long as one has read the clock ahead.
+    fn apply_drift(&mut self, index: usize) {
+        let (now, machine) = (self.now(), &mut self.machines[index]);
+        if now < machine.clock_read_until {
+            let until = machine.clock_read_until;
+            return self.at(until, move |world| world.apply_drift(index));
+        }
+        machine.oscillator.set_drift(now, machine.wanted_drift);
         self.wake_by(index, now);
     }
 

@@ -181,6 +181,9 @@ pub(crate) struct Machine {
     pub(crate) peer: Peer,
     pub(crate) grant: Grant,
     pub(crate) oscillator: Oscillator,
+    /// The latest true time at which a job has read it, and the rate that it is to have from then.
+    pub(crate) clock_read_until: Span,
+    pub(crate) wanted_drift: Option<f64>,
     pub(crate) boots: u32,
     pub(crate) disk: Disk,
     /// What its next process runs, if not the world's.
@@ -209,6 +212,8 @@ impl Machine {
             disk: Disk::default(),
             program: None,
             files: None,
+            clock_read_until: Span::ZERO,
+            wanted_drift: None,
             handler_slowdown: 1.0,
             workers_starved_until: Span::ZERO,
             trap: None,

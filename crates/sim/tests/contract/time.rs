@@ -94,6 +94,21 @@ fn any_clocks_may_change_their_rates_at_any_moment_within_the_budget() {
     });
 }
 
+#[test]
+fn a_simulated_clock_keeps_its_rate_until_a_job_that_has_read_it_ends() {
+    in_lab(|lab| {
+        let slow = lab.work(planner(0, 0), ms(40), ms(40));
+        lab.send(&slow, control(100));
+        lab.run_for(ms(30));
+        let before = lab.local_now(node(0));
+        lab.set_drift(node(0), Some(1_000.0));
+        lab.run_for(ms(5));
+        assert!(lab.local_now(node(0)) - before < ms(5) + Span::micros(2));
+        lab.run_for(Span::secs(1));
+        assert!(lab.local_now(node(0)) - before > ms(1_005) + Span::micros(900));
+    });
+}
+
 fn clocks_apart(lab: &mut Lab, node: u32) -> Option<String> {
     let troubles = observation(lab, NodeId(node)).troubles;
     troubles.into_iter().find(|it| it.name == "clocks_apart" && it.stands).map(|it| it.detail)
