@@ -40,11 +40,12 @@ now. `zone_rule` had no case in it.
 | `key revoke keys/gw.key` said that all nodes had shut it out. | Bad input | Fixed |
 | A new keeper supersedes the opening that the closing's own sender sent next. | One failed audit, traced through its record, then a script: 1 of 800 | Fixed: [keepers-6](bugs/keepers-6.md) |
 
-The random records of this check found none of these, and nothing in the new message path or the learner.
+The random records of this check found none of these, and nothing in the new message path or the learner. One report was 55 ms past its bound with no wait for a core. Its round began on 0.5.0, its record was not kept, and 140 s of that load did not repeat it.
 
 ## Wrong guesses
 
 - A stop was delivered while two of its three replicas were paused. `SIGSTOP` takes effect only when a thread gets a core for it. The witness now waits for that.
 - An actor was told of a success that it had not asked for. That was just past the deadline, so it had probably replaced an `Unconfirmed` that still waited. The check allows it from then.
+- Two cancelled timers seemed to have run. The checker had sorted an actor's turns by the lower bounds of their starts, and one bound was 37 ms before its turn's end. It now keeps the chain's order.
 - Five messages behind a hung handler expired. They do on 0.5.0 too.
 - Four rounds failed or were not judged through the check itself: three in its upgrade from 0.5.0, and one that took a lost opening for a report on a send.

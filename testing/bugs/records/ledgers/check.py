@@ -3,6 +3,7 @@
 
 import gc
 import glob
+import heapq
 import json
 import re
 import sys
@@ -31,6 +32,11 @@ def read(folder):
     return (
         json.loads(line) for file in glob.glob(f"{folder}/*") for line in open(file) if line.endswith("\n")
     )
+
+
+def merged(body, latch):
+    """Each chain keeps its order, since a thread that loses its core between two clocks dates its turn too early."""
+    return list(heapq.merge(body, latch, key=lambda turn: turn["s"][0]))
 
 
 def sender(send):
@@ -346,7 +352,7 @@ class Judge:
                 self.figures["timer " + re.match(r"\w+(\(\w*)?", turn["note"]["outcome"])[0]] += 1
         for actor, (body, latch) in self.chains.items():
             pending, asked, ended = {}, {}, {}
-            for turn in sorted(body + latch, key=lambda turn: turn["s"][0]):
+            for turn in merged(body, latch):
                 a = self.acts.get(turn["id"], {})
                 if a.get("do") in ("timer", "stimer"):
                     due = [at + a["after"] * MS for at in a["turn"]["s"]]
@@ -514,7 +520,7 @@ class Judge:
                 "planner"
             ):
                 continue
-            turns, closed, cycle = sorted(body + latch, key=lambda turn: turn["s"][0]), {}, None
+            turns, closed, cycle = merged(body, latch), {}, None
             unopened = defaultdict(list)  # The closings that no opening has followed.
             self.requires(turns, "lift", "lock", ("unlock", "revoke"), 400)
             self.lost_openings(actor, turns)
