@@ -141,7 +141,7 @@ def main() -> None:
     spent["datagrams"] = sum(
         it["datagrams"] for kind in ("nodes", "clients", "gateways") for it in counts[kind]
     )
-    print(f"datagrams: {spent['datagrams'] / counts['delivered']:.3f} for each")
+    print(f"{arguments.workload}, datagrams: {spent['datagrams'] / counts['delivered']:.3f} for each")
     if arguments.check:
         budget = tomllib.loads((ROOT / "bench/budgets.toml").read_text())[arguments.workload]
         # A count of nothing means that the profiler no longer finds what it counts.

@@ -24,7 +24,7 @@ An inspection took seven ticks, and one of 2 MB one more for each 16 KiB. There 
 
 ## Results
 
-[The manual](../docs/performance.md#an-idle-cluster) has the medians. The 99th percentile of a send was 1.0 to 2.2 ms. One send in 5,400 took 40 ms: by our reading, a tick that falls between a send and its wait takes the message along, and then nothing hurries it.
+[The manual](../docs/performance.md#an-idle-cluster) has the medians. The 99th percentile of a send was 1.0 to 2.2 ms. The worst of 5,400 took 40 ms: by our reading, a tick that falls between a send and its wait takes the message along, and then nothing hurries it.
 
 Floods ran in the same alternating runs, and the newer build also has [plain messages](plain-stream-receiving.md).
 
