@@ -38,6 +38,7 @@ An edit and a restart must work with no quorum, as after a restore. So a node ru
 |---|---|---|
 | The agreed version only in the data directory, since the unit can write nowhere else. The design had warned against it. | Three former members on old disks ran their shard again, and a delivered stop was lost. A restore revived a key. | A copy beside the keys. `apply` is refused where that cannot be written. |
 | Files are an edit, whole, if they differ from those last settled. | A new `mtu`, or an old file that arrived late, brought back the rules that `apply` had replaced. | A version records what commands have replaced, and that gives way. Refusing such a start was tried first, but would keep nodes down after a power cut. |
+| What a command has replaced always gives way. | A rule was taken out of the nodes' own files and applied. Putting it back with a full stop did nothing, and an unlocked lift was delivered. | Files that last matched the agreed version are an edit, whole. |
 | Every process takes the agreed addresses. (Dropped before it was built.) | The audit's nodes, and any behind a relay, each have their own way to the others. | A version records former addresses, and only those are replaced. |
 
 ## Rules

@@ -141,8 +141,11 @@ impl Registrar {
             (Some(agreed), running) if running.can_become(agreed.head()) => self.edit = None,
             (Some(_), _) => return false,
             (None, running) => {
-                let edit =
-                    self.stored.agreed.as_ref().map_or(files.clone(), |agreed| files.as_edit_of(agreed));
+                let edit = self
+                    .stored
+                    .agreed
+                    .as_ref()
+                    .map_or(files.clone(), |agreed| self.stored.edit(&files, agreed));
                 if !running.can_become(edit.head()) || self.needs_command(edit.head()) {
                     return false;
                 }
@@ -203,7 +206,7 @@ impl Registrar {
     /// Call it when the agreed version or the edit has changed.
     fn follow(&mut self, now: Instant) {
         match &self.stored.agreed {
-            Some(agreed) if self.edit.is_some() => self.running = self.running.as_edit_of(agreed),
+            Some(agreed) if self.edit.is_some() => self.running = self.stored.edit(&self.running, agreed),
             Some(agreed) if agreed.head().has_nodes_of(self.running.head()) => self.running = agreed.clone(),
             _ => {}
         }

@@ -37,10 +37,20 @@ impl Stored {
     /// The agreed version, unless the node's files have been edited since. Files that are merely old change nothing.
     pub fn overruling(&self, files: &Version) -> Option<&Version> {
         let adds_nothing =
-            |agreed: &Version| files.as_edit_of(agreed).head().content() == agreed.head().content();
+            |agreed: &Version| self.edit(files, agreed).head().content() == agreed.head().content();
         self.agreed
             .as_ref()
             .filter(|agreed| self.files == Some(Files::of(files.head())) || adds_nothing(agreed))
+    }
+
+    /// What the node's files would make of the agreed version. If they last said all that it does, nothing in them is
+    /// left over, so they may also bring back what a command has replaced.
+    pub fn edit(&self, files: &Version, agreed: &Version) -> Version {
+        if self.files == Some(Files::of(agreed.head())) {
+            files.after(agreed)
+        } else {
+            files.as_edit_of(agreed)
+        }
     }
 
     /// Whether the node would know less than the agreed version says, if it had only its own files.

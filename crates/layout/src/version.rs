@@ -100,7 +100,7 @@ impl Version {
     }
 
     /// These files as the version that follows `parent`.
-    fn after(&self, parent: &Self) -> Self {
+    pub(crate) fn after(&self, parent: &Self) -> Self {
         self.edited(|head| {
             (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
             head.replaced.extend(&parent.head.replaced);
@@ -114,7 +114,7 @@ impl Version {
     }
 
     /// Likewise for a node's own files. Whatever a command has replaced is merely old in them, and gives way.
-    pub fn as_edit_of(&self, agreed: &Self) -> Self {
+    pub(crate) fn as_edit_of(&self, agreed: &Self) -> Self {
         let [has_old_rules, has_old_settings] =
             self.head.replaceable().map(|it| agreed.head.replaced.contains(&it));
         let (mut head, mut parts) = (Head::clone(&self.head), self.parts[1..].to_vec());

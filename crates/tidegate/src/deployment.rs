@@ -225,7 +225,7 @@ impl Deployment {
             }
             (None, Some(agreed)) => {
                 record::check_nodes(data_dir, agreed.head(), self.layout.cluster())?;
-                let edit = files.as_edit_of(agreed);
+                let edit = stored.edit(&files, agreed);
                 let layout = self.layout.following(edit.head(), edit.head().renew(self.layout.cluster()));
                 let own = Self::of_version(layout, &self.app, &edit, false)?;
                 return Ok(Self {

@@ -142,6 +142,7 @@ fn main() -> ExitCode {
         former_members_with_old_files_and_old_or_empty_disks_do_not_run_their_shard_again,
         a_node_that_can_keep_no_copy_of_the_layout_refuses_what_its_files_lack,
         what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else,
+        files_that_were_in_force_bring_back_replaced_rules_by_an_edit,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,

@@ -378,3 +378,17 @@ pub(crate) fn what_apply_has_replaced_does_not_come_back_with_an_edit_of_somethi
         assert_eq!(client.layout().cluster().settings.replace_after.to_duration(), secs(50));
     }
 }
+
+pub(crate) fn files_that_were_in_force_bring_back_replaced_rules_by_an_edit(site: &Site) {
+    let (mut nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
+    let [first, new] = ["cluster.toml", "new.toml"].map(|name| read(site, name));
+    site.run("apply new.toml").unwrap();
+    for (file, version) in [(&new, 3), (&first, 4), (&first, 4)] {
+        nodes.iter_mut().for_each(|node| node.ends_well_on(Signal::TERM));
+        fs::write(site.path("cluster.toml"), file).unwrap();
+        nodes = site.nodes();
+        await_version(site, version);
+        assert!(lifts(&client, 0, secs(20)));
+        assert_eq!(lifts(&client, 1, if version == 3 { secs(20) } else { millis(200) }), version == 3);
+    }
+}
