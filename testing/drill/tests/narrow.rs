@@ -127,6 +127,42 @@ fn a_shortage_of_packets_costs_bulk_first_and_no_stop() {
 }
 
 #[test]
+fn links_that_carry_less_than_the_calm_need_still_brake_and_carry_most_control() {
+    for (name, packets) in [("whole-load", 1_500.0), ("shared-link", 8_000.0)] {
+        let report = start_of(name, |it| {
+            (it.seed, it.warmup, it.capacity.packets_per_s) = (2, it.duration, Some(packets));
+            // Stops that come together would not fit by themselves.
+            it.traffic[0].rate = 5.0;
+        });
+        let [position, proximity, normal, bulk] =
+            ["position", "proximity", "route", "planning"].map(|traffic| on_time(&report, traffic));
+        assert!(brakes_all(&report) && (position * 2 + proximity) / 3 >= 930 && normal >= bulk, "{report}");
+    }
+}
+
+#[test]
+fn a_flood_that_starts_at_once_on_a_narrow_lossy_link_breaks_no_promise() {
+    for (seed, target) in (1..=4).zip(["planner", "carrier"].into_iter().cycle()) {
+        let text = TERMINAL.replace("LIMIT", "mbit_per_s = 30, loss = 0.005").replace("TARGET", target);
+        let scenario =
+            Scenario::parse("test", &text.replace("planners = 30", "planners = 30, gateways = true"));
+        let (warmup, duration) = (Duration::ZERO, Duration::from_secs(1));
+        let report = simulated::run(&Scenario { seed, warmup, duration, ..scenario.unwrap() }, None).unwrap();
+        let brakes = report.verdict.traffic["stop"].brakes.as_ref().unwrap();
+        assert!(brakes.late_brakes.is_empty() && report.conclusion() == Conclusion::PromisesKept, "{report}");
+    }
+}
+
+#[test]
+fn heavy_jitter_refuses_nothing() {
+    let report = start_of("whole-load", |it| {
+        (it.capacity, it.network.jitter) = (Default::default(), Duration::from_millis(10));
+        it.warmup = it.duration;
+    });
+    assert!(["proximity", "route", "planning"].iter().all(|it| on_time(&report, it) >= 980), "{report}");
+}
+
+#[test]
 fn jitter_is_not_taken_for_a_narrow_link() {
     let report = start_of("whole-load", |it| {
         (it.capacity, it.network.jitter) = (Default::default(), Duration::from_millis(5));

@@ -22,13 +22,10 @@ pub(super) const SLOWLY: Span = Span::millis(100);
 const DOUBLINGS_MAX: u32 = 2;
 /// A link that has lost a packet is called lossy for this long.
 const LOSSY_FOR: Span = Span::secs(60);
+/// So is one with a silent replica, which may be the one that should send the first trip.
+const DOUBTED_FOR: Span = Span::secs(3);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;
-
-/// What queues add to the wait for a gateway's answer to something that has been sent this many times before.
-pub(super) fn back_off(net: &Net, tries: u32) -> Span {
-    net.gateway_queue() * (4 << tries.min(DOUBLINGS_MAX))
-}
 
 /// On a crowded host an answer is late because a replica has yet to read it, and a repeat would make it later.
 pub(super) const WAIT_IN_A_CROWD: Span = Span::millis(40);
@@ -72,6 +69,12 @@ impl Answers {
         if self.lossy.contains(&endpoint) { SOON } else { (self.smoothed * 5 / 2).clamp(SOON, WAIT_MAX) }
     }
 
+    /// What queues add to the wait for an answer to something that has been sent this many times before.
+    pub(super) fn back_off(&self, net: &Net, endpoint: EndpointId, tries: u32) -> Span {
+        let queue = if self.is_lossy(endpoint) { net.gateway_queue() } else { net.past_gateway_queue() };
+        queue * (4 << tries.min(DOUBLINGS_MAX))
+    }
+
     /// The same for anything, once it has been sent this many times before.
     pub(super) fn repeat_after(
         &self,
@@ -96,6 +99,8 @@ pub(crate) struct Losses {
     /// When a repeat came whose first copy has not. Through another replica it may only have overtaken that.
     suspected: Option<Instant>,
     lost: Option<Instant>,
+    /// When a replica last left a call unanswered.
+    silent: Option<Instant>,
 }
 
 impl Losses {
@@ -108,8 +113,18 @@ impl Losses {
         }
     }
 
+    pub(crate) fn note_silence(&mut self, now: Instant) {
+        self.silent = Some(now);
+    }
+
+    /// The answer was only in a queue.
+    pub(crate) fn excuse_silence(&mut self) {
+        self.silent = None;
+    }
+
     pub(crate) fn are_recent(&self, now: Instant) -> bool {
         self.last_loss(now).is_some_and(|at| now - at < LOSSY_FOR)
+            || self.silent.is_some_and(|at| now - at < DOUBTED_FOR)
     }
 
     fn last_loss(&self, now: Instant) -> Option<Instant> {

@@ -19,7 +19,8 @@ fn a_lane_that_is_closed_between_replicas_shows_with_no_traffic_on_it() {
             let is_closed = Rc::new(Cell::new(true));
             let wall = is_closed.clone();
             lab.tamper(move |from, to, bytes| {
-                let header = postcard::take_from_bytes::<(Instant, Option<Instant>, bool, bool, Lane)>(bytes);
+                let header =
+                    postcard::take_from_bytes::<([u8; 3], Instant, Option<Instant>, bool, Lane)>(bytes);
                 if wall.get() && (from, to) == (node(1), node(0)) && header.unwrap().0.4 == lane {
                     bytes.clear();
                 }
