@@ -90,3 +90,32 @@ So that patience stays. A trace shows that it is nearly always the full 9 ms on 
 - A peer that has only had queued envelopes reports no wait, and seemed to overtake the rest by 40 ms.
 - Changes alone, for a client that has few pairs to compare, took a full queue for jitter, and its rate ran away.
 - A rate that was left over from a spell of delay paced the next stop, and lost it.
+
+## Results
+
+These are of the last form but one, which did not yet forget a spell's rate at once. Whole runs on three fresh seeds each broke no promise:
+
+| | braked | confirmed | control, % | normal, % | bulk, % |
+|---|---|---|---|---|---|
+| `stops-alone` | 178 of 178 | 178 | | | |
+| `whole-load` | 177 of 178 | 174 | 99.9 | 99.0 | 11 |
+| `many-stops` | 603 of 603 | 603 | 100.0 | 99.9 | 99 |
+| `shared-link` | 177 of 178 | 177 | 100.0 | 100 | 100 |
+
+`whole-load` on one fresh seed, with 39 stops at each limit. Its calm need is about 2,000.
+
+| packets a second | braked | the same stops alone | control, % | normal, % | bulk, % | promises |
+|---|---|---|---|---|---|---|
+| 1,000 | 29 | 37 | 74 | 0 | 0 | broken |
+| 1,500 | 39 | 39 | 98.2 | 21 | 0 | kept |
+| 2,000 | 38 | | 99.6 | 97 | 3 | kept |
+| 3,000 | 39 | | 100.0 | 99.5 | 42 | kept |
+| 4,000 | 39 | | 100.0 | 99.9 | 92 | kept |
+| 8,000 | 39 | | 100.0 | 100 | 100 | kept |
+
+- `shared-hosts`, for 2 s after 2 s, braked 201 of 220 stops, with 94% of control. It broke promises 358 times.
+- With jitter of 5, 10 and 20 ms, control is 100.0%, 99.7% and 53%.
+- At 20% loss with a node dead, the slowest brake of three seeds took 9.9 ms, for 13.5 at fe1b7cda. A gateway that misses a replica now asks for both followers' trips.
+- A stop adds 363 and 365 datagrams to `whole-load` with no limit, in two seeds at 20 stops a second. Nothing here aimed at that.
+
+What is left is in [queues-2](bugs/queues-2.md).

@@ -1,12 +1,14 @@
-# queues-2: links that are far too narrow, shared or jittery still cost stops
+# queues-2: links that are too narrow, above all shared ones, still cost stops
 
 Status: open
 
-Found by the project's own simulated drills, while [queues on links](../link-queues.md) were built.
+Found by the project's own simulated drills. [The journal](../shared-links.md#results) has the figures.
 
-- `whole-load` needs about 2,000 packets a second. At 1,500 it braked 24 of 33 stops, where stops alone brake all, and at 1,000 none, where alone they brake 18. Both broke promises with late reports or commands. An earlier form did better at 1,500, so the guard against jitter is a suspect.
-- Nothing paces a link that several nodes share. With about half of its capacity, `shared-link` brakes half of its stops.
-- Jitter between nodes can pass for a narrow link. At 5 ms that costs some bulk and normal traffic. At 20 ms, 2% to 7% of control is on time, where 0.5.0 had 32%.
-- At 20% loss with the first follower dead, a brake's p99 is 17 ms, where 0.5.0 had 2.4.
+- `shared-hosts` brakes 91% to 97% of its stops, by form, and has late reports and commands. Most of those commands are of default stops.
+- `whole-load` at half of its calm need brakes 29 of 39 stops, where the stops alone brake 37.
+- `shared-link` at 5,000 packets a second has hundreds of late commands when its load begins. A node needs about 200 ms to find its share. A form that kept the share while idle had 26, but refused groups after a shortage had ended.
+- A node whose fellow replicas all share its link hears of the queue only from gateways, whose word paces nothing. Stops alone then overload a link of 5,000.
+- With 20 ms of jitter, 53% of control is on time. A form whose rate rose by waits less their jitter had 98.8%, but a client's rate could run away.
+- Beside payloads of 100 KB at 40 Mbit/s, 2 of 969 stops were confirmed late, where fe1b7cda had none.
 
-There is no test yet.
+There is no test yet. `tidegate drill scenarios/shared-hosts.toml --virtual` shows the first.
