@@ -188,7 +188,7 @@ mod tests {
     fn after(ticks: i64, waited: impl Fn(u32, i64) -> i64) -> Net {
         let mut net = Net::new(Instant(0), Peer::Node(NodeId(9)), Arc::new(Cluster::default()));
         (0..4).for_each(|peer| _ = net.handle_session(Peer::Node(NodeId(peer)), 1));
-        for tick in 1..=ticks {
+        for tick in 0..=ticks {
             let now = Instant(0) + TICK * tick;
             net.begin_step(now);
             for peer in 0..4 {

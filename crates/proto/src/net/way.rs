@@ -7,7 +7,7 @@ const STEADY_WITHIN: Span = Span::micros(750);
 /// A wait is the way's own once it has been steady for so many words, for so long, and for so many times itself.
 const STEADY_WORDS: u32 = 6;
 const STEADY_FOR: Span = Span::millis(50);
-const STEADY_TIMES: i64 = 8;
+const STEADY_TIMES: i64 = 4;
 /// A peer is beside the queue once it has seen none so many times, while others did.
 const BESIDE_WORDS: u32 = 8;
 /// Beyond these, the numbers have more likely come round again.
