@@ -77,7 +77,7 @@ impl Net {
         }
         // One that is only stalled has to answer them all when it wakes.
         let wait = silence * (1 << link.calls.saturating_sub(1).min(DOUBLINGS_MAX));
-        if link.is_open() && now - link.heard > silence && now - link.connected > wait.min(BACK_OFF_MAX) {
+        if now - link.heard > silence && now - link.connected > wait.min(BACK_OFF_MAX) {
             self.call(node);
         }
     }
