@@ -93,7 +93,7 @@ So that patience stays. A trace shows that it is nearly always the full 9 ms on 
 
 ## Results
 
-These are of the last form but one, which did not yet forget a spell's rate at once. Whole runs on three fresh seeds each broke no promise:
+These are of a late form, before the small changes under [the last mends](#the-last-mends). Whole runs on three fresh seeds each broke no promise:
 
 | | braked | confirmed | control, % | normal, % | bulk, % |
 |---|---|---|---|---|---|
@@ -119,3 +119,18 @@ These are of the last form but one, which did not yet forget a spell's rate at o
 - A stop adds 363 and 365 datagrams to `whole-load` with no limit, in two seeds at 20 stops a second. Nothing here aimed at that.
 
 What is left is in [queues-2](bugs/queues-2.md).
+
+## The last mends
+
+Each followed a failing test: a spell's rate is forgotten once its queue has gone, a steady wait is a longer way sooner, followers allow for the part of a stop that waits for the window, reports start earlier where losses halt commits, and the slices ahead of a stop's entry go first. The last took late confirmations beside bulk on narrow links from 2 of 4,748 to none. The checker now takes a disk that is under 100 µs slower for harmless: it [charged one](blaming-faults.md) in 2 of 40 runs.
+
+## Two tests fail with this change
+
+Both are accepted misses behind groups, on links with no limit. The change moves each test's one seed onto a failure that was there before. Neither has been traced.
+
+| test | seeds of its scenario that fail, of 24, before and after |
+|---|---|
+| `workloads::nothing_that_is_accepted_misses`, in `backlog-beside-holds` | 7, 6 |
+| `excuses::on_two_cores_accepted_groups_miss_only_for_the_time_that_was_lost` | 3, 2 |
+
+Booking each hop with twice the mean wait for a core did not cure the second.

@@ -9,6 +9,6 @@ Found by the project's own simulated drills. [The journal](../shared-links.md#re
 - `shared-link` at 5,000 packets a second has hundreds of late commands when its load begins. A node needs about 200 ms to find its share. A form that kept the share while idle had 26, but refused groups after a shortage had ended.
 - A node whose fellow replicas all share its link hears of the queue only from gateways, whose word paces nothing. Stops alone then overload a link of 5,000.
 - With 20 ms of jitter, 53% of control is on time. A form whose rate rose by waits less their jitter had 98.8%, but a client's rate could run away.
-- Beside payloads of 100 KB at 40 Mbit/s, 2 of 969 stops were confirmed late, where fe1b7cda had none.
+- In the first second of a flood into the stops' own logs, at 30 Mbit/s and 0.5% loss, 1,141 of 1,196 stops are confirmed in time, where fe1b7cda had 1,185. Both brake 1,194.
 
 There is no test yet. `tidegate drill scenarios/shared-hosts.toml --virtual` shows the first.
