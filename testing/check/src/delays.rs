@@ -32,6 +32,7 @@ pub(crate) const REATTACH: Nanos = 500 * MILLISECOND;
 const STEPS: Nanos = 10;
 /// The runtime's, where the scenario names none.
 const TICK: Nanos = 10 * MILLISECOND;
+/// Longer than the runtime's, so that stand-ins' stalls excuse nothing unless the scenario names its own.
 const REPLACE_AFTER: Nanos = 30_000 * MILLISECOND;
 
 /// What is held to have taken time. Each takes in those before it.
