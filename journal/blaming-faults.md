@@ -29,6 +29,7 @@ The report charged each failed stop to the latest fault. On a network that loses
 
 ## Left
 
+- A disk that is under 100 µs slower now needs as strong evidence as a clock fault. That followed a failing test, whose one seed fell among those 2 of 40, and a second model read it. It mends one case: any other harmless fault that takes time is still charged at a chance of up to one in ten.
 - A fault that reaches every operation of a run leaves nothing to compare with. If it can take time, it is charged with all failures.
 - Two faults that strike the same zone at the same moment cannot be told apart, and the later in the list is charged.
 - Other traffic is counted by the timeline's moments, without zones. Its failures come in bursts, so a stall of the machine during a fault is charged to that fault.

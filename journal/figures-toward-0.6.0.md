@@ -23,6 +23,19 @@ These are whole runs of profile-guided builds. d848bd2 lacks only four fixes of 
 - **A host that withholds a fifth of its cores' time or more stops everything.** Three further runs of `peak` on such a host gave no report: two of 0.5.0, and one of 1716552.
 - In the first run of `peak-faults`, every stop that failed fell between 15 s and 29 s, and the last seven faults cost none.
 
+## With plain messages
+
+Single whole runs of a profile-guided build of d24a854.
+
+| run | withheld | braked | confirmed | lifts | 50 ms | groups of four | on time a second | cores | the nodes' | takeovers | broken |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| `peak` | 1 | | 100 | 99.98 | 99.99 | 98.55 | 400,072 | 17.8 | 17.2 | 8 | 0 |
+| `peak-faults` | 17 | | 100 | 99.97 | 99.98 | 98.77 | 399,959 | 17.6 | 17.0 | 44 | 2 accepted groups missed |
+| `peak-equipment` | 64 | 99.94 | 99.62 | 96.50 | 89.14 | 79.68 | 305,787 | 25.4 | 22.1 | 205 | 0 |
+| `two-zones-equipment` | 1 | 100 | 100 | 99.84 | 99.99 | 100 | 45,740 | 4.6 | 3.1 | 36 | 0 |
+
+At 9a8161a, `peak-equipment` failed 1,040 brakes for those 16. It had 18 unconfirmed stops outside the seconds from 189 to 222, and 1,220 within them. A wiped node was out from 185 s to 195 s, and the host withheld 252 core-seconds at times that were not recorded. Which of the two began it is not known.
+
 ## Plain builds against 0.5.0
 
 Alternating runs on 32 AMD EPYC cores, both with no link-time optimisation and 16 code units. `peak` ran for 15 s, and with gateways for 25 s, with no fault.
@@ -36,7 +49,9 @@ Alternating runs on 32 AMD EPYC cores, both with no link-time optimisation and 1
 
 Only the first run of 0.5.0 with gateways broke a promise, with 255 late reports.
 
-## What is not understood
+## What was not understood
+
+Later work traced [the builds](build-settings.md), [the gateways](needless-raises.md) and [the spell](withheld-cores.md).
 
 - **The build matters more than all of the plain stream.** The profile-guided build carries `peak` on 18 cores, and the plain one does not carry it on 27. Those were two machines of one kind. How much is link-time optimisation, and how much the profile, was not measured.
 - **Gateways cost far more than their own threads.** At d24a854 `peak-faults` took 17.6 cores, and the same with gateways refused a quarter of its load on 25.4, with over six cores idle. That is worse than d848bd2, in one run each, and the host withheld 64 core-seconds against 12. The shedder may take the gateways' real-time bursts for a lasting shortage. It was not traced.

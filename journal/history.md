@@ -37,3 +37,16 @@ States are shown by the node, because the generic command, Python and a dashboar
 
 - With no gateway attached, a command's record came before that of its own stop, since the leader handles each change's events at once. A turn's record now comes first among its changes.
 - Brake times on the live page were to come from the trips' receipts. Those reach any of three replicas, and would have been counted up to three times. The page adds a stop's record to its command's, which is an upper bound.
+
+## Speed of the commands
+
+[`bench/operating.py`](../bench/operating.py) times whole commands, with their start and connection. These are medians from a development build, with five nodes on one busy machine, so they are noisy.
+
+| | 5,260 actors | 52,600 actors |
+|---|---|---|
+| `inspect` | 0.09 s | 0.18 s |
+| `inspect`, from [one address](../docs/clients.md#without-the-cluster-file) | 0.35 s | 2.7 s |
+| `history --actor` | 0.09 s | 0.40 s |
+| `history`, about 26,000 events | 1.8 s | 2.6 s |
+| [In C](../docs/c.md), from sending a stop to its gateway's signal | 0.65 ms | 0.62 ms |
+| In C, a stop to every actor, until its outcomes | 42 ms | 1.1 s |

@@ -35,3 +35,15 @@ Floods ran in the same alternating runs, and the newer build also has [plain mes
 | of those 400, not delivered | 114, 193, 198 | 173, 180, 193 |
 
 Not traced: why so many of the large ones fail in both, and the slow inspection among those that follow the writing of a large state. C was not timed.
+
+## Against 0.5.0
+
+[`python/benches/interfaces.py`](../python/benches/interfaces.py) times one call after another against three nodes on one machine, with syncs to its disk. Each cell has the lowest and highest median of three runs, in ms, of plain release builds on 32 AMD EPYC cores.
+
+| | 0.5.0 | 9ea906a |
+|---|---|---|
+| send to outcome, Rust | 60 | 0.75 to 0.98 |
+| in Python | 50 to 60 | 0.79 to 0.98 |
+| through a running `send` | 60 | 0.88 to 1.24 |
+| `inspect`, Rust | 70 to 80 | 0.84 to 1.29 |
+| of a state of 2 MB | 1,288 to 1,299 | 30 to 47 |

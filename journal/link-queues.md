@@ -111,7 +111,9 @@ With these changes, one seed of a test at 20% loss missed an accepted stop. The 
 
 The first guess was that the deposed leader waited too long to agree, and mending only that changed nothing. Now a bid names the latest overdue stop, and a replica that has had no leader for two delays agrees to any. Of 160 seeds, 1 has an accepted miss, for 3 before, with 6% more takeovers.
 
-## What is left
+## What was left
+
+[Shared links](shared-links.md) goes on from here.
 
 - Below the calm need there is still a cliff. Earlier forms braked about 85% at 1,500, with 40% of control, so the doubt about jitter is the first suspect. Refusing control also saves few packets, since most are a tick's entries and acknowledgements.
 - `shared-link` at 8,000 packets a second holds the queue to about 150 ms, but brakes only half its stops. Nothing paces a shared link.

@@ -63,11 +63,6 @@ The handshake refused nodes with other rules, so one that missed both steps coul
 
 The command hands the whole head to every node, at 6.5 MB a second, so the time grows with the square of the nodes. For 1,000, let an `Accept` name a node that already has the version.
 
-## What the three steps still need
+## What came next
 
-- **Numbering by name.** `Plan::build` must take the parent version, keep its numbers and places, and mark what is gone. Then `layout.txt`, `keepers.txt` and `appended.txt` can go.
-- **Widen `Head::can_become`,** which alone says what a running node may take, and move the cluster's digest out of the Hello as the rules' was. Until then a process with other actors cannot catch up.
-- **Renew what is derived once:** routes, permits, contacts, rolls, `Briefings`, `Whereabouts`, and the `Directory` of programs and clients. `Client::directory` lends a reference, so it must keep old ones alive. A leader should keep its term's cluster, as it keeps its rules.
-- **Steps.** `Version::steps_from` lists them, and `Node::has_taken_rules` ends one. But `apply` does not wait for silent nodes, which a fence must: it needs each affected shard's commit. Nodes do not finish the steps of a dead command.
-- **Drains and places** are still in each shard's log.
-- A node that starts from seeds after missing both the removal of a shared rule and its return with other keepers is refused by its `keepers.txt`. An empty directory mends that.
+[Actors and sets followed](applied-steps.md). With that, edits of the nodes' own files stopped counting, and `next_rules` went.

@@ -67,3 +67,12 @@ After that, 1,500 seeds with 1,827,767 stops had no failure. Takeovers had chang
 - A change of meaning with no change of type, such as metres to millimetres, cannot be seen. Nor can one inside a hand-written `Deserialize` that reads bytes or text.
 - A version stays on a shard's record for good, so its migration must too. Dropping one would need a sweep that rewrites every idle actor.
 - Two nodes that are both given a program that misreads, on empty disks, leave one that can lead. That is the trouble `lone_program`.
+
+## Results of the tests
+
+Tidegate's own tests change a latch, a state, a message and a timer, with `cargo test -p tidegate`:
+
+| Arguments | Run | Result |
+|---|---|---|
+| `--test api seeded_upgrades`, with `UPGRADE_SEEDS=0..1500` | Simulated, with a fault after each step | All 1,827,767 stops delivered within 20 ms; nothing misread |
+| `--test commands upgraded` | Three processes, with four kills and three planned restarts. Three runs of a test build on a busy 32-core machine. | All 5,466 stops delivered; nothing misread. The deadline is 9 s: confirmation took 2 to 4.4 ms at p99, and one took 20.7 ms. |

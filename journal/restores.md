@@ -18,4 +18,4 @@ Such a message is refused rather than renumbered, since a later message of its p
 
 A gateway's safety commands have numbers of their own, and a gateway that ran through a restore dropped a new stop as a repeat and reported it delivered. There the clocks decide: a repeat's turn ended before its number first came. If it surely ended later, the gateway detaches.
 
-What is not repaired: the actors themselves are from different moments. A message can be in its target's past and its sender's future, and a group can be whole in one backup and absent from another. Only a backup of a stopped cluster avoids that.
+What is not repaired: the actors themselves are from different moments. A message can be in its target's past and its sender's future, and a group can be whole in one backup and absent from another. Only copies of a stopped cluster avoid that, or [one cut](backups.md).

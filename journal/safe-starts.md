@@ -61,7 +61,7 @@ What went wrong on the way:
 
 One copied disk is within the assumed faults and changes nothing, so nodes can move to new disks one at a time. A shard counts as restored if it elects a leader while two members' disks are copies, empty or out of date. That also covers `go-on-without --accept-loss`. A needless stop is the only cost of a wrong yes, which takes two nodes that die between the two writes of the same start.
 
-A rolled-back volume keeps its creation times, and a backup from 0.5.0 has no note. For those the manual has the operator write the note by hand. A machine with no trip has no default stop, so nothing stops it.
+A rolled-back volume keeps its creation times, and a backup from 0.5.0 has no note. Those, and machines with no trip, were [dealt with later](backups.md).
 
 ### seats-3 again
 

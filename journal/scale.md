@@ -42,6 +42,8 @@ every cache is cold. So 1,000 nodes take 14 to 23 cores before any message, and 
 A repeat of the third row, and a run at 4%, did not end in the time allowed. The first start of 1,000 processes on a
 fresh machine was always the slow one.
 
+*Both this and the relays below were built later: see [resting.md](resting.md) and [wide-stops.md](wide-stops.md).*
+
 **Not built: an idle node that sleeps through its ticks.** It would have to wake for every lazy packet. By count, idle
 heartbeats and their answers alone make 40 to 60 of those a second, and 100 clients add 50. Rarer heartbeats would
 lengthen the time for which an idle shard's dead leader goes unnoticed, and any traffic at all brings the ticks back.

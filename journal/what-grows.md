@@ -1,8 +1,17 @@
 # What grows with the cluster
 
-The aim is that a message's cost and a node's memory grow by at most a fifth from 200 nodes to 1,000. This is the count that comes before any cure. [The manual](../docs/performance.md#what-grows-with-the-cluster) has the figures. The traffic is that of fe1b7cda with informants in the roll call, and the memory that of fe1b7cda.
+The aim is that a message's cost and a node's memory grow by at most a fifth from 200 nodes to 1,000. This is the count that comes before any cure. [resting.md](resting.md) has the cure. The traffic is that of fe1b7cda with informants in the roll call, and the memory that of fe1b7cda.
 
 ## Measured
+
+| nodes | 50 | 200 | 1,000 |
+|---|---|---|---|
+| an idle node's datagrams a second | 138 | 168 | 277 |
+| at a twentieth of the load | 389 | 476 | 637 |
+| its sessions then, mean and most | 72, 75 | 167, 240 | 310, 1,120 |
+| a client's datagrams a second | 108 | 420 | 1,620 |
+| a gateway's | 4 | 4 | 4 |
+| a lone node's own memory, MiB | 39 | 38 | 42 |
 
 **Clients' clock samples are nearly all of the idle growth.** An idle node sends 109 datagrams a second more at 1,000 nodes than at 200, and has 80 more clients. Each client asks every node about twice a second, so the cluster's idle traffic grows with the square of its size. At 1,000 nodes it is 162 a second into each node, more than its ticks. No node can sleep through that unless a sample wakes nobody.
 

@@ -15,7 +15,7 @@ The audit's false verdict was fixed first: it did not wait for its visitor, and 
 
 ## The cause, and the fix
 
-A stall or a fault was a period, and any overlap with it was an excuse. Now each is an amount of lost time within a period, and belongs to one node, client or gateway. An excuse needs enough of it on the way of the thing that was late. Only the kernel and the drill's own list of faults supply it. Every verdict prints what it excused. The rules are in [drills](../../docs/drills.md#excuses) and [the audit](../../docs/audit.md).
+A stall or a fault was a period, and any overlap with it was an excuse. Now each is an amount of lost time within a period, and belongs to one node, client or gateway. An excuse needs enough of it on the way of the thing that was late. Only the kernel and the drill's own list of faults supply it. Every verdict prints what it excused. The rules are in [drills](../../testing/drill/README.md#excuses) and [the audit](../../testing/audit/README.md).
 
 The first rules were too strict in three ways, each of which the manual allows. Fresh seeds showed them. A node that restarts waits for a fellow that is down (200022, 200033, 200409). A blackout of any length can lose the time (1000900027, 1000900070). A gateway can take 1.1 s to find restarted replicas (1000910037). They were also too loose in one: a group's hold excused a stop's miss.
 
@@ -49,3 +49,5 @@ An independent reader (a model) found them.
 - A new leader still says `Expired` of a message that a rule held, so `expect_withheld` in `crates/tidegate/tests/api/stored.rs` still tries again after a takeover.
 
 The cost: each process of a real drill reads its threads' statistics 50 times a second, which counts in `cores`. Only nodes did before, 10 times a second. That has not been measured.
+
+Test, expected to fail: `a_miss_is_caught_if_an_idle_worker_had_most_of_the_window_after_a_stall` in `testing/check/tests/check/excuses.rs`. It shows the second of what is left.

@@ -20,3 +20,5 @@ After the later fixes of [drill-1](drill-1.md), three runs of 10 s with no fault
 Test, expected to fail: `testing/bugs/run.py drill-2`.
 
 The suspicion was right: [default stops were the loop](../crowded-hosts.md#four-loops), and they now back off. The whole drill has not been run since.
+
+Nodes also [took gateways' rounds for stops](../needless-raises.md), which is fixed. On 32 cores of AMD's family 25, the plain build still carries only 185,000 to 250,000 a second. A bad spell of 33 s in one whole run was [very probably the host's](../withheld-cores.md).

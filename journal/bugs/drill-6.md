@@ -101,3 +101,25 @@ Not traced: 2001500676 (misses beside timers of 40 ms), 2001600051 (late reports
 With all these fixes, at 10e1b3b2, three of 1,500 fresh workloads from 2001800000 failed. Groups missed in 2001800366 and 2001801412, and 2001800891 had needless refusals. At fe1b7cda four of another 1,500 had failed, so the fresh rate has again not measurably fallen.
 
 2001200494 was the judge's mistake. It counted as needless the waitlisting of messages behind their own sender's group, which the manual describes.
+
+## Left after ranks
+
+[Late groups](../late-groups.md) has the next fixes, which cover 2000111116, 2000200400, 2001201478, 2001500676, 2001800366 and 2001801412. These fresh workloads failed after them:
+
+| Workload | Has |
+|---|---|
+| 2002020404 | A word to go cuts a batch short, and a message that was in it then finds its actor held. |
+| 2002020494 | A member waited 6 ms for a full worker, and its hold then gave way. |
+| 2002020636 | Holds give way again and again to control messages of 18 ms. Not traced further. |
+| 2002020937 | One message missed on a worker for long turns. Not traced further. |
+| 2002010507 | A sequence of eight with a window of 24 ms was granted 7 ms late, as its load began. |
+| 2002010232 | Reports waited 53 ms behind their actor's own turn of 6 MB. The manual allows that, but the checker knows only of long turns. |
+| 2002020523, 2002021408 | Needless refusals, and needless waitlisting. Not traced. |
+
+2001600051 still has its late reports.
+
+## Left at f3681827
+
+Of 1,500 fresh workloads from 2003100000, 2003100875 misses one accepted message. It was not traced.
+
+The traffic of swarm seed 400000351, with no fault, misses an accepted sequence in 5 of 24 seeds, and in none of 48 without its gathered groups. In two traces the sequence gave way just after it began, while a gathered group waited, and was booked again. Probably it gives way to a message that cannot run either, being behind that group's member: `runnable` in `surroundings.rs` does not leave those out. That was not confirmed, or changed.

@@ -18,3 +18,5 @@ That claim was doubted later, and looked at again:
 The last is still not built. It needs a question and an answer on the wire, about 80 lines, and proof that both mean the same message after a restore has reused its number, or a late report becomes a false one. It helps only where a blackout of the whole zone and then a partition fall within one deadline. The report is late, but true, and nothing is lost.
 
 Test, expected to fail: `reports_after_outages` in `crates/tidegate/tests/turns`.
+
+A second reading (by a model) came to the same end. The conflict is that of [recovery-5](recovery-5.md), but here only the target could end the message, so the report cannot be made true at once.

@@ -15,3 +15,5 @@ In 0.5.0 a new shard whose three nodes were all retired still waited, since noth
 Tests: `actors_that_are_appended_on_a_retired_node_start_without_it`, `actors_that_are_appended_on_three_retired_nodes_start_though_a_node_restarts`, and `founding::*` in `crates/sim/tests/contract`.
 
 Cost: one more file, on nodes that saw such a shard appended. That shard still waits if a node of its zone is empty at the append or loses its disk before the start, or if 0.5.0 saw the append. `check` no longer refuses the file.
+
+Later: `apply` knows which shards are new, and [places none on a retired node](../applied-steps.md). `founding.rs` and those tests went, and `new_actors_keep_off_a_retired_node` took their place.

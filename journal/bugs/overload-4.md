@@ -26,3 +26,5 @@ A simulated drill at 20% loss showed a further cause. The turn that took a repor
 The tests are in `mass_failures`. The script is `testing/bugs/overload/late-reports.py`, with and without `--cut` and `--far`.
 
 On seven idle cores the script has since passed five runs of five, three of them with `--cut --far`. Nothing was changed for it, and messages that have left are still not booked, so it stays open.
+
+It has since passed six more runs on idle cores, three of them with `--cut --far`.

@@ -1,9 +1,9 @@
-# queues-1: a leader that dies while links queue, or just after, costs a stop
+# queues-1: a leader that died during jitter, or just after, cost a stop
 
-Status: open
+Status: fixed
 
-Found by a review (a model), in the simulator. Links between nodes jitter by 30 ms for a second, are calm for 50 ms, and the leader dies as a stop of 20 ms is sent. It is not delivered in 12 of 12 seeds, where 0.5.0 delivered each in 7 ms. The outcome is true, and a trip brakes within 11 ms, so only machines without a trip are exposed.
+Found by a review (a model), in the simulator. Links between nodes jittered by 30 ms for a second, were calm for 50 ms, and the leader died as a stop of 20 ms was sent. It was not delivered in 12 of 12 seeds, where 0.5.0 delivered each in 7 ms.
 
-Cause: followers add twice the [links' queue](../link-queues.md) to their patience, so that a queue deposes no live leader, and that measure outlasts its cause by about 100 ms. On real processes on a noisy host, [followers' patience for stalls](../short-of-processors.md) has a like cost.
+Followers add twice the [links' queue](../link-queues.md) to their patience, and that measure took jitter for a queue. It now [tells the two apart](../shared-links.md#jitter).
 
-Test, expected to fail: `queues::a_leader_that_dies_just_after_heavy_jitter_costs_no_stop` in `crates/sim/tests/contract`.
+Test: `queues::a_leader_that_dies_during_or_just_after_jitter_costs_no_stop` in `crates/sim/tests/contract`.

@@ -39,4 +39,6 @@ Take two runs. In both, an actor's message with 9 s left is waiting, the third m
 
 Until the third returns, the pair has the same disks and packets in both runs, and clocks that began at the boot. Wall clocks may show anything. So it does the same in both, and breaks the promise of one. Each proposal above either adds an assumption or chooses the other promise. The runtime keeps the report, since a sender that is told can act, and `docs/restarts.md` says so.
 
+A second reading (by a model) found the argument sound, with two premises that it had left out. The sending actor must have lost the time too. And the pair must serve: by waiting for the third or for the longest deadline, it would keep both promises, and fail every stop meanwhile. The manual had put the 250 ms only on a replica whose host kept its boot. They also bind one whose process ran on while it was out, and it now says so. That the report's bound wins is decided.
+
 `restarts::a_pair_that_has_booted_reports_as_soon_after_a_short_outage_as_after_one_past_the_deadline` has both outages. The bug stays listed while the contract asks for both.

@@ -12,6 +12,6 @@ Cause: the walk failed again at 9d3b4184. The node whose history the operator ga
 
 Fix: such a replica gives way on that order, unless it is one of the blanks. That ends 15 of the 19. Test: `a_replica_that_waits_for_the_data_of_others_still_gives_up_its_history_on_an_order` in `replication/recovery.rs`.
 
-Left: in the other four the order has no effect either. In the one that was read, the node is itself blank, so the same order can mean "go on without its data" or "give up its side". To guess the second could abandon the present history. By reading, the operator can stop that node and go on without it. A new identity at each restore would leave no sides to choose between.
+Left: in the other four the order has no effect either. In the one that was read, the node is itself blank, so the same order can mean "go on without its data" or "give up its side". To guess the second could abandon the present history. By reading, the operator can stop that node and go on without it. `restore` now gives a [new identity](../backups.md), also to copies with `--in-place`, which leaves no sides to choose between. So this needs copies that are put back twice without that command.
 
 Test, expected to fail: `testing/bugs/run.py rests-6` runs that line, and CI does not.

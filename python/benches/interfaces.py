@@ -19,8 +19,9 @@ import tempfile
 import threading
 import time
 from collections import defaultdict, deque
+from collections.abc import Iterator
 from dataclasses import asdict, dataclass
-from itertools import cycle, islice
+from itertools import cycle, islice, repeat
 from pathlib import Path
 from typing import Any, TypedDict
 
@@ -43,6 +44,19 @@ class Flood:
     count: int
     window: int
     within_ms: int
+    has_ids: bool = False
+
+    def sends(self) -> Iterator[tuple[str, str | None]]:
+        """Each one's target and id."""
+        return zip(cycle(SINKS), map(str, range(self.count)) if self.has_ids else repeat(None, self.count))
+
+
+@dataclass
+class Reads:
+    """Reads and decodes so many records, which were all published before."""
+
+    message: dict[str, Any]
+    records: int
 
 
 class Flooded(TypedDict):
@@ -76,11 +90,17 @@ class Inspections:
     state_bytes: int
 
 
-Trial = Flood | Stops | Awaits | Inspections
+Trial = Flood | Reads | Stops | Awaits | Inspections
 EMPTY_NOTE: dict[str, Any] = {"text": "", "readings": []}
+SMALL_NOTE: dict[str, Any] = {"text": "MSKU 1234565", "readings": [20.5, 3.25]}
+LARGE_NOTE: dict[str, Any] = {"text": "x" * 16_000, "readings": []}
 
 TRIALS: dict[str, Trial] = {
-    "small": Flood({"text": "MSKU 1234565", "readings": [20.5, 3.25]}, 500_000, 20_000, 1_000),
+    "small": Flood(SMALL_NOTE, 500_000, 20_000, 1_000),
+    "ids": Flood(SMALL_NOTE, 300_000, 20_000, 1_000, has_ids=True),
+    "ids-large": Flood(LARGE_NOTE, 10_000, 200, 1_000, has_ids=True),
+    "read": Reads(SMALL_NOTE, 600_000),
+    "read-large": Reads(LARGE_NOTE, 6_000),
     "text": Flood({"text": "x" * (1 << 20), "readings": []}, 400, 12, 1_000),
     "numbers": Flood({"text": "", "readings": [n / 7 for n in range(10_000)]}, 2_000, 64, 1_000),
     "stop": Stops(500, 3),
@@ -96,10 +116,10 @@ def flood_blocking(trial: Flood) -> Flooded:
     with tidegate.connect(*FILES) as client:
         terms, window = Terms("normal", within_ms=trial.within_ms), deque[tidegate.Sent]()
         delivered, start = 0, time.perf_counter()
-        for sink in islice(cycle(SINKS), trial.count):
+        for sink, job in trial.sends():
             if len(window) == trial.window:
                 delivered += window.popleft().outcome().delivered
-            window.append(client.send(sink, "note", trial.message, terms))
+            window.append(client.send(sink, "note", trial.message, terms, id=job))
         delivered += sum(sent.outcome().delivered for sent in window)
         return {"delivered": delivered, "seconds": time.perf_counter() - start}
 
@@ -108,11 +128,25 @@ async def flood_asyncio(trial: Flood) -> Flooded:
     async with await aio.connect(*FILES) as client:
         terms, window = Terms("normal", within_ms=trial.within_ms), deque[aio.Sent]()
         delivered, start = 0, time.perf_counter()
-        for sink in islice(cycle(SINKS), trial.count):
+        for sink, job in trial.sends():
             if len(window) == trial.window:
                 delivered += (await window.popleft().outcome()).delivered
-            window.append(client.send(sink, "note", trial.message, terms))
+            window.append(client.send(sink, "note", trial.message, terms, id=job))
         delivered += sum([(await sent.outcome()).delivered for sent in window])
+        return {"delivered": delivered, "seconds": time.perf_counter() - start}
+
+
+def reads_blocking() -> Flooded:
+    with tidegate.connect(*FILES) as client:
+        start = time.perf_counter()
+        delivered = sum(1 for _ in client.subscribe("notes", follow=False))
+        return {"delivered": delivered, "seconds": time.perf_counter() - start}
+
+
+async def reads_asyncio() -> Flooded:
+    async with await aio.connect(*FILES) as client:
+        start = time.perf_counter()
+        delivered = sum([1 async for _ in client.subscribe("notes", follow=False)])
         return {"delivered": delivered, "seconds": time.perf_counter() - start}
 
 
@@ -169,6 +203,8 @@ def run_python(trial: Trial, form: str) -> Flooded | list[float]:
     assert not isinstance(trial, Inspections), "only Rust runs these"
     if isinstance(trial, Awaits):
         return asyncio.run(awaits_asyncio(trial)) if form == "asyncio" else awaits_blocking(trial)
+    if isinstance(trial, Reads):
+        return asyncio.run(reads_asyncio()) if form == "asyncio" else reads_blocking()
     if isinstance(trial, Flood):
         return asyncio.run(flood_asyncio(trial)) if form == "asyncio" else flood_blocking(trial)
     if trial.busy_thread:
@@ -176,11 +212,11 @@ def run_python(trial: Trial, form: str) -> Flooded | list[float]:
     return asyncio.run(stops_asyncio(trial)) if form == "asyncio" else stops_blocking(trial)
 
 
-def flood_command_line(site: Site, trial: Flood) -> Flooded:
+def flood_command_line(site: Site, trial: Flood, kind: str = "note") -> Flooded:
     """From a file that is already JSON. The time includes starting and connecting."""
-    lines = [json.dumps({"to": sink, "kind": "note", "message": trial.message}) + "\n" for sink in SINKS]
+    lines = ({"to": to, "kind": kind, "message": trial.message, "id": job} for to, job in trial.sends())
     with tempfile.TemporaryFile("w+") as source, tempfile.TemporaryFile("w+") as outcomes:
-        source.writelines(islice(cycle(lines), trial.count))
+        source.writelines(json.dumps(line) + "\n" for line in lines)
         source.seek(0)
         command = [str(BINARY), "send", f"--within={trial.within_ms}ms", f"--window={trial.window}"]
         start = time.perf_counter()
@@ -188,6 +224,18 @@ def flood_command_line(site: Site, trial: Flood) -> Flooded:
         seconds = time.perf_counter() - start
         outcomes.seek(0)
         return {"delivered": sum('"outcome":"delivered"' in line for line in outcomes), "seconds": seconds}
+
+
+def reads_command_line(site: Site) -> Flooded:
+    """Into a file. The time includes starting and connecting."""
+    with tempfile.TemporaryFile() as lines:
+        start = time.perf_counter()
+        subprocess.run(
+            [BINARY, "subscribe", "notes", "--no-follow"], cwd=site.directory, stdout=lines, check=True
+        )
+        seconds = time.perf_counter() - start
+        lines.seek(0)
+        return {"delivered": sum(1 for _ in lines), "seconds": seconds}
 
 
 def stops_command_line(site: Site, trial: Stops) -> list[float]:
@@ -224,6 +272,8 @@ def awaits_command_line(site: Site, trial: Awaits) -> list[float]:
 def run(site: Site, interface: str, name: str) -> Any:  # noqa: ANN401
     trial = TRIALS[name]
     language, form = interface.split()
+    if language == "command" and isinstance(trial, Reads):
+        return reads_command_line(site)
     if language == "command" and isinstance(trial, Awaits):
         return awaits_command_line(site, trial)
     if language == "command" and isinstance(trial, Flood | Stops):
@@ -244,24 +294,30 @@ def children_cpu_seconds() -> float:
 
 
 def measure(interface: str, name: str, data: Path | None) -> dict[str, float]:
+    trial = TRIALS[name]
     with tempfile.TemporaryDirectory(dir=data) as directory:
         site = Site.init(BINARY, Path(directory))
         with site.up():
+            if isinstance(trial, Reads):
+                published = flood_command_line(
+                    site, Flood(trial.message, trial.records, 5_000, 20_000), "publish"
+                )
+                assert published["delivered"] == trial.records
             before = children_cpu_seconds()
             result = run(site, interface, name)
             cpu = children_cpu_seconds() - before
-    trial = TRIALS[name]
-    if not isinstance(trial, Flood):
+    if not isinstance(trial, Flood | Reads):
         percentiles = statistics.quantiles(result, n=100, method="inclusive")
         return {
             "median µs": percentiles[49] * 1e6,
             "p99 µs": percentiles[98] * 1e6,
             "worst µs": max(result) * 1e6,
         }
+    count = trial.records if isinstance(trial, Reads) else trial.count
     return {
         "delivered/s": result["delivered"] / result["seconds"],
-        "not delivered": trial.count - result["delivered"],
-        "client CPU µs each": cpu / trial.count * 1e6,
+        "not delivered": count - result["delivered"],
+        "client CPU µs each": cpu / count * 1e6,
     }
 
 

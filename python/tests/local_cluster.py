@@ -21,7 +21,7 @@ class Site:
     @classmethod
     def init(cls, binary: Path, directory: Path) -> "Site":
         site = cls(binary, directory)
-        site.run("init", "--port", str(_free_ports())).check_returncode()
+        site.run("init", "--port", str(free_ports(PORTS))).check_returncode()
         return site
 
     @property
@@ -66,11 +66,11 @@ def write_line(process: subprocess.Popen[str], line: str) -> None:
     print(line, file=process.stdin, flush=True)
 
 
-def _free_ports() -> int:
+def free_ports(count: int) -> int:
     """The first of a run of ports, below those that the kernel hands out."""
-    for first in random.sample(range(8_000, 8_990, PORTS), 100):
+    for first in random.sample(range(8_000, 8_999 - count, PORTS), 100):
         with suppress(OSError), ExitStack() as sockets:
-            for port in range(first, first + PORTS):
+            for port in range(first, first + count):
                 sockets.enter_context(socket.socket(type=socket.SOCK_DGRAM)).bind(("127.0.0.1", port))
             return first
     raise OSError("there are no free ports")

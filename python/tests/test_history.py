@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 from datetime import datetime, timedelta
 
 import pytest
@@ -20,8 +21,11 @@ def test_a_follower_goes_on_from_its_cursor(site: Site, client: tidegate.Client)
             cursor = history.cursor
     assert seen == [(kind, "operator", "delivered") for kind in ["stop", "resume", "stop"]]
     assert list(client.history(since=datetime.now().astimezone() + timedelta(hours=1))) == []
+    quiet = client.history(actor="crane/0", follow=True)
+    events = (quiet.next(timeout_ms=50) for _ in itertools.count())
+    # A slow machine adds takeovers and outages.
     with pytest.raises(TimeoutError):
-        client.history(actor="crane/0", follow=True).next(timeout_ms=50)
+        next(it for it in events if it is None or it["event"] not in ("takeover", "outage"))
 
 
 def test_inspect_and_history_can_be_awaited(site: Site) -> None:

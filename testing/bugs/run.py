@@ -5,12 +5,12 @@
   run drills drill-6  those of one folder, and one bug
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
-  run --listed        none: only compares the README's known issues with bugs.toml
+  run --listed        none: only compares docs/known-issues.md with bugs.toml
 
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
 A bug that needs the whole machine for minutes runs only if it is named.
 Those that load the cluster heavily then run, on eight or more each. Prints a line for each script. Exits with 1 unless all pass.
-With --open it exits with 1 only if the README lists other bugs, since some show only now and then. It then gives
+With --open it exits with 1 only if that page lists other bugs, since some show only now and then. It then gives
 up on whatever is left after 20 minutes.
 Their output goes to target/bugs/.
 """
@@ -40,12 +40,12 @@ END = time.monotonic() + (OPEN_LIMIT_S if ONLY_OPEN else math.inf)
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
 
 
-def check_readme():
-    section = Path("README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"journal/bugs/([a-z]+-\d+)\.md", section))
+def check_listed():
+    page = Path("docs/known-issues.md").read_text()
+    listed = set(re.findall(r"journal/bugs/([a-z]+-\d+)\.md", page))
     differing = listed ^ {bug["names"][0] for bug in BUGS if bug.get("open")}
     if differing:
-        sys.exit(f"the README's known issues and bugs.toml differ in: {' '.join(sorted(differing))}")
+        sys.exit(f"docs/known-issues.md and bugs.toml differ in: {' '.join(sorted(differing))}")
 
 
 def run(command, flags, cores):
@@ -100,9 +100,9 @@ def main():
     flags = [it for it in sys.argv[1:] if it == "--control"]
     wanted = {it for it in sys.argv[1:] if not it.startswith("--")}
     if "--listed" in sys.argv:
-        return check_readme()
+        return check_listed()
     if ONLY_OPEN:
-        check_readme()
+        check_listed()
     chosen = [
         (bug["names"][0], command)
         for bug in BUGS

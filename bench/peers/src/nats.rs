@@ -28,14 +28,19 @@ pub fn run(servers: &mut Servers, load: &Arc<Load>, on_disk: bool) -> Result<(f6
             Ok(jetstream::new(async_nats::connect(format!("127.0.0.1:{}", servers.port(index))).await?))
         };
         let prepare = async || -> Result<_> {
-            let messages = subscribe(&connect().await?, index, on_disk).await?;
-            Ok((connect().await?, messages))
+            let (context, has_workers) = (connect().await?, load.work.readers.is_none());
+            Ok((connect().await?, prepare_stream(&context, index, on_disk, has_workers).await?))
         };
         let (context, messages) = once_ready(|| runtime.block_on(prepare()))?;
         let (pending, acks) = mpsc::unbounded_channel();
         tasks.spawn_on(send(context, load.clone(), index, pending), runtime.handle());
-        tasks.spawn_on(await_acks(acks), runtime.handle());
-        tasks.spawn_on(receive(messages, load.clone()), runtime.handle());
+        tasks.spawn_on(await_acks(acks, load.clone()), runtime.handle());
+        if let Some(messages) = messages {
+            tasks.spawn_on(receive(messages, load.clone()), runtime.handle());
+        }
+        for _ in 0..load.work.readers.unwrap_or(0) {
+            tasks.spawn_on(read(runtime.block_on(connect())?, index, load.clone()), runtime.handle());
+        }
     }
     let cores = servers.measure(load)?;
     // An overloaded server times out, which is a result too.
@@ -60,8 +65,13 @@ fn start(servers: &mut Servers, index: u16) -> Result<()> {
     servers.start(&home, Command::new("nats-server").args(["-c", "nats.conf"]).env("GOGC", "400"))
 }
 
-/// Makes a stream and its consumer, both led by the server that their clients talk to.
-async fn subscribe(context: &Context, index: u16, on_disk: bool) -> Result<push::Messages> {
+/// Makes a stream and perhaps its workers' consumer, both led by the server that their clients talk to.
+async fn prepare_stream(
+    context: &Context,
+    index: u16,
+    on_disk: bool,
+    has_workers: bool,
+) -> Result<Option<push::Messages>> {
     let name = format!("plain{index}");
     let settings = stream::Config {
         name: name.clone(),
@@ -78,41 +88,62 @@ async fn subscribe(context: &Context, index: u16, on_disk: bool) -> Result<push:
         max_ack_pending: 1 << 20,
         ..Default::default()
     };
-    let consumer = stream.get_or_create_consumer("actors", settings).await?;
+    let consumer =
+        if has_workers { Some(stream.get_or_create_consumer("actors", settings).await?) } else { None };
     let server = format!("server{index}");
-    for (cluster, subject) in [
-        (&stream.cached_info().cluster, format!("STREAM.LEADER.STEPDOWN.{name}")),
-        (&consumer.cached_info().cluster, format!("CONSUMER.LEADER.STEPDOWN.{name}.actors")),
-    ] {
+    let mut led = vec![(&stream.cached_info().cluster, format!("STREAM.LEADER.STEPDOWN.{name}"))];
+    led.extend(
+        consumer
+            .iter()
+            .map(|it| (&it.cached_info().cluster, format!("CONSUMER.LEADER.STEPDOWN.{name}.actors"))),
+    );
+    for (cluster, subject) in led {
         let leads = cluster.as_ref().is_some_and(|cluster| cluster.leader.as_ref() == Some(&server));
         if !leads {
-            let wish = format!(r#"{{"placement":{{"preferred":"{server}"}}}}"#);
-            context.client().request(format!("$JS.API.{subject}"), wish.into()).await?;
+            // Before 2.11 no successor can be named, so this is repeated until the right one wins.
+            context.client().request(format!("$JS.API.{subject}"), "".into()).await?;
         }
         ensure!(leads, "{server} does not lead {name} yet");
     }
-    Ok(consumer.messages().await?)
+    let Some(consumer) = consumer else { return Ok(None) };
+    Ok(Some(consumer.messages().await?))
 }
 
-type Ack = jetstream::context::PublishAckFuture;
+/// With its message's number.
+type Ack = (u32, jetstream::context::PublishAckFuture);
 
 async fn send(context: Context, load: Arc<Load>, index: u16, acks: mpsc::UnboundedSender<Ack>) -> Result<()> {
     let (subject, mut next) = (async_nats::Subject::from(format!("plain{index}")), 0);
     while !load.is_over() {
         for message in load.take_due(&mut next, index.into(), SERVERS.into()) {
-            let publish = PublishMessage::build().payload(message.payload().to_vec().into());
+            let publish = PublishMessage::build().payload(message.payload().into());
             let ack =
                 context.send_publish(subject.clone(), publish.message_id(message.number.to_string())).await?;
-            ensure!(acks.send(ack).is_ok(), "an earlier message was not acknowledged");
+            ensure!(acks.send((message.number, ack)).is_ok(), "an earlier message was not acknowledged");
         }
         tokio::time::sleep(HOLD).await;
     }
     Ok(())
 }
 
-async fn await_acks(mut acks: mpsc::UnboundedReceiver<Ack>) -> Result<()> {
-    while let Some(ack) = acks.recv().await {
+async fn await_acks(mut acks: mpsc::UnboundedReceiver<Ack>, load: Arc<Load>) -> Result<()> {
+    while let Some((number, ack)) = acks.recv().await {
         ack.await?;
+        if load.work.readers == Some(0) {
+            load.note_handled(number);
+        }
+    }
+    Ok(())
+}
+
+/// An ordered consumer is the cheapest reader: like Tidegate's, it keeps its own place and acknowledges nothing.
+async fn read(context: Context, index: u16, load: Arc<Load>) -> Result<()> {
+    let settings =
+        push::OrderedConfig { deliver_subject: context.client().new_inbox(), ..Default::default() };
+    let consumer = context.get_stream(format!("plain{index}")).await?.create_consumer(settings).await?;
+    let mut messages = consumer.messages().await?;
+    while let Some(message) = messages.next().await {
+        load.handle(&message?.payload);
     }
     Ok(())
 }

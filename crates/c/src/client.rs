@@ -69,7 +69,7 @@ fn without_signals<T: Send>(work: impl FnOnce() -> T + Send) -> Result<T> {
     })
 }
 
-/// How many nodes the client has heard in the last four seconds.
+/// How many nodes the client has heard in the last four seconds, or 25 if it has over 256.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidegate_nodes_connected(
     client: tidegate_client,

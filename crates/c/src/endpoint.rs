@@ -87,7 +87,8 @@ impl tidegate_signal {
     }
 
     fn of(r#type: tidegate_signal_type, command: &Command, client: &Client) -> Self {
-        let from = client.directory().name(tidegate::Address::Actor(command.from));
+        let directory = client.current_directory();
+        let from = directory.name(tidegate::Address::Actor(command.from));
         let (kind, json) = command.json().unwrap_or_default();
         with_own(|Own { signal: texts, .. }| {
             texts.clear();
@@ -179,7 +180,7 @@ pub unsafe extern "C" fn tidegate_attach(
         let (silence, connection) =
             (limit("silence_us", silence_us)?, handles::get::<Connection>(client.id)?);
         let bell = Bell(eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(failed)?);
-        let mut attachment = connection.attach(connection.directory().endpoint(name)?);
+        let mut attachment = connection.attach(connection.current_directory().endpoint(name)?);
         timeout.wait(attachment.attached())??;
         if let Some(silence) = silence {
             attachment = attachment.silence_after(silence);

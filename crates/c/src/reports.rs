@@ -63,7 +63,7 @@ pub struct tidegate_report {
     pub reason: *const c_char,
     /// The same in words.
     pub detail: *const c_char,
-    /// When to try again after "overloaded". Otherwise 0.
+    /// When to try again after "overloaded", "id_pending" or "ids_full". Otherwise 0.
     pub retry_after_us: i64,
     /// The least time from a delivered message's turn to the arrival of this report. Otherwise 0.
     pub age_least_us: i64,
@@ -73,7 +73,8 @@ pub struct tidegate_report {
 
 impl tidegate_report {
     fn new(report: &Report, client: &Client, texts: &mut Texts) -> Self {
-        let plain = PlainReport::new(report, client.directory());
+        let directory = client.current_directory();
+        let plain = PlainReport::new(report, &directory);
         let (outcome, (least, most)) = match report.outcome {
             Outcome::Accepted => (TIDEGATE_ACCEPTED, (0, 0)),
             Outcome::Delivered(age) => (TIDEGATE_DELIVERED, (age.least.0, age.most.0)),
@@ -87,10 +88,10 @@ impl tidegate_report {
             to: texts.lend(plain.to),
             reason: texts.lend(plain.reason.unwrap_or_default()),
             detail: texts.lend(&plain.detail.unwrap_or_default()),
-            retry_after_us: match report.failure() {
-                Some(Reason::Overloaded { retry_after }) => (retry_after.0 + 999) / 1000,
-                _ => 0,
-            },
+            retry_after_us: report
+                .failure()
+                .and_then(Reason::retry_after)
+                .map_or(0, |it| (it.0 + 999) / 1000),
             age_least_us: least.div_euclid(1000),
             age_most_us: (most + 999) / 1000,
         }
@@ -144,7 +145,8 @@ pub unsafe extern "C" fn tidegate_not_braked(
         let found = timeout.wait(sent.not_braked())?;
         with_own(|Own { names: (lent, texts), .. }| {
             texts.clear();
-            let name = |to| client.directory().name(to).unwrap_or_default();
+            let directory = client.current_directory();
+            let name = |to| directory.name(to).unwrap_or_default();
             *lent = found.into_iter().map(|to| texts.lend(name(to))).collect();
             (*names, *count) = (lent.as_ptr(), lent.len());
         });

@@ -94,7 +94,7 @@ unsafe fn post<T: Into<Broadcast>>(
         let (sender, _open) = (connection.timed_from_now(), connection.open.read());
         // It may have been closed meanwhile.
         handles::get::<Connection>(client.id)?;
-        let sent = send(&sender, connection.directory(), terms.read()?)?.map_err(invalid)?.into();
+        let sent = send(&sender, &connection.current_directory(), terms.read()?)?.map_err(invalid)?.into();
         if handles::get::<Connection>(client.id).is_err() && connection.has_ended() {
             return Err(invalid("the client was closed during the call, and its timeout ran out"));
         } else if let Some(ticket) = ticket {
@@ -121,6 +121,26 @@ pub unsafe extern "C" fn tidegate_send(
         post(client, terms, ticket, |sender, directory, terms| {
             let to = Address::Actor(directory.actor(text("to", to)?)?);
             Ok(sender.send_json(to, message(kind, json)?, terms))
+        })
+    }
+}
+
+/// Like `tidegate_send`, under an id of up to 256 bytes. It is safe to send again until it is delivered, even after a
+/// crash: a repeat to the same actor under the same key's name gets the first outcome, and never runs again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidegate_send_with_id(
+    client: tidegate_client,
+    id: *const c_char,
+    to: *const c_char,
+    kind: *const c_char,
+    json: *const c_char,
+    terms: tidegate_terms,
+    ticket: *mut tidegate_ticket,
+) -> tidegate_status {
+    unsafe {
+        post(client, terms, ticket, |sender, directory, terms| {
+            let to = Address::Actor(directory.actor(text("to", to)?)?);
+            Ok(sender.send_json_with_id(text("id", id)?, to, message(kind, json)?, terms))
         })
     }
 }

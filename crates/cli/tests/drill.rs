@@ -130,6 +130,8 @@ fn a_drill_with_faults_keeps_its_promises_and_leaves_nothing_behind() {
     for cost in ["cores", "peak_node_rss_mb", "datagrams_per_message"] {
         assert!(report[cost].as_f64() > Some(0.0), "{cost}");
     }
+    let host_cores = report["host_cores_by_second"].as_array().unwrap();
+    assert_eq!(host_cores.len(), report["seconds"].as_f64().unwrap() as usize);
     yard.assert_clean();
 }
 

@@ -20,7 +20,7 @@ pub enum Progress {
     Asking(Vec<NodeId>),
     /// It may come to be agreed, even if the command ends now. These have not accepted it.
     Offering(Vec<NodeId>),
-    /// It is agreed. These nodes do not have it on their disks yet, or have not taken up its rules.
+    /// It is agreed. These nodes do not have it on their disks yet.
     Agreed(Vec<NodeId>),
     /// Another proposal came in between. Only the newest version shows which was agreed.
     Overtaken,
@@ -36,26 +36,26 @@ pub struct Amendment {
     parent: Version,
     version: Version,
     stage: Stage,
-    awaits_rules: bool,
     handout: Handout,
 }
 
 impl Amendment {
     /// `nonce` is random. If the version is the parent itself, it is only brought to every node.
     pub fn new(now: Instant, nonce: u64, parent: Version, version: Version) -> Self {
-        let proposal = Proposal::new(now, nonce, Some(parent.clone()), version.clone(), false);
+        let proposal = Proposal::new(now, nonce, Some(parent.clone()), version.clone());
         let stage = Stage::Proposing(proposal.into());
-        let mut amendment = Self { parent, version, stage, awaits_rules: false, handout: Handout::new(now) };
+        let mut amendment = Self { parent, version, stage, handout: Handout::new(now) };
         if amendment.version.id() == amendment.parent.id() {
             amendment.begin_telling(now);
         }
         amendment
     }
 
-    /// A node then counts as having the version only once no turn can run there under other rules.
-    #[must_use]
-    pub fn awaiting_rules(self, awaits_rules: bool) -> Self {
-        Self { awaits_rules, ..self }
+    /// An operator says that the nodes which the version retires are gone for good, so it needs no votes of theirs.
+    pub fn go_without_retired(&mut self) {
+        if let Stage::Proposing(proposal) = &mut self.stage {
+            proposal.go_without_retired();
+        }
     }
 
     pub fn progress(&self) -> Progress {
@@ -92,9 +92,7 @@ impl Errand for Amendment {
                 offered = proposal.offered().cloned();
             }
             (Stage::Telling { lacking, .. }, Word::Answer { stance, .. })
-                if stance.agreed >= Some(self.version.id())
-                    && stance.vote.is_some()
-                    && (stance.has_taken_rules || !self.awaits_rules) =>
+                if stance.agreed >= Some(self.version.id()) && stance.vote.is_some() =>
             {
                 lacking.remove(&from);
             }

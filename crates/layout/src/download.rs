@@ -17,7 +17,7 @@ pub(crate) struct Download {
     pub from: Peer,
     pub version: Digest,
     extent: Extent,
-    known: Option<Version>,
+    known: Vec<Version>,
     /// Of the parts that are still wanted, the next last. Until the head has come, that is the only one.
     wanted: Vec<Digest>,
     parts: Vec<Blob>,
@@ -36,18 +36,18 @@ pub(crate) enum Fetched {
 }
 
 impl Download {
-    pub(crate) fn new(
+    pub(crate) fn new<'a>(
         now: Instant,
         from: Peer,
         version: Digest,
         extent: Extent,
-        known: Option<&Version>,
+        known: impl IntoIterator<Item = &'a Version>,
     ) -> Self {
         Self {
             from,
             version,
             extent,
-            known: known.cloned(),
+            known: known.into_iter().cloned().collect(),
             wanted: vec![version],
             parts: Vec::new(),
             bytes: Vec::new(),
@@ -92,7 +92,7 @@ impl Download {
 
     pub(crate) fn advance(&mut self, now: Instant, mail: &mut Mail) -> Fetched {
         while let Some(&part) = self.wanted.last() {
-            if let Some(known) = self.known.as_ref().and_then(|known| known.part(part, Extent::Whole)) {
+            if let Some(known) = self.known.iter().find_map(|known| known.part(part, Extent::Whole)) {
                 self.add(known.clone());
                 continue;
             }

@@ -1,12 +1,13 @@
-//! A client's part: it fetches the head of each newer version from the node whose envelopes told of it.
+//! A client's part: it fetches each newer version from the node whose envelopes told of it. The head will do, unless the
+//! version is at another step.
 
 use std::sync::Arc;
 
-use tidegate_link::{Digest, Network};
+use tidegate_link::Network;
 use tidegate_proto::{Client, Cluster, Edition, Instant, LayoutNews, NodeId, NodeSpec, Peer, Span};
 
 use crate::{
-    Extent, Head, Mail, Word,
+    Extent, Head, Mail, Version, Word,
     download::{self, Download},
 };
 
@@ -14,22 +15,23 @@ const ASK_AGAIN: Span = Span::millis(100);
 
 #[derive(Default)]
 pub struct Follower {
-    heads: Heads,
-    /// It has read a layout by itself since it fetched the agreed one, which must then be fetched again.
-    is_in_doubt: bool,
+    /// The last that the client has taken.
+    head: Option<Arc<Head>>,
+    /// No version up to this one is worth fetching.
+    number: u32,
+    is_visitor: bool,
     asked_at: Option<Instant>,
-    agreed: Option<Download>,
-    /// A node's own edit may have added nodes that too few others are up to agree on.
-    edit: Option<(NodeId, Digest)>,
-    edited: Option<Download>,
+    download: Option<Download>,
+    /// The last version whose actors it has fetched. The steps of one change share them.
+    known: Option<Version>,
+    /// How far that one is from being installed.
+    decoding: Option<Decoding>,
 }
 
-/// What a client has taken beyond the layout that it started with.
-#[derive(Clone, Default)]
-pub struct Heads {
-    pub agreed: Option<Arc<Head>>,
-    /// The last that gave it further nodes, without being known to be agreed.
-    pub edited: Option<Arc<Head>>,
+#[derive(Clone, Copy, PartialEq)]
+enum Decoding {
+    Due,
+    UnderWay,
 }
 
 /// What the client's link must take, before any further transmit.
@@ -45,6 +47,11 @@ impl Update {
 }
 
 impl Follower {
+    /// For a client of a made-up cluster of seeds. It takes no version, whose nodes would displace those.
+    pub fn for_visitor() -> Self {
+        Self { is_visitor: true, ..Self::default() }
+    }
+
     /// Call it in each of the client's cycles. `overhear` is given every word.
     pub fn step(
         &mut self,
@@ -56,6 +63,7 @@ impl Follower {
         let mut mail = Mail::new();
         while let Some(news) = client.poll_layout_news() {
             match news {
+                LayoutNews::Newer(_) if self.is_visitor => {}
                 LayoutNews::Newer(node) => {
                     if self.is_idle() && self.asked_at.is_none_or(|at| now - at >= ASK_AGAIN) {
                         self.asked_at = Some(now);
@@ -70,71 +78,85 @@ impl Follower {
                 LayoutNews::Word { .. } => {}
             }
         }
-        if let Some(version) = download::finish(&mut self.agreed, now, &mut mail) {
-            let head = self.heads.agreed.insert(version.head().clone()).clone();
-            self.is_in_doubt = false;
-            updates.push(self.install(client, &head, head.renew(client.cluster())));
-        }
-        if let Some((node, edit)) = self.edit.take_if(|_| self.agreed.is_none()) {
-            self.edited = Some(Download::new(now, Peer::Node(node), edit, Extent::Head, None));
-        }
-        if let Some(version) = download::finish(&mut self.edited, now, &mut mail)
-            && version.head().nodes.len() > client.cluster().nodes.len()
+        if let Some(from) = self.download.as_ref().map(|download| download.from)
+            && let Some(version) = download::finish(&mut self.download, now, &mut mail)
         {
-            self.heads.edited = Some(version.head().clone());
-            let mut cluster = Cluster::clone(client.cluster());
-            cluster
-                .nodes
-                .extend(version.head().nodes.iter().skip(cluster.nodes.len()).map(|it| it.spec.clone()));
-            updates.push(self.install(client, version.head(), cluster.into()));
+            let head = version.head().clone();
+            if head.step < client.cluster().step {
+                // The client's seed was further on than this node is.
+                self.number = head.number;
+                client.set_layout(client.cluster().clone(), Edition { number: self.number });
+            } else if head.step == client.cluster().step {
+                let cluster = head.renew(client.cluster());
+                self.number = head.number;
+                updates.push(self.install(client, head, cluster));
+            } else if version.parts().len() < Extent::Actors as usize {
+                self.download =
+                    Some(Download::new(now, from, version.id().digest, Extent::Actors, Some(&version)));
+            } else {
+                (self.known, self.decoding) = (Some(version), Some(Decoding::Due));
+            }
         }
         crate::post(now, client, &mail);
     }
 
-    pub fn heads(&self) -> &Heads {
-        &self.heads
+    /// A version whose [cluster](Version::cluster) must now be given to [`take_decoded`](Self::take_decoded). That can
+    /// take milliseconds, for which no stop should wait.
+    pub fn poll_undecoded(&mut self) -> Option<Version> {
+        self.decoding.take_if(|it| *it == Decoding::Due)?;
+        self.decoding = Some(Decoding::UnderWay);
+        self.known.clone()
     }
 
-    fn number(&self) -> u32 {
-        self.heads.agreed.as_ref().filter(|_| !self.is_in_doubt).map_or(0, |head| head.number)
+    /// With `None`, the version is fetched again.
+    pub fn take_decoded(&mut self, client: &mut Client, cluster: Option<Arc<Cluster>>) -> Option<Update> {
+        self.decoding = None;
+        let (cluster, head) = (cluster?, self.known.as_ref()?.head().clone());
+        self.number = head.number;
+        Some(self.install(client, head, cluster))
+    }
+
+    /// `None` while the client has only the layout that it started with.
+    pub fn head(&self) -> Option<&Arc<Head>> {
+        self.head.as_ref()
     }
 
     fn is_idle(&self) -> bool {
-        self.agreed.is_none() && self.edit.is_none() && self.edited.is_none()
+        self.download.is_none() && self.decoding.is_none()
     }
 
     fn hear(&mut self, now: Instant, node: NodeId, word: &Word) {
         let from = Peer::Node(node);
-        [&mut self.agreed, &mut self.edited].into_iter().flatten().for_each(|it| it.hear(now, from, word));
+        self.download.iter_mut().for_each(|it| it.hear(now, from, word));
         if let Word::Answer { stance, .. } = word
             && self.asked_at.take().is_some()
         {
-            let newer = stance.agreed.filter(|agreed| agreed.number > self.number());
-            self.agreed = newer.map(|newer| Download::new(now, from, newer.digest, Extent::Head, None));
-            self.edit = (!stance.runs_agreed()).then_some((node, stance.running));
+            let newer = stance.agreed.filter(|agreed| agreed.number > self.number);
+            let extent = if self.known.is_some() { Extent::Actors } else { Extent::Head };
+            self.download =
+                newer.map(|newer| Download::new(now, from, newer.digest, extent, self.known.as_ref()));
         }
     }
 
-    /// For a client that hears no node, and has read its layout anew. It takes every address.
+    /// For a client that hears no node, and has asked its seeds. It takes every address, and then the agreed version anew.
     pub fn start_over(&mut self, client: &mut Client, head: &Arc<Head>) -> Update {
-        if head.nodes.len() > client.cluster().nodes.len() {
-            self.heads.edited = Some(head.clone());
-        }
-        self.is_in_doubt = true;
-        Update { known: Vec::new(), ..self.install(client, head, head.renew(client.cluster())) }
+        self.number = 0;
+        Update { known: Vec::new(), ..self.install(client, head.clone(), head.renew(client.cluster())) }
     }
 
-    fn install(&self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
-        let (known, nodes) = (client.cluster().nodes.clone(), cluster.nodes.len() as u32);
-        client.set_layout(cluster, Edition { number: self.number(), nodes });
-        Update { head: head.clone(), known }
+    /// For a client that has turned to a restored cluster, whose versions may have lower numbers.
+    pub fn forget_versions(&mut self, client: &mut Client) {
+        *self = Self { is_visitor: self.is_visitor, head: self.head.take(), ..Self::default() };
+        client.forget_versions();
+    }
+
+    fn install(&mut self, client: &mut Client, head: Arc<Head>, cluster: Arc<Cluster>) -> Update {
+        let known = client.cluster().nodes.clone();
+        client.set_layout(cluster, Edition { number: self.number });
+        Update { head: self.head.insert(head).clone(), known }
     }
 
     pub fn next_wake(&self) -> Instant {
-        [&self.agreed, &self.edited]
-            .into_iter()
-            .flatten()
-            .map(Download::next_wake)
-            .fold(Instant::NEVER, Instant::min)
+        self.download.as_ref().map_or(Instant::NEVER, Download::next_wake)
     }
 }

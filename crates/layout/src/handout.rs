@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidegate_proto::{Instant, Peer, Span};
+use tidegate_proto::{Instant, NodeId, Peer, Span};
 
 use crate::{Extent, Mail, Version, Word};
 
@@ -10,6 +10,25 @@ pub(crate) const PIECE_BYTES_MAX: usize = 16 << 10;
 /// So a terminal of gateways that start together takes at most 6.5 MB a second of one node.
 const FULL_PIECE_EVERY: Span = Span::micros(2500);
 const PIECES_AT_ONCE: i64 = 4;
+
+/// About what one process hands out between two rounds of requests.
+const ROUND_BYTES: usize = 1 << 20;
+
+/// Who of the `lacking` is to fetch so many bytes in this round, and from which of the `holders`, if not from the asker.
+/// So a large version spreads as a tree. Each round begins elsewhere, since any node may be down.
+pub(crate) fn sources(
+    mut lacking: Vec<NodeId>,
+    holders: impl Iterator<Item = NodeId>,
+    bytes: usize,
+    round: u64,
+) -> impl Iterator<Item = (NodeId, Option<NodeId>)> {
+    let each = (ROUND_BYTES / bytes.max(1)).max(3);
+    if lacking.len() > each {
+        fastrand::Rng::with_seed(round).shuffle(&mut lacking);
+    }
+    let sources = [None].into_iter().chain(holders.map(Some));
+    lacking.into_iter().zip(sources.flat_map(move |source| std::iter::repeat_n(source, each)))
+}
 
 pub(crate) struct Handout {
     free_at: Instant,

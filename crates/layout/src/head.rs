@@ -1,10 +1,10 @@
-//! The small part of a version, which has all that can change in a running process.
+//! The small part of a version, which names the others.
 
 use std::{collections::BTreeSet, net::SocketAddr, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::{Digest, Network};
-use tidegate_proto::{Cluster, NodeId, NodeSpec, Settings};
+use tidegate_proto::{Cluster, NodeId, NodeSpec, Phase, Settings};
 
 /// The formats that a cluster speaks and writes. A process takes no version of another level.
 pub const LEVEL: u16 = 1;
@@ -15,6 +15,10 @@ pub struct Head {
     /// The first is 1.
     pub number: u32,
     pub parent: Option<Digest>,
+    /// Of the first version's actors. Every later one keeps their numbers.
+    pub(crate) origin: Digest,
+    /// See [`Cluster::step`].
+    pub step: u32,
     pub name: String,
     /// For processes that have no cluster file.
     pub mtu: usize,
@@ -22,12 +26,12 @@ pub struct Head {
     pub nodes: Vec<NodeEntry>,
     /// Names of client keys. Each version has all of its parent's.
     pub revoked: BTreeSet<String>,
-    /// Of what each rules file says, however it is laid out. A second is replacing the first.
+    /// Of what each rules file says, however it is laid out. During a change there are the old and the new.
     pub rules: Vec<Digest>,
-    /// Of all rules, and all live settings, that a command has replaced. Files that still have those are merely old.
-    pub(crate) replaced: BTreeSet<Digest>,
-    /// Of the version's other parts: the actors, the cluster file and the rules files.
-    pub(crate) parts: [Digest; 3],
+    /// The [intents](Self::intent) of all files that have been applied. A node's files that have one are merely old.
+    pub(crate) applied: BTreeSet<u64>,
+    /// Of the version's other parts: the actors, those before a change that is under way, the cluster files and the rules.
+    pub(crate) parts: [Digest; 4],
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,14 +43,20 @@ pub struct NodeEntry {
     /// The places that it has been moved from.
     pub former: BTreeSet<String>,
     pub is_retired: bool,
-    /// A command has retired it, so only a command takes it back.
-    pub(crate) stays_retired: bool,
 }
 
 impl NodeEntry {
     /// Its address as the cluster file has it.
     pub fn place(&self) -> String {
         place(self.host.as_ref(), self.address)
+    }
+
+    /// As an entry of the cluster file. Its names have been checked, and need no escapes.
+    pub(crate) fn as_written(&self) -> String {
+        let NodeSpec { name, zone, domain } = &self.spec;
+        let domain = domain.as_ref().map(|it| format!("domain = \"{it}\"\n")).unwrap_or_default();
+        let (place, retired) = (self.place(), if self.is_retired { "retired = true\n" } else { "" });
+        format!("\n[[node]]\nname = \"{name}\"\naddress = \"{place}\"\nzone = \"{zone}\"\n{domain}{retired}")
     }
 }
 
@@ -63,41 +73,47 @@ impl Head {
         (0..).map(NodeId).zip(&self.nodes)
     }
 
-    /// Of all that the files mean.
-    pub fn content(&self) -> Digest {
-        Digest::of(&(self.intent(), self.mtu, Vec::from_iter(self.nodes.iter().map(NodeEntry::place))))
+    pub fn phase(&self) -> Phase {
+        Phase::of(self.step)
     }
 
-    /// Likewise, but for the addresses and the MTU, in which machines may see one network differently.
+    /// Processes that have the same give numbers the same meanings, at whichever steps they are.
+    pub fn kinship(&self) -> Digest {
+        self.origin
+    }
+
+    /// Nodes must also have started with the same `settings`, but for the live ones.
+    pub fn kinship_of_nodes(&self, settings: &Settings) -> u64 {
+        Digest::of(&(self.origin, settings.with_live(&Settings::default()))).brief()
+    }
+
+    /// Of all that files mean, but for the addresses and the MTU, in which machines may see one network differently.
     pub(crate) fn intent(&self) -> Digest {
         let nodes = Vec::from_iter(self.nodes.iter().map(|entry| (&entry.spec, entry.is_retired)));
-        Digest::of(&(self.fixed(), &self.settings, nodes, &self.rules))
+        Digest::of(&(&self.name, self.parts[0], &self.settings, nodes, &self.rules))
     }
 
-    /// Of its rules, and of its live settings.
-    pub(crate) fn replaceable(&self) -> [Digest; 2] {
-        [Digest::of(&self.rules), Digest::of(&Settings::default().with_live(&self.settings))]
-    }
-
-    /// Of what a process keeps from its start to its end.
-    pub fn fixed(&self) -> Digest {
-        Digest::of(&(&self.name, self.settings.with_live(&Settings::default()), self.parts[0]))
+    /// Whether the files with this head, as a first version, have ever been applied.
+    pub fn has_applied(&self, files: &Self) -> bool {
+        self.applied.contains(&files.intent().brief())
     }
 
     /// Whether it has the nodes of `earlier`, under the same numbers.
-    pub(crate) fn has_nodes_of(&self, earlier: &Self) -> bool {
+    pub fn has_nodes_of(&self, earlier: &Self) -> bool {
         self.nodes.len() >= earlier.nodes.len()
-            && self.nodes.iter().zip(&earlier.nodes).all(|(new, old)| new.spec == old.spec)
+            && self.nodes.iter().zip(&earlier.nodes).all(|(new, old)| new.spec.name == old.spec.name)
     }
 
-    /// Whether a node that runs this can take all of `next` with no restart.
-    pub fn can_become(&self, next: &Self) -> bool {
-        self.fixed() == next.fixed() && next.has_nodes_of(self)
+    /// Whether `next` can be a later version of the same cluster.
+    pub(crate) fn can_become(&self, next: &Self) -> bool {
+        (self.origin, &self.name) == (next.origin, &next.name)
+            && (self.step < next.step || self.stepped() == next.stepped())
+            && next.has_nodes_of(self)
     }
 
-    /// Whether nodes that have either can serve together.
-    pub fn shares_rules_with(&self, other: &Self) -> bool {
-        self.rules == other.rules || self.rules.iter().any(|file| other.rules.contains(file))
+    /// All that only a further step may change.
+    fn stepped(&self) -> (u32, [Digest; 3]) {
+        (self.step, [0, 1, 3].map(|part| self.parts[part]))
     }
 
     /// Whether a process could use it.
@@ -105,12 +121,12 @@ impl Head {
         self.level == LEVEL && self.network().check().is_ok() && self.in_service().next().is_some()
     }
 
-    /// A cluster with this version's nodes and live settings. It is the same one if nothing differs.
+    /// A cluster with this version's nodes and settings. It is the same one if nothing differs.
     pub fn renew(&self, cluster: &Arc<Cluster>) -> Arc<Cluster> {
         let mut nodes = Vec::from_iter(self.nodes.iter().map(|entry| entry.spec.clone()));
         nodes.extend(cluster.nodes.iter().skip(self.nodes.len()).cloned());
         let retired = self.entries().filter(|(_, entry)| entry.is_retired).map(|(node, _)| node).collect();
-        let settings = cluster.settings.with_live(&self.settings);
+        let settings = self.settings.clone();
         if (&nodes, &retired, &settings) == (&cluster.nodes, &cluster.retired, &cluster.settings) {
             return cluster.clone();
         }

@@ -15,7 +15,7 @@ const STRAGGLERS: Span = Span::secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Wanted {
-    /// What the first node to answer runs.
+    /// What the first node to answer runs. One that has no agreed version may run other files, so it counts last.
     Running,
     /// This one, from a node that runs it.
     Exactly(VersionId),
@@ -73,6 +73,7 @@ impl Lookup {
             self.stances.iter().filter(|(_, it)| fits(it)).max_by_key(|(_, stance)| stance.agreed)?;
         let is_complete = self.stances.len() == self.nodes.len() || now - self.first_answer? >= STRAGGLERS;
         let version = match self.wanted {
+            Wanted::Running if stance.agreed.is_none() && !is_complete => return None,
             Wanted::Running | Wanted::Exactly(_) => stance.running,
             Wanted::Newest => stance.agreed.filter(|_| is_complete)?.digest,
         };

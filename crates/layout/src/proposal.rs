@@ -11,8 +11,8 @@
 //! - A vote counts only once the same run of its node has repeated it in a later round. So there was a moment at which
 //!   the whole majority held it, and a node that forgets it afterwards hears of it before it is sure again.
 //!
-//! Nodes that are lost for good can leave too few voters. So an edit of the nodes' own files also passes once every node
-//! that it leaves in service runs it. That rests on the operator's word that the others are gone.
+//! Nodes that are lost for good can leave too few voters. So on an operator's word that they are gone, a version that
+//! retires them also passes with the vote of every node that it leaves in service.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -22,6 +22,7 @@ use tidegate_proto::{Instant, NodeId, Peer, Span};
 use crate::{
     Extent, Head, Mail, Stance, Version, VersionId, Word,
     download::{Download, Fetched},
+    handout::sources,
     words::{Ballot, Request},
 };
 
@@ -73,9 +74,13 @@ struct Reply {
 pub(crate) struct Proposal {
     parent: Option<Version>,
     own: Version,
+    /// What each voter has to fetch of that.
+    bytes: usize,
     voters: BTreeSet<NodeId>,
-    /// Of an edit, with the nodes that it leaves in service.
-    intent: Option<(Digest, BTreeSet<NodeId>)>,
+    /// A node's files become the first version only if enough nodes' files have the same.
+    intent: Option<Digest>,
+    /// The voters that are left, if the others are said to be gone.
+    left: BTreeSet<NodeId>,
     ballot: Ballot,
     phase: Phase,
     round: u64,
@@ -89,19 +94,16 @@ pub(crate) struct Proposal {
 }
 
 impl Proposal {
-    /// `nonce` is random. An edit of a node's own files goes ahead only if enough nodes' files say the same.
-    pub(crate) fn new(
-        now: Instant,
-        nonce: u64,
-        parent: Option<Version>,
-        own: Version,
-        is_edit: bool,
-    ) -> Self {
+    /// `nonce` is random.
+    pub(crate) fn new(now: Instant, nonce: u64, parent: Option<Version>, own: Version) -> Self {
         // No answer to another proposal, or to a plain question, can pass for one to this.
         let round = (nonce >> 1).max(1);
+        let known = parent.iter().flat_map(|it| [Some(it.clone()), it.next_step()]).flatten();
         Self {
+            bytes: known.map(|it| own.bytes_beyond(&it)).min().unwrap_or(0),
             voters: parent.as_ref().unwrap_or(&own).head().in_service().collect(),
-            intent: is_edit.then(|| (own.head().intent(), own.head().in_service().collect())),
+            intent: None,
+            left: BTreeSet::new(),
             parent,
             own,
             ballot: Ballot { count: 1, nonce },
@@ -113,6 +115,15 @@ impl Proposal {
             is_overtaken: false,
             ask_at: now,
         }
+    }
+
+    /// For a node's own files, which nobody has accepted yet.
+    pub(crate) fn of_files(self) -> Self {
+        Self { intent: Some(self.own.head().intent()), ..self }
+    }
+
+    pub(crate) fn go_without_retired(&mut self) {
+        self.left = self.own.head().in_service().filter(|node| self.voters.contains(node)).collect();
     }
 
     /// What nodes are being asked to accept. Until there is one, the attempt can be dropped with no effect.
@@ -162,14 +173,9 @@ impl Proposal {
 
     fn is_quorum(&self, counts: impl Fn(&Reply) -> bool) -> bool {
         let stance = |node| self.replies.get(node).filter(|reply| counts(reply)).map(|reply| reply.stance);
-        let is_edited = |it: &Stance| self.intent.as_ref().is_none_or(|(intent, _)| it.edit == Some(*intent));
-        let votes = self.voters.iter().filter_map(stance).filter(|it| !self.is_polling() || is_edited(it));
-        let is_unanimous = |(_, nodes): &(_, BTreeSet<_>)| {
-            let has_edit =
-                |node| self.replies.get(node).is_some_and(|it| counts(it) && is_edited(&it.stance));
-            nodes.len() > 1 && nodes.iter().all(has_edit)
-        };
-        is_majority(votes, self.voters.len()) || self.intent.as_ref().is_some_and(is_unanimous)
+        let concurs = |it: &Stance| !self.is_polling() || self.intent.is_none_or(|own| it.first == Some(own));
+        is_majority(self.voters.iter().filter_map(stance).filter(concurs), self.voters.len())
+            || !self.left.is_empty() && self.left.iter().all(|node| stance(node).is_some())
     }
 
     /// Whether a quorum held its votes at the moment at which some round began.
@@ -221,14 +227,23 @@ impl Proposal {
     fn ask(&mut self, now: Instant, mail: &mut Mail) {
         (self.round, self.ask_at) = (self.round + 1, now + ASK_AGAIN);
         let (parent, ballot) = (self.parent_id(), self.ballot);
+        let ask = |node, request| (Peer::Node(node), Word::Ask { round: self.round, request });
         let request = match &self.phase {
             Phase::Polling => Request::Learn(parent),
-            Phase::Accepting(version) => Request::Accept { parent, ballot, version: version.id().digest },
+            Phase::Accepting(version) => {
+                let holders = || self.voters.iter().copied().filter(|node| self.replies.contains_key(node));
+                let fetching = sources(self.unheard(), holders(), self.bytes, self.round);
+                let asked = BTreeMap::from_iter(fetching.chain(holders().map(|node| (node, None))));
+                let accept =
+                    |source| Request::Accept { parent, ballot, version: version.id().digest, source };
+                // The others must hear that the proposer is alive.
+                let request =
+                    |node| asked.get(node).map_or(Request::Promise { parent, ballot }, |&it| accept(it));
+                return mail.extend(self.voters.iter().map(|node| ask(*node, request(node))));
+            }
             _ => Request::Promise { parent, ballot },
         };
-        let further = self.intent.iter().flat_map(|(_, nodes)| nodes.difference(&self.voters));
-        let ask = |&node| (Peer::Node(node), Word::Ask { round: self.round, request });
-        mail.extend(self.voters.iter().chain(further).map(ask));
+        mail.extend(self.voters.iter().map(|&node| ask(node, request)));
     }
 
     pub(crate) fn next_wake(&self) -> Instant {

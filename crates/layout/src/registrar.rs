@@ -1,20 +1,23 @@
 //! One node's part: it keeps the newest version, votes on the next, and passes both on.
 //!
-//! A node also has files of its own. It runs an *edit* of those at once, as it must while too few nodes are up to
-//! agree on anything, and proposes it. Files that are merely older than the agreed version change nothing.
+//! A node's own files count only until a first version is agreed. The nodes also take a change from each step to the
+//! next, so none is left half done by a command that dies.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use tidegate_link::Digest;
-use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
+use tidegate_proto::{
+    Cluster, Edition, Instant, LayoutNews, NodeId, Peer, Phase, Rights, Settings, ShardId, Span,
+};
 
 use crate::{
-    Extent, Head, Mail, NodeEntry, Stance, Stored, Version, VersionId, Word,
-    changes::in_brief,
+    Errand, Extent, Findings, Mail, Stance, Stored, Survey, Version, VersionId, Word,
     download::{self, Download},
     handout::Handout,
     proposal::{Proposal, Verdict, blocking},
-    stored::Files,
     words::{Ballot, Request, Vote},
 };
 
@@ -23,19 +26,18 @@ const TELL_GAP_MIN: Span = Span::millis(100);
 const TELL_GAP_MAX: Span = Span::secs(2);
 /// Nodes that have the same reason to propose take turns, this far apart.
 const TURN: Span = Span::millis(300);
-/// After so many turns they begin again, since the first nodes may all be down.
-const TURNS: u32 = 16;
+/// Further nodes draw their turns, since the first may all be down. A proposer speaks to every node, so a larger
+/// cluster must not have more of them at a time.
+const FIXED_TURNS: u32 = 4;
 /// A proposer that has been silent for this long is taken for dead.
 const PROPOSER_SILENCE: Span = Span::secs(1);
 const OBJECTION_CHARS_MAX: usize = 2000;
 const POLL_FOR: Span = Span::secs(1);
 const PROPOSE_FOR: Span = Span::secs(20);
-
-/// Where a starting node has its layout from.
-pub enum Origin {
-    Files(Version),
-    Agreed(Version),
-}
+/// A node that is heard but hears nothing must leave others a turn.
+const SURVEY_FOR: Span = Span::secs(4);
+/// A command has at most so many versions vetted before it proposes the first.
+const VETTED_MAX: usize = 4;
 
 /// Feed it words, call [`advance`](Self::advance), and then take what it has to install, save and send, in that order.
 pub struct Registrar {
@@ -47,20 +49,18 @@ pub struct Registrar {
     changes: u64,
     saving: Option<u64>,
     saved: u64,
-    /// Its actors are this process's for life.
-    started: Version,
-    /// Its nodes, live settings and rules are in force, or about to be.
+    /// As the node started with them. All but the live ones hold for its life.
+    settings: Settings,
+    /// It is in force, or about to be.
     running: Version,
-    /// The rules under which every turn here runs, unless others are being taken up.
-    taken_rules: Option<Vec<Digest>>,
-    /// The files that the running version was made from, while it is an edit.
-    edit: Option<Files>,
-    /// Of the running version.
-    intent: Digest,
+    /// Of a change that is under way. Every node works it out, so none has to fetch it.
+    next_step: Option<Version>,
     is_uninstalled: bool,
-    /// The node's own files, as they were last read.
-    files: Option<Version>,
-    are_files_unreadable: bool,
+    /// The node's step, and its shards that have finished that.
+    finished: (u32, Vec<ShardId>),
+    has_data: bool,
+    /// It has heard of an agreed version whose numbers would give its data another meaning.
+    is_estranged: bool,
     /// Those who have had no vote to tell of since this node started. `None` once they are enough.
     witnesses: Option<BTreeSet<NodeId>>,
     /// Neighbours that may lack the agreed version, or have a newer one.
@@ -72,21 +72,31 @@ pub struct Registrar {
     /// Of a version that it is asked to accept under `offer_ballot`.
     offer: Option<Download>,
     offer_ballot: Ballot,
-    /// Of a version that it is asked to vet, and then that version, with who asked.
+    /// Of a version that `vetter` asks it to vet.
     trial: Option<Download>,
-    unvetted: Option<(Peer, Version)>,
+    vetter: Peer,
+    unvetted: Option<Version>,
+    vetted: VecDeque<Version>,
     /// The last request that had to wait for the disk or a download.
     unanswered: Option<(Peer, u64)>,
     proposal: Option<(Proposal, Instant)>,
+    /// Comes before the proposal of a change's next step. Each is with when it began.
+    survey: Option<(Survey, Instant)>,
     propose_at: Instant,
     handout: Handout,
     mail: Mail,
 }
 
 impl Registrar {
-    /// `run` is random.
-    pub fn new(now: Instant, me: NodeId, run: u64, stored: Stored, origin: Origin) -> Self {
-        let (Origin::Files(started) | Origin::Agreed(started)) = &origin;
+    /// `run` is random. The node starts with the newest agreed version that it has heard of, or else with its files.
+    pub fn new(
+        now: Instant,
+        me: NodeId,
+        run: u64,
+        stored: Stored,
+        version: Version,
+        is_agreed: bool,
+    ) -> Self {
         let mut registrar = Self {
             me,
             run,
@@ -95,14 +105,13 @@ impl Registrar {
             changes: 0,
             saving: None,
             saved: 0,
-            started: started.clone(),
-            running: started.clone(),
-            taken_rules: None,
-            edit: None,
-            intent: started.head().intent(),
+            settings: version.head().settings.clone(),
+            running: version.clone(),
+            next_step: None,
             is_uninstalled: true,
-            files: None,
-            are_files_unreadable: false,
+            finished: Default::default(),
+            has_data: true,
+            is_estranged: false,
             witnesses: Some(BTreeSet::new()),
             untold: BTreeSet::new(),
             tell_at: now,
@@ -111,70 +120,51 @@ impl Registrar {
             offer: None,
             offer_ballot: Ballot::default(),
             trial: None,
+            vetter: Peer::Node(me),
             unvetted: None,
+            vetted: VecDeque::new(),
+            survey: None,
             unanswered: None,
             proposal: None,
             propose_at: now,
             handout: Handout::new(now),
             mail: Mail::new(),
         };
-        match origin {
-            Origin::Files(files) => _ = registrar.reload(now, files),
-            Origin::Agreed(version) => registrar.adopt(now, version),
+        if is_agreed {
+            registrar.adopt(now, version);
+        } else if registrar.stored.agreed.is_none() {
+            registrar.changes +=
+                u64::from(registrar.stored.first.as_ref().map(Version::id) != Some(version.id()));
+            registrar.stored.first = Some(version);
         }
         registrar.follow(now);
         registrar
     }
 
-    /// The node's files now say this, or cannot be read. That changes nothing until they are [reloaded](Self::reload).
-    pub fn note_files(&mut self, files: Option<Version>) {
-        (self.are_files_unreadable, self.is_uninstalled) = (files.is_none(), true);
-        self.files = files;
-        self.match_files();
+    /// Call it before any news, with what the node says of [its shards](tidegate_proto::Node::finished_shards) and
+    /// [its data](tidegate_proto::Node::has_data).
+    pub fn note_shards(&mut self, finished: (u32, Vec<ShardId>), has_data: bool) {
+        (self.finished, self.has_data) = (finished, has_data);
     }
 
-    /// Runs the files if they have been edited. False if that edit needs a restart.
-    pub fn reload(&mut self, now: Instant, files: Version) -> bool {
-        self.note_files(Some(files.clone()));
-        match (self.stored.overruling(&files), self.running.head()) {
-            (Some(_), _) if self.edit.is_none() => return true,
-            (Some(agreed), running) if running.can_become(agreed.head()) => self.edit = None,
-            (Some(_), _) => return false,
-            (None, running) => {
-                let edit = self
-                    .stored
-                    .agreed
-                    .as_ref()
-                    .map_or(files.clone(), |agreed| self.stored.edit(&files, agreed));
-                if !running.can_become(edit.head()) || self.needs_command(edit.head()) {
-                    return false;
-                }
-                (self.edit, self.running) = (Some(Files::of(files.head())), edit);
-            }
-        }
-        self.follow(now);
-        true
+    /// Whether the node can go on to this version. One that began with files that were never the first version can, if
+    /// they number all that they have alike.
+    fn can_run(&self, version: &Version) -> bool {
+        let (own, new) = (self.running.head(), version.head());
+        own.can_become(new)
+            || own.step == 0
+                && self.settings.with_live(&new.settings) == new.settings
+                && version.keeps_numbers_of(&self.running)
     }
 
-    /// Only a command can see that a node which is to move has stopped, or take all nodes to other rules in step.
-    fn needs_command(&self, files: &Head) -> bool {
-        let own = [self.started.head(), self.running.head()];
-        let stays = |(at, entry): (usize, &NodeEntry)| {
-            own.iter().any(|head| head.nodes.get(at).is_some_and(|it| it.place() == entry.place()))
-        };
-        own[0].mtu != files.mtu
-            || !self.stored.agreed.iter().chain([&self.running]).any(|it| it.head().rules == files.rules)
-            || !files.nodes.iter().take(own[1].nodes.len()).enumerate().all(stays)
+    /// Whether the node must start again, with the version that it has saved.
+    pub fn needs_restart(&self) -> bool {
+        self.saved == self.changes && self.agreed().is_some_and(|agreed| agreed != self.running.id())
     }
 
-    fn match_files(&mut self) {
-        if let Some(files) = self.files.as_ref().filter(|it| self.stored.overruling(it).is_some()) {
-            self.settle_files(Files::of(files.head()));
-        }
-    }
-
-    fn settle_files(&mut self, files: Files) {
-        self.changes += u64::from(self.stored.files.replace(files) != Some(files));
+    fn download(&self, now: Instant, from: Peer, version: Digest) -> Option<Download> {
+        let known = self.vetted.iter().chain([&self.running]).chain(&self.next_step);
+        Some(Download::new(now, from, version, Extent::Whole, known))
     }
 
     fn agreed(&self) -> Option<VersionId> {
@@ -185,33 +175,24 @@ impl Registrar {
         if Some(version.id()) <= self.agreed() {
             return;
         }
-        let (content, own) = (version.head().content(), self.running.as_edit_of(&version).head().content());
-        let before = self.stored.agreed.replace(version.clone());
-        // A version overrules no edit that it has no bearing on. Nor can one that lacks what the node has taken on.
-        let (new, edited) = (version.head(), self.running.head());
-        let is_beside = before.is_some_and(|before| {
-            before.head().content() == content
-                || before.head().rules == new.rules && edited.rules != new.rules
-        });
-        let overrules = !is_beside && edited.can_become(new);
-        if let Some(files) = self.edit.take_if(|_| own == content || overrules) {
-            self.settle_files(files);
+        let is_alike = self.running.head().can_become(version.head())
+            || version.keeps_numbers_of(&self.running)
+            || self.running.keeps_numbers_of(&version);
+        if self.has_data && !is_alike {
+            self.is_uninstalled |= !std::mem::replace(&mut self.is_estranged, true);
+            return;
         }
-        (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
-        self.changes += 1;
-        self.match_files();
+        (self.stored, self.offer) = (Stored { agreed: Some(version), ..Stored::default() }, None);
+        (self.changes, self.is_estranged) = (self.changes + 1, false);
         self.follow(now);
     }
 
-    /// Call it when the agreed version or the edit has changed.
+    /// Call it when the agreed version has changed.
     fn follow(&mut self, now: Instant) {
-        match &self.stored.agreed {
-            Some(agreed) if self.edit.is_some() => self.running = self.stored.edit(&self.running, agreed),
-            Some(agreed) if agreed.head().has_nodes_of(self.running.head()) => self.running = agreed.clone(),
-            _ => {}
+        if let Some(agreed) = self.stored.agreed.as_ref().filter(|agreed| self.can_run(agreed)) {
+            self.running = agreed.clone();
         }
-        self.intent = self.running.head().intent();
-        self.taken_rules.take_if(|taken| *taken != self.running.head().rules);
+        self.next_step = self.stored.agreed.as_ref().and_then(Version::next_step);
         let voters = self.voters();
         let own = voters.partition_point(|&node| node <= self.me);
         // So news reaches all in a few hops, by many ways, and a small cluster's nodes hear enough to be sure.
@@ -228,8 +209,10 @@ impl Registrar {
     }
 
     fn stand_back(&mut self, until: Instant) {
-        let lot = Span(self.random.i64(0..TURN.0)) * i64::from(self.me.0 >= TURNS);
-        (self.proposal, self.propose_at) = (None, until + TURN * i64::from(self.me.0 % TURNS) + lot);
+        let drawn = Span(self.random.i64(0..TURN.0 * self.voters().len() as i64));
+        let lot = drawn * i64::from(self.me.0 >= FIXED_TURNS);
+        (self.proposal, self.survey) = (None, None);
+        self.propose_at = until + TURN * i64::from(self.me.0.min(FIXED_TURNS)) + lot;
     }
 
     pub fn take_news(&mut self, now: Instant, news: LayoutNews) {
@@ -250,6 +233,9 @@ impl Registrar {
         if let (Some((proposal, _)), Peer::Node(node)) = (&mut self.proposal, from) {
             proposal.hear(now, node, word);
         }
+        if let (Some((survey, _)), Peer::Node(node)) = (&mut self.survey, from) {
+            survey.hear(now, node, word);
+        }
         match (word, from) {
             (&Word::Ask { round, request }, _) => {
                 if rights == Rights::Change {
@@ -265,15 +251,24 @@ impl Registrar {
             (Word::Answer { stance, .. }, Peer::Node(node)) if node != self.me => {
                 self.compare(now, node, stance)
             }
-            (&Word::Vet(version), _) if rights == Rights::Change && self.trial.is_none() => {
-                self.trial = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)))
+            (&Word::Vet { version, source }, _) if rights == Rights::Change && self.trial.is_none() => {
+                (self.vetter, self.trial) =
+                    (from, self.download(now, source.map_or(from, Peer::Node), version));
+            }
+            (Word::Survey, _) => {
+                let (step, shards) = self.finished.clone();
+                self.mail.push((from, Word::Finished { step, shards }));
+                let gives_way = |node| node < self.me || node > self.me && self.survey.is_none();
+                if self.proposal.is_none() && matches!(from, Peer::Node(node) if gives_way(node)) {
+                    self.stand_back(now + PROPOSER_SILENCE);
+                }
             }
             (Word::Fetch { .. }, _) => {
                 let Stored { agreed, accepted, .. } = &self.stored;
                 let offered = self.proposal.as_ref().and_then(|(proposal, _)| proposal.offered());
                 let versions = agreed.iter().chain(accepted.iter().map(|it| &it.1)).chain(offered);
                 let allowed = if rights == Rights::Follow { Extent::Actors } else { Extent::Whole };
-                self.handout.hear(from, word, allowed, versions.chain([&self.running]));
+                self.handout.hear(from, word, allowed, versions.chain([&self.running]).chain(&self.vetted));
             }
             _ => {}
         }
@@ -297,11 +292,11 @@ impl Registrar {
         if from != Peer::Node(self.me) {
             self.stand_back(now + PROPOSER_SILENCE);
         }
-        if let Request::Accept { version, .. } = request
+        if let Request::Accept { version, source, .. } = request
             && self.stored.accepted.as_ref().is_none_or(|(accepted, _)| *accepted != ballot)
             && (self.offer.is_none() || self.offer_ballot != ballot)
         {
-            self.offer = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)));
+            self.offer = self.download(now, source.map_or(from, Peer::Node), version);
             self.offer_ballot = ballot;
         }
     }
@@ -317,7 +312,7 @@ impl Registrar {
         if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
             self.adopt(now, version);
         } else if self.news.is_none() {
-            self.news = Some(Download::new(now, from, id.digest, Extent::Whole, Some(&self.running)));
+            self.news = self.download(now, from, id.digest);
         }
     }
 
@@ -346,12 +341,7 @@ impl Registrar {
         Stance {
             agreed: self.agreed(),
             running: self.running.id().digest,
-            has_taken_rules: self
-                .stored
-                .agreed
-                .as_ref()
-                .is_some_and(|it| self.taken_rules.as_ref() == Some(&it.head().rules)),
-            edit: self.edit.map(|_| self.intent),
+            first: self.stored.first.as_ref().map(|it| it.head().intent()),
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
             is_sure: self.witnesses.is_none(),
             run: self.run,
@@ -388,40 +378,45 @@ impl Registrar {
         if let Some(version) = download::finish(&mut self.news, now, &mut self.mail) {
             self.adopt(now, version);
         }
-        let asker = self.trial.as_ref().map(|trial| trial.from);
-        self.unvetted =
-            asker.zip(download::finish(&mut self.trial, now, &mut self.mail)).or(self.unvetted.take());
-        let is_from_node = self.offer.as_ref().is_some_and(|offer| matches!(offer.from, Peer::Node(_)));
-        if let Some(version) = download::finish(&mut self.offer, now, &mut self.mail) {
-            let parent = self.stored.agreed.as_ref();
-            // Nodes vouch for what needs a restart by running it. A command cannot.
-            let is_allowed = is_from_node
-                || parent.is_some_and(|it| {
-                    it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
-                });
-            if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
-                (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
-            }
+        self.unvetted = download::finish(&mut self.trial, now, &mut self.mail).or(self.unvetted.take());
+        if let Some(version) = download::finish(&mut self.offer, now, &mut self.mail)
+            && let parent = self.stored.agreed.as_ref()
+            && version.head().parent == parent.map(|it| it.id().digest)
+            && parent.is_none_or(|it| it.head().can_become(version.head()) && version.keeps_numbers_of(it))
+        {
+            (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
         }
     }
 
-    /// What it would propose, and whether as an edit. A version that it has accepted may be agreed already.
-    fn motion(&self) -> Option<(&Version, bool)> {
-        match &self.stored.accepted {
-            Some((_, version)) => {
-                Some((version, self.edit.is_some() && self.intent == version.head().intent()))
-            }
-            None => self.edit.map(|_| (&self.running, true)),
-        }
+    /// Whether it has something to propose: a version that it has accepted, its own files, or a change's next step.
+    fn has_motion(&self) -> bool {
+        let is_changing = |it: &Version| it.head().phase() != Phase::Settled;
+        self.stored.accepted.is_some() || self.stored.agreed.as_ref().is_none_or(is_changing)
+    }
+
+    fn begin_proposal(&mut self, now: Instant, version: Version) -> Proposal {
+        Proposal::new(now, self.random.u64(..), self.stored.agreed.clone(), version)
     }
 
     fn propose(&mut self, now: Instant) {
-        if self.proposal.is_none() && self.propose_at <= now {
-            let nonce = self.random.u64(..);
-            let propose = |(own, is_edit): (&Version, _)| {
-                (Proposal::new(now, nonce, self.stored.agreed.clone(), own.clone(), is_edit), now)
-            };
-            self.proposal = self.motion().map(propose);
+        if self.proposal.is_none() && self.survey.is_none() && self.propose_at <= now && self.has_motion() {
+            // A version that it has accepted may be agreed already.
+            match (self.stored.accepted.clone(), &self.stored.agreed) {
+                (Some((_, version)), _) => self.proposal = Some((self.begin_proposal(now, version), now)),
+                (None, Some(agreed)) => self.survey = Survey::new(agreed).zip(Some(now)),
+                (None, None) => {
+                    self.proposal = Some((self.begin_proposal(now, self.running.clone()).of_files(), now))
+                }
+            }
+        }
+        if self.survey.take_if(|(survey, _)| survey.unfinished().len() == 0).is_some() {
+            self.stand_back(now + PROPOSER_SILENCE);
+            self.proposal = self.next_step.clone().map(|next| (self.begin_proposal(now, next), now));
+        }
+        match &mut self.survey {
+            Some((_, began)) if now - *began >= SURVEY_FOR => self.stand_back(now + PROPOSER_SILENCE * 2),
+            Some((survey, _)) => survey.advance(now, &mut self.mail),
+            None => {}
         }
         let Some((proposal, began)) = &mut self.proposal else { return };
         match proposal.advance(now, &mut self.mail) {
@@ -435,11 +430,11 @@ impl Registrar {
     }
 
     pub fn next_wake(&self) -> Instant {
-        let has_motion = self.edit.is_some() || self.stored.accepted.is_some();
+        let survey = self.survey.as_ref().map(|(it, _)| it.next_wake());
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads
-            .chain(proposal.or(has_motion.then_some(self.propose_at)))
+            .chain(proposal.or(survey).or(self.has_motion().then_some(self.propose_at)))
             .chain((!self.untold.is_empty()).then_some(self.tell_at))
             .fold(self.handout.next_wake(), Instant::min)
     }
@@ -450,40 +445,43 @@ impl Registrar {
         std::mem::take(&mut self.is_uninstalled)
     }
 
-    /// The version whose nodes, live settings and rules the node is to have.
+    /// The cluster that the node is to have.
+    pub fn cluster(&self) -> Arc<Cluster> {
+        let cluster = Arc::unwrap_or_clone(self.running.cluster().expect("a node has whole versions"));
+        Arc::new(Cluster { settings: self.settings.with_live(&cluster.settings), ..cluster })
+    }
+
+    /// For [`Node::set_kinship`](tidegate_proto::Node::set_kinship).
+    pub fn kinship(&self) -> u64 {
+        self.running.head().kinship_of_nodes(&self.settings)
+    }
+
+    /// The version that the node is to have.
     pub fn running(&self) -> &Version {
         &self.running
     }
 
     pub fn edition(&self) -> Edition {
-        Edition {
-            number: self.agreed().map_or(0, |id| id.number),
-            nodes: self.running.head().nodes.len() as u32,
-        }
+        Edition { number: self.agreed().map_or(0, |id| id.number) }
     }
 
     pub fn revoked(&self) -> impl Iterator<Item = &String> {
         self.stored.agreed.iter().flat_map(|version| &version.head().revoked)
     }
 
-    /// Every turn here now runs under these rules.
-    pub fn handle_rules_taken(&mut self, rules: Vec<Digest>) {
-        if self.taken_rules.is_none() && rules == self.running.head().rules {
-            (self.taken_rules, self.is_uninstalled) = (Some(rules), true);
+    /// If it has been asked whether the node could run a version, `vet` says so.
+    pub fn vet(&mut self, vet: impl FnOnce(&Version) -> Result<Findings, String>) {
+        if let Some(version) = self.unvetted.take() {
+            let verdict = vet(&version).map_err(|why| why.chars().take(OBJECTION_CHARS_MAX).collect());
+            self.mail.push((self.vetter, Word::Vetted { version: version.id().digest, verdict }));
+            self.vetted.retain(|it| it.id() != version.id());
+            self.vetted.push_front(version);
+            self.vetted.truncate(VETTED_MAX);
         }
     }
 
-    /// If it has been asked whether the node could run a version, `vet` says why not.
-    pub fn vet(&mut self, vet: impl FnOnce(&Version) -> Option<String>) {
-        if let Some((asker, version)) = self.unvetted.take() {
-            let objection = vet(&version).map(|why| why.chars().take(OBJECTION_CHARS_MAX).collect());
-            self.mail.push((asker, Word::Vetted { version: version.id().digest, objection }));
-        }
-    }
-
-    /// `None` while the node runs an edit of its own files.
-    pub fn settled(&self) -> Option<&Stored> {
-        self.edit.is_none().then_some(&self.stored)
+    pub fn stored(&self) -> &Stored {
+        &self.stored
     }
 
     /// What is to replace the last on the disk. There is no more until [`handle_saved`](Self::handle_saved).
@@ -502,28 +500,18 @@ impl Registrar {
         std::mem::take(&mut self.mail)
     }
 
-    /// How the node or its files differ from the agreed version, if they do.
-    pub fn remark(&self) -> Option<String> {
-        let Some(agreed) = &self.stored.agreed else {
-            return Some("runs its own files, until most nodes have started with the same".into());
-        };
-        let differs = |other: &Version| other.head().content() != agreed.head().content();
-        if self.edit.is_some() {
-            let changes = in_brief(&agreed.changes_to(&self.running));
-            Some(format!("runs an edit of its own files, which most nodes lack: {changes}"))
-        } else if !self.started.head().can_become(agreed.head()) {
-            let mut changes = self.started.changes_to(agreed);
-            changes.retain(|change| !change.is_live());
-            Some(format!("needs a restart, to {}", in_brief(&changes)))
-        } else if self.taken_rules.is_none() {
-            Some("has yet to take up the rules of this version".into())
-        } else if agreed.head().rules.len() > 1 {
-            Some("enforces two rules files, until either is applied alone".into())
-        } else if self.are_files_unreadable {
-            Some("has files that cannot be read, and would not start with them".into())
+    /// How the node falls short of the newest layout, if it does.
+    pub fn remark(&self) -> Option<&'static str> {
+        let head = self.running.head();
+        if self.is_estranged {
+            Some("has data whose numbers mean other things in the layout of some other nodes")
+        } else if self.stored.agreed.is_none() {
+            Some("runs its own files, until most nodes have started with the same")
+        } else if head.phase() != Phase::Settled {
+            Some("is at a step of a change, which goes on once every shard has taken it")
         } else {
-            let changes = in_brief(&agreed.changes_to(self.files.as_ref().filter(|files| differs(files))?));
-            Some(format!("has files that are not in force, and would {changes}"))
+            let needs_stop = self.settings.with_live(&head.settings) != head.settings;
+            needs_stop.then_some("has settings that take effect once all nodes have been stopped and started")
         }
     }
 }

@@ -1,22 +1,29 @@
 //! One version of the layout: a head, and the parts that it names by their digests.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::{Digest, Network};
-use tidegate_proto::{Blob, Cluster, NodeId};
+use tidegate_proto::{ActorId, Blob, Cluster, NodeId, Phase};
 
 use crate::{Head, LEVEL, NodeEntry};
+
+/// The actors in whose shards each shared rule is kept, by the rule's name.
+pub type Keepers = BTreeMap<String, Vec<ActorId>>;
 
 /// What a version keeps of the files that it was made from.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Texts {
     /// `None` if the layout was made in code.
     pub cluster: Option<Arc<str>>,
+    /// The one before a change that is under way.
+    pub former_cluster: Option<Arc<str>>,
     /// The rules, and those that are replacing them.
     pub rules: Vec<Arc<str>>,
     /// Of what each of those says, however it is laid out.
     pub meanings: Vec<Digest>,
+    /// For the rules that name none. With others, a rule would forget all that it remembers.
+    pub keepers: Keepers,
 }
 
 /// How much of a version a process wants.
@@ -24,8 +31,8 @@ pub struct Texts {
 pub enum Extent {
     Head = 1,
     /// All that a client needs, and that any key may read.
-    Actors = 2,
-    Whole = 4,
+    Actors = 3,
+    Whole = 5,
 }
 
 /// The newer of two is the greater.
@@ -49,12 +56,23 @@ pub(crate) fn encode(value: &impl Serialize) -> Blob {
     postcard::to_stdvec(value).expect("a layout is plain data").into()
 }
 
+fn encode_actors(cluster: &Cluster) -> Blob {
+    encode(&(&cluster.shards, &cluster.endpoints, &cluster.sets, &cluster.changing_sets, &cluster.changes))
+}
+
+fn parts_of(target: &Cluster, former: Option<&Cluster>, texts: &Texts) -> [Blob; 4] {
+    [
+        encode_actors(target),
+        former.map_or_else(|| encode(&false), encode_actors),
+        encode(&(&texts.cluster, &texts.former_cluster)),
+        encode(&(&texts.rules, &texts.keepers)),
+    ]
+}
+
 impl Version {
     /// What these files would be as a cluster's first version.
     pub fn draft(name: &str, cluster: &Cluster, network: &Network, texts: &Texts) -> Self {
-        let Cluster { nodes, shards, endpoints, sets, changing_sets, settings, retired } = cluster;
-        let parts =
-            [encode(&(shards, endpoints, sets, changing_sets)), encode(&texts.cluster), encode(&texts.rules)];
+        let (Cluster { nodes, settings, retired, .. }, parts) = (cluster, parts_of(cluster, None, texts));
         let nodes =
             (0..).map(NodeId).zip(nodes).zip(&network.nodes).map(|((node, spec), &address)| NodeEntry {
                 spec: spec.clone(),
@@ -62,25 +80,29 @@ impl Version {
                 host: network.host_names.get(&node).cloned(),
                 former: Default::default(),
                 is_retired: retired.contains(&node),
-                stays_retired: false,
             });
-        let head = Head {
+        let used =
+            cluster.shards.iter().flat_map(|shard| shard.members).max().map_or(0, |last| last.0 as usize + 1);
+        let mut head = Head {
             level: LEVEL,
             number: 1,
             parent: None,
+            origin: Digest::of(&(&parts[0], &cluster.nodes[..used], settings.with_live(&Default::default()))),
+            step: cluster.step,
             name: name.into(),
             mtu: network.mtu,
             settings: settings.clone(),
             nodes: nodes.collect(),
             revoked: Default::default(),
-            replaced: Default::default(),
+            applied: Default::default(),
             rules: texts.meanings.clone(),
             parts: parts.each_ref().map(Digest::of),
         };
+        head.applied.insert(head.intent().brief());
         Self::of(head, &parts)
     }
 
-    fn of(head: Head, parts: &[Blob]) -> Self {
+    pub(crate) fn of(head: Head, parts: &[Blob]) -> Self {
         let parts: Arc<[_]> = [encode(&head)].into_iter().chain(parts.iter().cloned()).collect();
         Self { head: head.into(), digest: Digest::of(&parts[0]), parts }
     }
@@ -93,78 +115,68 @@ impl Version {
         is_whole.then(|| Self { head: head.into(), digest: Digest::of(first), parts: parts.clone() })
     }
 
-    fn edited(&self, edit: impl FnOnce(&mut Head)) -> Self {
-        let mut head = Head::clone(&self.head);
-        edit(&mut head);
-        Self::of(head, &self.parts[1..])
+    /// The version after this one, with the same parts.
+    pub(crate) fn next(&self, edit: impl FnOnce(&mut Head)) -> Self {
+        self.next_of(&self.parts[1..], edit)
     }
 
-    /// These files as the version that follows `parent`.
-    pub(crate) fn after(&self, parent: &Self) -> Self {
-        self.edited(|head| {
-            (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
-            head.replaced.extend(&parent.head.replaced);
-            head.revoked.extend(parent.head.revoked.iter().cloned());
-            for (new, old) in head.nodes.iter_mut().zip(&parent.head.nodes) {
-                new.former.extend(old.former.iter().cloned());
-                new.stays_retired = new.is_retired && (new.stays_retired || old.stays_retired);
-                new.former.remove(&new.place());
-            }
+    fn next_of(&self, parts: &[Blob], edit: impl FnOnce(&mut Head)) -> Self {
+        let number = self.head.number.saturating_add(1);
+        let mut head = Head { number, parent: Some(self.digest), ..Head::clone(&self.head) };
+        edit(&mut head);
+        Self::of(head, parts)
+    }
+
+    /// Likewise with other parts, at this phase of the present change or the next.
+    pub(crate) fn next_with(
+        &self,
+        phase: Phase,
+        target: &Cluster,
+        former: Option<&Cluster>,
+        texts: &Texts,
+        applied: impl IntoIterator<Item = u64>,
+    ) -> Self {
+        let parts = parts_of(target, former, texts);
+        self.next_of(&parts, |head| {
+            (head.step, head.rules) = (phase.step_near(head.step), texts.meanings.clone());
+            head.applied.extend(applied);
+            head.parts = parts.each_ref().map(Digest::of);
         })
     }
 
-    /// Likewise for a node's own files. Whatever a command has replaced is merely old in them, and gives way.
-    pub(crate) fn as_edit_of(&self, agreed: &Self) -> Self {
-        let [has_old_rules, has_old_settings] =
-            self.head.replaceable().map(|it| agreed.head.replaced.contains(&it));
-        let (mut head, mut parts) = (Head::clone(&self.head), self.parts[1..].to_vec());
-        if has_old_rules {
-            (head.rules, head.parts[2]) = (agreed.head.rules.clone(), agreed.head.parts[2]);
-            parts[2] = agreed.parts[3].clone();
-        }
-        if has_old_settings {
-            head.settings = head.settings.with_live(&agreed.head.settings);
-        }
-        for (own, agreed) in head.nodes.iter_mut().zip(&agreed.head.nodes) {
-            own.is_retired |= agreed.stays_retired;
-            if agreed.former.contains(&own.place()) {
-                (own.address, own.host) = (agreed.address, agreed.host.clone());
-            }
-        }
-        Self::of(head, &parts).after(agreed)
+    /// These files, which have been numbered after a running cluster, are otherwise the `written` ones.
+    #[must_use]
+    pub fn written_as(&self, written: &Self) -> Self {
+        Self::of(Head { applied: written.head.applied.clone(), ..Head::clone(&self.head) }, &self.parts[1..])
     }
 
-    /// Likewise for a command's files, and every process is to follow the nodes whose addresses differ.
-    pub fn applied_to(&self, parent: &Self) -> Self {
-        let note_past = |head: &mut Head| {
-            let own = head.replaceable();
-            head.replaced.extend(parent.head.replaceable().into_iter().filter(|old| !own.contains(old)));
-            let pairs = head.nodes.iter_mut().zip(&parent.head.nodes);
-            for (new, old) in pairs {
-                new.former.insert(old.place());
-                new.stays_retired = !old.is_retired;
+    /// The next version, with all of these files that takes no steps: nodes, addresses and settings. The `staying` nodes
+    /// are not retired yet. Every process is to follow the nodes whose addresses differ.
+    pub fn with_nodes_of(&self, files: &Self, staying: &[NodeId]) -> Option<Self> {
+        let (mut parts, mut texts, new) = (self.parts[1..].to_vec(), self.texts()?, &files.head);
+        texts.cluster = match self.needs_steps_to(files) {
+            true => {
+                let added = new.nodes.iter().skip(self.head.nodes.len()).map(NodeEntry::as_written);
+                texts.cluster.map(|text| format!("{text}{}", String::from_iter(added)).into())
             }
+            false => files.texts()?.cluster,
         };
-        self.edited(note_past).after(parent)
-    }
-
-    /// The files by which the nodes get from `parent` to these, in order. Other rules first hold beside the old ones.
-    pub fn steps_from(&self, parent: &Self) -> Option<Vec<Self>> {
-        if parent.head.shares_rules_with(&self.head) {
-            return Some(vec![self.clone()]);
-        }
-        let both = encode(&vec![parent.texts()?.rules.first()?, self.texts()?.rules.first()?]);
-        let mut head = Head {
-            rules: vec![*parent.head.rules.first()?, *self.head.rules.first()?],
-            ..Head::clone(&self.head)
-        };
-        head.parts[2] = Digest::of(&both);
-        Some(vec![Self::of(head, &[self.parts[1].clone(), self.parts[2].clone(), both]), self.clone()])
+        parts[2] = encode(&(&texts.cluster, &texts.former_cluster));
+        Some(self.next_of(&parts, |head| {
+            (head.mtu, head.settings, head.parts[2]) = (new.mtu, new.settings.clone(), Digest::of(&parts[2]));
+            head.applied.extend(&new.applied);
+            let before = std::mem::replace(&mut head.nodes, new.nodes.clone());
+            for (node, (new, old)) in (0..).map(NodeId).zip(head.nodes.iter_mut().zip(before)) {
+                new.is_retired &= !staying.contains(&node);
+                new.former =
+                    [old.place()].into_iter().chain(old.former).filter(|it| *it != new.place()).collect();
+            }
+        }))
     }
 
     /// The next version, which differs only in shutting out a client key.
     pub fn revoking(&self, name: &str) -> Self {
-        self.edited(|head| _ = head.revoked.insert(name.into())).after(self)
+        self.next(|head| _ = head.revoked.insert(name.into()))
     }
 
     pub fn head(&self) -> &Arc<Head> {
@@ -179,25 +191,47 @@ impl Version {
         &self.parts
     }
 
+    /// What a node has to fetch of it, if it has the `known` version.
+    pub(crate) fn bytes_beyond(&self, known: &Self) -> usize {
+        let digests = [self.digest].into_iter().chain(self.head.parts);
+        digests
+            .zip(&*self.parts)
+            .filter(|(digest, _)| known.part(*digest, Extent::Whole).is_none())
+            .map(|(_, part)| part.len())
+            .sum()
+    }
+
     pub(crate) fn part(&self, digest: Digest, within: Extent) -> Option<&Blob> {
         let digests = [self.digest].into_iter().chain(self.head.parts).take(within as usize);
         digests.zip(&*self.parts).find(|(own, _)| *own == digest).map(|(_, part)| part)
     }
 
-    /// `None` if only its head was fetched.
-    pub fn cluster(&self) -> Option<Arc<Cluster>> {
-        let (shards, endpoints, sets, changing_sets) = postcard::from_bytes(self.parts.get(1)?).ok()?;
+    /// The cluster as it is once no change is under way. `None` if only its head was fetched.
+    pub fn target(&self) -> Option<Cluster> {
+        let step = self.head.step;
+        self.decode_actors(
+            1,
+            if self.head.phase() == Phase::Settled { step } else { Phase::Settled.step_near(step) },
+        )
+    }
+
+    /// As it was before the change that is under way, but for its nodes and settings.
+    pub fn former(&self) -> Option<Cluster> {
+        self.decode_actors(2, Phase::Build.step_near(self.head.step) - 1)
+    }
+
+    fn decode_actors(&self, part: usize, step: u32) -> Option<Cluster> {
+        let (shards, endpoints, sets, changing_sets, changes) =
+            postcard::from_bytes(self.parts.get(part)?).ok()?;
         let bare = Arc::new(Cluster { settings: self.head.settings.clone(), ..Cluster::default() });
         let listed = Arc::unwrap_or_clone(self.head.renew(&bare));
-        Some(Arc::new(Cluster { shards, endpoints, sets, changing_sets, ..listed }))
+        Some(Cluster { shards, endpoints, sets, changing_sets, step, changes, ..listed })
     }
 
     /// `None` unless it was fetched whole.
     pub fn texts(&self) -> Option<Texts> {
-        Some(Texts {
-            cluster: postcard::from_bytes(self.parts.get(2)?).ok()?,
-            rules: postcard::from_bytes(self.parts.get(3)?).ok()?,
-            meanings: self.head.rules.clone(),
-        })
+        let (cluster, former_cluster) = postcard::from_bytes(self.parts.get(3)?).ok()?;
+        let (rules, keepers) = postcard::from_bytes(self.parts.get(4)?).ok()?;
+        Some(Texts { cluster, former_cluster, rules, meanings: self.head.rules.clone(), keepers })
     }
 }

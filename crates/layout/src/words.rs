@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
-use tidegate_proto::{Blob, Client, Instant, NodeId, Peer};
+use tidegate_proto::{Blob, Client, Instant, NodeId, Peer, ShardId};
 
-use crate::{VersionId, version::encode};
+use crate::{Findings, VersionId, version::encode};
 
 /// Words that are to be sent.
 pub type Mail = Vec<(Peer, Word)>;
@@ -50,11 +50,21 @@ pub enum Word {
     },
     /// That piece will come in its turn.
     Queued,
-    /// Could the node keep this version, and run under its rules? The sender can supply it.
-    Vet(Digest),
+    /// Could the node keep this version, and run it? The `source` can supply it, or else the sender.
+    Vet {
+        version: Digest,
+        source: Option<NodeId>,
+    },
+    /// An error is for an operator to read.
     Vetted {
         version: Digest,
-        objection: Option<String>,
+        verdict: Result<Findings, String>,
+    },
+    Survey,
+    /// Answers a survey with the node's step, and those of its shards that have finished that.
+    Finished {
+        step: u32,
+        shards: Vec<ShardId>,
     },
 }
 
@@ -78,8 +88,8 @@ pub enum Request {
     Learn(Option<VersionId>),
     /// Accept no lower ballot for the version after `parent`.
     Promise { parent: Option<VersionId>, ballot: Ballot },
-    /// The sender can supply it.
-    Accept { parent: Option<VersionId>, ballot: Ballot, version: Digest },
+    /// The `source` can supply it, or else the sender.
+    Accept { parent: Option<VersionId>, ballot: Ballot, version: Digest, source: Option<NodeId> },
 }
 
 /// Names one attempt to settle the next version.
@@ -94,12 +104,10 @@ pub struct Ballot {
 pub struct Stance {
     /// The newest version that it knows to be agreed.
     pub agreed: Option<VersionId>,
-    /// The version whose nodes it works with. After an edit of its own files, that is not agreed yet.
+    /// The version that it works with. Until one is agreed, that is made of its own files.
     pub running: Digest,
-    /// No turn can run there under other rules than those of the agreed version.
-    pub has_taken_rules: bool,
-    /// The [intent](crate::Head::intent) of its edit, if it runs one.
-    pub(crate) edit: Option<Digest>,
+    /// The [intent](crate::Head::intent) of those files, until then.
+    pub(crate) first: Option<Digest>,
     /// `None` while its disk lacks any of this.
     pub(crate) vote: Option<Vote>,
     /// It has heard enough others since its start to know that it has forgotten no vote.

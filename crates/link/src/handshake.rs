@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidegate_proto::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
 
 use crate::{
-    ClientKey, Digest, Network, NodeKeys,
+    ClientKey, Digest, Network, NodeKeys, RestoreId,
     crypto::{Key, MAC_BYTES, Mac, Purpose, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
     keys::KeyClaim,
@@ -45,6 +45,8 @@ pub enum Refusal {
     WrongNode,
     #[error("the node has too many sessions")]
     Full,
+    #[error("the cluster has been restored from a backup, and one of the two ends is from before that")]
+    Restored,
 }
 
 impl Refusal {
@@ -109,11 +111,20 @@ pub(crate) struct Identity {
     pub(crate) key: Key,
     /// Of the wire.
     pub(crate) versions: RangeInclusive<u16>,
+    /// A client has none until a node has answered it.
+    pub(crate) restore: Option<RestoreId>,
 }
 
 impl Identity {
     pub(crate) fn new(caller: Caller, key: Key) -> Self {
-        Self { caller, run: u64::from_le_bytes(random()), key, versions: WIRE_VERSION..=WIRE_VERSION }
+        let restore = matches!(caller, Caller::Node(_)).then(RestoreId::default);
+        Self {
+            caller,
+            restore,
+            run: u64::from_le_bytes(random()),
+            key,
+            versions: WIRE_VERSION..=WIRE_VERSION,
+        }
     }
 
     pub(crate) fn client(key: ClientKey) -> Self {
@@ -128,6 +139,7 @@ struct Hello {
     cluster: Digest,
     run: u64,
     nonce: [u8; 16],
+    restore: Option<RestoreId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -135,6 +147,7 @@ struct Reply {
     run: u64,
     nonce: [u8; 16],
     version: u16,
+    restore: RestoreId,
 }
 
 /// What a handshake has settled.
@@ -172,8 +185,14 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub(crate) fn new(me: &Identity, network: &Network, to: NodeId, session: SessionId) -> Self {
-        let body =
-            Hello { from: me.caller.clone(), to, cluster: network.cluster, run: me.run, nonce: random() };
+        let body = Hello {
+            from: me.caller.clone(),
+            to,
+            cluster: network.cluster,
+            run: me.run,
+            nonce: random(),
+            restore: me.restore,
+        };
         let body = (LINK_VERSION, &me.versions, body);
         let mut hello = append(&body, Prefix::plain(Type::Hello, session).encode().into());
         hello.extend(me.key.sign(Purpose::Hello, &[&hello]));
@@ -189,27 +208,31 @@ impl Attempt {
         }
     }
 
-    pub(crate) fn finish(&self, session: SessionId, reply: &[u8]) -> Result<Agreed, Dropped> {
+    /// Also gives the restore that the node is from.
+    pub(crate) fn finish(&self, session: SessionId, reply: &[u8]) -> Result<(Agreed, RestoreId), Dropped> {
         let (signed, mac) = split_mac(reply)?;
         if !self.key.verifies(Purpose::Reply, &[split_mac(&self.hello)?.1, signed], mac) {
             return Err(Dropped::Unauthentic);
         }
-        let Reply { run, version, .. } = parse(&signed[PREFIX_BYTES..])?;
+        let Reply { run, version, restore, .. } = parse(&signed[PREFIX_BYTES..])?;
         let [sealing, opening] = session_keys(&self.key, mac);
         let session = Session::new(session, &sealing, &opening);
-        Ok(Agreed {
+        let agreed = Agreed {
             session,
             peer: Caller::Node(self.to),
             run,
             version,
             is_visitor: false,
             key: self.key.clone(),
-        })
+        };
+        Ok((agreed, restore))
     }
 }
 
 pub(crate) enum Answer {
     Reply(Box<Agreed>, Vec<u8>),
+    /// A Reply that opens no session, and only proves to this caller that it is from another restore.
+    OtherRestore(Peer, RestoreId, Vec<u8>),
     /// With the name of a client's key, if that is proven.
     Refuse(Refusal, Option<String>),
 }
@@ -235,13 +258,18 @@ pub(crate) fn answer(
     let hello: Hello = parse(body)?;
     let key = hello.from.possible_keys(keys).find(|key| key.verifies(Purpose::Hello, &[signed], hello_mac));
     let Some(key) = key else { return Ok(Answer::Refuse(Refusal::Key, None)) };
-    if let Some(refusal) = objection(&hello, me, keys, network) {
+    let restore = me.restore.unwrap_or_default();
+    let other_restore = hello.restore.filter(|&theirs| theirs != restore);
+    if let (Some(refusal), None) = (objection(&hello, me, keys, network), other_restore) {
         return Ok(Answer::Refuse(refusal, hello.from.key_name().map(String::from)));
     }
-    let body = Reply { run: me.run, nonce: random(), version };
+    let body = Reply { run: me.run, nonce: random(), version, restore };
     let mut reply = append(&body, Prefix::plain(Type::Reply, session).encode().into());
     let mac = key.sign(Purpose::Reply, &[hello_mac, &reply]);
     reply.extend(mac);
+    if let Some(theirs) = other_restore {
+        return Ok(Answer::OtherRestore(hello.from.peer(), theirs, reply));
+    }
     let [opening, sealing] = session_keys(&key, &mac);
     let session = Session::new(session, &sealing, &opening);
     let is_visitor = hello.cluster == Digest::UNKNOWN;
@@ -255,7 +283,9 @@ fn objection(hello: &Hello, me: &Identity, keys: &NodeKeys, network: &Network) -
     match hello.from {
         _ if hello.from.is_revoked(keys) => Some(Refusal::Revoked),
         Caller::Client { .. } if hello.cluster == Digest::UNKNOWN => None,
-        _ if hello.cluster != network.cluster => Some(Refusal::Cluster),
+        _ if hello.cluster == Digest::UNKNOWN => Some(Refusal::Cluster),
+        // Nodes tell each other in the protocol, which lets one that differs fetch the layout.
+        Caller::Client { .. } if hello.cluster != network.cluster => Some(Refusal::Cluster),
         _ if Peer::Node(hello.to) != me.caller.peer() => Some(Refusal::WrongNode),
         Caller::Node(id) if id == hello.to || id.0 as usize >= network.nodes.len() => {
             Some(Refusal::WrongNode)

@@ -9,14 +9,15 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::{Grant, Kinds};
+use tidegate_proto::{Grant, Kinds, Notary};
 
-use crate::crypto::{Key, Purpose};
+use crate::crypto::{Key, Mac, Purpose};
 
 const FILE_VERSION: u32 = 1;
 const GRANT_VERSION: u8 = 2;
 const READS: u8 = 3;
 const ENDPOINT_NAMES: u8 = 4;
+const TOPICS: u8 = 5;
 /// A client's name and grant travel in its Hello.
 const CLAIM_BYTES_MAX: usize = 1024;
 
@@ -54,7 +55,12 @@ impl Secret {
 
     /// Tells this cluster's data from another's. It need not be kept secret.
     pub fn mark(&self) -> String {
-        format!("{:016x}", self.0.family())
+        format!("{:016x}", self.0.family(Purpose::Family, &[]))
+    }
+
+    /// It outlasts a rotation, as a client that holds it does.
+    fn prove_cut(&self, cut: u32) -> u64 {
+        self.0.family(Purpose::Cut, &cut.to_le_bytes())
     }
 
     pub(crate) fn node_key(&self) -> Key {
@@ -78,7 +84,8 @@ impl KeyClaim {
     /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
     /// there only if it is not the default, so old keys stay valid, and no part can be put on or taken off.
     fn encode(&self) -> Vec<u8> {
-        let Grant { priority, targets, endpoints, operator, kinds, reads, endpoint_names } = &self.grant;
+        let Grant { priority, targets, endpoints, operator, kinds, reads, endpoint_names, topics } =
+            &self.grant;
         let first = (&self.name, priority, targets, endpoints, operator);
         let mut bytes = match kinds {
             Kinds::All => postcard::to_stdvec(&first),
@@ -89,6 +96,9 @@ impl KeyClaim {
         if !endpoint_names.is_empty() {
             bytes =
                 postcard::to_extend(&(ENDPOINT_NAMES, endpoint_names), bytes).expect("names are plain data");
+        }
+        if !topics.is_empty() {
+            bytes = postcard::to_extend(&(TOPICS, topics), bytes).expect("names are plain data");
         }
         bytes
     }
@@ -103,6 +113,16 @@ pub struct NodeKeys {
     /// Names of client keys that are no longer accepted. A file must have the list even if it is empty,
     /// so that one which is cut short cannot be read.
     pub revoked: BTreeSet<String>,
+}
+
+impl Notary for NodeKeys {
+    fn prove(&self, cut: u32) -> u64 {
+        self.secrets.first().map_or(0, |secret| secret.prove_cut(cut))
+    }
+
+    fn accepts(&self, cut: u32, proof: u64) -> bool {
+        self.secrets.iter().any(|secret| secret.prove_cut(cut) == proof)
+    }
 }
 
 impl NodeKeys {
@@ -149,7 +169,26 @@ pub struct ClientKey {
     pub(crate) claim: KeyClaim,
 }
 
+/// Shows which cluster a client key is from, and gives nothing of the key away.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeyProof {
+    /// What the key is derived from.
+    claim: Vec<u8>,
+    mac: Mac,
+}
+
+impl KeyProof {
+    pub fn is_from(&self, keys: &NodeKeys) -> bool {
+        let key = |secret: &Secret| secret.0.derive(Purpose::ClientKey, &self.claim);
+        keys.secrets.iter().any(|secret| key(secret).verifies(Purpose::Proof, &[], &self.mac))
+    }
+}
+
 impl ClientKey {
+    pub fn proof(&self) -> KeyProof {
+        KeyProof { claim: self.claim.encode(), mac: self.key.sign(Purpose::Proof, &[]) }
+    }
+
     pub fn name(&self) -> &str {
         &self.claim.name
     }

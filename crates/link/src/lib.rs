@@ -3,6 +3,7 @@
 //! A [`Link`] turns envelopes into sealed datagrams and back, and keeps the duties that are written on
 //! [`Transmit`](tidegate_proto::Transmit). It draws random numbers, but reads no clock and does no I/O.
 
+mod beacon;
 mod crypto;
 mod datagram;
 mod handshake;
@@ -16,12 +17,15 @@ mod peers;
 mod private;
 mod reassembly;
 mod replay;
+mod restores;
 mod session;
 
-pub use datagram::claimed_session;
+pub use beacon::Beacon;
+pub use datagram::{ROUTINE_FIRST_BYTE, claimed_session};
 pub use handshake::Refusal;
-pub use keys::{ClientKey, KeyError, NodeKeys, Secret};
+pub use keys::{ClientKey, KeyError, KeyProof, NodeKeys, Secret};
 pub use link::{ClientSession, Counters, Link, Misrouted, NarrowPath, NewSession, Received, SetupError};
 pub use network::{Digest, LANES, MTU_DEFAULT, MTU_RANGE, Network, NetworkError, lane_address};
 pub use outbox::{Burst, Outbox};
 pub use peers::SESSIONS_MAX;
+pub use restores::RestoreId;

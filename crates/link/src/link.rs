@@ -1,19 +1,21 @@
 //! One process's end of all its sessions.
 
-use std::{borrow::Cow, hash::BuildHasher, net::SocketAddr};
+use std::{borrow::Cow, collections::BTreeSet, hash::BuildHasher, net::SocketAddr};
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
 
 use crate::{
-    ClientKey, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal, SESSIONS_MAX,
+    Beacon, ClientKey, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal, RestoreId,
+    SESSIONS_MAX,
     datagram::{Dropped, PREFIX_BYTES, Prefix, Probe, SessionId, Type},
     handshake::{self, Answer, Attempt, Caller, Identity},
     lane_address,
     long_hello::LongHellos,
     peers::{Offer, Peers},
     reassembly::Reassembly,
+    restores::LaterRestores,
     session::{Content, SEAL_BYTES, Salt, could_be_sealed, draw_salt},
 };
 
@@ -95,6 +97,8 @@ pub struct Counters {
 
 pub struct Link {
     me: Identity,
+    /// A client's is a hash of its key's whole claim, which is too dear to take in every cycle.
+    id: Peer,
     /// A client has none, and answers no Hello.
     keys: Option<NodeKeys>,
     network: Network,
@@ -106,8 +110,10 @@ pub struct Link {
     refusal: Option<Refusal>,
     /// The nodes that have refused this end for a reason that lasts, since they were last taken.
     refusers: Vec<NodeId>,
+    later_restores: LaterRestores,
     narrow_path: Option<NarrowPath>,
     misrouted: Option<Misrouted>,
+    beacon: Option<Beacon>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
     /// Nodes with names that have called from another address than the one that is known.
     strayed: Vec<NodeId>,
@@ -138,6 +144,7 @@ impl Link {
     fn new(me: Identity, keys: Option<NodeKeys>, network: Network) -> Result<Self, SetupError> {
         network.check()?;
         Ok(Self {
+            id: me.caller.peer(),
             me,
             keys,
             network,
@@ -148,8 +155,10 @@ impl Link {
             counters: Counters::default(),
             refusal: None,
             refusers: Vec::new(),
+            later_restores: LaterRestores::default(),
             narrow_path: None,
             misrouted: None,
+            beacon: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
             strayed: Vec::new(),
             next_sweep: Instant::LONG_AGO,
@@ -158,7 +167,7 @@ impl Link {
     }
 
     pub fn id(&self) -> Peer {
-        self.me.caller.peer()
+        self.id
     }
 
     pub fn run(&self) -> u64 {
@@ -170,9 +179,9 @@ impl Link {
     }
 
     /// Takes the addresses and host names of a network that has at least the same nodes.
-    pub fn readdress(&mut self, Network { nodes, host_names, .. }: Network) {
+    pub fn readdress(&mut self, Network { nodes, host_names, cluster, .. }: Network) {
         let old = std::mem::replace(&mut self.network.nodes, nodes);
-        self.network.host_names = host_names;
+        (self.network.host_names, self.network.cluster) = (host_names, cluster);
         for (at, old) in old.into_iter().enumerate() {
             if old != self.network.nodes[at] {
                 self.move_node(NodeId(at as u32), self.network.nodes[at]);
@@ -201,6 +210,24 @@ impl Link {
     /// The versions of the wire that it offers and accepts. Until it is told, only [this release's](tidegate_proto::WIRE_VERSION).
     pub fn speak(&mut self, versions: std::ops::RangeInclusive<u16>) {
         self.me.versions = versions;
+    }
+
+    /// Says which restore a node's data descends from, or which a client now belongs to. That ends every session.
+    pub fn set_restore(&mut self, restore: RestoreId) {
+        (self.me.restore, self.refusal) = (Some(restore), None);
+        (self.later_restores, self.refusers) = Default::default();
+        self.peers.retain(|_| false, |_| false);
+    }
+
+    /// A client has none until a node has answered it.
+    pub fn restore(&self) -> Option<RestoreId> {
+        self.me.restore
+    }
+
+    /// A later restore than this end's, with which at least this many nodes have answered it, and those nodes.
+    #[inline]
+    pub fn later_restore(&self, witnesses: usize) -> Option<(&RestoreId, &BTreeSet<NodeId>)> {
+        self.later_restores.latest(witnesses)
     }
 
     pub fn counters(&self) -> Counters {
@@ -247,6 +274,11 @@ impl Link {
     /// The latest finding. It comes again and again, while that node calls.
     pub fn poll_misrouted(&mut self) -> Option<Misrouted> {
         self.misrouted.take()
+    }
+
+    /// The latest from a node that has more nodes than this one.
+    pub fn poll_beacon(&mut self) -> Option<Beacon> {
+        self.beacon.take()
     }
 
     /// What is to be sent from this lane's socket. The caller clears it.
@@ -355,6 +387,12 @@ impl Link {
                         hello.map_or(Ok(()), |hello| self.on_hello(now, from, prefix.session, &hello));
                     taken.map(|()| Received::default())
                 }
+                Type::Beacon => {
+                    let beacon = self.keys.as_ref().and_then(|keys| Beacon::decode(datagram, keys));
+                    self.beacon = Some(beacon.ok_or(Dropped::Unauthentic)?)
+                        .filter(|it| it.nodes > self.network.nodes.len());
+                    Ok(Received::default())
+                }
                 Type::Reply => self.on_reply(now, prefix.session, datagram),
                 Type::Refusal => self.on_refusal(now, prefix.session, datagram).map(|()| Received::default()),
                 Type::Unknown if datagram.len() > PREFIX_BYTES => Err(Dropped::Malformed),
@@ -417,6 +455,13 @@ impl Link {
         let keys = self.keys.as_ref().ok_or(Dropped::Malformed)?;
         let (agreed, reply) = match handshake::answer(&self.me, keys, &self.network, id, hello)? {
             Answer::Reply(agreed, reply) => (agreed, reply),
+            Answer::OtherRestore(peer, theirs, reply) => {
+                self.answer_stranger(now, from, &reply);
+                if Some(theirs) > self.me.restore {
+                    self.connect(now, peer);
+                }
+                return Err(Dropped::Refused);
+            }
             Answer::Refuse(refusal, key) => return Err(self.refuse(now, from, id, refusal, key)),
         };
         let addresses = match agreed.peer {
@@ -451,7 +496,8 @@ impl Link {
         refusal: Refusal,
         key: Option<String>,
     ) -> Dropped {
-        if is_due(&mut self.next_warning, now, WARNING_GAP) {
+        // A client whose file is not the first version's then fetches the layout, as a matter of course.
+        if refusal != Refusal::Cluster && is_due(&mut self.next_warning, now, WARNING_GAP) {
             tracing::warn!(key, "refused a session with {from}: {refusal}");
         }
         self.answer_stranger(now, from, &refusal.encode(id));
@@ -467,7 +513,15 @@ impl Link {
 
     fn on_reply(&mut self, now: Instant, id: SessionId, reply: &[u8]) -> Result<Received<'static>, Dropped> {
         let attempt = self.peers.attempt(id).ok_or(Dropped::NoSession)?;
-        let (mut agreed, addresses) = (attempt.finish(id, reply)?, self.addresses(attempt.to));
+        let ((mut agreed, theirs), node) = (attempt.finish(id, reply)?, attempt.to);
+        let (own, addresses) = (*self.me.restore.get_or_insert(theirs), self.addresses(node));
+        if theirs != own {
+            if theirs > own {
+                self.later_restores.note(theirs, node);
+            }
+            self.note_refusal(now, node, Refusal::Restored);
+            return Ok(Received::default());
+        }
         // A node learns a client's ports from what arrives on each lane.
         let lanes = if self.keys.is_some() { &[Lane::Prompt][..] } else { &LANES };
         for &lane in lanes {
@@ -479,7 +533,12 @@ impl Link {
 
     fn on_refusal(&mut self, now: Instant, id: SessionId, datagram: &[u8]) -> Result<(), Dropped> {
         let node = self.peers.attempt(id).ok_or(Dropped::NoSession)?.to;
-        let refusal = *self.refusal.insert(Refusal::decode(datagram)?);
+        self.note_refusal(now, node, Refusal::decode(datagram)?);
+        Ok(())
+    }
+
+    fn note_refusal(&mut self, now: Instant, node: NodeId, refusal: Refusal) {
+        self.refusal = Some(refusal);
         if refusal != Refusal::Full && !self.refusers.contains(&node) {
             self.refusers.push(node);
         }
@@ -489,7 +548,6 @@ impl Link {
                 self.network.nodes[node.0 as usize]
             );
         }
-        Ok(())
     }
 
     fn on_unknown(&mut self, now: Instant, id: SessionId) -> Result<(), Dropped> {

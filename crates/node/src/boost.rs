@@ -13,7 +13,8 @@
 //! [every sync needs them](crate::device), only a node that has its host to itself raises any.
 //!
 //! The watcher has no keys. It raises for a datagram that names a session in which the I/O thread has lately
-//! opened one, and a forgery makes it forget that session.
+//! opened one, and a forgery makes it forget that session. Gateways' rounds are marked as routine, and the kernel
+//! [puts those aside](crate::sys::Socket::divert), so they do not even wake it.
 
 use std::{
     os::fd::{AsFd, OwnedFd},
@@ -34,7 +35,7 @@ use rustix::{
     process::{Pid, setpriority_process},
     thread::gettid,
 };
-use tidegate_link::claimed_session;
+use tidegate_link::{ROUTINE_FIRST_BYTE, claimed_session};
 use tidegate_proto::{Instant, Lane, Span};
 
 use crate::{
@@ -62,7 +63,7 @@ const BREAK: Duration = Duration::from_millis(1);
 /// Sessions that share a slot push each other out. Their stops then wait for the I/O thread to see them.
 const SESSION_SLOTS: usize = 8192;
 /// A datagram of this size holds no frame. It only samples a clock, or keeps a firewall open.
-pub(crate) const EMPTY_BYTES_MAX: usize = 56;
+const EMPTY_BYTES_MAX: usize = 56;
 /// If one is still unread after this long, a stop may be behind it.
 const EMPTY_PATIENCE: Duration = Duration::from_micros(200);
 
@@ -185,10 +186,10 @@ impl Shared {
             let (_, bytes) =
                 recv(&socket, &mut start, RecvFlags::PEEK | RecvFlags::TRUNC | RecvFlags::DONTWAIT).ok()?;
             let is_known = |session: u32| session != 0 && self.slot(session).load(Relaxed) == session;
-            Some((claimed_session(&start).is_some_and(is_known), bytes))
+            Some((claimed_session(&start).is_some_and(is_known), looks_like_stop(&start, bytes)))
         };
         match peek() {
-            Some((true, bytes)) if bytes <= EMPTY_BYTES_MAX => {
+            Some((true, false)) => {
                 thread::sleep(EMPTY_PATIENCE);
                 matches!(peek(), Some((true, _)))
             }
@@ -282,6 +283,11 @@ impl Shared {
             self.ring();
         }
     }
+}
+
+/// For a datagram on the safety lane that has this start, and so many bytes in all.
+pub(crate) fn looks_like_stop(start: &[u8], bytes: usize) -> bool {
+    bytes > EMPTY_BYTES_MAX && !start.starts_with(&[ROUTINE_FIRST_BYTE])
 }
 
 /// For a thread that stops wait for, and that the watcher cannot see them coming to.

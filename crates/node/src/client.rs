@@ -7,13 +7,13 @@ use std::{
     io::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     panic::{self, AssertUnwindSafe},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread::JoinHandle,
 };
 
 use parking_lot::Mutex;
-use tidegate_layout::{Follower, Head, Heads, Mail, Update, Word};
-use tidegate_link::{ClientKey, LANES, Link, Network, Received, Refusal};
+use tidegate_layout::{Follower, Head, Mail, Update, Word};
+use tidegate_link::{ClientKey, Digest, LANES, Link, Network, Received, Refusal, RestoreId};
 use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, NodeId, Peer, Transmit};
 
 use crate::{
@@ -36,9 +36,16 @@ pub trait ClientTask: Send + 'static {
         None
     }
 
+    /// What is to be done with the cluster of a later step, on another thread, before the client takes it.
+    fn preparation(&self) -> Preparation {
+        Box::new(|_| ())
+    }
+
     /// Runs once as the I/O thread ends, whether it was stopped or has panicked.
     fn end(&mut self, _: &mut Client, _: Instant) {}
 }
+
+pub type Preparation = Box<dyn FnOnce(&Arc<Cluster>) + Send>;
 
 impl<F: FnMut(&mut Client, Instant) -> Instant + Send + 'static> ClientTask for F {
     fn step(&mut self, client: &mut Client, now: Instant) -> Instant {
@@ -67,11 +74,16 @@ struct State<T> {
     client: Client,
     task: T,
     follower: Follower,
+    /// Gives the cluster that the follower waits for.
+    decoded: Option<mpsc::Receiver<Arc<Cluster>>>,
     /// What nodes have said of the layout, while a caller [listens](ClientHandle::exchange_words).
     overheard: Option<Vec<(NodeId, Word)>>,
     /// The link has yet to take these.
     updates: Vec<Update>,
     io: IoCounters,
+    restore: Option<RestoreId>,
+    /// Of the layout that the client began with.
+    first_step: u32,
     refusal: Option<Refusal>,
     is_stopping: bool,
     /// Dropped once the next cycle has sent all that waits for a tick.
@@ -82,6 +94,8 @@ struct State<T> {
 pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHandle<T>, Error> {
     let ClientSetup { cluster, network, key, faults } = setup;
     let grant = key.grant().clone();
+    let follower =
+        if network.cluster == Digest::UNKNOWN { Follower::for_visitor() } else { Follower::default() };
     let link = Link::client(network, key).map_err(Error::setup)?;
     let Peer::Client(id) = link.id() else { unreachable!("a client's link has a client's id") };
     let address = SocketAddr::new(local_ip(&link.network().nodes), 0);
@@ -90,12 +104,15 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let (clock, alarm) = (wire.clock.clone(), wire.alarm.clone());
     let client = Client::new(clock.now(), id, cluster, &grant);
     let state = State {
+        first_step: client.cluster().step,
         client,
         task,
-        follower: Follower::default(),
+        follower,
+        decoded: None,
         overheard: None,
         updates: Vec::new(),
         io: IoCounters::default(),
+        restore: None,
         refusal: None,
         is_stopping: false,
         flushes: Vec::new(),
@@ -153,6 +170,19 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
     let (clock, mut transmits) = (wire.clock.clone(), Vec::<Transmit>::new());
     loop {
         let mut locked = state.lock();
+        if let Some((&restore, _)) = wire.link.later_restore(crate::restores::WITNESSES) {
+            // The first node that a new client hears may have an old or empty disk.
+            let cluster = locked.client.cluster();
+            let fits =
+                || cluster.step == locked.first_step || RestoreId::numbering_of(cluster) == restore.numbering;
+            if !locked.client.was_served() && fits() {
+                wire.link.set_restore(restore);
+                let State { follower, client, .. } = &mut *locked;
+                follower.forget_versions(client);
+            } else {
+                locked.is_stopping = true;
+            }
+        }
         if locked.is_stopping {
             locked.client.detach_all(clock.now());
         }
@@ -163,7 +193,7 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
             locked.client.advance(clock.now());
             (locked.client.next_wake(), !locked.client.is_leaving())
         } else {
-            (locked.advance(&clock), locked.is_stopping)
+            (locked.advance(&clock, &wire.alarm), locked.is_stopping)
         };
         let flushes = std::mem::take(&mut locked.flushes);
         if is_stopping || !flushes.is_empty() {
@@ -172,6 +202,7 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
         locked.updates.drain(..).for_each(|update| wire.readdress(|network| update.readdress(network)));
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
+        locked.restore = wire.link.restore();
         wire.is_resting = locked.client.is_resting();
         drop(locked);
         refusals.observe(wire.link.refusal());
@@ -235,18 +266,41 @@ impl RefusalLog {
 
 impl<T: ClientTask> State<T> {
     /// Gives the time of the next cycle.
-    fn advance(&mut self, clock: &LocalClock) -> Instant {
+    fn advance(&mut self, clock: &LocalClock, alarm: &Arc<Alarm>) -> Instant {
         self.client.advance(clock.now());
         // A timer that fires only after the task has run leaves events for it, so no sleep may follow.
-        let timer = self.client.next_wake();
         let now = clock.now();
-        let task_wake = self.task.step(&mut self.client, now);
+        let timer = if self.client.next_wake() <= now { now } else { Instant::NEVER };
         let overhear = |node, word| self.overheard.as_mut().map_or((), |words| words.push((node, word)));
         self.follower.step(now, &mut self.client, &mut self.updates, overhear);
         self.updates
             .extend(self.task.take_layout().map(|head| self.follower.start_over(&mut self.client, &head)));
+        self.decode_layout(alarm);
+        let task_wake = self.task.step(&mut self.client, now);
         self.client.advance(now);
         self.client.next_wake().min(self.follower.next_wake()).min(task_wake).min(timer)
+    }
+
+    fn decode_layout(&mut self, alarm: &Arc<Alarm>) {
+        if let Some(version) = self.follower.poll_undecoded() {
+            let ((give, decoded), prepare, alarm) = (mpsc::channel(), self.task.preparation(), alarm.clone());
+            self.decoded = Some(decoded);
+            // If no thread can be had, the channel closes and the version is fetched again.
+            _ = spawn("tidegate-layout", Rank::Background, move || {
+                version
+                    .cluster()
+                    .inspect(prepare)
+                    .into_iter()
+                    .for_each(move |cluster| _ = give.send(cluster));
+                alarm.ring(Lane::Prompt);
+            });
+        }
+        if let Some(decoded) = self.decoded.as_ref().map(mpsc::Receiver::try_recv)
+            && !matches!(decoded, Err(mpsc::TryRecvError::Empty))
+        {
+            self.decoded = None;
+            self.updates.extend(self.follower.take_decoded(&mut self.client, decoded.ok()));
+        }
     }
 }
 
@@ -285,10 +339,10 @@ impl<T> ClientHandle<T> {
         std::mem::replace(overheard, mail.map(|_| Vec::new())).unwrap_or_default()
     }
 
-    /// The cluster as the client has it now, and the versions that made it so.
-    pub fn layout(&self) -> (Arc<Cluster>, Heads) {
+    /// The cluster as the client has it now, and the version that made it so.
+    pub fn layout(&self) -> (Arc<Cluster>, Option<Arc<Head>>) {
         let state = self.state.lock();
-        (state.client.cluster().clone(), state.follower.heads().clone())
+        (state.client.cluster().clone(), state.follower.head().cloned())
     }
 
     pub fn io(&self) -> IoCounters {
@@ -300,7 +354,12 @@ impl<T> ClientHandle<T> {
         self.state.lock().refusal
     }
 
-    /// False once it was stopped, or its task has panicked.
+    /// That of the first node that answered it.
+    pub fn restore(&self) -> Option<RestoreId> {
+        self.state.lock().restore
+    }
+
+    /// False once it was stopped, its task has panicked, or the cluster has been restored.
     pub fn is_running(&self) -> bool {
         self.thread.lock().as_ref().is_some_and(|thread| !thread.is_finished())
     }

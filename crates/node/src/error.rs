@@ -27,6 +27,26 @@ pub enum Error {
     System { action: &'static str, cause: Arc<io::Error> },
     #[error("stopped, since a handler {0}; that turn has failed, and the node can be started again")]
     Crashed(&'static str),
+    #[error(
+        "stopped, since the cluster has been restored without this node; any data that it had is now in {} within its \
+         directory, and at its next start it catches up from the others",
+        crate::name_before(*.0)
+    )]
+    LeftBehind(tidegate_link::RestoreId),
+    #[error(
+        "stopped, since other nodes have been restored from a backup, and too few that share its shards; its data is untouched. \
+         Run `restore` here too, with `--id {}`; or, if that restore was a mistake, stop those nodes",
+        .0.number
+    )]
+    Unrestored(tidegate_link::RestoreId),
+    #[error(
+        "stopped, since the layout that the nodes have agreed on contradicts its files; start it again to run that one"
+    )]
+    Renumbered,
+    #[error(
+        "this program cannot run the agreed layout: {0}. Start the one that ran before, and `apply` files that suit both"
+    )]
+    Unfit(String),
     #[error("stopped by a panic; its message is on standard error")]
     Panicked,
 }

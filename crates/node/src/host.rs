@@ -16,7 +16,7 @@ use crate::{
     sys::{Rank, spawn},
 };
 
-const LOOK_EVERY: Duration = Duration::from_millis(250);
+const LOOK_EVERY: Duration = Duration::from_millis(750);
 
 /// Names this boot. It is the same for two processes only if their clocks have the same origin.
 ///

@@ -1,12 +1,12 @@
 //! A node's copy of the layout outside its data directory, which may be emptied or put back to an older state.
 //!
 //! A shard's three former members, with old disks and files that list only themselves, would ask nobody else before they
-//! ran it again. So a node keeps the agreed version beside its keys, from when its own files first say less.
+//! ran it again. So a node keeps the agreed version beside its keys, unless it is the first and its own files say as much.
 
 use std::{path::Path, sync::Arc};
 
 use tidegate_layout::Stored;
-use tidegate_link::NodeKeys;
+use tidegate_link::RestoreId;
 use tidegate_store::{DiskError, LayoutFile};
 
 use crate::Error;
@@ -14,7 +14,7 @@ use crate::Error;
 #[derive(Clone, Debug)]
 pub struct LayoutCopy {
     pub file: LayoutFile,
-    /// The node has no cluster file.
+    /// The node has no files, or they differ from the agreed version.
     pub is_only_source: bool,
 }
 
@@ -25,11 +25,15 @@ impl LayoutCopy {
         Self { file, is_only_source: false }
     }
 
-    /// Writes the copy, unless the node's own files have always said it all.
-    pub(crate) fn keep(&self, stored: &Stored, keys: &NodeKeys) -> Result<(), DiskError> {
+    /// Versions from before a restore say nothing of those after it, so each restore has a copy of its own.
+    pub(crate) fn after(&self, restore: RestoreId) -> Self {
+        Self { file: file_after(&self.file, restore), ..*self }
+    }
+
+    /// Writes the copy, unless the node's own files say it all.
+    pub(crate) fn keep(&self, stored: &Stored) -> Result<(), DiskError> {
         let Some(agreed) = &stored.agreed else { return Ok(()) };
-        let is_needed =
-            self.is_only_source || stored.exceeds_files() || !agreed.head().revoked.is_subset(&keys.revoked);
+        let is_needed = self.is_only_source || agreed.id().number > 1;
         if is_needed || self.file.read()?.is_some() {
             self.file.provide(&stored.copy().encode())
         } else {
@@ -47,6 +51,12 @@ impl LayoutCopy {
     }
 }
 
+fn file_after(file: &LayoutFile, restore: RestoreId) -> LayoutFile {
+    let name =
+        if restore == RestoreId::default() { file.name.clone() } else { format!("{}.{restore}", file.name) };
+    LayoutFile { name, ..file.clone() }
+}
+
 /// The newer of what a data directory and a copy have. A damaged file counts as none. Their node may be running.
 pub fn read_stored_layout(data_dir: &Path, copy: Option<&LayoutFile>) -> Result<Stored, Error> {
     let read = |file: &LayoutFile| {
@@ -58,5 +68,7 @@ pub fn read_stored_layout(data_dir: &Path, copy: Option<&LayoutFile>) -> Result<
         }
         Ok(stored.unwrap_or_default())
     };
-    Ok(read(&LayoutFile::inside(data_dir))?.or_newer(copy.map(read).transpose()?.unwrap_or_default()))
+    let restore = crate::restore_of(data_dir)?;
+    let copy = copy.map(|file| read(&file_after(file, restore)));
+    Ok(read(&LayoutFile::inside(data_dir))?.or_newer(copy.transpose()?.unwrap_or_default()))
 }

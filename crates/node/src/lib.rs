@@ -4,6 +4,7 @@
 //! system calls are what a busy machine runs out of, so a cycle makes as few as it can, and counts them.
 
 mod alarm;
+mod beacons;
 mod boost;
 mod casualties;
 mod client;
@@ -26,7 +27,9 @@ mod meter;
 mod node;
 mod overruns;
 mod recall;
+mod restores;
 mod restoring;
+mod rollbacks;
 mod scales;
 mod silent_hosts;
 mod standby;
@@ -37,19 +40,20 @@ mod watchdog;
 mod wire;
 mod workers;
 
-pub use client::{ClientHandle, ClientSetup, ClientTask, run_client};
+pub use client::{ClientHandle, ClientSetup, ClientTask, Preparation, run_client};
 pub use clock::host_now;
 pub use engine::JobCounters;
 pub use error::Error;
 pub use hooks::{Direction, FaultHooks, Shaper};
 pub use hosts::look_up;
 pub use layout_copy::{LayoutCopy, read_stored_layout};
-pub use layouts::{LayoutSource, RulesCompiler};
+pub use layouts::{Compiler, Difference, LayoutSource, OwnFiles};
 pub use logging::{LogGuard, is_steering, log_to_stderr, printable};
-pub use node::{NodeHandle, NodeSetup, Starting, Status, run_node};
+pub use node::{NodeHandle, NodeSetup, Starting, Status, marks_of, run_node};
+pub use restores::{name_before, record_of, restore_of, was_left_behind};
 pub use sys::refuse_unasked_huge_pages;
 pub use tidegate_layout as layout;
 pub use tidegate_link as link;
-pub use tidegate_store::{LayoutFile, Opening, Record};
+pub use tidegate_store::{Identity, LayoutFile, Opening, Record, Replacing};
 pub use trimming::{OwnHeap, use_own_heap};
 pub use wire::IoCounters;

@@ -18,13 +18,13 @@ use tidegate_proto::{
 use tidegate_store::{Identity, Opening, Record, Unread};
 
 use crate::{
-    Error, FaultHooks, IoCounters, JobCounters,
+    Error, FaultHooks, IoCounters, JobCounters, beacons,
     engine::{Engine, Outcome},
     host,
     inbox::{Inbox, Notice},
-    layouts::{Input, LayoutKeeping, LayoutSource, RulesCompiler},
-    recall::Recall,
+    layouts::{Compiler, Input, LayoutKeeping, LayoutSource, OwnFiles},
     restoring::{Read, Reading},
+    rollbacks::Odometer,
     wire::Wire,
 };
 
@@ -35,13 +35,14 @@ pub struct NodeSetup {
     pub cluster: Arc<Cluster>,
     pub network: Network,
     pub layout: LayoutSource,
+    pub own_files: OwnFiles,
     pub layout_copy: crate::LayoutCopy,
     /// The local address to listen on, if not the one that the others know the node by.
     pub listen: Option<IpAddr>,
     pub keys: NodeKeys,
     pub rules: Arc<Rules>,
-    /// Without one, the node keeps those rules for life.
-    pub compiler: Option<Arc<dyn RulesCompiler>>,
+    /// Without one, the node keeps its actors and rules for life.
+    pub compiler: Option<Arc<dyn Compiler>>,
     pub program: Arc<dyn Program>,
     pub data_dir: PathBuf,
     pub faults: Option<Arc<dyn FaultHooks>>,
@@ -66,6 +67,7 @@ pub struct NodeHandle {
     layouts: mpsc::SyncSender<Input>,
     outcome: Outcome,
     _directory_watch: mpsc::Sender<()>,
+    beacons: Option<mpsc::Sender<NodeKeys>>,
 }
 
 /// Both steps of [`Starting`], with nothing checked between them.
@@ -81,6 +83,7 @@ pub struct Starting {
     wire: Wire,
     keeping: LayoutKeeping,
     opening: Opening,
+    odometer: Odometer,
     readings: Vec<Reading>,
     damaged: Vec<ShardId>,
     data_dir: PathBuf,
@@ -105,12 +108,13 @@ impl Starting {
             program,
             data_dir,
             faults,
+            layout_copy,
             ..
         } = setup;
         static IS_WARM: AtomicBool = AtomicBool::new(false);
         crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
         let marks = marks_of(&keys);
-        let link = Link::node(id, network, keys).map_err(Error::setup)?;
+        let link = Link::node(id, network, keys.clone()).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
         let disk_faults = faults.as_ref().map(|faults| faults.open_disk());
@@ -128,19 +132,36 @@ impl Starting {
         let identity = Identity { cluster: cluster_name, node: name, keys: marks };
         let mut opening =
             Opening::read(&data_dir, &identity, disk_faults).map_err(|error| Error::Open(error.into()))?;
+        wire.link.set_restore(crate::restore_of(&data_dir)?);
+        let odometer = Odometer::read(&data_dir, &layout_copy);
+        if odometer.has_gone_back() {
+            opening.mark_copy();
+        }
         let (checked, old_shards) = check(&opening)?;
         let (mut stored, unread) = (opening.take_stored(), opening.take_unread());
         stored.extend(unread.iter().map(Unread::outline));
         let old_shards = old_shards.unwrap_or(cluster.shards.len());
-        let node = Node::grown(wire.clock.now(), id, cluster.clone(), rules, program, stored, old_shards);
+        let node = Node::grown(wire.clock.now(), id, cluster, rules, program, stored, old_shards);
         let mut node = node.map_err(|error| Error::Start(error.into()))?;
         let set_aside =
             |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
         let readings = unread.into_iter().filter_map(set_aside).collect();
-        node.set_layout(cluster, keeping.edition());
+        keeping.introduce(&mut node);
+        node.set_notary(keys);
         host::tell_boot(&mut node, &wire.clock)?;
         Ok((
-            Self { identity, id, node, wire, keeping, opening, readings, damaged: Vec::new(), data_dir },
+            Self {
+                identity,
+                id,
+                node,
+                wire,
+                keeping,
+                opening,
+                odometer,
+                readings,
+                damaged: Vec::new(),
+                data_dir,
+            },
             checked,
         ))
     }
@@ -157,6 +178,11 @@ impl Starting {
         Ok(())
     }
 
+    /// For a first start from files. It can take half a second, and gives a node's address if those files are old.
+    pub fn listen_for_beacon(&mut self, cluster: &Cluster, keys: &NodeKeys) -> Option<String> {
+        beacons::listen(self.wire.lazy_socket(), cluster, self.id, keys)
+    }
+
     /// The protocol's state, as the disk gave it.
     pub fn node(&mut self) -> &mut Node {
         &mut self.node
@@ -164,7 +190,7 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { identity, id, node, wire, keeping, opening, readings, damaged, data_dir } = self;
+        let Self { identity, id, node, wire, keeping, opening, odometer, readings, damaged, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), !crate::device::syncs_need_threads(&data_dir));
@@ -188,16 +214,22 @@ impl Starting {
             node,
             wire,
             store,
-            Recall::start(&data_dir)?,
+            (&data_dir, odometer.start()?),
             thread,
             (inbox.clone(), notices),
         )?;
-        Ok(NodeHandle { identity, data_dir, inbox, layouts, outcome, _directory_watch: watch })
+        Ok(NodeHandle { identity, data_dir, inbox, layouts, outcome, _directory_watch: watch, beacons: None })
     }
 }
 
-fn marks_of(keys: &NodeKeys) -> Vec<String> {
+/// What a data directory keeps of these keys, to tell them from another cluster's.
+pub fn marks_of(keys: &NodeKeys) -> Vec<String> {
     keys.secrets.iter().map(|secret| secret.mark()).collect::<BTreeSet<_>>().into_iter().collect()
+}
+
+fn running_layout(layouts: &mpsc::SyncSender<Input>) -> Option<Version> {
+    let (asker, answer) = mpsc::channel();
+    layouts.send(Input::Running(asker)).ok().and_then(|()| answer.recv().ok())
 }
 
 impl NodeHandle {
@@ -212,6 +244,7 @@ impl NodeHandle {
     pub fn set_keys(&self, keys: NodeKeys) -> Result<(), Error> {
         keys.current().map_err(Error::setup)?;
         let identity = Identity { keys: marks_of(&keys), ..self.identity.clone() };
+        self.beacons.iter().for_each(|beacons| _ = beacons.send(keys.clone()));
         // First, since no revocation may wait for the disk.
         _ = self.layouts.send(Input::Keys(keys));
         identity.rewrite(&self.data_dir).map_err(|error| Error::Open(Arc::new(error.into())))
@@ -222,23 +255,22 @@ impl NodeHandle {
         self.inbox.post(Lane::Lazy, Notice::Trouble(trouble, detail));
     }
 
-    /// The node's own files now say this. If that is an edit, the node runs it and proposes it to the others. False if
-    /// that needs a restart.
-    #[must_use]
-    pub fn reload(&self, files: Version) -> bool {
-        let (asker, answer) = mpsc::channel();
-        self.layouts.send(Input::Reload(files, asker)).is_ok() && answer.recv() == Ok(true)
-    }
-
-    /// Likewise, but the node only tells its operators how they differ from the agreed layout, or that they cannot be read.
-    pub fn note_files(&self, files: Option<Version>) {
+    /// The node's own files have changed. It only tells its operators how they differ from the agreed layout.
+    pub fn note_files(&self, files: OwnFiles) {
         _ = self.layouts.send(Input::Files(files));
     }
 
-    /// The version whose nodes it works with. `None` once the node has stopped.
+    /// The version that it works with. `None` once the node has stopped.
     pub fn layout(&self) -> Option<Version> {
-        let (asker, answer) = mpsc::channel();
-        self.layouts.send(Input::Running(asker)).ok().and_then(|()| answer.recv().ok())
+        running_layout(&self.layouts)
+    }
+
+    /// From now on it sends beacons whenever it is among the cluster's last nodes.
+    #[doc(hidden)]
+    pub fn send_beacons(&mut self, id: NodeId, keys: NodeKeys) -> Result<(), Error> {
+        let layouts = self.layouts.clone();
+        self.beacons = beacons::start(id, keys, move || running_layout(&layouts))?;
+        Ok(())
     }
 
     /// Hands over every shard that the node leads. It goes on as a follower.

@@ -9,13 +9,13 @@ use std::{
 
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
-use tidegate_link::{LANES, Link, Network, Received, claimed_session};
-use tidegate_proto::{Cluster, Instant, Lane, Span};
+use tidegate_link::{LANES, Link, Network, ROUTINE_FIRST_BYTE, Received, claimed_session};
+use tidegate_proto::{Cluster, Instant, Lane, Peer, Span};
 
 use crate::{
     Error, FaultHooks,
     alarm::Alarm,
-    boost::{Boost, EMPTY_BYTES_MAX},
+    boost::{Boost, looks_like_stop},
     clock::{LocalClock, timespec},
     hooks::{Direction, Shaper},
     host_now,
@@ -60,6 +60,7 @@ pub struct IoCounters {
 struct Port {
     socket: Socket,
     may_have_more: bool,
+    siding_may_have_more: bool,
     /// Its slice ended before all was read.
     is_behind: bool,
 }
@@ -100,11 +101,18 @@ impl Wire {
             return Err(Error::Addresses { nodes, addresses });
         }
         let port = |lane| match Socket::bind(address_of(lane)) {
-            Ok(socket) => Ok(Port { socket, may_have_more: true, is_behind: false }),
+            Ok(socket) => {
+                Ok(Port { socket, may_have_more: true, siding_may_have_more: false, is_behind: false })
+            }
             Err(cause) => Err(Error::Listen { address: address_of(lane), cause: Arc::new(cause) }),
         };
-        let ports = [port(Lane::Safety)?, port(Lane::Prompt)?, port(Lane::Lazy)?];
+        let mut ports = [port(Lane::Safety)?, port(Lane::Prompt)?, port(Lane::Lazy)?];
         ports[Lane::Safety as usize].socket.expedite();
+        if matches!(link.id(), Peer::Node(_))
+            && let Err(error) = ports[Lane::Safety as usize].socket.divert(ROUTINE_FIRST_BYTE)
+        {
+            tracing::info!("cannot keep gateways' rounds apart from stops, so each costs more: {error}");
+        }
         let capacity = ports[0].socket.capacity().map_err(Error::system("read a socket's buffer size"))?;
         let least = capacity.min(ports[0].socket.send_capacity());
         if least < BUFFER_BYTES_WANTED {
@@ -156,6 +164,11 @@ impl Wire {
         }
     }
 
+    /// Only before the first cycle.
+    pub(crate) fn lazy_socket(&mut self) -> &mut Socket {
+        &mut self.ports[Lane::Lazy as usize].socket
+    }
+
     /// For another thread to see whether a stop is waiting.
     pub(crate) fn safety_socket(&self) -> Weak<OwnedFd> {
         Arc::downgrade(&self.safety_socket)
@@ -200,7 +213,8 @@ impl Wire {
         let port = &mut self.ports[lane as usize];
         let mut slice_end = None;
         let mut open = |now, unread, from, datagram: &mut [u8]| {
-            let (session, bytes) = (claimed_session(datagram).filter(|_| lane != Lane::Lazy), datagram.len());
+            let session = claimed_session(datagram).filter(|_| lane != Lane::Lazy);
+            let is_stop = lane == Lane::Safety && looks_like_stop(datagram, datagram.len());
             let forged = self.link.forged_datagrams();
             let received = self.link.receive(now, from, datagram);
             if let Some(session) = session {
@@ -209,7 +223,7 @@ impl Wire {
                 if is_new || !is_authentic {
                     self.boost.note_session(session, is_new);
                 }
-                if lane == Lane::Safety && is_new && bytes > EMPTY_BYTES_MAX {
+                if is_new && is_stop {
                     self.boost.extend();
                 }
             }
@@ -232,7 +246,7 @@ impl Wire {
                 });
                 if let Some(arrived) = through {
                     open(now, host - arrived, from, datagram);
-                } else if lane == Lane::Safety && datagram.len() > EMPTY_BYTES_MAX {
+                } else if lane == Lane::Safety && looks_like_stop(datagram, datagram.len()) {
                     // The watcher will not see it come out of the shaper.
                     self.boost.extend();
                 }
@@ -244,6 +258,9 @@ impl Wire {
             } else if port.may_have_more {
                 self.counters.system_calls += 1;
                 port.may_have_more = port.socket.receive();
+            } else if port.siding_may_have_more {
+                self.counters.system_calls += 1;
+                port.siding_may_have_more = port.socket.receive_diverted();
             } else {
                 return host;
             }
@@ -259,7 +276,9 @@ impl Wire {
     /// Sends what the link has sealed for this lane.
     pub(crate) fn flush(&mut self, lane: Lane) {
         let outbox = self.link.outbox(lane);
-        if lane == Lane::Safety && outbox.bursts().any(|burst| burst.bytes.len() > EMPTY_BYTES_MAX) {
+        if lane == Lane::Safety
+            && outbox.bursts().any(|burst| looks_like_stop(burst.bytes, burst.bytes.len()))
+        {
             self.boost.extend();
         }
         if let Some(shaper) = &mut self.shaper
@@ -310,16 +329,27 @@ impl Wire {
         if let Some(shaper) = &self.shaper {
             timeout = timeout.min(shaper.next_wake(wake_for_lazy) - began);
         }
+        // Nothing waits for the end of a node's rest, and the kernel is less exact about a long sleep.
+        let is_node_resting = self.is_resting && matches!(self.link.id(), Peer::Node(_));
+        if is_node_resting {
+            self.watchdog.call_off();
+        } else {
+            timeout = sleep_for(timeout, self.tick);
+        }
         let is_behind = self.ports.iter().any(|port| port.is_behind);
         let may_sleep = !is_behind && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);
-        let timeout = if may_sleep { sleep_for(timeout, self.tick) } else { Span::ZERO };
+        let timeout = if may_sleep { timeout } else { Span::ZERO };
 
         let [safety, prompt, lazy] =
             self.ports.each_ref().map(|port| PollFd::new(&port.socket, PollFlags::IN));
-        let mut watched = [safety, prompt, PollFd::new(&*self.alarm, PollFlags::IN), lazy];
+        let siding =
+            PollFd::from_borrowed_fd(self.ports[Lane::Safety as usize].socket.siding(), PollFlags::IN);
+        let mut watched = [siding, safety, prompt, PollFd::new(&*self.alarm, PollFlags::IN), lazy];
+        let first = usize::from(matches!(self.link.id(), Peer::Client(_)));
         // If a signal cuts this short, nothing is marked as ready and the next cycle asks again.
-        let _ = poll(&mut watched[..if wake_for_lazy { 4 } else { 3 }], Some(&timespec(timeout)));
-        let [safety, prompt, alarm, lazy] = watched.map(|watched| !watched.revents().is_empty());
+        let _ = poll(&mut watched[first..if wake_for_lazy { 5 } else { 4 }], Some(&timespec(timeout)));
+        let [siding, safety, prompt, alarm, lazy] = watched.map(|watched| !watched.revents().is_empty());
+        self.ports[Lane::Safety as usize].siding_may_have_more = siding;
         self.alarm.awake(alarm);
         for (port, is_ready) in self.ports.iter_mut().zip([safety, prompt, lazy || !wake_for_lazy]) {
             port.may_have_more = is_ready;
@@ -332,7 +362,7 @@ impl Wire {
         self.rest.0 += self.woke - began;
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
-        (may_sleep && overslept >= Span::ZERO).then_some(overslept)
+        (may_sleep && !is_node_resting && overslept >= Span::ZERO).then_some(overslept)
     }
 
     /// For a thread that ticks, after each [`wait`](Self::wait).

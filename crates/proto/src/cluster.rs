@@ -1,5 +1,7 @@
 //! What every node and client must agree on, already checked and resolved from the cluster file.
 
+pub(crate) mod changes;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -21,13 +23,18 @@ pub struct Cluster {
     pub nodes: Vec<NodeSpec>,
     pub shards: Vec<ShardSpec>,
     pub endpoints: Vec<EndpointSpec>,
-    /// Named sets of actors that do not change while the cluster runs.
+    /// Named sets of actors that no turn can join or leave.
     pub sets: BTreeMap<String, Vec<ActorId>>,
     pub changing_sets: BTreeMap<SetId, ChangingSet>,
     pub settings: Settings,
     /// Nodes that are gone for good. They are never asked, heard or seated. Peers need not agree on them.
     #[serde(skip)]
     pub retired: BTreeSet<NodeId>,
+    /// How far its [changes](crate::Phase) have got. It never goes back, and is 0 in the first version.
+    #[serde(skip)]
+    pub step: u32,
+    #[serde(skip)]
+    pub changes: changes::Changes,
 }
 
 impl Cluster {
@@ -46,8 +53,16 @@ impl Cluster {
         self.shards.get(id.0 as usize)
     }
 
-    pub(crate) fn actor(&self, id: ActorId) -> Option<&ActorSpec> {
+    pub fn actor(&self, id: ActorId) -> Option<&ActorSpec> {
         self.shard(id.shard)?.actors.get(id.slot as usize)
+    }
+
+    /// Every listed actor, retired or not. Those that were withdrawn before they ran have no name, and are left out.
+    pub fn actors(&self) -> impl Iterator<Item = (ActorId, &ActorSpec)> {
+        let all = (0..).map(ShardId).zip(&self.shards);
+        let all =
+            all.flat_map(|(shard, spec)| (0..).map(move |slot| ActorId { shard, slot }).zip(&spec.actors));
+        all.filter(|(_, actor)| !actor.name.is_empty())
     }
 
     /// The nodes in this node's zone, itself among them, without those that are retired.
@@ -61,7 +76,7 @@ impl Cluster {
     pub fn shards_near(&self, node: NodeId) -> impl Iterator<Item = ShardId> + '_ {
         let zone = |node: NodeId| self.nodes.get(node.0 as usize).map(|spec| &spec.zone);
         let is_near = move |spec: &ShardSpec| spec.members.into_iter().any(|it| zone(it) == zone(node));
-        (0..).map(ShardId).zip(&self.shards).filter(move |(_, spec)| is_near(spec)).map(|(shard, _)| shard)
+        self.shards_in_service().filter(move |(_, spec)| is_near(spec)).map(|(shard, _)| shard)
     }
 
     /// The nodes that can come to hold a shard: those of its zone, and of any zone that it borrows a node from.
@@ -80,9 +95,11 @@ impl Cluster {
         firsts.take(3).flat_map(|(first, _)| self.zone_of(first).take(3)).collect()
     }
 
-    /// Whether the three nodes that a shard starts on are all retired.
-    pub fn has_only_retired(&self, shard: ShardId) -> bool {
-        self.shard(shard).is_some_and(|spec| spec.members.iter().all(|node| self.retired.contains(node)))
+    /// All that must answer before a shard's first start.
+    pub fn witnesses_of(&self, shard: ShardId) -> BTreeSet<NodeId> {
+        let informants =
+            self.shard(shard).into_iter().flat_map(|it| it.members).flat_map(|it| self.informants(it));
+        informants.chain(self.nodes_near(shard)).chain(self.spares()).collect()
     }
 
     /// The nodes that no shard starts on, without those that are retired. Their zones can be changed with no other trace.
@@ -123,7 +140,7 @@ pub struct ActorSpec {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct EndpointSpec {
     pub name: String,
-    /// The shards whose actors may send to it.
+    /// The shards whose actors may send to it. It has none once it is retired.
     pub shards: Vec<ShardId>,
     /// The one actor that it is for, if the cluster file names no other.
     pub actor: Option<ActorId>,
@@ -151,10 +168,16 @@ pub struct Settings {
     pub takeover_delay: Span,
     /// Threads that each node has for planners' handlers.
     pub planning_workers: u32,
-    /// Bytes of accepted messages that one shard may hold, and likewise of unsettled sends.
+    /// Bytes of accepted messages that one shard may hold, and likewise of unsettled sends and of ids.
     pub shard_memory: usize,
     /// A node that is away for this long is replaced in its shards.
     pub replace_after: Span,
+    /// A delivered message's id is kept for at least this long.
+    pub keep_ids_for: Span,
+    /// A shard drops published records at this age...
+    pub keep_records_for: Span,
+    /// ...and the oldest beyond this many bytes.
+    pub shard_records: usize,
 }
 
 impl Default for Settings {
@@ -168,6 +191,9 @@ impl Default for Settings {
             planning_workers: 1,
             shard_memory: 256 << 20,
             replace_after: Span::secs(1),
+            keep_ids_for: Span::secs(3600),
+            keep_records_for: Span::secs(7 * 24 * 3600),
+            shard_records: 64 << 20,
         }
     }
 }
@@ -175,8 +201,24 @@ impl Default for Settings {
 impl Settings {
     /// These, but with the settings of `other` that a running process can change. Peers need not agree on those.
     pub fn with_live(&self, other: &Self) -> Self {
-        let Self { takeover_delay, shard_memory, replace_after, .. } = *other;
-        Self { takeover_delay, shard_memory, replace_after, ..self.clone() }
+        let Self {
+            takeover_delay,
+            shard_memory,
+            replace_after,
+            keep_ids_for,
+            keep_records_for,
+            shard_records,
+            ..
+        } = *other;
+        Self {
+            takeover_delay,
+            shard_memory,
+            replace_after,
+            keep_ids_for,
+            keep_records_for,
+            shard_records,
+            ..self.clone()
+        }
     }
 }
 
@@ -185,8 +227,6 @@ impl Settings {
 pub struct Edition {
     /// Of the newest version that it knows the nodes to have agreed on. The first is 1.
     pub number: u32,
-    /// How many nodes it knows. An edit of its own file may have added some.
-    pub nodes: u32,
 }
 
 /// Digests of the rules file in force and of the one that is replacing it, or else of the same twice.
@@ -216,12 +256,16 @@ pub struct Grant {
     /// The kinds of message that it may send.
     #[serde(default)]
     pub kinds: Kinds,
-    /// Whether it may read every actor's state and the history, as an operator may.
+    /// Whether it may read every actor's state, the history and every topic, as an operator may.
     #[serde(default)]
     pub reads: bool,
     /// Further endpoints that it may attach as. Unlike numbers, names mean the same after any edit of the file.
+    /// `drive/*` stands for a whole family, with the endpoints that it gains later.
     #[serde(default)]
     pub endpoint_names: Vec<String>,
+    /// Patterns of the topics that it may read in any case.
+    #[serde(default)]
+    pub topics: Vec<String>,
 }
 
 /// Kinds of message, by name.
@@ -259,18 +303,27 @@ impl Grant {
             kinds: Kinds::All,
             reads: false,
             endpoint_names: Vec::new(),
+            topics: Vec::new(),
         }
     }
 
     /// The endpoints that it may attach as. `None` allows all.
     pub(crate) fn endpoints_in(&self, cluster: &Cluster) -> Option<Vec<EndpointId>> {
-        let named =
-            (0..).zip(&cluster.endpoints).filter(|(_, spec)| self.endpoint_names.contains(&spec.name));
+        let is_named = |name: &String| {
+            let covers = |own: &String| own.ends_with("/*") && name.starts_with(&own[..own.len() - 1]);
+            self.endpoint_names.iter().any(|own| own == name || covers(own))
+        };
+        let named = (0..).zip(&cluster.endpoints).filter(|(_, spec)| is_named(&spec.name));
         Some(self.endpoints.clone()?.into_iter().chain(named.map(|(id, _)| EndpointId(id))).collect())
     }
 
     pub fn may_read(&self) -> bool {
         self.operator || self.reads
+    }
+
+    /// Whether it may read every topic that this pattern matches.
+    pub fn may_subscribe(&self, pattern: &str) -> bool {
+        self.may_read() || self.topics.iter().any(|granted| crate::topic_names::matches(granted, pattern))
     }
 }
 
@@ -336,4 +389,6 @@ pub enum Order {
         missing: [NodeId; 2],
         new: [NodeId; 2],
     },
+    /// Let commands reach this endpoint again after a restore.
+    Resume(crate::EndpointId),
 }

@@ -10,7 +10,7 @@ use std::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Lane, Moment, ShardId, Span, Term, Ticket, UpperTime,
+    ActorId, Address, Era, Lane, Moment, ShardId, Span, Term, Ticket, UpperTime,
     rules::across::{GroupPlace, RuleMessage},
     sets::{SetWord, StopWord},
     wire::{Leadership, Message, Stamp, Status},
@@ -131,7 +131,7 @@ pub enum Verdict {
     Abort(Status),
     /// A commit that ends this era. It is logged, so that a decider that restarts cannot forget it.
     WideCommit {
-        era: u32,
+        era: Era,
     },
 }
 

@@ -50,6 +50,11 @@ pub struct ActorId {
     pub slot: u32,
 }
 
+impl ActorId {
+    /// Stands in a client's reports for the members of a set that it may not know of.
+    pub const OTHER_MEMBERS: Self = Self { shard: ShardId(u32::MAX), slot: u32::MAX };
+}
+
 /// The other end of a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Peer {

@@ -37,6 +37,7 @@ impl Wishes {
             | Order::Report
             | Order::GoOnWithout { .. }
             | Order::GoOnAlone { .. }
+            | Order::Resume(_)
             | Order::Release(_) => {}
         }
     }
@@ -65,6 +66,8 @@ pub struct Seating {
     pub waiting_for: Vec<NodeId>,
     /// From a leader: the shared rules that it keeps closed, since a turn may have been lost.
     pub rules_in_doubt: Vec<String>,
+    /// The endpoints that take no command until a resume, since the shard was restored.
+    pub awaiting_resume: Vec<crate::EndpointId>,
     /// The sender's key is not an operator's, so the order was ignored.
     pub forbidden: bool,
 }
@@ -111,6 +114,14 @@ pub(crate) enum Operation {
     Response {
         attempt: u64,
         response: crate::inquiry::Response,
+    },
+    CutRequest {
+        number: u32,
+        request: crate::backup::Request,
+    },
+    CutAnswer {
+        number: u32,
+        answer: crate::backup::Answer,
     },
 }
 

@@ -77,7 +77,7 @@ pub enum Reason {
     TooLarge { limit: u32 },
     #[error("the sender's key does not allow it")]
     Forbidden,
-    #[error("a safety message cannot be held back or be a member of a group")]
+    #[error("a safety message cannot be held back, be a member of a group or have an id")]
     SafetyCannotWait,
     #[error("a group's members must be distinct actors")]
     InvalidGroup,
@@ -89,18 +89,38 @@ pub enum Reason {
     Disconnected,
     #[error("the time was lost in a blackout, so its deadline may have passed")]
     TimeLost,
-    #[error("its sender was restored from an older backup than its target; send it again")]
+    #[error(
+        "its sender was restored from a backup, or its machine is new to a set; send it again, to a machine only after a resume"
+    )]
     Restored,
     /// A reason of a later release, in its words. A peer that may not know a reason is given this one.
     #[error("{0}")]
     Other(Box<str>),
     #[error("an outage or a queue held it up on its way, until too little of its time was left")]
     Delayed,
+    #[error("an earlier message has this id, with other content")]
+    IdReused,
+    #[error("an earlier message with this id has no outcome yet; try again in {retry_after:?}")]
+    IdPending { retry_after: Span },
+    #[error("the shard has no room to keep another id; try again in {retry_after:?}")]
+    IdsFull { retry_after: Span },
+    #[error("the sender had an old layout, so it may have skipped members of the set; send it again")]
+    Stale,
 }
 
 impl Reason {
     /// Each reason's name in metrics.
     pub const NAMES: &[&str] = <Self as strum::VariantNames>::VARIANTS;
+
+    /// When to try again, if it says.
+    pub fn retry_after(&self) -> Option<Span> {
+        match *self {
+            Self::Overloaded { retry_after }
+            | Self::IdPending { retry_after }
+            | Self::IdsFull { retry_after } => Some(retry_after),
+            _ => None,
+        }
+    }
 }
 
 /// Reasons nest at two bytes a level, so one envelope of them would overflow the stack.
@@ -128,6 +148,6 @@ pub struct Report {
     pub payload: Option<crate::Blob>,
     /// How long it waited while an undecided group, a long turn or the logging of a large one held its actor. Behind the
     /// turn that sent, that counts from the deadline, or for a send that was refused at once from the turn's start.
-    /// All of its wait under earlier leaders counts too.
+    /// So does a wait for the stops of a set that its actor enters, or for an alarm, and all its wait under earlier leaders.
     pub held: Span,
 }

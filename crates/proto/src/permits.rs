@@ -1,4 +1,4 @@
-//! What each client may do. Only a session, or another node's introduction, changes that.
+//! What each client may do. Only a session, another node's introduction or a later layout changes that.
 
 use std::sync::Arc;
 
@@ -13,16 +13,38 @@ use crate::{
 /// Far longer than an arrival waits to be admitted.
 const INTRODUCTION_LASTS: Span = Span::secs(60);
 
+/// Each may take a look at every actor, and no stop should wait for many.
+const RENEWED_AT_ONCE: usize = 4;
+
 #[derive(Default)]
 pub(crate) struct Permits {
     sessions: FxHashMap<ClientId, Permit>,
     /// Clients that other nodes have spoken for, and when one last did.
     introduced: FxHashMap<ClientId, (Permit, Instant)>,
+    /// Those whose names were resolved in an earlier layout.
+    outdated: Vec<ClientId>,
 }
 
 impl Permits {
     pub(crate) fn begin_session(&mut self, client: ClientId, grant: Grant, cluster: &Cluster) {
         self.sessions.insert(client, Permit::new(format!("{:x}", client.0).into(), grant, cluster));
+    }
+
+    pub(crate) fn outdate(&mut self) {
+        self.outdated = self.sessions.keys().chain(self.introduced.keys()).copied().collect();
+    }
+
+    pub(crate) fn are_outdated(&self) -> bool {
+        !self.outdated.is_empty()
+    }
+
+    pub(crate) fn renew_some(&mut self, cluster: &Cluster) {
+        for client in self.outdated.split_off(self.outdated.len().saturating_sub(RENEWED_AT_ONCE)) {
+            let introduced = self.introduced.get_mut(&client).map(|(permit, _)| permit);
+            for permit in self.sessions.get_mut(&client).into_iter().chain(introduced) {
+                *permit = Permit::new(permit.name.clone(), permit.grant.clone(), cluster);
+            }
+        }
     }
 
     pub(crate) fn name(&mut self, client: ClientId, name: &str) {
@@ -96,6 +118,12 @@ impl Permit {
         let names = grant.targets.as_deref().unwrap_or_default();
         let mut actors: FxHashSet<_> =
             names.iter().filter_map(|name| cluster.sets.get(name)).flatten().copied().collect();
+        // A sender may be a step ahead of this node, or behind it.
+        let fixed = names
+            .iter()
+            .map(|name| SetId(name_hash(name)))
+            .filter(|it| !cluster.changing_sets.contains_key(it));
+        actors.extend(fixed.flat_map(|set| cluster.moving(set)));
         for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).filter(|_| !names.is_empty()) {
             let named = (0..).zip(&spec.actors).filter(|(_, actor)| names.contains(&actor.name));
             actors.extend(named.map(|(slot, _)| ActorId { shard, slot }));

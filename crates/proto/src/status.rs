@@ -105,6 +105,8 @@ pub struct Counters {
     pub waitlisted: u64,
     pub takeovers: u64,
     pub hand_overs: u64,
+    /// Steps of a change that its leaders took within their terms.
+    pub layout_steps: u64,
     pub retransmissions: u64,
     pub malformed_envelopes: u64,
     pub clock_contradictions: u64,

@@ -71,7 +71,7 @@ impl Trips {
         self.without_default.contains(&stop)
     }
 
-    pub(crate) fn of(&self, actor: ActorId) -> impl Iterator<Item = &TripSpec> {
+    pub fn of(&self, actor: ActorId) -> impl Iterator<Item = &TripSpec> {
         self.by_actor.get(&actor).into_iter().flatten()
     }
 

@@ -37,7 +37,7 @@ impl Whereabouts {
         let (now, me) = (net.now(), net.me);
         self.unknown.retain(|&(shard, has_heard)| {
             let is_elsewhere = has_heard && net.replicas(shard).into_iter().all(|it| Peer::Node(it) != me);
-            now < self.until && !holds(shard) && !is_elsewhere
+            now < self.until && !holds(shard) && !is_elsewhere && !net.cluster.is_shard_retired(shard)
         });
         if now >= self.ask_at {
             self.ask_at = now + ASK_EVERY;

@@ -9,7 +9,7 @@ use tidegate::{Address, AskError, Attachment, Broadcast, Group, Json, Signal, pl
 use crate::{
     encode::encode,
     errors,
-    history::{History, read_error},
+    history::{Reader, read_error},
     value_error,
     values::{Command, Report, Terms},
     wait::Wait,
@@ -57,7 +57,7 @@ impl Shared {
     }
 
     fn actor(&self, name: &str) -> PyResult<tidegate::ActorId> {
-        self.client.directory().actor(name).map_err(unknown)
+        self.client.current_directory().actor(name).map_err(unknown)
     }
 }
 
@@ -95,15 +95,15 @@ impl Connection {
         self.0.check_open().map(|()| self.0.client.nodes_connected())
     }
 
-    fn members(&self, set: &str) -> PyResult<Vec<&str>> {
-        let directory = self.0.client.directory();
+    fn members(&self, set: &str) -> PyResult<Vec<String>> {
+        let directory = self.0.client.current_directory();
         let members = directory.members(directory.set(set).map_err(unknown)?);
-        Ok(members.iter().filter_map(|&id| directory.name(Address::Actor(id))).collect())
+        Ok(members.iter().filter_map(|&id| directory.name(Address::Actor(id))).map(String::from).collect())
     }
 
     fn attach(&self, name: &str, silence_after_ms: Option<f64>) -> PyResult<Wait> {
         self.0.check_open()?;
-        let endpoint = self.0.client.directory().endpoint(name).map_err(unknown)?;
+        let endpoint = self.0.client.current_directory().endpoint(name).map_err(unknown)?;
         let quiet = silence_after_ms.map(|ms| plain::from_ms("silence_after_ms", ms)).transpose();
         let quiet = quiet.map_err(value_error)?.unwrap_or(std::time::Duration::MAX);
         Ok(self.0.wait(|shared| async move {
@@ -126,9 +126,27 @@ impl Connection {
         filter: (Option<String>, Option<f64>, Option<f64>),
         cursor: &str,
         follow: bool,
-    ) -> PyResult<History> {
+    ) -> PyResult<Reader> {
         self.0.check_open()?;
-        History::new(&self.0, filter, cursor, follow)
+        Reader::of_history(&self.0, filter, cursor, follow)
+    }
+
+    fn subscribe(
+        &self,
+        topics: Vec<String>,
+        filter: (Option<String>, Option<f64>),
+        cursor: &str,
+        latest: bool,
+        follow: bool,
+    ) -> PyResult<Reader> {
+        self.0.check_open()?;
+        let (selection, (actor, since)) = (tidegate::topics::Selection::of(topics), filter);
+        Reader::of_topics(
+            &self.0,
+            selection.latest(latest).follow(follow).actor(actor.as_deref()),
+            since,
+            cursor,
+        )
     }
 
     fn flush(&self) -> Wait {
@@ -193,11 +211,15 @@ impl Sender {
         kind: &str,
         message: &Bound<'_, PyAny>,
         terms: &Terms,
+        id: Option<&str>,
     ) -> PyResult<Ticket> {
         let sender = self.sender.timed_from_now();
         let to = Address::Actor(self.shared.actor(to)?);
         let text = &encode(message)?;
-        self.post(py, text.len(), || sender.send_json(to, Json { kind, text }, terms.0))
+        self.post(py, text.len(), || match id {
+            Some(id) => sender.send_json_with_id(id, to, Json { kind, text }, terms.0),
+            None => sender.send_json(to, Json { kind, text }, terms.0),
+        })
     }
 
     fn broadcast(
@@ -209,7 +231,7 @@ impl Sender {
         terms: &Terms,
     ) -> PyResult<Ticket> {
         let sender = self.sender.timed_from_now();
-        let set = self.shared.client.directory().set(set).map_err(unknown)?;
+        let set = self.shared.client.current_directory().set(set).map_err(unknown)?;
         let text = &encode(message)?;
         self.post(py, text.len(), || sender.broadcast_json(set, Json { kind, text }, terms.0))
     }
@@ -310,7 +332,7 @@ impl Ticket {
     fn not_braked(&self) -> Wait {
         let sent = self.sent.clone();
         self.shared.wait(|shared| async move {
-            let name = |to| shared.client.directory().name(to).unwrap_or_default().to_string();
+            let name = |to| shared.client.current_directory().name(to).unwrap_or_default().to_string();
             Ok(sent.not_braked().await.into_iter().map(name).collect::<Vec<_>>())
         })
     }

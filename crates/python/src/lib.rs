@@ -33,7 +33,7 @@ mod _native {
     use crate::{
         client::{Connection, Endpoint, Sender, Ticket, connect},
         encode::encode,
-        history::History,
+        history::Reader,
         values::{Command, Report, Terms},
         wait::{Bell, Wait},
     };

@@ -37,17 +37,17 @@ impl Terms {
 /// What became of one message.
 #[pyclass(frozen, module = "tidegate")]
 pub(crate) struct Report {
-    shared: Arc<Shared>,
+    directory: Arc<tidegate::Directory>,
     report: tidegate::Report,
 }
 
 impl Report {
     pub(crate) fn new(shared: Arc<Shared>, report: tidegate::Report) -> Self {
-        Self { shared, report }
+        Self { directory: shared.client.current_directory(), report }
     }
 
     fn plain(&self) -> PlainReport<'_> {
-        PlainReport::new(&self.report, self.shared.client.directory())
+        PlainReport::new(&self.report, &self.directory)
     }
 }
 
@@ -124,7 +124,7 @@ impl Command {
     pub(crate) fn new(shared: Arc<Shared>, command: tidegate::Command) -> PyResult<Self> {
         let PlainCommand { from, kind, message, priority, .. } =
             PlainCommand::new(&command, &shared.client).map_err(value_error)?;
-        let (sender, json) = (from.into(), message.get().into());
+        let (sender, json) = (from, message.get().into());
         Ok(Self { shared, command, sender, kind, priority, json, message: PyOnceLock::new() })
     }
 }

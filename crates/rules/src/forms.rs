@@ -76,6 +76,7 @@ impl<'a> Draft<'a> {
             Some(value) if !shared || keepers.is_empty() => {
                 return Err(value.error("`kept_by` needs a shared rule and at least one actor", "remove it"));
             }
+            None if shared && names.keepers.contains_key(&name) => keepers.extend(&names.keepers[&name]),
             None if shared => keepers.extend(matchers.iter().flat_map(|matcher| names.at_first(&matcher.to))),
             _ => {}
         }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidegate_proto::{
-    ActorId, ActorSpec, ActorType, ChangingSet, Cluster, Part, SetId, ShardId, name_hash, rules::Target,
+    ActorId, ActorSpec, ActorType, ChangingSet, Cluster, Part, SetId, name_hash, rules::Target,
 };
 
 use crate::{
@@ -24,6 +24,8 @@ pub(crate) struct Selection {
 
 pub(crate) struct Names<'a> {
     pub cluster: &'a Cluster,
+    /// Where shared rules are kept already.
+    pub keepers: &'a BTreeMap<String, Vec<ActorId>>,
     catalogue: &'a Catalogue,
     types: BTreeMap<ActorType, &'a ActorTypeInfo>,
     actors: BTreeMap<&'a str, ActorId>,
@@ -31,15 +33,22 @@ pub(crate) struct Names<'a> {
 }
 
 impl<'a> Names<'a> {
-    pub(crate) fn new(cluster: &'a Cluster, catalogue: &'a Catalogue) -> Self {
+    pub(crate) fn new(
+        cluster: &'a Cluster,
+        catalogue: &'a Catalogue,
+        keepers: &'a BTreeMap<String, Vec<ActorId>>,
+    ) -> Self {
         let types =
             catalogue.actor_types.iter().map(|info| (ActorType(name_hash(&info.name)), info)).collect();
-        let mut names = Self { cluster, catalogue, types, actors: BTreeMap::new(), by_type: BTreeMap::new() };
-        for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards) {
-            for (slot, actor) in (0..).zip(&spec.actors) {
-                names.actors.insert(&actor.name, ActorId { shard, slot });
-                names.by_type.entry(actor.actor_type).or_default().push(ActorId { shard, slot });
-            }
+        let mut names =
+            Self { cluster, keepers, catalogue, types, actors: BTreeMap::new(), by_type: BTreeMap::new() };
+        for (id, actor) in cluster.actors() {
+            names.actors.insert(&actor.name, id);
+            names
+                .by_type
+                .entry(actor.actor_type)
+                .or_default()
+                .extend((!cluster.is_retired(id)).then_some(id));
         }
         names
     }

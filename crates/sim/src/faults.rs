@@ -1,5 +1,6 @@
 //! What a script can do to a world. Nothing is undone unless the script undoes it.
 
+use tidegate_layout::Registrar;
 use tidegate_proto::{Boot, DiskRoom, Instant, Node, NodeId, Peer, Span, observe::Observation};
 
 use crate::{
@@ -9,6 +10,15 @@ use crate::{
     up_to,
     worker::Trap,
 };
+
+/// No simulated client tries to work a proof out. Each is as long as a real one.
+struct PlainNotary;
+
+impl tidegate_proto::Notary for PlainNotary {
+    fn prove(&self, cut: u32) -> u64 {
+        !u64::from(cut)
+    }
+}
 
 impl World {
     fn machine(&mut self, node: NodeId) -> &mut Machine {
@@ -50,13 +60,13 @@ impl World {
                 tidegate_proto::StoredShard { shard: it.shard, meta: it.meta.clone(), ..Default::default() };
         }
         let registrar = self.new_registrar(node);
-        let (now, setup) = (self.local_now(Peer::Node(node)), &self.setup);
-        let cluster = registrar.as_ref().map_or(&setup.cluster, |it| &it.1).clone();
-        let program = self.machines[node.0 as usize].program.as_ref().unwrap_or(&setup.program).clone();
-        let mut core = Node::new(now, node, cluster, setup.rules.clone(), program, stored)
+        let (now, version) = (self.local_now(Peer::Node(node)), registrar.as_deref().map(Registrar::running));
+        let cluster = registrar.as_ref().map_or_else(|| self.setup.cluster.clone(), |it| it.cluster());
+        let (rules, program) = self.compile(node.0 as usize, version);
+        let mut core = Node::new(now, node, cluster, rules, program, stored)
             .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
+        core.set_notary(PlainNotary);
         unread.into_iter().for_each(|shard| _ = core.set_aside(shard));
-        core.note_appended(setup.appended.iter().filter(|it| it.0 == node).map(|it| it.1).collect());
         let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);
         core.handle_boot(now, Boot { id, ahead: Span::ZERO });
         self.start(node.0 as usize, Core::Node(Box::new(core)));

@@ -2,16 +2,17 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
-use tidegate_layout::{Errand, Follower, Mail, Origin, Registrar, Stored, Texts, Version};
+use tidegate_layout::{Amendment, Errand, Follower, Mail, Registrar, Stored, Texts, Version};
 use tidegate_link::{MTU_DEFAULT, Network};
-use tidegate_proto::{ClientId, Cluster, Instant, NodeId, Peer};
+use tidegate_proto::{ClientId, Cluster, Grant, Instant, NodeId, Peer, Phase, Program, rules::Rules};
 
 use crate::{World, process::Core};
 
+pub(crate) type Compiler = Box<dyn Fn(&Version) -> (Arc<Rules>, Arc<dyn Program>)>;
+
 #[derive(Default)]
 pub(crate) struct Layouts {
-    /// With the cluster that its node has.
-    pub(crate) registrar: Option<Box<(Registrar, Arc<Cluster>)>>,
+    pub(crate) registrar: Option<Box<Registrar>>,
     follower: Follower,
     errand: Option<Rc<RefCell<dyn Errand>>>,
 }
@@ -30,9 +31,59 @@ impl World {
         self.machines[node.0 as usize].files = Some(files);
     }
 
+    /// Every node has these files from now on, which must be of the world's cluster. `compiler` makes each later step's
+    /// rules and program.
+    pub fn keep_layout(
+        &mut self,
+        files: &Version,
+        compiler: impl Fn(&Version) -> (Arc<Rules>, Arc<dyn Program>) + 'static,
+    ) {
+        self.compiler = Some(Box::new(compiler));
+        for node in self.nodes() {
+            self.give_files(node, files.clone());
+            let (index, registrar) = (node.0 as usize, self.new_registrar(node));
+            if let Some(process) = &mut self.machines[index].process {
+                process.layouts.registrar = registrar;
+                self.wake_by(index, self.now());
+            }
+        }
+    }
+
+    /// The newest agreed version that a running node has.
+    pub fn layout(&self) -> Option<Version> {
+        let agreed = self.nodes().filter_map(|node| self.registrar(node)?.stored().agreed.as_ref());
+        agreed.max_by_key(|it| it.id()).cloned()
+    }
+
+    /// A new client proposes this as the version after the [newest](Self::layout), as a command would.
+    pub fn propose(&mut self, version: Version) -> ClientId {
+        let (client, parent) =
+            (self.add_client(Grant::everything()), self.layout().expect("a version is agreed"));
+        self.send_on_errand(
+            client,
+            Amendment::new(self.local_now(Peer::Client(client)), client.0, parent, version),
+        );
+        client
+    }
+
+    /// Whether the newest version is the last of its change, and two replicas of each shard have finished that step.
+    pub fn has_ended_change(&self) -> bool {
+        let Some(cluster) =
+            self.layout().filter(|it| it.head().phase() == Phase::Settled).and_then(|it| it.target())
+        else {
+            return false;
+        };
+        let cores = self.machines.iter().filter_map(|it| Some(&it.process.as_ref()?.core));
+        let words = cores
+            .filter_map(|core| if let Core::Node(node) = core { Some(node.finished_shards()) } else { None });
+        let finished =
+            Vec::from_iter(words.filter(|(step, _)| *step == cluster.step).flat_map(|(_, shards)| shards));
+        cluster.shards_in_service().all(|(shard, _)| finished.iter().filter(|&&it| it == shard).count() >= 2)
+    }
+
     /// `None` unless the node runs, and has [files](Self::give_files).
     pub fn registrar(&self, node: NodeId) -> Option<&Registrar> {
-        Some(&self.machines[node.0 as usize].process.as_ref()?.layouts.registrar.as_ref()?.0)
+        self.machines[node.0 as usize].process.as_ref()?.layouts.registrar.as_deref()
     }
 
     /// A running client drives this errand, in place of its last.
@@ -58,45 +109,71 @@ impl World {
         cores.all(|core| !matches!(core, Core::Node(node) if !node.has_taken_rules()))
     }
 
-    pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<(Registrar, Arc<Cluster>)>> {
+    pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<Registrar>> {
         let (now, machine) = (self.local_now(Peer::Node(node)), &self.machines[node.0 as usize]);
-        let (files, stored) = (machine.files.clone()?, Stored::decode(&machine.disk.synced.layout));
-        let cluster = files.cluster().expect("files are whole");
-        let registrar =
-            Registrar::new(now, node, self.rng.u64(..), stored.unwrap_or_default(), Origin::Files(files));
-        let cluster = registrar.running().head().renew(&cluster);
-        Some(Box::new((registrar, cluster)))
+        let (files, stored) =
+            (machine.files.clone()?, Stored::decode(&machine.disk.synced.layout).unwrap_or_default());
+        let (version, is_agreed) = (stored.agreed.clone().unwrap_or(files), stored.agreed.is_some());
+        Some(Box::new(Registrar::new(now, node, self.rng.u64(..), stored, version, is_agreed)))
+    }
+
+    pub(crate) fn compile(&self, index: usize, version: Option<&Version>) -> (Arc<Rules>, Arc<dyn Program>) {
+        match self.compiler.as_ref().zip(version.filter(|it| it.head().step > 0)) {
+            Some((compile, version)) => compile(version),
+            None => (
+                self.setup.rules.clone(),
+                self.machines[index].program.as_ref().unwrap_or(&self.setup.program).clone(),
+            ),
+        }
+    }
+
+    fn tend_registrar(&mut self, index: usize, now: Instant) -> Option<Instant> {
+        let (node, registrar) = self.node_with_registrar(index)?;
+        let step = registrar.running().head().step;
+        while let Some(news) = node.poll_layout_news() {
+            registrar.note_shards(node.finished_shards(), node.has_data());
+            registrar.take_news(now, news);
+        }
+        registrar.advance(now);
+        registrar.vet(|_| Ok(Default::default()));
+        let stepped = Some(registrar.running()).filter(|it| it.head().step != step).cloned();
+        let compiled = stepped.map(|version| self.compile(index, Some(&version)));
+        let (node, registrar) = self.node_with_registrar(index)?;
+        if registrar.take_change() {
+            node.set_listed_nodes(registrar.running().head().nodes.len());
+            node.set_layout(registrar.cluster(), registrar.edition());
+            node.set_kinship(registrar.kinship());
+            node.remark_on_layout(registrar.remark().map(String::from));
+        }
+        if let Some((rules, program)) = compiled {
+            node.set_program(program);
+            node.set_rules(now, rules).expect("the rules fit the data");
+        }
+        registrar.take_mail().iter().for_each(|(to, word)| node.send_layout_word(now, *to, word.encode()));
+        let (unsaved, wake) = (registrar.take_unsaved(), registrar.next_wake());
+        unsaved.into_iter().for_each(|stored| self.save_layout(index, stored));
+        Some(wake)
+    }
+
+    fn node_with_registrar(&mut self, index: usize) -> Option<(&mut tidegate_proto::Node, &mut Registrar)> {
+        let process = self.machines[index].process.as_mut()?;
+        let Core::Node(node) = &mut process.core else { return None };
+        Some((node, process.layouts.registrar.as_deref_mut()?))
     }
 
     /// Call it before a process advances. Returns when it wants to be called again.
     pub(crate) fn tend_layout(&mut self, index: usize, now: Instant) -> Instant {
         let process = self.machines[index].process.as_mut().expect("only a running process acts");
-        let Layouts { registrar, follower, errand } = &mut process.layouts;
-        match (&mut process.core, registrar.as_deref_mut()) {
-            (Core::Node(_), None) => Instant::NEVER,
-            (Core::Node(node), Some((registrar, cluster))) => {
-                std::iter::from_fn(|| node.poll_layout_news())
-                    .for_each(|news| registrar.take_news(now, news));
-                // Simulated rules come by `renew_rules`, and not with a version.
-                registrar.handle_rules_taken(registrar.running().head().rules.clone());
-                registrar.advance(now);
-                if registrar.take_change() {
-                    *cluster = registrar.running().head().renew(cluster);
-                    node.set_layout(cluster.clone(), registrar.edition());
-                    node.remark_on_layout(registrar.remark());
-                }
-                registrar
-                    .take_mail()
-                    .iter()
-                    .for_each(|(to, word)| node.send_layout_word(now, *to, word.encode()));
-                let (unsaved, wake) = (registrar.take_unsaved(), registrar.next_wake());
-                unsaved.into_iter().for_each(|stored| self.save_layout(index, stored));
-                wake
-            }
-            (Core::Client(client, _), _) => {
+        let Layouts { follower, errand, .. } = &mut process.layouts;
+        match &mut process.core {
+            Core::Node(_) => self.tend_registrar(index, now).unwrap_or(Instant::NEVER),
+            Core::Client(client, _) => {
                 let overhear =
                     |from, word| errand.iter().for_each(|it| it.borrow_mut().hear(now, from, &word));
                 follower.step(now, client, &mut Vec::new(), overhear);
+                if let Some(version) = follower.poll_undecoded() {
+                    follower.take_decoded(client, version.cluster());
+                }
                 let Some(errand) = errand else { return follower.next_wake() };
                 let mut mail = Mail::new();
                 errand.borrow_mut().advance(now, &mut mail);
@@ -115,7 +192,7 @@ impl World {
             let machine = &mut world.machines[index];
             if let Some(process) = machine.process.as_mut().filter(|_| machine.run == run) {
                 machine.disk.synced.layout = stored.encode();
-                process.layouts.registrar.iter_mut().for_each(|it| it.0.handle_saved());
+                process.layouts.registrar.iter_mut().for_each(|it| it.handle_saved());
                 world.wake_by(index, done);
             }
         });

@@ -34,8 +34,8 @@ pub(crate) enum Body {
     Hello,
     Welcome,
     Confirm,
-    /// From a node that has restarted, to a client of an earlier run.
-    Unknown,
+    /// A node has no such session as its peer has with this run of it.
+    Unknown(Run),
     Envelope(Vec<u8>),
 }
 
@@ -44,7 +44,7 @@ impl Packet {
         match &self.body {
             Body::Envelope(bytes) => bytes.len(),
             Body::Hello | Body::Welcome | Body::Confirm => 100,
-            Body::Unknown => 5,
+            Body::Unknown(_) => 5,
         }
     }
 }
@@ -95,19 +95,20 @@ impl Links {
     pub(crate) fn receive(&mut self, now: Span, own_run: Run, packet: &Packet) -> Verdict {
         let link = self.0.entry(packet.from).or_default();
         let mut verdict = Verdict::default();
+        let unknown = packet.to_run.filter(|_| matches!(packet.body, Body::Envelope(_))).map(Body::Unknown);
         if packet.to_run.is_some_and(|run| run != own_run) || packet.from_run < link.newest {
-            return verdict;
+            return Verdict { answer: unknown, ..verdict };
         }
         match packet.body {
             Body::Hello => {
                 link.welcomed = link.welcomed.max(Some(packet.from_run));
                 verdict.answer = Some(Body::Welcome);
             }
-            Body::Unknown if link.newest < packet.from_run => {
-                link.hello_sent = Some(now);
-                verdict.answer = Some(Body::Hello);
+            Body::Unknown(run) => {
+                let is_current = link.open && link.newest == run && matches!(packet.from, Peer::Node(_));
+                verdict.answer = (is_current && self.connect(now, packet.from)).then_some(Body::Hello);
+                return verdict;
             }
-            Body::Unknown => return verdict,
             Body::Welcome => {
                 verdict.begins_session = link.hello_sent.take().is_some();
                 verdict.answer = verdict.begins_session.then_some(Body::Confirm);
@@ -120,6 +121,8 @@ impl Links {
         if in_session {
             link.heard = now;
             verdict.deliver = matches!(packet.body, Body::Envelope(_));
+        } else {
+            verdict.answer = verdict.answer.or(unknown);
         }
         verdict
     }

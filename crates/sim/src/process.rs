@@ -64,6 +64,11 @@ impl Core {
         }
     }
 
+    /// How long a lazy packet may lie unread.
+    pub(crate) fn lazy_wait(&self, tick: Span) -> Span {
+        if matches!(self, Self::Node(node) if node.is_resting()) { Span::ZERO } else { tick }
+    }
+
     pub(crate) fn next_wake(&self) -> Instant {
         match self {
             Self::Node(node) => node.next_wake(),
@@ -180,6 +185,8 @@ impl Process {
 pub(crate) struct Machine {
     pub(crate) peer: Peer,
     pub(crate) grant: Grant,
+    /// Of a client's key, if it has been given one.
+    pub(crate) key_name: Option<String>,
     pub(crate) oscillator: Oscillator,
     /// The latest true time at which a job has read it, and the rate that it is to have from then.
     pub(crate) clock_read_until: Span,
@@ -207,6 +214,7 @@ impl Machine {
         Self {
             peer,
             grant,
+            key_name: None,
             oscillator,
             boots: 0,
             disk: Disk::default(),

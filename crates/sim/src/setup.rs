@@ -14,8 +14,6 @@ pub struct Setup {
     /// Of every link, each way.
     pub network: Conditions,
     pub hardware: Hardware,
-    /// The shards that each node saw [appended](tidegate_proto::Node::note_appended).
-    pub appended: Vec<(tidegate_proto::NodeId, tidegate_proto::ShardId)>,
     /// Whether the world checks that replicas agree, which takes time.
     pub compares_replicas: bool,
     /// Whether the components' invariants are checked after every step.
@@ -38,7 +36,6 @@ impl Setup {
                 ..Conditions::PERFECT
             },
             hardware: Hardware::default(),
-            appended: Vec::new(),
             compares_replicas: true,
             checks_invariants: true,
             true_clock: TrueClock::default(),

@@ -64,6 +64,8 @@ pub enum OpenError {
         .0.display()
     )]
     DamagedRecord(PathBuf),
+    #[error("a restore of {} was interrupted; run `restore` again", .0.display())]
+    HalfRestored(PathBuf),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }

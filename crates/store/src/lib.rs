@@ -40,6 +40,7 @@ mod pace;
 mod queue;
 mod records;
 mod recovery;
+mod replacing;
 mod reserve;
 mod room;
 mod roster;
@@ -52,6 +53,7 @@ mod store;
 mod tampering;
 #[cfg(test)]
 mod tests;
+mod volumes;
 mod writer;
 
 pub use disk::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
@@ -61,6 +63,7 @@ pub use identity::{FORMAT_VERSION, Identity};
 pub use layout_file::LayoutFile;
 pub use opening::Opening;
 pub use records::Record;
+pub use replacing::Replacing;
 pub use store::{BACKLOG_BYTES_MAX, Event, Store};
 #[cfg(feature = "tampering")]
 pub use tampering::{copy_live, damage};

@@ -30,7 +30,7 @@ const READ_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
 /// An empty file that each start makes anew.
 const STARTED_FILE: &str = "started";
 /// Notes when the file system made that file. No program that copies files can keep that time.
-const CREATED_FILE: &str = "created.txt";
+pub(crate) const CREATED_FILE: &str = "created.txt";
 
 /// A directory that is locked and has been read. Dropping this leaves it as it was.
 pub struct Opening {
@@ -49,6 +49,9 @@ impl Opening {
         let disk = disk.unwrap_or_else(|| Arc::new(RealDisk));
         create_directory(path)?;
         let (lock, directories) = (lock(path)?, Directories::inside(disk.clone(), path));
+        if path.join(crate::replacing::UNFINISHED_FILE).exists() {
+            return Err(OpenError::HalfRestored(path.into()));
+        }
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
@@ -68,6 +71,11 @@ impl Opening {
         Ok(Self { path: path.into(), disk, lock, identity: identity.clone(), vintage, lacks_register, found })
     }
 
+    /// For a caller that knows the directory to be an older state of itself. Call it before the shards are taken.
+    pub fn mark_copy(&mut self) {
+        self.found.mark_copy();
+    }
+
     /// Nothing may be said on the strength of these until the store is open, which makes them durable.
     pub fn take_stored(&mut self) -> Vec<StoredShard> {
         std::mem::take(&mut self.found.stored)
@@ -80,6 +88,10 @@ impl Opening {
 
     pub(crate) fn read_all(&mut self) -> Result<(), OpenError> {
         Ok(self.found.read_shards(|_, _| false)?)
+    }
+
+    pub fn is_of_earlier_release(&self) -> bool {
+        self.vintage != Vintage::Unused && !self.vintage.is_current()
     }
 
     /// An error if it is missing beside data, unless the data is older than state version `since`.
@@ -145,7 +157,7 @@ fn creation_time(path: &Path) -> String {
     since.map_or_else(String::new, |since| format!("{}\n", since.as_nanos()))
 }
 
-fn lock(path: &Path) -> Result<fs::File, OpenError> {
+pub(crate) fn lock(path: &Path) -> Result<fs::File, OpenError> {
     let directory = fs::File::open(path).cannot("open", path)?;
     match directory.try_lock() {
         Ok(()) => Ok(directory),

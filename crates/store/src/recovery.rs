@@ -102,11 +102,15 @@ impl Recovered {
         self.shards.push(FoundShard { pool: Pool::Planning, checkpoint, files: Vec::new() });
     }
 
-    /// Says in each shard's meta that the directory is a copy. Call it before any is read.
+    /// Says in each shard's meta that the directory is a copy.
     pub(crate) fn mark_copy(&mut self) {
         let to_save = self.shards.iter_mut().map(|found| &mut found.checkpoint);
         let all = to_save.chain(self.unread.iter_mut().map(|unread| &mut unread.checkpoint));
         all.filter(|it| it.shard != ShardId::REGISTER).for_each(|it| it.meta = mark_copy(&it.meta));
+        self.stored
+            .iter_mut()
+            .filter(|it| it.shard != ShardId::REGISTER)
+            .for_each(|it| it.meta = mark_copy(&it.meta));
     }
 
     pub(crate) fn register(&self) -> Option<&Checkpoint> {

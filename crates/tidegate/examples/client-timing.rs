@@ -11,7 +11,12 @@ use std::{
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidegate::{Attachment, Client, Report, Sent, Signal, commands::Standard, prelude::*};
+use tidegate::{
+    Attachment, Client, Report, Sent, Signal,
+    commands::Standard,
+    prelude::*,
+    topics::{Item, Selection},
+};
 
 const ENTRIES: &str = r#"
 [[actors]]
@@ -37,7 +42,9 @@ struct Note {
 struct Stop;
 #[derive(Serialize, Deserialize)]
 struct Keep(String);
-messages!(Note = "note", Keep = "keep", Stop = "stop");
+#[derive(Serialize, Deserialize)]
+struct Publish(Note);
+messages!(Note = "note", Publish = "publish", Keep = "keep", Stop = "stop");
 
 #[derive(Default, Serialize, Deserialize)]
 struct Sink {
@@ -54,6 +61,14 @@ impl Handle<Note> for Sink {
     const BUDGET: Duration = micros(2);
     fn handle(&mut self, _: Note, _: &mut Context<Self>) -> Handled {
         self.notes += 1;
+        Ok(())
+    }
+}
+
+impl Handle<Publish> for Sink {
+    const BUDGET: Duration = micros(2);
+    fn handle(&mut self, Publish(note): Publish, cx: &mut Context<Self>) -> Handled {
+        cx.publish("notes", &note);
         Ok(())
     }
 }
@@ -98,7 +113,8 @@ enum Cli {
 #[derive(Deserialize)]
 #[serde(untagged)]
 enum Trial {
-    Flood { message: Note, count: usize, window: usize, within_ms: u64 },
+    Flood { message: Note, count: usize, window: usize, within_ms: u64, has_ids: bool },
+    Reads { records: usize },
     Stops { count: usize, gap_ms: u64 },
     Awaits { count: usize, within_ms: u64 },
     Inspections { count: usize, state_bytes: usize },
@@ -123,20 +139,33 @@ impl Style {
 async fn run(trial: Trial, style: Style) -> Result<serde_json::Value, Box<dyn Error>> {
     let client = Client::open("cluster.toml", "keys/operator.key")?;
     match trial {
-        Trial::Flood { message, count, window, within_ms } => {
+        Trial::Flood { message, count, window, within_ms, has_ids } => {
             let (mut open, mut delivered, start) = (VecDeque::new(), 0, Instant::now());
             let sinks: Vec<_> = client.directory().all::<Sink>().collect();
-            for &sink in sinks.iter().cycle().take(count) {
+            let terms = Terms::normal(millis(within_ms));
+            for (number, &sink) in sinks.iter().cycle().take(count).enumerate() {
                 if open.len() == window {
                     delivered +=
                         usize::from(style.outcome(open.pop_front().ok_or("no window")?).await.is_delivered());
                 }
-                open.push_back(client.send(sink, &message, Terms::normal(millis(within_ms)))?);
+                open.push_back(match has_ids {
+                    true => client.send_with_id(&number.to_string(), sink, &message, terms)?,
+                    false => client.send(sink, &message, terms)?,
+                });
             }
             for sent in open {
                 delivered += usize::from(style.outcome(sent).await.is_delivered());
             }
             Ok(json!({"delivered": delivered, "seconds": start.elapsed().as_secs_f64()}))
+        }
+        Trial::Reads { records } => {
+            let start = Instant::now();
+            let mut notes = client.subscribe(&Selection::of(["notes"]).follow(false), Default::default())?;
+            for _ in 0..records {
+                let item = if style.awaits { notes.next().await? } else { notes.blocking_next()? };
+                assert!(matches!(item, Some(Item::Record(it)) if it.message::<Note>().is_some()));
+            }
+            Ok(json!({"delivered": records, "seconds": start.elapsed().as_secs_f64()}))
         }
         Trial::Awaits { count, within_ms } => {
             let (note, mut seconds) = (Note { text: String::new(), readings: Vec::new() }, Vec::new());
@@ -186,7 +215,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         }
         Cli::Standard(command) => {
             let app = App::new()
-                .actor(ActorDef::<Sink>::default().handles::<Note>().handles::<Keep>())
+                .actor(ActorDef::<Sink>::default().handles::<Note>().handles::<Publish>().handles::<Keep>())
                 .actor(ActorDef::<Machine>::default().handles_safety::<Stop>());
             Ok(command.run(&app.starter(ENTRIES, "# No rules.\n")))
         }

@@ -11,7 +11,7 @@ use tidegate_proto::{
 use crate::{
     Actor, ActorDef, Catalogue, Directory, KindInfo, Layout, Message,
     actor::{AnyDef, UNANSWERED, World},
-    directory::{actors_of, type_in, type_of},
+    directory::{type_in, type_of},
     payload::{self, Format},
 };
 
@@ -108,11 +108,15 @@ impl App {
 
     /// Checks the app, and binds it to the cluster that it is to run in.
     pub fn program(&self, layout: &Layout) -> Result<Arc<dyn Program>, AppError> {
+        self.bind(layout.directory())
+    }
+
+    pub(crate) fn bind(&self, directory: &Arc<Directory>) -> Result<Arc<dyn Program>, AppError> {
         if let Some(mistake) = &self.mistake {
             return Err(mistake.clone());
         }
-        self.check_fits(layout.directory())?;
-        let manifest = crate::shape::manifest(&self.catalogue, layout.cluster());
+        self.check_fits(directory)?;
+        let manifest = crate::shape::manifest(&self.catalogue, directory.cluster());
         if !manifest.is_small_enough() {
             return Err(AppError("the names of the app's actor types and messages take over 32 KiB".into()));
         }
@@ -143,7 +147,7 @@ impl App {
                 .collect(),
             kinds: self.catalogue.kinds.iter().map(|info| (info.kind(), info.clone())).collect(),
             world: Arc::new(World {
-                directory: layout.directory().clone(),
+                directory: directory.clone(),
                 resources: self.resources.clone(),
                 defs: self.defs.clone(),
                 names,
@@ -153,7 +157,7 @@ impl App {
 
     fn check_fits(&self, directory: &Directory) -> Result<(), AppError> {
         let (cluster, known) = (directory.cluster(), &self.catalogue.actors);
-        for (id, actor) in actors_of(cluster) {
+        for (id, actor) in cluster.actors().filter(|&(id, _)| !cluster.is_retired(id)) {
             let name = type_in(&actor.name);
             let Some(info) = known.iter().find(|info| info.name == name) else {
                 let known = known.iter().map(|info| info.name).collect::<Vec<_>>().join(", ");

@@ -1,27 +1,28 @@
 //! An app, a layout and rules that have been checked against each other.
 
 use std::{
-    collections::BTreeSet,
     net::IpAddr,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use tidegate_node::{
-    LayoutCopy, LayoutFile, LayoutSource, NodeHandle, NodeSetup, RulesCompiler, Starting,
-    layout::{Texts, Version},
-    link::{Digest, KeyError, NodeKeys, Refusal},
+    Compiler as _, Difference, LayoutCopy, LayoutSource, NodeHandle, NodeSetup, OwnFiles, Starting,
+    layout::{Stored, Texts, Version, in_brief},
+    link::{KeyError, NodeKeys, Refusal},
     read_stored_layout,
 };
 use tidegate_proto::{NodeId, Program, rules::Rules};
-use tidegate_rules::{self as rules, PlainWords};
+use tidegate_rules::PlainWords;
 
 use crate::{
-    ActorInfo, App, AppError, Catalogue, ClusterFile, FileError, Layout, Unknown,
+    App, AppError, ClusterFile, FileError, Layout, Unknown,
+    compiler::Compiler,
     file_error::Source,
+    joining,
     layout::{
-        PlanError, RecordError, meaning_of,
-        record::{self, Records},
+        PlanError, RecordError, first,
+        record::{Records, SHAPES},
         texts_of,
     },
 };
@@ -40,13 +41,17 @@ pub enum Error {
     /// The app is wrong, or does not fit the cluster.
     #[error(transparent)]
     App(#[from] AppError),
-    /// `next_rules` cannot replace `rules` in one go.
+    /// New rules cannot replace the old ones in one go.
     #[error(transparent)]
-    #[diagnostic(help("remove the old rule in one replacement, and add the new one in another"))]
+    #[diagnostic(help("remove the old rule in one `apply`, and add the new one in another"))]
     Replacement(#[from] tidegate_proto::rules::Incompatible),
     /// A name is not in the cluster.
     #[error(transparent)]
     Unknown(#[from] Unknown),
+    /// The shards could not be read.
+    #[error(transparent)]
+    #[diagnostic(transparent)]
+    Read(#[from] crate::ReadError),
     /// A key cannot be used.
     #[error(transparent)]
     Key(#[from] KeyError),
@@ -57,14 +62,12 @@ pub enum Error {
     /// A socket, the disk or a thread failed.
     #[error(transparent)]
     Node(#[from] tidegate_node::Error),
-    /// A running node was given a layout that it cannot take.
-    #[error(
-        "a running node takes new nodes, `retired` and some settings, and addresses by `apply`; anything else needs a restart"
-    )]
-    NeedsRestart,
-    /// A running node was given other rules.
-    #[error("the rules have been edited, and a running node keeps its old ones; run `apply`")]
-    RulesEdited,
+    /// A layout that came from the nodes was to be applied.
+    #[error("only a layout from a file or a plan can be applied")]
+    NoPlan,
+    /// A change was refused, or is not finished. The text says which, and what to do.
+    #[error("{0}")]
+    Change(String),
     /// The node is marked as gone for good.
     #[error("this node is marked `retired` in the layout, so no other would hear it")]
     #[diagnostic(help(
@@ -101,6 +104,14 @@ impl Error {
     }
 }
 
+enum Start {
+    Running(Box<NodeHandle>),
+    /// The node at this address lists more nodes than the files do.
+    Outgrown {
+        seed: String,
+    },
+}
+
 /// Everything that the nodes of one cluster share, keys aside.
 #[derive(Clone)]
 pub struct Deployment {
@@ -109,64 +120,43 @@ pub struct Deployment {
     rules: Arc<Rules>,
     plain_words: Vec<PlainWords>,
     app: App,
-    source: LayoutSource,
-    /// The nodes that the files, or else the seeds, call retired.
-    told_retired: BTreeSet<NodeId>,
+    pub(crate) source: LayoutSource,
 }
 
 impl Deployment {
     /// `rules` is the text of a rules file, and may be empty.
     pub fn new(layout: Layout, app: &App, rules: &str) -> Result<Self, Error> {
-        Self::of_texts(layout, app, texts_of(None, vec![rules.into()]), &[])
+        Self::of_texts(layout, app, texts_of(None, rules), None)
     }
 
     /// Reads the rules that a cluster file names.
     pub fn from_file(file: &ClusterFile, app: &App) -> Result<Self, Error> {
-        Self::of_texts(file.layout.clone(), app, file.texts()?, &Vec::from_iter(file.rules_files()))
+        Self::of_texts(file.layout.clone(), app, file.texts()?, file.rules.as_deref())
     }
 
-    /// `layout` is the version's own, as this machine sees it. One that is not agreed stands for the node's files.
-    pub(crate) fn of_version(
-        layout: Layout,
-        app: &App,
-        version: &Version,
-        is_agreed: bool,
-    ) -> Result<Self, Error> {
-        let own = Self::of_texts(layout, app, version.texts().ok_or_else(Error::unreadable_layout)?, &[])?;
-        Ok(if is_agreed { Self { source: LayoutSource::Agreed(version.clone()), ..own } } else { own })
-    }
-
-    fn of_texts(layout: Layout, app: &App, texts: Texts, paths: &[Option<&PathBuf>]) -> Result<Self, Error> {
-        let mut compiled = texts.rules.iter().enumerate().map(|(at, text)| {
-            let name = paths.get(at).copied().flatten().map_or("rules".into(), |path| path.to_string_lossy());
-            Self::compile(layout.clone(), app, Source { name: &name, text }, &texts)
-        });
-        let present = compiled.next().ok_or_else(Error::unreadable_layout)??;
-        compiled.try_fold(present, |present, next| present.alongside(next?))
-    }
-
-    /// Enforces these rules and those of `next`, and serves with nodes that have either.
-    fn alongside(mut self, next: Self) -> Result<Self, Error> {
-        self.rules = Arc::new(self.rules.alongside(&next.rules)?);
-        self.plain_words.retain(|old| next.plain_words.iter().all(|new| new.text != old.text));
-        self.plain_words.extend(next.plain_words);
-        Ok(self)
-    }
-
-    fn compile(layout: Layout, app: &App, source: Source<'_>, texts: &Texts) -> Result<Self, Error> {
-        let program = app.program(&layout)?;
-        let compiled = rules::compile(source.text, layout.cluster(), &for_rules(app.catalogue()))
-            .map_err(|why| source.error(Some(source.span_of_line(why.line)), why.problem, why.fix))?;
-        let file = digest(source.text, &compiled.rules);
+    /// For a node that has only seeds. A version that is not agreed stands for its files.
+    pub(crate) fn of_version(app: &App, version: &Version, is_agreed: bool) -> Result<Self, Error> {
+        let (rules, program) = Compiler(app.clone()).compile(version).map_err(tidegate_node::Error::Unfit)?;
+        let source = match version.texts() {
+            Some(texts) if !is_agreed => LayoutSource::Files(texts),
+            _ => LayoutSource::Agreed(version.clone()),
+        };
         Ok(Self {
-            told_retired: layout.cluster().retired.clone(),
-            layout,
+            layout: Layout::of(version)?,
             program,
-            rules: Arc::new(compiled.rules.of_file(file)),
+            rules,
+            plain_words: Vec::new(),
             app: app.clone(),
-            source: LayoutSource::Files(texts.clone()),
-            plain_words: compiled.plain_words,
+            source,
         })
+    }
+
+    fn of_texts(layout: Layout, app: &App, texts: Texts, path: Option<&Path>) -> Result<Self, Error> {
+        let (program, name) = (app.program(&layout)?, path.map_or("rules".into(), Path::to_string_lossy));
+        let source = Source { name: &name, text: &texts.rules[0] };
+        let compiled = Compiler(app.clone()).file(source, layout.cluster(), &texts.keepers)?;
+        let (rules, plain_words) = (compiled.rules.into(), compiled.plain_words);
+        Ok(Self { layout, program, rules, plain_words, app: app.clone(), source: LayoutSource::Files(texts) })
     }
 
     /// The nodes and what lives on them.
@@ -192,8 +182,11 @@ impl Deployment {
     /// Starts a node in this process, unless the layout or the app contradicts the data in `data_dir`.
     /// A start that is refused changes no file.
     ///
-    /// If the nodes have agreed on a later layout since this node first had this one, it runs the later one.
+    /// Once the nodes have agreed on a layout, the node runs that one, and only `apply` changes it.
     /// It keeps a copy of that in a directory `layouts` beside `data_dir`, which must never be restored from a backup.
+    ///
+    /// The first node of a new cluster takes half a second longer. It listens for a running cluster that has more nodes,
+    /// and then takes that one's layout.
     pub fn start_node(
         &self,
         id: NodeId,
@@ -201,8 +194,26 @@ impl Deployment {
         data_dir: impl Into<PathBuf>,
     ) -> Result<NodeHandle, Error> {
         let data_dir = data_dir.into();
-        let own = self.brought_up_to(&data_dir, Some(&self.copy_beside(&data_dir, id).file))?;
-        own.start(own.node_setup(id, keys, data_dir))
+        let setup = |it: &Self| Ok(it.node_setup(id, keys.clone(), &data_dir));
+        let started = self.start_or_join(setup, true, || true)?;
+        started.map(|(node, _)| node).ok_or_else(|| Error::unreachable(None))
+    }
+
+    /// If the node `listens` and hears a beacon, it starts with the sender's layout, for which it waits until it
+    /// `is_stopped`. Also gives the layout that it has started with.
+    pub(crate) fn start_or_join(
+        &self,
+        setup: impl Fn(&Self) -> Result<NodeSetup, Error>,
+        listens: bool,
+        mut is_stopped: impl FnMut() -> bool,
+    ) -> Result<Option<(NodeHandle, Layout)>, Error> {
+        let own = setup(self)?;
+        let keys = own.keys.clone();
+        match self.start(own, listens)? {
+            Start::Running(node) => Ok(Some((*node, self.layout.clone()))),
+            Start::Outgrown { seed } => joining::fetch(None, &seed, &keys, None, &self.app, &mut is_stopped)?
+                .map_or(Ok(None), |joined| joined.start_or_join(setup, false, is_stopped)),
+        }
     }
 
     fn copy_beside(&self, data_dir: &Path, id: NodeId) -> LayoutCopy {
@@ -212,37 +223,21 @@ impl Deployment {
         )
     }
 
-    /// What a node with this data is to run: the agreed version there, unless these files have been edited since.
-    pub(crate) fn brought_up_to(&self, data_dir: &Path, copy: Option<&LayoutFile>) -> Result<Self, Error> {
-        let LayoutSource::Files(texts) = &self.source else { return Ok(self.clone()) };
-        let (stored, files) = (read_stored_layout(data_dir, copy)?, self.layout.draft(texts));
-        match (stored.overruling(&files), &stored.agreed) {
-            (Some(agreed), _) if agreed.head().content() != files.head().content() => {
-                let cluster = agreed.cluster().ok_or_else(Error::unreadable_layout)?;
-                let own =
-                    Self::of_version(self.layout.following(agreed.head(), cluster), &self.app, agreed, true)?;
-                return Ok(Self { told_retired: self.told_retired.clone(), ..own });
-            }
-            (None, Some(agreed)) => {
-                record::check_nodes(data_dir, agreed.head(), self.layout.cluster())?;
-                let edit = stored.edit(&files, agreed);
-                let layout = self.layout.following(edit.head(), edit.head().renew(self.layout.cluster()));
-                let own = Self::of_version(layout, &self.app, &edit, false)?;
-                return Ok(Self {
-                    source: self.source.clone(),
-                    told_retired: self.told_retired.clone(),
-                    ..own
-                });
-            }
-            _ => {}
-        }
-        Ok(self.clone())
-    }
-
-    pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
+    fn start(&self, setup: NodeSetup, listens: bool) -> Result<Start, Error> {
+        let (directory, at) = (setup.data_dir.clone(), setup.id.0 as usize);
+        let stored = read_stored_layout(&directory, Some(&setup.layout_copy.file))?;
+        let agreed = stored.agreed.as_ref().filter(|_| matches!(self.source, LayoutSource::Files(_)));
+        let entry = agreed.map(|it| it.head().nodes.get(at));
         // One that is retired only by its stored layout must run, to hear if it has been taken back.
-        if setup.cluster.retired.contains(&setup.id) && self.told_retired.contains(&setup.id) {
+        if setup.cluster.retired.contains(&setup.id) && entry.flatten().is_none_or(|it| it.is_retired) {
             return Err(Error::Retired);
+        }
+        if let Some((entry, own)) = entry.zip(setup.cluster.nodes.get(at))
+            && let name = entry.map_or("none", |it| &it.spec.name)
+            && name != own.name
+        {
+            let (stored, now) = (format!("node {at}: {name}"), format!("`node {at}: {}`", own.name));
+            return Err(RecordError::Contradicted { directory, stored, now }.into());
         }
         if let Some(name) = setup.network.host_names.get(&setup.id).filter(|_| setup.listen.is_none()) {
             let in_service = (0..).map(NodeId).zip(&setup.network.nodes);
@@ -250,42 +245,115 @@ impl Deployment {
             let all: Vec<_> = in_service.map(|(_, address)| address.ip()).collect();
             check_own_host(name, setup.network.nodes[setup.id.0 as usize].ip(), &all)?;
         }
-        let (directory, cluster, rules) =
-            (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
-        let (id, program) = (setup.id, setup.program.manifest().digest());
+        let (program, id, keys) = (setup.program.manifest().digest(), setup.id, setup.keys.clone());
         let (mut starting, records) = Starting::new(setup, |disk| {
             let read =
                 |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
-            Records::check(read, &directory, id, &cluster, self.app.catalogue(), &rules)
+            let if_old = |name, since| {
+                if disk.is_of_earlier_release() { read(name, since) } else { peek(&directory, name) }
+            };
+            let (old_shards, shapes) = (self.check_first(&stored, &directory, if_old)?, read(SHAPES, 1)?);
+            Ok::<_, Error>((Records::check(&shapes, &directory, self.app.catalogue())?, old_shards))
         })?;
-        starting.node().note_appended(records.appended());
         if !records.know(program) {
             starting.read_all()?;
         }
         let misfit = starting.node().examine();
-        Ok(starting.run(&records.for_program(&directory, program, misfit)?)?)
+        let records = records.for_program(&directory, program, misfit)?;
+        if listens
+            && stored.agreed.is_none()
+            && matches!(self.source, LayoutSource::Files(_))
+            && let Some(seed) = starting.listen_for_beacon(self.layout.cluster(), &keys)
+        {
+            return Ok(Start::Outgrown { seed });
+        }
+        let mut node = starting.run(&records)?;
+        node.send_beacons(id, keys)?;
+        Ok(Start::Running(node.into()))
     }
 
-    /// Whether the layout and the rules fit what a node's `data_dir` was written under. That node may be running.
+    /// Unless the node has an agreed version of this cluster, its data must be numbered like this layout. Gives the number
+    /// of shards that may have run, if that is known.
+    fn check_first(
+        &self,
+        stored: &Stored,
+        directory: &Path,
+        read: impl Fn(&'static str, u32) -> Result<tidegate_node::Record, tidegate_node::Error>,
+    ) -> Result<Option<usize>, Error> {
+        let (cluster, earlier) = (self.layout.cluster(), stored.agreed.as_ref().or(stored.first.as_ref()));
+        let is_known = match &self.source {
+            LayoutSource::Files(_) => stored.agreed.is_some(),
+            LayoutSource::Agreed(own) => {
+                earlier.map_or(own.head().step > 0, |it| it.head().kinship() == own.head().kinship())
+            }
+        };
+        if is_known {
+            return Ok(None);
+        }
+        earlier
+            .and_then(Version::target)
+            .iter()
+            .try_for_each(|it| first::check_against(it, directory, cluster))?;
+        let old_shards = first::check_records(&read, directory, cluster, &self.rules)?;
+        if matches!(self.source, LayoutSource::Files(_)) {
+            first::check_nothing_added(&read("layout.txt", 1)?, directory, cluster)?;
+        }
+        Ok(old_shards)
+    }
+
+    /// What a node with just these shards is to note beside them. Fails if the program does not fit them.
+    #[cfg(feature = "cli")]
+    pub(crate) fn records_for(
+        &self,
+        id: NodeId,
+        source: &Path,
+        shards: Vec<tidegate_proto::StoredShard>,
+    ) -> Result<Vec<tidegate_node::Record>, Error> {
+        let (cluster, none) = (self.layout.cluster(), tidegate_node::Record::new(SHAPES, String::new()));
+        let records = Records::check(&none, source, self.app.catalogue())?;
+        let (now, program) = (tidegate_node::host_now(), self.program.clone());
+        let node = tidegate_proto::Node::new(now, id, cluster.clone(), self.rules.clone(), program, shards);
+        let misfit = node.map_err(|why| tidegate_node::Error::Start(why.into()))?.examine();
+        Ok(records.for_program(source, self.program.manifest().digest(), misfit)?)
+    }
+
+    /// Whether a node could start with these files on its `data_dir`, and `apply` would take them. That node may be running.
     #[cfg(feature = "cli")]
     pub(crate) fn check_data(&self, data_dir: &Path) -> Result<(), Error> {
-        let read = |name, _| {
-            tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
-        };
-        let own = self.brought_up_to(data_dir, None)?;
-        // Which node it is changes only what would be written.
-        Records::check(read, data_dir, NodeId(0), own.layout.cluster(), own.app.catalogue(), &own.rules)
-            .map(drop)
+        let read = |name, _| peek(data_dir, name);
+        let stored = read_stored_layout(data_dir, None)?;
+        self.check_first(&stored, data_dir, read)?;
+        Records::check(&read(SHAPES, 1)?, data_dir, self.app.catalogue())?;
+        let settled = stored.agreed.filter(|it| it.head().phase() == tidegate_proto::Phase::Settled);
+        settled.iter().try_for_each(|agreed| self.first_step_from(agreed).map(drop))
     }
 
-    /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`. Once most
-    /// nodes have been told, that is the cluster's next version. Gives how many are new.
-    pub fn add_nodes(&mut self, node: &NodeHandle, data_dir: &Path, layout: Layout) -> Result<usize, Error> {
-        let LayoutSource::Files(texts) = &mut self.source else { return Err(Error::NeedsRestart) };
-        texts.cluster = None;
-        reload(node, data_dir, &layout, texts)?;
-        let known = std::mem::replace(&mut self.layout, layout).addresses().len();
-        Ok(self.layout.addresses().len().saturating_sub(known))
+    /// The version with which `apply` would begin, as nodes with this app would vet it.
+    #[cfg(any(feature = "cli", feature = "testing"))]
+    pub(crate) fn first_step_from(&self, parent: &Version) -> Result<Version, Error> {
+        let LayoutSource::Files(texts) = &self.source else { return Err(Error::NoPlan) };
+        let (files, compiler) = (self.layout.draft_after(parent, texts)?, self.compiler());
+        let (keepers, mut next) =
+            (compiler.vet(parent).map_err(Error::Change)?.keepers(), parent.with_nodes_of(&files, &[]));
+        if parent.needs_steps_to(&files) {
+            next =
+                if parent.head().changes_to(files.head()).is_empty() { Some(parent.clone()) } else { next };
+            next = next.and_then(|it| it.changing_to(&files, keepers));
+        }
+        let next = next.ok_or_else(Error::unreadable_layout)?;
+        compiler.vet(&next).map_err(Error::Change).map(|_| next)
+    }
+
+    #[cfg(feature = "testing")]
+    pub(crate) fn draft(&self) -> Version {
+        match &self.source {
+            LayoutSource::Files(texts) => self.layout.draft(texts),
+            LayoutSource::Agreed(version) => version.clone(),
+        }
+    }
+
+    pub(crate) fn compiler(&self) -> Compiler {
+        Compiler(self.app.clone())
     }
 
     /// What [`start_node`](Self::start_node) would run, for drills that inject faults.
@@ -295,11 +363,11 @@ impl Deployment {
             id,
             cluster: self.layout.cluster().clone(),
             network: self.layout.network(),
-            compiler: Some(Arc::new(Compiler {
-                layout: self.layout.clone(),
-                app: self.app.clone(),
-                data_dir: data_dir.clone(),
-            })),
+            compiler: Some(Arc::new(self.compiler())),
+            own_files: match &self.source {
+                LayoutSource::Files(texts) => own_files(self.layout.clone(), texts.clone(), true),
+                LayoutSource::Agreed(_) => Arc::new(|_| None),
+            },
             layout: self.source.clone(),
             layout_copy: self.copy_beside(&data_dir, id),
             keys,
@@ -313,54 +381,28 @@ impl Deployment {
     }
 }
 
-struct Compiler {
-    layout: Layout,
-    app: App,
-    data_dir: PathBuf,
+/// A record that may be missing, or have no checksum.
+fn peek(directory: &Path, name: &'static str) -> Result<tidegate_node::Record, tidegate_node::Error> {
+    tidegate_node::Record::peek(directory, name).map_err(|why| tidegate_node::Error::Open(why.into()))
 }
 
-impl Compiler {
-    fn compile(&self, version: &Version) -> Result<Arc<Rules>, Error> {
-        Ok(Deployment::of_version(self.layout.clone(), &self.app, version, false)?.rules)
-    }
-}
-
-impl RulesCompiler for Compiler {
-    fn vet(&self, version: &Version) -> Result<(), String> {
-        let check = |rules: Arc<_>| record::check_keepers(&self.data_dir, self.layout.cluster(), &rules);
-        self.compile(version).and_then(check).map_err(with_help)
-    }
-
-    fn take_up(&self, version: &Version) -> Result<Arc<Rules>, String> {
-        let rules = self.compile(version).map_err(with_help)?;
-        // A full disk must not leave the node out of the cluster.
-        if let Err(why) = record::note_keepers(&self.data_dir, self.layout.cluster(), &rules) {
-            tracing::error!(%why, "cannot record where the shared rules are kept; copy keepers.txt from another node");
-        }
-        Ok(rules)
-    }
-}
-
-fn with_help(why: Error) -> String {
-    miette::Diagnostic::help(&why).map_or_else(|| why.to_string(), |help| format!("{why}; {help}"))
-}
-
-/// Has a running node take newly read files, if they have been edited. It takes all of the edit, or nothing.
-pub(crate) fn reload(
-    node: &NodeHandle,
-    data_dir: &Path,
-    layout: &Layout,
-    texts: &Texts,
-) -> Result<(), Error> {
-    let files = layout.draft(texts);
-    match (node.reload(files.clone()), node.layout()) {
-        (true, Some(running)) if running.head().content() == files.head().content() => {
-            record::note_nodes(data_dir, layout.cluster())
-        }
-        (true, _) => Ok(()),
-        (false, Some(running)) if running.head().rules != texts.meanings => Err(Error::RulesEdited),
-        (false, _) => Err(Error::NeedsRestart),
-    }
+/// How these files differ from each agreed version.
+pub(crate) fn own_files(layout: Layout, texts: Texts, are_expected: bool) -> OwnFiles {
+    Arc::new(move |agreed| {
+        let remark = match layout.draft_after(agreed, &texts).map(|files| agreed.changes_to(&files)) {
+            Ok(changes) if changes.is_empty() => return None,
+            Ok(changes) => format!("has files that are not in force, and would {}", in_brief(&changes)),
+            Err(Error::Plan(why)) => {
+                format!("has files that are not in force, and cannot be applied: {}", why.problem)
+            }
+            Err(_) => return None,
+        };
+        Some(Difference {
+            remark,
+            were_applied: agreed.head().has_applied(layout.draft(&texts).head()),
+            are_expected,
+        })
+    })
 }
 
 /// A machine whose name server is down may find its own name at loopback, and no other name at all. A node never
@@ -375,42 +417,6 @@ fn check_own_host(name: &str, own: IpAddr, all: &[IpAddr]) -> Result<(), Error> 
     } else {
         Ok(())
     }
-}
-
-/// What two nodes must agree on: all that the file says but `history`, however it is laid out. The compiled rules
-/// follow the program's handlers, which differ during an upgrade, so only the shared rules' identities count.
-fn digest(text: &str, rules: &Rules) -> u64 {
-    Digest::of(&(meaning_of(text, Some("history")), rules.shared_ids().collect::<Vec<_>>())).brief()
-}
-
-fn for_rules(catalogue: &Catalogue) -> rules::Catalogue {
-    let handled = |actor: &ActorInfo, safety| {
-        actor
-            .handlers
-            .iter()
-            .filter(|handler| handler.safety == safety)
-            .map(|handler| handler.kind.clone())
-            .collect()
-    };
-    let actor_types = catalogue.actors.iter().map(|actor| rules::ActorTypeInfo {
-        spawnable: actor.spawnable,
-        name: actor.name.into(),
-        ordinary: handled(actor, false),
-        safety: handled(actor, true),
-    });
-    let kinds = catalogue.kinds.iter().map(|kind| rules::KindInfo {
-        name: kind.name.clone(),
-        fields: kind.fields.iter().map(|&field| field.into()).collect(),
-        encode: kind.encode_table,
-        own_kind: kind.own_kind,
-        nameless: (!catalogue
-            .kinds
-            .iter()
-            .any(|it| it.rust_type == kind.rust_type && it.name == kind.type_name))
-        .then(|| crate::Kind(tidegate_proto::name_hash(kind.type_name))),
-        key_type: kind.key_type,
-    });
-    rules::Catalogue { actor_types: actor_types.collect(), kinds: kinds.collect() }
 }
 
 #[cfg(test)]

@@ -29,6 +29,8 @@ pub struct Directory {
     cluster: Arc<Cluster>,
     actors: FxHashMap<Box<str>, ActorId>,
     by_type: FxHashMap<ActorType, Vec<ActorId>>,
+    /// Likewise, without those that are retired.
+    in_service: FxHashMap<ActorType, Vec<ActorId>>,
     sets: FxHashMap<Set, Vec<ActorId>>,
     endpoints: FxHashMap<Box<str>, Endpoint>,
 }
@@ -37,7 +39,7 @@ impl Directory {
     pub(crate) fn new(cluster: Arc<Cluster>) -> Self {
         let mut actors = FxHashMap::default();
         let mut numbered = Vec::new();
-        for (id, spec) in actors_of(&cluster) {
+        for (id, spec) in cluster.actors() {
             actors.insert(spec.name.as_str().into(), id);
             numbered.push((index_in(&spec.name), spec.actor_type, id));
         }
@@ -46,6 +48,8 @@ impl Directory {
         for (_, actor_type, id) in numbered {
             by_type.entry(actor_type).or_default().push(id);
         }
+        let mut in_service = by_type.clone();
+        in_service.values_mut().for_each(|actors| actors.retain(|&id| !cluster.is_retired(id)));
         let sets = cluster
             .sets
             .iter()
@@ -54,7 +58,7 @@ impl Directory {
         let endpoints = (0..).zip(&cluster.endpoints);
         let endpoints =
             endpoints.map(|(id, spec)| (spec.name.as_str().into(), Endpoint(EndpointId(id)))).collect();
-        Self { cluster, actors, by_type, sets, endpoints }
+        Self { cluster, actors, by_type, in_service, sets, endpoints }
     }
 
     /// The layout that these names come from.
@@ -73,9 +77,9 @@ impl Directory {
         id.map(|&id| Addr::assume(id)).ok_or_else(|| Unknown::new(A::NAME, &format!("{}/{index}", A::NAME)))
     }
 
-    /// Every `A`, in order of index.
+    /// Every `A` that the layout has not retired, in order of index.
     pub fn all<A: Actor>(&self) -> impl ExactSizeIterator<Item = Addr<A>> + '_ {
-        self.of_type::<A>().iter().map(|&id| Addr::assume(id))
+        self.in_service.get(&type_of::<A>()).map_or(&[][..], Vec::as_slice).iter().map(|&id| Addr::assume(id))
     }
 
     /// The actor of this name, whatever its type.
@@ -121,6 +125,7 @@ impl Directory {
     /// The name of an actor or endpoint. Clients have none.
     pub fn name(&self, address: impl Into<Address>) -> Option<&str> {
         match address.into() {
+            Address::Actor(ActorId::OTHER_MEMBERS) => Some("(other members)"),
             Address::Actor(id) => Some(&self.spec(id)?.name),
             Address::Endpoint(id) => Some(&self.cluster.endpoints.get(id.0 as usize)?.name),
             Address::Client { .. } => None,
@@ -138,12 +143,6 @@ impl Directory {
 
 pub(crate) const fn type_of<A: Actor>() -> ActorType {
     const { ActorType(name_hash(A::NAME)) }
-}
-
-pub(crate) fn actors_of(cluster: &Cluster) -> impl Iterator<Item = (ActorId, &ActorSpec)> {
-    (0..).zip(&cluster.shards).flat_map(|(shard, spec)| {
-        (0..).zip(&spec.actors).map(move |(slot, actor)| (ActorId { shard: ShardId(shard), slot }, actor))
-    })
 }
 
 /// The 7 of `crane/7`.

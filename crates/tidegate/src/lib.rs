@@ -41,12 +41,14 @@ mod catalogue;
 mod client;
 #[cfg(feature = "cli")]
 pub mod commands;
+mod compiler;
 mod deployment;
 mod directory;
 mod file_error;
 #[cfg(feature = "cli")]
 mod heap;
 pub mod history;
+mod joining;
 mod keys;
 pub mod layout;
 mod message;
@@ -56,12 +58,14 @@ mod payload;
 pub mod plain;
 mod reflect;
 mod report;
+mod send_id;
 mod session;
 mod shape;
 mod signal;
 mod tally;
 #[cfg(feature = "testing")]
 pub mod testing;
+pub mod topics;
 
 pub use actor::{
     Actor, ActorDef, Birth, Context, Failure, Handle, HandleSafety, Handled, SafetyContext, Time, Timer, Turn,

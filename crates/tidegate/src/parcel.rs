@@ -11,6 +11,7 @@ use crate::{
 pub(crate) enum Parcel<'a> {
     One(Letter),
     Copies {
+        set: SetId,
         to: &'a [ActorId],
         kind: Kind,
         payload: Blob,
@@ -31,6 +32,12 @@ pub(crate) enum Parcel<'a> {
 pub(crate) trait Outlet {
     fn letters(&mut self, letters: impl Iterator<Item = Letter>, together: Together, terms: Terms) -> Ticket;
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket;
+
+    /// Sends to a fixed set, which has these members in the sender's directory.
+    fn copies(&mut self, (_, to): (SetId, &[ActorId]), kind: Kind, payload: Blob, terms: Terms) -> Ticket {
+        let copy = |&id| Letter { to: Address::Actor(id), kind, payload: payload.clone() };
+        self.letters(to.iter().map(copy), Together::Independent, terms)
+    }
 }
 
 impl<'a> Parcel<'a> {
@@ -66,7 +73,7 @@ impl<'a> Parcel<'a> {
         if directory.cluster().changing_sets.contains_key(&set.0) {
             Self::Members { set: set.0, kind, payload }
         } else {
-            Self::Copies { to: directory.members(set), kind, payload }
+            Self::Copies { set: set.0, to: directory.members(set), kind, payload }
         }
     }
 
@@ -82,8 +89,7 @@ impl<'a> Parcel<'a> {
     pub(crate) fn ledger(&self, recipients: impl FnOnce(SetId) -> usize) -> Ledger {
         match self {
             Self::One(_) => Ledger::new(1),
-            Self::Copies { to, .. } => Ledger::new(to.len()),
-            Self::Members { set, .. } => Ledger::new(recipients(*set)),
+            Self::Copies { set, .. } | Self::Members { set, .. } => Ledger::for_set(recipients(*set)),
             Self::Group { letters, .. } => Ledger::for_group(letters.len()),
         }
     }
@@ -91,10 +97,7 @@ impl<'a> Parcel<'a> {
     pub(crate) fn hand_over(self, outlet: &mut impl Outlet, terms: Terms) -> Ticket {
         match self {
             Self::One(letter) => outlet.letters(std::iter::once(letter), Together::Independent, terms),
-            Self::Copies { to, kind, payload } => {
-                let copy = |&id| Letter { to: Address::Actor(id), kind, payload: payload.clone() };
-                outlet.letters(to.iter().map(copy), Together::Independent, terms)
-            }
+            Self::Copies { set, to, kind, payload } => outlet.copies((set, to), kind, payload, terms),
             Self::Members { set, kind, payload } => outlet.members(set, kind, &payload, terms),
             Self::Group { letters, together } => outlet.letters(letters.into_iter(), together, terms),
         }

@@ -81,10 +81,7 @@ impl<'a> PlainReport<'a> {
             is_final: report.outcome.is_final(),
             reason: failure.map(Into::into),
             detail: failure.map(ToString::to_string),
-            retry_after_ms: match failure {
-                Some(Reason::Overloaded { retry_after }) => Some(to_ms(*retry_after)),
-                _ => None,
-            },
+            retry_after_ms: failure.and_then(Reason::retry_after).map(to_ms),
             age_ms: age.map(|age| (to_ms(age.least), to_ms(age.most))),
         }
     }
@@ -94,7 +91,7 @@ impl<'a> PlainReport<'a> {
 #[derive(Debug, Serialize)]
 pub struct PlainCommand<'a> {
     /// The name of the actor that sent it.
-    pub from: &'a str,
+    pub from: String,
     /// The name of its kind.
     pub kind: String,
     /// Its fields.
@@ -108,7 +105,11 @@ pub struct PlainCommand<'a> {
 impl<'a> PlainCommand<'a> {
     /// Fails for a reply to a typed send, which is not JSON.
     pub fn new(command: &'a Command, client: &'a Client) -> Result<Self, Invalid> {
-        let from = client.directory().name(crate::Address::Actor(command.from)).unwrap_or_default();
+        let from = client
+            .current_directory()
+            .name(crate::Address::Actor(command.from))
+            .unwrap_or_default()
+            .to_string();
         let (kind, message) =
             command.raw_json().ok_or_else(|| Invalid(format!("{from} sent a message that is not JSON")))?;
         let (priority, time_left_ms) = (priority_name(command.priority), time_left_ms(command, client));

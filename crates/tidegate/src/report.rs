@@ -22,8 +22,9 @@ pub struct Report {
     pub kind: Kind,
     /// What became of it.
     pub outcome: Outcome,
-    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict, was in a long
-    /// turn, or had a large one being logged. If the shard changed its leader meanwhile, all the wait until then counts.
+    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict, a safety alarm or the
+    /// stops of a set that it was put in, was in a long turn, or had a large one being logged. If the shard changed its
+    /// leader meanwhile, all the wait until then counts.
     pub held: Duration,
     payload: Option<Blob>,
 }

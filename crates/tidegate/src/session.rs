@@ -1,13 +1,16 @@
 //! A typed view of a client's state machine, free of sockets and clocks.
 
 use rustc_hash::FxHashMap;
-use tidegate_proto::{self as proto, Address, ClientEvent, Instant, Kind, Letter, SetId, Ticket, Together};
+use tidegate_proto::{
+    self as proto, Address, Blob, ClientEvent, Instant, Kind, Letter, SendId, SetId, Ticket, Together,
+};
 
 use crate::{
     ActorId, CodecError, Command, Directory, Endpoint, Group, Json, Message, QuestionId, Recipient, Report,
     Set, Signal, Terms,
     parcel::{Outlet, Parcel},
     payload::Thread,
+    send_id,
     tally::Ledger,
 };
 
@@ -43,6 +46,11 @@ impl Outlet for Session<'_> {
     }
 
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket {
+        self.client.broadcast(self.now, self.called, self.sender, set, (kind, payload.into()), terms.0)
+    }
+
+    /// The client's own layout may be newer than the directory.
+    fn copies(&mut self, (set, _): (SetId, &[ActorId]), kind: Kind, payload: Blob, terms: Terms) -> Ticket {
         self.client.broadcast(self.now, self.called, self.sender, set, (kind, payload), terms.0)
     }
 }
@@ -78,7 +86,7 @@ impl<'a> Session<'a> {
         self.directory
     }
 
-    /// How many nodes the client has heard in the last four seconds.
+    /// How many nodes the client has heard in the last four seconds, or 25 if it has over 256.
     pub fn nodes_connected(&self) -> usize {
         self.client.nodes_connected()
     }
@@ -102,6 +110,23 @@ impl<'a> Session<'a> {
     /// Sends one message that is given as JSON.
     pub fn send_json(&mut self, to: Address, message: Json<'_>, terms: Terms) -> Result<Ticket, CodecError> {
         Ok(self.post(Parcel::json(to, message, None)?, terms))
+    }
+
+    /// Sends one message [with an id](crate::Sender::send_with_id).
+    pub fn send_with_id<M: Message, Via>(
+        &mut self,
+        id: &str,
+        to: impl Recipient<M, Via>,
+        message: &M,
+        terms: Terms,
+    ) -> Result<Ticket, CodecError> {
+        Ok(self.post_with_id(send_id::typed(id, to.into(), message)?, terms))
+    }
+
+    pub(crate) fn post_with_id(&mut self, letter: (Letter, SendId), terms: Terms) -> Ticket {
+        let ticket = self.client.send_with_id(self.now, self.called, self.sender, letter, terms.0);
+        self.ledgers.iter_mut().for_each(|ledgers| _ = ledgers.insert(ticket, Ledger::new(1)));
+        ticket
     }
 
     /// Sends a message to each member of a set. Each has its own outcome, under the one ticket. If the
@@ -198,6 +223,12 @@ impl<'a> Session<'a> {
     /// An actor whose gateways have been handed the trip of this send. It may be told more than once.
     pub fn next_braked(&mut self) -> Option<(Ticket, ActorId)> {
         self.client.poll_braked()
+    }
+
+    /// A broadcast whose recipients are now all known, and how many of them a change of the layout has added since it
+    /// was sent. Take this before the events. Until it comes, brakes do not show that the whole set has stopped.
+    pub fn next_checked(&mut self) -> Option<(Ticket, usize)> {
+        self.client.poll_checked()
     }
 
     /// The endpoints and senders for which a command waits.

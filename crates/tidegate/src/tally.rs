@@ -16,12 +16,30 @@ pub(crate) struct Ledger {
     reached: [usize; 3],
     /// Makes a group look like one recipient.
     group: Option<Box<GroupTally>>,
+    /// It is of a broadcast, whose set may have members that the client has not heard of.
+    may_grow: bool,
 }
 
 impl Ledger {
     pub(crate) fn new(size: usize) -> Self {
         let places = FxHashMap::with_capacity_and_hasher(if size > 1 { size } else { 0 }, Default::default());
-        Self { size, latest: Vec::with_capacity(size), places, reached: [0; 3], group: None }
+        Self { size, latest: Vec::with_capacity(size), places, reached: [0; 3], group: None, may_grow: false }
+    }
+
+    pub(crate) fn for_set(size: usize) -> Self {
+        Self { may_grow: true, ..Self::new(size) }
+    }
+
+    /// The broadcast has so many `more` recipients, and no others.
+    pub(crate) fn complete(&mut self, more: usize) {
+        (self.size, self.may_grow) = (self.size + more, false);
+        if more > 0 {
+            self.places.extend(self.latest.first().map(|first| (first.to, 0)));
+        }
+    }
+
+    pub(crate) fn may_grow(&self) -> bool {
+        self.may_grow
     }
 
     pub(crate) fn for_group(size: usize) -> Self {
@@ -57,7 +75,8 @@ impl Ledger {
     pub(crate) fn is_covered_by(&self, recipients: &FxHashSet<Address>) -> bool {
         let is_covered =
             |it: &Report| recipients.contains(&it.to) || it.failure() == Some(&Reason::NotAMember);
-        recipients.len() >= self.size || self.all_heard() && self.latest.iter().all(is_covered)
+        !self.may_grow
+            && (recipients.len() >= self.size || self.all_heard() && self.latest.iter().all(is_covered))
     }
 
     pub(crate) fn all_heard(&self) -> bool {

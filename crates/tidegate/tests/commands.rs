@@ -2,12 +2,19 @@
 
 #[path = "commands/applying.rs"]
 mod applying;
+#[path = "commands/backing_up.rs"]
+mod backing_up;
 #[path = "commands/calling.rs"]
 mod calling;
 #[path = "commands/deploying.rs"]
 mod deploying;
 #[path = "commands/failing.rs"]
 mod failing;
+#[path = "turns/fleet.rs"]
+#[expect(dead_code)]
+mod fleet;
+#[path = "commands/growing.rs"]
+mod growing;
 #[path = "commands/guarding.rs"]
 mod guarding;
 #[path = "commands/looking_back.rs"]
@@ -30,6 +37,8 @@ mod retiring;
 mod scratch;
 #[path = "commands/seeing.rs"]
 mod seeing;
+#[path = "commands/surveying.rs"]
+mod surveying;
 #[path = "api/terminal.rs"]
 mod terminal;
 #[path = "commands/upgrading.rs"]
@@ -47,9 +56,11 @@ use std::{
 };
 
 use applying::*;
+use backing_up::*;
 use calling::*;
 use deploying::*;
 use failing::*;
+use growing::*;
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
@@ -60,6 +71,7 @@ use restoring::*;
 use retiring::*;
 use rustix::process::{Pid, Signal, kill_process};
 use seeing::*;
+use surveying::*;
 use terminal::{Crane, Note, Notes, Query, lift, locked};
 use tidegate::{Client, prelude::*};
 use upgrading::*;
@@ -72,6 +84,7 @@ fn main() -> ExitCode {
         return tidegate::main(
             guarding::app(&name)
                 .or_else(|| calling::app(&name))
+                .or_else(|| growing::app(&name))
                 .or_else(|| looking_back::app(&name))
                 .or_else(|| releases::release(&name))
                 .unwrap_or_else(usual),
@@ -129,39 +142,60 @@ fn main() -> ExitCode {
         a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_stays_attached,
         a_stopped_node_gets_a_new_address_and_running_processes_follow,
         a_file_that_cannot_be_applied_says_why_and_changes_nothing,
-        an_edit_and_a_restart_make_the_next_version,
+        any_node_can_start_first_and_with_any_file_once_actors_are_numbered_by_name,
         a_revocation_says_which_nodes_lack_it_and_outlasts_an_empty_disk,
         commands_that_are_killed_or_race_leave_one_layout,
+        the_page_on_backups_runs_as_written,
+        a_restore_stops_machines_tells_readers_and_ends_old_clients,
+        old_disks_empty_disks_and_old_processes_join_a_restored_cluster,
+        a_zone_that_is_left_out_stops_and_keeps_its_data_until_it_is_restored_too,
+        a_new_client_that_first_hears_a_disk_from_before_the_restore_goes_on,
+        a_damaged_or_foreign_backup_changes_nothing,
+        a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
+        a_restore_keeps_moves_and_revives_no_key,
+        a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was,
+        volumes_that_are_rolled_back_stop_their_machines,
+        whole_machines_that_are_rolled_back_are_restored_in_place,
+        the_fleet_the_zones_and_the_rules_change_under_load_and_no_stop_fails,
+        brakes_do_not_pass_for_a_whole_set_while_no_shard_can_confirm_its_members,
+        a_stop_button_that_was_paused_during_a_change_stops_the_new_members,
+        a_node_that_runs_files_which_were_never_applied_draws_no_client_away,
+        a_client_takes_its_numbers_from_the_nodes_whatever_its_file_says,
         the_page_on_failures_runs_as_written,
         the_command_that_status_prints_ends_a_halt_with_one_spare,
         the_command_that_status_prints_ends_the_halt_of_a_pair,
         failure_domains_are_kept_by_a_move_and_shown_by_check_and_status,
         rules_are_applied_with_no_restart_and_outlast_one,
         a_node_that_missed_both_steps_of_the_rules_catches_up,
-        rules_whose_command_was_killed_can_be_finished_or_withdrawn,
+        a_change_whose_command_was_killed_is_withdrawn_or_finished_by_the_nodes,
         former_members_with_old_files_and_old_or_empty_disks_do_not_run_their_shard_again,
         a_node_that_can_keep_no_copy_of_the_layout_refuses_what_its_files_lack,
-        what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else,
-        files_that_were_in_force_bring_back_replaced_rules_by_an_edit,
+        files_count_only_once_they_are_applied_and_status_names_the_others,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
-        actors_that_are_appended_on_a_retired_node_start_without_it,
-        actors_that_are_appended_on_three_retired_nodes_start_though_a_node_restarts,
+        new_actors_keep_off_a_retired_node,
         actors_that_are_appended_on_a_drained_node_leave_it,
-        no_node_starts_if_one_that_holds_a_shard_changes_its_zone,
+        a_node_that_holds_a_shard_cannot_change_its_zone,
+        a_zone_that_is_lost_can_be_given_up,
+        the_first_actors_of_a_type_are_added_to_shards_that_run,
+        a_zone_is_added_with_its_actors_and_then_retired_with_them,
         a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_file,
         inspect_shows_all_that_a_shard_has_of_an_actor,
         reading_needs_the_right_and_bad_input_changes_nothing,
         a_stop_a_withheld_lift_and_a_resume_are_told_after_a_rolling_restart,
         a_follower_that_is_killed_three_times_has_every_event_once_and_in_order,
+        actors_and_status_name_what_is_stopped_and_what_is_in_doubt,
+        a_tap_shows_commands_beside_their_gateway_until_its_key_is_revoked,
+        actors_and_tap_refuse_bad_names_and_keys_that_may_not_read,
+        an_actors_history_tells_of_its_shards_outage,
         a_service_manager_hears_of_readiness_only_once_the_node_can_serve,
         nodes_go_by_host_names_and_clients_by_a_few_addresses,
-        rules_are_replaced_while_running,
         a_program_is_upgraded_under_load_while_nodes_are_killed,
         a_refused_start_changes_no_file,
         check_refuses_files_that_the_data_here_contradicts,
         a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone,
-        status_names_the_rules_for_which_a_node_is_refused,
+        a_node_with_other_settings_serves_once_all_have_restarted,
+        up_applies_files_that_were_edited_while_it_was_down,
         a_flipped_bit_in_a_record_is_called_damage,
         a_shared_rule_does_not_forget_when_actors_are_added,
     ];
@@ -385,57 +419,20 @@ fn keys_are_revoked_and_rotated_while_running(site: &Site) {
     assert_eq!(note(&site.client("fresh").unwrap(), 3), [1, 2, 3]);
 }
 
-fn rules_are_replaced_while_running(site: &Site) {
-    // The new rule takes a confirmation to any crane, and the old one only that to the lifting crane.
-    let old = terminal::RULES.replace("150ms", "1h");
-    fs::write(site.path("rules.toml"), &old).unwrap();
-    fs::write(site.path("new.toml"), format!("{old}shared = true\n")).unwrap();
-    let mut nodes = site.nodes();
-    let client = site.client("operator").unwrap();
-    let [near, far] = [0, 1].map(|n| client.directory().nth::<Crane>(n).unwrap());
-    let lifts = |container: &str, confirmed_to, patience| {
-        let confirmation = client.send(confirmed_to, &locked(container), Terms::normal(secs(20))).unwrap();
-        assert!(confirmation.blocking_outcome().is_delivered());
-        client
-            .send(near, &lift(container), Terms::normal(patience))
-            .unwrap()
-            .blocking_outcome()
-            .is_delivered()
-    };
-    let cluster = fs::read_to_string(site.path("cluster.toml")).unwrap();
-    let steps =
-        [("rules = \"rules.toml\"\nnext_rules = \"new.toml\"", true), ("rules = \"new.toml\"", false)];
-    for (lines, old_holds) in steps {
-        fs::write(site.path("cluster.toml"), cluster.replace("rules = \"rules.toml\"", lines)).unwrap();
-        for (n, node) in nodes.iter_mut().enumerate() {
-            node.ends_well_on(Signal::TERM);
-            assert!(!old_holds || !lifts(&format!("early-{n}"), far, millis(200)));
-            *node = site.spawn(&format!("node node-{n} --log error"));
-            node.says("is ready");
-        }
-        assert!(lifts(lines, near, secs(20)));
-    }
-    assert!(lifts("late", far, secs(20)));
-    let unconfirmed = client.send(near, &lift("never"), Terms::normal(millis(200))).unwrap();
-    assert!(!unconfirmed.blocking_outcome().is_delivered());
-}
-
 fn a_shared_rule_does_not_forget_when_actors_are_added(site: &Site) {
     // With no time limit, since a permit that has one is stale after every node has been down.
     let rules = format!("{}shared = true\n", terminal::RULES.replace("within = \"150ms\"", ""));
     fs::write(site.path("rules.toml"), &rules).unwrap();
     let (nodes, client, terms) = (site.nodes(), site.client("operator").unwrap(), Terms::normal(secs(20)));
     let cranes: Vec<_> = client.directory().all::<Crane>().collect();
-    let names: Vec<_> = (0..cranes.len()).map(|n| format!("crane/{n}")).collect();
     assert!(client.send(cranes[1], &locked("A"), terms).unwrap().blocking_outcome().is_delivered());
     drop((nodes, client));
 
     let cluster = fs::read_to_string(site.path("cluster.toml")).unwrap();
     let more = "\n[[actors]]\ntype = 'crane'\ncount = 5\nequipment = true\n";
     fs::write(site.path("cluster.toml"), cluster + more).unwrap();
-    site.fails("node node-0", "would forget");
-    fs::write(site.path("rules.toml"), format!("{rules}kept_by = {names:?}\n")).unwrap();
     let (_nodes, client) = (site.nodes(), site.client("operator").unwrap());
+    site.run("apply").unwrap();
     assert!(client.send(cranes[0], &lift("A"), terms).unwrap().blocking_outcome().is_delivered());
 }
 
@@ -444,6 +441,7 @@ fn a_node_is_added_while_running_and_shards_move_on_command(site: &Site) {
     site.fails("drain node-0", "no running node can take node-0's place");
     let old_client = site.client("operator").unwrap();
     site.append_fourth_node();
+    site.run("apply").unwrap();
     for (number, node) in nodes.iter_mut().enumerate() {
         node.ends_well_on(Signal::TERM);
         note(&old_client, number as u32);
@@ -480,7 +478,7 @@ fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     );
     fs::copy(site.path("cluster.toml"), site.path("old.toml")).unwrap();
     site.append_fourth_node();
-    nodes.iter().for_each(|node| node.signal(Signal::HUP));
+    site.run("apply").unwrap();
     let mut added = site.node(3);
     added.says("is ready");
     eventually(|| old_client.nodes_connected() == 4 && gateway.nodes_connected() == 4);

@@ -115,7 +115,7 @@ def test():
             sh(
                 f"rm -rf {copies[n]}; cp -a {site.data(n)} {copies[n]} 2> /dev/null; rm -f {copies[n]}/reserve"
             )
-            if not (copies[n] / "keepers.txt").exists() or not (copies[n] / "identity.toml").exists():
+            if not (copies[n] / "shapes.txt").exists() or not (copies[n] / "identity.toml").exists():
                 del copies[n]
         if what == "move":
             actor = f"{rng.choice(['crane', 'planner'])}/{rng.randrange(count)}"

@@ -68,6 +68,10 @@ class Run(Terminal):
             self.c.nodes[n].send_signal(signal.SIGHUP)
         sleep(0.7)
 
+    def apply(self):
+        done = self.c.run("apply")
+        need(done.returncode == 0, done.stderr)
+
     def order(self, *args):
         say("  ", args)
         proc = self.c.spawn([*args, "--timeout", "25"], stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
@@ -126,7 +130,7 @@ class Run(Terminal):
         old, new = R.choice(self.live), self.total
         self.total += 1
         self.c.append_node(new)
-        self.hup()
+        self.apply()
         self.c.start(new)
         self.live.append(new)
         self.healthy()
@@ -135,13 +139,12 @@ class Run(Terminal):
             self.c.term(old)
             self.live.remove(old)
             self.c.edit("cluster.toml", f'name = "n{old}"\n', f'name = "n{old}"\nretired = true\n')
-            self.hup()
+            self.apply()
 
     def append(self):
         if self.rigs >= 10 or self.lane != "lane":
             return
         self.no_clients()
-        self.stop_all()
         zone, more = (
             R.choice(ZONES),
             f'[[endpoint]]\nname = "motor/{self.rigs}"\nfrom = ["rig/{self.rigs}"]\n',
@@ -150,7 +153,7 @@ class Run(Terminal):
         say("  rig", self.rigs, "into", zone)
         self.rigs += 1
         self.endpoints += 1
-        self.start_all()
+        self.apply()
 
     def backup(self):
         self.stop_all()
@@ -187,17 +190,8 @@ class Run(Terminal):
         self.lane = R.choice(["lane", self.lane, f"lane{next(IDS)}"])
         text = rules(self.lane, R.choice([1, -1]), R.choice(["", "at_most = 1", 'paired_by = "@anyone"']))
         say("  rule", self.lane)
-        if R.random() < 0.4:
-            self.stop_all()
-            self.c.write("rules.toml", text)
-            return self.start_all()
-        self.c.write("new.toml", text)
-        both = 'rules = "rules.toml"\nnext_rules = "new.toml"'
-        self.c.edit("cluster.toml", 'rules = "rules.toml"', both)
-        self.roll()
         self.c.write("rules.toml", text)
-        self.c.edit("cluster.toml", both, 'rules = "rules.toml"')
-        self.roll()
+        self.apply()
 
     def pause(self):
         """The others restart while one node is paused."""

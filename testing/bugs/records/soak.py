@@ -1,14 +1,15 @@
 #!/usr/bin/env python3
 """Checks records for 30 minutes, through kills, pauses, cuts, short links, restarts, bad disks and restores.
 
-Three lists of rounds run side by side. Run it as root, from the root of a checkout. It exits with 0 if all held, 1 if a
+Four lists of rounds run side by side. Run it as root, from the root of a checkout. It exits with 0 if all held, 1 if a
 check failed, and 2 if a round could not be judged.
 
-Lateness that waits for a core explain is listed apart. Other lateness fails the run with --timed.
+Lateness that waits for a core explain is listed apart, and fails the run only with --timed.
 """
 
 import argparse
 import itertools
+import os
 import re
 import shutil
 import subprocess
@@ -22,7 +23,6 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 sys.dont_write_bytecode = True
 sys.path.append(str(HERE / "witness"))
-from checks import MISSES
 from judge import UNPROMISED
 
 ROUND_S = 75
@@ -42,31 +42,33 @@ WITNESS = [
     "--rate 150 --faults none",
 ]
 BRIEF = "--faults kill,term,pause,stutter,handover,overlap,cut,mute,deaf,link,loss,narrow,two,reboot,blackout,calm"
-FAULTS = f"{BRIEF},restore,restore,old_disk,flip,full_stop,wipe"
+FAULTS = f"{BRIEF},restore,restore,old_disk,flip,full_stop,wipe,backup"
 COPIES = "--nodes 5 --stretch 2 --faults second,second,broken_drain,handover,narrow,wipe,copy,old_disk"
-LAYOUTS = "--faults apply,apply,apply,revoke,revoke,seeds,wipe,restore,old_disk"
+LAYOUTS = "--faults apply,apply,apply,revoke,revoke,seeds,wipe,restore,old_disk,backup"
 LEDGERS = [
-    f"all --rate 80 {FAULTS}",
-    f"restarts --rate 80 {FAULTS},power,edit",
+    f"all --rate 60 --jobs 20 --readers {FAULTS}",
+    "all --rate 80 --jobs 20 --readers --nodes 5 --faults backup,backup,backup,kill,old_disk,wipe,handover",
+    f"restarts --rate 80 {FAULTS},power,apply",
     f"heavy --rate 30 --cranes 20 {COPIES}",
     f"all --rate 60 --nodes 4 {LAYOUTS}",
-    f"timers --rate 80 {FAULTS}",
-    f'shared --rate 60 --nodes 5 --stretch 3 --set replace_after="3s" {FAULTS}',
+    f"timers --readers --rate 50 --jobs 30 {FAULTS}",
+    f'shared --rate 40 --jobs 20 --nodes 5 --stretch 3 --set replace_after="3s" {FAULTS}',
     "skewed all --nodes 6 --rate 60 --faults pause,kill,link,two",
     f'order --rate 60 --set tick="2ms" {FAULTS}',
-    f"lives --rate 60 {FAULTS},power",
+    f"lives --readers --rate 60 {FAULTS},power",
     f"all --rate 60 {COPIES}",
-    f"local --rate 100 {FAULTS},edit",
+    f"local --rate 100 {FAULTS},apply",
     f"wide --rate 30 --set planning_workers=3 {FAULTS}",
     f"crossed --rate 60 {FAULTS}",
     f'large --rate 40 --nodes 4 --stretch 3 --set replace_after="3s" {FAULTS}',
     f'all --rate 60 --stretch 3 --set tick="25ms" --set settle_within="2s" {FAULTS}',
 ]
 STREAMS = [
-    f"streams --rate 40 --cranes 12 {BRIEF},calm,starve,apply,apply",
-    f"plain --rate 40 --cranes 12 {FAULTS},starve",
-    f"streams --rate 40 --cranes 12 {COPIES}",
+    f"streams --readers --rate 20 --jobs 40 --cranes 12 {BRIEF},calm,starve,apply,apply",
+    f"plain --readers --set shard_records_mib=4 --rate 20 --jobs 40 --cranes 12 {FAULTS},starve",
+    f"streams --readers --rate 40 --cranes 12 {COPIES}",
     f"streams --rate 40 --cranes 12 --set shard_memory_mib=16 --set planning_workers=2 {FAULTS},power",
+    "rests --rate 30 --faults rest,rest,rest,rest,kill,mute",
     f"bursts --rate 8 {BRIEF}",
     f'streams --rate 40 --cranes 12 --stretch 3 --set settle_within="2s" {BRIEF}',
 ]
@@ -74,12 +76,8 @@ LISTS = {
     "witness": ("witness", "record", WITNESS),
     "ledgers": ("ledgers", "ledgers", LEDGERS),
     "streams": ("ledgers", "ledgers", STREAMS),
+    "ports": ("../fuzz", "turns", ["fleets", "fleets", "storms"]),
 }
-TIMED = {"late_actor_report", "late_client_report", "late_timer", *MISSES}
-
-
-def is_timed(check):
-    return check.removesuffix("_in_stall") in TIMED
 
 
 def rounds(name, args, logs):
@@ -89,9 +87,12 @@ def rounds(name, args, logs):
         if (seconds := int(min(ROUND_S, end - time.monotonic() - 25))) < 40:
             return verdicts
         profile = profiles[(args.seed + number) % len(profiles)].split()
-        script = HERE / folder / (f"{profile.pop(0)}.py" if profile[0] == "skewed" else "run.py")
-        command = [script, *profile, "--seed", str(args.seed * 100 + number), "--seconds", str(seconds)]
-        command += ["--lab", logs / f"{lab}-lab"]
+        has_own_script = profile[0] in ("skewed", "fleets", "storms")
+        script = HERE / folder / (f"{profile.pop(0)}.py" if has_own_script else "run.py")
+        seed, program = str(args.seed * 100 + number), logs / f"{lab}-lab"
+        command = [script, *profile, "--seed", seed, "--seconds", str(seconds), "--lab", program]
+        if name == "ports":
+            command = [script, seed, str(seconds)]
         if args.upgrade_from and number == 1 and script.stem == "run":
             command += ["--upgrade-from", Path(args.upgrade_from, f"{lab}-lab").resolve()]
         log = logs / f"{name}-{number}.log"
@@ -102,9 +103,9 @@ def rounds(name, args, logs):
         counts = re.findall(r"^FAILED (\w+): (\d+) of", text, re.M)
         counts += re.findall(r"^(\w+) \(of (\d+)\)", text, re.M)
         failed = {check: int(count) for check, count in counts if check not in UNPROMISED}
-        turns = re.search(r'^(\d+) turns of|"turns": (\d+)', text, re.M)
+        turns = re.search(r'^(\d+ \w+) of|"turns": (\d+)', text, re.M)
         verdicts.append(failed if turns else None)
-        said = f"{turns[1] or turns[2]} turns, {failed or 'held'}" if turns else "COULD NOT BE JUDGED"
+        said = f"{turns[1] or turns[2] + ' turns'}, {failed or 'held'}" if turns else "COULD NOT BE JUDGED"
         print(f"{log}: {said}", flush=True)
         kept = re.search(r"/dev/shm/(witness|ledgers)-[\w-]+", text)
         if kept and turns and all(it.endswith("_in_stall") for it in failed):
@@ -124,10 +125,11 @@ def main():
     )
     args = parser.parse_args()
     logs = Path(tempfile.mkdtemp(prefix="soak-"))
-    for lab in "record", "ledgers":
+    for lab in "record", "ledgers", "turns":
         if not args.no_build:
             subprocess.run([HERE.parent / "build", lab], check=True, stdout=subprocess.DEVNULL)
         shutil.copy(f"target/release/{lab}-lab", logs)  # A later build must not change it.
+    os.environ["TURNS_LAB"] = str(logs / "turns-lab")
     with ThreadPoolExecutor(len(LISTS)) as pool:
         verdicts = [
             it for each in pool.map(lambda name: rounds(name, args, logs), args.only or LISTS) for it in each
@@ -136,10 +138,9 @@ def main():
         program.unlink()
     failed = sum(map(Counter, filter(None, verdicts)), Counter())
     stalled = {it: failed.pop(it) for it in [*failed] if it.endswith("_in_stall")}
-    broken = {check: count for check, count in failed.items() if args.timed or not is_timed(check)}
+    broken = dict(failed) | (stalled if args.timed else {})
     print(f"{len(verdicts)} rounds, {verdicts.count(None)} not judged")
     print("late while threads waited for a core:", stalled or "none")
-    print("late otherwise:", {check: failed[check] for check in TIMED & {*failed}} or "none")
     print("BROKEN" if broken else "HELD", broken or "")
     return 1 if broken else 2 if None in verdicts or not verdicts else 0
 

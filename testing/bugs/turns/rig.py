@@ -15,6 +15,7 @@ import threading
 import time
 import traceback
 import uuid
+from collections import Counter
 
 HERE = os.path.dirname(os.path.abspath(__file__))
 CONTROL = "--control" in sys.argv
@@ -79,6 +80,28 @@ def wait_for(what, test, seconds=15):
             return found
         sleep(0.02)
     raise CannotRun("no " + what)
+
+
+class Checks:
+    """Counts each check's cases, and shows its first failures."""
+
+    def __init__(self) -> None:
+        self.cases: Counter[str] = Counter()
+        self.failed: Counter[str] = Counter()
+
+    def require(self, holds: object, name: str, *facts: object) -> None:
+        self.cases[name] += 1
+        if not holds:
+            self.failed[name] += 1
+            if self.failed[name] < 4:
+                say("FAILED", name, *facts)
+
+    def conclude(self, amount: str) -> bool:
+        """Prints what `records/soak.py` reads. True if any check failed."""
+        print(f"{amount} of which these were checked:", dict(self.cases))
+        for name, count in self.failed.items():
+            print(f"FAILED {name}: {count} of {self.cases[name]}")
+        return bool(self.failed)
 
 
 CLUSTERS = []

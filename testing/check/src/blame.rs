@@ -158,7 +158,12 @@ fn costs_to_stops(plan: &Plan, run: &Run, stops: &[(Stop, Option<Nanos>)]) -> Ve
 }
 
 fn takes_no_time(fault: &FaultEvent) -> bool {
-    matches!(fault.effect, Effect::ClockStep { .. } | Effect::ClockDrift { .. } | Effect::Add)
+    match fault.effect {
+        // That is well within what a sound disk's syncs differ by.
+        Effect::SlowDisk { delay, bytes_per_s: None } => delay.as_micros() < 100,
+        Effect::ClockStep { .. } | Effect::ClockDrift { .. } | Effect::Add => true,
+        _ => false,
+    }
 }
 
 impl Samples<'_> {

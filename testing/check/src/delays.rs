@@ -163,7 +163,9 @@ impl Harm {
                 Loss { during: fault.until..fault.until.saturating_add(RETURN), lost: hand_over };
             match fault.effect {
                 Effect::KillClient | Effect::KillGateway | Effect::PauseGateway => continue,
-                Effect::ClockStep { .. } | Effect::ClockDrift { .. } | Effect::Add => continue,
+                Effect::ClockStep { .. } | Effect::ClockDrift { .. } | Effect::Add | Effect::Apply => {
+                    continue;
+                }
                 Effect::SlowHandler { .. } => leading.push(Loss::whole(fault.from..back)),
                 Effect::SlowDisk { delay, bytes_per_s } => {
                     absent.push(slowed(nanos(delay), bytes_per_s.is_some()));
@@ -263,6 +265,7 @@ fn moves(plan: &Plan, run: &Run, zone: u32) -> (Nanos, Vec<u32>) {
                 fault.from
             }
             Effect::Drain | Effect::Add => fault.from,
+            Effect::Apply => continue,
             _ if back_by(fault, RESTART) > fault.from + replace_after => fault.from + replace_after,
             _ => continue,
         };

@@ -138,6 +138,7 @@ fn the_first_seeds_of_the_swarm_pass_and_so_do_those_that_once_failed() {
         (0..60)
             .chain((60..180).filter(|&seed| swarm::has_gateways(seed)))
             .chain(once_failed)
+            .chain((swarm::APPLYING_FROM..).take(6))
             .chain((swarm::SHORT_FROM..).take(12))
             .chain((swarm::STARVED_FROM..).take(8))
             .chain((swarm::WIDE_FROM..).take(8)),
@@ -178,6 +179,34 @@ fn gateways_get_their_stops_and_lifts_through_every_single_fault() {
         // Each crane is stopped a hundred times a second, so a command that lingers is superseded.
         assert!(lifts.valid * 2 > lifts.offered && lifts.on_time * 100 >= lifts.valid * 99, "{report}");
     }
+}
+
+fn applying(traffic: &str) -> Report {
+    let terminal =
+        TERMINAL.replace("\"3s\"", "\"9s\"").replace("planners = 12 }", "planners = 12, gateways = true }");
+    let text =
+        format!("{terminal}{traffic}\n[[fault]]; at = '0s'; every = '4s'; nodes = [1, 4]; do = 'apply'");
+    simulated::run(&Scenario::parse("test", &text.replace("; ", "\n")).unwrap(), None).unwrap()
+}
+
+#[test]
+fn every_stop_is_on_time_while_changes_are_applied() {
+    let report = applying("");
+    let stops = &report.verdict.traffic["stop"];
+    assert!(
+        report.conclusion() == Conclusion::PromisesKept && report.counters["layout_steps"] > 25,
+        "{report}"
+    );
+    assert!(stops.offered > 1500 && stops.on_time == stops.offered, "{report}");
+}
+
+#[test]
+fn held_messages_that_were_accepted_do_not_miss_while_a_change_is_applied() {
+    let report = applying(
+        "[[traffic]]; name = 'held'; kind = 'message'; from = 'planner'; to = 'carrier'; rate = 1500
+        priority = 'normal'; release = '60ms'; deadline = '65ms'",
+    );
+    assert_eq!(report.conclusion(), Conclusion::PromisesKept, "{report}");
 }
 
 #[test]

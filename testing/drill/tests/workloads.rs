@@ -1,4 +1,4 @@
-//! Workloads with no fault that once broke a promise of admission. Most were drawn by the swarm.
+//! Workloads that once broke a promise of admission. Most were drawn by the swarm.
 
 use std::path::Path;
 

@@ -13,7 +13,7 @@ use tidegate_scenario::{Arrival, Kind, Priority, Sender, Target, Traffic};
 
 use crate::{
     filler::Filler,
-    messages::{Order, Present, Raise, Relayed, RollCall, Step, Wake},
+    messages::{Order, Present, Raise, Relayed, RollCall, Seen, Step, Wake},
     sending::{Alarm, Dispatch, OPERATIONS_AT_ONCE, duration, terms},
     site::{Site, micros, recorded},
 };
@@ -36,6 +36,9 @@ const BYTES_PER_NANOSECOND: u32 = 2;
 
 pub(crate) fn app(site: &Arc<Site>) -> App {
     let app = App::new().actor(define::<0>(site)).actor(define::<1>(site)).actor(define::<2>(site));
+    let has_reserves =
+        site.plan.scenario.faults.iter().any(|it| it.effect == tidegate_scenario::Effect::Apply);
+    let app = if has_reserves { app.actor(crate::reserve::define(&site.plan.scenario)) } else { app };
     app.command::<Relayed>().command::<Present>().provide(site.clone())
 }
 
@@ -224,6 +227,12 @@ fn carry_out(
     let event = Event::Delivery { message, stamp: order.stamp, took, latch_turns };
     let me = site.number(turn.id());
     trail.record(site, Author::Actor(me, part), start, event);
+    if site.plan.traffic(message).readers > 0 {
+        turn.publish(
+            &site.plan.traffic(message).name,
+            &Seen { container: message.to_string(), stamp: order.stamp },
+        );
+    }
     if let Some(machine) = site.machine_for(me, message) {
         let passed = Passed { message, turn: trail.chain.length, stamp: Record::stamp(start) };
         turn.send(machine, &Relayed(passed), terms(site.plan.traffic(message)));
@@ -241,7 +250,8 @@ impl<const ROLE: usize> Actor for Worker<ROLE> {
         let (Address::Actor(to), Some(outcome)) = (report.to, recorded(&report.outcome)) else {
             return Ok(());
         };
-        let (me, at, target, ticket) = (site.number(cx.id()), site.now(), site.number(to), report.ticket.0);
+        let Some(target) = site.number_if_planned(to) else { return Ok(()) };
+        let (me, at, ticket) = (site.number(cx.id()), site.now(), report.ticket.0);
         let waited_us = micros(nanos(report.held));
         let Some(message) = report.message::<Order>().map(|order| order.id()) else {
             self.record(site, me, at, Event::TicketReport { ticket, target, outcome, waited_us });

@@ -94,6 +94,8 @@ pub struct ClientLoad {
     unsettled: Sends,
     /// Accepted targets beyond each send's first.
     accepted: FxHashSet<(Ticket, u32)>,
+    /// How many of its stops and resumes were delivered to reserves, and how many were not.
+    pub reserve_outcomes: [u64; 2],
     roll: Roll,
     bracket: Bracket,
     chain: Chain,
@@ -125,6 +127,7 @@ impl ClientLoad {
             roll: Roll::new(&site, &[zone], RollCall::Ready),
             bracket: Bracket::new(born, plan.scenario.clocks.drift_ppm),
             chain: Chain::default(),
+            reserve_outcomes: [0; 2],
             asked_to_attach: false,
             attached: site.gateway(zone).is_none(),
             linked: false,
@@ -263,6 +266,11 @@ impl ClientLoad {
     }
 
     fn take_report(&mut self, report: &Report, local: Instant, now: Nanos) {
+        if matches!(report.to, Address::Actor(to) if self.site.number_if_planned(to).is_none()) {
+            let is_outcome =
+                report.outcome.is_final() && report.failure() != Some(&tidegate::Reason::NotAMember);
+            return self.reserve_outcomes[usize::from(!report.is_delivered())] += u64::from(is_outcome);
+        }
         let (Address::Actor(to), Some(unsettled)) = (report.to, self.unsettled.get_mut(report.ticket)) else {
             return;
         };

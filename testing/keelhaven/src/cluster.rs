@@ -29,7 +29,12 @@ pub(crate) fn gateway(zone: u32) -> String {
     format!("zone-{zone}-gateway")
 }
 
-pub(crate) fn layout(plan: &Plan, address: impl Fn(u32) -> SocketAddr) -> Result<Layout, PlanError> {
+/// `purchases` are the nodes of each `apply` fault so far.
+pub(crate) fn layout(
+    plan: &Plan,
+    address: impl Fn(u32) -> SocketAddr,
+    purchases: &[Vec<u32>],
+) -> Result<Layout, PlanError> {
     let Plan { scenario, roster, .. } = plan;
     let mut cluster = configured(&scenario.cluster);
     let name = |node| Party::Node(node).to_string();
@@ -62,6 +67,14 @@ pub(crate) fn layout(plan: &Plan, address: impl Fn(u32) -> SocketAddr) -> Result
     }
     for spare in scenario.founders()..scenario.cluster.nodes {
         cluster.node(entry(spare));
+    }
+    let retired = purchases.iter().rev().skip(1).flatten().count();
+    for (number, &home) in purchases.iter().flatten().enumerate() {
+        let one = Actors::new("reserve", 1)
+            .node(name(home))
+            .equipment()
+            .set(zone_equipment(scenario.zone_of(home)));
+        cluster.actors(one.retired((number < retired).then(|| format!("reserve/{number}"))));
     }
     cluster.build()
 }

@@ -19,6 +19,7 @@ pub mod equipment;
 mod filler;
 mod gateway;
 mod messages;
+mod reserve;
 mod roll_call;
 mod sending;
 mod site;
@@ -28,7 +29,7 @@ use std::{net::SocketAddr, sync::Arc};
 pub use client::{ClientLoad, Phase};
 pub use gateway::Gateway;
 use site::Site;
-use tidegate::{App, Layout};
+use tidegate::{App, Deployment, Layout, proto::Cluster};
 use tidegate_check::{Nanos, Plan, Sink};
 use tidegate_scenario::Scenario;
 
@@ -48,7 +49,7 @@ pub enum Error {
 
 /// A scenario's cluster, for a program that only watches it. `address` gives each node's first port.
 pub fn layout(scenario: &Scenario, address: impl Fn(u32) -> SocketAddr) -> Result<Layout, Error> {
-    Ok(cluster::layout(&Plan::new(scenario)?, address)?)
+    Ok(cluster::layout(&Plan::new(scenario)?, address, &[])?)
 }
 
 /// One process's view of the terminal. Cheap to clone.
@@ -67,7 +68,7 @@ impl Terminal {
         sink: Arc<dyn Sink>,
     ) -> Result<Self, Error> {
         let plan = Plan::new(scenario)?;
-        let layout = cluster::layout(&plan, address)?;
+        let layout = cluster::layout(&plan, address, &[])?;
         Ok(Self { site: Arc::new(Site::new(plan, layout.directory(), clock, sink)?), layout })
     }
 
@@ -86,6 +87,18 @@ impl Terminal {
     /// The text of the synchronizer file.
     pub fn rules(&self) -> String {
         cluster::rules(&self.site.plan.scenario)
+    }
+
+    /// What a cluster is to be changed to next, unless it has had all these `apply` faults. Each is given by its nodes.
+    pub fn next_change(&self, cluster: &Cluster, purchases: &[Vec<u32>]) -> Option<Deployment> {
+        let bought = cluster.actors().filter(|(_, spec)| spec.name.starts_with("reserve/")).count();
+        let count =
+            (1..=purchases.len()).find(|&count| purchases[..count].iter().flatten().count() > bought)?;
+        let address = |node| self.layout.addresses()[node as usize];
+        let layout =
+            cluster::layout(self.plan(), address, &purchases[..count]).expect("reserves fit any terminal");
+        let rules = self.rules() + &reserve::rule(count);
+        Some(Deployment::new(layout, &self.app(), &rules).expect("the app has reserves"))
     }
 
     /// A client that sends no traffic, and only collects the last answers of these zones' actors. In a

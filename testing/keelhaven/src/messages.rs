@@ -125,6 +125,17 @@ impl Message for Raise {
     const NAME: &str = "raise";
 }
 
+/// What a turn publishes for its traffic's readers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Seen {
+    pub(crate) container: String,
+    pub(crate) stamp: u32,
+}
+
+impl Message for Seen {
+    const NAME: &str = "seen";
+}
+
 /// From a carrier or crane to its machine.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Relayed(pub(crate) Passed);

@@ -86,6 +86,11 @@ impl Site {
         self.numbers[id.shard.0 as usize][id.slot as usize]
     }
 
+    /// `None` for a [reserve](crate::reserve).
+    pub(crate) fn number_if_planned(&self, id: ActorId) -> Option<u32> {
+        self.numbers.get(id.shard.0 as usize)?.get(id.slot as usize).copied()
+    }
+
     /// The set that a stop goes to in this actor's zone, given its traffic's `target_node`.
     pub(crate) fn equipment_around(&self, actor: u32, target_node: Option<u32>) -> Set {
         let set = match target_node {

@@ -12,6 +12,8 @@ use crate::{
 };
 
 const REPEATS_MAX: u128 = 100_000;
+/// For this long an `apply` can be charged with failures.
+const APPLY_TAKES: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Fault {
@@ -75,6 +77,8 @@ pub enum Effect {
     Move {
         to: u32,
     },
+    /// A change of the layout puts a reserve machine on each node, retires those of earlier strikes, and replaces a rule.
+    Apply,
 }
 
 impl Effect {
@@ -85,6 +89,7 @@ impl Effect {
             Self::Terminate => "terminate",
             Self::Drain => "drain",
             Self::Add => "add",
+            Self::Apply => "apply",
             Self::Move { .. } => "move",
             Self::PowerLoss => "power-loss",
             Self::Wipe => "wipe",
@@ -174,10 +179,11 @@ impl Scenario {
         let mut incidents = Vec::new();
         for (index, fault) in self.faults.iter().enumerate() {
             let mut rng = self.rng(Draw::Victims, index as u64);
+            let lasts = fault.lasts.or((fault.effect == Effect::Apply).then_some(APPLY_TAKES));
             let times = std::iter::successors(Some(fault.at), |&at| Some(at + fault.every?));
             incidents.extend(times.take_while(|&at| at < self.duration).map(|at| Incident {
                 at,
-                until: fault.lasts.map_or(self.end(), |lasts| self.end().min(at + lasts)),
+                until: lasts.map_or(self.end(), |lasts| self.end().min(at + lasts)),
                 effect: fault.effect,
                 victims: self.draw(&fault.nodes, &mut rng),
             }));
@@ -243,6 +249,7 @@ enum Action {
     Terminate,
     Drain,
     Add,
+    Apply,
     Move,
     PowerLoss,
     Wipe,
@@ -289,6 +296,14 @@ impl FaultTable {
                 require(nodes == Choice::Listed(spares), "nodes", text)?;
                 only_keys(&[("lasts", lasts.is_some()), ("every", every.is_some())], &[], "\"add\"")?;
             }
+            Effect::Apply => {
+                require(
+                    scenario.founders() == scenario.cluster.nodes,
+                    "do",
+                    "cannot be \"apply\" in a cluster with `spares`",
+                )?;
+                only_keys(&[("lasts", lasts.is_some())], &[], "\"apply\"")?;
+            }
             Effect::Move { to } => {
                 let is_near = |&node: &u32| scenario.zone_of(node) == scenario.zone_of(to);
                 let fits = matches!(&nodes, Choice::Listed(nodes) if to < scenario.cluster.nodes && nodes.iter().all(is_near));
@@ -324,6 +339,7 @@ impl FaultTable {
             Action::Terminate => (Effect::Terminate, &[]),
             Action::Drain => (Effect::Drain, &[]),
             Action::Add => (Effect::Add, &[]),
+            Action::Apply => (Effect::Apply, &[]),
             Action::Move => (Effect::Move { to: needed(self.to, "to", "4")? }, &["to"]),
             Action::PowerLoss => (Effect::PowerLoss, &[]),
             Action::Wipe => (Effect::Wipe, &[]),

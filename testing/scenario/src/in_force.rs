@@ -21,9 +21,9 @@ impl InForce {
         self.incidents.insert(incident, (effect, nodes));
     }
 
-    /// Gives back the incident's nodes. An `add` is never undone.
+    /// Gives back the incident's nodes. An `add` or `apply` is never undone.
     pub fn end(&mut self, incident: usize) -> Vec<u32> {
-        if let Some((Effect::Add, nodes)) = self.incidents.get(&incident) {
+        if let Some((Effect::Add | Effect::Apply, nodes)) = self.incidents.get(&incident) {
             return nodes.clone();
         }
         self.incidents.remove(&incident).map(|(_, nodes)| nodes).unwrap_or_default()
@@ -59,6 +59,15 @@ impl InForce {
     /// How many nodes the cluster file has.
     pub fn listed(&self, scenario: &Scenario) -> u32 {
         if self.has(scenario.founders(), Effect::Add) { scenario.cluster.nodes } else { scenario.founders() }
+    }
+
+    /// The nodes of each `apply` so far.
+    pub fn purchases(&self) -> Vec<Vec<u32>> {
+        self.incidents
+            .values()
+            .filter(|(effect, _)| *effect == Effect::Apply)
+            .map(|(_, nodes)| nodes.clone())
+            .collect()
     }
 
     pub fn sync_delay(&self, node: u32) -> Duration {

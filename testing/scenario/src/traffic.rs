@@ -37,6 +37,8 @@ pub struct Traffic {
     /// The share sent inside the sender's zone. The rest goes anywhere.
     pub local: f64,
     pub zipf: f64,
+    /// If there are any, each of its turns publishes a record.
+    pub readers: u16,
     pub target_node: Option<u32>,
     /// After the warm-up. `None` runs through the warm-up too.
     pub start: Option<Duration>,
@@ -221,6 +223,8 @@ pub(crate) struct TrafficTable {
     local: Share,
     #[serde(default)]
     zipf: f64,
+    #[serde(default)]
+    readers: u16,
     target_node: Option<u32>,
     start: Option<Length>,
     stop: Option<Length>,
@@ -304,6 +308,7 @@ impl TrafficTable {
             timer_work: self.timer_work.0,
             local: self.local.0,
             zipf: self.zipf,
+            readers: self.readers,
             target_node: self.target_node,
             start,
             stop,

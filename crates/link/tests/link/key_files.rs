@@ -4,7 +4,7 @@ use std::{
 };
 
 use tidegate_link::*;
-use tidegate_proto::{EndpointId, Grant};
+use tidegate_proto::{EndpointId, Grant, Notary};
 
 #[test]
 fn keys_are_saved_privately_and_load_after_any_editor() {
@@ -103,4 +103,12 @@ fn a_key_with_an_acl_loads_only_if_that_lets_nobody_else_in() {
             .unwrap();
         assert_eq!(NodeKeys::load(file.path()).is_ok(), loads, "{entries:?}");
     }
+}
+
+#[test]
+fn the_proof_of_a_cut_outlasts_a_rotation_and_fits_no_other_cut_or_cluster() {
+    let keys = NodeKeys::generate();
+    let rotated = NodeKeys { secrets: vec![keys.secrets[0].successor()], ..keys.clone() };
+    assert!(rotated.accepts(7, keys.prove(7)));
+    assert!(!keys.accepts(8, keys.prove(7)) && !NodeKeys::generate().accepts(7, keys.prove(7)));
 }

@@ -20,17 +20,17 @@ fn refusal_of(net: &mut Net, end: usize) -> Option<Refusal> {
 }
 
 #[test]
-fn a_node_that_disagrees_is_told_why() {
-    let other = Digest::of("other");
-    let swapped = vec![address(B), address(B), address(A)];
-    for (id, network, why) in [
-        (A, Network { cluster: other, ..network() }, Refusal::Cluster),
-        (2, Network { nodes: swapped, ..network() }, Refusal::WrongNode),
-    ] {
-        let mut net = Net::new();
-        net.links[A] = node(id, network, &net.keys);
-        assert_eq!(refusal_of(&mut net, A), Some(why));
-    }
+fn a_peer_that_disagrees_is_told_why_but_a_node_with_other_files_can_fetch_the_layout() {
+    let (mut net, other) = (Net::new(), || Network { cluster: Digest::of("other"), ..network() });
+    let key = net.keys.issue("tool", Grant::everything()).unwrap();
+    net.links[CLIENT] = tidegate_link::Link::client(other(), key).unwrap();
+    assert_eq!(refusal_of(&mut net, CLIENT), Some(Refusal::Cluster));
+    net.links[A] = node(A, other(), &net.keys);
+    assert!(net.opens(A, B));
+
+    let (mut net, swapped) = (Net::new(), vec![address(B), address(B), address(A)]);
+    net.links[A] = node(2, Network { nodes: swapped, ..network() }, &net.keys);
+    assert_eq!(refusal_of(&mut net, A), Some(Refusal::WrongNode));
 }
 
 #[test]

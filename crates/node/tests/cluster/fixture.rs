@@ -160,6 +160,7 @@ impl Site {
                 &self.dir.path().join(at.to_string()),
                 &format!("node-{at}"),
             ),
+            own_files: Arc::new(|_| None),
             layout: tidegate_node::LayoutSource::Files(Default::default()),
             id: NodeId(at as u32),
             cluster_name: "test".into(),

@@ -2,6 +2,9 @@
 //!
 //! A gateway is kept in touch with its own replicas by [its attachments](super::endpoints), so what it costs does not
 //! grow with the cluster.
+//!
+//! If every client sampled every node's clock, those samples would grow with the square of the cluster, and no node could
+//! rest. So a client of very many nodes *spares* most of them, and takes a round trip for a sample when it needs one.
 
 use std::collections::BTreeSet;
 
@@ -12,6 +15,8 @@ use crate::{
 
 /// Links looked after in one tick, so that a large cluster is greeted in stages.
 const WARMED_PER_TICK: usize = 32;
+/// A client of more nodes than this spares them.
+const FRESH_MAX: usize = 256;
 /// Shards move, so the nodes are listed anew this often.
 const LIST_EVERY: Span = Span::millis(500);
 /// A firewall forgets each lane by itself, and a node learns each lane's address from what arrives on it. Clock
@@ -29,6 +34,8 @@ pub(super) struct Contacts {
     /// The first `kept` are kept fresh here, and the rest by attachments.
     nodes: Vec<NodeId>,
     kept: usize,
+    /// Those that have once answered as quickly as over a wire. If load makes them slow, more samples would not help.
+    wired: BTreeSet<NodeId>,
     list_at: Instant,
     next_warmed: usize,
     next_opened: usize,
@@ -48,6 +55,7 @@ impl Contacts {
             is_gateway: false,
             nodes: Vec::new(),
             kept: 0,
+            wired: BTreeSet::new(),
             list_at: now,
             next_warmed: 0,
             next_opened: 0,
@@ -55,6 +63,13 @@ impl Contacts {
             search_at: now + LIST_EVERY,
             called: NodeId(0),
         }
+    }
+
+    /// Under another layout its key may name further shards.
+    pub(super) fn renew(&mut self, grant: &Grant, cluster: &Cluster) {
+        let Self { granted, attachable, .. } = Self::new(self.list_at, grant, cluster);
+        (self.granted, self.attachable) = (granted, attachable);
+        self.relist();
     }
 
     pub(super) fn note_send(&mut self) {
@@ -68,7 +83,7 @@ impl Contacts {
     }
 
     /// It may have a use for further nodes, and is not in touch until it knows.
-    pub(super) fn relist(&mut self) {
+    fn relist(&mut self) {
         self.nodes.clear();
         (self.kept, self.list_at) = (0, Instant::LONG_AGO);
     }
@@ -105,19 +120,37 @@ impl Contacts {
         }
         for _ in 0..self.kept.min(WARMED_PER_TICK) {
             self.next_warmed = (self.next_warmed + 1) % self.kept;
-            net.keep_fresh(self.nodes[self.next_warmed]);
+            let node = self.nodes[self.next_warmed];
+            if self.spares_any() && net.is_near(Peer::Node(node)) {
+                self.wired.insert(node);
+            }
+            if self.spares(net, node) { net.keep_open(node) } else { net.keep_fresh(node) }
         }
         if self.open_at <= now && !self.nodes.is_empty() {
             let rounds = self.nodes.len().div_ceil(LANES_OPENED_TOGETHER);
             self.open_at = now + OPEN_ALL_WITHIN / rounds as i64;
             let lane = [Lane::Safety, Lane::Lazy][self.next_opened / rounds % 2];
             let nodes = self.nodes.chunks(LANES_OPENED_TOGETHER).nth(self.next_opened % rounds);
-            nodes
-                .into_iter()
-                .flatten()
-                .for_each(|&node| net.hurry_to(Peer::Node(node), net.step.at_once(lane)));
+            for &node in nodes.into_iter().flatten() {
+                if !self.spares(net, node) {
+                    net.hurry_to(Peer::Node(node), net.step.at_once(lane));
+                } else if lane == Lane::Safety {
+                    net.renew_lanes(node);
+                }
+            }
             self.next_opened += 1;
         }
+    }
+
+    pub(super) fn spares_any(&self) -> bool {
+        self.kept > FRESH_MAX
+    }
+
+    /// A stop has no time for a round trip over a radio, and a wide one has none for a round trip to every zone.
+    fn spares(&self, net: &mut Net, node: NodeId) -> bool {
+        self.spares_any()
+            && self.wired.contains(&node)
+            && net.relays_to(node).is_none_or(|[first, _]| first != node)
     }
 
     /// All the nodes that it knows in its zone may have been replaced. Those of any other have the layout that says by which.
@@ -149,6 +182,9 @@ impl Contacts {
         }
         self.nodes = nodes.difference(&attached).copied().collect();
         self.kept = self.nodes.len();
+        if !self.wired.iter().any(|&node| net.is_near(Peer::Node(node))) {
+            self.wired.clear();
+        }
         self.nodes.extend(attached);
     }
 }
@@ -167,5 +203,6 @@ fn granted(grant: &Grant, cluster: &Cluster) -> Option<BTreeSet<ShardId>> {
             shards.insert(shard);
         }
     }
+    shards.retain(|&shard| !cluster.is_shard_retired(shard));
     Some(shards)
 }

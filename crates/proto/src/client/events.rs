@@ -1,12 +1,12 @@
 //! What a client tells its program.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
-use super::failed_stops::FailedStops;
+use super::{broadcasts::Broadcasts, failed_stops::FailedStops};
 use crate::{
-    EndpointId, Letter, Moment, Outcome, Report, Span, Ticket,
+    Cluster, EndpointId, Letter, Moment, Outcome, Report, Span, Ticket,
     brake::DEFAULT_STOP,
     sets::as_written,
     stream::{Flight, MessageId, Status, StreamKey},
@@ -25,6 +25,7 @@ pub enum ClientEvent {
 #[derive(Debug, Default)]
 pub(super) struct Events {
     pub queue: VecDeque<ClientEvent>,
+    pub broadcasts: Broadcasts,
     pub failed_stops: FailedStops,
     pub default_stop_failed: bool,
     /// What to report of each open group if its decider accepts it.
@@ -32,21 +33,33 @@ pub(super) struct Events {
 }
 
 impl Events {
-    pub(super) fn reporter(&mut self, now: Moment) -> impl FnMut(MessageId, &Flight, &Status) {
+    pub(super) fn new(cluster: Arc<Cluster>) -> Self {
+        let mut events = Self::default();
+        events.broadcasts.cluster = cluster;
+        events
+    }
+
+    /// `fence` is that of the receipt that is being read, if any.
+    pub(super) fn reporter(
+        &mut self,
+        now: Moment,
+        fence: Option<u32>,
+    ) -> impl FnMut(MessageId, &Flight, &Status) {
         move |id, flight @ Flight { message, ticket, .. }, status| {
             // The gateway asks again until it sees the turn's command, whatever the report says.
             if message.kind == DEFAULT_STOP {
                 self.default_stop_failed |= matches!(status, Status::Refused(_) | Status::Missed(_));
                 return;
             }
-            let report = flight.report(id.stream, status, now);
+            let mut report = flight.report(id.stream, status, now);
+            self.broadcasts.excuse_lost_member(&mut report);
             if id.stream.track.is_safety() {
                 self.failed_stops.observe(report.to, &report.outcome);
             }
             if message.group.is_some() {
                 self.unaccepted.remove(ticket);
             }
-            self.queue.push_back(ClientEvent::Report(report));
+            self.broadcasts.report(now, report, fence, &mut self.queue);
         }
     }
 

@@ -2,12 +2,15 @@
 
 mod asker;
 mod awaited;
+mod backups;
+mod broadcasts;
 mod commands;
 mod confirmations;
 mod contacts;
 mod endpoints;
 mod events;
 mod failed_stops;
+mod send_ids;
 mod sets;
 mod tallies;
 
@@ -26,9 +29,9 @@ use crate::{
     SetId, ShardId, Signal, Span, Terms, Ticket, Timeline, Together, Transmit,
     brake::{DEFAULT_STOP, DEFAULT_STOP_SENDER, ToGateway, gate::DEFAULT_STOP_DEADLINE},
     group::GroupMessage,
-    inquiry::{Freshness, NoReply, Reply, Topic},
+    inquiry::{Freshness, NoReply, Query, Reply},
     net::{
-        Net, Step, download,
+        Net, OPEN_FOR, Step, download,
         frame::{Download, Frame},
     },
     observe::{Answer, Question},
@@ -45,11 +48,14 @@ const BRAKED_MAX: usize = 1 << 16;
 /// Driven like a [`Node`](crate::Node).
 pub struct Client {
     id: ClientId,
+    grant: Grant,
     net: Net,
     timeline: Timeline,
     outbound: Outbound,
     commands: Commands,
     endpoints: Endpoints,
+    /// While it waits for a queue to end.
+    default_stop_wanted_since: Option<Instant>,
     contacts: Contacts,
     /// It has slept through ticks, for want of anything to do in them.
     is_resting: bool,
@@ -57,11 +63,16 @@ pub struct Client {
     tickets: u64,
     events: Events,
     rolls: BTreeMap<SetId, Roll>,
+    /// Where a broadcast to an empty fixed set goes.
+    nobody: ActorId,
     seatings: VecDeque<(NodeId, Seating)>,
     answers: VecDeque<(NodeId, Answer)>,
     asker: Asker,
+    backup: Option<Box<backups::Backup>>,
+    last_cut_tried: u32,
     awaited: Awaited,
     is_closed: bool,
+    was_served: bool,
 }
 
 impl Client {
@@ -73,21 +84,27 @@ impl Client {
         Self {
             id,
             rolls,
+            nobody: sets::nobody(&cluster),
             contacts: Contacts::new(now, grant, &cluster),
+            grant: grant.clone(),
+            events: Events::new(cluster.clone()),
             net: Net::new(now, Peer::Client(id), cluster),
             timeline,
             outbound: Outbound::new(Party::Client(id), None, timeline),
             commands: Commands::new(id, timeline),
+            default_stop_wanted_since: None,
             endpoints: Endpoints::new(id, timeline),
             is_resting: false,
             braked: VecDeque::new(),
             tickets: 0,
-            events: Events::default(),
             seatings: VecDeque::new(),
             answers: VecDeque::new(),
             asker: Asker::default(),
+            backup: None,
+            last_cut_tried: 0,
             awaited: Awaited::default(),
             is_closed: false,
+            was_served: false,
         }
     }
 
@@ -117,25 +134,13 @@ impl Client {
         together: Together,
         terms: Terms,
     ) -> Ticket {
-        self.net.set_now(now);
-        let at = self.timeline.at(if called < now { called } else { self.net.now() });
-        self.contacts.note_send();
-        self.tickets += 1;
-        let ticket = Ticket(self.tickets);
+        let (ticket, at) = self.begin_send(now, called);
         if self.is_closed {
             letters.into_iter().for_each(|letter| self.refuse(ticket, letter, Reason::Disconnected));
         } else if together == Together::Independent {
             for letter in letters {
                 self.net.shedder.weigh(std::slice::from_ref(&letter), &terms);
-                match self.poster(sender, at).letter(&letter, &terms) {
-                    Ok(posting) => _ = post(&self.net, &mut self.outbound, ticket, posting),
-                    Err(reason) => {
-                        if terms.priority == crate::Priority::Safety {
-                            self.events.failed_stops.observe(letter.to, &Outcome::Refused(reason.clone()));
-                        }
-                        self.refuse(ticket, letter, reason)
-                    }
-                }
+                self.send_letter(ticket, (sender, at), letter, &terms);
             }
         } else {
             let mut letters: Vec<_> = letters.into_iter().collect();
@@ -143,6 +148,7 @@ impl Client {
             match self.poster(sender, at).group(ticket, &letters, together == Together::Ordered, &terms) {
                 Ok(postings) => {
                     self.events.expect_group(ticket, &letters);
+                    letters.iter().for_each(|it| self.events.broadcasts.note_letter(ticket, sender, it.to));
                     postings
                         .into_iter()
                         .for_each(|posting| _ = post(&self.net, &mut self.outbound, ticket, posting))
@@ -155,6 +161,30 @@ impl Client {
             }
         }
         ticket
+    }
+
+    /// Gives its ticket, and when it counts as sent.
+    fn begin_send(&mut self, now: Instant, called: Instant) -> (Ticket, Moment) {
+        self.net.set_now(now);
+        self.contacts.note_send();
+        self.tickets += 1;
+        (Ticket(self.tickets), self.timeline.at(if called < now { called } else { self.net.now() }))
+    }
+
+    #[inline]
+    fn send_letter(&mut self, ticket: Ticket, (sender, at): (u32, Moment), letter: Letter, terms: &Terms) {
+        match self.poster(sender, at).letter(&letter, terms) {
+            Ok(posting) => {
+                self.events.broadcasts.note_letter(ticket, sender, letter.to);
+                post(&self.net, &mut self.outbound, ticket, posting);
+            }
+            Err(reason) => {
+                if terms.priority == Priority::Safety && letter.to != Address::Actor(ActorId::OTHER_MEMBERS) {
+                    self.events.failed_stops.observe(letter.to, &Outcome::Refused(reason.clone()));
+                }
+                self.refuse(ticket, letter, reason)
+            }
+        }
     }
 
     /// The program waits for this send's outcome, so it should not wait for company. True if a step is now due.
@@ -175,6 +205,7 @@ impl Client {
             .unsettled()
             .filter(|(_, flight)| flight.message.kind != DEFAULT_STOP)
             .map(last_word)
+            .chain(self.events.broadcasts.abandon().map(|report| (self.net.now(), report)))
             .collect()
     }
 
@@ -243,8 +274,8 @@ impl Client {
     }
 
     /// Asks a shard about its committed state until it has answered, or a few seconds have passed.
-    pub fn inquire(&mut self, shard: ShardId, topic: Topic, freshness: Freshness) -> u64 {
-        self.asker.open(shard, topic, freshness)
+    pub fn inquire(&mut self, shard: ShardId, query: Query, freshness: Freshness) -> u64 {
+        self.asker.open(shard, query, freshness)
     }
 
     /// The result of an [inquiry](Self::inquire), with its number.
@@ -283,6 +314,12 @@ impl Client {
         self.braked.pop_front()
     }
 
+    /// A broadcast that is now known to have skipped no member unreported, and how many recipients it has gained. This
+    /// comes before the reports on those, and before any `Delivered`.
+    pub fn poll_checked(&mut self) -> Option<(Ticket, usize)> {
+        self.events.broadcasts.checked.pop_front()
+    }
+
     /// Whether it has reached every node that it keeps in touch with.
     pub fn is_in_touch(&self) -> bool {
         let nodes = self.contacts.nodes();
@@ -294,6 +331,16 @@ impl Client {
         self.is_in_touch() && !self.lacks_layout()
     }
 
+    /// The nodes that it keeps in touch with.
+    pub fn contacts(&self) -> &[NodeId] {
+        self.contacts.nodes()
+    }
+
+    /// Whether any shard has given it an outcome, a command or a welcome.
+    pub fn was_served(&self) -> bool {
+        self.was_served
+    }
+
     pub fn lacks_layout(&self) -> bool {
         self.net.lacks_layout()
     }
@@ -302,13 +349,23 @@ impl Client {
         &self.net.cluster
     }
 
-    /// Takes a cluster that differs at most in its spare or retired nodes, and in [live settings](crate::Settings::with_live).
+    /// Takes a later layout. Nothing that it has sent to or is attached as may have another number there.
     pub fn set_layout(&mut self, cluster: Arc<Cluster>, edition: Edition) {
-        if cluster.nodes.len() != self.net.cluster.nodes.len() {
-            self.contacts.relist();
+        if !Arc::ptr_eq(&cluster, &self.net.cluster) {
+            self.contacts.renew(&self.grant, &cluster);
+            self.replace_rolls(&cluster);
+            self.nobody = sets::nobody(&cluster);
+            self.events.broadcasts.cluster = cluster.clone();
         }
-        self.net.cluster = cluster;
+        self.net.set_cluster(cluster);
+        self.events.queue.extend(self.endpoints.follow_layout(&self.net));
         self.net.set_edition(edition);
+    }
+
+    /// For a client that has turned to a restored cluster, whose versions may have lower numbers and fewer nodes.
+    pub fn forget_versions(&mut self) {
+        self.net.forget_lists();
+        self.net.set_edition(Edition::default());
     }
 
     pub fn poll_layout_news(&mut self) -> Option<LayoutNews> {
@@ -325,7 +382,7 @@ impl Client {
         seated.filter(|&node| self.has_reached(node)).count() >= 2
     }
 
-    /// How many nodes it has a clock bound with, and has heard in the last four seconds.
+    /// How many nodes it has a clock bound with, and has heard in the last four seconds, or 25 if it keeps over 256.
     pub fn nodes_connected(&self) -> usize {
         let nodes = (0..self.net.cluster.nodes.len() as u32).map(NodeId);
         nodes.filter(|&node| self.hears(node)).count()
@@ -333,7 +390,8 @@ impl Client {
 
     /// Whether this node is one of those.
     pub fn hears(&self, node: NodeId) -> bool {
-        self.has_reached(node) && self.net.is_warm(node)
+        let is_open = || self.contacts.spares_any() && self.net.now() - self.net.heard(node) < OPEN_FOR;
+        self.has_reached(node) && (self.net.is_warm(node) || is_open())
     }
 
     /// Whether it has a link and a clock bound with this node.
@@ -359,6 +417,9 @@ impl Client {
         let mut frames = Vec::new();
         // The frames before a malformed one are whole, and there is nobody to complain to.
         let _ = self.net.receive(Peer::Node(from), bytes, unread, &mut frames);
+        if self.net.is_dissenter(Peer::Node(from)) {
+            frames.retain(|frame| matches!(frame, Frame::Layout(_)));
+        }
         frames.into_iter().for_each(|frame| self.handle_frame(Peer::Node(from), frame));
     }
 
@@ -376,11 +437,15 @@ impl Client {
             self.outbound.ask_new_leader(&mut self.net, shard);
         }
         let now = self.timeline.at(self.net.now());
+        for it in self.events.broadcasts.advance(self.net.now(), now, &mut self.events.queue) {
+            self.send_letter(it.ticket, (it.sender, self.timeline.at(it.called)), it.letter, &it.terms);
+        }
         self.awaited.advance(&mut self.net, &mut self.outbound, Ticket(self.tickets));
         self.outbound.send_held(&mut self.net);
-        self.outbound.advance(&mut self.net, &mut self.events.reporter(now));
+        self.outbound.advance(&mut self.net, &mut self.events.reporter(now, None));
         self.commands.advance(&mut self.net);
         self.asker.advance(&mut self.net);
+        self.backup.iter_mut().for_each(|backup| backup.advance(&mut self.net));
         if self.net.step.on_tick {
             self.contacts.tick(&mut self.net, self.endpoints.shards());
             self.renew_rolls();
@@ -406,7 +471,8 @@ impl Client {
 
     pub fn next_wake(&self) -> Instant {
         let ticking = || self.net.next_wake().min(self.outbound.next_wake()).min(self.commands.next_wake());
-        self.rests_until().unwrap_or_else(|| ticking().min(self.endpoints.next_wake())).max(self.net.now())
+        let wake = self.rests_until().unwrap_or_else(|| ticking().min(self.endpoints.next_wake()));
+        wake.min(self.events.broadcasts.next_wake()).max(self.net.now())
     }
 
     /// While this holds it does not tick, so lazy traffic must wake it.
@@ -420,6 +486,7 @@ impl Client {
         let rests = !self.contacts.needs_ticks()
             && self.commands.is_idle()
             && self.asker.is_idle()
+            && self.backup.is_none()
             && self.net.is_idle()
             && (self.endpoints.has_any() || self.has_reached_all())
             && self.outbound.unsettled().all(|(_, flight)| flight.message.kind == DEFAULT_STOP);
@@ -430,11 +497,18 @@ impl Client {
     fn ask_default_stops(&mut self) {
         let (id, now) = (self.id, self.net.now());
         let (from, at) = (Address::Client { client: id, sender: DEFAULT_STOP_SENDER }, self.timeline.at(now));
-        let (net, outbound) = (&self.net, &mut self.outbound);
+        let (net, outbound, wanted_since) =
+            (&self.net, &mut self.outbound, &mut self.default_stop_wanted_since);
+        let since = wanted_since.take().unwrap_or(now);
         self.endpoints.ask_default_stops(
             now,
             std::mem::take(&mut self.events.default_stop_failed),
             |endpoint, actor, stop| {
+                // The machine has braked. A whole zone's default stops would prolong the queue that made them needed.
+                if now - since < (net.hinted_queue() * 32).min(DEFAULT_STOP_DEADLINE) {
+                    *wanted_since = Some(since);
+                    return None;
+                }
                 let payload = crate::codec::exactly(&(endpoint, stop));
                 let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
                 let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);
@@ -461,24 +535,22 @@ impl Client {
 
     fn refuse(&mut self, ticket: Ticket, Letter { to, kind, payload }: Letter, reason: Reason) {
         let (kind, payload) = as_written(kind, &payload, true);
-        self.events.queue.push_back(ClientEvent::Report(Report {
-            held: Span::ZERO,
-            ticket,
-            to,
-            kind,
-            outcome: Outcome::Refused(reason),
-            payload,
-        }));
+        let report =
+            Report { held: Span::ZERO, ticket, to, kind, outcome: Outcome::Refused(reason), payload };
+        self.events.broadcasts.report(self.timeline.at(self.net.now()), report, None, &mut self.events.queue);
     }
 
     fn handle_frame(&mut self, from: Peer, frame: Frame) {
         match frame {
             Frame::Receipt(receipt) => {
+                self.was_served = true;
                 self.net.learn_leader(receipt.stream.to, receipt.leader);
                 let now = self.timeline.at(self.net.now());
-                self.outbound.handle_receipt(&mut self.net, from, receipt, &mut self.events.reporter(now));
+                let mut reporter = self.events.reporter(now, Some(receipt.seen.fence));
+                self.outbound.handle_receipt(&mut self.net, from, receipt, &mut reporter);
             }
             Frame::Submit(submit) => {
+                self.was_served = true;
                 self.net.learn_leader(submit.stream.from, submit.leader);
                 self.commands.handle_submit(&mut self.net, submit);
             }
@@ -493,6 +565,9 @@ impl Client {
             }
             Frame::Route { shard, leader, seats, is_firsthand } => {
                 let known = self.net.replicas(shard);
+                if self.net.route(shard).is_some_and(|it| self.net.lacks_any(from, it.seats.members)) {
+                    return;
+                }
                 self.net.learn_route(shard, leader, seats, is_firsthand);
                 let newcomers = self.net.replicas(shard).into_iter().filter(|node| !known.contains(node));
                 newcomers.for_each(|node| self.endpoints.greet(&mut self.net, node));
@@ -505,6 +580,11 @@ impl Client {
             }
             Frame::Operation { shard, what } => match (from, *what) {
                 (Peer::Node(node), Operation::Seating(seating)) => self.seatings.push_back((node, seating)),
+                (Peer::Node(node), Operation::CutAnswer { number, answer })
+                    if let Some(backup) = &mut self.backup =>
+                {
+                    backup.handle(&mut self.net, (shard, node), number, answer)
+                }
                 (Peer::Node(node), Operation::Response { attempt, response }) => {
                     self.asker.handle(self.net.now(), node, shard, attempt, response)
                 }
@@ -526,8 +606,9 @@ impl Client {
                 arrived.into_iter().for_each(|(from, frame)| self.handle_frame(from, frame))
             }
             Frame::Layout(bytes) => self.net.hear_layout_word(from, Rights::Change, bytes),
-            Frame::Roll { set, asked, bits } => self.handle_roll(set, asked, &bits),
+            Frame::Roll { set, asked, step, bits } => self.handle_roll(set, asked, step, &bits),
             Frame::ToGateway(said) => {
+                self.was_served |= matches!(said.word, ToGateway::Attached { .. });
                 if let ToGateway::Standing { ref withdrawn, as_of } = said.word {
                     let shift = said.shift(&self.net, self.timeline.at(self.net.now()));
                     // Only the welcome tells of that shard's stops from before the attachment.

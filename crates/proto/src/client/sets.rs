@@ -1,8 +1,13 @@
-//! A client keeps a fresh roll of each [changing set](crate::sets), so that a broadcast never has to ask.
+//! A client's broadcasts. It keeps a fresh roll of each [changing set](crate::sets), so that none has to ask.
 
-use super::{Client, contacts::Contacts};
+use super::{
+    Client,
+    broadcasts::{Broadcast, listed},
+    contacts::Contacts,
+};
 use crate::{
-    ActorId, ChangingSet, ClientId, Instant, Kind, Lane, SetId, Span, Terms, Ticket, Together,
+    ActorId, Address, Blob, ChangingSet, ClientId, Cluster, Instant, Kind, Lane, Letter, SetId, Span, Terms,
+    Ticket, Together,
     group::scatter,
     net::frame::Frame,
     sets::{self, LEASE, Listing},
@@ -48,15 +53,27 @@ fn listed_first(spec: &ChangingSet, is_listed: impl Fn(usize) -> bool) -> (Vec<A
     (candidates, listed.len())
 }
 
+/// A slot that no actor has, in a shard that can answer.
+pub(super) fn nobody(cluster: &Cluster) -> ActorId {
+    let shard = cluster.shards_in_service().next().map_or(ActorId::OTHER_MEMBERS.shard, |(shard, _)| shard);
+    ActorId { shard, ..ActorId::OTHER_MEMBERS }
+}
+
 impl Client {
     /// Where a [broadcast](Self::broadcast) would go now: to every member, and perhaps to other candidates.
+    ///
+    /// A fixed set that is empty may have gained members, so one shard is asked. It answers `NotAMember` for nobody.
     pub fn recipients(&self, now: Instant, set: SetId) -> &[ActorId] {
         match self.rolls.get(&set) {
             Some(roll) if now.max(self.net.now()) < roll.good_until => {
                 &roll.candidates[..roll.listed.max(1).min(roll.candidates.len())]
             }
             Some(roll) => &roll.candidates,
-            None => &[],
+            None => match listed(&self.net.cluster, set) {
+                Some((_, [])) => std::slice::from_ref(&self.nobody),
+                Some((_, members)) => members,
+                None => &[ActorId::OTHER_MEMBERS],
+            },
         }
     }
 
@@ -65,7 +82,7 @@ impl Client {
         self.rolls.values().all(|roll| now < roll.good_until || !roll.is_wanted(&self.contacts))
     }
 
-    /// Sends to a changing set. Each recipient is reported, one that is no member as
+    /// Sends to a set. Each recipient is reported, one that is no member as
     /// [`NotAMember`](crate::Reason::NotAMember).
     pub fn broadcast(
         &mut self,
@@ -73,10 +90,24 @@ impl Client {
         called: Instant,
         sender: u32,
         set: SetId,
-        (kind, payload): (Kind, &[u8]),
+        (kind, payload): (Kind, Blob),
         terms: Terms,
     ) -> Ticket {
-        let (wrapped, to) = (sets::wrap(set, kind, payload), self.recipients(now, set).to_vec());
+        let (cluster, to) = (self.net.cluster.clone(), self.recipients(now, set).to_vec());
+        let names_set =
+            |targets: &Vec<_>| listed(&cluster, set).is_some_and(|(name, _)| targets.contains(name));
+        let is_granted = terms.priority >= self.grant.priority
+            && self.grant.kinds.contains(kind)
+            && self.grant.targets.as_ref().is_some_and(names_set);
+        let sent =
+            Broadcast { set, kind, payload: payload.clone(), terms, sender, called, cluster, is_granted };
+        self.events.broadcasts.add(Ticket(self.tickets + 1), sent, to.len());
+        if !self.rolls.contains_key(&set) && to != [self.nobody] {
+            let copies =
+                to.into_iter().map(|to| Letter { to: Address::Actor(to), kind, payload: payload.clone() });
+            return self.send_called(now, called, sender, copies, Together::Independent, terms);
+        }
+        let wrapped = sets::wrap(set, kind, &payload);
         // Before its first roll, a client knows only the first members, which may have left long ago.
         let roll = self.rolls.get(&set).filter(|roll| roll.good_until != Instant::LONG_AGO);
         let listed = roll.map_or(0, |roll| roll.listed);
@@ -113,10 +144,20 @@ impl Client {
         }
     }
 
-    pub(super) fn handle_roll(&mut self, set: SetId, asked: Instant, bits: &[u8]) {
-        let Some(roll) = self.rolls.get_mut(&set).filter(|roll| roll.good_until < asked + LEASE) else {
-            return;
-        };
+    /// Keeps only the rolls of the sets that are the same in the next layout.
+    pub(super) fn replace_rolls(&mut self, next: &Cluster) {
+        let mut old = std::mem::take(&mut self.rolls);
+        for (&set, spec) in &next.changing_sets {
+            let is_same = self.net.cluster.changing_sets.get(&set) == Some(spec);
+            let kept = old.remove(&set).filter(|_| is_same);
+            self.rolls.insert(set, kept.unwrap_or_else(|| Roll::new(self.id, set, spec)));
+        }
+    }
+
+    pub(super) fn handle_roll(&mut self, set: SetId, asked: Instant, step: u32, bits: &[u8]) {
+        let cluster = &self.net.cluster;
+        let is_news = |roll: &&mut Roll| roll.good_until < asked + LEASE && step == cluster.step;
+        let Some(roll) = self.rolls.get_mut(&set).filter(is_news) else { return };
         let is_listed = |at: usize| bits.get(at / 8).is_none_or(|byte| byte >> (at % 8) & 1 == 1);
         (roll.candidates, roll.listed) = listed_first(&self.net.cluster.changing_sets[&set], is_listed);
         (roll.good_until, roll.ask_at, roll.unanswered) = (asked + LEASE, asked + RENEW_AFTER, false);

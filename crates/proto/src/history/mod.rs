@@ -9,7 +9,7 @@ mod page;
 use serde::{Deserialize, Serialize};
 
 pub use self::page::{Filter, Found, Gap, Page, RingMark, Told};
-use crate::{ActorId, Blob, EndpointId, Kind, Order, Priority, Reason, Span};
+use crate::{ActorId, Blob, EndpointId, Kind, NodeId, Order, Priority, Reason, Span};
 
 /// What stops and resumes an actor that has no trips.
 pub(crate) const STOP: Kind = Kind(crate::name_hash("stop"));
@@ -18,7 +18,7 @@ pub(crate) const RESUME: Kind = Kind(crate::name_hash("resume"));
 /// Each has its own room, so no flood of other events pushes out a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Ring {
-    /// Safety messages that were accepted, safety commands, gateways and operators' orders.
+    /// Safety messages that were accepted, safety commands, gateways, outages and operators' orders.
     Safety,
     Other,
 }
@@ -89,6 +89,35 @@ pub enum Happened {
         /// It has an earlier record, as `Unconfirmed`.
         settles: bool,
     },
+    /// The shard has gone back to an earlier state, or may have.
+    Restored,
+    /// `lasted` is the most for which the shard can have been without service before.
+    Takeover {
+        from: NodeId,
+        to: NodeId,
+        cause: TakeoverCause,
+        lasted: Span,
+    },
+    /// Until now nothing could be committed, for at most this long.
+    Outage {
+        lasted: Span,
+    },
+    /// An outage has ended whose start its new leader has not seen. The span is unknown if the shard has lost the time.
+    Restart {
+        since_last_entry: Option<Span>,
+    },
+    /// Commands are copied from here on. Only the reader of a tap is told.
+    Tapped {
+        endpoint: EndpointId,
+        after_gap: bool,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum TakeoverCause {
+    LeaderSilent,
+    StopWaiting,
 }
 
 /// What the turn that sent a safety command was for.

@@ -46,6 +46,10 @@ pub enum Gap {
     /// The shard no longer has what the reader last had: it was restored, or went on after a loss.
     /// It has the place that the reader had.
     Rewritten(RingMark),
+    /// The shard was restored here, or went on after a loss. Only readers of topics are told.
+    Restored,
+    /// The shard is gone, with any later records. A reader of topics learns that from the layout.
+    Retired,
 }
 
 /// A record, with what only the program can say of it.

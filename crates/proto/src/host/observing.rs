@@ -43,6 +43,10 @@ impl Host {
         }
     }
 
+    pub(crate) fn wall_time(&self) -> crate::history::WallTime {
+        self.observer.wall_time(self.net.now())
+    }
+
     pub(crate) fn note(&mut self, what: Happening) {
         self.observer.events.push(self.net.now(), what);
     }

@@ -53,6 +53,7 @@ impl Owner {
             writes: Writes::default(),
             disk: DiskWatch::new(now),
             room: Room::default(),
+            next_cut: u64::MAX,
             pacer: Pacer::default(),
             register,
             boot: None,
@@ -85,6 +86,10 @@ impl Owner {
 
     pub(crate) fn set_rules(&mut self, rules: Arc<Rules>) {
         self.0.rules = rules;
+    }
+
+    pub(crate) fn set_program(&mut self, program: Arc<dyn Program>) {
+        self.0.program = program;
     }
 
     pub(crate) fn resign(&mut self) {

@@ -48,17 +48,26 @@ pub(crate) struct Steadiness {
     period: Option<(Instant, Span, i64)>,
     /// The mean lateness of a tick, or the time of a sync if that was longer, in each of the last periods.
     drags: [Span; PERIODS],
+    /// The longest sync of this period, or else of the last that had any, and whether it is of this one.
+    slowest_sync: (Span, bool),
     restarts: VecDeque<(NodeId, Instant)>,
     shunned: Vec<(NodeId, Failing, Instant)>,
 }
 
 impl Steadiness {
+    /// A node with no seat syncs so seldom that its average would speak against a mended disk for ten seconds.
+    pub(crate) fn handle_sync(&mut self, took: Span) {
+        let (slowest, is_current) = self.slowest_sync;
+        self.slowest_sync = (if is_current { slowest.max(took) } else { took }, true);
+    }
+
     pub(crate) fn handle_tick(&mut self, now: Instant, late: Span, sync_time: Span) {
         let (began, lateness, ticks) = self.period.get_or_insert((now, Span::ZERO, 0));
         (*lateness, *ticks) = (*lateness + late, *ticks + 1);
         if now - *began >= PERIOD {
             self.drags.rotate_right(1);
-            self.drags[0] = sync_time.max(*lateness / *ticks);
+            self.drags[0] = sync_time.min(self.slowest_sync.0).max(*lateness / *ticks);
+            self.slowest_sync.1 = false;
             self.period = Some((now, Span::ZERO, 0));
             self.restarts.retain(|&(_, at)| now - at < RESTARTS_WITHIN);
             self.shunned.retain(|&(.., at)| now - at < SHUNNED_FOR);

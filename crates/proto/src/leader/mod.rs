@@ -19,29 +19,31 @@ mod link_share;
 mod log;
 mod owed;
 pub(crate) mod recorder;
+mod restores;
 mod route;
 mod rules;
 mod schedule;
+mod send_ids;
 mod sending;
 mod sets;
 mod staged;
 mod standing;
+mod steps;
+pub(crate) mod taps;
+mod topics;
 mod traces;
 mod waits;
 
 pub(crate) use self::log::{LogTail, LogWriter};
 pub(crate) use self::{context::Context, route::Router};
 
-use std::sync::Arc;
-
 use self::{context::Urgency, recorder::Recorder, traces::Traces};
 use crate::{
     Instant, Pool, ShardId, Timeline,
-    host::{Host, Services},
+    host::{Host, TermLayout},
     invariants::Check,
     net::frame::Leadership,
     replication::Replica,
-    rules::Rules,
     state::State,
 };
 
@@ -50,8 +52,9 @@ pub(crate) struct Leader {
     pool: Pool,
     leadership: Leadership,
     pub timeline: Timeline,
-    /// The node's, when the term began. Only the start of a term brings a shard's cells into line with other rules.
-    pub rules: Arc<Rules>,
+    pub layout: TermLayout,
+    /// When it first saw that its node has a later layout.
+    pub outdated_at: Option<Instant>,
     urgency: Urgency,
     traces: Traces,
     recorder: Recorder,
@@ -65,7 +68,7 @@ impl Leader {
         pool: Pool,
         leadership: Leadership,
         timeline: Timeline,
-        rules: Arc<Rules>,
+        layout: TermLayout,
     ) -> Self {
         let (urgency, traces) = (Urgency { eager: true, ..Urgency::default() }, Traces::new(shard));
         let router = Router::new(shard, leadership, timeline);
@@ -74,7 +77,8 @@ impl Leader {
             pool,
             leadership,
             timeline,
-            rules,
+            layout,
+            outdated_at: None,
             urgency,
             traces,
             recorder: Default::default(),
@@ -91,7 +95,7 @@ impl Leader {
         replica: &'a mut Replica,
         host: &'a mut Host,
     ) -> (&'a mut Router, Context<'a>) {
-        let Self { shard, pool, leadership, timeline, rules, urgency, traces, recorder, router } = self;
+        let Self { shard, pool, leadership, timeline, layout, urgency, traces, recorder, router, .. } = self;
         let now = timeline.at(host.net.now());
         let log = tail.writer(state, replica, host.net.step, now);
         let (shard, pool, leadership) = (*shard, *pool, *leadership);
@@ -104,12 +108,16 @@ impl Leader {
                 now,
                 timeline,
                 log,
-                host: Services { rules, ..host.services() },
+                host: host.services(layout),
                 traces,
                 recorder,
                 urgency,
             },
         )
+    }
+
+    pub(crate) fn taps(&mut self) -> &mut taps::Taps {
+        &mut self.recorder.taps
     }
 
     pub(crate) fn next_wake(&self) -> Instant {

@@ -13,13 +13,17 @@ use std::{
     ops::Range,
 };
 
-use super::LogWriter;
+use super::{
+    LogWriter,
+    taps::{Copied, Taps},
+};
 use crate::{
     ActorId, Address, Blob, ClientId, EndpointId, FIRST_SPAWNED_SLOT, Instant, Kind, Part, Priority, Reason,
     Span, UpperTime, codec,
     history::{Contents, Ending, Happened, Occasion, RESUME, Ring, STOP, Source},
-    host::Services,
+    host::{Host, Services},
     job::Cause,
+    program::SHOWN_BYTES_MAX,
     rules::{Rules, Ties},
     sets::as_written,
     state::{Latching, LineChange, Note, Op, SafetyCommand, State, Told},
@@ -36,9 +40,9 @@ const ENTRY_BYTES_MAX: usize = 96 << 10;
 const RATION: Span = Span::millis(20);
 /// ...and this many at once.
 const BURST: i64 = 200;
-/// The same for one endpoint's gateways that come and go, in the safety ring. The rest must push out no stop.
-const GATEWAY_RATION: Span = Span::secs(600);
-const GATEWAY_BURST: i64 = 20;
+/// The same for a [`SafetyRation`].
+const SAFETY_RATION: Span = Span::secs(600);
+const SAFETY_BURST: i64 = 20;
 const COUNT_FOR: Span = Span::secs(10);
 /// A command that has no last record by then has gone with its turn, or its gateway.
 const OCCASION_FOR: Span = Span::secs(60);
@@ -47,7 +51,7 @@ const OCCASION_FOR: Span = Span::secs(60);
 pub(crate) struct Recorder {
     /// For refused safety messages, and for other failures: when the ration will be whole again.
     whole_at: [Instant; 2],
-    gateways_whole_at: BTreeMap<EndpointId, Instant>,
+    gateway_rations: BTreeMap<EndpointId, SafetyRation>,
     counts: BTreeMap<(Priority, &'static str), u64>,
     counting_since: Instant,
     /// They did not fit their events' entries.
@@ -56,6 +60,26 @@ pub(crate) struct Recorder {
     inherited_resumes: Option<BTreeSet<Kind>>,
     /// Of the safety commands that await their last record, by when each was sent.
     occasions: BTreeMap<(UpperTime, Line), Occasion>,
+    pub(super) taps: Taps,
+}
+
+/// Lets a few events of one sort into the safety ring, such as one endpoint's gateways. The rest must push out no stop.
+#[derive(Debug)]
+pub(crate) struct SafetyRation {
+    whole_at: Instant,
+}
+
+impl Default for SafetyRation {
+    fn default() -> Self {
+        Self { whole_at: Instant::LONG_AGO }
+    }
+}
+
+impl SafetyRation {
+    /// For the next event.
+    pub(crate) fn ring(&mut self, now: Instant) -> Ring {
+        if take(&mut self.whole_at, now, SAFETY_RATION, SAFETY_BURST) { Ring::Safety } else { Ring::Other }
+    }
 }
 
 /// Whether an ordinary turn for this cause has a record. Asked for every turn.
@@ -85,7 +109,7 @@ pub(crate) fn note_turn(
         Cause::Alarm { from, kind, payload } => {
             (alarm_source(*from), contents(*kind, unless_safety, payload), Span::ZERO)
         }
-        Cause::Start | Cause::Report(_) => return None,
+        Cause::Start { .. } | Cause::Report(_) => return None,
     };
     let latch = is_safety.then(|| latching(recorder, host, state, actor, letter.kind)).flatten();
     let what = Happened::Message { from, letter, ending: Ending::Delivered, took };
@@ -95,6 +119,17 @@ pub(crate) fn note_turn(
 /// The record of something that concerns the whole shard.
 pub(crate) fn of_shard(host: &Services, what: &Happened) -> Op {
     note(host, Ring::Safety, None, what, None)
+}
+
+/// The record of a takeover or an outage.
+pub(crate) fn of_interruption(host: &Host, ring: Ring, what: &Happened) -> Op {
+    Op::History(Box::new(Note {
+        ring,
+        at: host.wall_time(),
+        slot: None,
+        what: codec::exactly(what),
+        latch: None,
+    }))
 }
 
 impl Recorder {
@@ -201,14 +236,18 @@ impl Recorder {
         (MessageId { stream, seq }, count): (MessageId, u32),
         status: &Status,
     ) {
-        if matches!(stream.party, Party::Shard(_)) || matches!(status, Status::Delivered { .. }) {
+        let is_delivered = matches!(status, Status::Delivered { .. });
+        if matches!(stream.party, Party::Shard(_)) || is_delivered && self.taps.is_empty() {
             return;
         }
         for seq in seq..seq + u64::from(count) {
             let Some(Some(unsettled)) = log.state().outbox.item(stream, seq) else { continue };
             let command = unsettled.outgoing.message.clone();
             if let Address::Endpoint(to) = stream.party.address(command.target) {
-                self.handle_command(log, host, (to, stream.track.priority()), &command, status);
+                self.copy_for_tap(log, host, (to, stream.track.priority()), &command, status);
+                if !is_delivered {
+                    self.handle_command(log, host, (to, stream.track.priority()), &command, status);
+                }
             }
         }
     }
@@ -247,6 +286,7 @@ impl Recorder {
         status: &Status,
     ) {
         let command = &outgoing.message;
+        self.copy_for_tap(log, host, (line.endpoint, Priority::Safety), command, status);
         let mut letter = contents(command.kind, Priority::Safety, &command.payload);
         if letter.kind == GO_SAFE || host.program.kind_name(letter.kind).is_some() {
             letter.payload = None;
@@ -267,6 +307,29 @@ impl Recorder {
             settles: told == Told::Unconfirmed,
         };
         self.write(log, note(host, Ring::Safety, Some(command.sender), &what, None));
+    }
+
+    fn copy_for_tap(
+        &mut self,
+        log: &LogWriter<'_>,
+        host: &Services,
+        (to, priority): (EndpointId, Priority),
+        command: &Message,
+        status: &Status,
+    ) {
+        let now = host.net.now();
+        self.taps.offer(now, to, || {
+            let letter = contents_up_to(SHOWN_BYTES_MAX, command.kind, priority, &command.payload);
+            let took = time_taken(log, command, status);
+            Copied {
+                index: log.index(),
+                copied_at: now,
+                sent: command.sent.lower,
+                at: host.observer.wall_time(now - log.now().since(command.sent).least),
+                slot: command.sender,
+                what: codec::exactly(&Happened::Command { to, letter, ending: ending(status), took }),
+            }
+        });
     }
 
     /// An ordinary command has failed, by a change in the open entry.
@@ -301,10 +364,7 @@ impl Recorder {
             None => Happened::Attached { endpoint, key },
         };
         let owner = host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
-        let (whole_at, now) =
-            (self.gateways_whole_at.entry(endpoint).or_insert(Instant::LONG_AGO), host.net.now());
-        let is_left = take(whole_at, now, GATEWAY_RATION, GATEWAY_BURST);
-        let ring = if is_left { Ring::Safety } else { Ring::Other };
+        let ring = self.gateway_rations.entry(endpoint).or_default().ring(host.net.now());
         self.write(log, note(host, ring, owner.map(|actor| actor.slot), &what, None));
     }
 
@@ -408,9 +468,13 @@ fn note(host: &Services, ring: Ring, slot: Option<u32>, what: &Happened, latch: 
 }
 
 fn contents(kind: Kind, priority: Priority, payload: &Blob) -> Contents {
+    contents_up_to(PAYLOAD_BYTES_MAX, kind, priority, payload)
+}
+
+fn contents_up_to(bytes_max: usize, kind: Kind, priority: Priority, payload: &Blob) -> Contents {
     // It may still be wrapped in a few bytes, for a member of a set or for a gateway.
-    let (kind, payload) = as_written(kind, payload, payload.len() <= PAYLOAD_BYTES_MAX + 32);
-    Contents { kind, priority, payload: payload.filter(|payload| payload.len() <= PAYLOAD_BYTES_MAX) }
+    let (kind, payload) = as_written(kind, payload, payload.len() <= bytes_max + 32);
+    Contents { kind, priority, payload: payload.filter(|payload| payload.len() <= bytes_max) }
 }
 
 fn ending(status: &Status) -> Ending {

@@ -23,17 +23,18 @@ impl Net {
     /// If so, a fresh sample has been asked for.
     pub(crate) fn needs_sample(&mut self, party: Party, slack: impl FnOnce() -> Span) -> bool {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
+        let (is_short, queues) = (self.window.is_short(), self.back_off(1));
         let Some(peer) = self.peer_of(party) else { return false };
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open()) else { return false };
         let silent = now - link.heard;
-        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack() / 4 {
+        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack() / if is_short { 2 } else { 4 } {
             return false;
         } else if !link.awaits_sample(now) {
             link.pinged = now;
         } else if now - link.pinged >= self.step.tick {
             // A peer that does not answer may still hear.
             return false;
-        } else if now - link.offered < link.width.unwrap_or_default() + ASK_AGAIN_AFTER {
+        } else if now - link.offered < link.width.unwrap_or_default() + ASK_AGAIN_AFTER + queues {
             return true;
         }
         let bytes = link.greeting(now, drift_ppm);

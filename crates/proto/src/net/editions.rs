@@ -3,14 +3,20 @@
 //! A node's edition goes ahead of the frames in each of its envelopes, until that peer has noted it. So nobody acts on
 //! a frame without knowing that its sender has a newer layout or other rules, and a layout that does not change costs
 //! no byte.
+//!
+//! No node is ever taken off the list, and each keeps its layout outside its data. So one that lists fewer than it did has
+//! been set up anew from an old file, and may be running a second copy of its shards. A client takes nothing from it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use super::{
     Net,
     frame::{Announcement, Frame},
 };
-use crate::{Blob, Edition, Instant, Lane, NodeId, Peer, RuleFiles, Span};
+use crate::{Blob, Cluster, Edition, Instant, Lane, NodeId, Peer, RuleFiles, Span};
 
 const NEWS_MAX: usize = 2048;
 /// Only those who may change the layout have anything longer to say.
@@ -42,16 +48,15 @@ pub enum LayoutNews {
 #[derive(Default)]
 pub(super) struct Editions {
     own: Announcement,
-    /// Nodes that have no rules file in common with this one.
+    /// When the cluster got to its step, unless the process began there.
+    stepped_at: Option<Instant>,
+    /// Nodes that are no kin of this one, or have no rules file in common with it. For a client, those set up anew.
     pub(super) dissenters: BTreeSet<Peer>,
+    /// In a client: the most nodes that each has listed in an agreed version, in any of its runs.
+    most_listed: BTreeMap<NodeId, u32>,
     /// The last node that was heard to have a newer one, and when that was last passed on.
     newer: Option<(NodeId, Instant)>,
     news: VecDeque<LayoutNews>,
-}
-
-/// Nodes take nothing from each other's edits until those are agreed. A client must reach whichever node a shard is on.
-fn is_newer(me: Peer, theirs: Edition, own: Edition) -> bool {
-    theirs.number > own.number || matches!(me, Peer::Client(_)) && theirs.nodes > own.nodes
 }
 
 impl Net {
@@ -61,6 +66,27 @@ impl Net {
 
     pub(crate) fn set_edition(&mut self, edition: Edition) {
         self.announce(Announcement { edition, ..self.editions.own });
+    }
+
+    /// Gives the one before, which the new one must extend.
+    pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) -> Arc<Cluster> {
+        self.routes.extend(cluster.shards.iter().skip(self.routes.len()).map(super::seats::first_route));
+        if cluster.step != self.cluster.step {
+            self.editions.stepped_at = Some(self.now());
+        }
+        std::mem::replace(&mut self.cluster, cluster)
+    }
+
+    pub(crate) fn stepped_at(&self) -> Instant {
+        self.editions.stepped_at.unwrap_or(Instant::LONG_AGO)
+    }
+
+    pub(crate) fn announce_kinship(&mut self, kinship: u64) {
+        self.announce(Announcement { kinship, ..self.editions.own });
+    }
+
+    pub(crate) fn announce_nodes(&mut self, nodes: u32) {
+        self.announce(Announcement { nodes, ..self.editions.own });
     }
 
     pub(crate) fn announced_rules(&self) -> RuleFiles {
@@ -84,14 +110,25 @@ impl Net {
 
     pub(super) fn edition_to_tell(&self) -> Option<Box<Announcement>> {
         let own = self.editions.own;
-        (matches!(self.me, Peer::Node(_)) && own.edition != Edition::default()).then(|| own.into())
+        let keeps_layout = own.edition != Edition::default() || own.kinship != 0;
+        (matches!(self.me, Peer::Node(_)) && keeps_layout).then(|| own.into())
     }
 
     fn compare_editions(&mut self, peer: Peer) {
         let (Some(link), own) = (self.links.get_mut(&peer), self.editions.own) else { return };
         let Some(theirs) = &link.announced else { return };
-        link.has_newer_layout = is_newer(self.me, theirs.edition, own.edition);
-        if matches!(self.me, Peer::Node(_)) && theirs.rules.shared_with(own.rules).is_none() {
+        link.has_newer_layout = theirs.edition > own.edition;
+        let differs = if let (Peer::Client(_), Peer::Node(node)) = (self.me, peer) {
+            let most = self.editions.most_listed.entry(node).or_default();
+            if theirs.edition != Edition::default() {
+                *most = theirs.nodes.max(*most);
+            }
+            let is_retired = theirs.edition < own.edition && self.cluster.retired.contains(&node);
+            theirs.nodes < if is_retired { self.cluster.nodes.len() as u32 } else { *most }
+        } else {
+            theirs.kinship != own.kinship || theirs.rules.shared_with(own.rules).is_none()
+        };
+        if differs {
             self.editions.dissenters.insert(peer);
         } else {
             self.editions.dissenters.remove(&peer);
@@ -109,12 +146,25 @@ impl Net {
         self.tell_of_newer(from);
     }
 
+    /// Whether this node's layout lacks one of those. It then knows nothing of a shard that they have come to hold.
+    pub(crate) fn lacks_any(&self, peer: Peer, nodes: [NodeId; 3]) -> bool {
+        let theirs = self.links.get(&peer).and_then(|link| link.announced.as_ref());
+        theirs.is_some_and(|theirs| nodes.iter().any(|node| node.0 >= theirs.nodes))
+    }
+
+    /// A restore brings back the backup's list of nodes.
+    pub(crate) fn forget_lists(&mut self) {
+        self.editions.most_listed.clear();
+        self.editions.dissenters.clear();
+        self.links.values_mut().for_each(|link| link.announced = None);
+    }
+
     pub(super) fn hear_noted(&mut self, from: Peer, serial: u32) {
         self.links.get_mut(&from).and_then(|link| link.unnoted.take_if(|unnoted| unnoted.serial == serial));
     }
 
     #[inline]
-    pub(crate) fn has_other_rules(&self, peer: Peer) -> bool {
+    pub(crate) fn is_dissenter(&self, peer: Peer) -> bool {
         self.editions.dissenters.contains(&peer)
     }
 
@@ -131,6 +181,11 @@ impl Net {
 
     pub(crate) fn has_newer_layout(&self, peer: Peer) -> bool {
         self.links.get(&peer).is_some_and(|link| link.has_newer_layout)
+    }
+
+    pub(crate) fn has_older_layout(&self, node: NodeId) -> bool {
+        let theirs = self.links.get(&Peer::Node(node)).and_then(|link| link.announced.as_ref());
+        theirs.is_some_and(|it| it.edition < self.edition())
     }
 
     pub(crate) fn lacks_layout(&self) -> bool {

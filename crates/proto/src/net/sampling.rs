@@ -11,6 +11,8 @@ use crate::{Lane, NodeId, Peer, Span, Transmit, timeouts::CLIENT_IDLE_MAX};
 pub(super) const FRESH_FOR: Span = Span::millis(500);
 /// Any other link that is kept open gets one this often. So does a node from a client that sends it nothing.
 pub(super) const WARM_FOR: Span = Span::secs(2);
+/// A link that is sampled only when it is used is still heard from within this time.
+pub(crate) const OPEN_FOR: Span = Span::secs(25);
 
 impl Net {
     /// Opens a link, and keeps it open.
@@ -21,6 +23,17 @@ impl Net {
     /// Opens a link, and keeps its clock bound narrow enough for a stop.
     pub(crate) fn keep_fresh(&mut self, node: NodeId) {
         self.sample(node, FRESH_FOR);
+    }
+
+    /// Opens a link, and calls again if it does not answer. Whoever uses it must [ask for a sample](super::cold) first.
+    pub(crate) fn keep_open(&mut self, node: NodeId) {
+        self.sample(node, OPEN_FOR);
+    }
+
+    /// Asks for a sample and uses the other two lanes, all of which wakes the node once.
+    pub(crate) fn renew_lanes(&mut self, node: NodeId) {
+        self.keep_warm(node);
+        self.show_lanes(Peer::Node(node), [true, false, true]);
     }
 
     fn sample(&mut self, node: NodeId, every: Span) {

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::history::TakeoverCause;
 use crate::{Instant, ShardId, Span};
 
 const EVENTS_MAX: usize = 32;
@@ -49,13 +50,6 @@ pub enum Happening {
         name: String,
         detail: String,
     },
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]
-#[strum(serialize_all = "snake_case")]
-pub enum TakeoverCause {
-    LeaderSilent,
-    StopWaiting,
 }
 
 #[derive(Debug, Default)]

@@ -30,4 +30,24 @@ pub struct ShardGateways {
     pub tripped: Vec<EndpointId>,
     /// Endpoints that have not had the last safety command of the stopped actor in this slot.
     pub unbraked: Vec<(EndpointId, u32)>,
+    /// Those that take no command until a resume, since the shard was restored.
+    pub barred: Vec<EndpointId>,
+    /// The layout's equipment actors that have had a stop and no resume.
+    pub stopped: SlotSet,
+}
+
+/// A bit for each slot, so that a node's status fits an envelope when all of its actors are stopped.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct SlotSet(Vec<u8>);
+
+impl SlotSet {
+    pub(crate) fn insert(&mut self, slot: u32) {
+        let byte = slot as usize / 8;
+        self.0.resize(self.0.len().max(byte + 1), 0);
+        self.0[byte] |= 1 << (slot % 8);
+    }
+
+    pub fn contains(&self, slot: u32) -> bool {
+        self.0.get(slot as usize / 8).is_some_and(|byte| byte & (1 << (slot % 8)) != 0)
+    }
 }

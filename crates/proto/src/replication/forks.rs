@@ -3,8 +3,9 @@
 //! # Why it is safe
 //!
 //! One disk at most is bad. So a log that disagrees with another is that one if it is known to be old or damaged. So
-//! is one that disagrees with two that are not, unless it only has entries that never counted. Otherwise either may
-//! hold what the other lacks, and the shard waits for an operator. No election begins while any disagree.
+//! is one that disagrees with two that are not, unless it only has entries that never counted. A member that has just
+//! voted for one side counts with it, as it would had that side's first entry reached it. Otherwise either may hold what
+//! the other lacks, and the shard waits for an operator. No election begins while any disagree.
 //!
 //! A replica gives way by *setting its log aside*: it goes on as a blank one, so it cannot make a second bad disk
 //! pass. The disk keeps the log until the replica takes a leader's in its place, and a restart finds it again.
@@ -24,7 +25,8 @@ impl Replica {
             let has_survived =
                 is_pair && own.healthy && all.iter().all(|(.., it)| it.log.last <= own.log.last);
             let witnesses = against().filter(|(.., other)| other.is_sound()).count();
-            against().next().map(|_| ((own.is_sound(), Reverse(witnesses), has_survived), *node))
+            let has_voter = all.iter().any(|(other, _, it)| other != node && it.has_voted_for(&own.log));
+            against().next().map(|_| ((own.is_sound(), Reverse(witnesses), has_survived, has_voter), *node))
         };
         let mut disputed: Vec<_> = all.iter().filter_map(weigh).collect();
         disputed.sort_unstable();

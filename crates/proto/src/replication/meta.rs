@@ -75,6 +75,19 @@ impl Meta {
     }
 }
 
+/// The [`StoredShard::meta`] of a shard that is restored from a backup of its log up to `last`.
+pub(crate) fn meta_of_restored(last: Position, seats: Seats, is_seated: bool) -> Blob {
+    let meta = Meta {
+        epoch: last.term.epoch(),
+        seats,
+        since_4: Since4 { blank: !is_seated, ..Since4::default() },
+        since_5: Since5 { proven: Ancestry::up_to(last, &[]), ..Since5::default() },
+        tenure: is_seated.then_some(seats),
+        is_copy: true,
+    };
+    meta.encode()
+}
+
 /// How far a shard with this [`StoredShard::meta`] knows its log to be committed.
 pub fn noted_commit(meta: &Blob) -> u64 {
     Meta::decode(meta, Since4::default()).map_or(0, |meta| meta.since_4.committed)

@@ -46,6 +46,7 @@ use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::meta::meta_of_restored;
 pub use self::{
     ancestry::Ancestry,
     claims::SeatsClaim,
@@ -252,6 +253,8 @@ pub struct Replica {
     history: Since5,
     tenure: Option<Seats>,
     is_copy: bool,
+    /// The elections of all members that this run has voted in as a copy, each with its voters' runs.
+    weighed_in: Vec<(Term, [Option<u64>; 3])>,
     /// The disk still has a log that is not this one.
     is_aside: bool,
     rivals: Rivals,
@@ -298,6 +301,7 @@ impl Replica {
             history: since_5,
             tenure: tenure.filter(|it| it.members.contains(&me)),
             is_copy,
+            weighed_in: Vec::new(),
             is_aside: false,
             rivals: Rivals::default(),
             is_serving: false,

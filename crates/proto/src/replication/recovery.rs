@@ -36,6 +36,8 @@ pub struct ProbeAnswer {
     is_registered: bool,
     /// It can vote in its term's epoch only once its disk is done.
     is_syncing: bool,
+    /// In this run it has voted in the election of all members for its term. A term alone can be hearsay.
+    has_voted: bool,
     /// The data that an operator has given up. A node that was recalled since has not had that order.
     waives_data: Option<NodeId>,
     /// The members' [runs](super::runs), unless it has promised nothing yet.
@@ -45,6 +47,11 @@ pub struct ProbeAnswer {
 impl ProbeAnswer {
     pub(super) fn is_sound(&self) -> bool {
         !self.blank && !self.outdated
+    }
+
+    /// Whether it took part in the election from which this log goes on.
+    pub(super) fn has_voted_for(&self, log: &Ancestry) -> bool {
+        self.has_voted && self.is_sound() && self.term.stem() == log.last.term.stem() && log.covers(&self.log)
     }
 }
 
@@ -223,6 +230,7 @@ impl Replica {
             tenure: self.tenure,
             has_run: self.history.proven.last.index > 0,
             is_registered: self.roll.has_run(),
+            has_voted: self.full_bid == Some(FullBid::Voter),
             is_syncing: self.term.epoch() > self.synced_epoch,
             waives_data: self.impasse.waives_data.filter(|_| self.health != Health::Healthy),
             trusted: (!self.has_promised_nothing()).then_some(self.runs.trusted),
@@ -269,6 +277,20 @@ impl Replica {
             self.is_copy = false;
             self.write_meta(Unsynced::Index(0), self.term.epoch());
         }
+    }
+
+    fn note_weighing(&mut self, term: Term) {
+        let own = self.log.last().term.stem();
+        self.weighed_in.retain(|(term, _)| term.stem() == own);
+        self.weighed_in.extend(self.is_copy.then_some((term, self.runs.trusted)));
+    }
+
+    /// Whether this log goes on from an election that had this very run of a member. That one knew its disk to be a copy,
+    /// so its first entry has the restore if there was one, and actors must not be told again.
+    fn has_weighed(&self, rank: usize) -> bool {
+        let (own, run) = (self.log.last().term.stem(), self.runs.trusted[rank]);
+        let is_same = |runs: &[_; 3]| self.members()[rank] == self.me || run.is_some() && runs[rank] == run;
+        self.weighed_in.iter().any(|(term, runs)| term.stem() == own && is_same(runs))
     }
 
     fn fill_blank(&mut self) {
@@ -354,8 +376,9 @@ impl Replica {
             let excused = healthy == 1 && self.seats.out().is_some();
             if excused || has_roll && unweighed.is_empty() {
                 let term = Term::of_epoch(highest.epoch() + 1).draw_stem(self.runs.trusted, false);
-                let is_doubtful =
-                    |(node, _, it): &&(_, _, ProbeAnswer)| it.is_copy || self.has_lost_data(*node, it);
+                let is_doubtful = |(node, rank, it): &&(_, _, ProbeAnswer)| {
+                    it.is_copy && !self.has_weighed(*rank) || self.has_lost_data(*node, it)
+                };
                 let may_have_run = self.roll.has_run() || self.impasse.waives_roll;
                 let was_restored =
                     if founds { may_have_run } else { all.iter().filter(is_doubtful).count() >= 2 };
@@ -390,6 +413,7 @@ impl Replica {
             self.fill_blank();
         }
         self.raise_term(term);
+        self.note_weighing(term);
         let has_voted = |node| node == self.me || self.seats.out() == Some(node);
         self.full_bid = Some(FullBid::Candidate(self.members().map(has_voted), interregnum));
         for other in self.others() {
@@ -406,6 +430,7 @@ impl Replica {
         }
         self.raise_term(term);
         self.trust_voters(runs);
+        self.note_weighing(term);
         self.full_bid = Some(FullBid::Voter);
         if let Health::Lost { voted } = &mut self.health {
             *voted = Some(term);

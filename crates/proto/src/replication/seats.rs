@@ -266,13 +266,6 @@ impl Replica {
         self.seats.without(blank, holder).into_iter().for_each(|seats| self.adopt_and_tell(seats));
     }
 
-    /// Takes other first seats, unless it knows that the shard has run or moved.
-    pub fn start_on(&mut self, seats: Seats) {
-        if self.seats.version() == 0 && self.log.last().index == 0 && !self.roll.has_run() {
-            self.adopt_and_tell(seats);
-        }
-    }
-
     /// Gives away a seat without the log: that of the one replica that this lost one cannot hear, or of the
     /// other half of a pair. If only that replica's disk still has a committed entry, the entry is lost. True if
     /// it did.
@@ -290,6 +283,7 @@ impl Replica {
         let Some(seats) = self.seats.without_both(missing, joining).filter(|_| is_left) else { return false };
         // Its disk may lack turns that counted, as a copy may. So the election that follows stops the machines.
         self.is_copy = true;
+        self.weighed_in.clear();
         self.lose_health();
         self.adopt_and_tell(seats);
         true

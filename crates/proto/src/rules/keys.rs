@@ -63,6 +63,10 @@ impl Fields {
     }
 }
 
+pub(crate) fn key_of_actor(ActorId { shard, slot }: ActorId) -> String {
+    format!("actor {}.{slot}", shard.0)
+}
+
 impl Key {
     /// `None` if the message does not have it, or it is too long.
     fn read(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Box<str>> {
@@ -77,7 +81,6 @@ impl Key {
 
     /// The texts are part of the disk format.
     fn text(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<String> {
-        let actor = |actor: ActorId| format!("actor {}.{}", actor.shard.0, actor.slot);
         Some(match (self, subject.from) {
             (Self::Constant, _) => String::new(),
             (Self::Field(field), _) => {
@@ -86,8 +89,8 @@ impl Key {
                     None => program.field(subject.kind, field, subject.payload)?,
                 }
             }
-            (Self::Target, _) => actor(subject.to),
-            (Self::Sender, Address::Actor(sender)) => actor(sender),
+            (Self::Target, _) => key_of_actor(subject.to),
+            (Self::Sender, Address::Actor(sender)) => key_of_actor(sender),
             (Self::Sender, Address::Endpoint(endpoint)) => format!("endpoint {}", endpoint.0),
             (Self::Sender, Address::Client { sender: DEFAULT_STOP_SENDER, .. }) => NOBODY.into(),
             (Self::Sender, Address::Client { client, .. }) => {

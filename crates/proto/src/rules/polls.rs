@@ -1,8 +1,8 @@
 //! What one leader asks other shards while a rule across actors comes or goes.
 //!
 //! The only answer is yes, and a shard that cannot give it is asked again. An answer leaves only once an entry
-//! made after the question is committed, so no deposed leader gives one. It names the asker's term, in which the
-//! asker's file cannot change. So a shard that promises to report has that in its log, and drops it only on a
+//! made after the question is committed, so no deposed leader gives one. It names the asker's [`Round`], in which
+//! the asker's file cannot change. So a shard that promises to report has that in its log, and drops it only on a
 //! later word from each keeper, which asks all shards afresh before it trusts the rule again.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::RuleId;
-use crate::{ShardId, Term};
+use crate::{ShardId, Span, Term};
 
 /// A shard that will not answer for minutes is asked all that time, so only so many are asked at once.
 const ASKED_AT_ONCE: usize = 4;
@@ -23,15 +23,21 @@ pub(crate) enum Question {
     IsOver(RuleId),
     /// To a keeper: is every key of this interlock open?
     IsOpen(RuleId),
+    /// To a keeper of a rule that this one replaces: when was a permit last revoked under those?
+    WhenRevoked(RuleId),
 }
+
+/// A term, and how many layouts its leader has taken up since that began.
+pub(crate) type Round = (Term, u32);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) enum Poll {
-    Ask(Question),
-    Yes(Question, Term),
+    Ask(Question, Round),
+    /// With the least age of the revocation that was asked for, if there was one.
+    Yes(Question, Round, Option<Span>),
 }
 
-/// For each question of one leadership, the shards that have yet to answer.
+/// For each question of one round, the shards that have yet to answer.
 #[derive(Debug, Default)]
 pub(crate) struct Polls(BTreeMap<Question, BTreeSet<ShardId>>);
 
@@ -47,6 +53,10 @@ impl Polls {
 
     pub(crate) fn is_answered(&self, question: Question) -> bool {
         self.0.get(&question).is_some_and(BTreeSet::is_empty)
+    }
+
+    pub(crate) fn awaits(&self, question: Question, shard: ShardId) -> bool {
+        self.0.get(&question).is_some_and(|pending| pending.contains(&shard))
     }
 
     /// Gives a shard to ask in place of the one that answered.

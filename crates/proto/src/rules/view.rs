@@ -74,7 +74,7 @@ impl Rule {
         // Unless it depends on the message.
         let only_key = match gated().chain(&self.patterns).next().map(|(_, pattern)| &pattern.key) {
             Some(Key::Constant) => Some(String::new()),
-            Some(Key::Target) => Some(format!("actor {}.{}", actor.shard.0, actor.slot)),
+            Some(Key::Target) => Some(super::key_of_actor(actor)),
             _ => None,
         };
         let is_own = |key: &CellKey| match &only_key {

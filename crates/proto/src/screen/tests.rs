@@ -126,13 +126,14 @@ impl Bench {
     fn say_bytes(&mut self, node: usize, frames: &[u8]) {
         let now = self.clock.get();
         let header = Header {
+            number: [0; 2],
             yours_waited: None,
             sent: now,
             yours_at_least: Some(now),
             wants_reply: false,
             contradicted: false,
             lane: crate::Lane::Lazy,
-            era: 0,
+            era: Default::default(),
         };
         self.nodes[node].handle_envelope(
             now,

@@ -46,6 +46,11 @@ pub(crate) struct Canvass {
 }
 
 impl Canvasses {
+    /// None is open, and no later one has the name of one of these.
+    pub(crate) fn called_off(&self) -> Self {
+        Self { open: BTreeMap::new(), begun: self.begun }
+    }
+
     /// The canvass for this join, which begins with `shards` if it is new.
     pub(crate) fn ask(
         &mut self,

@@ -29,6 +29,10 @@ impl Shard {
     pub(super) fn handle_gateway(&mut self, host: &mut Host, from: Peer, said: Addressed<FromGateway>) {
         let Addressed { client, endpoint, .. } = said;
         let is_direct = from == Peer::Client(client);
+        // The gateway's layout is newer than this node's, which cannot tell yet whether its key allows that.
+        if host.net.cluster.endpoints.len() <= endpoint.0 as usize {
+            return;
+        }
         if is_direct && !host.permit(client).is_some_and(|permit| permit.may_attach(endpoint)) {
             return said.answer(&host.net, ToGateway::Detached { epoch: None }).send(&mut host.net);
         }

@@ -3,7 +3,7 @@
 use crate::{
     Program, Shown,
     history::{Filter, Found, Gap, Happened, Page, Ring, RingMark, Told, WallTime},
-    state::{History, Records},
+    state::History,
 };
 
 /// Keeps a reply to a few hundred kilobytes.
@@ -28,7 +28,7 @@ pub(crate) fn turn_page(
     let mut page = Page { end: from, ..Page::default() };
     for (ring, mark) in Ring::ALL.into_iter().zip(&mut page.end) {
         let records = history.ring(ring);
-        if is_rewritten(records, *mark, is_current) {
+        if records.is_rewritten(*mark, is_current) {
             let had = *mark;
             let known = records.rows_from(0).take_while(|(_, row)| row.at <= mark.at).last();
             *mark = known.map_or(records.start(), |(number, row)| RingMark { next: number + 1, at: row.at });
@@ -54,7 +54,8 @@ pub(crate) fn turn_page(
         let (number, row) = rows.next().expect("it was just seen");
         let mark = RingMark { next: number + 1, at: row.at };
         page.end[ring as usize] = mark;
-        if filter.allows_time(row.at) && filter.slot.is_none_or(|slot| row.slot == Some(slot)) {
+        let concerns = |slot| row.slot.map_or_else(|| is_interruption(row.what), |own| own == slot);
+        if filter.allows_time(row.at) && filter.slot.is_none_or(concerns) {
             let told = Told::new(program, row.at, row.slot, row.what);
             page.found.push((ring, mark, Found::Record(Box::new(told))));
         }
@@ -62,17 +63,14 @@ pub(crate) fn turn_page(
     page
 }
 
-/// A replica that is merely behind has fewer records than the reader, but never other ones.
-pub(crate) fn is_rewritten(records: &Records, mark: RingMark, is_current: bool) -> bool {
-    match mark.next {
-        next if next > records.end().next => is_current,
-        next if next <= records.start().next => next == records.start().next && mark != records.start(),
-        next => records.rows_from(next - 1).next().is_some_and(|(_, row)| row.at != mark.at),
-    }
+/// Whether a record is of a takeover or an outage, which delays every actor of its shard.
+fn is_interruption(what: &[u8]) -> bool {
+    use Happened::{Outage, Restart, Takeover};
+    matches!(postcard::from_bytes(what), Ok(Takeover { .. } | Outage { .. } | Restart { .. }))
 }
 
 impl Told {
-    fn new(program: &dyn Program, at: WallTime, slot: Option<u32>, what: &[u8]) -> Self {
+    pub(super) fn new(program: &dyn Program, at: WallTime, slot: Option<u32>, what: &[u8]) -> Self {
         let what = postcard::from_bytes::<Happened>(what).ok();
         let contents = what.as_ref().and_then(Happened::contents);
         let shown = contents.map(|it| Shown::of(program, it.kind, it.payload.as_deref()));
@@ -81,7 +79,7 @@ impl Told {
 }
 
 impl Filter {
-    fn allows_time(&self, at: WallTime) -> bool {
+    pub(super) fn allows_time(&self, at: WallTime) -> bool {
         self.since.is_none_or(|since| since <= at) && self.until.is_none_or(|until| at < until)
     }
 }

@@ -7,11 +7,14 @@ use crate::{
     host::{Host, steadiness::Failing},
     leader::recorder,
     operations::Operation,
-    state::Op,
+    state::{Op, RestoreChange},
 };
 
 /// A command repeats its order more often than this.
 const NEW_ORDER_AFTER: Span = Span::secs(1);
+
+/// Of the endpoints in one answer.
+const LISTED_MAX: usize = 8192;
 
 impl Shard {
     pub(super) fn handle_operation(&mut self, host: &mut Host, from: Peer, operation: Operation) {
@@ -30,11 +33,15 @@ impl Shard {
             (Peer::Node(_), Operation::Drained(nodes)) => self.inherit_drains(host, nodes),
             (Peer::Node(node), Operation::Build { build, asks }) => self.hear_build(host, node, build, asks),
             (Peer::Client(client), Operation::Inquiry(inquiry)) => self.handle_inquiry(host, client, inquiry),
+            (Peer::Client(client), Operation::CutRequest { number, request }) => {
+                self.handle_cut_request(host, client, number, request)
+            }
             (Peer::Client(client), Operation::Order(order)) => {
                 let operator = host.permit(client).filter(|permit| permit.grant.operator);
                 let (key, operator) = (operator.map(|permit| (*permit.name).into()), operator.is_some());
                 if let Some(key) = key {
-                    let record = recorder::of_shard(&host.services(), &Happened::Order { key, order });
+                    let record =
+                        recorder::of_shard(&host.services(&host.layout()), &Happened::Order { key, order });
                     self.obey(host, order, record);
                 }
                 let (wait, waiting_for) = self.waiting_for(host);
@@ -54,6 +61,7 @@ impl Shard {
                         .iter()
                         .flat_map(|it| it.router.rules_in_doubt(&self.state))
                         .collect(),
+                    awaiting_resume: self.state.added.barred.keys().copied().take(LISTED_MAX).collect(),
                     forbidden: !operator,
                 };
                 host.net.send_route(from, self.id);
@@ -121,6 +129,14 @@ impl Shard {
         let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);
         match order {
             Order::Drain(node) if node.0 as usize >= host.net.cluster.nodes.len() => {}
+            Order::Resume(endpoint) => {
+                if self.state.added.barred.contains_key(&endpoint) {
+                    self.lead(host)
+                        .into_iter()
+                        .for_each(|(router, ref mut cx)| router.record(cx, record.clone()));
+                    self.record(host, Op::Restore(RestoreChange::Bar { endpoint, since: None }));
+                }
+            }
             Order::Release(name) => {
                 if self.lead(host).is_some_and(|(router, ref mut cx)| router.release_rule(cx, name)) {
                     self.record(host, record);

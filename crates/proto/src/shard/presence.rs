@@ -6,7 +6,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Shard;
 use crate::{
-    EndpointId, Instant, Span,
+    EndpointId, FIRST_SPAWNED_SLOT, Instant, Pool, Span,
     brake::{AttachmentEpoch, Line},
     observe::{Contact, ShardGateways},
     state::Told,
@@ -66,6 +66,10 @@ impl Shard {
         let lines = self.state.added.commands.keys().filter(|line| stopped.contains(&line.slot));
         all.unbraked =
             lines.filter(|&&line| self.lacks_command(line)).map(|it| (it.endpoint, it.slot)).collect();
+        all.barred = self.state.added.barred.keys().copied().collect();
+        let machines =
+            stopped.into_iter().filter(|&slot| self.pool == Pool::Equipment && slot < FIRST_SPAWNED_SLOT);
+        machines.for_each(|slot| all.stopped.insert(slot));
         all
     }
 

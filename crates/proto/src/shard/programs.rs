@@ -5,7 +5,7 @@ use super::{
     succession::{Build, Succession},
 };
 use crate::{
-    ActorId, Blob, Instant, Kind, Misfit, NodeId, Part, Peer, ProgramStanding, Purpose, Span,
+    ActorId, Blob, Instant, Kind, Misfit, NodeId, Part, Peer, Program, ProgramStanding, Purpose, Span,
     history::Happened,
     host::Host,
     job::{Batch, Cause, TurnEnd, guarded},
@@ -76,7 +76,30 @@ impl Shard {
 
     /// Whether the log has adopted this node's program. One with no manifest needs no adoption.
     fn has_adopted(&self, host: &Host) -> bool {
-        self.adopted().map_or(0, |adopted| adopted.digest) == host.program().manifest().digest()
+        self.is_adopted(&**host.program())
+            || self.leader.as_ref().is_some_and(|it| self.is_adopted(&*it.layout.program))
+    }
+
+    fn is_adopted(&self, program: &dyn Program) -> bool {
+        self.adopted().map_or(0, |it| it.digest) == program.manifest().digest()
+    }
+
+    /// Whether a leader could go on with its node's program. A layout with a further type of actor changes the manifest.
+    pub(super) fn may_change_program(&mut self, host: &mut Host) -> bool {
+        if self.is_adopted(&**host.program()) {
+            return true;
+        }
+        self.ask_for_builds(host);
+        self.may_run(host, host.id())
+    }
+
+    fn ask_for_builds(&mut self, host: &mut Host) {
+        if self.programs.succession.poll_question(host.net.now()) {
+            let question = Operation::Build { build: self.build(host), asks: true };
+            for node in self.replica.others() {
+                host.send_operation(Peer::Node(node), self.id, question.clone());
+            }
+        }
     }
 
     fn build(&self, host: &Host) -> Build {
@@ -101,7 +124,7 @@ impl Shard {
             // An entry that waits to be applied may adopt another program.
             self.catch_up();
         }
-        self.has_adopted(host) || self.may_run(host, host.id())
+        !self.lacks_layout(host) && (self.has_adopted(host) || self.may_run(host, host.id()))
     }
 
     pub(super) fn standing(&self, host: &Host) -> ProgramStanding {
@@ -126,21 +149,18 @@ impl Shard {
         if self.has_adopted(host) {
             return;
         }
-        if self.programs.succession.poll_question(host.net.now()) {
-            let question = Operation::Build { build: self.build(host), asks: true };
-            self.replica
-                .others()
-                .for_each(|node| host.send_operation(Peer::Node(node), self.id, question.clone()));
-        }
+        self.ask_for_builds(host);
         if self.leader.is_none() {
             return;
         }
         if self.may_run(host, host.id()) {
-            let has_unrecorded_data =
-                self.adopted().is_none() && self.state.actors.values().any(|it| it.started);
+            let has_unrecorded_data = self.adopted().is_none() && self.state.has_started_an_actor();
             let earlier = self.adopted().cloned().unwrap_or_default();
             let adopted = earlier.succeeded_by(host.program().manifest(), has_unrecorded_data);
-            let record = recorder::of_shard(&host.services(), &Happened::Program { digest: adopted.digest });
+            let record = recorder::of_shard(
+                &host.services(&host.layout()),
+                &Happened::Program { digest: adopted.digest },
+            );
             let (router, ref mut cx) = self.lead(host).expect("it leads");
             router.record(cx, record);
             return self.record(host, Op::Adopt(adopted.into()));

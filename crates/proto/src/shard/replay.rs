@@ -162,7 +162,12 @@ mod tests {
     /// The most entries that wait once it has settled down, if each decides this many messages in a few bytes.
     fn most_put_off(count: u32) -> usize {
         let spec = ShardSpec { pool: Pool::Planning, members: [0, 1, 2].map(NodeId), actors: Vec::new() };
-        let mut shard = Shard::new(Instant(0), NodeId(1), &spec, &StoredShard::default());
+        let mut shard = Shard::new(
+            Instant(0),
+            NodeId(1),
+            &crate::Cluster { shards: vec![spec], ..Default::default() },
+            &StoredShard::default(),
+        );
         let stream =
             StreamKey { party: Party::Shard(ShardId(1)), track: Track::of(Priority::Bulk, Span::ZERO) };
         let ops = vec![Op::Decide { first: MessageId { stream, seq: 0 }, count, status: Status::Accepted }];

@@ -2,11 +2,10 @@
 
 use super::{Failover, Feed, Following, Marks, Shard, Snapshots, snapshots::Sizes};
 use crate::{
-    Lane, Peer,
+    Era, Lane, Peer,
     host::Host,
     net::frame::{Frame, Leadership, Path, Submit},
     operations::Operation,
-    replication::Seats,
 };
 
 impl Shard {
@@ -33,6 +32,7 @@ impl Shard {
         outsiders.extend(host.net.cluster.informants(host.id()));
         self.replica.set_outsiders(outsiders.difference(&near).copied().collect());
         self.replica.set_zone(near.into_iter().collect());
+        host.net.eras.recall(Era::of_cut(self.state.added.last_cut.get().copied().unwrap_or(0)));
         host.net.learn_seats(self.id, self.replica.seats());
         if host.has_run(self.id) {
             self.replica.note_run();
@@ -50,17 +50,11 @@ impl Shard {
         }
     }
 
-    /// The cluster file's seats are of [retired nodes](crate::founding).
-    pub(crate) fn start_on(&mut self, seats: Seats) {
-        self.replica.start_on(seats);
-    }
-
     pub(super) fn note_logged_seats(&mut self) {
         self.replica.note_logged_seats(self.state.seats.get(&()).copied());
     }
 
     pub(super) fn reseat(&mut self, host: &mut Host, emptied: bool) {
-        let Some(spec) = host.net.cluster.shard(self.id) else { return };
         let now = host.net.now();
         let has_moved = self.membership.reseat(now, self.replica.members());
         if emptied {
@@ -70,7 +64,7 @@ impl Shard {
                 self.replace_state(Default::default()),
                 std::mem::replace(&mut self.snapshots, Snapshots::new(Sizes::default(), Vec::new())),
             );
-            self.state.declare(spec);
+            self.state.declare(&host.net.cluster, self.id);
             self.discard(host, old);
             self.reserve_room(host);
             self.timeline = None;

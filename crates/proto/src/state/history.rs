@@ -1,15 +1,12 @@
 //! A shard's [history](crate::history): two rings of records, and the stops that have had no resume.
-//!
-//! A ring is a queue of small chunks, which a copy for a snapshot shares. The oldest chunk goes when the ring is full.
-
-use std::{collections::VecDeque, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+use super::ring::{Records, Row};
 use crate::{
-    Blob, Kind, codec,
-    history::{Ring, RingMark, WallTime},
-    tables::journal::{Journal, Journaled, Table},
+    Blob, Kind,
+    history::{Ring, WallTime},
+    tables::journal::{Journaled, Table},
 };
 
 const CHUNK_BYTES: usize = 4 << 10;
@@ -34,76 +31,11 @@ pub(crate) enum Latching {
     Resumes(Vec<Kind>),
 }
 
-/// One record, as a ring has it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Row<'a> {
-    /// Counts the records of both rings.
-    pub order: u64,
-    pub at: WallTime,
-    pub slot: Option<u32>,
-    pub what: &'a [u8],
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Chunk {
-    rows: Vec<u8>,
-    /// After its last row.
-    end: RingMark,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Records {
-    /// After the last row that was dropped.
-    start: RingMark,
-    chunks: VecDeque<Arc<Chunk>>,
-    bytes: usize,
-}
-
-#[derive(Clone, Debug)]
-enum Undo {
-    /// The last chunk was this long, or with 0 not there.
-    Push {
-        bytes: usize,
-        end: RingMark,
-    },
-    Drop {
-        chunk: Arc<Chunk>,
-        start: RingMark,
-    },
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     rings: [Records; 2],
     /// By actor and resume: the first stop since that resume.
     stops: Table<(u32, Kind), (WallTime, Blob)>,
-    #[serde(skip)]
-    journal: Journal<(Ring, Undo)>,
-}
-
-impl Records {
-    pub(crate) fn start(&self) -> RingMark {
-        self.start
-    }
-
-    pub(crate) fn end(&self) -> RingMark {
-        self.chunks.back().map_or(self.start, |chunk| chunk.end)
-    }
-
-    /// Those from this number on, each with its own.
-    pub(crate) fn rows_from(&self, number: u64) -> impl Iterator<Item = (u64, Row<'_>)> {
-        let skipped = self.chunks.partition_point(|chunk| chunk.end.next <= number);
-        let first = skipped.checked_sub(1).map_or(self.start, |before| self.chunks[before].end).next;
-        let rows = self.chunks.range(skipped..).flat_map(|chunk| {
-            let mut rest = &chunk.rows[..];
-            std::iter::from_fn(move || {
-                let row;
-                (row, rest) = postcard::take_from_bytes(rest).ok()?;
-                Some(row)
-            })
-        });
-        (first..).zip(rows).skip_while(move |(own, _)| *own < number)
-    }
 }
 
 impl History {
@@ -144,53 +76,20 @@ impl History {
         }
         let order = self.rings.iter().fold(0, |sum: u64, records| sum.wrapping_add(records.end().next));
         let records = &mut self.rings[ring as usize];
-        let end = records.end();
-        if records.chunks.back().is_none_or(|chunk| chunk.rows.len() >= CHUNK_BYTES) {
-            records.chunks.push_back(Arc::default());
-        }
-        let chunk = Arc::make_mut(records.chunks.back_mut().expect("there is one now"));
-        let bytes = chunk.rows.len();
-        codec::append(&Row { order, at, slot, what }, &mut chunk.rows);
-        if chunk.rows.len() >= CHUNK_BYTES {
-            chunk.rows.shrink_to_fit();
-        }
-        chunk.end = RingMark { next: end.next.saturating_add(1), at };
-        records.bytes = records.bytes.saturating_add(chunk.rows.len() - bytes);
-        self.journal.note(index, || (ring, Undo::Push { bytes, end }));
-        while records.bytes > ring.bytes_max()
-            && let Some(chunk) = records.chunks.pop_front()
-        {
-            let start = std::mem::replace(&mut records.start, chunk.end);
-            records.bytes = records.bytes.saturating_sub(chunk.rows.len());
-            self.journal.note(index, || (ring, Undo::Drop { chunk, start }));
-        }
+        records.push(index, &Row { order, at, slot, what }, CHUNK_BYTES);
+        records.drop_below(index, records.first_within(ring.bytes_max()));
     }
 }
 
 impl Journaled for History {
     fn undo(&mut self, index: u64) {
         self.stops.undo(index);
-        while let Some((ring, undo)) = self.journal.pop_after(index) {
-            let records = &mut self.rings[ring as usize];
-            match undo {
-                Undo::Drop { chunk, start } => {
-                    (records.start, records.bytes) = (start, records.bytes + chunk.rows.len());
-                    records.chunks.push_front(chunk);
-                }
-                Undo::Push { bytes, end } => {
-                    let chunk = Arc::make_mut(records.chunks.back_mut().expect("a row was pushed"));
-                    records.bytes -= chunk.rows.len() - bytes;
-                    chunk.rows.truncate(bytes);
-                    chunk.end = end;
-                    records.chunks.pop_back_if(|_| bytes == 0);
-                }
-            }
-        }
+        self.rings.iter_mut().for_each(|ring| ring.undo(index));
     }
 
     fn commit(&mut self, index: u64) {
         self.stops.commit(index);
-        self.journal.commit(index, drop);
+        self.rings.iter_mut().for_each(|ring| ring.commit(index));
     }
 }
 
@@ -199,6 +98,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::codec;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(6))]
@@ -220,8 +120,8 @@ mod tests {
                 let from = records.start().next + pushed.len() as u64 % 3;
                 let kept = records.rows_from(from).map(|(number, row)| (number, (row.order, row.what.len())));
                 prop_assert!(kept.eq((0..).zip(pushed.iter().copied()).skip(from as usize)));
-                prop_assert!(records.bytes <= ring.bytes_max());
-                prop_assert!(records.start().next == 0 || records.bytes > ring.bytes_max() - 2 * CHUNK_BYTES);
+                prop_assert!(records.bytes() <= ring.bytes_max());
+                prop_assert!(records.start().next == 0 || records.bytes() > ring.bytes_max() - 2 * CHUNK_BYTES);
             }
             while let Some(expected) = earlier.pop() {
                 history = history.as_of(earlier.len() as u64);

@@ -182,6 +182,14 @@ impl State {
             self.report_command(index, line, command, Status::missed(Reason::Superseded), events);
             return Ok(());
         }
+        if self.added.barred.contains_key(&line.endpoint)
+            && command.outgoing.message.kind != GO_SAFE
+            && command.stop.is_none()
+        {
+            self.report_command(index, line, command, Status::missed(Reason::Restored), events);
+            let instead = Arc::new(SafetyCommand::go_safe(line, command.ended));
+            return self.issue(index, line, Author::Rule, &instead, events);
+        }
         if command.stop.is_some() {
             self.added.stopped.set(index, line.slot, Some(command.ended));
         }

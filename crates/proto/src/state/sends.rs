@@ -93,6 +93,10 @@ impl State {
     ) {
         if self.is_withdrawn(&outgoing) {
             return self.give_back(index, stream, outgoing, Reason::Superseded, events);
+        } else if let Address::Endpoint(endpoint) = stream.party.address(outgoing.message.target)
+            && self.added.barred.contains_key(&endpoint)
+        {
+            return self.give_back(index, stream, outgoing, Reason::Restored, events);
         } else if self.mark(stream, &mut outgoing).is_none() {
             return self.give_back(index, stream, outgoing, Reason::NotAttached, events);
         }

@@ -142,7 +142,7 @@ impl State {
     pub(crate) fn seen(&self, stream: StreamKey, end: u64, runs: &[Run]) -> Seen {
         match stream.party {
             Party::Shard(_) => Seen::of(end, self.added.heard_epochs.get(&stream), runs),
-            Party::Client(_) => Seen::default(),
+            Party::Client(_) => Seen { fence: self.added.stepping().fence, ..Seen::default() },
         }
     }
 }

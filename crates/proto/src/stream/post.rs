@@ -56,6 +56,7 @@ impl Poster<'_> {
             deadline: terms.deadline.min(life),
             release: terms.release,
             group: None,
+            send_id: None,
         })
     }
 
@@ -94,6 +95,11 @@ impl Poster<'_> {
 
     fn party(&self, to: Address) -> Result<Party, Reason> {
         match (to, self.from) {
+            (Address::Actor(actor), _)
+                if !self.cluster.changes.retired.is_empty() && self.cluster.is_shard_retired(actor.shard) =>
+            {
+                Err(Reason::Retired)
+            }
             (Address::Actor(actor), _) if self.cluster.shard(actor.shard).is_some() => {
                 Ok(Party::Shard(actor.shard))
             }

@@ -45,13 +45,15 @@ pub(crate) struct Seen {
     /// It has had messages up to here. Zero says nothing.
     pub end: u64,
     pub epochs: Epochs,
+    /// For a client: the step of the latest [fence](crate::Phase::Fence) that the shard has logged.
+    pub fence: u32,
 }
 
 impl Seen {
     /// For a receipt with these runs.
     pub(crate) fn of(end: u64, epochs: Option<&Epochs>, runs: &[Run]) -> Self {
-        let Some(epochs) = epochs else { return Self { end, epochs: Epochs::default() } };
+        let Some(epochs) = epochs else { return Self { end, ..Self::default() } };
         let first = runs.iter().map(|run| run.first).min().unwrap_or(end);
-        Self { end, epochs: Epochs(epochs.0[epochs.place_of(first)..].into()) }
+        Self { end, epochs: Epochs(epochs.0[epochs.place_of(first)..].into()), fence: 0 }
     }
 }

@@ -13,18 +13,18 @@ impl World {
     pub(super) fn recall_clients(&mut self, index: usize, round: u32) {
         let (node, own_run) = (self.machines[index].peer, self.machines[index].run);
         let first_listed = self.machines[index].lists_clients_since;
-        let is_missing = |machine: &&crate::process::Machine| {
-            let session = machine.process.as_ref().and_then(|process| process.links.session(node));
-            matches!(machine.peer, Peer::Client(_))
-                && session.is_some_and(|run| run < own_run && run.count >= first_listed)
+        let of_earlier_run = |machine: &crate::process::Machine| {
+            let earlier = machine.process.as_ref()?.links.session(node)?;
+            (matches!(machine.peer, Peer::Client(_)) && earlier < own_run && earlier.count >= first_listed)
+                .then_some((machine.peer, machine.run, earlier))
         };
-        let missing: Vec<_> = self.machines.iter().filter(is_missing).map(|it| (it.peer, it.run)).collect();
+        let missing: Vec<_> = self.machines.iter().filter_map(of_earlier_run).collect();
         if !missing.is_empty() && round + 1 < ROUNDS {
             self.schedule(index, self.now + FIRST_GAP * (1 << round), Local::Recall(round + 1));
         }
         if !self.process(index).paused {
-            for (client, run) in missing {
-                self.transmit(index, client, Some(run), Lane::Prompt, Body::Unknown);
+            for (client, run, earlier) in missing {
+                self.transmit(index, client, Some(run), Lane::Prompt, Body::Unknown(earlier));
             }
         }
     }

@@ -54,7 +54,7 @@ pub(super) struct Stay {
     began: Span,
 }
 
-/// A time in which a thread of a process waited for a core.
+/// A time in which a thread of a process waited for a core, or a client ran on one that had been made slower.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Stall {
     pub peer: Peer,
@@ -285,7 +285,17 @@ impl World {
         let syncs = outputs.iter().any(|output| matches!(output, Output::Write { .. }));
         takes += outputs.iter().map(output_cost).fold(cost::SYNC * i64::from(syncs), |sum, it| sum + it);
         self.process(index).io.timer = self.next_step(index, driver_wake).max(time);
-        self.own_work(index, takes)
+        let takes = self.own_work(index, takes);
+        self.note_lost_speed(index, takes);
+        takes
+    }
+
+    /// A processor that has been made slower takes time from a client, as a wait for a core does.
+    fn note_lost_speed(&mut self, index: usize, takes: Span) {
+        let lost = Span((takes.0 as f64 * (1.0 - self.usual_slowdown / self.processors().slowdown)) as i64);
+        if let Peer::Client(_) = self.machines[index].peer {
+            self.note_stall(index, self.now..self.now + takes, lost);
+        }
     }
 
     /// A process may be killed while it waits for a core.
@@ -346,7 +356,7 @@ impl World {
         let process = self.process(index);
         let reads = lane != Lane::Lazy
             || time >= process.io.timer
-            || time >= process.inbox.lazy_since + tick
+            || time >= process.inbox.lazy_since + process.core.lazy_wait(tick)
             || !matches!(&process.core, Core::Node(node) if !node.lacks_lazy_traffic());
         let mut takes = Span::ZERO;
         let inputs = process.inbox.take(lane, |input| match input {
@@ -381,7 +391,8 @@ impl World {
             return io.is_awake;
         }
         let is_unread = !process.inbox.lanes[Lane::Lazy as usize].is_empty();
-        let at = if is_unread { io.timer.min(process.inbox.lazy_since + tick) } else { io.timer };
+        let read_at = process.inbox.lazy_since + process.core.lazy_wait(tick);
+        let at = if is_unread { io.timer.min(read_at) } else { io.timer };
         let at = at + self.wake_latency();
         self.wake_by(index, at);
         false

@@ -112,3 +112,19 @@ fn a_disk_that_has_slowed_down_is_synced_less_often_until_it_recovers() {
         assert!(slowed < calm * 3 / 4 && recovered > calm * 9 / 10, "{calm}, {slowed} and {recovered} syncs");
     });
 }
+
+#[test]
+fn a_payload_is_kept_if_the_disks_fall_behind_while_it_is_logged() {
+    in_lab(|lab| {
+        for after in (0..60).step_by(4) {
+            let letter =
+                lab.letter(Address::Actor(carrier(0, 7)), crate::puppet::kind_with_budget(ms(1)), 2_000_000);
+            let sent = lab.send(&letter, terms(Priority::Normal, 5_000));
+            for (wait, unsaved) in [(after, 300 << 20), (300, 0)] {
+                lab.run_for(ms(wait));
+                (0..3).for_each(|node| lab.report_room(NodeId(node), DiskRoom { free: 1 << 40, unsaved }));
+            }
+            lab.expect_delivered(&sent);
+        }
+    });
+}

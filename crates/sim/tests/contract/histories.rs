@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tidegate_proto::*;
-use tidegate_sim::{Conditions, DiskImage, Ends};
+use tidegate_sim::{Conditions, DiskImage, Ends, World};
 
 use crate::{lab::*, seats::*};
 
@@ -355,4 +355,56 @@ fn a_first_start_goes_on_without_a_member_when_told() {
     lab.run_for(CHANGES);
     lab.insist(Order::GoOnWithout { missing: NodeId(2), new: NodeId(3) });
     lab.expect_members([0, 1, 3]);
+}
+
+/// Node 0 loses the end of its log, and an election goes on without that. Before the third member has an entry of the
+/// new term, node 0 is given a copy that has that end. Then two logs disagree, and the third agrees with both.
+fn bring_back_a_lost_end(lab: &mut Lab, restarts_voter: bool) -> Letter {
+    let short = lab.copy_disk(NodeId(0));
+    let stop = lab.stop_crane();
+    lab.run_for(ms(50));
+    (1..3).for_each(|number| lab.kill(node(number)));
+    lab.send_stop([CRANE]);
+    lab.run_for(ms(5));
+    lab.kill(node(0));
+    let long = lab.copy_disk(NodeId(0));
+    lab.replace_disk(NodeId(0), short);
+    (0..3).for_each(|number| lab.restart(NodeId(number)));
+    // A vote writes the term's epoch, with which the replica's note on its disk begins.
+    let epoch = |world: &World| world.copy_disk(NodeId(2)).shards[&SHARD].meta[0];
+    // A bid can be made again.
+    let cut = loop {
+        let before = epoch(lab);
+        assert!(lab.run_until(CHANGES, |world| epoch(world) > before), "node 2 did not vote");
+        let cut = lab.impair(Ends::only([node(1)]), Ends::only([node(2)]), true, Conditions::CUT);
+        lab.run_for(ms(20));
+        if lab.leaders(SHARD) == [NodeId(1)] {
+            break cut;
+        }
+        lab.heal(cut);
+    };
+    let restarted = 0..2 + u32::from(restarts_voter);
+    restarted.clone().for_each(|number| lab.kill(node(number)));
+    lab.replace_disk(NodeId(0), long);
+    lab.heal(cut);
+    restarted.for_each(|number| lab.restart(NodeId(number)));
+    lab.run_for(CHANGES * 2);
+    stop
+}
+
+#[test]
+fn an_end_that_never_counted_gives_way_to_the_election_that_went_on_without_it() {
+    for seed in 1..=3 {
+        let mut lab = Lab::new(seed, |_| {});
+        let stop = bring_back_a_lost_end(&mut lab, false);
+        lab.expect_kept(&stop);
+    }
+}
+
+#[test]
+#[should_panic(expected = "swarm-6")]
+fn so_it_does_if_the_third_member_has_forgotten_its_vote() {
+    let mut lab = Lab::new(1, |_| {});
+    bring_back_a_lost_end(&mut lab, true);
+    assert_eq!(lab.leaders(SHARD).len(), 1, "swarm-6: {:?}", lab.waits());
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidegate_proto::{
     history::{Ending, Filter, Found, Gap, Happened, RingMark},
-    inquiry::{Finding, Freshness, Reply, Topic},
+    inquiry::{Finding, Freshness, Query, Reply},
     rules::Rules,
     *,
 };
@@ -13,23 +13,32 @@ use crate::{lab::*, puppet::*};
 
 const MACHINE: ActorId = ActorId { shard: ShardId(0), slot: 0 };
 
-struct Reader {
+pub(crate) struct Reader {
     client: ClientId,
     place: [RingMark; 2],
-    happened: Vec<Happened>,
-    gaps: Vec<Gap>,
+    pub(crate) happened: Vec<Happened>,
+    pub(crate) gaps: Vec<Gap>,
 }
 
 impl Reader {
-    fn new(lab: &mut Lab) -> Self {
+    pub(crate) fn new(lab: &mut Lab) -> Self {
         let client = lab.add_client(Grant { operator: false, reads: true, ..Grant::everything() });
         Self { client, place: Default::default(), happened: Vec::new(), gaps: Vec::new() }
     }
 
     /// Gives who answered.
-    fn read_on(&mut self, lab: &mut Lab, freshness: Freshness) -> Freshness {
-        let topic = Topic::History { from: self.place, filter: Filter::default() };
-        lab.with_client(self.client, |client, _| client.inquire(MACHINE.shard, topic, freshness));
+    pub(crate) fn read_on(&mut self, lab: &mut Lab, freshness: Freshness) -> Freshness {
+        self.read_pages(lab, freshness, |from| Query::History { from, filter: Filter::default() })
+    }
+
+    pub(crate) fn read_pages(
+        &mut self,
+        lab: &mut Lab,
+        freshness: Freshness,
+        query_from: fn([RingMark; 2]) -> Query,
+    ) -> Freshness {
+        let query = query_from(self.place);
+        lab.with_client(self.client, |client, _| client.inquire(MACHINE.shard, query, freshness));
         let reply = loop {
             lab.run_for(ms(5));
             if let Some((_, reply)) = lab.with_client(self.client, |client, _| client.poll_reply()) {
@@ -46,7 +55,7 @@ impl Reader {
             }
         }
         self.place = page.end;
-        if page.has_more { self.read_on(lab, freshness) } else { had }
+        if page.has_more { self.read_pages(lab, freshness, query_from) } else { had }
     }
 
     fn delivered(&self) -> Vec<u32> {

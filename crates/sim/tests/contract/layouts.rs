@@ -197,64 +197,45 @@ fn a_node_with_an_old_or_empty_disk_makes_no_majority_with_one_that_missed_a_ver
 }
 
 #[test]
-fn an_edit_of_the_nodes_own_files_is_a_version_once_most_have_it_and_old_files_undo_nothing() {
+fn edited_files_change_nothing_even_on_an_empty_disk() {
     let world = &mut bare_world(1, 5, |_| {});
-    let (old, mut new) = (world.cluster().clone(), world.cluster().clone());
-    new.settings.replace_after = Span::secs(7);
-    restart_with(world, 0..2, &new);
-    world.run_for(Span::secs(10));
-    assert_eq!([0, 4].map(|it| running(world, it).head().settings == new.settings), [true, false]);
-    assert!(world.observation(NodeId(0)).unwrap().layout_remark.unwrap().contains("which most nodes lack"));
-    restart_with(world, [2], &new);
-    await_version(world, 0..5, 2);
+    let (first, mut edited) = (running(world, 0), world.cluster().clone());
+    edited.settings.replace_after = Span::secs(7);
     world.kill(node(4));
     world.replace_disk(NodeId(4), DiskImage::default());
-    for _ in 0..2 {
-        restart_with(world, 3..5, &old);
-        world.run_for(Span::secs(10));
-        assert!((0..5).all(|it| running(world, it).id() == agreed(world, 0).unwrap()));
-        let remark = world.observation(NodeId(4)).unwrap().layout_remark.unwrap();
-        assert!(remark.contains("would change replace_after from 7s to 1s"), "{remark}");
-    }
-}
-
-#[test]
-fn an_edit_of_old_files_takes_back_no_retirement_or_revocation() {
-    let world = &mut bare_world(1, 5, |_| {});
-    let (mut files, first) = (world.cluster().clone(), running(world, 0));
-    let second = files_of(&Cluster { retired: [NodeId(4)].into(), ..files.clone() }).applied_to(&first);
-    propose(world, &first, second.clone());
-    await_version(world, 0..5, 2);
-    propose(world, &second, second.revoking("lost"));
-    await_version(world, 0..4, 3);
-    files.settings.takeover_delay = ms(9);
-    restart_with(world, 0..4, &files);
-    await_version(world, 0..4, 4);
-    let head = running(world, 0).head().clone();
-    assert_eq!((head.in_service().count(), head.revoked.len(), &head.settings), (4, 1, &files.settings));
-}
-
-#[test]
-fn the_nodes_that_are_left_retire_a_lost_majority_by_their_own_files() {
-    let world = &mut bare_world(1, 7, |_| {});
-    (0..4).for_each(|it| world.kill(node(it)));
-    let files = Cluster { retired: (0..4).map(NodeId).collect(), ..world.cluster().clone() };
-    restart_with(world, 4..6, &files);
+    restart_with(world, 0..5, &edited);
     world.run_for(Span::secs(10));
-    assert_eq!(agreed(world, 4).unwrap().number, 1);
-    restart_with(world, [6], &files);
-    await_version(world, 4..7, 2);
+    assert!((0..5).all(|it| running(world, it).id() == first.id()));
+}
+
+#[test]
+fn all_nodes_that_are_left_retire_a_lost_majority_but_only_on_an_operators_word() {
+    let world = &mut bare_world(1, 7, |_| {});
+    [0, 1, 2, 3, 6].into_iter().for_each(|it| world.kill(node(it)));
+    let files = files_of(&Cluster { retired: (0..4).map(NodeId).collect(), ..world.cluster().clone() });
+    let first = running(world, 4);
+    for (has_word, are_all_up) in [(true, false), (false, true), (true, true)] {
+        are_all_up.then(|| world.restart(NodeId(6)));
+        let (client, amendment) = propose(world, &first, first.with_nodes_of(&files, &[]).unwrap());
+        has_word.then(|| amendment.borrow_mut().go_without_retired());
+        world.run_for(Span::secs(10));
+        assert_eq!(agreed(world, 4).unwrap().number, 1 + u32::from(has_word && are_all_up));
+        world.kill(Peer::Client(client));
+    }
     let parent = running(world, 4);
     propose(world, &parent, parent.revoking("next"));
     await_version(world, 4..7, 3);
 }
 
 #[test]
-fn only_an_operator_changes_the_layout_and_only_in_what_needs_no_restart() {
+fn only_an_operator_changes_the_layout_or_reads_its_files() {
     let world = &mut bare_world(1, 3, |_| {});
     let (parent, plain) = (running(world, 0), Grant { operator: false, ..Grant::everything() });
     propose_as(world, plain.clone(), &parent, parent.revoking("anyone"));
-    propose(world, &parent, files_of(&cluster(3)).applied_to(&parent));
+    // Nor does any node vote for nodes under other numbers.
+    let mut renamed = world.cluster().clone();
+    renamed.nodes.swap(0, 1);
+    propose(world, &parent, parent.with_nodes_of(&files_of(&renamed), &[]).unwrap());
     let lookups = [Extent::Actors, Extent::Whole].map(|extent| {
         let client = world.add_client(plain.clone());
         world.send_on_errand(client, Lookup::new(vec![NodeId(0)], Wanted::Running, extent, None))
@@ -262,6 +243,17 @@ fn only_an_operator_changes_the_layout_and_only_in_what_needs_no_restart() {
     world.run_for(Span::secs(10));
     assert!((0..3).all(|it| agreed(world, it) == Some(parent.id())));
     assert_eq!(lookups.map(|it| it.borrow().found().is_some()), [true, false]);
+}
+
+#[test]
+fn no_node_votes_for_a_version_that_numbers_the_actors_anew() {
+    in_lab_with_files(|lab| {
+        let (parent, mut files) = (running(lab, 0), cluster(NODES));
+        files.shards[0].actors.swap(0, 1);
+        propose(lab, &parent, parent.changing_to(&files_of(&files), Default::default()).unwrap());
+        lab.run_for(Span::secs(5));
+        assert!((0..NODES).all(|it| agreed(lab, it) == Some(parent.id())));
+    });
 }
 
 #[test]
@@ -281,7 +273,7 @@ fn stops_are_on_time_while_a_node_is_added_and_while_no_change_can_be_agreed() {
         lab.run_for(Span::secs(3));
 
         let (cut, parent) = (lab.partition((3..NODES).map(node)), running(lab, 0));
-        let (_, amendment) = propose(lab, &parent, files_of(&after).applied_to(&parent));
+        let (_, amendment) = propose(lab, &parent, parent.with_nodes_of(&files_of(&after), &[]).unwrap());
         lab.keep_stopping(0, Span::secs(1));
         assert!(matches!(amendment.borrow().progress(), Progress::Asking(_)));
         lab.heal(cut);

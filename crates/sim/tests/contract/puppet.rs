@@ -151,6 +151,7 @@ impl Live for Puppet {
                 turn.clock().spend(Span::micros(BUSY.0.into()));
                 return Ok(());
             }
+            Input::Restored => return Ok(()),
             Input::Start => (Cause::Start, 0),
             Input::Message { payload, .. } => (Cause::Message(note_of(payload)), payload.len()),
             Input::Timer { payload, .. } => (Cause::Timer(note_of(payload)), payload.len()),

@@ -267,6 +267,12 @@ fn the_first_step_lasts_until_new_shared_rules_have_started() {
     trial_with(832, true, &mut Tally::new());
 }
 
+/// A timer keeps its claim through a step, and must still be missed at the end of its slack.
+#[test]
+fn a_timer_that_a_keeper_holds_through_a_step_ends() {
+    trial_with(1394, true, &mut Tally::new());
+}
+
 /// A stale member of a group runs since it closes a rule. Its verdict comes to a new leader, whose file lacks that rule.
 #[test]
 fn a_new_leader_judges_the_age_of_a_member_that_has_run() {

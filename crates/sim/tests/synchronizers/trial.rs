@@ -105,7 +105,7 @@ impl Trial {
         let ticket = self.world.with_client(self.clients[client], |client, now| match draft.way {
             Way::Broadcast(zone) => {
                 let Letter { kind, payload, .. } = &draft.letters[0];
-                client.broadcast(now, now, sender, SetId(zone), (*kind, payload), draft.terms)
+                client.broadcast(now, now, sender, SetId(zone), (*kind, payload.clone()), draft.terms)
             }
             _ => client.send(now, sender, draft.letters.clone(), draft.together(), draft.terms),
         });

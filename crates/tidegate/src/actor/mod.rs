@@ -5,6 +5,7 @@ mod definition;
 mod disposal;
 mod live;
 mod membership;
+mod publishing;
 mod spawning;
 mod state;
 mod time;
@@ -62,6 +63,14 @@ pub trait Actor: Serialize + DeserializeOwned + Send + 'static {
 
     /// The actor's first turn, once in its life. If it fails four times, [`outcome`](Self::outcome) is told.
     fn start(&mut self, cx: &mut Context<'_, Self>) -> Handled {
+        let _ = cx;
+        Ok(())
+    }
+
+    /// The actor has gone back to an earlier state, by a restore or by a loss that an operator accepted, so the world may
+    /// be ahead of it. This comes before its other ordinary turns, and may come twice if nodes fail just then.
+    /// Its failure is handled as that of [`start`](Self::start).
+    fn restored(&mut self, cx: &mut Context<'_, Self>) -> Handled {
         let _ = cx;
         Ok(())
     }

@@ -18,7 +18,7 @@ use crate::{Endpoint, Signal};
 /// The endpoint's commands no longer come here.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
 #[error(
-    "another client has attached as this endpoint, the key does not allow it, the nodes have another cluster file, \
+    "another client has attached as this endpoint, the key does not allow it, it is retired, the nodes have another cluster file, \
      or the connection has ended"
 )]
 pub struct Detached;

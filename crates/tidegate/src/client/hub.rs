@@ -12,14 +12,16 @@ use tidegate_proto::{self as proto, Address, Instant, ShardId, Ticket};
 
 use super::{
     attachment::Post,
+    directories::Directories,
     inquiries::{Answered, ReadError, result_of},
-    rereading::Rereading,
+    reseeding::Reseeding,
     sent::Progress,
 };
 use crate::{Command, Directory, Endpoint, Event, QuestionId, Session};
 
 pub(super) struct Hub {
-    directory: Arc<Directory>,
+    pub(super) directory: Arc<Directory>,
+    directories: Arc<Directories>,
     /// Sends that have reports still to come.
     pub(super) tickets: FxHashMap<Ticket, Arc<Progress>>,
     /// Safety sends, oldest first, for as long as someone may wait for their brakes.
@@ -31,19 +33,20 @@ pub(super) struct Hub {
     pub(super) inquiries: FxHashMap<u64, (ShardId, Answered)>,
     pub(super) next_sender: u32,
     pub(super) next_question: u32,
-    rereading: Rereading,
+    reseeding: Reseeding,
     /// Closed when the I/O thread has ended, so that nothing more will arrive.
     open: async_channel::Sender<Infallible>,
 }
 
 impl Hub {
     pub(super) fn new(
-        directory: Arc<Directory>,
-        rereading: Rereading,
+        directories: Arc<Directories>,
+        reseeding: Reseeding,
         open: async_channel::Sender<Infallible>,
     ) -> Self {
         Self {
-            directory,
+            directory: directories.current(),
+            directories,
             tickets: FxHashMap::default(),
             stops: VecDeque::new(),
             endpoints: FxHashMap::default(),
@@ -52,7 +55,7 @@ impl Hub {
             inquiries: FxHashMap::default(),
             next_sender: 0,
             next_question: 0,
-            rereading,
+            reseeding,
             open,
         }
     }
@@ -70,6 +73,9 @@ impl Hub {
     }
 
     pub(super) fn pass_on_events(&mut self, session: &mut Session<'_>) {
+        while let Some((ticket, more)) = session.next_checked() {
+            self.tickets.get(&ticket).into_iter().for_each(|progress| progress.complete(more));
+        }
         while let Some((ticket, actor)) = session.next_braked() {
             let at = self.stops.binary_search_by_key(&ticket, |(ticket, _)| *ticket);
             at.ok()
@@ -113,7 +119,10 @@ impl Hub {
 
 impl ClientTask for Hub {
     fn step(&mut self, client: &mut proto::Client, now: Instant) -> Instant {
-        self.rereading.step(client, now);
+        self.reseeding.step(client, now);
+        if client.cluster().step != self.directory.cluster().step {
+            self.directory = self.directories.replace(client.cluster());
+        }
         while let Some((number, result)) = client.poll_reply() {
             if let Some((shard, answered)) = self.inquiries.remove(&number) {
                 // Nobody may be waiting any more.
@@ -137,7 +146,12 @@ impl ClientTask for Hub {
     }
 
     fn take_layout(&mut self) -> Option<Arc<tidegate_node::layout::Head>> {
-        self.rereading.take()
+        self.reseeding.take()
+    }
+
+    fn preparation(&self) -> tidegate_node::Preparation {
+        let directories = self.directories.clone();
+        Box::new(move |cluster| directories.prepare(cluster))
     }
 
     fn end(&mut self, client: &mut proto::Client, now: Instant) {

@@ -32,20 +32,19 @@ pub(crate) async fn run_errand<T, E: Errand>(
 }
 
 impl Client {
-    /// The cluster as the client has it now. It follows each change of the nodes and settings.
+    /// The cluster as the client has it now. It follows each change.
     pub fn layout(&self) -> Layout {
         let connection = self.connection();
-        let (cluster, heads) = connection.handle.layout();
-        let agreed = heads.agreed.iter().chain(&heads.edited);
-        agreed.fold(connection.layout.clone(), |layout, head| layout.following(head, cluster.clone()))
+        let (cluster, head) = connection.handle.layout();
+        head.iter().fold(connection.layout.clone(), |layout, head| layout.following(head, cluster.clone()))
     }
 
     /// How the layout that it was given differs from the agreed one, in all that it has followed.
     pub(crate) fn differences(&self) -> Vec<tidegate_node::layout::Change> {
         let (connection, texts) = (self.connection(), Default::default());
-        let Some(agreed) = connection.handle.layout().1.agreed else { return Vec::new() };
-        let is_from_file = connection.layout.source().is_some_and(|it| crate::layout::seeds_in(it).is_none());
-        if is_from_file { agreed.changes_to(connection.layout.draft(&texts).head()) } else { Vec::new() }
+        let Some(agreed) = connection.handle.layout().1 else { return Vec::new() };
+        let is_from_file = connection.given.source().is_some_and(|it| crate::layout::seeds_in(it).is_none());
+        if is_from_file { agreed.changes_to(connection.given.draft(&texts).head()) } else { Vec::new() }
     }
 
     pub(crate) fn cluster(&self) -> Arc<Cluster> {
@@ -67,7 +66,6 @@ impl Client {
         self.with_protocol(Lane::Lazy, |client, _| client.lacks_layout())
     }
 
-    #[cfg(feature = "cli")]
     pub(crate) fn run_errand<E: Errand>(&self, errand: &mut E, is_over: impl FnMut(&E) -> bool) {
         futures_lite::future::block_on(run_errand(&self.connection().handle, errand, is_over));
     }

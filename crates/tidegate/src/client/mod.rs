@@ -1,12 +1,13 @@
 //! A program outside the cluster: it sends, awaits outcomes, and may stand for equipment.
 
 mod attachment;
+mod directories;
 mod hub;
 mod inquiries;
 mod layouts;
 mod orders;
 mod quiet;
-mod rereading;
+mod reseeding;
 mod sender;
 mod sent;
 
@@ -31,10 +32,9 @@ use tidegate_node::{
 };
 use tidegate_proto::{self as proto, Lane};
 
-use self::{hub::Hub, rereading::Rereading};
+use self::{directories::Directories, hub::Hub, reseeding::Reseeding};
 use crate::{
-    ActorId, ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, layout::seeds_in, millis,
-    secs,
+    ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, layout::seeds_in, millis, secs,
 };
 
 /// How long `connect` waits for its first node.
@@ -69,7 +69,12 @@ pub struct Client {
 /// What a client's handles share.
 struct Connection {
     handle: ClientHandle<Hub>,
+    /// What it started with.
     layout: Layout,
+    /// What it was given, which the nodes may have refused.
+    given: Layout,
+    key: ClientKey,
+    directories: Arc<Directories>,
     open: async_channel::Receiver<Infallible>,
 }
 
@@ -80,8 +85,10 @@ impl Connection {
 
     /// Runs on the caller's thread under the client's lock, so `act` must be brief.
     fn with<R>(&self, lane: Lane, act: impl FnOnce(&mut Hub, &mut Session<'_>) -> R) -> R {
-        self.handle
-            .with(lane, |hub, client, now| act(hub, &mut Session::new(client, self.layout.directory(), now)))
+        self.handle.with(lane, |hub, client, now| {
+            let directory = hub.directory.clone();
+            act(hub, &mut Session::new(client, &directory, now))
+        })
     }
 
     /// [`with`](Self::with), for a handle that is dropped. A forked child has nothing to give up.
@@ -94,6 +101,8 @@ impl Connection {
 
 impl Client {
     /// Reads a key file and [a cluster file or some nodes' addresses](Layout::open), and [connects](Self::blocking_connect).
+    ///
+    /// The file need only lead to the nodes. The client takes its actors, sets and endpoints from them.
     pub fn open(cluster: impl AsRef<Path>, key_file: impl AsRef<Path>) -> Result<Self, Error> {
         block_on(Self::open_async(cluster.as_ref(), key_file.as_ref()))
     }
@@ -104,36 +113,57 @@ impl Client {
         let file = seeds_in(cluster).is_none().then(|| ClusterFile::load(cluster)).transpose()?;
         let key = ClientKey::load(key_file)?;
         match file {
-            Some(file) => Self::connect(&file.layout, key).await,
+            Some(file) => Self::join(&file.layout, key, |_| false).await,
             None => Self::connect(&Layout::open(cluster, &key).await?, key).await,
         }
     }
 
     /// Returns when every node that answers is connected, and fails if none does within five seconds, or all refuse.
     /// Nodes that come up later are connected then.
+    ///
+    /// It also fails if an address from the layout's directory would mean another actor to the nodes. That can be so for a
+    /// file that was edited after the cluster's first start; [`open`](Self::open) takes any.
     pub async fn connect(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
-        Self::connect_to_stop(layout, key, &[]).await
+        let client = Self::join(layout, key, |_| false).await?;
+        if !client.cluster().extends(layout.cluster()) {
+            return Err(Error::Unreachable(format!(
+                "{}; use `Client::open`, or fetch the layout",
+                Refusal::Cluster
+            )));
+        }
+        Ok(client)
     }
 
-    /// A stop for these actors does not wait for nodes that it can do without.
-    pub(crate) async fn connect_to_stop(
+    /// Connects under the layout that the nodes run. Once it `has_enough` of them, it hardly waits for the others.
+    pub(crate) async fn join(
         layout: &Layout,
         key: ClientKey,
-        actors: &[ActorId],
+        has_enough: impl Fn(&Self) -> bool,
     ) -> Result<Self, Error> {
-        let client = Self::start(layout, key)?;
+        Self::start(layout, key)?.settle(has_enough).await
+    }
+
+    /// Likewise, for a client that has [started](Self::start) and has not been used.
+    pub(crate) async fn settle(self, has_enough: impl Fn(&Self) -> bool) -> Result<Self, Error> {
+        let mut client = self;
         let (mut connected, mut give_up) = (0, Instant::now() + FIRST_NODE);
-        let can_stop = |it: &mut proto::Client, _| actors.iter().all(|actor| it.can_stop(actor.shard));
-        let is_settled = || client.connection().with(Lane::Lazy, |_, session| session.is_settled());
-        while (connected == 0 || !is_settled()) && Instant::now() < give_up {
+        let is_settled = |it: &Self| it.connection().with(Lane::Lazy, |_, session| session.is_settled());
+        let layout_is_due = give_up;
+        let may_wait = |it: &Self, give_up| {
+            Instant::now() < give_up || it.lacks_layout() && Instant::now() < layout_is_due
+        };
+        while (connected == 0 || !is_settled(&client)) && may_wait(&client, give_up) {
             async_io::Timer::after(millis(2)).await;
+            if let Some(new) = client.restart_if_refused().await? {
+                (client, give_up) = (new, Instant::now() + FIRST_NODE);
+            }
             let count = client.nodes_connected();
             if count > connected {
                 (connected, give_up) = (count, Instant::now() + NEXT_NODE);
             } else if client.connection().handle.refusal().is_some() {
                 give_up = give_up.min(Instant::now() + NEXT_NODE);
             }
-            if !actors.is_empty() && client.with_protocol(Lane::Lazy, can_stop) {
+            if connected > 0 && has_enough(&client) {
                 give_up = give_up.min(Instant::now() + NEXT_NODE_FOR_STOP);
             }
         }
@@ -145,13 +175,46 @@ impl Client {
 
     /// Starts connecting, and does not wait.
     pub(crate) fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
-        let rereading = Rereading::new(layout.clone(), key.clone());
-        let setup =
-            ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
-        let (closer, open) = async_channel::bounded(1);
-        let handle =
-            tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), rereading, closer))?;
-        Ok(Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone(), open })) })
+        Self::start_under(layout.clone(), layout.clone(), key)
+    }
+
+    fn start_under(layout: Layout, given: Layout, key: ClientKey) -> Result<Self, Error> {
+        let (cluster, network) = (layout.cluster().clone(), layout.network());
+        let setup = ClientSetup { cluster, network, key: key.clone(), faults: None };
+        let ((closer, open), directories) =
+            (async_channel::bounded(1), Directories::new(layout.directory().clone()));
+        let hub = Hub::new(directories.clone(), Reseeding::new(layout.clone(), key.clone()), closer);
+        let handle = tidegate_node::run_client(setup, hub)?;
+        Ok(Self {
+            first: Sender::new(Arc::new(Connection { handle, layout, given, key, directories, open })),
+        })
+    }
+
+    /// A new client under the nodes' own layout, if they refuse this one for numbering things otherwise.
+    pub(crate) async fn restart_if_refused(&self) -> Result<Option<Self>, Error> {
+        let called = self.with_protocol(Lane::Lazy, |client, _| client.contacts().to_vec());
+        // A new node that has started from the client's own file lets it in, and is no part of the cluster yet.
+        let is_in = || {
+            self.nodes_connected() > 0
+                && (self.lacks_layout() || self.connection().handle.layout().1.is_some())
+        };
+        if self.refusal() != Some(Refusal::Cluster) || is_in() || called.is_empty() {
+            return Ok(None);
+        }
+        let Connection { layout, given, key, .. } = &**self.connection();
+        let running = self.layout().fetch_from(called.into_iter(), key).await?;
+        if running.name() != given.name() {
+            return Err(Error::unreachable(Some(Refusal::Cluster)));
+        }
+        let is_other = running.network().cluster != layout.network().cluster;
+        is_other.then(|| Self::start_under(running, given.clone(), key.clone())).transpose()
+    }
+
+    /// Whether a stop would reach enough replicas of each of these actors. False if there are none.
+    #[cfg(feature = "cli")]
+    pub(crate) fn can_stop(&self, actors: &[crate::ActorId]) -> bool {
+        !actors.is_empty()
+            && self.with_protocol(Lane::Lazy, |it, _| actors.iter().all(|actor| it.can_stop(actor.shard)))
     }
 
     /// Why a node last turned it away.
@@ -177,12 +240,20 @@ impl Client {
         block_on(Self::connect(layout, key))
     }
 
-    /// The cluster's actors, sets and endpoints, by name.
+    /// The cluster's actors, sets and endpoints, by name, as they are now. Call it again to see what `apply` has changed.
+    /// Addresses and sets from an earlier call stay valid, and a broadcast goes to the present members.
+    ///
+    /// Each directory that this has lent stays in memory until the client is dropped.
     pub fn directory(&self) -> &Directory {
-        self.connection().layout.directory()
+        self.connection().directories.lend()
     }
 
-    /// How many nodes the client has heard in the last four seconds.
+    /// Like [`directory`](Self::directory), but freed once it is out of date and dropped.
+    pub fn current_directory(&self) -> Arc<Directory> {
+        self.connection().directories.current()
+    }
+
+    /// How many nodes the client has heard in the last four seconds, or 25 if it has over 256.
     pub fn nodes_connected(&self) -> usize {
         self.connection()
             .with(Lane::Lazy, |hub, session| if hub.has_ended() { 0 } else { session.nodes_connected() })
@@ -231,7 +302,7 @@ impl Client {
         Ok(self.connection().handle.stop()?)
     }
 
-    /// Whether it was [disconnected](Self::disconnect), or its thread has panicked.
+    /// Whether it was [disconnected](Self::disconnect), its thread has panicked, or the cluster has been restored.
     pub fn has_ended(&self) -> bool {
         self.connection().with(Lane::Lazy, |hub, _| hub.has_ended())
     }

@@ -59,6 +59,11 @@ impl Progress {
         settled
     }
 
+    pub(super) fn complete(&self, more: usize) {
+        self.known().ledger.complete(more);
+        self.wake();
+    }
+
     /// Has the report recorded at `due` by whoever waits, once they are [woken](Self::wake).
     pub(super) fn record_later(&self, now: Instant, due: Instant, report: Report) {
         let wake = std::time::Instant::now() + (due.max(now) - now).to_duration();
@@ -104,7 +109,11 @@ impl Progress {
         let reports = self.reports_once(Ledger::all_reported).await;
         let known = self.known();
         let is_braked = |to: &Address| known.brakes.as_ref().is_some_and(|brakes| brakes.handed.contains(to));
-        reports.iter().map(|report| report.to).filter(|to| !is_braked(to)).collect()
+        let mut rest = Vec::from_iter(reports.iter().map(|report| report.to).filter(|to| !is_braked(to)));
+        if rest.is_empty() && known.ledger.may_grow() {
+            rest.push(Address::Actor(ActorId::OTHER_MEMBERS));
+        }
+        rest
     }
 
     pub(super) fn wake(&self) {
@@ -181,6 +190,8 @@ impl Broadcast {
 
     /// Waits until every recipient's gateway has been handed this stop as a trip, and gives the recipients of which
     /// that is not known by the deadline. That is all of them, unless the rules file declares the trip.
+    ///
+    /// If no shard has confirmed that the set has no further members, it gives [`ActorId::OTHER_MEMBERS`] rather than nobody.
     pub async fn not_braked(&self) -> Vec<Address> {
         self.progress.not_braked().await
     }

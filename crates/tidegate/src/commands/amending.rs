@@ -9,7 +9,9 @@ use std::{
 use miette::{bail, ensure};
 use tidegate_node::{
     host_now,
-    layout::{Amendment, Extent, Head, Lookup, Progress, Stance, Version, Vetting, Wanted, can_agree},
+    layout::{
+        Amendment, Extent, Findings, Head, Lookup, Progress, Stance, Version, Vetting, Wanted, can_agree,
+    },
     printable,
 };
 use tidegate_proto::NodeId;
@@ -18,15 +20,17 @@ use super::say;
 use crate::{Client, Error, millis, secs};
 
 /// How long it waits before it says for what, and again.
-const REMINDER: Duration = secs(2);
+pub(super) const REMINDER: Duration = secs(2);
 const NAMED_MAX: usize = 12;
 
 pub(super) struct Amender<'a> {
     client: &'a Client,
     began: Instant,
     patience: Duration,
-    /// Whether a node has a version only once it has taken up its rules.
-    pub awaits_rules: bool,
+    /// An operator says that the nodes which a version retires are gone for good.
+    pub are_gone: bool,
+    /// Its parts need not be fetched again.
+    known: Option<Version>,
 }
 
 pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
@@ -37,7 +41,11 @@ pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
 
 impl<'a> Amender<'a> {
     pub(super) fn new(client: &'a Client, patience: Duration) -> Self {
-        Self { client, began: Instant::now(), patience, awaits_rules: false }
+        Self { client, began: Instant::now(), patience, are_gone: false, known: None }
+    }
+
+    pub(super) fn knowing(self, version: Version) -> Self {
+        Self { known: Some(version), ..self }
     }
 
     fn is_late(&self) -> bool {
@@ -48,7 +56,7 @@ impl<'a> Amender<'a> {
     pub(super) fn newest(&self) -> miette::Result<(Version, BTreeMap<NodeId, Stance>)> {
         loop {
             let (nodes, mut has_said) = (self.client.nodes_in_service(), false);
-            let mut lookup = Lookup::new(nodes.clone(), Wanted::Newest, Extent::Whole, None);
+            let mut lookup = Lookup::new(nodes.clone(), Wanted::Newest, Extent::Whole, self.known.clone());
             self.client.run_errand(&mut lookup, |it| {
                 if it.stances().values().all(|it| it.agreed.is_none())
                     && self.began.elapsed() > REMINDER
@@ -92,22 +100,27 @@ impl<'a> Amender<'a> {
         }
     }
 
-    /// Fails unless all these nodes can keep it, and run under its rules.
-    pub(super) fn vet(&self, version: &Version, nodes: BTreeSet<NodeId>) -> miette::Result<()> {
-        let mut vetting = Vetting::new(host_now(), version.clone(), nodes);
+    /// Fails unless all these nodes can keep it, and run it.
+    pub(super) fn vet(
+        &self,
+        agreed: &Version,
+        version: &Version,
+        nodes: BTreeSet<NodeId>,
+    ) -> miette::Result<Findings> {
+        let mut vetting = Vetting::new(host_now(), agreed, version.clone(), nodes);
         self.client.run_errand(&mut vetting, |it| {
             it.objection().is_some() || it.unheard().is_empty() || self.is_late()
         });
         if let Some((node, why)) = vetting.objection() {
             bail!(
                 "nothing was changed, since {} refuses it: {}",
-                names(version.head(), &[*node]),
+                names(version.head(), &[node]),
                 printable(why)
             );
         }
         let unheard = names(version.head(), &vetting.unheard());
         ensure!(unheard.is_empty(), "nothing was changed, since it was not checked by {unheard}");
-        Ok(())
+        Ok(vetting.findings().cloned().unwrap_or_default())
     }
 
     /// Waits until the version is agreed, and on the disks of all nodes that are `awaited`. Gives those that still lack
@@ -118,8 +131,10 @@ impl<'a> Amender<'a> {
         version: &Version,
         is_awaited: impl Fn(&NodeId) -> bool,
     ) -> miette::Result<Option<Vec<NodeId>>> {
-        let mut amendment = Amendment::new(host_now(), fastrand::u64(..), parent.clone(), version.clone())
-            .awaiting_rules(self.awaits_rules);
+        let mut amendment = Amendment::new(host_now(), fastrand::u64(..), parent.clone(), version.clone());
+        if self.are_gone {
+            amendment.go_without_retired();
+        }
         let (number, mut said, mut said_at) = (version.id().number, None, Instant::now());
         self.client.run_errand(&mut amendment, |it| {
             let progress = it.progress();
@@ -161,7 +176,7 @@ impl<'a> Amender<'a> {
 
 pub(super) fn too_few(head: &Head, silent: &[NodeId]) -> miette::Report {
     miette::miette!(
-        help = "a change needs over half of the nodes, and one more while any that has restarted has not heard enough others",
+        help = "a change needs over half of the nodes, and one more while any that has restarted has not heard enough others. If some are lost for good, retire them with `apply --gone`",
         "nothing was changed, since too few nodes answer. No vote came from {}",
         names(head, silent)
     )

@@ -1,4 +1,4 @@
-//! The file of `history --append`.
+//! The file of `history --append` and `subscribe --append`.
 
 use std::{
     fs::{self, File},
@@ -51,7 +51,7 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
     }
     let file = File::options().read(true).append(true).create(true).open(path).into_diagnostic()?;
     ensure!(file.metadata().into_diagnostic()?.is_file(), "it is not a plain file; use --json and --cursor");
-    ensure!(file.try_lock().is_ok(), "another `history` is writing to it");
+    ensure!(file.try_lock().is_ok(), "another `history` or `subscribe` is writing to it");
     let (mut reader, mut line, mut whole) = (BufReader::new(&file), Vec::new(), 0);
     for number in 1.. {
         line.clear();
@@ -65,7 +65,10 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
         }
         let read = serde_json::from_slice(&line).ok().filter(|_| line.ends_with(b"\n"));
         let passed = read.and_then(|Line { id }| cursor.pass(id).ok());
-        ensure!(passed.is_some(), "line {number} is not an event that `history` wrote");
+        ensure!(
+            passed.is_some(),
+            "line {number} is not an event that `history` wrote, nor a record of `subscribe`"
+        );
         whole += line.len() as u64;
     }
     file.set_len(whole).into_diagnostic()?;

@@ -1,36 +1,39 @@
 //! `history` and `inspect`.
 
-use std::{
-    collections::VecDeque,
-    fs,
-    io::{self, Write},
-    path::{Path, PathBuf},
-    time::{Duration, SystemTime},
-};
+use std::{path::PathBuf, time::SystemTime};
 
-use futures_lite::{FutureExt, future::block_on};
 use humantime_serde::re::humantime::parse_duration;
 use jiff::{Timestamp, ToSpan, ZonedDateTime, civil, tz::TimeZone};
-use miette::{IntoDiagnostic, WrapErr, ensure, miette};
+use miette::{IntoDiagnostic, ensure};
 
-use super::{Access, archive::Archive, remark, say};
+use super::{
+    Access,
+    copying::{Copier, json_line},
+    say,
+};
 use crate::{
     Client, Error, ReadError,
-    history::{self, Cursor, Event, Filter},
+    history::{Event, Filter},
     observe::printable_json,
-    secs,
 };
 
-/// While it follows, it says this often which shards it cannot reach, if that has changed.
-const WARN_EVERY: Duration = secs(1);
-/// A long backlog is written and its cursor saved after this many events.
-const SAVE_EVERY: usize = 10_000;
-
-fn connect(access: &Access, actor: Option<&str>) -> miette::Result<Client> {
+pub(super) fn connect(access: &Access, is_patient: bool) -> miette::Result<Client> {
     let (layout, key) = access.load()?;
-    actor.map(|name| layout.directory().any_actor(name)).transpose().into_diagnostic()?;
     ensure!(key.grant().may_read(), ReadError::Forbidden);
-    Ok(Client::start(&layout, key)?)
+    join(&layout, key, is_patient)
+}
+
+/// One that `is_patient` waits for as long as no node answers.
+pub(super) fn join(
+    layout: &crate::Layout,
+    key: crate::ClientKey,
+    is_patient: bool,
+) -> miette::Result<Client> {
+    let client = Client::start(layout, key)?;
+    while is_patient && client.nodes_connected() == 0 && client.refusal().is_none() {
+        std::thread::sleep(crate::millis(10));
+    }
+    Ok(futures_lite::future::block_on(client.settle(|_| true))?)
 }
 
 /// One shard is not to blame if no node at all has let the client in.
@@ -41,9 +44,13 @@ fn blame(client: &Client, why: ReadError) -> miette::Report {
     }
 }
 
-fn local_time(event: &Event) -> String {
+pub(super) fn local_time(event: &Event) -> String {
     let time = Timestamp::try_from(event.time).unwrap_or(Timestamp::MAX);
     time.to_zoned_datetime(TimeZone::system()).strftime("%F %T%.3f").to_string()
+}
+
+pub(super) fn event_line(event: &Event, as_json: bool) -> miette::Result<String> {
+    if as_json { json_line(event) } else { Ok(format!("{}  {}", local_time(event), event.line())) }
 }
 
 #[derive(Debug, clap::Args)]
@@ -59,7 +66,7 @@ pub struct Inspect {
 
 impl Inspect {
     pub(super) fn run(self) -> miette::Result<()> {
-        let client = connect(&self.access, Some(&self.actor))?;
+        let client = connect(&self.access, false)?;
         let inspection = client.blocking_inspect(&self.actor).map_err(|why| blame(&client, why))?;
         if self.json {
             say!("{}", printable_json(&serde_json::to_string_pretty(&inspection).into_diagnostic()?));
@@ -79,7 +86,7 @@ impl Inspect {
 pub struct History {
     #[command(flatten)]
     access: Access,
-    /// Only what happened at this actor and its endpoints, such as crane/0
+    /// Only what happened at this actor and its endpoints, such as crane/0, and its shard's takeovers and outages
     #[arg(long, value_name = "NAME")]
     actor: Option<String>,
     /// From this time on
@@ -105,7 +112,7 @@ pub struct History {
     append: Option<PathBuf>,
 }
 
-fn parse_time(text: &str) -> Result<SystemTime, String> {
+pub(super) fn parse_time(text: &str) -> Result<SystemTime, String> {
     time_at(text.trim(), &ZonedDateTime::now())
         .and_then(|time| time.try_into().ok())
         .ok_or_else(|| "write 14:02, \"2027-01-06 14:02\", or how long ago, such as 10m".into())
@@ -133,131 +140,14 @@ impl History {
             self.since.zip(self.until).is_none_or(|(since, until)| since < until),
             "--since is not before --until"
         );
-        let client = connect(&self.access, self.actor.as_deref())?;
-        let mut cursor = self.cursor.as_deref().map(load_cursor).transpose()?.unwrap_or_default();
-        let archive = self
-            .append
-            .as_deref()
-            .map(|path| Archive::open(path, &mut cursor).wrap_err_with(|| cannot("use", path)));
-        let archive = archive.transpose()?;
+        let (copier, cursor) = Copier::open(self.cursor.as_deref(), self.append.as_deref())?;
+        let client = connect(&self.access, self.follow)?;
         let filter = Filter { actor: self.actor.clone(), since: self.since, until: self.until };
         let history = client.history(&filter, cursor)?;
-        let mut history = if self.follow { history.follow() } else { history };
-        match self.copy(&client, &mut history, archive) {
-            // As under `| head`.
-            Err(why) if why.downcast_ref::<ReaderGone>().is_some() => return Ok(()),
-            copied => copied?,
-        }
-        let unreached = history.unreached();
-        ensure!(unreached.is_empty() || client.nodes_connected() > 0, Error::unreachable(client.refusal()));
-        ensure!(unreached.is_empty(), "{}", lacking(&unreached));
-        Ok(())
+        let history = if self.follow { history.follow() } else { history };
+        copier
+            .run(&client, history.0, self.last, |event| event_line(event, self.json || self.append.is_some()))
     }
-
-    fn copy(
-        &self,
-        client: &Client,
-        history: &mut history::History,
-        mut archive: Option<Archive>,
-    ) -> miette::Result<()> {
-        let mut out = Vec::new();
-        let (mut latest, mut unsaved, mut warned) = (VecDeque::new(), 0, Vec::new());
-        loop {
-            let quiet = async {
-                async_io::Timer::after(WARN_EVERY).await;
-                None
-            };
-            let next = block_on(async { Some(history.next().await) }.or(quiet)).transpose()?;
-            let has_ended = matches!(next, Some(None));
-            latest.extend(next.flatten());
-            match self.last {
-                Some(last) if !has_ended => drop(latest.drain(..latest.len().saturating_sub(last))),
-                _ => {
-                    unsaved += latest
-                        .drain(..)
-                        .map(|event| self.print(&mut out, &event))
-                        .sum::<miette::Result<usize>>()?
-                }
-            }
-            if has_ended || unsaved >= SAVE_EVERY || unsaved > 0 && !history.is_ready() {
-                match &mut archive {
-                    Some(archive) => archive.append(&out).wrap_err("cannot write the events")?,
-                    None => io::stdout().write_all(&out).map_err(write_error)?,
-                }
-                out.clear();
-                self.cursor.iter().try_for_each(|path| save_cursor(path, history.cursor()))?;
-                unsaved = 0;
-            }
-            if has_ended {
-                return Ok(());
-            } else if self.follow && history.unreached() != warned {
-                warned = history.unreached();
-                match client.refusal().filter(|_| client.nodes_connected() == 0) {
-                    Some(refusal) => return Err(Error::unreachable(Some(refusal)).into()),
-                    None if warned.is_empty() => remark("Every shard answers again."),
-                    None => remark(lacking(&warned)),
-                }
-            }
-        }
-    }
-
-    /// Gives the number of lines.
-    fn print(&self, out: &mut impl Write, event: &Event) -> miette::Result<usize> {
-        let line = match self.json || self.append.is_some() {
-            true => printable_json(&serde_json::to_string(event).into_diagnostic()?),
-            false => format!("{}  {}", local_time(event), event.line()),
-        };
-        writeln!(out, "{line}").map(|()| 1).map_err(write_error)
-    }
-}
-
-#[derive(Debug, thiserror::Error, miette::Diagnostic)]
-#[error("its reader has gone")]
-struct ReaderGone;
-
-fn write_error(why: io::Error) -> miette::Report {
-    if why.kind() == io::ErrorKind::BrokenPipe {
-        ReaderGone.into()
-    } else {
-        miette!("cannot write the events: {why}")
-    }
-}
-
-fn lacking(shards: &[u32]) -> String {
-    let shards: Vec<_> = shards.iter().map(ToString::to_string).collect();
-    format!(
-        "the latest events may be missing for these shards, whose leaders did not answer: {}",
-        shards.join(" ")
-    )
-}
-
-fn cannot(what: &str, path: &Path) -> String {
-    format!("cannot {what} {}", path.display())
-}
-
-fn load_cursor(path: &Path) -> miette::Result<Cursor> {
-    match fs::read_to_string(path) {
-        // Better to fail now than after printing.
-        Err(why) if why.kind() == io::ErrorKind::NotFound => {
-            beside(path).map(|_| Cursor::default()).into_diagnostic()
-        }
-        read => read.into_diagnostic().and_then(|text| Ok(text.parse()?)),
-    }
-    .wrap_err_with(|| cannot("use", path))
-}
-
-fn beside(path: &Path) -> io::Result<tempfile::NamedTempFile> {
-    tempfile::NamedTempFile::new_in(std::path::absolute(path)?.parent().ok_or(io::ErrorKind::IsADirectory)?)
-}
-
-fn save_cursor(path: &Path, cursor: &Cursor) -> miette::Result<()> {
-    let save = || {
-        let mut file = beside(path)?;
-        file.write_all(format!("{cursor}\n").as_bytes())?;
-        file.as_file().sync_data()?;
-        io::Result::Ok(file.persist(path)?)
-    };
-    save().map(drop).into_diagnostic().wrap_err_with(|| cannot("write", path))
 }
 
 #[cfg(test)]

@@ -15,7 +15,7 @@ use super::say;
 use crate::{App, ClusterFile, Deployment};
 
 const HEAD: &str = "\
-# Once the cluster has run, add nodes, actors and endpoints only at the end of this file.
+# Once the cluster has run, an edit of this file counts only after `apply`.
 version = 1
 rules = \"rules.toml\"
 keys = \"keys/cluster.key\"

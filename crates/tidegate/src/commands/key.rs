@@ -14,7 +14,7 @@ use super::{
 };
 use crate::{
     ActorInfo, App, Client, ClientKey, ClusterFile, Deployment, Directory, Error, Layout, Unknown,
-    directory::actors_of, layout::seeds_in, plain, secs,
+    layout::seeds_in, plain, secs,
 };
 
 const RESUME: &str = "resume";
@@ -69,12 +69,15 @@ struct Issue {
     /// Let it send every kind of message, resumes too
     #[arg(long, conflicts_with = "kinds")]
     any_kind: bool,
-    /// An endpoint that it may attach as; repeat for more [default: none]
+    /// An endpoint that it may attach as, or a whole family such as `hoist`; repeat for more [default: none]
     #[arg(long = "endpoint", value_name = "NAME")]
     endpoints: Vec<String>,
-    /// Let it read every actor's state and the history
+    /// Let it read every actor's state, the history and every topic
     #[arg(long)]
     read: bool,
+    /// Topics that it may read, by a name in which `*` is any text; repeat for more [default: none]
+    #[arg(long = "topic", value_name = "PATTERN", value_parser = super::subscribe::pattern)]
+    topics: Vec<String>,
     /// Let it change the cluster, and read
     #[arg(long)]
     operator: bool,
@@ -217,9 +220,10 @@ impl Issue {
             self.any_target
                 || self.operator
                 || self.read
+                || !self.topics.is_empty()
                 || !self.targets.is_empty()
                 || !self.endpoints.is_empty(),
-            help = "add --target, --any-target, --endpoint or --read",
+            help = "add --target, --any-target, --endpoint, --topic or --read",
             "this key would allow nothing"
         );
         let path = self.out.clone().unwrap_or_else(|| default_path(file, &self.name));
@@ -275,22 +279,31 @@ impl Issue {
         for target in &self.targets {
             let is_type = || {
                 app.catalogue().actors.iter().any(|it| it.name == *target)
-                    || actors_of(directory.cluster())
+                    || directory
+                        .cluster()
+                        .actors()
                         .any(|(_, actor)| crate::directory::type_in(&actor.name) == target)
             };
             if directory.actor(target).is_err() && directory.set(target).is_err() && !is_type() {
                 return Err(Unknown::new("set, actor or actor type", target));
             }
         }
-        self.endpoints.iter().try_for_each(|name| directory.endpoint(name).map(drop))?;
+        let endpoint_name = |name: &String| {
+            let (family, all) = (format!("{name}/"), &directory.cluster().endpoints);
+            match directory.endpoint(name) {
+                Err(_) if all.iter().any(|spec| spec.name.starts_with(&family)) => Ok(family + "*"),
+                found => found.map(|_| name.clone()),
+            }
+        };
         Ok(Grant {
             priority: self.priority,
             targets: (!self.any_target).then(|| self.targets.clone()),
             endpoints: Some(Vec::new()),
-            endpoint_names: self.endpoints.clone(),
+            endpoint_names: self.endpoints.iter().map(endpoint_name).collect::<Result<_, _>>()?,
             operator: self.operator,
             kinds,
             reads: self.read,
+            topics: self.topics.clone(),
         })
     }
 }

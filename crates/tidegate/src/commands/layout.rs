@@ -7,7 +7,7 @@ use miette::{ensure, miette};
 use tidegate_node::read_stored_layout;
 
 use super::{Access, amending::Amender, remark, say};
-use crate::{Client, Error, secs};
+use crate::{Client, ClusterFile, Error, secs};
 
 #[derive(Debug, clap::Args)]
 pub struct Print {
@@ -16,9 +16,6 @@ pub struct Print {
     /// Print the rules file instead
     #[arg(long)]
     rules: bool,
-    /// Print the rules file that is replacing it
-    #[arg(long, conflicts_with = "rules")]
-    next_rules: bool,
     /// Ask no node, and read this node's data directory
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
@@ -45,13 +42,24 @@ impl Print {
             }
         };
         let texts = version.texts().ok_or_else(Error::unreadable_layout)?;
-        let text = match (self.rules, self.next_rules) {
-            (true, _) => texts.rules.first().filter(|text| !text.is_empty()).ok_or("there is no rules file"),
-            (_, true) => texts.rules.get(1).ok_or("no rules are being replaced"),
-            _ => texts.cluster.as_ref().ok_or("this layout was made in code, and has no file"),
+        let text = match self.rules {
+            true => texts.rules.last().filter(|text| !text.is_empty()).ok_or("there is no rules file"),
+            false => texts.cluster.as_ref().ok_or("this layout was made in code, and has no file"),
         };
         let text = text.map_err(|why| miette!("{why}"))?;
         remark(format_args!("This is version {} of the layout.", version.id().number));
+        if version.head().phase() != tidegate_proto::Phase::Settled {
+            remark(format_args!("The change to these files is under way."));
+        }
+        // Of a change that was withdrawn, what took no steps stays in force.
+        if let Some(Ok(file)) = (!self.rules).then(|| ClusterFile::parse("", text))
+            && let changes @ [_, ..] = &version.head().changes_to(file.layout.draft(&texts).head())[..]
+        {
+            remark(format_args!(
+                "Applied as it is, this file would {}.",
+                tidegate_node::layout::in_brief(changes)
+            ));
+        }
         if !version.head().revoked.is_empty() {
             remark(format_args!("It revokes the keys {:?}.", Vec::from_iter(&version.head().revoked)));
         }

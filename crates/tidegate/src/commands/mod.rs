@@ -2,11 +2,13 @@
 
 mod amending;
 mod archive;
+mod backup;
 mod check;
 mod code;
+mod copying;
+mod fleet;
 mod history;
 mod init;
-mod joining;
 mod key;
 mod layout;
 mod node;
@@ -16,6 +18,7 @@ mod output;
 mod own_files;
 mod revocations;
 mod send;
+mod subscribe;
 mod up;
 mod watch;
 
@@ -70,16 +73,26 @@ pub enum Standard {
     Apply(operate::Apply),
     /// Print the cluster file that is in force
     Layout(layout::Print),
+    /// Write the state of the running cluster at one moment to a file
+    Backup(backup::Backup),
+    /// Fill the data directories of a stopped cluster from a backup
+    Restore(backup::Restore),
     /// Issue, revoke and rotate keys
     Key(key::Key),
     /// Ask every node how it is, and say what any shard is waiting for
     Status(observe::Status),
     /// Say where the time of failed messages went, and which rule or budget decided
     Explain(observe::Explain),
+    /// List the actors, whether each is stopped, and its machine's gateway
+    Actors(fleet::Actors),
+    /// Print the commands to an endpoint, until Ctrl-C. Its gateway is not affected
+    Tap(fleet::Tap),
     /// Show an actor's state, latch, timers and sets, and the rules that hold it
     Inspect(history::Inspect),
     /// Print who stopped what, what was withheld and why, and what operators did
     History(history::History),
+    /// Print what actors publish to some topics, as JSON, until Ctrl-C
+    Subscribe(subscribe::Subscribe),
     /// Serve a page that shows the cluster as it runs, until Ctrl-C
     Live(observe::Live),
     /// The commands that move shards
@@ -101,11 +114,16 @@ impl Standard {
             Self::Node(command) => command.run(app),
             Self::Apply(command) => command.run(),
             Self::Layout(command) => command.run(),
+            Self::Backup(command) => command.run(),
+            Self::Restore(command) => command.run(app),
             Self::Key(command) => command.run(app),
             Self::Status(command) => command.run(),
             Self::Explain(command) => command.run(app),
+            Self::Actors(command) => command.run(),
+            Self::Tap(command) => command.run(),
             Self::Inspect(command) => command.run(),
             Self::History(command) => command.run(),
+            Self::Subscribe(command) => command.run(),
             Self::Live(command) => command.run(),
             Self::Operate(command) => command.run(),
             Self::Send(command) => command.run(),

@@ -1,9 +1,11 @@
 //! `node`: one node, until it is told to stop.
 
 use std::{
-    io,
+    env, io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
+    os::unix::process::CommandExt,
     path::{Path, PathBuf},
+    process::Command,
     sync::{Arc, mpsc},
     thread,
     time::{Duration, Instant},
@@ -16,11 +18,11 @@ use signal_hook::{
     iterator::Signals,
 };
 use tidegate_node::{LayoutCopy, NodeHandle, NodeSetup, read_stored_layout};
-use tidegate_proto::{Cluster, observe::Trouble};
+use tidegate_proto::observe::Trouble;
 
-use super::{ClusterOption, joining, own_files, revocations::Revocations, say};
+use super::{ClusterOption, own_files, revocations::Revocations, say};
 use crate::{
-    App, Deployment, Error,
+    App, Deployment, Error, joining,
     layout::{DATA, KEYS, check_plain_name, seeds_in},
     millis,
     observe::{hindrances, serve_metrics},
@@ -62,8 +64,16 @@ impl Node {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
         // Taken first, so that a signal during start-up waits and does not kill.
         let signals = Signals::new([SIGTERM, SIGINT, SIGHUP]).into_diagnostic()?;
-        let _log = tidegate_node::log_to_stderr(self.log);
-        Ok(self.serve(app, signals)?)
+        let log = tidegate_node::log_to_stderr(self.log);
+        match self.serve(app, signals) {
+            Err(Error::Node(tidegate_node::Error::LeftBehind(_) | tidegate_node::Error::Renumbered)) => {
+                drop(log);
+                // Its directory is ready for that, and none of its threads may go on with the old layout.
+                let mut again = Command::new(env::current_exe().into_diagnostic()?);
+                Err(again.args(env::args_os().skip(1)).exec()).into_diagnostic()
+            }
+            ended => Ok(ended?),
+        }
     }
 
     fn serve(self, app: &App, mut signals: Signals) -> Result<(), Error> {
@@ -77,25 +87,35 @@ impl Node {
         let mut revocations = Revocations::read(&data)?;
         let keys = revocations.load_keys(&key_file)?;
         let copy = LayoutCopy { is_only_source: file.is_none(), ..LayoutCopy::beside(&key_file, &self.name) };
+        let stored = read_stored_layout(&data, Some(&copy.file))?.agreed;
+        let mut is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
         let deployment = match from_file {
-            Some(deployment) => deployment,
-            None => {
-                let is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
-                let stored = read_stored_layout(&data, Some(&copy.file))?.agreed;
-                let joined = joining::fetch(seeds.unwrap_or_default(), &keys, stored, app, is_stopped)?;
-                let Some(deployment) = joined else { return Ok(()) };
-                deployment
-            }
+            None => joining::fetch(
+                Some(&self.name),
+                seeds.unwrap_or_default(),
+                &keys,
+                stored,
+                app,
+                &mut is_stopped,
+            )?,
+            own => own,
         };
-        let deployment = deployment.brought_up_to(&data, Some(&copy.file))?;
-        let (layout, id) = (deployment.layout(), deployment.layout().node(&self.name)?);
-        let setup = deployment.node_setup(id, keys, &data);
+        let Some(deployment) = deployment else { return Ok(()) };
+        let own_address = deployment.layout().addresses()[deployment.layout().node(&self.name)?.0 as usize];
+        // No other host can be part of a cluster that `up` runs on loopback.
+        let is_alone = self.until_stdin_closes && own_address.ip().is_loopback();
         if let Some(address) = self.metrics {
             // Tried first, so that a start that is refused for it has changed no file.
             std::net::TcpListener::bind(address).map_err(|cause| Error::Serve { address, cause })?;
         }
-        let node =
-            Arc::new(deployment.start(NodeSetup { listen: self.listen, layout_copy: copy, ..setup })?);
+        let setup = |it: &Deployment| {
+            let setup = it.node_setup(it.layout().node(&self.name)?, keys.clone(), &data);
+            Ok(NodeSetup { listen: self.listen, layout_copy: copy.clone(), ..setup })
+        };
+        let Some((node, layout)) = deployment.start_or_join(setup, !is_alone, is_stopped)? else {
+            return Ok(());
+        };
+        let (node, layout, id) = (Arc::new(node), &layout, layout.node(&self.name)?);
         let serve = |address| serve_metrics(node.clone(), layout, address);
         let _metrics = match self.metrics {
             Some(address) => Some(serve(address)?),
@@ -109,7 +129,7 @@ impl Node {
         // Looking names up can take many seconds, for which no revocation or stop may wait.
         let ((ask_for_files, asked), growing) = (mpsc::sync_channel(1), node.clone());
         if let Some(file) = file {
-            thread::spawn(move || own_files::watch(&growing, &self.cluster.path, file, &data, &asked));
+            thread::spawn(move || own_files::watch(&growing, &self.cluster.path, file, &asked));
         }
         let signalled = node.clone();
         thread::spawn(move || {
@@ -122,7 +142,7 @@ impl Node {
                 orphan.stop()
             });
         }
-        if becomes_ready(&node, layout.cluster()) {
+        if becomes_ready(&node) {
             tell_service_manager(&[NotifyState::Ready, NotifyState::Status("serving")]);
             // Its reader may be stuck, and this thread has yet to see the node end.
             thread::spawn(move || say!("{} is ready", self.name));
@@ -179,9 +199,11 @@ fn reload_keys(node: &NodeHandle, key_file: &Path, mut revocations: Revocations,
 }
 
 /// Waits until the node can serve. Returns false if it stops first.
-fn becomes_ready(node: &NodeHandle, cluster: &Cluster) -> bool {
-    let mut reminded = Instant::now();
-    while let Some(status) = node.status() {
+fn becomes_ready(node: &NodeHandle) -> bool {
+    let (mut reminded, mut known) = (Instant::now(), None);
+    while let Some((status, version)) = node.status().zip(node.layout()) {
+        known.take_if(|(id, _)| *id != version.id());
+        let (_, cluster) = known.get_or_insert_with(|| (version.id(), version.cluster().unwrap_or_default()));
         let hindrances = hindrances(cluster, &(status.node, status.observation));
         if hindrances.is_empty() {
             return true;

@@ -68,7 +68,7 @@ impl Explain {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
         let watcher = watch(&self.access)?;
         let party = |name: &str| {
-            let directory = watcher.client.directory();
+            let directory = watcher.directory()?;
             let found =
                 directory.actor(name).map(Address::Actor).or(directory.endpoint(name).map(Address::from));
             found.map_err(|_| miette!("the cluster has no actor or endpoint named {name:?}"))

@@ -1,6 +1,7 @@
 //! Printing that neither panics nor hides a failure.
 
 use std::{
+    cell::Cell,
     fmt,
     io::{self, Write},
     process::ExitCode,
@@ -16,6 +17,16 @@ const LAST_WORDS_WAIT: Duration = crate::secs(1);
 
 static LOST: OnceLock<io::Error> = OnceLock::new();
 
+thread_local!(static IS_LOGGING: Cell<bool> = const { Cell::new(false) });
+
+/// Runs a command for a program whose standard output is its own, and logs what it would print.
+pub(super) fn logging<T>(command: impl FnOnce() -> T) -> T {
+    IS_LOGGING.set(true);
+    let result = command();
+    IS_LOGGING.set(false);
+    result
+}
+
 /// Prints a line. The command fails if that cannot be written, unless its reader has gone, as under `| head`.
 macro_rules! say {
     ($($text:tt)*) => {
@@ -25,6 +36,9 @@ macro_rules! say {
 pub(super) use say;
 
 pub(super) fn print_line(line: fmt::Arguments<'_>) {
+    if IS_LOGGING.get() {
+        return tracing::info!("{line}");
+    }
     match writeln!(io::stdout(), "{line}") {
         Err(why) if why.kind() != io::ErrorKind::BrokenPipe => _ = LOST.set(why),
         _ => {}

@@ -3,59 +3,47 @@
 use std::{
     fs,
     path::Path,
-    sync::mpsc::{self, RecvTimeoutError},
+    sync::{
+        Arc,
+        mpsc::{self, RecvTimeoutError},
+    },
     time::{Duration, SystemTime},
 };
 
-use tidegate_node::NodeHandle;
-use tidegate_proto::observe::Trouble;
+use tidegate_node::{Difference, NodeHandle};
 
-use crate::{ClusterFile, Error, deployment::reload, secs};
+use crate::{ClusterFile, deployment::own_files, secs};
 
 const LOOK_EVERY: Duration = secs(1);
-const FILES_NOT_IN_FORCE: Trouble = Trouble::condition(
-    "files_not_in_force",
-    "put the files back and reload again, or restart as the manual says for that change",
-);
 
-/// Tells the node whenever its files change, and has it take them whenever that is asked for. Whoever asked believes
-/// that they are now in force, so a failure stands as a trouble until a reload succeeds.
-pub(super) fn watch(
-    node: &NodeHandle,
-    path: &Path,
-    mut file: ClusterFile,
-    data: &Path,
-    asked: &mpsc::Receiver<()>,
-) {
-    let (mut seen, mut failure, mut is_asked) = (Vec::new(), None, false);
+/// Tells the node whenever its files change, or a reload is asked for.
+pub(super) fn watch(node: &NodeHandle, path: &Path, mut file: ClusterFile, asked: &mpsc::Receiver<()>) {
+    // A pipe cannot be read again.
+    if !path.is_file() {
+        return;
+    }
+    let (mut seen, mut are_expected) = (Vec::new(), true);
     loop {
         let stamps = stamps(path, &file);
-        // A pipe cannot be read again unasked.
-        if is_asked || stamps != seen && fs::metadata(path).ok().is_none_or(|it| it.is_file()) {
+        if are_expected || stamps != seen {
             seen = stamps;
             let texts = ClusterFile::load(path).and_then(|new| {
                 file = new;
                 file.parsed_texts()
             });
-            node.note_files(texts.as_ref().ok().map(|texts| file.layout.draft(texts)));
-            if is_asked {
-                failure = texts
-                    .map_err(Error::from)
-                    .and_then(|texts| reload(node, data, &file.layout, &texts))
-                    .err();
-                failure
-                    .iter()
-                    .for_each(|why| tracing::error!(%why, "keeping the old cluster file and rules"));
-            }
+            node.note_files(match texts {
+                Ok(texts) => own_files(file.layout.clone(), texts, are_expected),
+                Err(why) => {
+                    // Any key may read a remark, and an error in a file can quote that file.
+                    tracing::warn!(%why, "cannot read the cluster file and the rules");
+                    let remark = "has files that cannot be read, and would not start with them";
+                    Arc::new(move |_| {
+                        Some(Difference { remark: remark.into(), were_applied: false, are_expected })
+                    })
+                }
+            });
         }
-        if let Some(why) = &failure {
-            // Any key may read a trouble, and an error in a file can quote that file.
-            let is_plain = matches!(why, Error::NeedsRestart | Error::RulesEdited);
-            let detail =
-                if is_plain { why.to_string() } else { "its last reload failed; its log says why".into() };
-            node.report_trouble(FILES_NOT_IN_FORCE, detail);
-        }
-        is_asked = match asked.recv_timeout(LOOK_EVERY) {
+        are_expected = match asked.recv_timeout(LOOK_EVERY) {
             Err(RecvTimeoutError::Disconnected) => return,
             received => received.is_ok(),
         };
@@ -63,6 +51,6 @@ pub(super) fn watch(
 }
 
 fn stamps(path: &Path, file: &ClusterFile) -> Vec<Option<(SystemTime, u64)>> {
-    let paths = [path].into_iter().chain(file.rules_files().flatten().map(|path| &**path));
+    let paths = [path].into_iter().chain(file.rules.as_deref());
     paths.map(|path| fs::metadata(path).and_then(|it| Ok((it.modified()?, it.len()))).ok()).collect()
 }

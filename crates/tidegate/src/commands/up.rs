@@ -15,11 +15,11 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
-use tidegate_node::link::NodeKeys;
-use tidegate_proto::NodeId;
+use tidegate_node::{link::NodeKeys, read_stored_layout};
+use tidegate_proto::{Grant, NodeId};
 
 use super::{ClusterOption, say};
-use crate::{App, Deployment, Error, millis, secs};
+use crate::{App, ClusterFile, Deployment, Error, deployment::own_files, millis, secs};
 
 /// How long nodes have to stop before they are killed.
 const GRACE: Duration = secs(5);
@@ -36,6 +36,7 @@ pub struct Up {
 enum Event {
     Ready(usize),
     Exited(usize),
+    Applied(miette::Result<()>),
     Interrupted,
 }
 
@@ -43,8 +44,9 @@ impl Up {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
         // Whatever would stop every node is better said once.
         let file = self.cluster.load()?;
-        Deployment::from_file(&file, app)?;
-        NodeKeys::load(&file.keys).map_err(Error::from)?;
+        let deployment = Deployment::from_file(&file, app)?;
+        let keys = NodeKeys::load(&file.keys).map_err(Error::from)?;
+        let is_edited = is_edited(&file)?;
 
         let (report, events) = mpsc::channel();
         let mut signals = Signals::new([SIGINT, SIGTERM, SIGHUP]).into_diagnostic()?;
@@ -60,17 +62,20 @@ impl Up {
             let child = self.spawn(&spec.name, index, report.clone());
             nodes.0.push(child.into_diagnostic().wrap_err_with(|| format!("cannot start {}", spec.name))?);
         }
-        let (mut starting, mut running) = (specs.len(), specs.len());
+        if is_edited {
+            let key = keys.issue("up", Grant::everything()).map_err(Error::from)?;
+            thread::spawn(move || report.send(Event::Applied(deployment.apply_aloud(&key, secs(60)))));
+        }
+        let (mut starting, mut running) = (specs.len() + usize::from(is_edited), specs.len());
         for event in events {
+            let was_starting = starting > 0;
             match event {
                 Event::Interrupted => break,
+                Event::Applied(result) => starting -= result.map(|()| 1)?,
                 Event::Ready(index) => {
                     let (name, address) = (&specs[index].name, addresses[index]);
                     say!("{name} is ready on {address} (process {})", nodes.0[index].id());
                     starting -= 1;
-                    if starting == 0 {
-                        say!("All {} nodes are ready. Ctrl-C stops them.", specs.len());
-                    }
                 }
                 Event::Exited(index) => {
                     let (name, status) = (&specs[index].name, nodes.0[index].wait().into_diagnostic()?);
@@ -79,6 +84,9 @@ impl Up {
                     ensure!(running > 0, "every node has ended");
                     say!("{name} has ended ({status}). `node {name}` starts it again.");
                 }
+            }
+            if was_starting && starting == 0 {
+                say!("All {} nodes are ready. Ctrl-C stops them.", specs.len());
             }
         }
         Ok(())
@@ -107,6 +115,18 @@ impl Up {
         });
         Ok(child)
     }
+}
+
+/// Whether a cluster has run on this machine, and these files are new to it.
+fn is_edited(file: &ClusterFile) -> Result<bool, Error> {
+    let stored =
+        file.layout.cluster().nodes.iter().map(|node| read_stored_layout(&file.data.join(&node.name), None));
+    let agreed = stored.flatten().filter_map(|it| it.agreed).max_by_key(|it| it.id());
+    let difference = agreed.as_ref().and_then(&*own_files(file.layout.clone(), file.texts()?, true));
+    if let Some(old) = difference.as_ref().filter(|it| it.were_applied) {
+        say!("Each node {}. To go back to them, run `apply`.", old.remark);
+    }
+    Ok(difference.is_some_and(|it| !it.were_applied))
 }
 
 /// Stops its nodes when dropped.

@@ -45,8 +45,8 @@ enum Event<'a> {
 impl Watch {
     pub(super) fn run(self) -> miette::Result<()> {
         let (layout, key) = Access { cluster: self.cluster, key: Some(self.key) }.load()?;
-        let endpoint = layout.directory().endpoint(&self.endpoint).map_err(Error::from)?;
-        let client = Client::blocking_connect(&layout, key)?;
+        let client = futures_lite::future::block_on(Client::join(&layout, key, |_| false))?;
+        let endpoint = client.directory().endpoint(&self.endpoint).map_err(Error::from)?;
         let attachment = client.attach(endpoint);
         attachment.blocking_attached().into_diagnostic()?;
         let mut attachment = attachment.silence_after(self.silence_after.unwrap_or(Duration::MAX));

@@ -8,6 +8,7 @@ use serde_json::value::RawValue;
 use tidegate_proto::{
     ActorId, Address, NodeId, Order, Priority, Reason, ShardId,
     history::{Ending, Found, Gap, Happened, Ring, RingMark, Source, Told},
+    observe::TakeoverCause,
 };
 
 use super::{cursor, system_time};
@@ -22,13 +23,15 @@ use crate::{
 #[non_exhaustive]
 pub struct Event {
     /// The reader's place after it. No two events of a cluster share one, but a gap may share that of an event it hides.
+    /// It is empty for a stop that stands, and in a [tap](super::Tap).
     pub id: String,
     /// On the wall clock of the node that led its shard. In JSON, RFC 3339.
     #[serde(serialize_with = "rfc3339")]
     pub time: SystemTime,
     /// Where it is recorded.
     pub shard: u32,
-    /// `message`, `command`, `attached`, `left`, `order`, `program`, `failures`, `gap` or `other`.
+    /// `message`, `command`, `attached`, `left`, `order`, `program`, `restored`, `takeover`, `outage`, `failures`,
+    /// `tapped`, `gap` or `other`.
     pub event: &'static str,
     /// The target of a message, the sender of a command, or the owner of an endpoint.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -42,6 +45,9 @@ pub struct Event {
     /// Of a command or a gateway.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub endpoint: Option<String>,
+    /// The node that took a shard over.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub node: Option<String>,
     /// Of a message or a command.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub kind: Option<String>,
@@ -54,13 +60,14 @@ pub struct Event {
     /// `delivered`, `refused`, `missed` or `unconfirmed`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub outcome: Option<&'static str>,
-    /// The name of the [`Reason`] for a failure. For a gap, `dropped` or `rewritten`.
+    /// The name of the [`Reason`] for a failure. For a gap, `dropped`, `rewritten` or `untapped`. For a takeover,
+    /// `leader_silent` or `stop_waiting`. For an outage, `stalled` or `restarted`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reason: Option<&'static str>,
     /// The rule that withheld it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub rule: Option<String>,
-    /// The most time from the send to the outcome.
+    /// The most time from the send to the outcome, or for which a takeover or an outage held the shard up.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub took_ms: Option<f64>,
     /// How many failures it sums up, or how many events a gap hides.
@@ -70,7 +77,12 @@ pub struct Event {
     pub text: String,
 }
 
-fn rfc3339<S: Serializer>(time: &SystemTime, serializer: S) -> Result<S::Ok, S::Error> {
+/// A rewritten place is that of the last event that is kept, which the reader has had.
+pub(crate) fn gap_id(id: String, gap: Gap) -> String {
+    if let Gap::Rewritten(had) = gap { format!("{id}~{}.{}", had.next, had.at) } else { id }
+}
+
+pub(crate) fn rfc3339<S: Serializer>(time: &SystemTime, serializer: S) -> Result<S::Ok, S::Error> {
     serializer.collect_str(&format_rfc3339_micros(*time))
 }
 
@@ -81,7 +93,7 @@ impl Event {
         (ring, mark, found): (Ring, RingMark, Found),
     ) -> Self {
         let mut event = Self {
-            id: cursor::id(shard, ring, mark),
+            id: cursor::id(shard, ring as u8, mark.into()),
             time: system_time(mark.at),
             shard: shard.0,
             event: "other",
@@ -89,6 +101,7 @@ impl Event {
             from: None,
             key: None,
             endpoint: None,
+            node: None,
             kind: None,
             message: None,
             priority: None,
@@ -115,17 +128,23 @@ impl Event {
         }
     }
 
+    /// Makes it an event of a tap, which has no place in the history.
+    pub(super) fn make_tapped(&mut self) {
+        self.id.clear();
+        if let Some(count) = self.count {
+            self.text = format!("GAP: {count} commands were dropped before the tap read them");
+        }
+    }
+
     fn tell_gap(&mut self, ring: Ring, gap: Gap) -> String {
         let sort = if ring == Ring::Safety { "safety" } else { "other" };
-        self.event = "gap";
+        (self.event, self.id) = ("gap", gap_id(std::mem::take(&mut self.id), gap));
         match gap {
             Gap::Dropped(count) => {
                 (self.reason, self.count) = (Some("dropped"), Some(count));
                 format!("GAP: {count} {sort} events up to here are no longer kept")
             }
-            Gap::Rewritten(had) => {
-                // Its place is that of the last event that is kept, which the reader has had.
-                self.id += &format!("~{}.{}", had.next, had.at);
+            Gap::Rewritten(_) | Gap::Restored | Gap::Retired => {
                 self.reason = Some("rewritten");
                 format!("GAP: the shard has lost {sort} events after this time that were already read")
             }
@@ -195,6 +214,43 @@ impl Event {
             Some(Happened::Order { key, order }) => {
                 let text = format!("key {key} ordered: {}", order_in_words(names, order));
                 (self.event, self.key) = ("order", Some(key.into()));
+                text
+            }
+            Some(Happened::Restored) => {
+                self.event = "restored";
+                "RESTORED: the shard goes on from an earlier state, and later turns may be lost".into()
+            }
+            Some(Happened::Takeover { from, to, cause, lasted }) => {
+                let [from, to] = [from, to].map(|node| node_name(names.cluster(), node));
+                let why = match cause {
+                    TakeoverCause::LeaderSilent => "the leader was silent",
+                    TakeoverCause::StopWaiting => "a stop was waiting",
+                };
+                let whose = if from == to { "again".into() } else { format!("from {from}") };
+                let text = format!("{to} took over {whose} within {}: {why}", span(lasted));
+                (self.event, self.node, self.reason, self.took_ms) =
+                    ("takeover", Some(to), Some(cause.into()), Some(ms(lasted)));
+                text
+            }
+            Some(Happened::Outage { lasted }) => {
+                (self.event, self.reason, self.took_ms) = ("outage", Some("stalled"), Some(ms(lasted)));
+                format!("OUTAGE: no turn could count for up to {} before this", span(lasted))
+            }
+            Some(Happened::Restart { since_last_entry }) => {
+                (self.event, self.reason, self.took_ms) =
+                    ("outage", Some("restarted"), since_last_entry.map(ms));
+                let after =
+                    since_last_entry.map_or("an unknown time".into(), |it| format!("up to {}", span(it)));
+                format!("OUTAGE: the shard serves again after a restart, {after} since its last work")
+            }
+            Some(Happened::Tapped { endpoint: id, after_gap: false }) => {
+                let text = format!("commands to {} are shown from here on", endpoint(id));
+                self.event = "tapped";
+                text
+            }
+            Some(Happened::Tapped { endpoint: id, after_gap: true }) => {
+                let text = format!("GAP: commands to {} up to here may be missing", endpoint(id));
+                (self.event, self.reason) = ("gap", Some("untapped"));
                 text
             }
             Some(Happened::Program { digest }) => {
@@ -267,6 +323,9 @@ fn order_in_words(names: &Directory, order: Order) -> String {
     let name = |node: NodeId| node_name(names.cluster(), node);
     match order {
         Order::Report => "report".into(),
+        Order::Resume(endpoint) => {
+            format!("resume {}", names.name(Address::Endpoint(endpoint)).unwrap_or("an endpoint"))
+        }
         Order::Release(_) => "release a shared rule that was in doubt".into(),
         Order::Drain(node) => format!("drain {}", name(node)),
         Order::Undrain(node) => format!("undrain {}", name(node)),
@@ -294,7 +353,7 @@ mod tests {
         for id in ids {
             let mut cursor = cursor::Cursor::default();
             cursor.pass(&id).unwrap();
-            assert_eq!(cursor.marks(ShardId(0))[0], kept);
+            assert_eq!(cursor.marks(ShardId(0), 0)[0].mark, kept);
         }
     }
 }

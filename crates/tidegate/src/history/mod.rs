@@ -16,24 +16,44 @@
 
 mod cursor;
 mod event;
+pub(crate) mod pages;
 mod reader;
+mod tap;
 
 use std::time::{Duration, SystemTime};
 
-use tidegate_proto::history::WallTime;
+use tidegate_proto::{
+    ShardId,
+    history::{self as stored, WallTime},
+};
 
-pub(crate) use self::event::{name_of_actor, name_of_source, raw_json};
-pub use self::{cursor::Cursor, event::Event, reader::History};
+pub use self::{cursor::Cursor, event::Event, reader::History, tap::Tap};
+pub(crate) use self::{
+    cursor::id,
+    event::{gap_id, name_of_actor, name_of_source, raw_json, rfc3339},
+};
+use crate::{Client, ReadError};
 
 /// Which events to give. `None` allows all.
 #[derive(Clone, Debug, Default)]
 pub struct Filter {
-    /// Only what happened at this actor, such as `crane/0`, or at its endpoints.
+    /// Only what happened at this actor, such as `crane/0`, or at its endpoints, and its shard's takeovers and
+    /// outages.
     pub actor: Option<String>,
     /// From this time on.
     pub since: Option<SystemTime>,
     /// Before this time.
     pub until: Option<SystemTime>,
+}
+
+impl Filter {
+    /// With the shard of its actor, if it names one.
+    pub(crate) fn resolve(&self, client: &Client) -> Result<(Option<ShardId>, stored::Filter), ReadError> {
+        let actor =
+            self.actor.as_deref().map(|name| client.current_directory().any_actor(name)).transpose()?;
+        let [since, until] = [self.since, self.until].map(|time| time.map(wall_time));
+        Ok((actor.map(|it| it.shard), stored::Filter { slot: actor.map(|it| it.slot), since, until }))
+    }
 }
 
 fn wall_time(time: SystemTime) -> WallTime {
@@ -42,7 +62,7 @@ fn wall_time(time: SystemTime) -> WallTime {
 }
 
 /// A node's clock may say anything, and only these years can be printed.
-fn system_time(time: WallTime) -> SystemTime {
+pub(crate) fn system_time(time: WallTime) -> SystemTime {
     const YEAR_9999: WallTime = 253_370_764_800_000_000;
     SystemTime::UNIX_EPOCH + Duration::from_micros(time.clamp(0, YEAR_9999) as u64)
 }

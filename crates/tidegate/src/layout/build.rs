@@ -1,10 +1,11 @@
 //! From a plan to a layout.
 
 mod changing;
+mod succession;
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BinaryHeap},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
     net::{IpAddr, SocketAddr},
     sync::Arc,
 };
@@ -31,15 +32,18 @@ fn wrong(key: &'static str, problem: impl Into<String>, fix: impl Into<String>) 
     PlanError { entry: None, key, problem: problem.into(), fix: fix.into() }
 }
 
-pub(super) fn build(plan: &Plan) -> Checked<Layout> {
-    check_settings(plan)?;
+/// With a running cluster, all that it has keeps its number and its place. The nodes' addresses come with that.
+pub(super) fn build(plan: Arc<Plan>, after: Option<(&Cluster, &[SocketAddr])>) -> Checked<Layout> {
+    check_settings(&plan)?;
     let mut builder = Builder { placement: plan.placement, ..Builder::default() };
     let places = plan
         .entries
         .iter()
         .filter_map(|entry| if let Entry::Node(node) = entry { Some(&node.address) } else { None });
     let places: Vec<_> = places.collect();
-    builder.addresses = super::address::resolve(&places);
+    builder.addresses =
+        after.map_or_else(|| super::address::resolve(&places), |(_, addresses)| addresses.into());
+    after.iter().try_for_each(|(parent, _)| builder.begin_after(parent, &plan))?;
     let names =
         (0..).map(NodeId).zip(places).filter_map(|(node, place)| Some((node, place.host_name()?.clone())));
     let host_names = names.collect();
@@ -71,6 +75,8 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
         if let Entry::Endpoints(named) = entry { builder.add_senders(named) } else { Ok(()) }
     })?;
     builder.require_three_nodes()?;
+    builder.leave_out_retired();
+    after.iter().try_for_each(|(parent, _)| builder.end_after(parent))?;
     let Builder { mut cluster, addresses, .. } = builder;
     for members in cluster.sets.values_mut() {
         members.sort_unstable();
@@ -83,6 +89,8 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
         name: plan.name.clone(),
         mtu: plan.mtu,
         source: None,
+        plan: Some(plan),
+        kinship: None,
     })
 }
 
@@ -108,6 +116,10 @@ fn check_settings(plan: &Plan) -> Checked {
     within("tick", settings.tick, Span::micros(100), Span::millis(100))?;
     within("takeover_delay", settings.takeover_delay, Span::micros(100), Span::secs(10))?;
     within("replace_after", settings.replace_after, Span::secs(1), Span::secs(24 * 3600))?;
+    within("keep_ids_for", settings.keep_ids_for, Span::secs(1), Span::secs(366 * 24 * 3600))?;
+    within("keep_records_for", settings.keep_records_for, Span::secs(1), Span::secs(366 * 24 * 3600))?;
+    // The largest record must fit several times, and a snapshot's copy of the rest must not hold up a stop.
+    within("shard_records_mib", settings.shard_records >> 20, 4, 1024)?;
     within("planning_workers", settings.planning_workers, 1, 256)?;
     within("shard_memory_mib", settings.shard_memory >> 20, 16, 1 << 20)
 }
@@ -165,6 +177,7 @@ struct Builder {
     endpoints: FxHashMap<String, usize>,
     /// For each family of endpoints, the actor type that it follows.
     families: FxHashMap<String, String>,
+    parent: Option<succession::Parent>,
 }
 
 impl Builder {
@@ -235,19 +248,31 @@ impl Builder {
         let load = |node| {
             self.shards.get(&(node, pool)).map_or(0, |id| self.cluster.shards[id.0 as usize].actors.len())
         };
-        let mut emptiest: BinaryHeap<_> =
-            self.homes(actors)?.into_iter().map(|node| Reverse((load(node), node))).collect();
+        let homes = self.homes(actors)?.into_iter().filter(|node| !self.shunned().contains(node));
+        let mut emptiest: BinaryHeap<_> = homes.map(|node| Reverse((load(node), node))).collect();
         let first = self.types.get(name).map_or(0, Vec::len);
         let mut added = Vec::new();
         for index in first..first + actors.count as usize {
-            let mut next = emptiest.peek_mut().expect("a zone has a node");
+            let name = format!("{name}/{index}");
+            if let Some(id) = self.place_of_old(&name, actors, pool)? {
+                added.push(id);
+                continue;
+            }
+            let mut next = emptiest.peek_mut().ok_or_else(|| {
+                wrong(
+                    "count",
+                    format!("{name} could only live on retired nodes"),
+                    "list it below a node that is in service",
+                )
+            })?;
             let Reverse((load, home)) = &mut *next;
             *load += 1;
             let shard = self.shard(*home, pool);
             let slots = &mut self.cluster.shards[shard.0 as usize].actors;
             added.push(ActorId { shard, slot: slots.len() as u32 });
-            slots.push(ActorSpec { name: format!("{name}/{index}"), actor_type });
+            slots.push(ActorSpec { name, actor_type });
         }
+        self.retire(actors, first, &added)?;
         for set in &actors.sets {
             self.set("sets", set)?.extend(&added);
         }
@@ -278,13 +303,22 @@ impl Builder {
     }
 
     fn shard(&mut self, home: NodeId, pool: Pool) -> ShardId {
-        let Cluster { nodes, shards, .. } = &mut self.cluster;
-        *self.shards.entry((home, pool)).or_insert_with(|| {
-            let zone = &self.zones[&nodes[home.0 as usize].zone];
-            let members = placement::replicas(self.placement, nodes, zone, home);
-            shards.push(ShardSpec { pool, members, actors: Vec::new() });
-            ShardId(shards.len() as u32 - 1)
-        })
+        if let Some(&shard) = self.shards.get(&(home, pool)) {
+            return shard;
+        }
+        let (nodes, shunned) = (&self.cluster.nodes, self.shunned());
+        let zone =
+            self.zones[&nodes[home.0 as usize].zone].iter().copied().filter(|it| !shunned.contains(it));
+        let members = placement::replicas(self.placement, nodes, shunned, &Vec::from_iter(zone), home);
+        let shard = ShardId(self.cluster.shards.len() as u32);
+        self.cluster.shards.push(ShardSpec { pool, members, actors: Vec::new() });
+        self.shards.insert((home, pool), shard);
+        shard
+    }
+
+    /// The nodes that get no new shard. A file alone does not say which shards are older than a node's mark.
+    fn shunned(&self) -> &BTreeSet<NodeId> {
+        if self.parent.is_some() { &self.cluster.retired } else { const { &BTreeSet::new() } }
     }
 
     fn set(&mut self, key: &'static str, name: &str) -> Checked<&mut Vec<ActorId>> {
@@ -372,14 +406,16 @@ impl Builder {
     }
 
     fn add_endpoint(&mut self, name: String, actor: Option<ActorId>) -> Checked {
-        if self.endpoints.insert(name.clone(), self.cluster.endpoints.len()).is_some() {
+        let (all, known) =
+            (&mut self.cluster.endpoints, self.parent.as_ref().and_then(|it| it.endpoints.get(&name)));
+        if self.endpoints.insert(name.clone(), known.copied().unwrap_or(all.len())).is_some() {
             return Err(wrong("name", format!("two endpoints are named {name:?}"), "rename this one"));
         }
-        self.cluster.endpoints.push(EndpointSpec {
-            name,
-            shards: actor.iter().map(|actor| actor.shard).collect(),
-            actor,
-        });
+        let spec = EndpointSpec { name, shards: actor.iter().map(|actor| actor.shard).collect(), actor };
+        match known {
+            Some(&at) => all[at] = spec,
+            None => all.push(spec),
+        }
         Ok(())
     }
 

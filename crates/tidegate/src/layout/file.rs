@@ -28,8 +28,6 @@ pub struct ClusterFile {
     pub layout: Layout,
     /// The rules file, if there is one.
     pub rules: Option<PathBuf>,
-    /// The rules file that is replacing it. Until then both are in force.
-    pub next_rules: Option<PathBuf>,
     /// The nodes' key file.
     pub keys: PathBuf,
     /// Each node keeps its data in a directory of its own name under this one.
@@ -93,48 +91,43 @@ impl ClusterFile {
         Ok(Self {
             layout,
             rules: file.rules.map(beside),
-            next_rules: file.next_rules.map(beside),
             keys: beside(file.keys.unwrap_or_else(|| KEYS.into())),
             data: beside(file.data.unwrap_or_else(|| DATA.into())),
             text: text.into(),
         })
     }
 
-    pub(crate) fn rules_files(&self) -> impl Iterator<Item = Option<&PathBuf>> {
-        [self.rules.as_ref()].into_iter().chain(self.next_rules.as_ref().map(Some))
-    }
-
     /// For a caller that will not compile the rules, and must still tell a broken file from an edited one.
     #[cfg(feature = "cli")]
     pub(crate) fn parsed_texts(&self) -> Result<Texts, FileError> {
         let texts = self.texts()?;
-        for (path, text) in self.rules_files().zip(&texts.rules) {
-            let source = Source { name: &path.map(|it| it.to_string_lossy()).unwrap_or_default(), text };
-            toml::from_str::<toml::Table>(text).map_err(|why| syntax_error(source, &why))?;
-        }
+        let (name, text) =
+            (self.rules.as_ref().map(|it| it.to_string_lossy()).unwrap_or_default(), &texts.rules[0]);
+        toml::from_str::<toml::Table>(text)
+            .map_err(|why| syntax_error(Source { name: &name, text }, &why))?;
         Ok(texts)
     }
 
-    /// Reads the rules files too. With none, the rules are empty.
+    /// Reads the rules file too. With none, the rules are empty.
     pub(crate) fn texts(&self) -> Result<Texts, FileError> {
-        let read = |path: &PathBuf| {
-            let text = file_error::read(path, "correct its name in the cluster file")?;
-            // A copy that failed must not switch every rule off.
-            if text.chars().all(|it| it.is_whitespace() || it == '\u{feff}') {
-                let fix = "restore it; if there are to be no rules, say so in a comment in it";
-                let source = Source { name: &path.to_string_lossy(), text: &text };
-                return Err(source.error(None, "the rules file is empty", fix));
-            }
-            Ok(text.into())
-        };
-        let rules = self.rules_files().map(|path| path.map_or(Ok("".into()), read));
-        Ok(texts_of(Some(self.text.clone()), rules.collect::<Result<_, _>>()?))
+        let Some(path) = &self.rules else { return Ok(texts_of(Some(self.text.clone()), "")) };
+        let text = file_error::read(path, "correct its name in the cluster file")?;
+        // A copy that failed must not switch every rule off.
+        if text.chars().all(|it| it.is_whitespace() || it == '\u{feff}') {
+            let fix = "restore it; if there are to be no rules, say so in a comment in it";
+            return Err(Source { name: &path.to_string_lossy(), text: &text }.error(
+                None,
+                "the rules file is empty",
+                fix,
+            ));
+        }
+        Ok(texts_of(Some(self.text.clone()), &text))
     }
 }
 
-pub(crate) fn texts_of(cluster: Option<Arc<str>>, rules: Vec<Arc<str>>) -> Texts {
-    let said = rules.iter().map(|text| meaning_of(text, None).unwrap_or_else(|| text.to_string()));
-    Texts { cluster, meanings: said.map(|it| Digest::of(&it)).collect(), rules }
+pub(crate) fn texts_of(cluster: Option<Arc<str>>, rules: &str) -> Texts {
+    let meaning = Digest::of(&meaning_of(rules, None).unwrap_or_else(|| rules.into()));
+    Texts { cluster, meanings: vec![meaning], rules: vec![rules.into()], ..Texts::default() }
 }
 
 /// All that a TOML file says but for one key, however it is laid out.
@@ -152,7 +145,6 @@ struct File {
     version: Option<u32>,
     name: Option<String>,
     rules: Option<PathBuf>,
-    next_rules: Option<PathBuf>,
     keys: Option<PathBuf>,
     data: Option<PathBuf>,
     mtu: Option<usize>,
@@ -175,6 +167,9 @@ struct FileSettings {
     tick: Time,
     takeover_delay: Time,
     replace_after: Time,
+    keep_ids_for: Time,
+    keep_records_for: Time,
+    shard_records_mib: Option<usize>,
     planning_workers: Option<u32>,
     shard_memory_mib: Option<usize>,
 }
@@ -188,13 +183,19 @@ impl FileSettings {
             (self.tick, &mut settings.tick),
             (self.takeover_delay, &mut settings.takeover_delay),
             (self.replace_after, &mut settings.replace_after),
+            (self.keep_ids_for, &mut settings.keep_ids_for),
+            (self.keep_records_for, &mut settings.keep_records_for),
         ] {
             *setting = time.map_or(*setting, |time| Span::from(*time));
         }
         settings.drift_ppm = self.drift_ppm.unwrap_or(settings.drift_ppm);
         settings.planning_workers = self.planning_workers.unwrap_or(settings.planning_workers);
-        settings.shard_memory =
-            self.shard_memory_mib.map_or(settings.shard_memory, |mib| mib.saturating_mul(1 << 20));
+        for (mib, bytes) in [
+            (self.shard_memory_mib, &mut settings.shard_memory),
+            (self.shard_records_mib, &mut settings.shard_records),
+        ] {
+            *bytes = mib.map_or(*bytes, |mib| mib.saturating_mul(1 << 20));
+        }
         settings
     }
 }
@@ -217,7 +218,8 @@ fn locate(text: &str, entry: Option<Range<usize>>, key: &str) -> Option<Range<us
 }
 
 fn syntax_error(source: Source<'_>, error: &toml::de::Error) -> FileError {
-    const FIXES: [(&str, &str); 7] = [
+    const FIXES: [(&str, &str); 8] = [
+        ("unknown field `next_rules`", "name the new rules in `rules`, and run `apply`"),
         (
             "unknown field",
             "use one of those keys; any that is not part of an entry goes above the first `[...]` line",

@@ -1,7 +1,7 @@
 //! Which nodes, actors, sets and endpoints a cluster has, and where each actor lives.
 //!
 //! A [`Plan`] lists them, in code or from a cluster file. Entries are placed in order, each among the
-//! nodes before it, so appending never moves or renumbers anything.
+//! nodes before it. Once a cluster has run, each name keeps its number and its place.
 //!
 //! ```
 //! use tidegate::layout::{Actors, Node, Plan};
@@ -19,6 +19,7 @@
 mod address;
 mod build;
 mod file;
+pub(crate) mod first;
 mod placement;
 mod plan;
 pub(crate) mod record;
@@ -42,7 +43,7 @@ use tidegate_node::{
     layout::{Head, Texts, Version},
     link::{Digest, Network},
 };
-use tidegate_proto::{Cluster, NodeId, Settings};
+use tidegate_proto::{Cluster, NodeId};
 
 use crate::{Directory, Unknown};
 
@@ -60,6 +61,10 @@ pub struct Layout {
     name: String,
     /// What [`open`](Self::open) would read it from again, unless it was made in code.
     source: Option<PathBuf>,
+    /// Unless it came from the nodes.
+    plan: Option<Arc<Plan>>,
+    /// If it did.
+    kinship: Option<Digest>,
 }
 
 impl Layout {
@@ -88,14 +93,30 @@ impl Layout {
         self.host_names.get(&node).map(String::as_str)
     }
 
-    /// What a client needs to reach the nodes. Peers refuse each other if their layouts differ in anything that cannot
-    /// change while they run.
+    /// What a client needs to reach the nodes. They refuse one whose numbers may mean other things.
     pub fn network(&self) -> Network {
-        let mut shared = Cluster::clone(self.cluster());
-        let last_used = shared.shards.iter().flat_map(|shard| shard.members).max();
-        shared.nodes.truncate(last_used.map_or(0, |node| node.0 as usize + 1));
-        shared.settings = shared.settings.with_live(&Settings::default());
-        Network { cluster: Digest::of(&shared), ..self.places() }
+        let cluster = self.kinship.unwrap_or_else(|| self.draft(&Texts::default()).head().kinship());
+        Network { cluster, ..self.places() }
+    }
+
+    /// What it would make of a cluster that has got to this version.
+    pub(crate) fn draft_after(&self, parent: &Version, texts: &Texts) -> Result<Version, crate::Error> {
+        let plan = self.plan.clone().ok_or(crate::Error::NoPlan)?;
+        let parent = parent.target().ok_or_else(crate::Error::unreadable_layout)?;
+        Ok(build::build(plan, Some((&parent, &self.addresses)))?.draft(texts).written_as(&self.draft(texts)))
+    }
+
+    /// With this machine's own ways to the nodes that its file lists.
+    #[cfg(feature = "cli")]
+    pub(crate) fn at_addresses_of(mut self, file: &Self) -> Self {
+        let mut addresses = self.addresses.to_vec();
+        let pairs = (0..).map(NodeId).zip(self.directory.cluster().nodes.iter().zip(&file.cluster().nodes));
+        for (node, _) in pairs.filter(|(_, (running, listed))| running.name == listed.name) {
+            addresses[node.0 as usize] = file.addresses[node.0 as usize];
+            self.host_names.remove(&node);
+            self.host_names.extend(file.host_name(node).map(|name| (node, name.into())));
+        }
+        Self { addresses: addresses.into(), ..self }
     }
 
     pub(crate) fn source(&self) -> Option<&Path> {
@@ -127,6 +148,8 @@ impl Layout {
             directory: if is_same { self.directory.clone() } else { Directory::new(cluster).into() },
             addresses: network.nodes.into(),
             host_names: network.host_names,
+            plan: None,
+            kinship: Some(head.kinship()),
             ..self.clone()
         }
     }

@@ -1,5 +1,7 @@
 //! Choosing a shard's three nodes.
 
+use std::collections::BTreeSet;
+
 use rustc_hash::FxHashMap;
 use serde::Deserialize;
 use tidegate_proto::{NodeId, NodeSpec};
@@ -21,6 +23,7 @@ pub enum Placement {
 pub(super) fn replicas(
     placement: Placement,
     nodes: &[NodeSpec],
+    shunned: &BTreeSet<NodeId>,
     zone: &[NodeId],
     home: NodeId,
 ) -> [NodeId; 3] {
@@ -46,9 +49,11 @@ pub(super) fn replicas(
         choose(&mut after(cell, home).chain(after(&ring, home)), apart);
     }
     let count = nodes.len() as u32;
+    let others = || (1..count).map(|step| NodeId((home.0 + step) % count));
     for apart in [true, false] {
-        choose(&mut (1..count).map(|step| NodeId((home.0 + step) % count)), apart);
+        choose(&mut others().filter(|node| !shunned.contains(node)), apart);
     }
+    choose(&mut others(), false);
     [chosen[0], chosen[1], chosen[2]]
 }
 

@@ -79,7 +79,7 @@ impl Plan {
 
     /// Checks the plan and places its actors.
     pub fn build(&self) -> Result<Layout, PlanError> {
-        build::build(self)
+        build::build(self.clone().into(), None)
     }
 
     pub(super) fn push(&mut self, entry: Entry) -> &mut Self {
@@ -148,6 +148,8 @@ pub struct Actors {
     pub(super) node: Option<String>,
     #[serde(default)]
     pub(super) sets: Vec<String>,
+    #[serde(default)]
+    pub(super) retired: Vec<String>,
 }
 
 impl Actors {
@@ -160,6 +162,7 @@ impl Actors {
             zone: None,
             node: None,
             sets: Vec::new(),
+            retired: Vec::new(),
         }
     }
 
@@ -176,6 +179,11 @@ impl Actors {
     /// Makes this node the home of them all.
     pub fn node(self, node: impl Into<String>) -> Self {
         Self { node: Some(node.into()), ..self }
+    }
+
+    /// Those with these names, such as `crane/3`, are gone for good. The others keep their names.
+    pub fn retired(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { retired: names.into_iter().map(Into::into).collect(), ..self }
     }
 
     /// Puts them in this set too.

@@ -1,24 +1,15 @@
-//! The numbering and the shapes of state that a node's data was written under.
-//!
-//! Logs name nodes, shards, actors and endpoints by number. If the cluster file came to number them
-//! differently, one crane would wake with another's state.
+//! The shapes of state that a node's data was written under, and the ways in which data can fail to fit.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use rustc_hash::FxHashSet;
-use tidegate_node::{Record, layout::Head};
-use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, rules::Rules};
+use tidegate_node::Record;
+use tidegate_proto::Misfit;
 
-use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
+use crate::{Catalogue, actor::Edition};
 
-const LAYOUT: &str = "layout.txt";
-const KEEPERS: &str = "keepers.txt";
+pub(crate) const SHAPES: &str = "shapes.txt";
 const PROGRAM: &str = "last program: ";
-const ZONE: &str = "one zone: nodes ";
-const HEADER: &str = "layout format: 1";
 
 /// A node's data does not go with the cluster file or the program.
 #[derive(Debug, thiserror::Error, miette::Diagnostic)]
@@ -26,9 +17,8 @@ pub enum RecordError {
     /// The file numbers something differently.
     #[error("the cluster file contradicts the data in {}: it was written with `{stored}`, but the file now gives {now}", directory.display())]
     #[diagnostic(help(
-        "put the earlier entries back as they were, and add new nodes, actors and endpoints at the end of the \
-         file; `layout --data DIR` prints the newest. Or, to start a new cluster with no state, give `data` in the \
-         file another directory, and delete any `layouts` beside the keys"
+        "start with the files that the cluster last ran, and then `apply` the new ones. Or, to start a new cluster \
+         with no state, give `data` in the file another directory, and delete any `layouts` beside the keys"
     ))]
     Contradicted {
         /// The node's data.
@@ -99,52 +89,26 @@ pub enum RecordError {
     },
 }
 
-/// What a node's records are to say once it has started.
+impl RecordError {
+    pub(super) fn by(self, record: &Record, directory: &Path) -> Self {
+        if record.is_verified {
+            self
+        } else {
+            Self::Unverified { path: directory.join(record.name), cause: self.into() }
+        }
+    }
+}
+
+/// What a node's record is to say once it has started.
 pub(crate) struct Records {
-    layout: Record,
     shapes: Record,
-    keepers: Record,
-    /// The shards near this node that were new to its data when their three nodes were retired, one number a line.
-    appended: Record,
 }
 
 impl Records {
-    /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
-    /// the number of shards that it was written under. `read` takes a record's name, and the state version that
-    /// first had it.
-    pub(crate) fn check(
-        read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
-        directory: &Path,
-        me: NodeId,
-        cluster: &Cluster,
-        app: &Catalogue,
-        rules: &Rules,
-    ) -> Result<(Self, Option<usize>), Error> {
-        let (layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(KEEPERS, 4)?);
-        let renew = |old: &Record, text: Result<String, RecordError>| match text {
-            Ok(text) => Ok(Record::new(old.name, text)),
-            Err(why) if old.is_verified => Err(why),
-            Err(why) => Err(RecordError::Unverified { path: directory.join(old.name), cause: why.into() }),
-        };
-        let shards = (0..cluster.shards.len()).take_while(|&shard| has_shard(&layout.text, shard));
-        let old_shards = layout.text.contains(HEADER).then(|| shards.count());
-        // Most nodes have none, so it is never missed.
-        let mut appended = read("appended.txt", u32::MAX)?;
-        let is_new = |shard: &ShardId| old_shards.is_some_and(|old| shard.0 as usize >= old);
-        for shard in cluster.shards_near(me).filter(is_new).filter(|&it| cluster.has_only_retired(it)) {
-            appended.text += &format!("{}\n", shard.0);
-        }
-        let records = Self {
-            appended: Record::new(appended.name, appended.text),
-            layout: renew(&layout, extend_layout(&layout, directory, cluster))?,
-            shapes: renew(&shapes, keep_shapes(&shapes, directory, app))?,
-            keepers: renew(&keepers, extend_keepers(&keepers, directory, cluster, rules))?,
-        };
-        Ok((records, old_shards))
-    }
-
-    pub(crate) fn appended(&self) -> BTreeSet<ShardId> {
-        self.appended.text.lines().filter_map(|number| number.parse().ok()).map(ShardId).collect()
+    /// Checks that this app can read the directory's data.
+    pub(crate) fn check(shapes: &Record, directory: &Path, app: &Catalogue) -> Result<Self, RecordError> {
+        let text = keep_shapes(shapes, directory, app).map_err(|why| why.by(shapes, directory))?;
+        Ok(Self { shapes: Record::new(SHAPES, text) })
     }
 
     /// Whether this is the program that last ran here.
@@ -165,71 +129,8 @@ impl Records {
         }
         let (line, text) = (format!("{PROGRAM}{digest:016x}"), &mut self.shapes.text);
         *text = old_shapes(text).chain([&line[..]]).flat_map(|line| [line, "\n"]).collect();
-        // Before the layout, after which those shards are new no longer.
-        let appended = Some(self.appended).filter(|it| !it.text.is_empty());
-        Ok(appended.into_iter().chain([self.keepers, self.layout, self.shapes]).collect())
+        Ok(vec![self.shapes])
     }
-}
-
-/// Records a layout that only adds nodes to the one that a running node has checked.
-pub(crate) fn note_nodes(directory: &Path, cluster: &Cluster) -> Result<(), Error> {
-    rewrite(directory, Record::new(LAYOUT, facts(cluster)))
-}
-
-/// Whether a running node could take up these rules.
-pub(crate) fn check_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
-    let record = Record::peek(directory, KEEPERS).map_err(|why| tidegate_node::Error::Open(why.into()))?;
-    Ok(extend_keepers(&record, directory, cluster, rules).map(drop)?)
-}
-
-/// Records the rules that it takes up.
-pub(crate) fn note_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
-    let text = extend_keepers(&Record::new(KEEPERS, String::new()), directory, cluster, rules)?;
-    rewrite(directory, Record::new(KEEPERS, text))
-}
-
-fn rewrite(directory: &Path, record: Record) -> Result<(), Error> {
-    Ok(record
-        .rewrite(directory)
-        .map_err(|why| tidegate_node::Error::Open(std::sync::Arc::new(why.into())))?)
-}
-
-/// The record may lack the nodes that an agreed version has added while this node ran.
-pub(crate) fn check_nodes(directory: &Path, agreed: &Head, cluster: &Cluster) -> Result<(), RecordError> {
-    let nodes = agreed.renew(&Default::default());
-    extend_layout(&Record::new(LAYOUT, facts(&nodes)), directory, cluster).map(drop)
-}
-
-fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result<String, RecordError> {
-    let current = facts(cluster);
-    let holding: FxHashSet<_> = current.lines().collect();
-    let is_broken = |fact: &&str| !holding.contains(fact) && !fact.starts_with(ZONE);
-    if let Some(broken) = record.text.lines().find(is_broken) {
-        let instead = current.lines().find(|fact| fact.split(':').next() == broken.split(':').next());
-        let now = instead.map_or("no such thing".into(), |fact| format!("`{fact}`"));
-        return Err(RecordError::Contradicted { directory: directory.into(), stored: broken.into(), now });
-    }
-    check_zones(&record.text, directory, cluster)?;
-    Ok(current)
-}
-
-/// A zone may be renamed, or joined with another. But any of its nodes may have come to hold a shard of it.
-fn check_zones(layout: &str, directory: &Path, cluster: &Cluster) -> Result<(), RecordError> {
-    for numbers in layout.lines().filter_map(|fact| fact.strip_prefix(ZONE)) {
-        let mut nodes =
-            numbers.split(' ').filter_map(|number| cluster.nodes.get(number.parse::<usize>().ok()?));
-        if let Some(first) = nodes.next()
-            && let Some(other) = nodes.find(|other| other.zone != first.zone)
-        {
-            let (node, other) = (first.name.clone(), other.name.clone());
-            return Err(RecordError::ZoneSplit { directory: directory.into(), node, other });
-        }
-    }
-    Ok(())
-}
-
-fn has_shard(layout: &str, shard: usize) -> bool {
-    layout.contains(&format!("\nshard {shard}: "))
 }
 
 /// Releases before 0.4.0 listed their states here. An actor that has had no turn since still has one of those.
@@ -250,63 +151,4 @@ fn keep_shapes(record: &Record, directory: &Path, app: &Catalogue) -> Result<Str
 
 fn old_shapes(text: &str) -> impl Iterator<Item = &str> {
     text.lines().filter(|line| !line.starts_with(PROGRAM))
-}
-
-fn extend_keepers(
-    record: &Record,
-    directory: &Path,
-    cluster: &Cluster,
-    rules: &Rules,
-) -> Result<String, RecordError> {
-    let name = |id: &ActorId| &cluster.shards[id.shard.0 as usize].actors[id.slot as usize].name;
-    let mut text = String::new();
-    for (rule, keepers) in rules.keepers() {
-        let subject = format!("{rule:?}: ");
-        let line = format!("{subject}{:?}", keepers.iter().map(name).collect::<Vec<_>>());
-        if record.text.lines().any(|stored| stored.starts_with(&subject) && stored != line) {
-            return Err(RecordError::KeysMoved { rule: rule.into(), path: directory.join(record.name) });
-        }
-        text += &(line + "\n");
-    }
-    Ok(text)
-}
-
-/// One line for each number, as `subject: meaning`.
-fn facts(cluster: &Cluster) -> String {
-    let nodes = cluster.nodes.iter().enumerate().map(|(id, node)| format!("node {id}: {}", node.name));
-    let mut zones = BTreeMap::<_, Vec<_>>::new();
-    (0..)
-        .zip(&cluster.nodes)
-        .for_each(|(id, node)| zones.entry(&node.zone).or_default().push(format!("{id}")));
-    let zones = zones.into_values().map(|numbers| format!("{ZONE}{}", numbers.join(" ")));
-    let shards = cluster.shards.iter().enumerate().map(|(id, shard)| {
-        let members = shard.members.map(|node| cluster.nodes[node.0 as usize].name.as_str());
-        format!("shard {id}: {:?} on {}", shard.pool, members.join(", "))
-    });
-    let actors = actors_of(cluster)
-        .map(|(id, actor)| format!("shard {} slot {}: {}", id.shard.0, id.slot, actor.name));
-    let endpoints =
-        cluster.endpoints.iter().enumerate().map(|(id, spec)| format!("endpoint {id}: {}", spec.name));
-    // A new keeper would not know who has joined.
-    let keepers = cluster.changing_sets.values().map(|spec| {
-        let shards: Vec<_> = spec.keepers.iter().map(|shard| shard.0).collect();
-        format!("set {}: changes, and is kept by shards {shards:?}", spec.name)
-    });
-    // Keepers are never told of an actor that was a member from the start.
-    let founders = cluster.changing_sets.values().flat_map(|spec| {
-        spec.founders
-            .iter()
-            .map(|id| format!("set {} at shard {} slot {}: a first member", spec.name, id.shard.0, id.slot))
-    });
-    [HEADER.into()]
-        .into_iter()
-        .chain(nodes)
-        .chain(shards)
-        .chain(actors)
-        .chain(endpoints)
-        .chain(keepers)
-        .chain(founders)
-        .chain(zones)
-        .map(|fact| fact + "\n")
-        .collect()
 }

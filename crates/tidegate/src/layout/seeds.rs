@@ -1,6 +1,7 @@
 //! Learns a layout from the nodes themselves.
 
 use std::{
+    collections::BTreeSet,
     path::Path,
     sync::Arc,
     time::{Duration, Instant},
@@ -68,13 +69,67 @@ impl Layout {
     /// What the nodes at this layout's addresses run, however that differs from it.
     #[cfg(feature = "cli")]
     pub(crate) async fn fetch_running(&self, key: &ClientKey) -> Result<Self, Error> {
-        let nodes = (0..)
-            .map(NodeId)
-            .zip(self.addresses())
-            .filter(|(node, _)| !self.cluster().retired.contains(node));
-        let places =
-            nodes.map(|(node, address)| self.host_name(node).map_or(address.to_string(), String::from));
-        Self::fetch(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key).await
+        Self::fetch(&split(&self.seeds()), key).await
+    }
+
+    /// The restore that a node at one of this layout's addresses is from, if any answers within a second.
+    #[cfg(feature = "cli")]
+    pub(crate) fn restore_of_running(
+        &self,
+        key: &ClientKey,
+    ) -> Result<Option<tidegate_node::link::RestoreId>, Error> {
+        let places = parse(&split(&self.seeds()))?;
+        let (visitor, began) = (visit(&places, key)?, Instant::now());
+        let nodes = (0..places.len() as u32).map(NodeId).collect();
+        let mut lookup = Lookup::new(nodes, Wanted::Running, Extent::Head, None);
+        let is_over = |_: &Lookup| visitor.restore().is_some() || began.elapsed() > secs(1);
+        futures_lite::future::block_on(run_errand(&visitor, &mut lookup, is_over));
+        Ok(visitor.restore())
+    }
+
+    /// All of its nodes that are in service.
+    #[cfg(feature = "cli")]
+    fn seeds(&self) -> String {
+        Vec::from_iter(self.in_service().map(|node| self.place(node))).join(",")
+    }
+
+    /// What one of these nodes runs. This layout's addresses stay, since they may be this machine's own way to the nodes.
+    pub(crate) async fn fetch_from(
+        &self,
+        nodes: impl Iterator<Item = NodeId>,
+        key: &ClientKey,
+    ) -> Result<Self, Error> {
+        let places = Vec::from_iter(nodes.map(|node| self.place(node)));
+        let seeds = Vec::from_iter(places.iter().map(String::as_str));
+        let (running, version) = Self::fetch_version(&seeds, key, PATIENCE).await?;
+        let mut own = self.places();
+        version.head().readdress(&self.cluster().nodes, &mut own);
+        own.nodes.truncate(running.addresses.len());
+        own.host_names.retain(|node, _| (node.0 as usize) < own.nodes.len());
+        let Network { nodes, host_names, mtu, .. } = own;
+        Ok(Self { addresses: nodes.into(), host_names, mtu, source: self.source.clone(), ..running })
+    }
+
+    /// What its seeds now lead to, if that is this cluster with other nodes or addresses. A file's seeds are the addresses
+    /// that have been put in it since.
+    pub(crate) async fn fetch_if_moved(&self, key: &ClientKey) -> Option<Self> {
+        let mut new = Self::open(self.source()?, key).await.ok()?;
+        let known = BTreeSet::from_iter(self.in_service().map(|node| self.place(node)));
+        let unknown = Vec::from_iter(new.in_service().filter(|&node| !known.contains(&new.place(node))));
+        unknown.first()?;
+        if seeds_in(self.source()?).is_none() {
+            new = new.fetch_from(unknown.into_iter(), key).await.ok()?;
+        }
+        (new.network().cluster == self.network().cluster).then_some(new)
+    }
+
+    fn in_service(&self) -> impl Iterator<Item = NodeId> {
+        (0..self.addresses.len() as u32).map(NodeId).filter(|node| !self.cluster().retired.contains(node))
+    }
+
+    /// A node's address as the cluster file has it.
+    fn place(&self, node: NodeId) -> String {
+        self.host_name(node).map_or_else(|| self.addresses[node.0 as usize].to_string(), String::from)
     }
 
     /// Looking host names up blocks.
@@ -92,7 +147,16 @@ impl Layout {
         }
         let directory = Arc::new(Directory::new(version.cluster().ok_or_else(Error::unreadable_layout)?));
         let name = version.head().name.clone();
-        Ok(Self { directory, addresses: addresses.into(), host_names, mtu, name, source: None })
+        Ok(Self {
+            directory,
+            addresses: addresses.into(),
+            host_names,
+            mtu,
+            name,
+            source: None,
+            plan: None,
+            kinship: Some(version.head().kinship()),
+        })
     }
 }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidegate_proto::{
-    ActorId, Cluster, EndpointId, EndpointSpec, Pool, Role, ShardId,
+    ActorId, Cluster, EndpointId, EndpointSpec, Pool, Role, ShardId, ShardStatus,
     observe::{Contact, ShardGateways},
 };
 
@@ -27,9 +27,16 @@ pub struct GatewayView {
     pub is_tripped: bool,
     /// The stopped actors whose last safety command it has not had.
     pub not_braked: Vec<String>,
+    /// It is handed no command since a restore.
+    pub awaits_resume: bool,
 }
 
 impl GatewayView {
+    /// Whether no ordinary command passes it, whatever its actor's latch says.
+    pub(super) fn stops_its_machine(&self) -> bool {
+        self.is_tripped || self.awaits_resume
+    }
+
     pub(super) fn is_well(&self) -> bool {
         self.contact == Some(Contact::Heard) && !self.is_tripped && self.not_braked.is_empty()
     }
@@ -48,28 +55,38 @@ pub(super) fn commanded(
     .filter(|(.., shards)| !shards.is_empty())
 }
 
+/// Each replica's status, with what it says of gateways.
+fn replicas<'a>(
+    readings: &[Option<&'a Reading>],
+) -> impl Iterator<Item = (&'a ShardStatus, &'a ShardGateways)> {
+    readings.iter().flatten().flat_map(|(status, observation)| {
+        let with_status =
+            |all: &'a ShardGateways| Some((status.shards.iter().find(|it| it.shard == all.shard)?, all));
+        observation.gateways.iter().filter_map(with_status)
+    })
+}
+
+/// The word of each shard's best replica. A leader knows of a command first, and one that is recovering may have no
+/// state at all.
+pub(super) fn best_informed<'a>(readings: &[Option<&'a Reading>]) -> BTreeMap<ShardId, &'a ShardGateways> {
+    let mut all: Vec<_> =
+        replicas(readings).filter(|(replica, _)| replica.role != Role::Recovering).collect();
+    all.sort_by_key(|(replica, _)| (replica.committed, replica.role == Role::Leader));
+    all.into_iter().map(|(replica, gateways)| (replica.shard, gateways)).collect()
+}
+
 pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> Vec<GatewayView> {
     let (mut contacts, mut tripped) = (BTreeMap::new(), BTreeSet::<EndpointId>::new());
-    // A leader knows of a command first, and a replica that is recovering may have no state at all.
-    let mut best = BTreeMap::<ShardId, (_, &ShardGateways)>::new();
-    for (status, observation) in readings.iter().flatten() {
-        for gateways in &observation.gateways {
-            let Some(replica) = status.shards.iter().find(|it| it.shard == gateways.shard) else { continue };
-            for &(endpoint, contact) in &gateways.contacts {
-                let known = contacts.entry((gateways.shard, endpoint)).or_insert(contact);
-                *known = contact.max(*known);
-            }
-            tripped.extend(&gateways.tripped);
-            let rank = (replica.committed, replica.role == Role::Leader);
-            if replica.role != Role::Recovering
-                && best.get(&replica.shard).is_none_or(|(other, _)| *other < rank)
-            {
-                best.insert(replica.shard, (rank, gateways));
-            }
+    for (_, gateways) in replicas(readings) {
+        for &(endpoint, contact) in &gateways.contacts {
+            let known = contacts.entry((gateways.shard, endpoint)).or_insert(contact);
+            *known = contact.max(*known);
         }
+        tripped.extend(&gateways.tripped);
     }
+    let best = best_informed(readings);
     let mut not_braked = BTreeMap::<_, Vec<_>>::new();
-    for (&shard, (_, gateways)) in &best {
+    for (&shard, gateways) in &best {
         for &(endpoint, slot) in &gateways.unbraked {
             not_braked
                 .entry(endpoint)
@@ -77,6 +94,7 @@ pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> V
                 .push(name_of_actor(layout.directory(), ActorId { shard, slot }));
         }
     }
+    let barred = BTreeSet::from_iter(best.values().flat_map(|it| &it.barred));
     let cluster = &**layout.cluster();
     let view = |(id, spec, shards): (EndpointId, &EndpointSpec, Vec<ShardId>)| {
         let contact = |shard: &ShardId| match contacts.get(&(*shard, id)) {
@@ -92,6 +110,7 @@ pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> V
             zone: super::overview::zone_of(cluster, shards[0]).into(),
             contact: wrong.or(contacts().min().flatten()),
             is_tripped: tripped.contains(&id),
+            awaits_resume: barred.contains(&id),
             not_braked: not_braked.remove(&id).unwrap_or_default(),
         }
     };

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use tidegate_proto::{
     ActorId, Address, Priority, ShardId, Span,
-    inquiry::{self, Finding, Freshness, Reply, Shown, Topic},
+    inquiry::{self, Finding, Freshness, Query, Reply, Shown},
     rules::{self, RuleId},
 };
 
@@ -140,9 +140,9 @@ impl Client {
     /// Reads an actor such as `carrier/7`, or a spawned one such as `@3.1048576`, without giving it a turn. The key
     /// must be an operator's, or have been issued with `--read`.
     pub async fn inspect(&self, actor: &str) -> Result<Inspection, ReadError> {
-        let (names, inquiries) = (self.directory(), Inquiries::new(self));
+        let (names, inquiries) = (&*self.current_directory(), Inquiries::new(self));
         let id = names.any_actor(actor)?;
-        inquiries.ask(id.shard, Topic::Actor(id.slot), Freshness::Current);
+        inquiries.ask(id.shard, Query::Actor(id.slot), Freshness::Current);
         let Reply { from, freshness, finding: Finding::Actor(Some(mut found)) } = inquiries.next().await.1?
         else {
             return Err(Unknown::new("living actor", actor).into());
@@ -153,7 +153,7 @@ impl Client {
             others.for_each(|&shard| kept.entry(shard).or_default().push(rule.id));
         }
         kept.iter().for_each(|(&shard, ids)| {
-            inquiries.ask(shard, Topic::Rules(id, ids.clone()), Freshness::Current)
+            inquiries.ask(shard, Query::Rules(id, ids.clone()), Freshness::Current)
         });
         for _ in 0..kept.len() {
             let (shard, Ok(Reply { freshness, finding: Finding::Rules(parts), .. })) = inquiries.next().await

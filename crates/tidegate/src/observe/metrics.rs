@@ -30,13 +30,18 @@ const POOLS: [(Pool, &str); 2] = [(Pool::Equipment, "equipment"), (Pool::Plannin
 /// Requests are served one at a time, and each waits for the node's next wake-up. So however many there
 /// are, they take a bounded share of the node's time.
 pub fn serve_metrics(node: Arc<NodeHandle>, layout: &Layout, address: SocketAddr) -> Result<Server, Error> {
-    let (node, cluster) = (Arc::downgrade(&node), layout.cluster().clone());
+    let (node, known) = (Arc::downgrade(&node), Arc::new(std::sync::Mutex::new(layout.cluster().clone())));
     let scrape = move || {
+        let cluster = &mut *known.lock().expect("nothing panics under this lock");
+        if let Some(version) = node.upgrade().and_then(|node| node.layout()) {
+            let stepped = (version.head().step != cluster.step).then(|| version.cluster()).flatten();
+            *cluster = stepped.unwrap_or_else(|| version.head().renew(cluster));
+        }
         let status = node.upgrade().and_then(|node| node.status());
         let status = status.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it has stopped\n".to_string()))?;
         let reading = (status.node, status.observation);
         Ok(Scrape {
-            hindrances: hindrances(&cluster, &reading),
+            hindrances: hindrances(cluster, &reading),
             cluster: cluster.clone(),
             reading,
             io: status.io,

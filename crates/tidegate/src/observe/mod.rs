@@ -13,6 +13,7 @@
 //! ```
 
 mod explain;
+mod fleet;
 mod gateways;
 mod health;
 #[cfg(feature = "http")]
@@ -20,6 +21,7 @@ mod http;
 mod inspect;
 #[cfg(feature = "http")]
 mod live;
+mod machines;
 #[cfg(feature = "http")]
 mod metrics;
 mod overview;
@@ -30,6 +32,7 @@ mod watcher;
 pub(crate) mod words;
 
 pub use explain::{Explanation, Findings, Stage};
+pub use fleet::{ActorView, Fleet};
 pub use gateways::GatewayView;
 pub use health::TroubleView;
 #[cfg(feature = "http")]
@@ -39,6 +42,7 @@ pub use inspect::{Inspection, KeyView, PartView, RuleView, TimerView, WaitingVie
 pub use live::LiveOptions;
 #[cfg(feature = "http")]
 pub use live::serve_live;
+pub use machines::MachineCounts;
 #[cfg(feature = "http")]
 pub use metrics::serve_metrics;
 pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, ZoneView};
@@ -47,5 +51,5 @@ pub use totals::{OutcomeCount, StopFigures};
 pub use watcher::Watcher;
 pub(crate) use words::{hindrances, printable_json};
 
-/// Version of the JSON of [`Overview`], [`Findings`] and [`Inspection`].
+/// Version of the JSON of [`Overview`], [`Findings`], [`Fleet`] and [`Inspection`].
 const JSON_VERSION: u32 = 1;

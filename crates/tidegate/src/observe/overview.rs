@@ -9,9 +9,10 @@ use tidegate_proto::{
 };
 
 use super::{
-    GatewayView, JSON_VERSION, OutcomeCount, StopFigures, TroubleView,
+    GatewayView, JSON_VERSION, MachineCounts, OutcomeCount, StopFigures, TroubleView,
     gateways::gateway_views,
     health,
+    machines::Machines,
     remedies::Remedies,
     totals::Totals,
     watcher::Reading,
@@ -31,7 +32,7 @@ pub struct Overview {
     /// The cluster's name.
     pub cluster: String,
     /// Every node answers and is ready, every shard has its three replicas, and no trouble stands.
-    /// Gateways do not count, so that a machine which is switched off holds up no work on the nodes.
+    /// Gateways and stops do not count, so that a machine which is switched off holds up no work on the nodes.
     pub healthy: bool,
     /// The newest version of the layout that any node has; 0 until they have agreed on the first.
     pub layout_version: u32,
@@ -45,6 +46,8 @@ pub struct Overview {
     pub shards: Vec<ShardView>,
     /// In the cluster file's order.
     pub zones: Vec<ZoneView>,
+    /// The fixed sets in which every machine is stopped.
+    pub stopped_sets: Vec<String>,
     /// In the cluster file's order.
     pub gateways: Vec<GatewayView>,
     /// By priority.
@@ -127,6 +130,8 @@ pub struct ZoneView {
     pub stops: StopFigures,
     /// Whether all of its nodes answered. If not, more stops may have failed.
     pub is_complete: bool,
+    /// The equipment whose shards are on its nodes.
+    pub machines: MachineCounts,
 }
 
 /// A change of leadership, a recovery or a clock fault.
@@ -157,7 +162,7 @@ impl Overview {
                 replicas.get_mut(shard.shard.0 as usize).into_iter().for_each(|all| all.push((node, shard)));
             }
         }
-        let shards = (0..).map(ShardId).zip(&cluster.shards).zip(&replicas);
+        let shards = cluster.shards_in_service().map(|shard| (shard, &replicas[shard.0.0 as usize]));
         let remedies = Remedies::new(cluster, answered().map(|(node, _)| node).collect(), &replicas);
         let shards = shards.map(|((id, spec), replicas)| {
             let view = shard_view(cluster, id, spec, replicas, &remedies);
@@ -173,6 +178,9 @@ impl Overview {
         let totals: Vec<_> =
             readings.iter().map(|reading| reading.map(Totals::of).unwrap_or_default()).collect();
         let has_all_nodes = health::knows_more_nodes(cluster, readings).is_none();
+        let gateways = gateway_views(layout, readings);
+        let machines = Machines::new(cluster, readings, &gateways);
+        let machines_by_zone = machines.by_zone(cluster);
         let zone_view = |name: &str| {
             let own = totals.iter().zip(&cluster.nodes).filter(|(_, spec)| spec.zone == name);
             let is_complete = has_all_nodes
@@ -180,6 +188,7 @@ impl Overview {
             ZoneView {
                 name: name.into(),
                 is_complete,
+                machines: machines_by_zone.get(name).copied().unwrap_or_default(),
                 stops: Totals::sum(own.map(|(totals, _)| totals)).stops(),
             }
         };
@@ -196,10 +205,11 @@ impl Overview {
             layout_version: nodes.iter().map(|node| node.layout_version).max().unwrap_or(0),
             file_differences: Vec::new(),
             zones: zones(cluster).into_iter().map(zone_view).collect(),
+            stopped_sets: machines.stopped_sets(cluster),
             troubles,
             nodes,
             shards,
-            gateways: gateway_views(layout, readings),
+            gateways,
             outcomes: Totals::sum(&totals).outcomes().filter(|outcome| outcome.count > 0).collect(),
             events,
         }

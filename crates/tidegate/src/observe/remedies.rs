@@ -21,7 +21,8 @@ impl Remedies {
         replicas: &[Vec<(NodeId, &ShardStatus)>],
     ) -> Self {
         let mut given_up = BTreeMap::<_, BTreeSet<_>>::new();
-        for ((id, spec), replicas) in (0..).map(ShardId).zip(&cluster.shards).zip(replicas) {
+        for (id, spec) in cluster.shards_in_service() {
+            let replicas = &replicas[id.0 as usize];
             let answers = || replicas.iter().map(|(_, it)| it);
             if answers().any(|it| it.role == Role::Leader && it.waiting_for.is_empty()) {
                 continue;

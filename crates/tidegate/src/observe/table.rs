@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, fmt, io::Write};
 use tidegate_node::layout::in_brief;
 
 use super::{
-    Contact, GatewayView, NodeState, Overview,
+    Contact, GatewayView, MachineCounts, NodeState, Overview,
     words::{printable, time},
 };
 use crate::plain::priority_name;
@@ -39,7 +39,14 @@ fn gateway_troubles(it: &GatewayView) -> impl Iterator<Item = &'static str> {
         None => Some("unknown: no replica can say"),
     };
     let not_braked = (!it.not_braked.is_empty()).then_some("NOT braked, though its actor is stopped");
-    not_braked.into_iter().chain(contact).chain(it.is_tripped.then_some("tripped, and no stop has counted"))
+    let barred = it.awaits_resume.then_some(
+        "stopped by a restore, an upgrade or `apply`; check it, and run `resume NAME` or `resume --all`",
+    );
+    not_braked
+        .into_iter()
+        .chain(contact)
+        .chain(barred)
+        .chain(it.is_tripped.then_some("tripped, and no stop has counted"))
 }
 
 impl Overview {
@@ -66,6 +73,30 @@ impl Overview {
         remarks.into_iter().try_for_each(|(remark, nodes)| {
             writeln!(f, "{}{} {remark}.", if nodes.len() > 1 { "Each of " } else { "" }, in_brief(&nodes))
         })
+    }
+
+    fn write_stopped(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for zone in &self.zones {
+            let (name, MachineCounts { all, stopped, unknown }) = (printable(&zone.name), zone.machines);
+            if stopped > 0 {
+                let extent = if stopped == all { "STOPPED" } else { "partly STOPPED" };
+                writeln!(f, "Zone {name} is {extent}: {stopped} of {all} machines.")?;
+            }
+            if unknown > 0 {
+                writeln!(
+                    f,
+                    "It is not known whether {unknown} of {all} machines in zone {name} are stopped."
+                )?;
+            }
+        }
+        if !self.stopped_sets.is_empty() {
+            writeln!(
+                f,
+                "Every machine is stopped in these sets: {}.",
+                printable(&self.stopped_sets.join(", "))
+            )?;
+        }
+        Ok(())
     }
 
     fn write_gateways(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -107,6 +138,7 @@ impl fmt::Display for Overview {
             self.shards.iter().filter(|shard| shard.leader.is_some()).count(),
             self.shards.len()
         )?;
+        self.write_stopped(f)?;
         self.write_layout(f)?;
         self.write_gateways(f)?;
         let mut troubles = BTreeMap::<_, Vec<_>>::new();

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    sync::Mutex,
     thread,
     time::{self, Duration},
 };
@@ -23,13 +24,33 @@ pub(crate) type Reading = (NodeStatus, Observation);
 
 /// Asks a cluster's nodes about themselves. Any client key will do.
 pub struct Watcher {
-    pub(crate) client: Client,
+    client: Mutex<Client>,
 }
 
 impl Watcher {
     /// Starts connecting to every node, and does not wait for them.
     pub fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
-        Ok(Self { client: Client::start(layout, key)? })
+        Ok(Self { client: Client::start(layout, key)?.into() })
+    }
+
+    pub(crate) fn client(&self) -> Client {
+        self.client.lock().expect("nothing panics under this lock").clone()
+    }
+
+    /// Starts anew under the nodes' own layout, if they refuse the one that it was given. True if it has.
+    pub(super) fn restart_if_refused(&self) -> Result<bool, Error> {
+        let Some(new) = futures_lite::future::block_on(self.client().restart_if_refused())? else {
+            return Ok(false);
+        };
+        *self.client.lock().expect("nothing panics under this lock") = new;
+        Ok(true)
+    }
+
+    /// The names that the nodes have now. Blocks and fails like [`overview`](Self::overview).
+    pub(crate) fn directory(&self) -> Result<std::sync::Arc<crate::Directory>, Error> {
+        let client = futures_lite::future::block_on(self.client().settle(|_| true))?;
+        *self.client.lock().expect("nothing panics under this lock") = client.clone();
+        Ok(client.current_directory())
     }
 
     /// The cluster as it is now. Blocks for two seconds if a node is silent, and fails if all are.
@@ -38,7 +59,7 @@ impl Watcher {
         let readings: Vec<_> = answers.into_iter().map(|answer| answer.and_then(reading)).collect();
         let overview = Overview::new(&layout, &readings.iter().map(Option::as_ref).collect::<Vec<_>>());
         Ok(Overview {
-            file_differences: self.client.differences().iter().map(|it| it.to_string()).collect(),
+            file_differences: self.client().differences().iter().map(|it| it.to_string()).collect(),
             ..overview
         })
     }
@@ -51,19 +72,19 @@ impl Watcher {
     }
 
     pub(super) fn ask(&self, question: &Question, wanted: impl Iterator<Item = NodeId>) {
-        self.client.with_protocol(Lane::Prompt, |client, now| {
+        self.client().with_protocol(Lane::Prompt, |client, now| {
             wanted.for_each(|node| client.ask(now, node, question.clone()));
         });
     }
 
     pub(super) fn answers(&self) -> Vec<(NodeId, Answer)> {
-        self.client
+        self.client()
             .with_protocol(Lane::Lazy, |client, _| std::iter::from_fn(|| client.poll_answer()).collect())
     }
 
     /// Why no node may be answering.
     pub(super) fn silence(&self) -> Error {
-        Error::unreachable(self.client.refusal())
+        Error::unreachable(self.client().refusal())
     }
 
     /// The layout as it is now, and each node's answer, by node number.
@@ -72,7 +93,8 @@ impl Watcher {
         // Late answers to an earlier survey.
         self.answers();
         while began.elapsed() < PATIENCE {
-            let (lacks_layout, mut silent) = (self.client.lacks_layout(), self.client.nodes_in_service());
+            self.restart_if_refused()?;
+            let (lacks_layout, mut silent) = (self.client().lacks_layout(), self.client().nodes_in_service());
             silent.retain(|node| !answers.contains_key(node));
             if silent.is_empty() && !lacks_layout {
                 break;
@@ -86,7 +108,7 @@ impl Watcher {
         if answers.is_empty() {
             return Err(self.silence());
         }
-        let layout = self.client.layout();
+        let layout = self.client().layout();
         let answers =
             (0..layout.cluster().nodes.len() as u32).map(|node| answers.remove(&NodeId(node))).collect();
         Ok((layout, answers))

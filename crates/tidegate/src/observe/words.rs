@@ -57,6 +57,9 @@ pub(crate) fn rule_in(reason: &Reason) -> Option<String> {
 
 /// The same JSON, in a form that cannot steer a terminal. Below U+007F, `serde_json` has seen to that.
 pub(crate) fn printable_json(json: &str) -> String {
+    if json.is_ascii() && !json.contains('\u{7f}') {
+        return json.into();
+    }
     let escape =
         |c| if c >= '\u{7f}' && is_steering(c) { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
     json.chars().map(escape).collect()

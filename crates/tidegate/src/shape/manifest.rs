@@ -2,12 +2,12 @@
 
 use tidegate_proto::{Cluster, Form, Manifest, Part, Purpose, name_hash};
 
-use crate::{Catalogue, directory::actors_of};
+use crate::Catalogue;
 
 /// Only of the actor types that can live in this cluster, so that others can be added and removed freely.
 pub(crate) fn manifest(app: &Catalogue, cluster: &Cluster) -> Manifest {
     let (mut current, mut migrated, mut handlers) = (Vec::new(), Vec::new(), Vec::new());
-    let is_listed = |name| actors_of(cluster).any(|(_, actor)| actor.actor_type.0 == name_hash(name));
+    let is_listed = |name| cluster.actors().any(|(_, actor)| actor.actor_type.0 == name_hash(name));
     for actor in app.actors.iter().filter(|actor| actor.spawnable || is_listed(actor.name)) {
         for (part, editions) in [Part::Body, Part::Latch].into_iter().zip(&actor.editions) {
             let mut forms = editions.iter().map(|edition| Form {

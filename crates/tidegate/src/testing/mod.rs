@@ -38,17 +38,19 @@
 //! ```
 
 mod probe;
+mod published;
 
 use std::{cell::RefCell, path::Path, rc::Rc, sync::Arc, time::Duration};
 
 use rustc_hash::FxHashMap;
+use tidegate_node::{Compiler as _, layout::Version};
 use tidegate_proto::{self as proto, Address, ClientId, EndpointId, Grant, Instant, NodeId, Span, Ticket};
 pub use tidegate_sim::World;
 
 use self::probe::{Inspect, Probe};
 use crate::{
     Actor, Addr, App, CodecError, Command, Deployment, Directory, Endpoint, Error, Event, Group, Json,
-    Layout, Message, Recipient, Report, Session, Set, Signal, Terms, actor,
+    Message, Recipient, Report, Session, Set, Signal, Terms, actor,
     layout::{ClusterFile, Node, Plan},
     parcel::Parcel,
     secs,
@@ -66,7 +68,8 @@ pub struct Simulation {
     world: World,
     client: ClientId,
     directory: Arc<Directory>,
-    layout: Layout,
+    /// What the nodes started with.
+    first: Deployment,
     probe: Arc<Probe>,
     heard: Rc<RefCell<Heard>>,
 }
@@ -82,6 +85,9 @@ struct Heard {
 
 impl Heard {
     fn listen(&mut self, session: &mut Session<'_>) {
+        while let Some((ticket, more)) = session.next_checked() {
+            self.ledgers.get_mut(&ticket).into_iter().for_each(|ledger| ledger.complete(more));
+        }
         while let Some(event) = session.next_event() {
             match event {
                 Event::Report(report) => {
@@ -132,7 +138,7 @@ impl Simulation {
         let ready = world.settle(PATIENCE)
             && world.run_until(PATIENCE, |_| heard.borrow().attached.len() == endpoints);
         assert!(ready, "the simulated cluster did not start");
-        Self { world, client, directory, layout: deployment.layout().clone(), probe, heard }
+        Self { world, client, directory, first: deployment.clone(), probe, heard }
     }
 
     /// The cluster's actors, sets and endpoints, by name.
@@ -165,8 +171,57 @@ impl Simulation {
     /// Gives a node another release of the program, from its next [`restart`](World::restart). One that a real
     /// node would refuse starts here, and only follows.
     pub fn install(&mut self, node: NodeId, app: &App) -> Result<(), Error> {
-        self.world.set_program(node, Arc::new(self.probe.beside(app.program(&self.layout)?)));
+        self.world.set_program(node, Arc::new(self.probe.beside(app.program(self.first.layout())?)));
         Ok(())
+    }
+
+    /// Changes the actors, sets, endpoints and rules as `apply` would, and runs until that has ended. The deployment must
+    /// have the same nodes. The client is then attached as any new endpoints too.
+    pub fn apply(&mut self, deployment: &Deployment) -> Result<(), Error> {
+        let Some(command) = self.begin_apply(deployment)? else { return Ok(()) };
+        let (before, known) =
+            (self.world.layout().map(|it| it.id()), self.directory.cluster().endpoints.len());
+        self.wait_until("the change did not end", |it| {
+            let is_followed = |version: Version| {
+                Some(version.id()) > before && version.head().step == it.directory.cluster().step
+            };
+            it.world.has_ended_change() && it.world.layout().is_some_and(is_followed)
+        });
+        self.world.kill(proto::Peer::Client(command));
+        let new = (known as u32..self.directory.cluster().endpoints.len() as u32).map(EndpointId);
+        self.world.with_client(self.client, |client, now| new.clone().for_each(|id| client.attach(now, id)));
+        self.wait_until("an endpoint was not attached", |it| {
+            new.clone().all(|id| it.heard.borrow().attached.contains(&Endpoint(id)))
+        });
+        Ok(())
+    }
+
+    /// Only starts that command, and gives its client. `None` if there is nothing to change.
+    pub fn begin_apply(&mut self, deployment: &Deployment) -> Result<Option<ClientId>, Error> {
+        if self.world.layout().is_none() {
+            let (compiler, probe) = (self.first.compiler(), self.probe.clone());
+            self.world.keep_layout(&self.first.draft(), move |version| {
+                let (rules, program) = or_panic(compiler.compile(version));
+                (rules, Arc::new(probe.beside(program)))
+            });
+            self.wait_until("the nodes agreed on no layout", |it| it.world.layout().is_some());
+        }
+        let parent = self.world.layout().filter(|it| it.head().phase() == proto::Phase::Settled);
+        let parent = parent.ok_or_else(|| Error::Change("another change is under way".into()))?;
+        let next = deployment.first_step_from(&parent)?;
+        if !parent.head().changes_to(next.head()).is_empty() {
+            return Err(Error::Change("a simulation keeps its nodes and its settings".into()));
+        }
+        Ok((next.head().step > parent.head().step).then(|| self.world.propose(next)))
+    }
+
+    #[track_caller]
+    fn wait_until(&mut self, or_else: &str, holds: impl Fn(&Self) -> bool) {
+        let end = self.world.now() + PATIENCE;
+        while !holds(self) {
+            assert!(self.world.now() < end, "{or_else}");
+            self.run_for(crate::millis(10));
+        }
     }
 
     /// Virtual time since the cluster started.
@@ -177,6 +232,12 @@ impl Simulation {
     /// Lets time pass.
     pub fn run_for(&mut self, time: Duration) {
         self.world.run_for(time.into());
+        if self.world.is_running(proto::Peer::Client(self.client)) && self.world.layout().is_some() {
+            let cluster = self.world.with_client(self.client, |client, _| client.cluster().clone());
+            if cluster.step != self.directory.cluster().step {
+                self.directory = Directory::new(cluster).into();
+            }
+        }
     }
 
     /// Sends a message, and lets no time pass.
@@ -313,6 +374,27 @@ impl Simulation {
             .run_until(proto::HORIZON + PATIENCE, |_| self.heard.borrow().ledgers[&ticket].all_reported());
         assert!(reported, "{ticket:?} never had an outcome");
         self.heard.borrow().ledgers[&ticket].reports()
+    }
+}
+
+impl Deployment {
+    /// Has the nodes of a world that was started from this deployment agree on a layout, so that it can be changed.
+    #[doc(hidden)]
+    pub fn keep_layout_in(&self, world: &mut World) {
+        let (compiler, texts) = (self.compiler(), self.draft().texts().expect("a draft is whole"));
+        // The world may have other settings.
+        let files = Version::draft(self.layout().name(), world.cluster(), &self.layout().network(), &texts);
+        world.keep_layout(&files, move |version| or_panic(compiler.compile(version)));
+    }
+
+    /// Starts a client that proposes this deployment's actors and rules there. No change may be under way.
+    #[doc(hidden)]
+    pub fn propose_in(&self, world: &mut World) -> ClientId {
+        let (parent, texts) =
+            (world.layout().expect("a layout is agreed"), self.draft().texts().expect("a draft is whole"));
+        let (files, vetted) =
+            (or_panic(self.layout().draft_after(&parent, &texts)), or_panic(self.compiler().vet(&parent)));
+        world.propose(parent.changing_to(&files, vetted.keepers()).expect("both are whole"))
     }
 }
 

@@ -169,6 +169,8 @@ fn shards_that_are_appended_start_although_one_node_has_lost_its_register() {
         let start =
             |n| deployment.start_node(NodeId(n), keys.clone(), data.path().join(format!("n{n}"))).unwrap();
         let (nodes, began) = ([0, 1, 2].map(start), std::time::Instant::now());
+        let key = keys.issue("operator", tidegate::Grant::everything()).unwrap();
+        deployment.apply(&key, tidegate::secs(60)).unwrap();
         let led = || nodes[1].status().unwrap().node.shards.iter().filter(|it| it.leader.is_some()).count();
         while led() < shards {
             assert!(began.elapsed().as_secs() < 60, "{} of {shards} shards have a leader", led());
@@ -193,4 +195,22 @@ fn a_node_that_was_away_while_shards_were_appended_and_their_node_retired_starts
     start(&first);
     let appended = "retired = true\n[[actors]]\ntype = 'planner'\ncount = 1\nnode = 'n3'\n";
     start(&(first + &nodes(3..4, "main") + appended));
+}
+
+#[test]
+fn a_node_that_a_program_starts_anew_with_an_old_file_takes_the_running_clusters_layout() {
+    let (keys, (port, _ports)) = (NodeKeys::generate(), crate::ports::reserve(12));
+    let entry = |n: u16| format!("[[node]]\nname = 'n{n}'\naddress = '127.0.0.1:{}'\n", port + 3 * n);
+    let old = String::from_iter((0..3).map(entry)) + ENTRIES;
+    let start = |text: &str, node| {
+        let (data, deployment) =
+            (crate::scratch::directory(), Deployment::new(parse(text).layout, &app(), "").unwrap());
+        (deployment.start_node(NodeId(node), keys.clone(), data.path().join("node")), data)
+    };
+    // One node of four agrees on nothing, so only its beacon can bring the other to its layout.
+    let (fourth, _data) = start(&format!("{old}\n{}", entry(3)), 3);
+    let _fourth = fourth.unwrap();
+    // On a busy host a beacon can miss its half second.
+    let has_joined = |_| start(&old, 0).0.is_ok_and(|it| it.layout().unwrap().head().nodes.len() == 4);
+    assert!((0..60).any(has_joined));
 }

@@ -155,15 +155,28 @@ impl Cluster {
     }
 
     fn start_on(data: &Path, app: App, entries: &str, rules: &str) -> Self {
+        Self::start_and_apply(data, app, &[(entries, rules)])
+    }
+
+    /// The nodes start with the first entries and rules.
+    fn start_and_apply(data: &Path, app: App, files: &[(&str, &str)]) -> Self {
         let (text, _ports) = crate::client::nodes_on_free_ports();
         // Since 0.5.0 a directory opens only under the key that wrote it.
         let keys: NodeKeys =
             toml::from_str(&format!("secrets = ['{}']\nrevoked = []", "5a".repeat(32))).unwrap();
-        let layout = ClusterFile::parse("cluster.toml", &(text + entries)).unwrap().layout;
-        let deployment = Deployment::new(layout.clone(), &app, rules).unwrap();
+        let mut deployments = files.iter().map(|(entries, rules)| {
+            let layout = ClusterFile::parse("cluster.toml", &(text.clone() + entries)).unwrap().layout;
+            Deployment::new(layout, &app, rules).unwrap()
+        });
+        let mut deployment = deployments.next().unwrap();
         let start = |n| deployment.start_node(NodeId(n), keys.clone(), data.join(format!("n{n}"))).unwrap();
         let nodes = (0..3).map(start).collect();
-        let client = Client::blocking_connect(&layout, keys.issue("test", Grant::everything()).unwrap());
+        let key = keys.issue("test", Grant::everything()).unwrap();
+        for next in deployments {
+            next.apply(&key, secs(60)).unwrap();
+            deployment = next;
+        }
+        let (layout, client) = (deployment.layout(), Client::blocking_connect(deployment.layout(), key));
         Self { client: client.unwrap(), ledger: layout.directory().nth(0).unwrap(), nodes, _ports }
     }
 
@@ -364,7 +377,7 @@ impl HandleSafety<Proceed> for Truck {
 
 /// The ledger's `halt` was no trip, so nothing says whether it went to a whole set.
 #[test]
-fn a_stop_that_becomes_a_trip_in_an_upgrade_has_stopped_the_set() {
+fn a_stop_that_becomes_a_trip_after_an_upgrade_has_stopped_the_set() {
     let data = tempfile::tempdir().unwrap();
     let archive = File::open(archives().join("0.4.0.tar.gz")).unwrap();
     tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
@@ -379,14 +392,15 @@ fn a_stop_that_becomes_a_trip_in_an_upgrade_has_stopped_the_set() {
     );
     let truck = ActorDef::<Truck>::default().handles::<Read>();
     let app = app(Role("reader")).actor(truck.handles_safety::<Halt>().handles_safety::<Proceed>());
-    let cluster = Cluster::start_on(data.path(), app, &entries, &rules);
+    let cluster = Cluster::start_and_apply(data.path(), app, &[(ENTRIES, RULES), (&entries, &rules)]);
     let truck: Addr<Truck> = cluster.client.directory().nth(0).unwrap();
     let read = |_| -> Contents {
         std::thread::sleep(millis(100));
         cluster.client.blocking_ask(truck, &Read, patient()).unwrap()
     };
     let joined = (0..1200).map(read).find(|it| !it.lines.is_empty()).expect("it never joined");
-    assert!(joined.halts > 0);
+    // One is for being new.
+    assert!(joined.halts > 1);
 }
 
 impl HandleSafety<Proceed> for Ledger {
@@ -412,6 +426,40 @@ fn a_listed_member_is_stopped_in_the_upgrade_from_0_4_0() {
 }
 
 #[test]
+fn a_member_of_a_fixed_set_is_stopped_in_the_upgrade_from_0_5_0_and_not_again() {
+    for (sets, halts) in [("sets = ['yard']", 2), ("", 1)] {
+        let data = tempfile::tempdir().unwrap();
+        let archive = File::open(archives().join("0.5.0.tar.gz")).unwrap();
+        tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
+        let entries = format!("{ENTRIES}{sets}\n[[endpoint]]\nname = 'motor'\neach = 'ledger'");
+        let rules = format!("{RULES}trips = [{{ message = 'halt', resume = 'proceed' }}]");
+        for _ in 0..2 {
+            let app = App::new().actor(ledger().handles_safety::<Proceed>()).provide(Role("reader"));
+            assert_eq!(Cluster::start_on(data.path(), app, &entries, &rules).contents().halts, halts);
+        }
+    }
+}
+
+#[test]
+fn one_with_no_trip_has_its_endpoint_barred_instead() {
+    for (sets, owner, barred) in [
+        ("sets = ['yard']", "each = 'ledger'", 1),
+        ("sets = ['yard']", "from = ['yard']", 1),
+        ("", "each = 'ledger'", 0),
+    ] {
+        let data = tempfile::tempdir().unwrap();
+        let archive = File::open(archives().join("0.5.0.tar.gz")).unwrap();
+        tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
+        let entries = format!("{ENTRIES}{sets}\n[[endpoint]]\nname = 'motor'\n{owner}");
+        let cluster = Cluster::start_on(data.path(), app(Role("reader")), &entries, RULES);
+        // Any node that has led for this turn has logged the bar before it.
+        assert_eq!(cluster.contents().halts, 1);
+        let shards = cluster.nodes.iter().flat_map(|node| node.status().unwrap().observation.gateways);
+        assert_eq!(shards.map(|it| it.barred.len()).max(), Some(barred), "{entries}");
+    }
+}
+
+#[test]
 fn data_is_refused_without_its_records_or_under_another_clusters_key() {
     let (data, keys) = (tempfile::tempdir().unwrap(), NodeKeys::generate());
     tar::Archive::new(GzDecoder::new(File::open(archives().join("0.4.0.tar.gz")).unwrap()))
@@ -422,8 +470,8 @@ fn data_is_refused_without_its_records_or_under_another_clusters_key() {
     let deployment = Deployment::new(layout, &app(Role("reader")), RULES).unwrap();
     let start = |keys: &NodeKeys| deployment.start_node(NodeId(0), keys.clone(), &own).map(drop);
     // As 0.4.0 left it, and as this version does.
-    for _ in 0..2 {
-        for path in ["layout.txt", "shapes.txt", "keepers.txt"].map(|name| own.join(name)) {
+    for names in [&["layout.txt", "shapes.txt", "keepers.txt"][..], &["shapes.txt"]] {
+        for path in names.iter().map(|name| own.join(name)) {
             fs::rename(&path, data.path().join("aside")).unwrap();
             let refusal = start(&keys).unwrap_err().to_string();
             assert!(refusal.starts_with(&format!("{} is damaged or missing", path.display())), "{refusal}");

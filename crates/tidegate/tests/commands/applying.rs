@@ -60,16 +60,16 @@ pub(crate) fn a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_st
     draft(site, with_fourth_node(site));
     assert!(site.run("apply -c new.toml --dry-run").unwrap().contains("add node node-3 at 127.0.0.1"));
     await_version(site, 1);
+    let mut added = from_seed(site, 3, 1);
+    thread::sleep(millis(500));
     assert!(site.run("apply -c new.toml").unwrap().contains("Version 2 of the layout is in force"));
     assert!(site.run("apply -c new.toml").unwrap().contains("Nothing to change"));
-    let mut added = from_seed(site, 3, 1);
     added.says("is ready");
     apply(site, retiring(0)).unwrap();
     nodes[0].ends_well_on(Signal::TERM);
     await_version(site, 3);
     eventually(|| {
-        status(site)
-            .contains("node-1, node-2 has files that are not in force, and would leave out node node-3")
+        status(site).contains("node-1, node-2 has files that are not in force, and cannot be applied")
     });
     assert_eq!(note(&client, 2), [1, 2]);
     eventually(|| {
@@ -113,12 +113,10 @@ pub(crate) fn a_file_that_cannot_be_applied_says_why_and_changes_nothing(site: &
         site.fails("apply -c new.toml --dry-run", why);
         site.fails("apply -c new.toml", why);
     };
-    refuses(format!("{file}[[actors]]\ntype = 'planner'\ncount = 1\n"), "cannot add actor planner/");
-    refuses(format!("{file}[settings]\ntick = '5ms'\n"), "stop them all");
+    refuses(format!("{file}[[actors]]\ntype = 'barge'\ncount = 1\n"), "which this program lacks");
+    refuses(file.replace("count = 3", "count = 2"), "leaves out crane/2");
     refuses(file.replace("\"rules.toml\"", "\"other.toml\""), "other.toml, line 1");
     refuses(file.replace("node-1", "other"), "does not begin with the cluster's nodes");
-    let early = with_fourth_node(site)(String::new()) + "[[actors]]";
-    refuses(read(site, "cluster.toml").replacen("[[actors]]", &early, 1), "at the very end");
     refuses(retiring(0)(file.clone()), "no running node can take node-0's place");
     refuses(format!("{file}adress = 1"), "unknown field");
     fs::write(site.path("new.toml"), &file).unwrap();
@@ -133,37 +131,41 @@ pub(crate) fn a_file_that_cannot_be_applied_says_why_and_changes_nothing(site: &
     await_version(site, 1);
 }
 
-pub(crate) fn an_edit_and_a_restart_make_the_next_version(site: &Site) {
+pub(crate) fn any_node_can_start_first_and_with_any_file_once_actors_are_numbered_by_name(site: &Site) {
     let nodes = site.nodes();
     apply(site, with_fourth_node(site)).unwrap();
     let added = from_seed(site, 3, 0);
     await_version(site, 2);
     note(&site.client("operator").unwrap(), 1);
+    // By its order alone, this file would give the hoists other numbers.
+    apply(site, |file| {
+        file.replace("count = 3", "count = 7")
+            .replace("[[endpoint]]", "[[endpoint]]\nname = 'boom'\neach = 'crane'\n[[endpoint]]")
+    })
+    .unwrap();
     drop((nodes, added));
 
-    let more = "\n[[actors]]\ntype = 'planner'\ncount = 1\nnode = 'node-1'\n";
-    fs::write(site.path("cluster.toml"), read(site, "cluster.toml") + more).unwrap();
-    site.fails("check", "node 3: node-3");
-    site.fails("node node-0", "node 3: node-3");
-    fs::write(site.path("cluster.toml"), site.run("layout --data data/node-0").unwrap() + more).unwrap();
-    let mut nodes = site.nodes();
-    let _added = from_seed(site, 3, 0);
-    await_version(site, 3);
-    assert_eq!(site.run("layout").unwrap(), read(site, "cluster.toml"));
-
-    // The rules are part of a version too, so a node with no files gets them.
-    fs::write(site.path("next.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
-    fs::write(site.path("cluster.toml"), format!("next_rules = 'next.toml'\n{}", read(site, "cluster.toml")))
-        .unwrap();
-    eventually(|| status(site).contains("not in force, and would change synchronizer twistlock"));
-    for (number, node) in nodes.iter_mut().enumerate() {
-        node.ends_well_on(Signal::TERM);
-        *node = site.node(number);
-        node.says("is ready");
-    }
-    eventually(|| status(site).contains("node-2 and 1 more enforces two rules files"));
-    assert!(site.run("layout --next-rules").unwrap().contains("50ms"));
+    fs::remove_dir_all(site.path("data/node-0")).unwrap();
+    fs::remove_file(site.path("keys/layouts/node-0.version")).unwrap();
+    let _nodes = [
+        from_seed(site, 3, 0),
+        site.spawn("node node-0 --log error -c new.toml"),
+        site.node(1),
+        site.node(2),
+    ];
+    await_version(site, 5);
+    // With no trip, only their endpoints can be stopped.
+    let barred = site.run("resume").unwrap();
+    assert!(barred.contains("hoist/6 waits") && !barred.contains("hoist/2"), "{barred}");
+    site.run("move crane/0 --to node-0").unwrap();
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
+    assert_eq!(
+        site.run("send quay stop --broadcast --priority safety --within 20s -c new.toml")
+            .unwrap()
+            .matches("crane/")
+            .count(),
+        7
+    );
 }
 
 pub(crate) fn a_revocation_says_which_nodes_lack_it_and_outlasts_an_empty_disk(site: &Site) {
@@ -219,11 +221,9 @@ fn lifts(client: &Client, confirmed_to: u32, patience: Duration) -> bool {
     let container = format!("{:x}", fastrand::u64(..));
     let confirmation = client.send(confirmed, &locked(&container), Terms::normal(secs(20))).unwrap();
     assert!(confirmation.blocking_outcome().is_delivered());
-    client
-        .send(lifting, &lift(&container), Terms::normal(patience))
-        .unwrap()
-        .blocking_outcome()
-        .is_delivered()
+    let lifted = client.send(lifting, &lift(&container), Terms::normal(patience)).unwrap().blocking_outcome();
+    eprintln!("a lift: {:?}", lifted.outcome);
+    lifted.is_delivered()
 }
 
 /// The first rules take only a confirmation to the lifting crane, and those of `new.toml` one to any.
@@ -284,21 +284,38 @@ pub(crate) fn a_node_that_missed_both_steps_of_the_rules_catches_up(site: &Site)
     }
 }
 
-pub(crate) fn rules_whose_command_was_killed_can_be_finished_or_withdrawn(site: &Site) {
-    let (_nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
-    for (last_words, then) in [("both hold", "cluster"), ("starts empty", "cluster"), ("both hold", "new")] {
-        site.spawn("apply -c new.toml").says(last_words);
-        let unconfirmed = client.send(
-            client.directory().nth::<Crane>(0).unwrap(),
-            &lift("never"),
-            Terms::normal(millis(200)),
-        );
-        assert!(!unconfirmed.unwrap().blocking_outcome().is_delivered());
-        eventually(|| site.run(&format!("apply -c {then}.toml")).is_ok());
-        thread::sleep(secs(3));
-        let is_shared = then == "new";
-        assert_eq!(lifts(&client, 1, if is_shared { secs(20) } else { millis(200) }), is_shared);
-        assert!(!status(site).contains("two rules files"));
+pub(crate) fn a_change_whose_command_was_killed_is_withdrawn_or_finished_by_the_nodes(site: &Site) {
+    let (port, _ports) = ports::reserve(9);
+    (0..3).for_each(|new| super::append_node(site, new + 3, port + 3 * new as u16, "zone = 'south'"));
+    let southern = "[[actors]]\ntype = 'crane'\ncount = 1\nequipment = true\nzone = 'south'\n";
+    fs::write(site.path("cluster.toml"), read(site, "cluster.toml") + southern).unwrap();
+    let south = [3, 4, 5].map(|number| site.node(number));
+    let (_nodes, client) = (site.nodes(), site.client("operator").unwrap());
+    let more = "\n[[actors]]\ntype = 'planner'\ncount = 1\nnode = 'node-2'\n";
+    fs::write(site.path("shared.toml"), terminal::RULES.replace("150ms", "1h") + "shared = true\n").unwrap();
+    draft(site, |file| file.replace("\"rules.toml", "\"shared.toml") + more);
+    for is_withdrawn in [true, false] {
+        let mut applying = site.spawn("apply new.toml");
+        applying.says("Building");
+        south[1..].iter().for_each(Running::pause);
+        applying.says("No word from node-4, node-5");
+        drop(applying);
+        site.fails("apply", "nothing was changed");
+        // This one sleeps through the rest of the change.
+        let mut watching = site.spawn("apply new.toml --timeout 600");
+        watching.says("No word from node-4, node-5");
+        watching.pause();
+        if is_withdrawn {
+            site.spawn("apply --withdraw").says("is withdrawn");
+        }
+        south[1..].iter().for_each(|node| node.signal(Signal::CONT));
+        eventually(|| {
+            site.run("status").is_ok_and(|it| !it.contains("at a step") && !it.contains("has only"))
+        });
+        watching.signal(Signal::CONT);
+        assert_eq!(watching.child.wait().unwrap().success(), !is_withdrawn);
+        eventually(|| lifts(&client, 1, millis(500)) != is_withdrawn);
+        assert_eq!(site.run("send planner/2 note 1 --within 20s").is_ok(), !is_withdrawn);
     }
 }
 
@@ -346,49 +363,59 @@ pub(crate) fn former_members_with_old_files_and_old_or_empty_disks_do_not_run_th
     let _new = start_new();
     assert_eq!(note(&connect("operator").unwrap(), 3), [1, 2, 3]);
     assert!(connect("lost").is_err());
+
+    // Their machines are set up anew, with nothing but the old file and the key.
+    for n in 0..3 {
+        fs::remove_dir_all(site.path(&format!("data/node-{n}"))).unwrap();
+        fs::remove_file(site.path(&format!("keys/layouts/node-{n}.version"))).unwrap();
+    }
+    let _anew = [0, 1, 2].map(|n| site.node(n));
+    let client = site.client("operator").unwrap();
+    let crane = client.directory().nth::<Crane>(0).unwrap();
+    let is_delivered =
+        client.send(crane, &Note(9), Terms::normal(secs(5))).unwrap().blocking_outcome().is_delivered();
+    assert!(note(&connect("operator").unwrap(), 4).contains(&9) || !is_delivered);
 }
 
 pub(crate) fn a_node_that_can_keep_no_copy_of_the_layout_refuses_what_its_files_lack(site: &Site) {
     fs::write(site.path("keys/layouts"), "not a directory").unwrap();
-    let nodes = site.nodes();
+    let _nodes = site.nodes();
     await_version(site, 1);
     assert!(apply(site, with_fourth_node(site)).unwrap_err().contains("keys/layouts"));
     site.fails("key revoke keys/lost.key", "has a slash");
     site.run("key revoke lost --timeout 30").unwrap();
     eventually(|| status(site).contains("layout_uncopied"));
-    nodes.iter().for_each(|node| node.signal(Signal::HUP));
+    fs::remove_file(site.path("keys/layouts")).unwrap();
     await_version(site, 2);
 }
 
-pub(crate) fn what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else(site: &Site) {
+pub(crate) fn files_count_only_once_they_are_applied_and_status_names_the_others(site: &Site) {
     let (mut nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
-    let [first, new] = ["cluster.toml", "new.toml"].map(|name| read(site, name));
-    let with_setting = |file: &str, seconds| format!("{file}\n[settings]\nreplace_after = '{seconds}s'\n");
-    apply(site, |_| with_setting(&first, 40)).unwrap();
-    apply(site, |_| with_setting(&new, 50)).unwrap();
-    // The second version's file reaches the nodes late. Then the first's gets another MTU, and is read twice.
-    let narrow = format!("mtu = 1400\n{first}");
-    for (file, version) in [(with_setting(&first, 40), 4), (narrow.clone(), 5), (narrow, 5)] {
-        drop(nodes);
-        fs::write(site.path("cluster.toml"), file).unwrap();
-        nodes = site.nodes();
-        assert!(lifts(&client, 1, secs(20)));
-        await_version(site, version);
-        assert!(site.run("layout --rules").unwrap().contains("shared = true"));
-        assert_eq!(client.layout().cluster().settings.replace_after.to_duration(), secs(50));
-    }
-}
-
-pub(crate) fn files_that_were_in_force_bring_back_replaced_rules_by_an_edit(site: &Site) {
-    let (mut nodes, client) = (with_two_rules_files(site), site.client("operator").unwrap());
-    let [first, new] = ["cluster.toml", "new.toml"].map(|name| read(site, name));
     site.run("apply new.toml").unwrap();
-    for (file, version) in [(&new, 3), (&first, 4), (&first, 4)] {
+    let old = read(site, "cluster.toml");
+    for (file, is_old) in [(old.clone(), true), (old + "\n[settings]\nreplace_after = '40s'\n", false)] {
         nodes.iter_mut().for_each(|node| node.ends_well_on(Signal::TERM));
         fs::write(site.path("cluster.toml"), file).unwrap();
         nodes = site.nodes();
-        await_version(site, version);
-        assert!(lifts(&client, 0, secs(20)));
-        assert_eq!(lifts(&client, 1, if version == 3 { secs(20) } else { millis(200) }), version == 3);
+        assert!(lifts(&client, 1, secs(20)));
+        eventually(|| {
+            status(site).contains("change synchronizer twistlock") && site.run("status").is_ok() == is_old
+        });
     }
+    site.run("apply").unwrap();
+    assert!(!lifts(&client, 1, millis(200)) && lifts(&client, 0, secs(20)));
+    eventually(|| site.run("status").is_ok_and(|it| !it.contains("node-2 has files")));
+}
+
+pub(crate) fn the_first_actors_of_a_type_are_added_to_shards_that_run(site: &Site) {
+    let (file, planners) = (read(site, "cluster.toml"), "[[actors]]\ntype = \"planner\"\ncount = 2\n");
+    fs::write(site.path("cluster.toml"), file.replace(planners, "")).unwrap();
+    let nodes = site.nodes();
+    assert!(
+        apply(site, |file| file + planners + "equipment = true\n").unwrap().contains("add actor planner/0")
+    );
+    site.run("send planner/1 note 1 --within 20s").unwrap();
+    drop(nodes);
+    let _nodes = site.nodes();
+    site.run("send planner/1 note 2 --within 20s").unwrap();
 }

@@ -6,7 +6,7 @@ use rustix::process::kill_process_group;
 
 use super::*;
 
-fn status(site: &Site) -> String {
+pub(crate) fn status(site: &Site) -> String {
     String::from_utf8(site.command("status").output().unwrap().stdout).unwrap()
 }
 
@@ -20,7 +20,13 @@ fn four_nodes(site: &Site, edit: impl FnOnce(String) -> String) -> [Running; 4] 
 }
 
 pub(crate) fn the_page_on_failures_runs_as_written(site: &Site) {
-    let page = include_str!("../../../../docs/failures.md");
+    let log = run_page(site, include_str!("../../../../docs/failures.md"));
+    assert!(log.matches(r#""outcome":"delivered""#).count() == 2, "{log}");
+    assert!(log.contains("would have one replica: crane/0"), "{log}");
+}
+
+/// Runs a page's shell blocks as one script, which must succeed, and gives all that they print.
+pub(crate) fn run_page(site: &Site, page: &str) -> String {
     let script: String = page.split("```sh\n").skip(1).map(|it| it.split("```").next().unwrap()).collect();
     let (port, _ports) = ports::reserve(15);
     ["bin", "empty"].into_iter().for_each(|name| fs::create_dir(site.path(name)).unwrap());
@@ -41,8 +47,8 @@ pub(crate) fn the_page_on_failures_runs_as_written(site: &Site) {
     let ended = shell.wait().unwrap();
     _ = kill_process_group(Pid::from_child(&shell), Signal::KILL);
     let log = fs::read_to_string(site.path("log")).unwrap();
-    assert!(ended.success() && log.matches(r#""outcome":"delivered""#).count() == 2, "{log}");
-    assert!(log.contains("would have one replica: crane/0"), "{log}");
+    assert!(ended.success(), "{log}");
+    log
 }
 
 #[track_caller]

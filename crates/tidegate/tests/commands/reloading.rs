@@ -11,9 +11,10 @@ pub(crate) fn check_refuses_files_that_the_data_here_contradicts(site: &Site) {
     let _nodes = site.nodes();
     site.run("check").unwrap();
     let cluster = fs::read_to_string(site.path("cluster.toml")).unwrap();
-    let more = format!("{cluster}\n[[actors]]\ntype = 'crane'\ncount = 5\nequipment = true\n");
+    site.run("layout").unwrap();
+    let fewer = cluster.replace("count = 3", "count = 2");
     for (edited, why) in
-        [(more, "would forget"), (cluster.replace("node-1", "other"), "contradicts the data")]
+        [(fewer, "leaves out crane/2"), (cluster.replace("node-1", "other"), "node-1 is missing")]
     {
         fs::write(site.path("cluster.toml"), &edited).unwrap();
         site.fails("check", why);
@@ -33,9 +34,9 @@ pub(crate) fn a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone(
     let cluster = fs::read_to_string(site.path("cluster.toml")).unwrap();
     let more = format!("{cluster}\n[[actors]]\ntype = 'crane'\ncount = 5\nequipment = true\n");
     let edits = [
-        ("rules.toml", terminal::RULES.replace("150ms", "50ms"), "the rules have been edited"),
-        ("rules.toml", "no rules at all".into(), "its last reload failed"),
-        ("cluster.toml", more, "needs a restart"),
+        ("rules.toml", terminal::RULES.replace("150ms", "50ms"), "would change synchronizer twistlock"),
+        ("rules.toml", "no rules at all".into(), "cannot be read"),
+        ("cluster.toml", more, "would add actor crane/3"),
     ];
     fs::write(site.path("first.toml"), &cluster).unwrap();
     for (name, edited, why) in edits {
@@ -52,17 +53,33 @@ pub(crate) fn a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone(
     }
 }
 
-pub(crate) fn status_names_the_rules_for_which_a_node_is_refused(site: &Site) {
-    let [first, _second, _third] = site.nodes();
+pub(crate) fn a_node_with_other_settings_serves_once_all_have_restarted(site: &Site) {
+    let [first, second, third] = site.nodes();
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), file + "[settings]\ntick = '5ms'\n").unwrap();
+    assert!(site.run("apply").unwrap().contains("stop all nodes"));
     drop(first);
-    fs::write(site.path("rules.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
-    let first = site.node(0);
+    let _first = site.node(0);
     eventually(|| {
         let said = String::from_utf8(site.command("status").output().unwrap().stdout).unwrap();
-        said.contains("different synchronizers") && !said.contains("check the network")
+        ["different synchronizers, actors or settings", "once all nodes have been stopped"]
+            .iter()
+            .all(|it| said.contains(it))
+            && !said.contains("check the network")
     });
-    drop(first);
-    fs::write(site.path("rules.toml"), terminal::RULES).unwrap();
-    let _first = site.node(0);
+    drop((second, third));
+    let _others = [site.node(1), site.node(2)];
     eventually(|| site.run("status").is_ok());
+}
+
+pub(crate) fn up_applies_files_that_were_edited_while_it_was_down(site: &Site) {
+    let mut up = site.up();
+    site.run("layout").unwrap();
+    up.ends_well_on(Signal::INT);
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), file.replace("count = 3", "count = 5")).unwrap();
+    site.append_fourth_node();
+    let mut up = site.spawn("up --log error");
+    up.says("All 4 nodes are ready");
+    site.run("send crane/4 stop --priority safety --within 20s").unwrap();
 }

@@ -207,17 +207,15 @@ pub(crate) fn a_refused_start_changes_no_file(_: &Site) {
 pub(crate) fn a_flipped_bit_in_a_record_is_called_damage(_: &Site) {
     let site = Site::of_cranes();
     drop(site.nodes_of("first"));
-    for name in ["layout.txt", "shapes.txt", "keepers.txt"] {
-        let path = site.path("data/node-0").join(name);
-        let good = fs::read(&path).unwrap();
-        let flipped = |(at, bit): (usize, u8)| [&good[..at], &[good[at] ^ bit], &good[at + 1..]].concat();
-        let flips = [(0, 1), (good.len() / 2, 0x80), (good.len() - 12, 2), (good.len() - 2, 1)].map(flipped);
-        for bad in flips.into_iter().chain([Vec::new()]) {
-            fs::write(&path, bad).unwrap();
-            let refusal = site.refusal("first", "");
-            assert!(refusal.contains("is damaged") && !refusal.contains("delete"), "{refusal}");
-        }
-        fs::copy(site.path("data/node-1").join(name), path).unwrap();
+    let (name, path) = ("shapes.txt", site.path("data/node-0/shapes.txt"));
+    let good = fs::read(&path).unwrap();
+    let flipped = |(at, bit): (usize, u8)| [&good[..at], &[good[at] ^ bit], &good[at + 1..]].concat();
+    let flips = [(0, 1), (good.len() / 2, 0x80), (good.len() - 12, 2), (good.len() - 2, 1)].map(flipped);
+    for bad in flips.into_iter().chain([Vec::new()]) {
+        fs::write(&path, bad).unwrap();
+        let refusal = site.refusal("first", "");
+        assert!(refusal.contains("is damaged") && !refusal.contains("delete"), "{refusal}");
     }
+    fs::copy(site.path("data/node-1").join(name), path).unwrap();
     site.nodes_of("first");
 }

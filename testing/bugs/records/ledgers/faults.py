@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -14,7 +15,7 @@ from world import HERE, World, now
 
 MEANWHILE = "kill term pause cut link loss two copy".split()
 BAD_DISKS = {"old_disk", "flip", "wipe"}
-SINCE_0_6 = {"edit", "apply", "revoke", "seeds"}
+SINCE_0_6 = {"apply", "revoke", "seeds", "backup"}
 CAUGHT_UP_S = 2.5
 
 
@@ -53,6 +54,10 @@ class Faults(World):
             name = "full_stop"
         if name == "calm":
             return time.sleep(4)
+        if name == "rest":
+            with self.lock:  # No client sends meanwhile.
+                time.sleep(15)
+            return time.sleep(0.3)
         if name in BAD_DISKS:
             self.await_seats()
         n, since = random.randrange(self.args.nodes), now()
@@ -213,28 +218,12 @@ class Faults(World):
 
     def flip(self, n, _):
         self.stop(n, random.choice([9, 15]))
-        files = [p for p in self.data(n).glob("*/*") if p.stat().st_size]
+        files = [p for p in self.data(n).glob("*/*") if p.is_file() and p.stat().st_size]
         for path in random.sample(files, min(len(files), random.choice([1, 3, 20]))):
             with path.open("r+b") as file:
                 file.seek(random.randrange(min(path.stat().st_size, 200_000)))
                 file.write(random.randbytes(8))
         self.start(n)
-
-    def edit(self, *_):
-        """Two rolling restarts bring in the first rules with some limits tightened, and maybe more rules."""
-        text = tightened_rules()
-        file = open(f"{self.dir}/cluster.toml").read()
-        old, new = file.split('rules = "')[1].split('"')[0], f"rules-{now()}.toml"
-        open(f"{self.dir}/{new}", "w").write(text)
-        for line in (f'"{old}"\nnext_rules = "{new}"', f'"{new}"'):
-            open(f"{self.dir}/cluster.toml", "w").write(file.replace(f'"{old}"', line))
-            self.command("check")
-            for n in random.sample(range(self.args.nodes), self.args.nodes):
-                self.stop(n, random.choice([9, 15]))
-                self.start(n)
-                self.ready()
-                time.sleep(random.uniform(0, 0.5))
-                random.random() < 0.3 and self.fault(random.choice(["pause", "loss", "link"]))
 
     def change_layout(self, n, span, *words):
         """A node fails during the command, which may be killed too. It must then succeed when it is run again."""
@@ -253,7 +242,7 @@ class Faults(World):
         return again.returncode == 0
 
     def apply(self, n, span):
-        """As `edit`, but the nodes' own files stay as they were. Do not mix the two."""
+        """Brings in the first rules with some limits tightened, and maybe more. The nodes' own files stay."""
         Path(self.dir, "applied-rules.toml").write_text(tightened_rules())
         file = Path(self.dir, "cluster.toml").read_text()
         Path(self.dir, "applied.toml").write_text(file.replace('"rules.toml"', '"applied-rules.toml"'))
@@ -279,6 +268,7 @@ class Faults(World):
         self.stop_all()
         with self.lock:
             self.end_clients()
+            copied = now()
             backup, kept = [self.save(n) for n in everyone], {*os.listdir(f"{self.dir}/trace")}
             self.start_all()
         for _ in range(random.choice([1, 1, 2])):
@@ -288,7 +278,9 @@ class Faults(World):
                 self.fault(name)
             self.stop_all()
             with self.lock:
-                self.end_clients(given_up=True)
+                self.end_clients()
+                for send in (it for it in self.sends + self.tries if it["at"] > copied):
+                    send["given_up"] = True
                 for name in {*os.listdir(f"{self.dir}/trace")} - kept:
                     os.rename(f"{self.dir}/trace/{name}", f"{self.dir}/given-up/{name}")
                 empty = random.choice([None, random.choice(everyone)])
@@ -300,6 +292,29 @@ class Faults(World):
                     for n in everyone:
                         self.boot(n)
                 self.start_all()
+
+    def backup(self, n, span):
+        """Takes a backup while a node fails, runs on, and restores it over whatever the disks then have."""
+        since = now()
+        command = subprocess.Popen([self.lab, "backup", "backup"], cwd=self.dir, stdout=subprocess.DEVNULL)
+        with ThreadPoolExecutor() as pool:
+            ended = pool.submit(lambda: (command.wait(), now())[1])
+            time.sleep(random.uniform(0, 0.3))
+            random.choice([self.kill, self.pause, self.cut, self.link, self.loss, lambda *_: None])(n, span)
+        if command.returncode:
+            return self.troubles.append(("no_backup", since))
+        self.ready()
+        for name in random.sample(MEANWHILE, random.randrange(3)):
+            self.fault(name)
+        self.stop_all()
+        with self.lock:
+            self.end_clients()
+            for n in random.sample(range(self.args.nodes), random.choice([0, 1, self.args.nodes])):
+                shutil.rmtree(self.data(n))
+            self.command("restore", "backup")
+            self.cuts.append((since, ended.result(), now()))
+            self.faults.append(("power", 0, since, now()))  # Nobody knows the time across a restore.
+            self.start_all()
 
     def upgrading(self, *_):
         self.stop_all()

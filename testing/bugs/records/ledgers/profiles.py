@@ -134,5 +134,13 @@ PROFILES = dict(
     heavy=dict(
         PLAIN, steps="send send send send timer atomic stop ask grow".split(), pads=[300_000], padded=0
     ),
+    # With the fault `rest`, nodes fall asleep with timers, releases and deadlines ahead.
+    rests=dict(
+        steps="send send stop timer timer stimer ask atomic".split(),
+        afters=[0, 30, 15000],
+        releases=[0] * 12 + [15000],
+        withins=[100, 300, 300, 300],
+        slacks=[0, 10, 100],
+    ),
     lives=dict(PLAIN, steps="send send spawn spawn retire atomic ordered ask stop timer grow".split()),
 )

@@ -56,7 +56,7 @@ class World(Faults):
         status = subprocess.run([self.lab, "status", "--json"], cwd=self.dir, capture_output=True, text=True)
         if "interlock_in_doubt" not in status.stdout:
             return
-        post = self.sender()
+        post, _ = self.sender()
         for number, key in enumerate(self.mix["keys"] * 8, 1 << 27):
             request = dict(to="crane/0", kind="leave", message=dict(id=number, key=key), within_ms=3000)
             fields = dict(do="send", id=number, to=["crane/0"], kinds=["leave"], release=0, key=key)
@@ -92,9 +92,11 @@ class Judge(check.Judge):
         super().rules()
         print("released:", any(it[0] == "release" for it in self.record["faults"]))
         # No actor, and no key of a shared rule, may be stuck.
-        sent = {}
+        sent, settled = {}, max(it[3] for it in self.record["faults"] if it[0] in ("skewed", "release"))
         for a in (a for a in self.record["sends"] if a["do"] == "send" and a["within"] >= 300):
-            if a["at"] > self.record["end"] - 25_000 * check.MS and a["results"]:
+            # With two nodes down, a shard may have no quorum.
+            during = self.faults(a["at"] + 1500 * check.MS, a["at"] + a["within"] * check.MS)
+            if a["at"] > settled and a["results"] and all(it[0] != "two" for it in during):
                 sent.setdefault((a["kinds"][0], a["to"][0] if a["kinds"] == ["run"] else ""), []).append(a)
         for (kind, _), sends in sent.items():
             waits = [a for a in sends if "a pass for" in a["results"][-1].get("detail", "")]

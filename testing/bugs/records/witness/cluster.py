@@ -13,6 +13,7 @@ import tempfile
 import threading
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
@@ -206,14 +207,18 @@ class Cluster:
         for name in clients:
             self.note("closing", number=self.running[name].number)
             self.running[name].stdin.close()
-        for name in clients:
-            try:
-                self.running[name].wait(75)
-            except subprocess.TimeoutExpired:
-                self.note("trouble", check="silent_loss", text=f"{name} still waits for outcomes")
-            self.running[name].kill()
-            self.note("left", number=self.running[name].number)
-            self.running.pop(name).wait()
+        # Side by side, or a client that has exited would count as a gateway while a slower one is awaited.
+        with ThreadPoolExecutor(len(CLIENTS)) as pool:
+            list(pool.map(self.await_exit, clients))
+
+    def await_exit(self, client: str) -> None:
+        try:
+            self.running[client].wait(75)
+        except subprocess.TimeoutExpired:
+            self.note("trouble", check="silent_loss", text=f"{client} still waits for outcomes")
+        self.running[client].kill()
+        self.note("left", number=self.running[client].number)
+        self.running.pop(client).wait()
 
     def stop(self, *names, signal=9):
         for name in names:

@@ -1,5 +1,6 @@
 """The faults that run.py deals, and which of them may come together."""
 
+import math
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -17,6 +18,7 @@ EXCLUSIVE = [
     MOVES | {"rollback", "given_up"},
     {"pause_client", "kill_client", "swap_gateway", "long_pause"},
 ]
+STARTING_NS = 1_000_000_000  # From a node's launch until it must answer.
 
 
 class Faults:
@@ -25,21 +27,26 @@ class Faults:
     def __init__(self, cluster):
         self.c, self.copies, self.spare, self.seats = cluster, {}, NODES[-1], cluster.healthy()
         self.yard, self.abandoned = [], {}
+        self.silent_until: dict[str, float] = {}
         (cluster.dir / "given-up").mkdir()
 
     def _shards(self, node):
         return {shard for shard, (_, members) in enumerate(self.seats) if node in members}
 
     def _down(self, node, seconds, signal=9, meanwhile=lambda: None):
+        self.silent_until[node] = math.inf
         self.c.stop(node, signal=signal)
         meanwhile()
         time.sleep(seconds)
         self.c.start(node)
+        self.silent_until[node] = now() + STARTING_NS
 
     def _frozen(self, name, seconds, meanwhile=lambda: None):
+        self.silent_until[name] = math.inf
         with self.c.frozen(name):
             time.sleep(seconds)
             meanwhile()
+        self.silent_until[name] = now()
 
     def _cut(self, rng, links, percent=100):
         with self.c.cut(links, percent):
@@ -82,8 +89,10 @@ class Faults:
         self.c.note("round", faults=[["power_cut" if is_cut else "full_stop", ""]], since=since)
         print("upgraded", "after a power cut" * is_cut, flush=True)
 
-    def regroup(self, rng, _):
-        """An edit adds a changing set, which nobody resumes, or a member to the last one."""
+    def regroup(self, rng, node):
+        """Adds a changing set, which nobody resumes, or a member to the last one."""
+        if self.c.stops:  # It still runs 0.5.0.
+            return self.full_stop(rng, node)
         file, crane = self.c.dir / "cluster.toml", f"crane/{rng.randrange(12)}"
         text, last = file.read_text(), f'members = ["{self.yard[-1]}"' if self.yard else None
         if last and crane not in self.yard and rng.random() < 0.6:
@@ -94,13 +103,14 @@ class Faults:
                 f'[[set]]\nname = "yard{next(self.c.numbers)}"\nmembers = ["{crane}"]\nmay_join = ["crane"]\n'
             )
             text, self.yard = text + f'kept_by = ["crane/{rng.randrange(12)}"]\n', [crane]
+        since = now()
+        file.write_text(text)
+        self._apply()
+        self.c.note("no_history", cranes=[crane], since=since)
 
-        def edit():
-            file.write_text(text)
-            self.c.note("no_history", cranes=[crane])
-
-        self._offline(rng, edit)
-        time.sleep(3)  # Its ordinary turns wait until it has entered.
+    def _apply(self):
+        code, text = self.c.command("apply")
+        self.c.expect(not code, "recovery", text)
 
     def kill(self, rng, node):
         self._down(node, rng.uniform(0, 2.5))
@@ -177,7 +187,15 @@ class Faults:
 
     def replace(self, _, node):
         if node != self.spare:
-            self._operate("replace", node, "--with", self.spare)
+            words, since = ("replace", node, "--with", self.spare), now()
+            code, text = self.c.command(*words, "--timeout", "40")
+            # The command rightly refuses a spare that another fault has taken down. It must then work later.
+            is_refused = f"{self.spare} does not answer" in text and "start it first" in text
+            if code and is_refused and self.silent_until.get(self.spare, 0) > since:
+                self.c.healthy()
+                self._operate(*words)
+            else:
+                self.c.expect(not code, "recovery", f"{words}: {text}")
             self._operate("undrain", node)
             self.spare = node
 
@@ -233,18 +251,17 @@ class Faults:
         """Longer than a command or a trip lives."""
         self._frozen(rng.choice([node, "client-0"]), 11)
 
-    def new_rules(self, rng, _):
-        """Two rolling restarts bring in a file with one more rule, which holds nothing back."""
+    def new_rules(self, rng, node):
+        """Applies a file with one more rule, which holds nothing back."""
+        if self.c.stops:  # It still runs 0.5.0.
+            return self.full_stop(rng, node)
         file, number = self.c.dir / "cluster.toml", next(self.c.numbers)
         first, rest = file.read_text().split('rules = "', 1)
-        old, rest = rest.split('"', 1)
+        _, rest = rest.split('"', 1)
         rule = f'[[synchronizer]]\nname = "n{number}"\nscope = ["crane"]\ndeadline = [{{ message = "beat", within = "9s" }}]\n'
         (self.c.dir / f"{number}.toml").write_text((self.c.dir / "rules.toml").read_text() + rule)
-        for line in [f'rules = "{old}"\nnext_rules = "{number}.toml"', f'rules = "{number}.toml"']:
-            file.write_text(first + line + rest)
-            for node in rng.sample(NODES, len(NODES)):
-                self._down(node, 0, 15)
-                self.c.healthy()
+        file.write_text(f'{first}rules = "{number}.toml"{rest}')
+        self._apply()
 
     def one_link(self, rng, node):
         cell = NODES[3:6] if node in NODES[:3] else NODES[:3]

@@ -71,14 +71,16 @@ class Judge(Messages, Rules, Owed, Brakes, Later, Restarts):
     def require(self, holds, check, *evidence):
         self.cases[check] += 1
         if not holds:
-            is_explained = check in MISSES and self.was_starved(*self.span(evidence))
+            is_explained = check in MISSES and self.was_starved(evidence)
             self.found[check + "_in_stall" * is_explained].append(evidence)
 
-    def was_starved(self, since, until):
-        """Whether the nodes, or one client, waited for a core for a tenth of this time, or for 20 ms."""
-        return any(
-            it.within(since, until) >= min(20 * MS, (until - since) / 10) for it in self.waits.values()
-        )
+    def was_starved(self, case):
+        """Whether the nodes, or a client that had a part in this case, waited for a core for a tenth of its time."""
+        since, until = self.span(case)
+        senders = [it.id >> 32 for it in case if hasattr(it, "within")]
+        gateways = [it.process for it in case if hasattr(it, "process")]
+        waits = (self.waits[who].within(since, until) for who in {0, *senders, *gateways})
+        return max(waits) >= (until - since) / 10
 
     def faults(self, since, until):
         return [name for r in self.r["round"] if r.since <= until and since <= r.at for name, _ in r.faults]
@@ -110,6 +112,8 @@ class Judge(Messages, Rules, Owed, Brakes, Later, Restarts):
             ),
             0,
         )
+        if s and s.how == "timer":
+            return s.lo + s.release * MS, deadline(s) + (s.release + 50) * MS
         return (s.lo, min(deadline(s), s.hi + 3000 * MS) + 50 * MS) if s else (at - 100 * MS, at)
 
     def describe(self, case):
@@ -127,6 +131,8 @@ def main(directory, proving=False, strict=False, show=None):
     if proving:
         from prove import prove
     broken |= {"judge": 1} if proving and not prove(j) or not j.figures["deliveries"] else {}
+    since, until = (pick(s.lo for s in j.sends.values()) for pick in (min, max))
+    j.figures["percent_in_stall"] = 100 * j.waits[0].within(since, until) // (until - since)
     figures = {name: count for name, count in sorted(j.figures.items()) if count}
     spreads = {name: spread(times) for name, times in sorted(j.spreads.items())}
     summary = {"failed": counts, "cases": j.cases, "figures": figures, "p50/p99/max": spreads}

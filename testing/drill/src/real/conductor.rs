@@ -163,6 +163,7 @@ impl<'a> Conductor<'a> {
                 | Effect::Drain
                 | Effect::Move { .. }
                 | Effect::Add
+                | Effect::Apply
         );
         self.fleet.direct(&if is_shared { self.fleet.parties() } else { struck });
         Ok(())

@@ -1,6 +1,7 @@
 //! A drill on one machine, with each node and client a process of its own.
 
 pub(crate) mod conductor;
+mod core_times;
 mod disks;
 pub(crate) mod fleet;
 mod loopback;
@@ -8,10 +9,12 @@ mod onlookers;
 pub(crate) mod orders;
 pub(crate) mod party;
 mod process;
+mod readers;
 pub(crate) mod scratch;
 pub(crate) mod stalls;
 
 use std::{
+    cell::RefCell,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
     path::Path,
 };
@@ -29,8 +32,8 @@ use tidegate_node::link::NodeKeys;
 use tidegate_scenario::Scenario;
 
 use self::{
-    conductor::Conductor, fleet::Fleet, loopback::Block, onlookers::Onlookers, orders::Stage,
-    scratch::Scratch,
+    conductor::Conductor, core_times::CoreLog, fleet::Fleet, loopback::Block, onlookers::Onlookers,
+    orders::Stage, scratch::Scratch,
 };
 use crate::report::{Mode, Report};
 
@@ -93,7 +96,12 @@ pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Re
     };
     let onlookers = page.as_ref().filter(|_| stage.serves_metrics).map(look_on).transpose()?;
     let fleet = Fleet::new(stage, &scenario.parties().collect::<Vec<_>>())?;
-    let mut conductor = Conductor::new(fleet, Box::new(|_| Ok(())))?;
+    let cores = RefCell::new(CoreLog::default());
+    let log_cores = |fleet: &mut Fleet| {
+        fleet.window().inspect(|window| cores.borrow_mut().tend(fleet.now(), window));
+        Ok(())
+    };
+    let mut conductor = Conductor::new(fleet, Box::new(log_cores))?;
     let played = play(&mut conductor, &plan);
     let watched = onlookers.map(Onlookers::finish);
     // So the page keeps its last picture of a running cluster.
@@ -108,6 +116,7 @@ pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Re
         tidegate_check::check_dir(&plan, &run, records.path()).context("cannot read the records")?;
     let mode = Mode::Real { data_file_system: scratch::file_system(data.path())? };
     let mut report = Report::new(scenario, mode, verdict, &conductor.fleet.usage);
+    report.host_cores_by_second = cores.take().seconds;
     report.crashes = std::mem::take(&mut conductor.fleet.crashes);
     report.notes.extend(notes.into_iter().chain(watched));
     Ok(report)
@@ -125,6 +134,7 @@ fn play(conductor: &mut Conductor, plan: &Plan) -> Result<(Run, Vec<String>)> {
     if let Some(laggards) = conductor.muster("starting the cluster", host_now() + patience)? {
         bail!("the cluster did not become ready: {laggards}");
     }
+    let readers = readers::Readers::start(&conductor.fleet.stage)?;
     if plan.scenario.terminal.gateways {
         conductor.idle(host_now() + IDLE)?;
     }
@@ -133,7 +143,7 @@ fn play(conductor: &mut Conductor, plan: &Plan) -> Result<(Run, Vec<String>)> {
     let faults = conductor.perform(plan.scenario.incidents())?;
     conductor.wait(epoch + plan.drained())?;
     let notes = conductor.finish(host_now() + patience, host_now() + 2 * patience)?;
-    Ok((Run { epoch, faults }, notes))
+    Ok((Run { epoch, faults }, [notes, readers.finish()?].concat()))
 }
 
 /// The host's monotonic clock, which no injected fault touches.

@@ -22,15 +22,16 @@ use tidegate_check::{Author, Chain, Event, FileSink, MILLISECOND, Nanos, Sink};
 use tidegate_proto::Span;
 use tidegate_scenario::{Party, Scenario};
 
-use super::host_now;
+use super::{
+    core_times::{self, JIFFY},
+    host_now,
+};
 
 const PERIOD: Nanos = 20 * MILLISECOND;
 /// Less than this in a period is not written down. It is well under what any excuse needs.
 pub(super) const LEAST: Nanos = MILLISECOND;
 /// The host's statistics are far dearer to read than the threads'.
 const PERIODS_PER_THEFT: u32 = 10;
-/// They count in hundredths of a second.
-const JIFFY: Nanos = 10 * MILLISECOND;
 const OWN: &str = "drill-";
 /// No message waits for threads whose names start so, and their queueing excuses nothing. Reading theirs too would
 /// double the cost of watching, which a full machine cannot afford.
@@ -162,9 +163,7 @@ pub(super) fn spawn_bystander(name: &str, work: impl FnOnce() + Send + 'static) 
 
 /// How long the host of this virtual machine has kept each of its processors, in all.
 fn stolen() -> Vec<Nanos> {
-    let statistics = fs::read_to_string("/proc/stat").unwrap_or_default();
-    let processors = statistics.lines().skip(1).take_while(|line| line.starts_with("cpu"));
-    processors.filter_map(|line| Some(line.split(' ').nth(8)?.parse::<Nanos>().ok()? * JIFFY)).collect()
+    core_times::read().iter().map(|core| core.withheld).collect()
 }
 
 /// Each thread's statistics, and how long it had waited for a processor in all when they were last read. They stay

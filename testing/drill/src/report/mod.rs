@@ -58,6 +58,8 @@ pub struct Report {
     pub busiest_node: Option<BusiestNode>,
     /// Of the largest node in each second.
     pub node_rss_mb_by_second: Vec<f32>,
+    /// Only a real drill on one host has these.
+    pub host_cores_by_second: Vec<HostCores>,
     pub crashes: Vec<Crash>,
     /// Hosts that gave no result, or lost the records of an earlier run.
     pub hosts_without_records: Vec<u32>,
@@ -65,6 +67,16 @@ pub struct Report {
     pub notes: Vec<String>,
     #[serde(skip)]
     scenario: Scenario,
+}
+
+/// The cores that no node, client or gateway had in one second.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct HostCores {
+    pub idle: f32,
+    /// By a virtual machine's own host. A core that waits to wake counts as idle too.
+    pub withheld: f32,
+    /// What the drill's own process took, mostly to measure stalls.
+    pub drill: f32,
 }
 
 /// What all gateways cost together. The simulator knows only what they send.
@@ -185,6 +197,7 @@ impl Report {
             node_rss_mb_by_second: (0..).map_while(rss_in).filter(|_| mode != Mode::Virtual).collect(),
             mode,
             verdict,
+            host_cores_by_second: Vec::new(),
             crashes: Vec::new(),
             hosts_without_records: Vec::new(),
             notes: never.into_iter().collect(),

@@ -6,7 +6,7 @@ use indicatif::HumanCount;
 use tidegate_check::{FaultFigures, TrafficFigures};
 use tidegate_scenario::{Kind, Traffic};
 
-use super::{Conclusion, GatewayCosts, Mode, Report};
+use super::{Conclusion, GatewayCosts, HostCores, Mode, Report};
 
 const NODES_NAMED: usize = 6;
 const COUNTERS_PER_LINE: usize = 4;
@@ -135,6 +135,7 @@ impl Report {
         let backlog = HumanCount(self.peak_backlog);
         writeln!(f, "\n{:.2} datagrams a message; peak backlog {backlog}", self.datagrams_per_message)?;
         self.gateways.iter().try_for_each(|gateways| self.write_gateways(f, gateways))?;
+        self.write_host_cores(f)?;
         let counted = self.counters.iter().filter(|&(_, &count)| count > 0);
         let counted: Vec<_> =
             counted.map(|(name, &n)| format!("{} {}", name.replace('_', " "), HumanCount(n))).collect();
@@ -148,6 +149,22 @@ impl Report {
                 busiest.node
             )
         })
+    }
+
+    fn write_host_cores(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let seconds = &self.host_cores_by_second;
+        let worst = seconds.iter().map(|it| it.withheld).enumerate().max_by(|a, b| a.1.total_cmp(&b.1));
+        let Some((at, most)) = worst else { return Ok(()) };
+        let mean = |part: fn(&HostCores) -> f32| seconds.iter().map(part).sum::<f32>() / seconds.len() as f32;
+        let (idle, withheld, drill) = (mean(|it| it.idle), mean(|it| it.withheld), mean(|it| it.drill));
+        write!(
+            f,
+            "Other cores: {idle:.2} idle, {drill:.2} for the drill itself, {withheld:.2} withheld by a hypervisor"
+        )?;
+        if most > 0.0 {
+            write!(f, " (at most {most:.2}, at {at} s)")?;
+        }
+        writeln!(f)
     }
 
     fn write_gateways(&self, f: &mut Formatter<'_>, it: &GatewayCosts) -> fmt::Result {

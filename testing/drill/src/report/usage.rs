@@ -27,6 +27,7 @@ impl Counts {
         let others = [
             ("takeovers", counters.takeovers),
             ("hand_overs", counters.hand_overs),
+            ("layout_steps", counters.layout_steps),
             ("retransmissions", counters.retransmissions),
             ("malformed_envelopes", counters.malformed_envelopes),
             ("clock_contradictions", counters.clock_contradictions),

@@ -352,7 +352,7 @@ impl World {
             drift_ppm: 0,
             is_strained: false,
             link_queue: Span::ZERO,
-            era: 0,
+            era: Default::default(),
             retry_after: tick,
         }
     }

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::{Draft, Executor};
 use crate::{
-    Instant, Kind, Live, Part,
+    Era, Instant, Kind, Live, Part,
     leader::{
         context::Context,
         schedule::{Awaited, Schedule},
@@ -30,7 +30,7 @@ pub(super) struct Occupancy {
     /// The member for whose verdict it waits.
     pub provisional: Option<u64>,
     /// If other turns may go ahead of that member's, the era in which it first ran.
-    pub redoable_in: Option<u32>,
+    pub redoable_in: Option<Era>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
     /// Its reports each need a turn that can fail alone.
@@ -140,11 +140,11 @@ impl Executor {
     }
 
     /// The member whose provisional turn holds it, and the era in which others may go ahead of that.
-    pub(in crate::leader) fn holder(&self, slot: u32) -> Option<(u64, Option<u32>)> {
+    pub(in crate::leader) fn holder(&self, slot: u32) -> Option<(u64, Option<Era>)> {
         self.actors.get(&slot).and_then(|actor| Some((actor.provisional?, actor.redoable_in)))
     }
 
-    pub(in crate::leader) fn set_holder(&mut self, slot: u32, member: Option<u64>, redoable_in: Option<u32>) {
+    pub(in crate::leader) fn set_holder(&mut self, slot: u32, member: Option<u64>, redoable_in: Option<Era>) {
         let actor = self.occupancy(slot);
         (actor.provisional, actor.redoable_in) = (member, redoable_in);
     }
@@ -161,6 +161,16 @@ impl Executor {
     /// Its last turn will not be logged after all.
     pub(in crate::leader) fn drop_live(&mut self, slot: u32) {
         self.occupancy(slot).live[Part::Body as usize] = None;
+    }
+
+    /// Gives up all decoded actors, and wakes what waits for any actor.
+    pub(in crate::leader) fn unload_actors(&mut self, schedule: &mut Schedule) -> Vec<Box<dyn Live>> {
+        let mut decoded = Vec::new();
+        for actor in self.actors.values_mut() {
+            actor.parked.drain(..).for_each(|number| schedule.wake(number));
+            decoded.extend(actor.live.iter_mut().filter_map(|live| Some(live.take()?.1)));
+        }
+        decoded
     }
 
     pub(in crate::leader) fn forget_actor(&mut self, slot: u32) {

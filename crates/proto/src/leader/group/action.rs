@@ -1,7 +1,7 @@
 //! What the [`Coordinator`](super::Coordinator) and the [`Participant`](super::Participant) ask of their leader.
 
 use crate::{
-    ShardId, UpperTime,
+    Era, ShardId, UpperTime,
     group::{GroupId, Word},
     state::Decision,
     stream::Status,
@@ -46,7 +46,7 @@ pub enum Action {
         heard: Vec<ShardId>,
         is_repeat: bool,
     },
-    EndEra(u32),
+    EndEra(Era),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

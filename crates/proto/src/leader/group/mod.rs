@@ -41,7 +41,7 @@ pub use self::{
     participant::{Joiner, Outlook, Participant, Surroundings},
 };
 pub(super) use self::{calendar::CHEAP, vouching::vouch_after};
-use crate::{LowerTime, Moment, Reason, Span, UpperTime, time::parting};
+use crate::{Era, LowerTime, Moment, Reason, Span, UpperTime, time::parting};
 
 /// The time, and what else of the node both components need.
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +53,7 @@ pub struct Present {
     pub is_strained: bool,
     /// What queues in the network may add to each hop.
     pub link_queue: Span,
-    pub era: u32,
+    pub era: Era,
     pub retry_after: Span,
 }
 

@@ -98,7 +98,7 @@ impl Router {
 
     fn is_open_by_itself(&self, cx: &Context, stream: StreamKey) -> bool {
         self.lets_in(cx, stream.party, stream.track.priority())
-            && link_share::has_link_share(cx, &self.intake, &self.staging, stream)
+            && link_share::has_link_share(cx, &self.intake, &self.staging, &self.executor.plain, stream)
     }
 
     /// What a rule may make of a message that this stream holds up. All ahead of that one must be decided at once.
@@ -174,7 +174,10 @@ impl Router {
         overtaken: &[(Track, u64)],
         is_forced: bool,
     ) -> bool {
-        if self.adopt_alarm(cx, id, &message) {
+        // A repeat is answered even if its actor has retired since, or the shard is overloaded.
+        if self.adopt_alarm(cx, id, &message)
+            || message.send_id.is_some() && self.answer_by_id(cx, id, &mut message)
+        {
             return false;
         }
         let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);
@@ -209,14 +212,18 @@ impl Router {
             self.refuse(cx, id, &message, overloaded(cx));
             return false;
         }
-        let judged = self.reserve(cx, id, &message, vetted).and_then(|(claim, mut place)| {
+        let hindrances = self.hindrances(cx, &message, priority);
+        let judged = self.reserve(cx, id, &message, vetted, hindrances).and_then(|(claim, mut place)| {
             let passed = if is_in_order { 0 } else { stops::ordinary_streams(cx.state(), party).count() };
             self.admission.reserve_fences(cx.state(), party, overtaken.len() + passed)?;
             let delay = self.vet_for_groups(cx, id, &message, cost.time)?;
             if let Some(delay) = delay.filter(|&delay| delay > Span::ZERO && !is_safety) {
                 self.schedule.allow_for_holds(&claim, &mut place, delay);
             }
-            Ok((place, !is_safety && (delay.is_none() || !claim.is_promised)))
+            // Nobody can say when a change of the layout will let its actor run.
+            let is_held = message.group.is_none()
+                && (self.sets.holds(message.target) || self.steps.holds(message.target));
+            Ok((place, !is_safety && (delay.is_none() || !claim.is_promised || is_held)))
         });
         let (place, waitlisted) = match judged {
             Ok(judged) => judged,
@@ -244,7 +251,8 @@ impl Router {
         Hindrances {
             is_actor_logging: !self.staging.is_idle() && self.staging.wants_actor(message.target),
             has_groups: self.participant.has_groups(message.target),
-            is_log_lossy: link_share::is_lost_on(cx, priority, message.bytes()),
+            is_log_full: !cx.host.room.admits(cx.shard, priority)
+                || link_share::is_lost_on(cx, priority, message.bytes()),
         }
     }
 
@@ -255,6 +263,7 @@ impl Router {
         id: MessageId,
         message: &Message,
         vetted: Vetted,
+        hindrances: Hindrances,
     ) -> Result<(TimeClaim, WorkerPlace), Reason> {
         if let Some(until) = self.executor.paused_until(message.target)
             && vetted.priority != Priority::Safety
@@ -263,7 +272,6 @@ impl Router {
             let retry_after = (until - cx.host.net.now()).max(cx.host.net.cluster.settings.retry_after());
             return Err(Reason::Overloaded { retry_after });
         }
-        let hindrances = self.hindrances(cx, message, vetted.priority);
         let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
         let place = claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?;
         let is_promised = claims::is_promised(cx.view(), &self.schedule, message, &claim);
@@ -348,8 +356,11 @@ impl Router {
         cx.log.make_room(Op::OVERHEAD);
         self.route(cx);
         self.admission.count_assembled(id.stream);
+        let mut hindrances = self.hindrances(cx, message, priority);
+        // Its bytes are in the log by now, so a refusal would not help the disks to catch up.
+        hindrances.is_log_full &= !cx.host.room.is_behind(cx.host.net.now(), cx.shard, priority);
         let reserved = match cx.state().actors.contains_key(&message.target) {
-            true => self.reserve(cx, id, message, Vetted { priority, cost }),
+            true => self.reserve(cx, id, message, Vetted { priority, cost }, hindrances),
             false => Err(cx.state().absence(message.target)),
         };
         let reason = match reserved {

@@ -38,6 +38,10 @@ impl Readings {
 }
 
 impl RuleGate {
+    pub(in crate::leader) fn is_reading_keys(&self) -> bool {
+        self.readings.0.values().any(|reading| reading.fields.is_none())
+    }
+
     /// Whether the rules can be asked about this item's message now. Otherwise it is woken when they can.
     pub(super) fn has_keys(
         &mut self,

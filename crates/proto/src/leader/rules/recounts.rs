@@ -17,7 +17,7 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use super::{RuleGate, across};
+use super::{RuleGate, across, retired::RetiredHolders};
 use crate::{
     Instant, LowerTime, Reason, ShardId, Span,
     leader::{
@@ -59,6 +59,8 @@ pub(super) struct Recounts {
     /// The rules whose cells this keeper cannot trust.
     closed: BTreeSet<RuleId>,
     began: LowerTime,
+    /// They are looked for after the stop that the term may have begun for.
+    retired: Option<RetiredHolders>,
 }
 
 impl Recounts {
@@ -143,7 +145,8 @@ impl RuleGate {
             }
             let has_sum = |cx: &Context, with| cx.state().pass_sum(rule.id, with) != 0;
             if page.live && old.compared_in != term.epoch() {
-                for shard in (0..cx.host.net.cluster.shards.len() as u32).map(ShardId) {
+                let cluster = cx.host.cluster;
+                for (shard, _) in cluster.shards_in_service().filter(|it| !cluster.is_being_built(it.0)) {
                     let with = Counterpart::Claimant(shard);
                     // A page names no actor of another shard.
                     if !file.has(rule.id) || may_claim(cx.view(), rule, shard) || has_sum(cx, with) {
@@ -165,6 +168,7 @@ impl RuleGate {
 
     pub(super) fn tend_recounts(&mut self, cx: &mut Context, schedule: &mut Schedule) {
         let (now, recounts) = (cx.host.net.now(), &mut self.recounts);
+        recounts.retired.get_or_insert_with(|| RetiredHolders::find(cx)).report(cx);
         for _ in 0..SAID_AT_ONCE_MAX {
             let Some((_, rule, with)) = recounts.repeats.pop_front_if(|(at, ..)| *at <= now) else { break };
             if recounts.open.contains(&(rule, with)) {
@@ -222,12 +226,15 @@ impl RuleGate {
             |&id: &RuleId| kept_rule(cx.state(), id).is_some_and(|rule| name_hash(&rule.name) == name);
         let named = Vec::from_iter(self.recounts.closed.iter().copied().filter(is_named));
         named.iter().for_each(|&id| self.trust_again(cx, id));
-        !named.is_empty()
+        let has_freed = self.recounts.retired.as_mut().is_some_and(|it| it.release(cx, name));
+        self.stir_keeper();
+        has_freed || !named.is_empty()
     }
 
     /// The names of those that [`release`](Self::release) would open.
     pub(in crate::leader) fn rules_in_doubt(&self, state: &State) -> Vec<String> {
-        self.recounts.closed.iter().filter_map(|&id| Some(kept_rule(state, id)?.name.clone())).collect()
+        let closed = self.recounts.closed.iter().filter_map(|&id| Some(&kept_rule(state, id)?.name));
+        closed.chain(self.recounts.retired.iter().flat_map(RetiredHolders::rules)).cloned().collect()
     }
 
     pub(super) fn handle_recount(

@@ -23,7 +23,8 @@ impl RuleGate {
         }
         if self.reviewed_at.is_none() && !cx.state().added.forgotten_dates.contains_key(&None) {
             // No leader has dated closings here yet. If any turn has run, it may have been one.
-            let has_run = cx.state().actors.values().any(|actor| actor.started || actor.latch_version > 0);
+            let has_run = cx.state().has_started_an_actor()
+                || cx.state().actors.values().any(|actor| actor.latch_version > 0);
             let dates = Forgotten {
                 undated: has_run.then(|| ClosingTurn::by(cx.shard, cx.now)),
                 ..Forgotten::default()
@@ -62,7 +63,10 @@ impl RuleGate {
     pub(super) fn revise_cell(&self, cx: &mut Context, key: CellKey, cell: Option<Cell>) {
         let dropped = cx.state().cells.get(&key).filter(|_| cell.is_none()).and_then(Cell::date);
         if let Some(dates) = dropped.and_then(|date| date.remainder(cx.shard)) {
-            let slot = Some(key.slot).filter(|_| !self.is_shared(key.rule));
+            // A new leader drops the dates of a rule that has left before it has any rules in force.
+            let page = cx.state().added.rulebook.pages().get(&key.rule);
+            let is_shared = page.map_or(self.is_shared(key.rule), |it| it.rule.is_shared());
+            let slot = Some(key.slot).filter(|_| !is_shared);
             cx.log.record(Op::Guard(GuardChange::Forgotten { slot, dates }));
         }
         cx.log.record(Op::Cell { key, cell });

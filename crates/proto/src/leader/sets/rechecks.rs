@@ -23,7 +23,7 @@ impl Rechecks {
     pub(super) fn begin(&mut self, cx: &Context) {
         // A takeover is often for a stop, which goes first.
         self.look_at = cx.host.net.now() + REPEAT;
-        let sets = cx.host.net.cluster.changing_sets.iter();
+        let sets = cx.host.cluster.changing_sets.iter();
         for (&set, spec) in sets.filter(|(_, spec)| spec.keepers.contains(&cx.shard)) {
             let shards = spec.candidates.chunk_by(|a, b| a.shard == b.shard).map(|actors| actors[0].shard);
             self.owed.extend(shards.filter(|&it| it != cx.shard).map(|shard| (self.look_at, set, shard)));

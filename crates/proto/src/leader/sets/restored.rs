@@ -15,13 +15,14 @@ use crate::{leader::context::Context, state::Fact};
 
 pub(in crate::leader) fn note_restore(cx: &mut Context) {
     note_fact(cx, Fact::Restored, Some(cx.now));
+    crate::leader::topics::note_restore(cx);
 }
 
 pub(in crate::leader) fn stop_restored_machines(cx: &mut Context) {
     if fact(cx.view(), Fact::Restored).is_none() {
         return;
     }
-    let (cluster, rules) = (cx.host.net.cluster.clone(), cx.host.rules.clone());
+    let (cluster, rules) = (cx.host.cluster.clone(), cx.host.rules.clone());
     let own = rules.trips().iter().filter(|spec| spec.actor.shard == cx.shard);
     let living = own.filter(|spec| cx.state().actors.contains_key(&spec.actor.slot));
     for (actor, stop) in BTreeSet::from_iter(living.map(|spec| (spec.actor, spec.stop))) {

@@ -51,7 +51,7 @@ impl Sets {
                 warden::follow_edits(cx, set);
             }
             match chore {
-                Chore::Tell { set, .. } | Chore::Unheard { set, .. } if warden(cx.view(), set).is_some() => {
+                _ if let Some((set, _)) = chore.subject().filter(|it| warden(cx.view(), it.0).is_some()) => {
                     tell_warden(cx, set, vec![(chore, at)], None)
                 }
                 Chore::Recall { set, actor }
@@ -68,9 +68,7 @@ impl Sets {
         match word {
             StopWord::News { chores, from, stamp, answers } => {
                 for (chore, at, payload) in chores {
-                    let (Chore::Tell { set, kind, .. } | Chore::Unheard { set, kind }) = chore else {
-                        continue;
-                    };
+                    let Some((set, kind)) = chore.subject() else { continue };
                     let ours = our_time(cx.view(), stamp, at);
                     warden::follow_edits(cx, set);
                     if payload.is_some()
@@ -80,7 +78,8 @@ impl Sets {
                     }
                     match chore {
                         Chore::Tell { is_stop: true, .. } => warden::hear_of_stop(cx, set, kind, ours),
-                        Chore::Unheard { .. } if warden::had_takers(cx.view(), set, kind, ours) => {}
+                        Chore::Unheard { .. } => warden::hear_of_unheard(cx, set, kind, ours),
+                        Chore::Offered { .. } => warden::hear_of_offer(cx, set, kind, ours),
                         _ => warden::hear_of_resume(cx, set, kind, ours),
                     }
                     say_of_stops(cx, from, StopWord::Done { chore, at });
@@ -99,7 +98,7 @@ impl Sets {
                 unheard.into_iter().for_each(|shard| say_of_stops(cx, shard, StopWord::Canvass(id)));
             }
             StopWord::Canvass(id) => {
-                let is_news = |chore| matches!(chore, Chore::Tell { set, .. } | Chore::Unheard { set, .. } if set == id.set);
+                let is_news = |chore: Chore| chore.subject().is_some_and(|(set, _)| set == id.set);
                 let chores = cx.state().added.set_chores.iter().map(|(&chore, &at)| (chore, at));
                 let chores = chores.filter(|(chore, _)| is_news(*chore)).collect();
                 // A deposed leader might not know of a stop, but it cannot commit even nothing.
@@ -108,7 +107,7 @@ impl Sets {
             }
             StopWord::Answer { set, slot, asking, stops } => self.hear_warden((slot, set), asking, stops),
             StopWord::Recall { set, actor, stops, at } => {
-                let spec = cx.host.net.cluster.changing_sets.get(&set);
+                let spec = cx.host.cluster.changing_sets.get(&set);
                 let is_news = cx.state().actors.contains_key(&actor.slot)
                     && self.recalled.insert((actor.slot, set), at) != Some(at);
                 if is_news && cx.state().is_member(actor, set, spec, Some((cx.now, cx.now))) {
@@ -134,6 +133,7 @@ impl Sets {
         let Some(canvass) = self.canvasses.hear(answer, from, cx.now) else { return };
         warden::follow_edits(cx, set);
         note_fact(cx, Fact::Canvassed(set), Some(canvass.began));
+        warden::keep_membership(cx, set, actor);
         // A deposed leader might not know of a stop, but it cannot commit this.
         note_fact(cx, Fact::Asked(set, actor), Some(cx.now));
         let (asking, stops) = (canvass.asking, stops_for(cx.view(), set, actor, &canvass.held));
@@ -154,6 +154,18 @@ pub(super) fn stop_joiner(cx: &mut Context, set: SetId, actor: ActorId, stops: &
         owe_default_stop(cx, actor, *kind, payload);
         news::hold_joiner(cx, (actor.slot, set, *kind));
     }
+}
+
+/// Owes this actor the default stop of each of its trips, once for each of these sets that has a default of its own.
+pub(in crate::leader) fn stop_machine(cx: &mut Context, actor: ActorId, sets: &[SetId]) {
+    let (trips, mut stops) = (cx.host.rules.trips(), BTreeSet::new());
+    for stop in trips.of(actor).map(|spec| spec.stop).filter(|_| cx.state().actors.contains_key(&actor.slot))
+    {
+        let chosen = sets.iter().map(Some).chain(sets.is_empty().then_some(None));
+        let specs = chosen.filter_map(|set| trips.in_set((actor, None), stop, |it| Some(&it) == set));
+        stops.extend(specs.map(|spec| (stop, &spec.default[..])));
+    }
+    stops.into_iter().for_each(|(stop, payload)| owe_default_stop(cx, actor, stop, payload.into()));
 }
 
 pub(super) fn owe_default_stop(cx: &mut Context, actor: ActorId, kind: Kind, payload: Blob) {
@@ -200,7 +212,7 @@ fn tell_warden(cx: &mut Context, set: SetId, chores: Vec<(Chore, Moment)>, answe
 /// Every stop since the last canvass came from or had to go to one of these shards. Only a keeper can find a set
 /// empty and send nothing, and a client then writes to the set's witness.
 fn witnesses(view: View, set: SetId) -> BTreeSet<ShardId> {
-    let Some(spec) = view.host.net.cluster.changing_sets.get(&set) else { return BTreeSet::new() };
+    let Some(spec) = view.host.cluster.changing_sets.get(&set) else { return BTreeSet::new() };
     let last = view.state.added.set_facts.get(&Fact::Canvassed(set)).copied().unwrap_or_default();
     let members =
         super::recipients(view, set, last + (Span::ZERO - IN_FLIGHT)).into_iter().chain(spec.witness());
@@ -208,7 +220,7 @@ fn witnesses(view: View, set: SetId) -> BTreeSet<ShardId> {
 }
 
 fn warden(view: View, set: SetId) -> Option<ShardId> {
-    Some(view.host.net.cluster.changing_sets.get(&set)?.warden())
+    Some(view.host.cluster.changing_sets.get(&set)?.warden())
 }
 
 fn say_to_warden(cx: &mut Context, set: SetId, word: StopWord) {

@@ -10,7 +10,8 @@ use super::{
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
     rules::{
-        CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Rule, Rules, Timing, Touch, date_opening,
+        CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Role, Rule, RuleId, Rules, Timing,
+        Touch, date_opening,
     },
 };
 
@@ -47,6 +48,8 @@ pub(crate) struct Kept<'a> {
 /// One leadership's queues. Claimants renew their places, so none of this is logged.
 pub(crate) struct Keeper {
     serial: Serial,
+    /// The number of the last pass that it lent under earlier rules.
+    outdated: u64,
     waiters: FxHashMap<Serial, Waiter>,
     queues: FxHashMap<CellKey, Queue>,
     tickets: u64,
@@ -96,6 +99,11 @@ impl Loan {
         cells_of(&self.touches)
     }
 
+    /// The rules that its turn may end or revoke something of.
+    pub(crate) fn ended_rules(&self) -> impl Iterator<Item = RuleId> {
+        self.touches.iter().filter(|it| it.role == Role::Ends).map(|it| it.cell.rule)
+    }
+
     fn offer(&self, pass: Serial) -> Action {
         let word = ToClaimant::Pass { claim: self.claim, pass, until: self.until };
         Action::Vouch(self.claim.shard, RuleMessage::ToClaimant(word))
@@ -139,6 +147,7 @@ impl Keeper {
     pub(crate) fn new(shard: ShardId, term: Term) -> Self {
         Self {
             serial: Serial { shard, term, number: 0 },
+            outdated: 0,
             waiters: FxHashMap::default(),
             queues: FxHashMap::default(),
             tickets: FRONT,
@@ -153,6 +162,15 @@ impl Keeper {
     pub(crate) fn resume(&mut self, loans: &Loans, now: LowerTime) {
         self.has_heard_all = now + RENEWALS_WITHIN;
         loans.values().for_each(|loan| self.note(loan));
+    }
+
+    pub(crate) fn outdate_passes(&mut self) {
+        self.outdated = self.serial.number;
+    }
+
+    /// Whether it may have been lent under other rules.
+    pub(crate) fn is_old(&self, pass: Serial) -> bool {
+        pass.term < self.serial.term || pass.number <= self.outdated
     }
 
     /// The rules have changed, so any queue may be able to move.
@@ -238,7 +256,7 @@ impl Keeper {
                     let (pair, mut changes) = (kept.pairs.get(&pass).copied(), Vec::new());
                     if let Some(theirs) = used {
                         let (timing, started) = (loan.timing(theirs, present, cells), theirs.started.upper);
-                        changes = rules.record(cells, &loan.touches, &timing, pass.term < self.serial.term);
+                        changes = rules.record(cells, &loan.touches, &timing, self.is_old(pass));
                         let turn =
                             ClosingTurn { shard: from, started, ended: timing.ended, is_safety: false };
                         rules.add_dates(

@@ -2,9 +2,10 @@
 
 use super::{Edition, FRESH_FOR, FollowerReport, Offered, Transfer, Transfers};
 use crate::{
-    Instant, Lane, NodeId, Pool, Priority, Rope, Snapshot,
+    Instant, Lane, NodeId, Peer, Pool, Priority, Rope, Snapshot,
     host::Host,
-    net::{download::CHUNK_BYTES, frame::Stamp},
+    net::frame::Pace,
+    net::{Rank, download::CHUNK_BYTES, frame::Stamp},
     reassembly::Chore,
     replication::{BATCH_BYTES_MAX, Message},
     room::lowest_within,
@@ -20,6 +21,16 @@ const ONE_DATAGRAM_BYTES: usize = 1200;
 const REPLAYED_BYTES_MAX: usize = 256 << 10;
 /// One that has synced all but this much of what is committed can take the other's place.
 const IN_STEP_BYTES: usize = 512 << 10;
+
+/// A follower asks again for what it does not get, so the oldest of more requests are dropped.
+const PULLS_MAX: usize = 16;
+
+/// A follower's request for its next entries.
+pub(super) struct Pull {
+    pub node: NodeId,
+    pub ticket: u64,
+    pub bytes: usize,
+}
 
 /// What followers may fetch.
 pub(super) struct Offer {
@@ -108,8 +119,9 @@ impl Shard {
         if self.pool == Pool::Planning { standing.affords < Priority::Normal } else { standing.is_swamped }
     }
 
-    /// The lowest priority that one follower has room for, and that lets any other catch up.
-    pub(in crate::shard) fn followers_afford(&self, now: Instant) -> Priority {
+    /// The lowest priority that one follower has room for, and that lets any other catch up. Also whether that will last,
+    /// since one needs space or has much to fetch.
+    pub(in crate::shard) fn followers_afford(&self, now: Instant) -> (Priority, bool) {
         let (transfers, log) = (&self.snapshots.transfers, self.replica.log());
         // A jammed link loses heartbeats, so a follower that has just told how it stands may not seem to listen.
         let standings = || self.replica.others().map(|node| (node, transfers.standing_of(now, node)));
@@ -125,7 +137,8 @@ impl Shard {
             pins.filter(|&after| after >= log.base().index).min().map_or(0, |after| log.bytes_after(after));
         let pinned = self.snapshots.pinned_bytes() as u64;
         let patient = lowest_within([pinned / 2, pinned * 3 / 4, u64::MAX], |most| lag as u64 <= most);
-        patient.min(roomiest.unwrap_or(Priority::Bulk))
+        let will_last = patient != Priority::Bulk || standings().any(|(_, it)| it.is_short_of_space);
+        (patient.min(roomiest.unwrap_or(Priority::Bulk)), will_last)
     }
 
     pub(super) fn call_followers(&mut self, host: &mut Host) {
@@ -134,7 +147,7 @@ impl Shard {
             let Some((progress, timeline)) = self.replica.progress(node).zip(self.timeline) else { continue };
             let is_learner = self.replica.learner() == Some(node);
             if is_learner && let Some(heartbeat) = self.replica.append_up_to(node, None) {
-                self.send(host, node, Lane::Prompt, heartbeat, self.log_note(host, Lane::Lazy, false));
+                self.send(host, node, Lane::Prompt, heartbeat, self.log_note(host, Lane::Lazy, Pace::Busy));
             }
             let is_spared = !is_learner
                 && self.is_short(now, node)
@@ -201,7 +214,26 @@ impl Shard {
         );
     }
 
-    pub(super) fn answer_pull(&mut self, host: &mut Host, node: NodeId, ticket: u64, bytes: usize) {
+    pub(super) fn handle_pull(&mut self, host: &mut Host, pull: Pull) {
+        let pulls = &mut self.snapshots.transfers.pulls;
+        pulls.drain(..pulls.len().saturating_sub(PULLS_MAX - 1));
+        pulls.push_back(pull);
+        self.answer_pulls(host);
+    }
+
+    /// An entry leaves whole, however little was asked for. So on a narrow link each answer waits for the window, or
+    /// a few would keep all of this node's heartbeats and commits waiting.
+    pub(in crate::shard) fn answer_pulls(&mut self, host: &mut Host) {
+        while let Some(pull) = self.snapshots.transfers.pulls.pop_front() {
+            if host.net.window.is_limit() && host.net.room(Peer::Node(pull.node), Rank::Log) == 0 {
+                host.net.window.wait(Rank::CatchUp, pull.bytes);
+                return self.snapshots.transfers.pulls.push_front(pull);
+            }
+            self.answer_pull(host, pull);
+        }
+    }
+
+    fn answer_pull(&mut self, host: &mut Host, Pull { node, ticket, bytes }: Pull) {
         let (now, is_learner, mut largest) = (host.net.now(), self.replica.learner() == Some(node), 0);
         let is_behind =
             self.snapshots.transfers.behind.contains(&node) && !self.is_short(now, node) || is_learner;
@@ -210,8 +242,11 @@ impl Shard {
         if let Some(append) = append {
             if let Message::Append { entries, .. } = &append {
                 largest = entries.iter().map(|entry| entry.bytes.len() as u32).max().unwrap_or(0);
+                if host.net.window.is_limit() {
+                    host.net.pass(Peer::Node(node), entries.iter().map(|entry| entry.bytes.len()).sum());
+                }
             }
-            self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, false));
+            self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, Pace::Busy));
         }
         let transfers = &mut self.snapshots.transfers;
         let grown = self.replica.rank(node).or(is_learner.then_some(3)).map_or(0, |rank| {

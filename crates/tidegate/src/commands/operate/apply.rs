@@ -1,23 +1,33 @@
-//! `apply`: makes the cluster file the next version of the layout.
+//! `apply`: makes the cluster file and the rules the layout of a serving cluster.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+    time::Duration,
+};
 
 use futures_lite::future::block_on;
-use miette::{bail, ensure};
-use tidegate_node::layout::{Change, Stance, Version, can_agree, in_brief};
-use tidegate_proto::{NodeId, ShardId};
+use miette::{WrapErr, ensure, miette};
+use tidegate_node::layout::{Change, Stance, Texts, Version, can_agree};
+use tidegate_proto::{NodeId, Phase};
 
-use super::operator::OperatorOptions;
-use crate::commands::{
-    amending::{Amender, names, too_few},
-    say,
+use super::{
+    operator::{Operator, OperatorOptions},
+    rollout::Rollout,
 };
-use crate::{Client, ClusterFile, Error};
+use crate::{
+    ClientKey, ClusterFile, Deployment, Error, Layout,
+    commands::{
+        amending::{names, too_few},
+        say,
+    },
+    secs,
+};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "It adds and retires nodes, and changes the rules, addresses, replace_after, takeover_delay and \
-                        shard_memory_mib. It refuses a file with any other change, and says how that one is made."
+    after_help = "It adds and retires actors, endpoints, sets, nodes and zones, and changes members, rules, \
+                        addresses and settings. The nodes finish a change that it has begun, even if it is killed."
 )]
 pub struct Apply {
     /// The cluster file, in place of --cluster
@@ -25,173 +35,229 @@ pub struct Apply {
     file: Option<PathBuf>,
     #[command(flatten)]
     options: OperatorOptions,
+    #[command(flatten)]
+    manner: Manner,
+    /// Call off the change that is under way
+    #[arg(long, conflicts_with_all = ["file", "dry_run", "gone"])]
+    withdraw: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, clap::Args)]
+struct Manner {
     /// Only say what would change, or why it cannot
     #[arg(long)]
     dry_run: bool,
+    /// The nodes that the file retires are lost for good, so neither drain them nor wait for their votes
+    #[arg(long)]
+    gone: bool,
 }
 
 type Stances = BTreeMap<NodeId, Stance>;
 
 impl Apply {
     pub(in crate::commands) fn run(self) -> miette::Result<()> {
+        if self.withdraw {
+            let (layout, key) = self.options.access.load()?;
+            return withdraw(&connect(&layout, &key, self.options.patience())?);
+        }
         let file = ClusterFile::load(self.file.as_ref().unwrap_or(&self.options.access.cluster.path))?;
-        let (files, key) = (file.layout.draft(&file.parsed_texts()?), self.options.access.key_for(&file)?);
-        ensure!(
-            key.grant().operator,
-            help = "use `--key` with a key that was issued with `--operator`",
-            "this is not an operator's key"
-        );
-        let mut operator = self.options.connect_to(&block_on(file.layout.fetch_running(&key))?, key)?;
-        let (client, patience) = (operator.client.clone(), operator.patience);
-        let (parent, stances) = Amender::new(&client, patience).newest()?;
-        let (changes, number) = (parent.changes_to(&files), parent.id().number);
-        if changes.is_empty() {
-            say!("Nothing to change: version {number} of the layout says the same.");
-            // An earlier run may have ended before every node had it.
-            return if self.dry_run { Ok(()) } else { carry_out(&client, patience, parent, &[]) };
-        }
-        say!("Compared with version {number} of the layout, these files would:");
-        changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
-        check(&parent, &files, &changes, &stances)?;
-        let steps = files.steps_from(&parent).ok_or_else(Error::unreadable_layout)?;
-        let in_service = || files.head().in_service().filter(|node| stances.contains_key(node)).collect();
-        steps.iter().rev().try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
-        if parent.head().rules != files.head().rules {
-            let shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
-            operator.survey(&shards)?;
-            operator.require_leaders(&shards)?;
-            say!(
-                "A new rule starts empty. Where a rule ends, commands that rules had permitted are withdrawn."
-            );
-        }
-        let leaving = Vec::from_iter(changes.iter().filter_map(|it| it.retires));
-        let drains = operator.plan_drains(&leaving)?;
-        operator.require_leaders(&drains)?;
-        if !leaving.is_empty() {
-            say!("Every replica is first moved off {}.", names(parent.head(), &leaving));
-        }
-        if !can_agree(files.head(), &stances) {
-            say!("After this, no further change can be agreed until more of the nodes run.");
-        }
-        if self.dry_run {
-            say!("No machine would need a resume. Nothing was changed.");
-            return Ok(());
-        }
-        operator.drain(&drains, &leaving)?;
-        carry_out(&client, patience, parent, &steps)
+        let (texts, key) = (file.parsed_texts()?, self.options.access.key_for(&file)?);
+        apply(&file.layout, &texts, &key, self.options.patience(), self.manner)
     }
 }
 
-/// Each step waits until every node that answers has the one before in force. Others take only the newest, later.
-fn carry_out(
-    client: &Client,
+impl Deployment {
+    /// Makes this the layout and the rules of the cluster that runs at its addresses, as the `apply` command would. It
+    /// needs an operator's key, logs its progress, and blocks for up to `patience` at each step.
+    pub fn apply(&self, key: &ClientKey, patience: Duration) -> Result<(), Error> {
+        crate::commands::output::logging(|| self.apply_aloud(key, patience)).map_err(|why| {
+            let words = why.chain().map(ToString::to_string).chain(why.help().map(|help| help.to_string()));
+            Error::Change(Vec::from_iter(words).join(": "))
+        })
+    }
+
+    pub(in crate::commands) fn apply_aloud(&self, key: &ClientKey, patience: Duration) -> miette::Result<()> {
+        let tidegate_node::LayoutSource::Files(texts) = &self.source else {
+            return Err(Error::NoPlan.into());
+        };
+        apply(self.layout(), texts, key, patience, Manner::default())
+    }
+}
+
+fn connect(layout: &Layout, key: &ClientKey, patience: Duration) -> miette::Result<Operator> {
+    ensure!(
+        key.grant().operator,
+        help = "use `--key` with a key that was issued with `--operator`",
+        "this is not an operator's key"
+    );
+    Operator::connect(&block_on(layout.fetch_running(key))?.at_addresses_of(layout), key.clone(), patience)
+}
+
+fn withdraw(operator: &Operator) -> miette::Result<()> {
+    let (mut rollout, _) = Rollout::begin(operator)?;
+    if rollout.version.head().phase() == Phase::Settled {
+        say!("No change is under way.");
+        return Ok(());
+    } else if rollout.version.former().is_some() {
+        rollout.agree(false, |parent| {
+            let help = "wait for its end, and then `apply` what you want instead";
+            parent.withdrawing().ok_or_else(|| miette!(help = help, "the change is in force already"))
+        })?;
+    }
+    say!("The change is withdrawn.");
+    rollout.follow_steps()?;
+    rollout.end()
+}
+
+fn apply(
+    layout: &Layout,
+    texts: &Texts,
+    key: &ClientKey,
     patience: Duration,
-    mut version: Version,
-    steps: &[Version],
+    manner: Manner,
 ) -> miette::Result<()> {
-    let mut amender = Amender::new(client, patience);
-    amender.awaits_rules = steps.last().is_none_or(|last| last.head().rules != version.head().rules);
-    let settle = |version: &Version| {
-        let lacking = amender.amend(version, version, |&node| client.hears(node))?.unwrap_or_default();
-        let slow = Vec::from_iter(lacking.iter().copied().filter(|&node| client.hears(node)));
-        ensure!(
-            slow.is_empty(),
-            help = "`status` says why. Run the command again to go on",
-            "version {} is not in force yet on {}",
-            version.id().number,
-            names(version.head(), &slow)
-        );
-        Ok(lacking)
+    let mut operator = connect(layout, key, patience)?;
+    let (mut rollout, stances) = Rollout::begin(&operator)?;
+    let parent = rollout.version.clone();
+    let files = layout.draft_after(&parent, texts).wrap_err("nothing was changed")?;
+    ensure!(
+        parent.head().phase() == Phase::Settled || !parent.needs_steps_to(&files),
+        help = "make yours in the file that `layout` prints once that has ended, or call it off with `apply --withdraw`",
+        "nothing was changed, since another change is under way"
+    );
+    let (changes, number) = (parent.changes_to(&files), parent.id().number);
+    if changes.is_empty() {
+        say!("Nothing to change: version {number} of the layout says the same.");
+        // An earlier run may have ended before its change did.
+        return match parent.head().phase() {
+            _ if manner.dry_run => Ok(()),
+            Phase::Settled => rollout.end(),
+            _ => rollout.follow_steps().and_then(|()| rollout.end()),
+        };
+    }
+    say!("Compared with version {number} of the layout, these files would:");
+    for change in &changes {
+        say!("  {change}");
+        change.details.iter().for_each(|detail| say!("    {}", tidegate_node::printable(detail)));
+    }
+    let leaving = Vec::from_iter(changes.iter().filter_map(|it| it.retires));
+    check_nodes(&parent, &files, &changes, key)?;
+    check_votes(&parent, &stances, if manner.gone { &leaving } else { &[] })?;
+
+    // A zone that is given up must run until its actors have retired.
+    let (target, has_steps) =
+        (files.target().ok_or_else(Error::unreadable_layout)?, parent.needs_steps_to(&files));
+    let (last, first): (Vec<_>, Vec<_>) =
+        leaving.iter().filter(|_| !manner.gone).partition(|&&node| target.shards_near(node).next().is_none());
+    let with_nodes = |parent: &Version, staying: &[NodeId]| {
+        Ok(parent.with_nodes_of(&files, staying).ok_or_else(Error::unreadable_layout)?)
     };
-    for step in steps {
-        // Going back to the old rules must not wait for a node that cannot take the new ones.
-        if amender.awaits_rules && !version.head().rules.starts_with(&step.head().rules) {
-            settle(&version)?;
-        }
-        if version.head().rules.len() > step.head().rules.len() {
-            say!("Under version {}, the old rules and the new both hold.", version.id().number);
-        }
-        version = agree(client, &amender, version, step)?;
+    let vetters = BTreeSet::from_iter(files.head().in_service().filter(|node| stances.contains_key(node)));
+    let keepers = rollout.vet(&with_nodes(&parent, &last)?, vetters.clone())?.keepers();
+    let change = |parent: &Version| {
+        Ok(parent.changing_to(&files, keepers.clone()).ok_or_else(Error::unreadable_layout)?)
+    };
+    let whole = with_nodes(&parent, &[]).and_then(|it| if has_steps { change(&it) } else { Ok(it) })?;
+    let notes = rollout.vet(&whole, vetters)?.notes;
+    if has_steps {
+        let mut shards = operator.all_shards();
+        shards.retain(|&shard| !(manner.gone && target.is_shard_retired(shard)));
+        operator.await_leaders(shards)?;
     }
-    let lacking = settle(&version)?;
-    say!("Version {} of the layout is in force.", version.id().number);
-    if !lacking.is_empty() {
+    let drains = operator.plan_drains(&first)?;
+    operator.require_leaders(&drains)?;
+    foretell(&parent, &files, &changes, if has_steps { notes } else { Vec::new() });
+    if !first.is_empty() {
+        say!("Every replica is first moved off {}.", names(parent.head(), &first));
+    }
+    if !can_agree(files.head(), &stances) {
+        say!("After this, no further change can be agreed until more of the nodes run.");
+    }
+    if manner.dry_run {
+        say!("Nothing was changed.");
+        return Ok(());
+    }
+
+    operator.drain(&drains, &first)?;
+    if !parent.changes_to(&with_nodes(&parent, &last)?).is_empty() {
+        rollout.agree(manner.gone, |parent| with_nodes(parent, &last))?;
+    }
+    if has_steps {
+        let known = parent.target().map_or(0, |it| it.shards.len());
+        let new_shards = target.shards_in_service().filter(|(shard, _)| shard.0 as usize >= known);
+        let needed = BTreeSet::from_iter(new_shards.flat_map(|(shard, _)| target.witnesses_of(shard)));
+        let unheard = BTreeSet::from_iter(needed.into_iter().filter(|node| !stances.contains_key(node)));
+        rollout.await_nodes(&unheard)?;
+        rollout.vet(&change(&rollout.version)?, unheard)?;
+        rollout.agree(false, change)?;
+    }
+    // A change that is stuck must not make its own repair look like a failure.
+    if has_steps || !last.is_empty() {
+        rollout.follow_steps()?;
+    }
+    if !last.is_empty() {
+        rollout.agree(false, |parent| with_nodes(parent, &[]))?;
+    }
+    rollout.end()
+}
+
+/// Says what an operator must know beyond the differences themselves.
+fn foretell(parent: &Version, files: &Version, changes: &[Change], mut notes: Vec<String>) {
+    let [before, after] = [parent, files].map(|it| it.target().unwrap_or_default().changing_sets);
+    let new_sets = after.iter().filter(|(set, _)| !before.contains_key(set));
+    notes.extend(new_sets.map(|(_, set)| {
+        format!("If its members have trips, the new set {} starts stopped, and needs a resume.", set.name)
+    }));
+    if parent.head().rules.last() != files.head().rules.last() {
+        say!("A new rule starts empty. Where a rule ends, commands that rules had permitted are withdrawn.");
+    }
+    if changes.iter().any(|it| it.needs_full_stop) {
         say!(
-            "No word from {}. A node takes it as soon as it hears another.",
-            names(version.head(), &lacking)
+            "Some of those settings take effect at a restart, after which a node serves only with others that have them. So then stop all nodes, and start them again."
         );
     }
-    Ok(())
-}
-
-/// Gives the agreed version that says what these files do.
-fn agree(
-    client: &Client,
-    amender: &Amender<'_>,
-    mut parent: Version,
-    files: &Version,
-) -> miette::Result<Version> {
-    let planned = parent.head().content();
-    loop {
-        let version = files.applied_to(&parent);
-        // No other node will tell one that it is retired.
-        let is_leaving =
-            |&node: &NodeId| files.head().nodes[node.0 as usize].is_retired && client.hears(node);
-        if amender.amend(&parent, &version, is_leaving)?.is_some() {
-            return Ok(version);
-        }
-        (parent, _) = amender.newest()?;
-        if parent.head().content() == files.head().content() {
-            return Ok(parent);
-        }
-        ensure!(
-            parent.head().content() == planned,
-            help = "see it with `layout`, and make your change in that file",
-            "this change was not made, since another was agreed meanwhile"
-        );
+    if notes.is_empty() {
+        say!("No machine will need a resume.");
     }
+    notes.iter().for_each(|note| say!("{}", tidegate_node::printable(note)));
 }
 
-fn check(parent: &Version, files: &Version, changes: &[Change], stances: &Stances) -> miette::Result<()> {
+fn check_nodes(parent: &Version, files: &Version, changes: &[Change], key: &ClientKey) -> miette::Result<()> {
     let (old, new) = (parent.head(), files.head());
     ensure!(
-        old.nodes.len() <= new.nodes.len()
-            && old.nodes.iter().zip(&new.nodes).all(|(a, b)| a.spec.name == b.spec.name),
-        help = "start from the file that `layout` prints. New nodes go at its end, and one that is gone stays, with `retired = true`",
-        "nothing was changed, since the file does not begin with the cluster's nodes"
+        old.name == new.name,
+        help = "check that this file is meant for these nodes",
+        "nothing was changed, since the cluster is named {}",
+        old.name
     );
-    let fixed = Vec::from_iter(changes.iter().filter(|it| !it.is_live()));
-    ensure!(
-        !changes.iter().any(|it| it.displaces),
-        help = "entries are placed from the top down, so put new ones at the very end of the file",
-        "nothing was changed, since no cluster that has run can move its actors"
-    );
-    if !fixed.is_empty() {
-        let help = match fixed.len() {
-            1 if old.mtu != new.mtu => "copy the file to every node, and restart one at a time",
-            _ => "run `check`, copy the files to every node and client, stop them all, and start them again",
-        };
-        bail!(
-            help = format!("{help}. The nodes then agree on the next version by themselves"),
-            "nothing was changed, since a running cluster cannot {}",
-            in_brief(&fixed)
-        );
-    }
-    for node in changes.iter().filter_map(|it| it.moves).filter(|node| stances.contains_key(node)) {
-        let [was, is] = [old, new].map(|head| &head.nodes[node.0 as usize]);
+    for node in changes.iter().filter_map(|it| it.moves) {
+        let was = &old.nodes[node.0 as usize];
         ensure!(
-            was.address == is.address,
+            new.nodes.iter().any(|it| it.address == was.address)
+                || block_on(Layout::fetch_version(&[&was.place()], key, secs(1))).is_err(),
             help = "stop it, apply the file, and start it at its new address",
             "nothing was changed, since {} is running at {}",
             was.spec.name,
             was.place()
         );
     }
-    if !can_agree(old, stances) {
-        return Err(too_few(
-            old,
-            &Vec::from_iter(old.in_service().filter(|node| !stances.contains_key(node))),
-        ));
-    }
     Ok(())
+}
+
+fn check_votes(parent: &Version, stances: &Stances, gone: &[NodeId]) -> miette::Result<()> {
+    let running = Vec::from_iter(gone.iter().copied().filter(|node| stances.contains_key(node)));
+    ensure!(
+        running.is_empty(),
+        help = "leave `--gone` out",
+        "nothing was changed, since {} still answers",
+        names(parent.head(), &running)
+    );
+    let silent = Vec::from_iter(
+        parent.head().in_service().filter(|it| !stances.contains_key(it) && !gone.contains(it)),
+    );
+    if silent.is_empty() || can_agree(parent.head(), stances) {
+        Ok(())
+    } else {
+        Err(too_few(parent.head(), &silent))
+    }
 }

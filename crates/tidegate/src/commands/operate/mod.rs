@@ -2,6 +2,8 @@
 
 mod apply;
 mod operator;
+mod resume;
+mod rollout;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,6 +29,8 @@ pub enum Operate {
     GoOnWithout(GoOnWithout),
     /// Reopen a shared rule that is closed because turns may have been lost. Check first who holds it
     Release(Release),
+    /// After a restore, let commands reach endpoints that have no trip. Check their machines first
+    Resume(resume::Resume),
 }
 
 #[derive(Debug, Args)]
@@ -86,6 +90,7 @@ impl Operate {
             Self::Move(command) => command.run(),
             Self::GoOnWithout(command) => command.run(),
             Self::Release(command) => command.run(),
+            Self::Resume(command) => command.run(),
         }
     }
 }
@@ -284,7 +289,6 @@ impl GoOnWithout {
         let (name, is_running) = (operator.names(&[missing]), !gone.contains(&missing));
         operator.survey(shards)?;
         let (in_doubt, alone) = (operator.in_doubt_on(missing, shards), [missing]);
-        let unfounded = operator.unfounded_on(missing, shards);
         let (mut orders, mut waits) = (Orders::new(), BTreeSet::new());
         let is_retired = |node: &NodeId| operator.layout.cluster().retired.contains(node);
         let is_gone = |node: &NodeId| gone.contains(node) || is_retired(node);
@@ -293,15 +297,7 @@ impl GoOnWithout {
             let ((wait, awaited), which) = (operator.waiting_for(shard), operator.describe(shard));
             let is_doubted = in_doubt.contains(&shard);
             let (wait, awaited) = if is_doubted { (Wait::History, &alone[..]) } else { (wait, awaited) };
-            let wait = if unfounded.contains(&shard) { Wait::Data } else { wait };
             let mut own = match wait {
-                _ if unfounded.contains(&shard) => {
-                    say!(
-                        "{which} has no replica that runs. It would start empty, if a node saw it appended and none \
-                         knows that it has run"
-                    );
-                    vec![waive(missing)]
-                }
                 _ if !awaited.contains(&missing) => continue,
                 Wait::Replicas if !is_running && awaited.iter().all(is_gone) => {
                     let (spares, names) = (operator.last_resorts_for(shard), operator.names(awaited));

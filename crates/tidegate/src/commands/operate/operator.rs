@@ -18,6 +18,7 @@ use crate::{
 const ROUND: Duration = millis(100);
 /// A recovering replica forgets whom it has heard at each probe, so one answer is not enough.
 const SURVEY_ROUNDS: usize = 5;
+const LEADERS_WITHIN: Duration = crate::secs(15);
 
 #[derive(Debug, clap::Args)]
 pub(super) struct OperatorOptions {
@@ -31,13 +32,11 @@ pub(super) struct OperatorOptions {
 impl OperatorOptions {
     pub(super) fn connect(&self) -> miette::Result<Operator> {
         let (layout, key) = self.access.load()?;
-        self.connect_to(&layout, key)
+        Operator::connect(&layout, key, self.patience())
     }
 
-    pub(super) fn connect_to(&self, layout: &Layout, key: ClientKey) -> miette::Result<Operator> {
-        let client = Client::blocking_connect(layout, key)?;
-        let (layout, patience) = (client.layout(), Duration::from_secs(self.timeout));
-        Ok(Operator { client, layout, patience, heard: BTreeMap::new() })
+    pub(super) fn patience(&self) -> Duration {
+        Duration::from_secs(self.timeout)
     }
 }
 
@@ -57,6 +56,11 @@ struct Heard {
 }
 
 impl Operator {
+    pub(super) fn connect(layout: &Layout, key: ClientKey, patience: Duration) -> miette::Result<Self> {
+        let client = futures_lite::future::block_on(Client::join(layout, key, |_| false))?;
+        Ok(Self { layout: client.layout(), client, patience, heard: BTreeMap::new() })
+    }
+
     pub(super) fn spec(&self, shard: ShardId) -> &ShardSpec {
         &self.layout.cluster().shards[shard.0 as usize]
     }
@@ -74,7 +78,7 @@ impl Operator {
     }
 
     pub(super) fn all_shards(&self) -> Vec<ShardId> {
-        (0..self.layout.cluster().shards.len() as u32).map(ShardId).collect()
+        self.layout.cluster().shards_in_service().map(|(shard, _)| shard).collect()
     }
 
     /// The shards near a node, and any that say that they have to do with it: its zone in the file may have been changed since.
@@ -125,6 +129,17 @@ impl Operator {
         Ok(())
     }
 
+    /// Fails unless each of these shards has a leader, or gets one soon, as when the nodes have only just started.
+    pub(super) fn await_leaders(&mut self, mut shards: Vec<ShardId>) -> miette::Result<()> {
+        let began = Instant::now();
+        while !shards.is_empty() && began.elapsed() < self.patience.min(LEADERS_WITHIN) {
+            shards.iter().for_each(|&shard| self.client.order(shard, &[Order::Report]));
+            self.listen()?;
+            shards.retain(|&shard| self.seating(shard).is_none_or(|it| it.role != Role::Leader));
+        }
+        self.require_leaders(&shards)
+    }
+
     /// Of shards that have been surveyed.
     pub(super) fn require_leaders(&self, shards: &[ShardId]) -> miette::Result<()> {
         match shards.iter().find(|&&shard| self.seating(shard).is_none_or(|it| it.role != Role::Leader)) {
@@ -162,17 +177,6 @@ impl Operator {
     /// others, and `status` lists them all.
     pub(super) fn in_doubt_on(&mut self, node: NodeId, shards: &[ShardId]) -> BTreeSet<ShardId> {
         self.stopped_where(shards, |it| it.wait == Wait::History && it.waiting_for.contains(&node))
-    }
-
-    /// Those of the surveyed shards that the file puts on this node and two more that are all retired, and of which no
-    /// replica answers.
-    pub(super) fn unfounded_on(&mut self, node: NodeId, shards: &[ShardId]) -> Vec<ShardId> {
-        let mut unheard = shards.to_vec();
-        unheard.retain(|&it| self.layout.cluster().has_only_retired(it) && self.seating(it).is_none());
-        unheard.retain(|&it| self.spec(it).members.contains(&node));
-        let held = self.stopped_where(&unheard, |_| true);
-        unheard.retain(|shard| !held.contains(shard));
-        unheard
     }
 
     /// Those of the surveyed shards that have no leader, and some replica in the zone that stands so.

@@ -31,6 +31,7 @@ const OUTPUT_BYTES: usize = 32 << 10;
 
 const EXAMPLES: &str = r#"Examples:
   send crane/0 lift '{"container": "A"}' --within 100ms --priority control
+  send crane/0 lift '{"container": "A"}' --within 1s --id job-4711
   send quay stop --broadcast --within 20ms --priority safety
   send crane/0 where --ask --within 200ms
   echo '{"to": "crane/0", "kind": "resume", "priority": "safety", "within_ms": 20}' | send
@@ -56,6 +57,9 @@ pub struct Send {
     /// The message is a question: print its answer
     #[arg(long, requires = "to", conflicts_with = "broadcast")]
     ask: bool,
+    /// Makes it safe to repeat: a later send with this id gets the first outcome, and never runs again
+    #[arg(long, requires = "to", conflicts_with_all = ["broadcast", "ask"])]
+    id: Option<String>,
     #[command(flatten)]
     terms: DefaultTerms,
     /// Read no further line while this many, or 16 MiB of them, await their outcomes
@@ -112,7 +116,8 @@ impl Window {
 impl Send {
     pub(super) fn run(self) -> miette::Result<()> {
         let (layout, key) = self.access.load()?;
-        let client = block_on(Client::connect_to_stop(&layout, key, &self.stopped(layout.directory())))?;
+        let client =
+            block_on(Client::join(&layout, key, |it| it.can_stop(&self.stopped(&it.current_directory()))))?;
         let listener = client.clone();
         let replies = thread::spawn(move || print_replies(&listener));
 
@@ -146,7 +151,8 @@ impl Send {
 
     fn post_all(&self, client: &Client, mut window: Window) -> miette::Result<()> {
         if let (Some(to), Some(kind)) = (&self.to, &self.kind) {
-            let request = Request::one(to, kind, &self.message, self.broadcast, self.ask);
+            let request =
+                Request::one(to, kind, &self.message, self.broadcast, self.ask).with_id(self.id.as_deref());
             let response = request.post(client, client, &self.terms).map_err(miette::Report::msg)?;
             window.push(Open { line: 1, bytes: 0, response });
             return Ok(());
@@ -235,12 +241,13 @@ fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Re
     match response {
         Response::Reports(reports) => {
             for report in &reports {
-                write(Entry::Report(PlainReport::new(report, client.directory())))?;
+                write(Entry::Report(PlainReport::new(report, &client.current_directory())))?;
             }
             Ok(reports.iter().all(crate::Report::is_delivered))
         }
         Response::Stop(response, not_braked) => {
-            let names = not_braked.iter().filter_map(|&to| client.directory().name(to));
+            let directory = client.current_directory();
+            let names = not_braked.iter().filter_map(|&to| directory.name(to));
             write(Entry::NotBraked(names.collect()))?;
             Ok(write_response(output, client, line, *response)? && not_braked.is_empty())
         }

@@ -48,7 +48,8 @@ fn extend(builder: &mut Builder, set: &Members) -> Checked {
 fn finish(builder: &mut Builder, set: &Members) -> Checked {
     let Some(spec) = builder.cluster.changing_sets.get_mut(&id(set)) else { return Ok(()) };
     if spec.keepers.is_empty() {
-        spec.keepers.extend(spec.founders.iter().map(|actor| actor.shard));
+        let known = builder.parent.as_ref().and_then(|it| it.keepers.get(&id(set)).cloned());
+        spec.keepers = known.unwrap_or_else(|| spec.founders.iter().map(|actor| actor.shard).collect());
     }
     sort(&mut spec.keepers);
     sort(&mut spec.candidates);

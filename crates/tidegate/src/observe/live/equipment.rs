@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tidegate_proto::{
     ActorId, Priority, ShardId,
     history::{Found, Happened, Page, Ring, RingMark},
-    inquiry::{Finding, Freshness, Holdup, Reply, Topic},
+    inquiry::{Finding, Freshness, Holdup, Query, Reply},
 };
 
 use super::{
@@ -40,6 +40,7 @@ const KEPT_MAX: usize = 100_000;
 #[derive(Default)]
 struct Feed {
     zone: String,
+    is_retired: bool,
     place: Option<[RingMark; 2]>,
     stops: Vec<Event>,
     stops_are_known: bool,
@@ -61,7 +62,8 @@ struct Feed {
 
 impl Feed {
     fn is_unknown(&self, now: Instant) -> bool {
-        self.down_since.is_some() || self.heard.is_none_or(|heard| now - heard > STALE_AFTER)
+        !self.is_retired
+            && (self.down_since.is_some() || self.heard.is_none_or(|heard| now - heard > STALE_AFTER))
     }
 
     /// Whether some of a ring's events of the last minute have been lost, or have yet to be read.
@@ -81,15 +83,28 @@ pub(super) struct Equipment {
 
 impl Equipment {
     pub(super) fn new(layout: &Layout) -> Self {
-        let cluster = layout.cluster();
-        let feed = |shard| Feed { zone: zone_of(cluster, ShardId(shard)).into(), ..Feed::default() };
-        let (is_forbidden, brakes, withheld) = Default::default();
-        let feeds = (0..cluster.shards.len() as u32).map(feed).collect();
-        Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld }
+        let (feeds, is_forbidden, brakes, withheld) = Default::default();
+        let mut equipment = Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld };
+        equipment.follow(layout);
+        equipment
     }
 
+    /// Takes a later layout, which may have added shards or retired stopped actors.
+    pub(super) fn follow(&mut self, layout: &Layout) {
+        let cluster = layout.cluster();
+        self.feeds.resize_with(cluster.shards.len(), Feed::default);
+        for (shard, feed) in (0..).map(ShardId).zip(&mut self.feeds) {
+            (feed.zone, feed.stops_are_known) = (zone_of(cluster, shard).into(), false);
+            if cluster.is_shard_retired(shard) {
+                *feed = Feed { zone: std::mem::take(&mut feed.zone), is_retired: true, ..Feed::default() };
+            }
+        }
+        self.layout = layout.clone();
+    }
+
+    /// `shards` are those in service.
     pub(super) fn note_outages(&mut self, now: Instant, shards: &[ShardView]) {
-        for (feed, shard) in self.feeds.iter_mut().zip(shards) {
+        for (feed, shard) in self.feeds.iter_mut().filter(|feed| !feed.is_retired).zip(shards) {
             feed.down_since = shard.leader.is_none().then(|| feed.down_since.unwrap_or(now));
             if feed.heard.is_some() && feed.down_since.is_some_and(|since| now - since >= OUTAGE_AFTER) {
                 feed.missed[Ring::Safety as usize] = Some(now);
@@ -101,15 +116,17 @@ impl Equipment {
     pub(super) fn poll(&mut self, now: Instant, inquiries: &Inquiries) {
         std::iter::from_fn(|| inquiries.try_next()).for_each(|(shard, answer)| self.take(now, shard, answer));
         let feeds = (0..).map(ShardId).zip(&mut self.feeds);
-        for (shard, feed) in feeds.filter(|(_, feed)| !self.is_forbidden && feed.asked.is_empty()) {
+        for (shard, feed) in
+            feeds.filter(|(_, feed)| !self.is_forbidden && !feed.is_retired && feed.asked.is_empty())
+        {
             let news = feed.place.filter(|_| feed.stops_are_known);
-            let topic = news.map_or(Topic::Stops, |from| Topic::History { from, filter: Default::default() });
+            let query = news.map_or(Query::Stops, |from| Query::History { from, filter: Default::default() });
             // Only a leader that can still commit is sure to know of every stop.
             let freshness = if feed.is_unknown(now) { Freshness::Current } else { Freshness::Leader };
-            inquiries.ask(shard, topic, freshness);
+            inquiries.ask(shard, query, freshness);
             feed.asked.push_back(now);
             if feed.down_since.is_none() && feed.held_asked.is_none_or(|at| now - at >= ASK_FOR_HELD_EVERY) {
-                inquiries.ask(shard, Topic::Held, Freshness::Leader);
+                inquiries.ask(shard, Query::Held, Freshness::Leader);
                 feed.asked.push_back(now);
                 feed.held_asked = Some(now);
             }

@@ -101,16 +101,17 @@ impl History {
         while self.periods.pop_front_if(|(ended, _)| now - *ended > WINDOW).is_some() {}
     }
 
-    /// Takes the client's nodes, if they have changed. A new zone starts the charts anew.
-    pub(super) fn follow(&mut self, client: &crate::Client) {
+    /// Takes and gives the client's layout, if that has changed. A new zone starts the charts anew.
+    pub(super) fn follow(&mut self, client: &crate::Client) -> Option<&Layout> {
         if std::sync::Arc::ptr_eq(&client.cluster(), self.layout.cluster()) {
-            return;
+            return None;
         }
         self.layout = client.layout();
         self.latest.resize(self.layout.addresses().len(), None);
         if zones(self.layout.cluster()) != self.zones {
             *self = Self::new(&self.layout);
         }
+        Some(&self.layout)
     }
 
     pub(super) fn overview(&self, now: Instant) -> Overview {

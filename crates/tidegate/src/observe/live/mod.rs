@@ -63,7 +63,7 @@ impl LiveOptions {
 
 /// Serves a page that shows the watcher's cluster as it runs.
 pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error> {
-    let layout = watcher.client.layout();
+    let layout = watcher.client().layout();
     let (mut history, mut equipment) = (History::new(&layout), Equipment::new(&layout));
     let state = Arc::new(Mutex::new(picture(&watcher, &history, &mut equipment)));
     let shared = Arc::downgrade(&state);
@@ -90,12 +90,18 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
         .route("/state", get(latest));
     let server = Server::start("live-page", address, routes)?;
     thread::spawn(move || {
-        let inquiries = Inquiries::new(&watcher.client);
+        let mut inquiries = Inquiries::new(&watcher.client());
         for period in 0u64.. {
-            watcher.ask(&Question::Status, watcher.client.nodes_in_service().into_iter());
+            // The page itself says why no node answers.
+            if let Ok(true) = watcher.restart_if_refused() {
+                let layout = watcher.client().layout();
+                (history, equipment) = (History::new(&layout), Equipment::new(&layout));
+                inquiries = Inquiries::new(&watcher.client());
+            }
+            watcher.ask(&Question::Status, watcher.client().nodes_in_service().into_iter());
             thread::sleep(PERIOD);
             let answers = watcher.answers().into_iter();
-            history.follow(&watcher.client);
+            history.follow(&watcher.client()).into_iter().for_each(|layout| equipment.follow(layout));
             history.add(Instant::now(), answers.filter_map(|(node, answer)| Some((node, reading(answer)?))));
             if period % PERIODS_A_POLL == 0 {
                 equipment.poll(Instant::now(), &inquiries);

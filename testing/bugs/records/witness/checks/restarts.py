@@ -77,8 +77,9 @@ class Restarts:
             for crane in start.cranes or [*drives]:
                 turns = drives[crane]
                 for drive in turns[bisect_left(turns, start.at, key=lambda t: t.t0) :][:1]:
-                    since = (t for t in resumes[crane] if start.at < t.t0 < drive.t1)
-                    holds = any(self.decision(t).t1 > start.at for t in since)
+                    began = getattr(start, "since", start.at)  # An `apply` takes a while.
+                    since = (t for t in resumes[crane] if began < t.t0 < drive.t1)
+                    holds = any(self.decision(t).t1 > began for t in since)
                     self.require(holds, "moves_with_no_history", start, drive)
             for moves in [] if start.cranes else self.moves.values():
                 for cross, joined in zip(moves[::2], moves[1::2]):

@@ -89,6 +89,11 @@ impl Player for Client {
         count_io(&mut reading.counts, &self.handle.io());
         let obeyed = self.handle.with(Lane::Lazy, |load, _, _| load.2.as_ref().map_or(0, Drains::obeyed));
         reading.counts.others.extend([("orders_carried_out".into(), obeyed as f64)]);
+        let step = self.handle.layout().0.step / proto::Phase::Settled as u32;
+        reading.counts.others.extend([("changes_followed".into(), step.into())]);
+        let outcomes = self.handle.with(Lane::Lazy, |load, _, _| load.0.reserve_outcomes);
+        let named = ["reserve_stops_delivered", "reserve_stops_failed"].into_iter().zip(outcomes);
+        reading.counts.others.extend(named.map(|(name, count)| (name.into(), count as f64)));
         let waiting_for = self.handle.with(Lane::Lazy, |Load(load, ..), client, _| {
             let (nodes, absent) = (client.nodes_connected(), load.absent_actors());
             matches!(load.phase(), Phase::Connecting | Phase::Collecting)

@@ -2,6 +2,7 @@
 //!
 //! It takes orders only from the pipe that it inherited, so nothing on the network can inject a fault.
 
+mod buyer;
 pub(crate) mod client;
 mod faults;
 mod gateways;

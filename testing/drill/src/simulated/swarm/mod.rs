@@ -3,6 +3,7 @@
 //! A seed passes if the checker finds no violation, and if everything sent in the calm after the storm is
 //! on time. Each seed uses only some kinds of fault, since one kind can keep another from doing harm.
 
+mod applying;
 mod draw;
 mod loads;
 mod short;
@@ -24,16 +25,17 @@ use tidegate_proto::Span;
 use tidegate_scenario::Scenario;
 use tidegate_sim::Rng;
 
+pub use self::{
+    applying::APPLYING_FROM,
+    loads::{LOADS_FROM, MIXED_FROM},
+    short::{SHORT_FROM, STARVED_FROM},
+    wide::WIDE_FROM,
+};
 use self::{
     loads::Load,
     short::Shortage,
     storm::{Blow, Storm},
     wide::Wide,
-};
-pub use self::{
-    loads::{LOADS_FROM, MIXED_FROM},
-    short::{SHORT_FROM, STARVED_FROM},
-    wide::WIDE_FROM,
 };
 use super::stage::Stage;
 use crate::report::Report;
@@ -113,6 +115,7 @@ fn trial_with(seed: u64, processors: &str) -> Trial {
     let scenario = draw::scenario(seed, &mut rng, rest, restarts, equipment)
         + &wide.as_mut().map(Wide::traffic).unwrap_or_default()
         + processors;
+    let scenario = if applying::applies(seed) { applying::adapt(&scenario) } else { scenario };
     wide.iter_mut().for_each(|wide| wide.fit(&scenario));
     let mut faults = Vec::from_iter(wide.as_ref().map(|wide| format!("{:?}", wide.settings)));
     faults.extend(short.as_ref().map(|short| format!("{short:?}")));
@@ -176,6 +179,10 @@ fn weather(
     })?;
     let before = stage.world.footprint().without_clients();
     let start = stage.measured().start;
+    let applies = applying::applies(stage.scenario().seed);
+    if applies {
+        applying::begin(&mut stage, &mut rng, start, log);
+    }
     stage.world.run_to(start);
     wide.iter_mut().for_each(|wide| wide.invite(&mut stage));
     short.iter().for_each(|short| short.begin(&mut stage));
@@ -183,6 +190,12 @@ fn weather(
     short.iter().for_each(|short| short.end(&mut stage));
     let (report, records) = stage.finish();
     let mut problems = problems(&report, wide.as_ref().is_none_or(Wide::keeps_pace));
+    if applies {
+        stage.world.run_for(Span::secs(8));
+        problems.extend(
+            (!stage.has_applied_all()).then(|| "no recovery: a change of the layout never ended".into()),
+        );
+    }
     problems.extend(wide.and_then(|wide| wide.leak(&mut stage, &before)));
     Ok((problems, report, records))
 }

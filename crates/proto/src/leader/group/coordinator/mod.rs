@@ -354,7 +354,7 @@ mod tests {
             drift_ppm: 0,
             is_strained: false,
             link_queue: Span::ZERO,
-            era: 0,
+            era: Default::default(),
             retry_after: tick,
         };
         let from = Address::Actor(ActorId { shard: ShardId(2), slot: 0 });
