@@ -63,6 +63,17 @@ impl Head {
         (0..).map(NodeId).zip(&self.nodes)
     }
 
+    /// Whether a node is at this address, as a cluster file would have it, or has been moved from there.
+    pub fn has_place(&self, place: &str) -> bool {
+        self.nodes.iter().any(|entry| entry.place() == place || entry.former.contains(place))
+    }
+
+    /// Two clusters cannot, so this tells a version of the same cluster from a neighbour's.
+    pub fn shares_a_place_with(&self, other: &Self) -> bool {
+        let knows = |one: &Self, other: &Self| other.nodes.iter().any(|entry| one.has_place(&entry.place()));
+        knows(self, other) || knows(other, self)
+    }
+
     /// Of all that the files mean.
     pub fn content(&self) -> Digest {
         Digest::of(&(self.intent(), self.mtu, Vec::from_iter(self.nodes.iter().map(NodeEntry::place))))

@@ -481,9 +481,9 @@ impl Registrar {
         }
     }
 
-    /// `None` while the node runs an edit of its own files.
-    pub fn settled(&self) -> Option<&Stored> {
-        self.edit.is_none().then_some(&self.stored)
+    /// What the node has on its disk, or is about to.
+    pub fn stored(&self) -> &Stored {
+        &self.stored
     }
 
     /// What is to replace the last on the disk. There is no more until [`handle_saved`](Self::handle_saved).

@@ -53,11 +53,9 @@ impl Stored {
         }
     }
 
-    /// Whether the node would know less than the agreed version says, if it had only its own files.
-    pub fn exceeds_files(&self) -> bool {
-        self.agreed
-            .as_ref()
-            .is_some_and(|agreed| self.files.is_none_or(|it| it.intent != agreed.head().intent()))
+    /// Whether these are the files that the node last had.
+    pub fn has_seen(&self, files: &Head) -> bool {
+        self.files == Some(Files::of(files))
     }
 
     /// Without its vote, for a copy that outlives the data directory.

@@ -19,6 +19,11 @@ pub enum Error {
     #[error("stopped, since {} was removed, emptied or unmounted; restore it, and start the node again", .0.display())]
     Vanished(PathBuf),
     #[error(
+        "{} has the layout of a cluster with this name and key, but with none of its addresses. Give this cluster \
+         another `name` or its own `--layouts`, or delete that directory if its cluster is gone for good", .0.display()
+    )]
+    ForeignLayout(PathBuf),
+    #[error(
         "cannot read /proc/sys/kernel/random/boot_id, without which a restart loses waiting messages: {0}; \
          mount all of /proc, and under systemd remove `ProcSubset=pid`"
     )]

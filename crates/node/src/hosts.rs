@@ -29,7 +29,8 @@ type Round = Vec<(NodeId, String)>;
 
 pub(crate) struct Hosts {
     rounds: mpsc::SyncSender<Round>,
-    found: mpsc::Receiver<(NodeId, Vec<SocketAddr>)>,
+    /// Each answer comes with the name that was looked up.
+    found: mpsc::Receiver<(NodeId, Vec<SocketAddr>, String)>,
     due: Instant,
 }
 
@@ -46,13 +47,13 @@ impl Hosts {
         let ((rounds, asked), (report, found)) = (mpsc::sync_channel::<Round>(1), mpsc::channel());
         spawn("tidegate-hosts", Rank::Background, move || {
             // Each name has its own thread, since one that times out must not hide a node that has moved.
-            let mut looking = BTreeMap::<NodeId, JoinHandle<()>>::new();
-            for (node, name) in asked.into_iter().flatten() {
-                if looking.get(&node).is_none_or(JoinHandle::is_finished) {
-                    let report = report.clone();
-                    let thread =
-                        std::thread::Builder::new().spawn(move || _ = report.send((node, look_up(&name))));
-                    looking.extend(thread.ok().map(|thread| (node, thread)));
+            let mut looking = BTreeMap::<(NodeId, String), JoinHandle<()>>::new();
+            for question in asked.into_iter().flatten() {
+                if looking.get(&question).is_none_or(JoinHandle::is_finished) {
+                    let (report, (node, name)) = (report.clone(), question.clone());
+                    let thread = std::thread::Builder::new()
+                        .spawn(move || _ = report.send((node, look_up(&name), name)));
+                    looking.extend(thread.ok().map(|thread| (question, thread)));
                 }
             }
         })?;
@@ -60,22 +61,28 @@ impl Hosts {
     }
 
     pub(crate) fn tend(&mut self, now: Instant, link: &mut Link) {
-        for (node, found) in self.found.try_iter() {
+        for (node, found, name) in self.found.try_iter() {
+            // The node may have been given another name, or an address, while this one was looked up.
+            if link.network().host_names.get(&node) != Some(&name) {
+                continue;
+            }
             choose_family(link, &found);
             let known = link.network().nodes[node.0 as usize];
             if let Some(&new) =
                 found.iter().find(|it| it.is_ipv4() == known.is_ipv4() && !it.ip().is_unspecified())
                 && !found.contains(&known)
             {
-                tracing::info!(event = "node_found", host = link.network().host_names[&node], address = %new);
+                tracing::info!(event = "node_found", host = name, address = %new);
                 link.move_node(node, new);
             }
         }
         if self.due <= now {
             self.due = now + LOOK_EVERY;
             let lost = link.take_lost_nodes(now);
-            let round: Round =
-                lost.into_iter().map(|node| (node, link.network().host_names[&node].clone())).collect();
+            let round: Round = lost
+                .into_iter()
+                .filter_map(|node| Some((node, link.network().host_names.get(&node)?.clone())))
+                .collect();
             if !round.is_empty() {
                 _ = self.rounds.try_send(round);
             }
@@ -124,6 +131,23 @@ mod tests {
             std::thread::sleep(Duration::from_millis(10));
         }
         link.network().clone()
+    }
+
+    #[test]
+    fn an_answer_for_a_name_that_its_node_no_longer_has_changes_nothing() {
+        let network = Network {
+            nodes: (1..4).map(|n| ([127, 0, 0, n], 7400).into()).collect(),
+            host_names: [(NodeId(2), "new:7400".to_owned())].into(),
+            mtu: 1500,
+            cluster: Default::default(),
+        };
+        let mut link = Link::node(NodeId(0), network.clone(), NodeKeys::generate()).unwrap();
+        let ((rounds, _asked), (report, found)) = (mpsc::sync_channel(1), mpsc::channel());
+        for node in [1, 2].map(NodeId) {
+            report.send((node, vec![([127, 0, 0, 9], 7400).into()], "old:7400".into())).unwrap();
+        }
+        Hosts { rounds, found, due: Instant::LONG_AGO }.tend(host_now(), &mut link);
+        assert_eq!(link.network().nodes, network.nodes);
     }
 
     #[test]

@@ -14,9 +14,8 @@ use tidegate_proto::{
 use tidegate_store::{DiskError, LayoutFile};
 
 use crate::{
-    Error, LayoutCopy, NodeSetup, host_now,
+    Error, NodeSetup, OutsideFiles, host_now,
     inbox::{Inbox, Notice},
-    read_stored_layout,
     sys::{Rank, spawn},
 };
 
@@ -29,8 +28,7 @@ const LAYOUT_UNSAVED: Trouble = Trouble::condition(
 );
 const LAYOUT_UNCOPIED: Trouble = Trouble::condition(
     "layout_uncopied",
-    "with an old or empty disk it would forget the newest layout; let it write there, or give it the newest cluster, \
-     rules and key files and a SIGHUP",
+    "with an old or empty disk it would forget the newest layout; let it write there, or start it with `--layouts`",
 );
 
 /// What a node's cluster, network and rules were made from.
@@ -79,12 +77,10 @@ pub(crate) struct Renewal {
 pub(crate) struct LayoutKeeping {
     registrar: Registrar,
     file: LayoutFile,
-    copy: LayoutCopy,
+    outside: OutsideFiles,
     /// The one in force, and the one before, which the I/O thread must not be left to free.
     clusters: [Arc<Cluster>; 2],
     keys: NodeKeys,
-    /// They may have changed whether a copy is needed.
-    has_new_keys: bool,
     /// By any version that this run has had.
     revoked: BTreeSet<String>,
     number: u32,
@@ -144,11 +140,11 @@ impl LayoutKeeping {
     pub(crate) fn new(setup: &mut NodeSetup) -> Result<Self, Error> {
         let version = setup.version();
         let rules = version.head().rules.clone();
+        let stored = setup.outside.read_layout(&setup.data_dir, version.head())?;
         let origin = match &setup.layout {
             LayoutSource::Agreed(_) => Origin::Agreed(version),
             LayoutSource::Files(_) => Origin::Files(version),
         };
-        let stored = read_stored_layout(&setup.data_dir, Some(&setup.layout_copy.file))?;
         let registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, origin);
         let head = registrar.running().head();
         head.readdress(&setup.cluster.nodes, &mut setup.network);
@@ -159,10 +155,9 @@ impl LayoutKeeping {
             number: registrar.edition().number,
             registrar,
             file: LayoutFile::inside(&setup.data_dir),
-            copy: setup.layout_copy.clone(),
+            outside: setup.outside.clone(),
             clusters: [setup.cluster.clone(), setup.cluster.clone()],
             keys,
-            has_new_keys: false,
             revoked,
             compiler: setup.compiler.clone(),
             rules,
@@ -199,7 +194,7 @@ impl LayoutKeeping {
             self.registrar.vet(|version| {
                 let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
                 let has_same_rules = version.head().rules == self.rules;
-                self.copy
+                self.outside
                     .probe()
                     .and_then(|()| if has_same_rules { Ok(()) } else { compiler?.vet(version) })
                     .err()
@@ -232,7 +227,7 @@ impl LayoutKeeping {
             Input::Reload(files, asker) => _ = asker.send(self.registrar.reload(host_now(), files)),
             Input::Running(asker) => _ = asker.send(self.registrar.running().clone()),
             Input::Keys(keys) => {
-                (self.keys, self.has_new_keys) = (keys, true);
+                self.keys = keys;
                 self.post_keys(inbox);
             }
             Input::Saved(saved, copied) => {
@@ -298,14 +293,14 @@ impl LayoutKeeping {
     fn save(&mut self, own: &mpsc::SyncSender<Input>) {
         let (now, Some(at)) = (host_now(), self.save_at) else { return };
         let news = self.registrar.take_unsaved();
-        if !std::mem::take(&mut self.has_new_keys) && news.is_none() && now < at {
+        if news.is_none() && now < at {
             return;
         }
         self.unsaved = news.or(self.unsaved.take());
-        let (unsaved, settled) = (self.unsaved.clone(), self.registrar.settled().cloned());
-        let (file, copy, keys, own) = (self.file.clone(), self.copy.clone(), self.keys.clone(), own.clone());
+        let (unsaved, stored) = (self.unsaved.clone(), self.registrar.stored().clone());
+        let (file, outside, own) = (self.file.clone(), self.outside.clone(), own.clone());
         let save = move || {
-            let copied = settled.map_or(Ok(()), |stored| copy.keep(&stored, &keys));
+            let copied = outside.keep_layout(&stored);
             _ = own.send(Input::Saved(unsaved.map(|stored| file.write(&stored.encode())), copied));
         };
         self.saver = spawn("tidegate-layout", Rank::Background, save).ok();

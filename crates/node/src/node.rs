@@ -35,7 +35,7 @@ pub struct NodeSetup {
     pub cluster: Arc<Cluster>,
     pub network: Network,
     pub layout: LayoutSource,
-    pub layout_copy: crate::LayoutCopy,
+    pub outside: crate::OutsideFiles,
     /// The local address to listen on, if not the one that the others know the node by.
     pub listen: Option<IpAddr>,
     pub keys: NodeKeys,

@@ -8,10 +8,9 @@ use std::{
 };
 
 use tidegate_node::{
-    LayoutCopy, LayoutFile, LayoutSource, NodeHandle, NodeSetup, RulesCompiler, Starting,
-    layout::{Texts, Version},
+    LayoutSource, NodeHandle, NodeSetup, OutsideFiles, RulesCompiler, Starting,
+    layout::{Stored, Texts, Version},
     link::{Digest, KeyError, NodeKeys, Refusal},
-    read_stored_layout,
 };
 use tidegate_proto::{NodeId, Program, rules::Rules};
 use tidegate_rules::{self as rules, PlainWords};
@@ -201,21 +200,31 @@ impl Deployment {
         data_dir: impl Into<PathBuf>,
     ) -> Result<NodeHandle, Error> {
         let data_dir = data_dir.into();
-        let own = self.brought_up_to(&data_dir, Some(&self.copy_beside(&data_dir, id).file))?;
+        let own =
+            self.brought_up_to(&data_dir, &self.stored(&data_dir, &self.beside(&data_dir, id, &keys))?)?;
         own.start(own.node_setup(id, keys, data_dir))
     }
 
-    fn copy_beside(&self, data_dir: &Path, id: NodeId) -> LayoutCopy {
-        LayoutCopy::beside(
-            data_dir,
-            self.layout.cluster().nodes.get(id.0 as usize).map_or("", |spec| &spec.name),
-        )
+    fn beside(&self, data_dir: &Path, id: NodeId, keys: &NodeKeys) -> OutsideFiles {
+        // A wrong number or an empty key is refused at the start, with a better error than could be given here.
+        let node = self.layout.cluster().nodes.get(id.0 as usize).map_or("", |spec| &spec.name);
+        let mark = keys.current().map(|secret| secret.mark()).unwrap_or_default();
+        OutsideFiles::new(&OutsideFiles::layouts_beside(data_dir), self.layout.name(), &mark, node)
+    }
+
+    /// What a node has kept of the layout, in its data or outside.
+    pub(crate) fn stored(&self, data_dir: &Path, outside: &OutsideFiles) -> Result<Stored, Error> {
+        let given = match &self.source {
+            LayoutSource::Files(texts) => self.layout.draft(texts),
+            LayoutSource::Agreed(version) => version.clone(),
+        };
+        Ok(outside.read_layout(data_dir, given.head())?)
     }
 
     /// What a node with this data is to run: the agreed version there, unless these files have been edited since.
-    pub(crate) fn brought_up_to(&self, data_dir: &Path, copy: Option<&LayoutFile>) -> Result<Self, Error> {
+    pub(crate) fn brought_up_to(&self, data_dir: &Path, stored: &Stored) -> Result<Self, Error> {
         let LayoutSource::Files(texts) = &self.source else { return Ok(self.clone()) };
-        let (stored, files) = (read_stored_layout(data_dir, copy)?, self.layout.draft(texts));
+        let files = self.layout.draft(texts);
         match (stored.overruling(&files), &stored.agreed) {
             (Some(agreed), _) if agreed.head().content() != files.head().content() => {
                 let cluster = agreed.cluster().ok_or_else(Error::unreadable_layout)?;
@@ -272,7 +281,7 @@ impl Deployment {
         let read = |name, _| {
             tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
         };
-        let own = self.brought_up_to(data_dir, None)?;
+        let own = self.brought_up_to(data_dir, &tidegate_node::read_stored_layout(data_dir)?)?;
         // Which node it is changes only what would be written.
         Records::check(read, data_dir, NodeId(0), own.layout.cluster(), own.app.catalogue(), &own.rules)
             .map(drop)
@@ -301,7 +310,7 @@ impl Deployment {
                 data_dir: data_dir.clone(),
             })),
             layout: self.source.clone(),
-            layout_copy: self.copy_beside(&data_dir, id),
+            outside: self.beside(&data_dir, id, &keys),
             keys,
             rules: self.rules.clone(),
             program: self.program.clone(),

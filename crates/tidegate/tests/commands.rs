@@ -12,6 +12,8 @@ mod failing;
 mod guarding;
 #[path = "commands/looking_back.rs"]
 mod looking_back;
+#[path = "commands/neighbouring.rs"]
+mod neighbouring;
 #[path = "commands/outlasting.rs"]
 mod outlasting;
 #[path = "api/ports.rs"]
@@ -53,6 +55,7 @@ use failing::*;
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
+use neighbouring::*;
 use outlasting::*;
 use reaching::*;
 use reloading::*;
@@ -140,7 +143,10 @@ fn main() -> ExitCode {
         a_node_that_missed_both_steps_of_the_rules_catches_up,
         rules_whose_command_was_killed_can_be_finished_or_withdrawn,
         former_members_with_old_files_and_old_or_empty_disks_do_not_run_their_shard_again,
-        a_node_that_can_keep_no_copy_of_the_layout_refuses_what_its_files_lack,
+        a_node_that_can_keep_no_copy_of_the_layout_is_troubled_and_refuses_a_change,
+        a_cluster_takes_no_layout_from_another_whose_key_is_in_the_same_directory,
+        a_key_in_a_directory_that_cannot_be_written_hinders_no_change,
+        a_node_that_waits_for_its_seeds_starts_with_the_newest_key_file,
         what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else,
         files_that_were_in_force_bring_back_replaced_rules_by_an_edit,
         up_leaves_a_retired_node_out,

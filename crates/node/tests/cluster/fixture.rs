@@ -156,8 +156,10 @@ impl Site {
     pub(crate) fn setup(&self, at: usize) -> NodeSetup {
         NodeSetup {
             compiler: None,
-            layout_copy: tidegate_node::LayoutCopy::beside(
-                &self.dir.path().join(at.to_string()),
+            outside: tidegate_node::OutsideFiles::new(
+                &self.dir.path().join("layouts"),
+                "test",
+                &self.keys.secrets[0].mark(),
                 &format!("node-{at}"),
             ),
             layout: tidegate_node::LayoutSource::Files(Default::default()),

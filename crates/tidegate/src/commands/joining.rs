@@ -1,14 +1,17 @@
 //! A node with no cluster file has its layout from other nodes, or else from its own last run.
 
 use std::{
+    path::Path,
     thread,
     time::{Duration, Instant},
 };
 
 use futures_lite::future::block_on;
 use tidegate_node::{
+    OutsideFiles,
     layout::{Extent, Lookup, Version, Wanted},
-    link::{ClientKey, NodeKeys},
+    link::{ClientKey, KeyError, NodeKeys},
+    read_stored_layout,
 };
 use tidegate_proto::Grant;
 
@@ -18,18 +21,36 @@ use crate::{App, Client, Deployment, Error, Layout, layout::seeds, millis, secs}
 const PATIENCE_WITH_LAYOUT: Duration = millis(300);
 const PATIENCE: Duration = secs(2);
 
-/// With no layout on its disk it waits for a seed, and gives `None` once it `is_stopped`.
+/// The layout of the node's last run. If its data has none, only the seeds say which cluster's copy is its own.
+pub(super) fn last_layout(
+    seeds: &str,
+    data: &Path,
+    layouts: &Path,
+    mark: &str,
+    node: &str,
+) -> Result<Option<Version>, Error> {
+    let has_seed = |copy: &Version| seeds::split(seeds).into_iter().any(|seed| copy.head().has_place(seed));
+    let copied = || OutsideFiles::copies_of(layouts, mark, node).into_iter().find(has_seed);
+    let Some(known) = read_stored_layout(data)?.agreed.or_else(copied) else { return Ok(None) };
+    Ok(OutsideFiles::new(layouts, &known.head().name, mark, node).read_layout(data, known.head())?.agreed)
+}
+
+/// With no layout on its disk it waits for a seed, and gives `None` once it `is_stopped`. It reads the keys for each
+/// try, since they may be mended or rotated meanwhile.
 pub(super) fn fetch(
     seeds: &str,
-    keys: &NodeKeys,
+    mut read_keys: impl FnMut() -> Result<NodeKeys, KeyError>,
     stored: Option<Version>,
     app: &App,
     mut is_stopped: impl FnMut() -> bool,
 ) -> Result<Option<Deployment>, Error> {
-    let (seeds, key) = (seeds::split(seeds), keys.issue("a starting node", Grant::everything())?);
+    let (seeds, patience) =
+        (seeds::split(seeds), if stored.is_some() { PATIENCE_WITH_LAYOUT } else { PATIENCE });
     seeds::parse(&seeds)?;
+    let mut try_seeds =
+        || ask(&seeds, &read_keys()?.issue("a starting node", Grant::everything())?, patience);
     let (version, is_agreed) = loop {
-        match (ask(&seeds, &key, if stored.is_some() { PATIENCE_WITH_LAYOUT } else { PATIENCE }), &stored) {
+        match (try_seeds(), &stored) {
             (Ok(found), None) => break found,
             (Ok(found), Some(own)) if found.0.id().number > own.id().number => break found,
             (_, Some(own)) => break (own.clone(), true),

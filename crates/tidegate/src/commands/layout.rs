@@ -28,7 +28,7 @@ impl Print {
     pub(super) fn run(self) -> miette::Result<()> {
         let version = match &self.data {
             Some(data) => {
-                let stored = read_stored_layout(data, None).map_err(Error::from)?;
+                let stored = read_stored_layout(data).map_err(Error::from)?;
                 stored
                     .agreed
                     .ok_or_else(|| miette!("{} has no layout that nodes have agreed on", data.display()))?

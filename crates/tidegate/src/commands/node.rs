@@ -1,7 +1,7 @@
 //! `node`: one node, until it is told to stop.
 
 use std::{
-    io,
+    fs, io,
     net::{IpAddr, Ipv4Addr, SocketAddr},
     path::{Path, PathBuf},
     sync::{Arc, mpsc},
@@ -15,7 +15,7 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
-use tidegate_node::{LayoutCopy, NodeHandle, NodeSetup, read_stored_layout};
+use tidegate_node::{NodeHandle, NodeSetup, OutsideFiles};
 use tidegate_proto::{Cluster, observe::Trouble};
 
 use super::{ClusterOption, joining, own_files, revocations::Revocations, say};
@@ -43,6 +43,10 @@ pub struct Node {
     /// The nodes' key file [default: the cluster file's `keys`, or else keys/cluster.key]
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
+    /// Where it keeps what must outlive its data [default: layouts, beside the key file, or beside the cluster
+    /// file's `keys` if it cannot be made there]
+    #[arg(long, value_name = "DIR")]
+    layouts: Option<PathBuf>,
     /// The local IP address to listen on, if others know the node by a different one
     #[arg(long, value_name = "IP")]
     listen: Option<IpAddr>,
@@ -72,30 +76,36 @@ impl Node {
         file.iter().try_for_each(|file| file.layout.node(&self.name).map(drop))?;
         check_plain_name("name", &self.name)?;
         let (all_data, keys) = file.clone().map_or((DATA.into(), KEYS.into()), |file| (file.data, file.keys));
-        let (data, key_file) = (self.data.unwrap_or(all_data.join(&self.name)), self.keys.unwrap_or(keys));
+        let (data, key_file) =
+            (self.data.unwrap_or(all_data.join(&self.name)), self.keys.unwrap_or(keys.clone()));
         let from_file = file.as_ref().map(|file| Deployment::from_file(file, app)).transpose()?;
         let mut revocations = Revocations::read(&data)?;
-        let keys = revocations.load_keys(&key_file)?;
-        let copy = LayoutCopy { is_only_source: file.is_none(), ..LayoutCopy::beside(&key_file, &self.name) };
+        let mark = revocations.load_keys(&key_file)?.current()?.mark();
+        let layouts = self.layouts.unwrap_or_else(|| default_layouts(&key_file, &keys));
         let deployment = match from_file {
             Some(deployment) => deployment,
             None => {
                 let is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
-                let stored = read_stored_layout(&data, Some(&copy.file))?.agreed;
-                let joined = joining::fetch(seeds.unwrap_or_default(), &keys, stored, app, is_stopped)?;
+                let seeds = seeds.unwrap_or_default();
+                let stored = joining::last_layout(seeds, &data, &layouts, &mark, &self.name)?;
+                let joined =
+                    joining::fetch(seeds, || revocations.load_keys(&key_file), stored, app, is_stopped)?;
                 let Some(deployment) = joined else { return Ok(()) };
                 deployment
             }
         };
-        let deployment = deployment.brought_up_to(&data, Some(&copy.file))?;
+        // The wait for a seed has used up any SIGHUP, so the keys are read after it.
+        let keys = revocations.load_keys(&key_file)?;
+        let outside =
+            OutsideFiles::new(&layouts, deployment.layout().name(), &keys.current()?.mark(), &self.name);
+        let deployment = deployment.brought_up_to(&data, &deployment.stored(&data, &outside)?)?;
         let (layout, id) = (deployment.layout(), deployment.layout().node(&self.name)?);
         let setup = deployment.node_setup(id, keys, &data);
         if let Some(address) = self.metrics {
             // Tried first, so that a start that is refused for it has changed no file.
             std::net::TcpListener::bind(address).map_err(|cause| Error::Serve { address, cause })?;
         }
-        let node =
-            Arc::new(deployment.start(NodeSetup { listen: self.listen, layout_copy: copy, ..setup })?);
+        let node = Arc::new(deployment.start(NodeSetup { listen: self.listen, outside, ..setup })?);
         let serve = |address| serve_metrics(node.clone(), layout, address);
         let _metrics = match self.metrics {
             Some(address) => Some(serve(address)?),
@@ -129,6 +139,12 @@ impl Node {
         }
         Ok(node.wait()?)
     }
+}
+
+/// A key that is handed over as a credential or a secret is in a directory that the node cannot write to.
+fn default_layouts(key_file: &Path, usual_key_file: &Path) -> PathBuf {
+    let [own, usual] = [key_file, usual_key_file].map(OutsideFiles::layouts_beside);
+    if own == usual || fs::create_dir_all(&own).is_ok() { own } else { usual }
 }
 
 /// Does nothing unless systemd, or another that sets `NOTIFY_SOCKET`, has started the node.

@@ -40,7 +40,7 @@ fn status(site: &Site) -> String {
 }
 
 #[track_caller]
-fn await_version(site: &Site, number: u32) {
+pub(crate) fn await_version(site: &Site, number: u32) {
     eventually(|| {
         site.run("status")
             .is_ok_and(|it| it.contains(&format!("at version {number}.")) && !it.contains("has only"))
@@ -348,15 +348,15 @@ pub(crate) fn former_members_with_old_files_and_old_or_empty_disks_do_not_run_th
     assert!(connect("lost").is_err());
 }
 
-pub(crate) fn a_node_that_can_keep_no_copy_of_the_layout_refuses_what_its_files_lack(site: &Site) {
+pub(crate) fn a_node_that_can_keep_no_copy_of_the_layout_is_troubled_and_refuses_a_change(site: &Site) {
     fs::write(site.path("keys/layouts"), "not a directory").unwrap();
-    let nodes = site.nodes();
-    await_version(site, 1);
+    let _nodes = site.nodes();
+    eventually(|| status(site).contains("layout_uncopied"));
     assert!(apply(site, with_fourth_node(site)).unwrap_err().contains("keys/layouts"));
     site.fails("key revoke keys/lost.key", "has a slash");
     site.run("key revoke lost --timeout 30").unwrap();
     eventually(|| status(site).contains("layout_uncopied"));
-    nodes.iter().for_each(|node| node.signal(Signal::HUP));
+    fs::remove_file(site.path("keys/layouts")).unwrap();
     await_version(site, 2);
 }
 

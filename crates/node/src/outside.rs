@@ -1,0 +1,113 @@
+//! What a node keeps outside its data directory, since that may be emptied or put back to an older state.
+//!
+//! A shard's three former members, with old disks and files that list only themselves, would ask nobody else before they
+//! ran it again. So a node keeps a copy of the agreed layout here.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tidegate_layout::{Head, Stored, Version};
+use tidegate_store::{DiskError, LayoutFile};
+
+use crate::Error;
+
+const COPY: &str = "version";
+
+/// One node's files in a directory `layouts`, which nodes and clusters may share.
+#[derive(Clone, Debug)]
+pub struct OutsideFiles {
+    layouts: PathBuf,
+    /// The cluster's own directory in there.
+    directory: PathBuf,
+    node: String,
+}
+
+impl OutsideFiles {
+    /// A cluster is known by its name and the mark of its key, as it is in a data directory.
+    pub fn new(layouts: &Path, cluster: &str, mark: &str, node: &str) -> Self {
+        let directory = layouts.join(format!("{}.{mark}", cluster.replace('%', "%25").replace('/', "%2F")));
+        Self { layouts: layouts.into(), directory, node: node.into() }
+    }
+
+    /// The directory `layouts` beside this path.
+    pub fn layouts_beside(path: &Path) -> PathBuf {
+        path.with_file_name("layouts")
+    }
+
+    /// The node's file with this extension.
+    pub fn file(&self, extension: &str) -> LayoutFile {
+        LayoutFile { directory: self.directory.clone(), name: format!("{}.{extension}", self.node) }
+    }
+
+    /// The newer of the layouts that the data directory and the copy have. Their node may be running. `given` is what
+    /// its files or its seeds say.
+    pub fn read_layout(&self, data_dir: &Path, given: &Head) -> Result<Stored, Error> {
+        let inside = read_stored_layout(data_dir)?;
+        let is_ours = |copy: &Version| {
+            let mut own = inside.agreed.iter().map(|it| &**it.head()).chain([given]);
+            own.any(|head| head.name == copy.head().name && head.shares_a_place_with(copy.head()))
+        };
+        let port =
+            |head: &Head| head.nodes.iter().find(|it| it.spec.name == self.node).map(|it| it.address.port());
+        let copy = read(&self.file(COPY))?;
+        let copy = match &copy.agreed {
+            // A machine's own files may have other addresses for all nodes than the agreed version has.
+            Some(agreed) if is_ours(agreed) || copy.has_seen(given) || port(agreed.head()) == port(given) => {
+                copy
+            }
+            Some(_) => return Err(Error::ForeignLayout(self.directory.clone())),
+            None => {
+                // Release 0.6.0 named its copy by the node alone.
+                let unowned = read(&LayoutFile { directory: self.layouts.clone(), ..self.file(COPY) })?;
+                Some(unowned).filter(|it| it.agreed.as_ref().is_some_and(is_ours)).unwrap_or_default()
+            }
+        };
+        Ok(inside.or_newer(copy))
+    }
+
+    /// The copies that nodes of this name have under this key, for one that does not know its cluster's name yet.
+    pub fn copies_of(layouts: &Path, mark: &str, node: &str) -> Vec<Version> {
+        let clusters = fs::read_dir(layouts).into_iter().flatten().flatten().map(|entry| entry.path());
+        let own =
+            clusters.filter(|path| path.extension().is_some_and(|it| it == mark)).chain([layouts.into()]);
+        own.filter_map(|directory| {
+            read(&LayoutFile { directory, name: format!("{node}.{COPY}") }).ok()?.agreed
+        })
+        .collect()
+    }
+
+    pub(crate) fn keep_layout(&self, stored: &Stored) -> Result<(), DiskError> {
+        if stored.agreed.is_some() { self.file(COPY).provide(&stored.copy().encode()) } else { Ok(()) }
+    }
+
+    /// Whether the copy could be written.
+    pub(crate) fn probe(&self) -> Result<(), String> {
+        let trial = self.file("probe");
+        trial.provide(&[]).and_then(|()| trial.remove()).map_err(|why| {
+            let layouts = self.layouts.display();
+            format!(
+                "it can keep no copy of the layout outside its data: {why}; let it write to {layouts}, or start it \
+                 with `--layouts`"
+            )
+        })
+    }
+}
+
+/// What a data directory alone has, which may be old. Its node may be running.
+pub fn read_stored_layout(data_dir: &Path) -> Result<Stored, Error> {
+    read(&LayoutFile::inside(data_dir))
+}
+
+/// A damaged file counts as none.
+fn read(file: &LayoutFile) -> Result<Stored, Error> {
+    let bytes = file.read().map_err(|why| Error::Open(Arc::new(why.into())))?;
+    let stored = bytes.map_or(Some(Stored::default()), |bytes| Stored::decode(&bytes));
+    if stored.is_none() {
+        let path = file.directory.join(&file.name);
+        tracing::warn!("{} is damaged, and will be fetched from the other nodes", path.display());
+    }
+    Ok(stored.unwrap_or_default())
+}
