@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
 
 use crate::{
-    ClientKey, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal, SESSIONS_MAX,
+    ClientKey, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal,
     datagram::{Dropped, PREFIX_BYTES, Prefix, Probe, SessionId, Type},
     handshake::{self, Answer, Attempt, Caller, Identity},
     lane_address,
@@ -21,7 +21,7 @@ use crate::{
 const STRANGER_GAP: Span = Span::millis(5);
 const STRANGER_SLOTS: usize = 256;
 /// Nodes answer the clients that keep in touch with them more often than this.
-const LOST_AFTER: Span = Span::secs(3);
+pub(crate) const LOST_AFTER: Span = Span::secs(3);
 const SWEEP_GAP: Span = Span::secs(1);
 const WARNING_GAP: Span = Span::secs(1);
 
@@ -407,6 +407,9 @@ impl Link {
         if self.peers.is_taken(id) {
             let slot = self.peers.slot(id).ok_or(Dropped::Replayed)?;
             let offer = slot.offer.as_ref().filter(|offer| offer.hello == hello).ok_or(Dropped::Replayed)?;
+            if let Peer::Client(_) = slot.peer {
+                slot.addresses = [from; 3];
+            }
             let to = slot.addresses[Lane::Prompt as usize];
             self.outboxes[Lane::Prompt as usize].push(to, &offer.reply);
             if matches!(slot.peer, Peer::Node(_)) && from != to && now - slot.heard > LOST_AFTER {
@@ -433,7 +436,7 @@ impl Link {
                 }
                 self.addresses(node)
             }
-            _ if self.peers.len() >= SESSIONS_MAX => {
+            Caller::Client { ref claim, .. } if !self.peers.has_room_for(claim) => {
                 return Err(self.refuse(now, from, id, Refusal::Full, None));
             }
             _ => [from; 3],
@@ -494,7 +497,9 @@ impl Link {
 
     fn on_unknown(&mut self, now: Instant, id: SessionId) -> Result<(), Dropped> {
         let peer = self.peers.slot(id).ok_or(Dropped::NoSession)?.peer;
-        if self.peers.current(peer) == Some(id) {
+        // A node that lost its power may recall a session that was replaced just before.
+        let (is_calling, _) = self.peers.standing(peer);
+        if self.peers.current(peer) == Some(id) || is_calling {
             self.peers.end_backoff(peer);
             self.connect(now, peer);
         }
@@ -519,8 +524,8 @@ impl Link {
         };
         slot.agreed.session.prefetch_opening(lane);
         let (peer, serial, is_offer) = (slot.peer, slot.serial, slot.offer.is_some());
-        let content = match slot.agreed.session.open(prefix, datagram) {
-            Ok(content) => content,
+        let (content, is_newest) = match slot.agreed.session.open(prefix, datagram) {
+            Ok(opened) => opened,
             Err(dropped) => {
                 // A repeat of an old Hello makes an offer with the old session's id but other keys.
                 if is_offer {
@@ -542,9 +547,10 @@ impl Link {
             _ => {}
         }
         if let Peer::Client(_) = peer {
-            slot.addresses[lane as usize] = from;
-            // A node cannot open a session with a client, so it answers in the one that the client uses.
-            self.peers.make_current(peer, id);
+            // One that was overtaken may have come by a path that the client has left.
+            if is_newest {
+                slot.addresses[lane as usize] = from;
+            }
         } else if slot.agreed.session.is_worn(lane) && self.peers.current(peer) == Some(id) {
             self.connect(now, peer);
         }

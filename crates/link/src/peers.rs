@@ -12,15 +12,18 @@ use smallvec::SmallVec;
 use tidegate_proto::{CLIENT_IDLE_MAX, Instant, Lane, NodeId, Peer, Span, cache::fetch};
 
 use crate::{
-    NewSession,
+    NewSession, SESSIONS_MAX,
     crypto::random,
     datagram::SessionId,
     handshake::{Agreed, Attempt},
+    keys::KeyClaim,
+    link::LOST_AFTER,
     path::Path,
+    shares::{Share, Shares},
 };
 
-/// A node takes no new client beyond this many sessions.
-pub const SESSIONS_MAX: usize = 16_384;
+/// Ending a session takes the node's I/O thread some time, so one sweep ends at most this many early.
+const EARLY_ENDS_MAX: usize = 2_048;
 /// How long an attempt or an offer waits to be completed.
 const HANDSHAKE_PATIENCE: Span = Span::secs(10);
 /// After a simultaneous open or a change of keys, a peer may still be sending in an earlier session.
@@ -45,6 +48,8 @@ pub(crate) struct Slot {
     pub(crate) addresses: [SocketAddr; 3],
     pub(crate) heard: Instant,
     pub(crate) path: Path,
+    /// A node has none.
+    share: Option<Share>,
 }
 
 #[derive(Default)]
@@ -64,11 +69,12 @@ pub(crate) struct Peers {
     attempts: FxHashMap<SessionId, Attempt>,
     contacts: FxHashMap<Peer, Contact>,
     serials: u64,
+    shares: Shares,
 }
 
 impl Peers {
-    pub(crate) fn len(&self) -> usize {
-        self.slots.len()
+    pub(crate) fn has_room_for(&self, key: &KeyClaim) -> bool {
+        self.shares.has_room(self.slots.len(), &key.name, &key.grant)
     }
 
     pub(crate) fn slot(&mut self, id: SessionId) -> Option<&mut Slot> {
@@ -100,14 +106,6 @@ impl Peers {
             slot.agreed.session.prefetch_sealing(lane);
             fetch(&slot.addresses[lane as usize]);
             fetch(&slot.path);
-        }
-    }
-
-    pub(crate) fn make_current(&mut self, peer: Peer, id: SessionId) {
-        if let Some(contact) = self.contacts.get_mut(&peer)
-            && let Some(at) = contact.sessions.iter().rposition(|&other| other == id)
-        {
-            contact.sessions[at..].rotate_left(1);
         }
     }
 
@@ -171,7 +169,9 @@ impl Peers {
         }
         self.serials += 1;
         let (serial, path) = (self.serials, Path::default());
-        self.slots.insert(id, Box::new(Slot { agreed, peer, serial, offer, addresses, heard: now, path }));
+        let share = agreed.peer.key_name().map(|name| self.shares.take(name));
+        self.slots
+            .insert(id, Box::new(Slot { agreed, peer, serial, offer, addresses, heard: now, path, share }));
     }
 
     /// Puts a session to use, now that the other end has completed the handshake.
@@ -185,6 +185,10 @@ impl Peers {
         let new_run = contact.run.replace(run) != Some(run);
         contact.offers.retain(|offer| *offer != id);
         contact.sessions.push(id);
+        // A client opens one session at a time and uses its last, but the ends of its handshakes can come in any order.
+        if let Peer::Client(_) = peer {
+            contact.sessions.sort_by_key(|id| self.slots[id].serial);
+        }
         contact.hello_gap = HELLO_GAP_MIN;
         if contact.sessions.len() > SESSIONS_PER_PEER {
             self.slots.remove(&contact.sessions.remove(0));
@@ -200,8 +204,18 @@ impl Peers {
 
     /// Drops stale handshakes and idle clients. Gives the peers that lost their last session.
     pub(crate) fn expire(&mut self, now: Instant) -> Vec<Peer> {
+        // A program that connects again and again leaves sessions behind, which would shut out its key.
+        let mut excess = self.slots.len().saturating_sub(SESSIONS_MAX / 2).min(EARLY_ENDS_MAX);
+        self.shares.forget_unused();
         self.retain(
             |slot| match (&slot.offer, slot.peer) {
+                _ if excess > 0
+                    && now - slot.heard > LOST_AFTER
+                    && slot.share.as_ref().is_some_and(Share::is_large) =>
+                {
+                    excess -= 1;
+                    false
+                }
                 (Some(_), _) => now - slot.heard <= HANDSHAKE_PATIENCE,
                 (None, Peer::Client(_)) => now - slot.heard <= CLIENT_IDLE_MAX,
                 (None, Peer::Node(_)) => true,
@@ -213,7 +227,7 @@ impl Peers {
     /// Gives the peers that lost their last session.
     pub(crate) fn retain(
         &mut self,
-        keep_slot: impl Fn(&Slot) -> bool,
+        mut keep_slot: impl FnMut(&Slot) -> bool,
         keep_attempt: impl Fn(Instant) -> bool,
     ) -> Vec<Peer> {
         let mut ended = Vec::new();
@@ -222,7 +236,7 @@ impl Peers {
                 self.attempts.remove(&attempt);
             }
             let was_in_session = !contact.sessions.is_empty();
-            contact.retain(&mut self.slots, &keep_slot);
+            contact.retain(&mut self.slots, &mut keep_slot);
             if was_in_session && contact.sessions.is_empty() {
                 ended.push(peer);
             }
@@ -233,7 +247,7 @@ impl Peers {
 }
 
 impl Contact {
-    fn retain(&mut self, slots: &mut FxHashMap<SessionId, Box<Slot>>, keep: impl Fn(&Slot) -> bool) {
+    fn retain(&mut self, slots: &mut FxHashMap<SessionId, Box<Slot>>, mut keep: impl FnMut(&Slot) -> bool) {
         for ids in [&mut self.sessions, &mut self.offers] {
             ids.retain(|id| keep(&slots[id]) || slots.remove(id).is_none());
         }

@@ -130,11 +130,12 @@ impl Session {
         out.extend_from_slice(tag.expect("a datagram is far below the cipher's limit").as_ref());
     }
 
+    /// Also says whether it is the last that was sent on its lane, of all that have come.
     pub(crate) fn open<'a>(
         &mut self,
         prefix: Prefix,
         datagram: &'a mut [u8],
-    ) -> Result<Content<'a>, Dropped> {
+    ) -> Result<(Content<'a>, bool), Dropped> {
         let is_piece = matches!(prefix.kind, Type::Piece | Type::LastPiece);
         let header_bytes = if is_piece { PIECE_HEADER_BYTES } else { WHOLE_HEADER_BYTES };
         let (header, body) = datagram.split_at_mut_checked(header_bytes).ok_or(Dropped::Malformed)?;
@@ -144,7 +145,7 @@ impl Session {
         if !self.received[prefix.lane as usize].insert(counter) {
             return Err(Dropped::Replayed);
         }
-        Ok(match prefix.kind {
+        let content = match prefix.kind {
             Type::Confirm if bytes.is_empty() => Content::Confirm,
             Type::Confirm => Content::Probe(postcard::from_bytes(bytes).map_err(|_| Dropped::Malformed)?),
             Type::Whole => Content::Whole(bytes),
@@ -157,7 +158,8 @@ impl Session {
                 };
                 Content::Piece(Piece { envelope: counter.wrapping_sub(index), total, offset, bytes })
             }
-        })
+        };
+        Ok((content, counter == self.received[prefix.lane as usize].highest()))
     }
 }
 

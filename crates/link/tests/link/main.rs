@@ -1,5 +1,7 @@
 //! Links joined by a network that the test controls, datagram by datagram.
 
+mod addresses;
+mod crowds;
 mod envelopes;
 mod finding;
 mod key_files;

@@ -3,10 +3,11 @@
 use tidegate_proto::*;
 use tidegate_sim::{Conditions, DiskImage, Ends, Rng};
 
-use crate::{lab::*, seats::*};
+use crate::{lab::*, puppet::kind_with_budget, seats::*};
 
 const FULL: DiskRoom = DiskRoom { free: 0, unsaved: 0 };
 const AMPLE: DiskRoom = DiskRoom { free: 1 << 40, unsaved: 0 };
+const BEHIND: DiskRoom = DiskRoom { unsaved: 300 << 20, ..AMPLE };
 
 /// Logs a new state of this size for the actor.
 fn rewrite(lab: &mut Lab, actor: ActorId, bytes: usize) {
@@ -107,4 +108,41 @@ fn the_logs_that_are_kept_for_a_node_that_died_while_it_caught_up_share_one_boun
         most = most.max(lab.footprint().log_bytes / 2);
     }
     assert!((100 << 20..210 << 20).contains(&most), "{} MiB on each node", most >> 20);
+}
+
+/// Sends a burst of normal messages while every disk says this, and mends the disks after a time.
+fn burst_beside(lab: &mut Lab, room: DiskRoom, lasts: Span, bytes: usize, deadline: i64) -> Vec<Sent> {
+    let report = |lab: &mut Lab, room| (0..3).for_each(|node| lab.report_room(NodeId(node), room));
+    report(lab, room);
+    lab.run_for(ms(100));
+    let sent = Vec::from_iter((0..16).map(|_| {
+        let letter = lab.letter(Address::Actor(carrier(0, 7)), kind_with_budget(ms(1)), bytes);
+        lab.send(&letter, terms(Priority::Normal, deadline))
+    }));
+    lab.run_for(lasts);
+    report(lab, AMPLE);
+    sent
+}
+
+#[test]
+fn a_burst_with_time_left_waits_for_disks_that_are_behind() {
+    for bytes in [8_000, 500_000] {
+        in_lab(|lab| {
+            for sent in burst_beside(lab, BEHIND, ms(2_000), bytes, 20_000) {
+                lab.expect_delivered(&sent);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_burst_is_refused_by_disks_that_are_full_or_stay_behind() {
+    let short = DiskRoom { free: 36 << 20, unsaved: 0 };
+    for (room, lasts, deadline) in [(short, 500, 20_000), (BEHIND, 1_500, 2_000), (BEHIND, 16_000, 600_000)] {
+        in_lab(|lab| {
+            let sent = burst_beside(lab, room, ms(lasts), 50_000, deadline);
+            let outcome = lab.outcome(&sent[0]);
+            assert!(matches!(outcome, Outcome::Refused(Reason::Overloaded { .. })), "{outcome:?}");
+        });
+    }
 }

@@ -1,0 +1,58 @@
+//! Keys that open more sessions than a node can hold.
+
+use tidegate_link::SESSIONS_MAX;
+use tidegate_proto::{Grant, Priority, Span};
+
+use crate::net::*;
+
+fn grant(priority: Priority) -> Grant {
+    Grant { priority, endpoints: Some(Vec::new()), operator: false, ..Grant::everything() }
+}
+
+/// Whether a new run of a program with this key gets a session. It tries twice, since session ids can collide.
+fn connects(net: &mut Net, name: &str, grant: &Grant) -> bool {
+    (0..2).any(|_| {
+        net.links[CLIENT] = client(&net.keys, name, grant.clone());
+        net.connect(CLIENT, B);
+        net.settle();
+        net.history.clear();
+        !std::mem::take(&mut net.seen)[B].is_empty()
+    })
+}
+
+/// Opens sessions until the node refuses, and gives their number.
+fn fill(net: &mut Net, name: &str, grant: &Grant) -> usize {
+    (0..2 * SESSIONS_MAX).take_while(|_| connects(net, name, grant)).count()
+}
+
+#[test]
+fn no_key_shuts_out_another() {
+    let mut net = Net::new();
+    assert_eq!(fill(&mut net, "greedy", &Grant::everything()), SESSIONS_MAX);
+    assert!(connects(&mut net, "button", &grant(Priority::Safety)));
+    assert!(connects(&mut net, "planner", &grant(Priority::Bulk)));
+}
+
+#[test]
+fn no_number_of_ordinary_keys_shuts_out_buttons_gateways_or_operators() {
+    let (mut net, normal) = (Net::new(), grant(Priority::Normal));
+    assert!((0..100).any(|key| fill(&mut net, &format!("greedy-{key}"), &normal) == 0));
+    assert!(connects(&mut net, "button", &grant(Priority::Safety)));
+    assert!(connects(
+        &mut net,
+        "gateway",
+        &Grant { endpoint_names: vec!["hoist/0".into()], ..normal.clone() }
+    ));
+    assert!(connects(&mut net, "operator", &Grant { operator: true, ..normal }));
+}
+
+#[test]
+fn a_program_that_connects_for_each_message_does_not_shut_out_its_own_key() {
+    let mut net = Net::joined(CLIENT, B);
+    let quiet = net.links[CLIENT].id();
+    for _ in 0..2 * SESSIONS_MAX {
+        assert!(connects(&mut net, "operator", &Grant::everything()));
+        net.pass(Span::millis(1));
+        assert!(!net.links[B].expire(net.now).contains(&quiet));
+    }
+}
