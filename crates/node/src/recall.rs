@@ -2,7 +2,8 @@
 //!
 //! Only a client can open its session, and an idle gateway speaks once a second. Until then the node could pass it no
 //! stop. So a node keeps a list of its clients' sessions, and its next run tells each that the session is unknown. That
-//! prompts a handshake and does nothing else, so the list needs no sync: a lost, torn or old one costs only time.
+//! prompts a handshake and does nothing else, so a torn or old list does no harm. It is synced, since a power cut is just
+//! when all of a shard's nodes restart together.
 
 use std::{
     collections::HashSet,
@@ -53,6 +54,7 @@ impl Recall {
         let (writer, lists) = mpsc::sync_channel(1);
         // Opened now, so that a later write cannot put a file into a directory that has been emptied.
         let file = File::options().create(true).write(true).truncate(false).open(&path);
+        let file = file.and_then(|file| File::open(data_dir)?.sync_all().map(|()| file));
         spawn("tidegate-recall", Rank::Background, move || write_lists(path, file, &lists))?;
         Ok(Self::new(missing, writer))
     }
@@ -130,6 +132,7 @@ fn write_lists(path: PathBuf, file: io::Result<File>, lists: &mpsc::Receiver<Vec
         let text: String =
             list.iter().map(|session| format!("{} {}\n", session.address, session.id)).collect();
         let written = file.write_all_at(text.as_bytes(), 0).and_then(|()| file.set_len(text.len() as u64));
+        let written = written.and_then(|()| file.sync_data());
         written.iter().for_each(|()| has_failed = false);
         if let Err(why) = written
             && !std::mem::replace(&mut has_failed, true)
