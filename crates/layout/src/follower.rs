@@ -15,6 +15,7 @@ const ASK_AGAIN: Span = Span::millis(100);
 #[derive(Default)]
 pub struct Follower {
     heads: Heads,
+    is_visitor: bool,
     /// It has read a layout by itself since it fetched the agreed one, which must then be fetched again.
     is_in_doubt: bool,
     asked_at: Option<Instant>,
@@ -45,6 +46,12 @@ impl Update {
 }
 
 impl Follower {
+    /// For a client that knows only some seeds. It numbers them as it was given them, so it must take no layout's word
+    /// on where those numbers are, or on which are retired.
+    pub fn of_visitor() -> Self {
+        Self { is_visitor: true, ..Self::default() }
+    }
+
     /// Call it in each of the client's cycles. `overhear` is given every word.
     pub fn step(
         &mut self,
@@ -56,6 +63,7 @@ impl Follower {
         let mut mail = Mail::new();
         while let Some(news) = client.poll_layout_news() {
             match news {
+                LayoutNews::Newer(_) if self.is_visitor => {}
                 LayoutNews::Newer(node) => {
                     if self.is_idle() && self.asked_at.is_none_or(|at| now - at >= ASK_AGAIN) {
                         self.asked_at = Some(now);

@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidegate_layout::{Follower, Head, Heads, Mail, Update, Word};
-use tidegate_link::{ClientKey, LANES, Link, Network, Received, Refusal};
+use tidegate_link::{ClientKey, Digest, LANES, Link, Network, Received, Refusal};
 use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, NodeId, Peer, Transmit};
 
 use crate::{
@@ -82,6 +82,8 @@ struct State<T> {
 pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHandle<T>, Error> {
     let ClientSetup { cluster, network, key, faults } = setup;
     let grant = key.grant().clone();
+    let follower =
+        if network.cluster == Digest::UNKNOWN { Follower::of_visitor() } else { Follower::default() };
     let link = Link::client(network, key).map_err(Error::setup)?;
     let Peer::Client(id) = link.id() else { unreachable!("a client's link has a client's id") };
     let address = SocketAddr::new(local_ip(&link.network().nodes), 0);
@@ -92,7 +94,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let state = State {
         client,
         task,
-        follower: Follower::default(),
+        follower,
         overheard: None,
         updates: Vec::new(),
         io: IoCounters::default(),
