@@ -4,7 +4,7 @@
 //! refused, then normal work, then control. Safety never is: the store holds space for it, and for the snapshots that
 //! free that space again.
 
-use crate::{DiskRoom, Pool, Priority, ShardId, observe::Trouble};
+use crate::{DiskRoom, Instant, Pool, Priority, ShardId, Span, observe::Trouble};
 
 pub(crate) const DISK_SHORT: Trouble = Trouble::condition(
     "disk_short",
@@ -24,6 +24,8 @@ const EXHAUSTED: u64 = 20 * MIB;
 const UNSAVED: [u64; 3] = [96 * MIB, 128 * MIB, 160 * MIB];
 /// With more, its node takes no entries for equipment that the others can do without.
 const SWAMPED: u64 = 200 * MIB;
+/// A log that has had no room for this long is not just waiting for a snapshot or a sync.
+const BEHIND_MAX: Span = Span::secs(15);
 /// The log that stays in memory for followers that are catching up: for one shard at least and at most, and for all.
 const PINNED: [usize; 2] = [8 << 20, 128 << 20];
 const PINNED_IN_ALL: usize = 160 << 20;
@@ -44,8 +46,8 @@ pub(crate) struct Room {
     disk: DiskRoom,
     /// What each shard's next snapshot will take.
     reserved: Vec<(ShardId, Pool, u64)>,
-    /// The shards that refuse some priorities, and the lowest that each takes.
-    limited: Vec<(ShardId, Priority)>,
+    /// The shards that refuse some priorities, the lowest that each takes, and since when if its disks are only behind.
+    limited: Vec<(ShardId, Priority, Option<Instant>)>,
     /// The log that shards hold in memory beyond their usual part.
     pinned: Vec<(Pool, ShardId, usize)>,
 }
@@ -123,12 +125,24 @@ impl Room {
         self.disk.free < EXHAUSTED
     }
 
-    pub(crate) fn limit(&mut self, shard: ShardId, lowest: Priority) {
-        self.limited.retain(|(other, _)| *other != shard);
-        self.limited.extend((lowest != Priority::Bulk).then_some((shard, lowest)));
+    /// `behind_at` is the present, if the only cause is that its disks are behind.
+    pub(crate) fn limit(&mut self, shard: ShardId, lowest: Priority, behind_at: Option<Instant>) {
+        let since = behind_at.map(|now| self.behind_since(shard).unwrap_or(now));
+        self.limited.retain(|(other, ..)| *other != shard);
+        self.limited.extend((lowest != Priority::Bulk).then_some((shard, lowest, since)));
+    }
+
+    fn behind_since(&self, shard: ShardId) -> Option<Instant> {
+        self.limited.iter().find(|(other, ..)| *other == shard)?.2
+    }
+
+    /// Whether a shard has no room for this priority, but should soon have, once its disks have caught up.
+    pub(crate) fn is_behind(&self, now: Instant, shard: ShardId, priority: Priority) -> bool {
+        !self.admits(shard, priority)
+            && self.behind_since(shard).is_some_and(|since| now - since < BEHIND_MAX)
     }
 
     pub(crate) fn admits(&self, shard: ShardId, priority: Priority) -> bool {
-        self.limited.iter().all(|&(other, lowest)| other != shard || priority <= lowest)
+        self.limited.iter().all(|&(other, lowest, _)| other != shard || priority <= lowest)
     }
 }

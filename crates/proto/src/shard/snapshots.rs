@@ -171,7 +171,10 @@ impl Shard {
         self.snapshots.may_pin = host.room.may_pin(self.id, self.pool);
         let affords = self.snapshots.affords().min(host.room.affords(self.pool));
         self.tend_transfers(host, affords);
-        host.room.limit(self.id, affords.min(self.followers_afford(now)));
+        let (followers_afford, will_last) = self.followers_afford(now);
+        let lowest = affords.min(followers_afford);
+        let is_behind = lowest != Priority::Bulk && !will_last && host.room.shortfall().is_none();
+        host.room.limit(self.id, lowest, is_behind.then_some(now));
         self.make_snapshot(host);
         self.reserve_room(host);
         if self.snapshots.unnoted > NOTE_COMMIT_BYTES {

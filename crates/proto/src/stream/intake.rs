@@ -330,12 +330,16 @@ impl Intake {
         raised.min().map(|at| Priority::ALL[at]).filter(|&to| to < stream.track.priority())
     }
 
-    /// Whether at least a full frame of this stream waits, or just has, and the first of it has over half its time left.
-    pub(crate) fn is_patient_burst(&self, stream: StreamKey, now: Instant) -> bool {
-        let is_its_tail = |flow: &Inflow| flow.burst_at.is_some_and(|at| now - at < BURST_TAIL);
-        let flow =
-            self.flows.get(&stream).filter(|flow| flow.bytes() >= BURST_BYTES_MIN || is_its_tail(flow));
-        flow.and_then(|flow| flow.batches.front()).is_some_and(|batch| {
+    /// Whether at least a full frame of this stream waits, or just has.
+    pub(crate) fn is_burst(&self, stream: StreamKey, now: Instant) -> bool {
+        self.flows.get(&stream).is_some_and(|flow| {
+            flow.bytes() >= BURST_BYTES_MIN || flow.burst_at.is_some_and(|at| now - at < BURST_TAIL)
+        })
+    }
+
+    /// Whether the first message that waits in this stream has over half its time left.
+    pub(crate) fn is_patient(&self, stream: StreamKey, now: Instant) -> bool {
+        self.flows.get(&stream).and_then(|flow| flow.batches.front()).is_some_and(|batch| {
             let has_time = |item: &Item| {
                 item.message.expires() - batch.timeline.at(now).upper > item.message.deadline / 2
             };

@@ -83,6 +83,8 @@ pub(crate) struct FollowerReport {
     pub is_stalled: bool,
     /// The lowest priority that its disk has room for.
     pub affords: Priority,
+    /// Its disk is too full for some work, which waiting will not mend.
+    pub is_short_of_space: bool,
     /// Its disk is too full for it to keep up or to catch up.
     pub lacks_room: bool,
     /// Its disk is so far behind that more entries would take it past its bounds.
@@ -95,6 +97,7 @@ impl FollowerReport {
         fetches: None,
         is_stalled: false,
         affords: Priority::Bulk,
+        is_short_of_space: false,
         lacks_room: false,
         is_swamped: false,
     };

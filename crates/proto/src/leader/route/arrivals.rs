@@ -209,7 +209,8 @@ impl Router {
             self.refuse(cx, id, &message, overloaded(cx));
             return false;
         }
-        let judged = self.reserve(cx, id, &message, vetted).and_then(|(claim, mut place)| {
+        let hindrances = self.hindrances(cx, &message, vetted.priority);
+        let judged = self.reserve(cx, id, &message, vetted, hindrances).and_then(|(claim, mut place)| {
             let passed = if is_in_order { 0 } else { stops::ordinary_streams(cx.state(), party).count() };
             self.admission.reserve_fences(cx.state(), party, overtaken.len() + passed)?;
             let delay = self.vet_for_groups(cx, id, &message, cost.time)?;
@@ -244,7 +245,8 @@ impl Router {
         Hindrances {
             is_actor_logging: !self.staging.is_idle() && self.staging.wants_actor(message.target),
             has_groups: self.participant.has_groups(message.target),
-            is_log_lossy: link_share::is_lost_on(cx, priority, message.bytes()),
+            is_log_full: !cx.host.room.admits(cx.shard, priority)
+                || link_share::is_lost_on(cx, priority, message.bytes()),
         }
     }
 
@@ -255,6 +257,7 @@ impl Router {
         id: MessageId,
         message: &Message,
         vetted: Vetted,
+        hindrances: Hindrances,
     ) -> Result<(TimeClaim, WorkerPlace), Reason> {
         if let Some(until) = self.executor.paused_until(message.target)
             && vetted.priority != Priority::Safety
@@ -263,7 +266,6 @@ impl Router {
             let retry_after = (until - cx.host.net.now()).max(cx.host.net.cluster.settings.retry_after());
             return Err(Reason::Overloaded { retry_after });
         }
-        let hindrances = self.hindrances(cx, message, vetted.priority);
         let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
         let place = claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?;
         let is_promised = claims::is_promised(cx.view(), &self.schedule, message, &claim);
@@ -348,8 +350,11 @@ impl Router {
         cx.log.make_room(Op::OVERHEAD);
         self.route(cx);
         self.admission.count_assembled(id.stream);
+        let mut hindrances = self.hindrances(cx, message, priority);
+        // Its bytes are in the log by now, so a refusal would not help the disks to catch up.
+        hindrances.is_log_full &= !cx.host.room.is_behind(cx.host.net.now(), cx.shard, priority);
         let reserved = match cx.state().actors.contains_key(&message.target) {
-            true => self.reserve(cx, id, message, Vetted { priority, cost }),
+            true => self.reserve(cx, id, message, Vetted { priority, cost }, hindrances),
             false => Err(cx.state().absence(message.target)),
         };
         let reason = match reserved {

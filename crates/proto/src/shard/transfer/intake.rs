@@ -84,6 +84,7 @@ impl Shard {
             fetches: edition.filter(|_| !is_fetched),
             is_stalled: intake.is_stalled(now),
             affords,
+            is_short_of_space: affords != Priority::Bulk && host.room.shortfall().is_some(),
             lacks_room: now - transfers.declined_at < DECLINED_FOR
                 || self.pool == Pool::Planning && host.room.is_exhausted(),
             is_swamped,
