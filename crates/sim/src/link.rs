@@ -36,6 +36,8 @@ pub(crate) enum Body {
     Confirm,
     /// From a node that has restarted, to a client of an earlier run.
     Unknown,
+    /// The answer to a client whose session was ended for idleness.
+    Ended,
     Envelope(Vec<u8>),
 }
 
@@ -44,7 +46,7 @@ impl Packet {
         match &self.body {
             Body::Envelope(bytes) => bytes.len(),
             Body::Hello | Body::Welcome | Body::Confirm => 100,
-            Body::Unknown => 5,
+            Body::Unknown | Body::Ended => 5,
         }
     }
 }
@@ -108,6 +110,10 @@ impl Links {
                 verdict.answer = Some(Body::Hello);
             }
             Body::Unknown => return verdict,
+            Body::Ended => {
+                verdict.answer = self.connect(now, packet.from).then_some(Body::Hello);
+                return verdict;
+            }
             Body::Welcome => {
                 verdict.begins_session = link.hello_sent.take().is_some();
                 verdict.answer = verdict.begins_session.then_some(Body::Confirm);
@@ -120,6 +126,8 @@ impl Links {
         if in_session {
             link.heard = now;
             verdict.deliver = matches!(packet.body, Body::Envelope(_));
+        } else if link.newest == packet.from_run && matches!(packet.body, Body::Envelope(_)) {
+            verdict.answer = Some(Body::Ended);
         }
         verdict
     }

@@ -101,7 +101,10 @@ impl Contacts {
         // The cluster file only says where shards began, and all those nodes may have gone.
         if self.search_at <= now {
             self.search_at = now + ASK_EACH_FOR;
-            self.shards().for_each(|shard| net.search_for(shard));
+            for shard in self.shards() {
+                net.confirm_route(shard);
+                net.search_for(shard);
+            }
         }
         for _ in 0..self.kept.min(WARMED_PER_TICK) {
             self.next_warmed = (self.next_warmed + 1) % self.kept;

@@ -1,6 +1,6 @@
 //! A message on a link whose clock sample is so old that drift would make it seem expired.
 
-use super::{Net, SendBy, link::Link, sampling::FRESH_FOR};
+use super::{Net, Step, link::Link, sampling::FRESH_FOR};
 use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, wire::Party};
 
 /// A stop waits for a fresh clock sample if drift may have added this much doubt.
@@ -8,13 +8,46 @@ const DOUBT_MAX: Span = Span::millis(3);
 /// A peer that cannot answer may still hear, so the stop then leaves without one.
 const PATIENCE: Span = Span::millis(6);
 
+/// A link that is kept fresh is never this long without a sample, or without a request for one.
+const COLD_AFTER: Span = Span(FRESH_FOR.0 * 2);
+/// The peer may have ended the session. It says so, a handshake follows, and then the sample. One is to spare.
+const ROUND_TRIPS_TO_REOPEN: i64 = 4;
 /// Beyond a round trip.
 const ASK_AGAIN_AFTER: Span = Span::millis(1);
 
 impl Link {
     /// An older request says nothing of the peer today: it may have been lost in a fault that is long over.
     fn awaits_sample(&self, now: Instant) -> bool {
-        self.pinged > self.heard && now - self.pinged < FRESH_FOR
+        self.pinged > self.timed && now - self.pinged < FRESH_FOR
+    }
+
+    pub(super) fn note_ping(&mut self, now: Instant) {
+        if now - std::mem::replace(&mut self.pinged, now) >= COLD_AFTER {
+            self.hailed = now;
+        }
+    }
+
+    /// By when a peer that is well has answered the first request after a pause, however slow the link. The wait is
+    /// never longer than a fresh sample is worth.
+    fn first_answer_by(&self, now: Instant, drift_ppm: u32) -> Instant {
+        let round_trips = self.width.unwrap_or_default() * ROUND_TRIPS_TO_REOPEN;
+        self.hailed + round_trips.min((now - self.timed).ppm(drift_ppm))
+    }
+
+    /// Takes an envelope for a clock sample, unless it is left over from a pause of this process. Such a one is as old
+    /// as the pause, and would have messages leave with all the doubt that has grown since. True if it was taken.
+    pub(super) fn take_sample(&mut self, step: Step, lane: Lane, unread: Span) -> bool {
+        let now = step.now;
+        let is_late = unread > if lane == Lane::Lazy { DOUBT_MAX + step.tick * 2 } else { DOUBT_MAX };
+        let is_answer = || self.awaits_sample(now) && now - unread >= self.pinged;
+        if is_late && now - self.timed >= COLD_AFTER && !is_answer() {
+            return false;
+        }
+        (self.timed, self.cold_until) = (now, Instant::LONG_AGO);
+        if lane != Lane::Lazy {
+            self.sampled = now;
+        }
+        true
     }
 }
 
@@ -25,12 +58,12 @@ impl Net {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
         let Some(peer) = self.peer_of(party) else { return false };
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open()) else { return false };
-        let silent = now - link.heard;
-        if silent < FRESH_FOR * 2 || silent.ppm(4 * drift_ppm) < slack() / 4 {
+        let silent = now - link.timed;
+        if silent < COLD_AFTER || silent.ppm(4 * drift_ppm) < slack() / 4 {
             return false;
         } else if !link.awaits_sample(now) {
-            link.pinged = now;
-        } else if now - link.pinged >= self.step.tick {
+            link.note_ping(now);
+        } else if now >= link.first_answer_by(now, drift_ppm).max(link.pinged + self.step.tick) {
             // A peer that does not answer may still hear.
             return false;
         } else if now - link.offered < link.width.unwrap_or_default() + ASK_AGAIN_AFTER {
@@ -41,18 +74,18 @@ impl Net {
         true
     }
 
-    /// When a safety frame should leave for this node. Asks for a sample if it has to wait.
-    pub(super) fn warm_up(&mut self, node: NodeId, send_by: SendBy) -> SendBy {
+    /// Asks for a sample if a stop to this node needs one. The link then holds its safety frames, whoever hurries them.
+    pub(super) fn warm_up(&mut self, node: NodeId) {
         let (to, now, drift_ppm) = (Peer::Node(node), self.now(), self.drift_ppm());
-        let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return send_by };
+        let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return };
         if (now - link.sampled).ppm(4 * drift_ppm) < DOUBT_MAX {
-            return send_by;
+            return;
         }
         if !link.awaits_sample(now) && now - link.pinged > PATIENCE {
-            link.pinged = now;
+            link.note_ping(now);
             let bytes = link.greeting(now, drift_ppm);
             self.transmits.push_back(Transmit::Envelope { to, lane: Lane::Safety, bytes });
         }
-        SendBy { at: send_by.at.max(link.pinged + PATIENCE), ..send_by }
+        link.cold_until = link.first_answer_by(now, drift_ppm).max(link.pinged + PATIENCE);
     }
 }

@@ -46,7 +46,8 @@ impl Net {
             link.calls = 0;
         }
         let was_ignored = link.pinged > link.heard;
-        (link.pinged, link.wants_reply) = (now, true);
+        link.note_ping(now);
+        link.wants_reply = true;
         let can_wait = is_sound && matches!(self.me, Peer::Client(_)) && now - link.offered < WARM_FOR;
         self.schedule(peer, self.step.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
         if unanswered {

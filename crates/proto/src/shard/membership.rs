@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use super::{
     Shard,
     absence::{Absence, OUT_AFTER},
+    afar::Afar,
 };
 use crate::{
     Instant, Lane, NodeId, Peer, ShardId, Span, Wishes,
@@ -44,6 +45,7 @@ pub(super) struct Membership {
     members: [NodeId; 3],
     reviewed_at: Instant,
     told_at: Instant,
+    afar: Afar,
     drains_told_at: Instant,
     /// When each member was last heard while it had room for the shard, by rank.
     heard: [Instant; 3],
@@ -88,6 +90,7 @@ impl Membership {
             members,
             reviewed_at: now - REVIEW_EVERY,
             told_at: Instant::LONG_AGO,
+            afar: Afar::new(now),
             drains_told_at: now,
             heard: [now; 3],
             committed: 0,
@@ -108,6 +111,7 @@ impl Membership {
             (std::mem::take(&mut self.willing), self.inviting_since.filter(|_| !has_moved));
         *self = Self {
             moved_at,
+            afar: if has_moved { Afar::after_move(now) } else { self.afar },
             willing,
             inviting_since,
             needed_at: now,
@@ -187,6 +191,7 @@ impl Shard {
                 .filter(|node| !self.membership.places.contains(node))
                 .for_each(|node| host.net.doubt(node));
             self.tell_zone(host);
+            self.membership.afar.tell(&mut host.net, self.id, self.replica.members());
             self.tell_drains(host);
             self.look_for_absence(host);
             self.review_learner(now, REVIEW_EVERY);

@@ -42,7 +42,12 @@ impl Shard {
     /// A peer that has just started knows only the cluster file's seats, and perhaps not that the shard has run.
     pub(crate) fn greet(&self, host: &mut Host, peer: Peer) {
         let seats = self.replica.seats();
-        if self.leader.is_some() && (seats.version() > 0 || matches!(peer, Peer::Node(_))) {
+        let is_news = match peer {
+            Peer::Node(_) => self.leader.is_some(),
+            // It may not know the leader's node to be one of the shard's.
+            Peer::Client(_) => seats.version() > 0 && self.is_seated(),
+        };
+        if is_news {
             host.net.send_route(peer, self.id);
         }
         if self.leader.is_some() && seats.out().map(Peer::Node) == Some(peer) {
@@ -109,7 +114,7 @@ impl Shard {
         }
         let Frame::Submit(submit) = frame else { return host.net.send_route(from, self.id) };
         if let Some(sender) = host.net.peer_of(submit.stream.from) {
-            host.net.send_route(sender, self.id);
+            host.net.redirect(sender, self.id);
         }
         if submit.path != Path::Forwarded {
             let lane = if submit.stream.track.is_safety() { Lane::Safety } else { Lane::Prompt };

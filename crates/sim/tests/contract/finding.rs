@@ -7,6 +7,8 @@ use tidegate_proto::{
     *,
 };
 
+use tidegate_sim::World;
+
 use crate::{lab::*, seats::*};
 
 fn key_for(target: &str) -> Grant {
@@ -77,5 +79,71 @@ fn a_new_button_gets_the_roll_from_a_keeper_s_leader_that_the_file_does_not_name
         let button = lab.add_client(key_for("zone"));
         lab.run_for(Span::secs(2));
         assert!(lab.with_client(button, |client, now| client.has_rolls(now)));
+    });
+}
+
+#[track_caller]
+fn expect_stop_from(lab: &mut Lab, button: ClientId) {
+    let stop = lab.stop(carrier(0, 0));
+    World::send(lab, button, [stop], Together::Independent, terms(Priority::Safety, 20));
+    lab.run_for(ms(200));
+    let outcome = lab.journal(button).reports.pop().map(|(_, report)| report.outcome);
+    assert!(matches!(outcome, Some(Outcome::Delivered(_))), "{outcome:?}");
+}
+
+#[test]
+fn an_idle_button_that_knew_only_one_follower_outlives_it() {
+    after_renewal(
+        |_| {},
+        &[0, 1],
+        |lab| {
+            lab.order_as(lab.client, SHARD, Order::MoveTo(NodeId(NODES)));
+            lab.run_for(CHANGES);
+            let button = lab.add_client(key_for("Equipment-0-0"));
+            lab.run_for(Span::secs(3));
+            lab.cut_power(NodeId(2));
+            lab.run_for(ms(100));
+            expect_stop_from(lab, button);
+        },
+    );
+}
+
+#[test]
+fn an_actor_s_first_stop_finds_a_shard_that_has_moved_in_another_zone() {
+    after_renewal(
+        |_| {},
+        &[0, 1, 2],
+        |lab| {
+            for home in 3..NODES {
+                let (order, stop) = (lab.stop(carrier(home, 0)), lab.stop(carrier(0, home)));
+                lab.relay(&order, &stop, terms(Priority::Safety, 20));
+                lab.send(&order, terms(Priority::Safety, 100));
+                lab.run_for(ms(300));
+                assert!(lab.turn_of(&stop).is_some(), "from node {home}");
+            }
+        },
+    );
+}
+
+#[test]
+fn so_it_does_soon_if_its_node_was_cut_off_while_the_shard_moved() {
+    let lab = Lab::new(1, |setup| {
+        let cluster = Arc::make_mut(&mut setup.cluster);
+        cluster.nodes.extend(vec![NodeSpec { name: "spare".into(), ..cluster.nodes[1].clone() }; 9]);
+    });
+    lab.run(|lab| {
+        let cut = lab.partition((3..NODES).map(node));
+        for old in 0..3 {
+            lab.order_all(Order::Replace { old: NodeId(old), new: NodeId(NODES + old) });
+            lab.run_for(CHANGES * 2);
+        }
+        (0..3).chain(NODES + 3..NODES + 9).for_each(|off| lab.cut_power(NodeId(off)));
+        lab.run_for(Span::secs(20));
+        lab.heal(cut);
+        let (order, stop) = (lab.stop(carrier(3, 0)), lab.stop(carrier(0, 0)));
+        lab.relay(&order, &stop, terms(Priority::Safety, 100));
+        lab.send(&order, terms(Priority::Safety, 100));
+        lab.run_for(ms(300));
+        assert!(lab.turn_of(&stop).is_some());
     });
 }

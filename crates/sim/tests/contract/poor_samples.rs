@@ -66,3 +66,54 @@ fn where_no_sample_is_better_a_group_is_refused_for_the_clock() {
         assert!(outcomes.iter().any(|it| matches!(it, Outcome::Delivered(_))), "{outcomes:?}");
     });
 }
+
+/// The outcome of a message that a client makes this long after it wakes from a pause.
+fn outcome_after_pause(lab: &mut Lab, pause: Span, awake: Span, terms: Terms) -> Outcome {
+    let client = Peer::Client(lab.client);
+    lab.pause(client);
+    lab.run_for(pause);
+    lab.resume(client);
+    lab.run_for(awake);
+    let to = carrier(0, 0);
+    let letter = if terms.priority == Priority::Safety { lab.stop(to) } else { lab.note(to) };
+    let sent = lab.send(&letter, terms);
+    lab.outcome(&sent)
+}
+
+fn expect_delivered_after_pauses(terms: Terms, one_way: Span) {
+    Lab::new(1, |_| {}).run(|lab| {
+        let ends = Ends::only([Peer::Client(lab.client)]);
+        lab.impair(ends.rest(), ends, false, Conditions { delay: one_way, ..Conditions::PERFECT });
+        lab.run_for(Span::secs(5));
+        for pause in [13, 40, 75].map(Span::secs) {
+            for (awake, leaves_answers_unread) in [(0, false), (0, true), (40, true), (400, true)] {
+                if leaves_answers_unread {
+                    let client = lab.client;
+                    lab.with_client(client, |client, now| client.order(now, ShardId(0), Order::Report));
+                    lab.run_for(Span::micros(100));
+                }
+                let outcome = outcome_after_pause(lab, pause, Span::micros(awake), terms);
+                assert!(
+                    matches!(outcome, Outcome::Delivered(_)),
+                    "{outcome:?} {awake} us after a pause of {pause:?}, {leaves_answers_unread}"
+                );
+                lab.run_for(ms(700));
+            }
+        }
+    });
+}
+
+#[test]
+fn the_first_stop_after_a_client_s_pause_is_delivered() {
+    expect_delivered_after_pauses(terms(Priority::Safety, 20), Span::ZERO);
+}
+
+#[test]
+fn so_is_the_first_control_message() {
+    expect_delivered_after_pauses(control(20), Span::ZERO);
+}
+
+#[test]
+fn so_is_the_first_stop_over_a_slow_link() {
+    expect_delivered_after_pauses(terms(Priority::Safety, 60), ms(4));
+}
