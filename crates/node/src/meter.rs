@@ -145,6 +145,16 @@ mod tests {
         overrun.is_proven()
     }
 
+    /// On a shared core the kernel's ticks can see under half of a thread's work, so this goes on until they have seen enough.
+    fn work_too_long(meter: &Meter) {
+        for _ in 0..20 {
+            crate::clock::LocalClock(None).spend(ALLOWED * 2);
+            if meter.sampled() > ALLOWED {
+                break;
+            }
+        }
+    }
+
     #[test]
     fn a_thread_s_clock_that_ran_on_without_its_core_proves_nothing() {
         assert!(!overruns(|meter| {
@@ -156,7 +166,7 @@ mod tests {
 
     #[test]
     fn work_counts_and_time_in_which_no_thread_of_the_process_ran_does_not() {
-        assert!(overruns(|_| crate::clock::LocalClock(None).spend(ALLOWED * 2)));
+        assert!(overruns(work_too_long));
         assert!(!overruns(|meter| {
             thread::sleep((ALLOWED * 2).to_duration());
             thread::scope(|scope| _ = scope.spawn(|| meter.look()));
@@ -181,7 +191,7 @@ mod tests {
         assert!(overruns(|meter| {
             thread::sleep(ALLOWED.to_duration());
             meter.look();
-            crate::clock::LocalClock(None).spend(ALLOWED * 2);
+            work_too_long(meter);
         }));
     }
 

@@ -198,6 +198,7 @@ impl Wire {
     /// Gives the host's time at which it ended.
     fn read_lane(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Span, Received)) -> Instant {
         let port = &mut self.ports[lane as usize];
+        // The slice begins with the first datagram. A thread that loses its core before then must not pass a stop by.
         let mut slice_end = None;
         let mut open = |now, unread, from, datagram: &mut [u8]| {
             let (session, bytes) = (claimed_session(datagram).filter(|_| lane != Lane::Lazy), datagram.len());
@@ -217,11 +218,12 @@ impl Wire {
         };
         loop {
             let (host, now) = self.clock.host_and_now();
-            port.is_behind = host > *slice_end.get_or_insert(host + READ_SLICE);
+            port.is_behind = slice_end.is_some_and(|end| host > end);
             if port.is_behind {
                 return host;
             }
             if let Some(Inbound { from, datagram, arrived }) = port.socket.take() {
+                slice_end.get_or_insert(host + READ_SLICE);
                 self.counters.received_datagrams += 1;
                 self.silent_hosts.hear(host, from.ip());
                 if lane == Lane::Lazy {
@@ -240,6 +242,7 @@ impl Wire {
                 && let due = shaper.next_due(Direction::Incoming, lane)
                 && let Some((remote, mut datagram)) = shaper.release(Direction::Incoming, lane, host)
             {
+                slice_end.get_or_insert(host + READ_SLICE);
                 open(now, host - due, remote, &mut datagram);
             } else if port.may_have_more {
                 self.counters.system_calls += 1;

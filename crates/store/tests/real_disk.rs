@@ -276,7 +276,8 @@ fn copies_of_a_busy_node_hold_all_that_was_acknowledged_before_them() {
     let live = scratch.path().join("live");
     let mut node = Node::open(&live, None);
     node.append(CRANES, 1);
-    let (progress, acknowledged) = mpsc::channel();
+    // The writer runs ahead of the copies, but not without bound: on a crowded machine it would fill the disk.
+    let (progress, acknowledged) = mpsc::sync_channel(64);
     std::thread::scope(|scope| {
         scope.spawn(move || {
             for index in 2.. {
@@ -299,6 +300,7 @@ fn copies_of_a_busy_node_hold_all_that_was_acknowledged_before_them() {
             assert!(last >= index);
             assert_eq!(shard.snapshot, (covered > 0).then(|| snapshot(covered)));
             assert_eq!(shard.entries, (covered + 1..=last).map(entry).collect::<Vec<_>>());
+            fs::remove_dir_all(copy).unwrap();
         }
     });
 }

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use futures_lite::future::{block_on, poll_once, zip};
+use futures_lite::future::{block_on, or, poll_once, zip};
 use tidegate::{
     AskError, Client, ClusterFile, Deployment, Detached, Disconnected, Error, Grant, Json, Layout,
     NodeHandle, NodeId, NodeKeys, Priority, Signal, prelude::*, proto::Role,
@@ -208,8 +208,13 @@ fn a_brake_after_the_deadline_does_not_count_however_late_one_asks() {
     assert!(!late.blocking_braked());
     // Replicas tell of trips in order, so word of the first has come with that of this one.
     let patient = stop(secs(10));
-    while !matches!(hoist.blocking_next().unwrap(), Signal::Trip(trip) if trip.ticket == patient.ticket()) {}
-    assert!(patient.blocking_braked() && !late.blocking_braked());
+    // The stop's command can overtake its trip, so the gateway takes whatever comes.
+    let take_all = async {
+        loop {
+            hoist.next().await.unwrap();
+        }
+    };
+    assert!(block_on(or(patient.braked(), take_all)) && !late.blocking_braked());
 }
 
 #[test]
