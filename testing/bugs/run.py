@@ -5,6 +5,7 @@
   run drills drill-6  those of one folder, and one bug
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
+  run --ci            those that are marked `ci`: a fixed bug's must pass, and an open bug's must show it
   run --listed        none: only compares the README's known issues with bugs.toml
 
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
@@ -36,6 +37,7 @@ HEAVY = {"overload", "backlogs", "drills"}
 
 
 ONLY_OPEN = "--open" in sys.argv
+ONLY_CI = "--ci" in sys.argv
 END = time.monotonic() + (OPEN_LIMIT_S if ONLY_OPEN else math.inf)
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
 
@@ -48,9 +50,17 @@ def check_readme():
         sys.exit(f"the README's known issues and bugs.toml differ in: {' '.join(sorted(differing))}")
 
 
+def log_of(command, flags):
+    return Path("target/bugs", re.sub(r"\W+", "-", " ".join([command, *flags])) + ".log")
+
+
+def expected(name):
+    return int(any(bug["names"][0] == name and bug.get("open") for bug in BUGS))
+
+
 def run(command, flags, cores):
     script, *arguments = shlex.split(command)
-    log = Path("target/bugs", re.sub(r"\W+", "-", " ".join([command, *flags])) + ".log")
+    log = log_of(command, flags)
     log.parent.mkdir(parents=True, exist_ok=True)
     environment = os.environ | {"PYTHONDONTWRITEBYTECODE": "1"}
     with log.open("w") as out:
@@ -72,7 +82,7 @@ def run(command, flags, cores):
 
 
 def side_by_side(folders, least_cores, flags):
-    """Runs each folder's cases in turn, on a share of the cores, and returns all exit codes."""
+    """Runs each folder's cases in turn, on a share of the cores, and returns each one's bug and exit code."""
     cores = sorted(os.sched_getaffinity(0))
     lanes = max(1, min(len(folders), len(cores) // least_cores))
     shares = queue.Queue()
@@ -83,12 +93,14 @@ def side_by_side(folders, least_cores, flags):
         share, codes = shares.get(), []
         for name, command in folder:
             start = time.monotonic()
-            codes.append(run(command, flags, share))
+            codes.append((name, code := run(command, flags, share)))
             print(
-                f"{WORDS.get(codes[-1], 'could not run'):13} {name:12} {time.monotonic() - start:4.0f} s  {command}\n",
+                f"{WORDS.get(code, 'could not run'):13} {name:12} {time.monotonic() - start:4.0f} s  {command}\n",
                 end="",
                 flush=True,
             )
+            if ONLY_CI and code != expected(name):
+                print(log_of(command, flags).read_text(errors="replace")[-4000:], flush=True)
         shares.put(share)
         return codes
 
@@ -107,19 +119,24 @@ def main():
         (bug["names"][0], command)
         for bug in BUGS
         if bug.get("open") or not ONLY_OPEN
+        if bug.get("ci") or not ONLY_CI
         for command in bug["scripts"]
         if wanted & set(bug["names"]) or not bug.get("whole_machine")
         if not wanted or wanted & {*bug["names"], command.split("/")[0]}
     ]
     chosen = [it for it in chosen if not (flags and it[1].startswith("drills/"))]  # No control.
-    if not (chosen or ONLY_OPEN) or not Path("target/release/tidegate").exists():
+    if not (chosen or ONLY_OPEN or ONLY_CI) or not Path("target/release/tidegate").exists():
         sys.exit(__doc__)
     folders = {}
     for name, command in chosen:
         folders.setdefault(command.split("/")[0], []).append((name, command))
-    codes = side_by_side([it for name, it in folders.items() if name not in HEAVY], 4, flags)
-    codes += side_by_side([it for name, it in folders.items() if name in HEAVY], 8, flags)
+    results = side_by_side([it for name, it in folders.items() if name not in HEAVY], 4, flags)
+    results += side_by_side([it for name, it in folders.items() if name in HEAVY], 8, flags)
+    codes = [code for _, code in results]
     print(f"{codes.count(0)} of {len(codes)} pass; {codes.count(1)} show their bug")
+    if ONLY_CI:
+        wrong = sorted({name for name, code in results if code != expected(name)})
+        sys.exit(f"not as bugs.toml has them: {' '.join(wrong)}" if wrong else 0)
     sys.exit(any(codes) and not ONLY_OPEN)
 
 
