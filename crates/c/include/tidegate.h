@@ -170,7 +170,8 @@ enum tidegate_status tidegate_connect(const char *cluster_file,
 enum tidegate_status tidegate_nodes_connected(struct tidegate_client client, size_t *count);
 
 // Waits until every send is accepted or has an outcome. Then it gives up the client's endpoints, releases its
-// tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT.
+// tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT. Of the time that is left, a gateway
+// takes up to a second to be heard leaving.
 enum tidegate_status tidegate_close(struct tidegate_client client, int64_t timeout_us);
 
 // Becomes the gateway of an endpoint such as "hoist/0", in place of any other, and waits until its actors send

@@ -83,7 +83,8 @@ pub unsafe extern "C" fn tidegate_nodes_connected(
 }
 
 /// Waits until every send is accepted or has an outcome. Then it gives up the client's endpoints, releases its
-/// tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT.
+/// tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT. Of the time that is left, a gateway
+/// takes up to a second to be heard leaving.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidegate_close(client: tidegate_client, timeout_us: i64) -> tidegate_status {
     call(|| {
@@ -94,8 +95,9 @@ pub extern "C" fn tidegate_close(client: tidegate_client, timeout_us: i64) -> ti
             None => Ok(connection.open.write()),
         };
         handles::remove::<Connection>(client.id)?;
-        let flushed = closing.map(drop).and(timeout.wait(connection.flush()));
-        let ended = connection.disconnect().map_err(failed);
+        let flushed = closing.map(drop).and(timeout.wait(connection.flush_sends()));
+        let ended =
+            connection.disconnect_within(timeout.left().unwrap_or(std::time::Duration::MAX)).map_err(failed);
         handles::remove_belongings(client).and(ended).and(flushed)
     })
 }

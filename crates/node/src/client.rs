@@ -74,6 +74,8 @@ struct State<T> {
     io: IoCounters,
     refusal: Option<Refusal>,
     is_stopping: bool,
+    /// When a gateway that is stopping gives up being heard.
+    leave_by: Instant,
     /// Dropped once the next cycle has sent all that waits for a tick.
     flushes: Vec<Box<dyn Send>>,
 }
@@ -100,6 +102,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
         io: IoCounters::default(),
         refusal: None,
         is_stopping: false,
+        leave_by: Instant::NEVER,
         flushes: Vec::new(),
     };
     let state = Arc::new(Mutex::new(state));
@@ -163,7 +166,8 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
         }
         let (wake, is_stopping) = if until == Until::Left {
             locked.client.advance(clock.now());
-            (locked.client.next_wake(), !locked.client.is_leaving())
+            let has_left = !locked.client.is_leaving() || clock.now() >= locked.leave_by;
+            (locked.client.next_wake().min(locked.leave_by), has_left)
         } else {
             (locked.advance(&clock), locked.is_stopping)
         };
@@ -311,6 +315,11 @@ impl<T> ClientHandle<T> {
     pub fn flush(&self, done: impl Send + 'static) {
         self.state.lock().flushes.push(Box::new(done));
         self.alarm.ring(Lane::Prompt);
+    }
+
+    /// From then on, a gateway that is [stopping](Self::stop) waits no longer to be heard leaving.
+    pub fn leave_by(&self, time: Instant) {
+        self.state.lock().leave_by = time;
     }
 
     /// Runs one more cycle and ends the I/O thread. A gateway first waits up to a second to be heard leaving.

@@ -2,11 +2,12 @@
 
 import atexit
 import os
+import threading
 from pathlib import Path
 from typing import NoReturn, TypeAlias
 
 from . import _native
-from ._errors import ConnectError
+from ._errors import Closed, ConnectError
 
 FilePath: TypeAlias = str | os.PathLike[str]
 
@@ -26,15 +27,22 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
         )
     _timers_process = os.getpid()
     if _is_worker():
-        os._exit = _flush_and_exit
+        os._exit = _close_and_exit
     return _native.connect(cluster, key)
 
 
 @atexit.register
-def _flush_all() -> None:
-    """Else a script that sends and ends would lose its messages, and a gateway whose close was cancelled its leave."""
-    for connection in list(connections):
-        (connection.close() if connection.is_closed() else connection.flush()).block()
+def _close_all() -> None:
+    """Else a script that sends and ends would lose its messages, and a gateway would count as crashed."""
+    report = threading.excepthook
+    # A daemon thread that still waits was about to be ended in silence.
+    threading.excepthook = lambda failure: None if isinstance(failure.exc_value, Closed) else report(failure)
+    try:
+        for connection in list(connections):
+            connection.flush().block()
+    finally:
+        for closing in [connection.close() for connection in list(connections)]:
+            closing.block()
 
 
 def _is_worker() -> bool:
@@ -49,10 +57,10 @@ def _is_worker() -> bool:
     return bool(int(after_name[6]) & _FORKED_FLAG)
 
 
-def _flush_and_exit(status: int) -> NoReturn:
+def _close_and_exit(status: int) -> NoReturn:
     """A forked worker ends with `os._exit` even when all went well, and that runs no exit handler."""
     try:
-        _flush_all()
+        _close_all()
     finally:
         _exit_at_once(status)
 

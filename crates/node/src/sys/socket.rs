@@ -77,7 +77,9 @@ impl Socket {
         socket.set_nonblocking(true)?;
         socket.set_recv_buffer_size(BUFFER_BYTES)?;
         socket.set_send_buffer_size(BUFFER_BYTES)?;
-        set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, true)?;
+        set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, true).map_err(|why| {
+            io::Error::new(why.kind(), format!("the kernel lacks UDP_GRO, which came with Linux 5.0: {why}"))
+        })?;
         set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, true)?;
         set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, true)?;
         if address.ip().is_unspecified() && address.is_ipv6() {

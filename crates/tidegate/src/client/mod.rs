@@ -208,14 +208,20 @@ impl Client {
     /// that has neither is lost if the program ends. It also tells actors which of their replies and commands
     /// have been taken, which they would otherwise hear of as `Unconfirmed`.
     pub async fn flush(&self) {
+        self.flush_sends().await;
+        let (done, is_done) = async_channel::bounded::<Infallible>(1);
+        self.connection().handle.flush(done);
+        async { _ = is_done.recv().await }.or(self.connection().ended()).await;
+    }
+
+    /// For bindings: the part of [`flush`](Self::flush) that disconnecting does not do.
+    #[doc(hidden)]
+    pub async fn flush_sends(&self) {
         let open: Vec<_> =
             self.connection().with(Lane::Prompt, |hub, _| hub.tickets.values().cloned().collect());
         for progress in open {
             async { _ = progress.first_words().await }.or(self.connection().ended()).await;
         }
-        let (done, is_done) = async_channel::bounded::<Infallible>(1);
-        self.connection().handle.flush(done);
-        async { _ = is_done.recv().await }.or(self.connection().ended()).await;
     }
 
     /// Blocks for [`flush`](Self::flush).
@@ -229,6 +235,14 @@ impl Client {
     /// good. Other waits end now: endpoints are [`Detached`]. Later sends are refused as `Disconnected`.
     pub fn disconnect(&self) -> Result<(), Error> {
         Ok(self.connection().handle.stop()?)
+    }
+
+    /// For bindings: [`disconnect`](Self::disconnect), but a gateway waits at most this long to be heard leaving.
+    #[doc(hidden)]
+    pub fn disconnect_within(&self, patience: Duration) -> Result<(), Error> {
+        let handle = &self.connection().handle;
+        handle.leave_by(handle.now() + proto::Span::from(patience.min(proto::HORIZON.to_duration())));
+        self.disconnect()
     }
 
     /// Whether it was [disconnected](Self::disconnect), or its thread has panicked.

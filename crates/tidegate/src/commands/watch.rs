@@ -44,9 +44,11 @@ enum Event<'a> {
 
 impl Watch {
     pub(super) fn run(self) -> miette::Result<()> {
+        let leaver = super::ending::obey_signals().into_diagnostic()?;
         let (layout, key) = Access { cluster: self.cluster, key: Some(self.key) }.load()?;
         let endpoint = layout.directory().endpoint(&self.endpoint).map_err(Error::from)?;
         let client = Client::blocking_connect(&layout, key)?;
+        leaver.set(Some(client.clone()));
         let attachment = client.attach(endpoint);
         attachment.blocking_attached().into_diagnostic()?;
         let mut attachment = attachment.silence_after(self.silence_after.unwrap_or(Duration::MAX));

@@ -170,6 +170,26 @@ fn a_gateway_that_disconnects_goes_on_saying_so_while_nobody_answers() {
 }
 
 #[test]
+fn it_does_not_if_its_binding_has_no_time_left() {
+    let (mut cluster, _) = Cluster::start();
+    let gateways = [0, 1, 2].map(|number| {
+        let gateway = cluster.connect(Grant::everything());
+        let hoist = gateway.attach(gateway.directory().endpoint(&format!("hoist/{number}")).unwrap());
+        hoist.blocking_attached().unwrap();
+        (gateway, hoist)
+    });
+    cluster.nodes.drain(..).for_each(|node| node.stop().unwrap());
+    // A busy machine may stall one of them.
+    let waits = gateways.each_ref().map(|(gateway, _)| {
+        let began = Instant::now();
+        assert!(block_on(poll_once(gateway.flush_sends())).is_some());
+        gateway.disconnect_within(Duration::ZERO).unwrap();
+        began.elapsed()
+    });
+    assert!(waits.iter().any(|&wait| wait < millis(500)), "{waits:?}");
+}
+
+#[test]
 fn a_gateway_whose_key_the_nodes_no_longer_take_is_detached() {
     let (mut cluster, client) = Cluster::start();
     let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap()).silence_after(secs(60));
