@@ -6,7 +6,7 @@
 
 use std::cmp::Reverse;
 
-use super::context::Context;
+use super::{context::Context, execute::Executor};
 use crate::{
     HORIZON, Span,
     net::frame::Frame,
@@ -41,18 +41,34 @@ pub(super) fn sift(cx: &mut Context, stream: StreamKey, mut sieve: Box<Sieve>) {
 }
 
 /// Call it before a message with this deadline is logged or turned away.
-pub(super) fn extend_horizon(cx: &mut Context, stream: StreamKey, deadline: Span) {
+pub(super) fn extend_horizon(cx: &mut Context, executor: &Executor, stream: StreamKey, deadline: Span) {
     if !stream.track.is_long() || !matches!(stream.party, Party::Client(_)) {
         return;
     }
     let known = cx.state().added.horizons.get(&stream).filter(|known| known.end == u64::MAX);
-    let unknown = known.is_none() && cx.state().inbox.get(&stream).is_some_and(|inbox| !inbox.is_empty());
+    let is_logged = || cx.state().inbox.get(&stream).is_some_and(|inbox| !inbox.is_empty());
+    let unknown = known.is_none() && (is_logged() || executor.plain.end_of(stream).is_some());
     let wait = with_drift(if unknown { HORIZON } else { deadline.min(HORIZON) });
     if known.is_none_or(|known| known.until < cx.now.lower + wait) {
         // Further than needed, so that the next messages need no change of their own.
         let horizon = Horizon { end: u64::MAX, until: cx.now.lower + with_drift(wait) };
         cx.log.record(Op::Stream(StreamChange::Horizon { stream, horizon }));
     }
+}
+
+/// A floor that empties an inbox ends its horizon, though plain messages that are in no inbox yet may need it. So this
+/// puts it back after `raise_floor`.
+pub(super) fn keep_horizon<T>(
+    cx: &mut Context,
+    stream: StreamKey,
+    raise_floor: impl FnOnce(&mut Context) -> T,
+) -> T {
+    let before = cx.state().added.horizons.get(&stream).copied();
+    let result = raise_floor(cx);
+    if let Some(horizon) = before.filter(|_| !cx.state().added.horizons.contains_key(&stream)) {
+        cx.log.record(Op::Stream(StreamChange::Horizon { stream, horizon }));
+    }
+    result
 }
 
 /// A shard tells its floor once when a stream falls idle. If that was lost, this asks again.

@@ -296,3 +296,31 @@ fn urgent_messages_behind_their_sender_s_released_backlog_lend_it_their_deadline
     let urgent = [(); 2].map(|()| lab.send_note(to, control(2_000)));
     urgent.iter().for_each(|sent| lab.expect_delivered(sent));
 }
+
+/// The third message says that the first has settled, while the second is still running and so in no inbox.
+#[test]
+fn a_plain_message_with_a_far_deadline_is_remembered_through_a_long_cut() {
+    let lab = Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.settle_within = Span::secs(2));
+    lab.run(|lab| {
+        let (client, mut all) = (lab.client, Vec::new());
+        let at_once = |deadline| Terms { unbatched: true, ..control(deadline) };
+        for gap in [300, 600, 900, 1_200].map(Span::micros) {
+            let first = lab.send_note(planner(0, 0), at_once(11_000));
+            lab.run_for(gap);
+            let second = lab.work(planner(0, 0), Span::micros(1_500), Span::micros(1_400));
+            all.push(count_tries(lab, &second, Span::micros(1_400)));
+            lab.send(&second, at_once(3_600_000));
+            while lab.reports(&first, 0).iter().all(|(_, it)| !it.is_final()) {
+                lab.run_for(Span::micros(50));
+            }
+            let third = lab.note(planner(0, 0));
+            tidegate_sim::World::send(lab, client, [third], Together::Independent, at_once(11_000));
+            lab.run_for(Span::micros(500));
+            let cut = lab.partition([Peer::Client(client)]);
+            lab.run_for(Span::secs(35));
+            lab.heal(cut);
+            lab.run_for(Span::secs(3));
+        }
+        assert_eq!(Vec::from_iter(all.iter().map(|tries| tries.load(Relaxed))), [1; 4]);
+    });
+}

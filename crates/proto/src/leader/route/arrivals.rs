@@ -79,8 +79,7 @@ impl Router {
         if self.is_open_to(cx, stream)
             && !self.staging.holds_stream(stream)
             && !self.has_lender(stream)
-            && let Some(mut visit) =
-                self.call(cx, |it, cx| it.admission.begin_visit(cx, &mut it.intake, stream))
+            && let Some(mut visit) = self.begin_visit(cx, stream, plain_end.is_some())
         {
             if let Some(end) = plain_end {
                 visit.skip_to(end);
@@ -89,6 +88,17 @@ impl Router {
             self.admission.end_visit(cx, &mut self.intake, &visit);
             self.route(cx);
         }
+    }
+
+    fn begin_visit(&mut self, cx: &mut Context, stream: StreamKey, has_plain: bool) -> Option<Visit> {
+        self.call(cx, |it, cx| {
+            let mut begin = |cx: &mut Context| it.admission.begin_visit(cx, &mut it.intake, stream);
+            if has_plain && stream.track.is_long() {
+                forgetting::keep_horizon(cx, stream, begin)
+            } else {
+                begin(cx)
+            }
+        })
     }
 
     fn is_open_to(&self, cx: &Context, stream: StreamKey) -> bool {
@@ -129,13 +139,13 @@ impl Router {
             };
             match arrival {
                 Arrival::Expired(count) => {
-                    forgetting::extend_horizon(cx, stream, Span::ZERO);
+                    forgetting::extend_horizon(cx, &self.executor, stream, Span::ZERO);
                     self.route(cx);
                     self.reject(cx, id, visit.pass_expired(count), None, Reason::Expired, cx.now.upper);
                 }
                 Arrival::Outrun(message) => {
                     visit.pass(&message, false);
-                    forgetting::extend_horizon(cx, stream, message.deadline);
+                    forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
                     self.route(cx);
                     self.refuse(cx, id, &message, overloaded(cx));
                 }
@@ -147,7 +157,7 @@ impl Router {
                         self.record(cx, op);
                     }
                     visit.pass(&message, true);
-                    forgetting::extend_horizon(cx, stream, message.deadline);
+                    forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
                     self.route(cx);
                     let has_groups = self.participant.has_groups(message.target);
                     let holds_stream = self.admit(cx, id, message, &overtaken, is_forced);
