@@ -168,6 +168,8 @@ pub(super) struct Outflow {
     pub tries: u32,
     pub is_listed_as_stalled: bool,
     pub quiet_until: Instant,
+    /// The tries that lengthen the wait for the next. A new stop starts them afresh.
+    pub back_off: u32,
     /// When to ask for outcomes that may have been lost, and how often in a row that has been in vain.
     pub ask_at: Instant,
     vain_asks: u32,
@@ -210,6 +212,7 @@ impl Outflow {
             tries: 0,
             is_listed_as_stalled: false,
             quiet_until: Instant::LONG_AGO,
+            back_off: 0,
             ask_at: Instant::NEVER,
             vain_asks: 0,
             check_at: Instant::NEVER,

@@ -45,6 +45,7 @@ mod queues;
 mod quiet;
 mod reach;
 mod recovery;
+mod repeated_stops;
 mod reports;
 mod restarts;
 mod restore;

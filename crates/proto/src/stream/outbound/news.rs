@@ -87,7 +87,7 @@ impl Outbound {
         flow.await_outcomes(net.now() + patience_for_outcomes(self.me), flow.closed > closed);
         flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
         if flow.unanswered > unanswered || settled {
-            (flow.tries, flow.quiet_until) = (0, Instant::LONG_AGO);
+            (flow.tries, flow.back_off, flow.quiet_until) = (0, 0, Instant::LONG_AGO);
         }
         self.chores.note(stream, flow, self.leader.is_none());
         flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
