@@ -131,7 +131,7 @@ pub enum Verdict {
     Abort(Status),
     /// A commit that ends this era. It is logged, so that a decider that restarts cannot forget it.
     WideCommit {
-        era: u32,
+        era: u64,
     },
 }
 

@@ -24,7 +24,7 @@ use crate::{
     invariants::Check,
     net::{SendBy, Step, frame::Frame},
     replication::Replica,
-    state::{Event, Events, FragmentQueue, Op, State},
+    state::{Event, Events, FragmentQueue, Op, State, StreamChange},
     stream::{MessageId, Party, Slot, StreamKey},
 };
 
@@ -49,6 +49,8 @@ pub(crate) struct LogTail {
     /// The most urgent lane among the entries sealed since the shard last asked.
     sealed: Option<Lane>,
     sealed_until: u64,
+    /// The last that it has logged.
+    era: u64,
     /// What the entries sealed since the shard last asked will take of the link.
     sealed_bytes: usize,
     draining: bool,
@@ -63,6 +65,8 @@ pub(crate) struct LogWriter<'a> {
     replica: &'a mut Replica,
     step: Step,
     now: Moment,
+    /// The node's. It is logged ahead of the next change, so that what follows from that carries it after any restart.
+    pub(super) era: u64,
 }
 
 impl LogTail {
@@ -75,6 +79,7 @@ impl LogTail {
             after_commit: VecDeque::new(),
             sealed: None,
             sealed_until: 0,
+            era: 0,
             sealed_bytes: 0,
             draining: false,
             waiting: Vec::new(),
@@ -87,8 +92,9 @@ impl LogTail {
         replica: &'a mut Replica,
         step: Step,
         now: Moment,
+        era: u64,
     ) -> LogWriter<'a> {
-        LogWriter { tail: self, state, replica, step, now }
+        LogWriter { tail: self, state, replica, step, now, era }
     }
 
     /// Whether the state has changes that are not in the log yet.
@@ -282,6 +288,9 @@ impl LogWriter<'_> {
 
     /// Applies a change and adds it to the open entry.
     pub(crate) fn append(&mut self, op: Op) {
+        if self.era > self.tail.era {
+            self.append_era();
+        }
         let (index, step, tail) = (self.index(), self.step, &mut *self.tail);
         self.state.changed_at = self.now.upper;
         tail.open.push(&op, self.state);
@@ -289,6 +298,12 @@ impl LogWriter<'_> {
             panic!("a leader's own change does not apply: {error}");
         }
         tail.seal_by = tail.seal_by.sooner(step.within(step.tick * LINGER_TICKS_MAX));
+    }
+
+    #[cold]
+    fn append_era(&mut self) {
+        self.tail.era = self.era;
+        self.append(Op::Stream(StreamChange::Era(self.era)));
     }
 
     /// Logs changes of any size at once, to count together with up to `to_follow` bytes that they cause.

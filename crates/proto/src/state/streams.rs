@@ -31,6 +31,8 @@ pub(crate) enum StreamChange {
         stream: StreamKey,
         horizon: Horizon,
     },
+    /// What is logged from here on may have been caused by the wide groups of earlier eras.
+    Era(u64),
 }
 
 /// By `until`, a client's own clock has passed the deadlines of all that it has sent below `end`.
@@ -53,6 +55,7 @@ impl State {
                 return Err(Unreadable::out_of_range());
             }
             StreamChange::Epoch(epoch) => self.begin_epoch(index, epoch),
+            StreamChange::Era(era) => self.added.era.set(index, (), Some(era)),
             StreamChange::Heard { stream, epoch } => {
                 let mut epochs = self.added.heard_epochs.get(&stream).cloned().unwrap_or_default();
                 let first = self.inbox.get(&stream).map_or(0, |inbox| inbox.first());
@@ -116,6 +119,10 @@ impl State {
         let old: Vec<_> = self.added.sent_epochs.keys().map(|&stream| (stream, None)).collect();
         old.into_iter().chain(rows).for_each(|(stream, row)| self.added.sent_epochs.set(index, stream, row));
         self.added.epoch.set(index, (), Some(epoch));
+    }
+
+    pub(crate) fn era(&self) -> u64 {
+        self.added.era.get(&()).copied().unwrap_or(0)
     }
 
     pub(crate) fn epoch(&self) -> Epoch {

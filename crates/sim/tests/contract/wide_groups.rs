@@ -194,6 +194,39 @@ fn what_a_wide_group_has_caused_stays_behind_it_although_its_decider_restarts() 
     assert!(verdicts_lost.load(Relaxed) > 0, "the decider was never in the zone that restarted");
 }
 
+/// The third zone decides. The second hears the verdict, restarts, and passes an effect on while the third is down.
+#[test]
+fn so_it_does_although_the_shard_that_passes_it_on_restarts() {
+    let mut verdicts_lost = 0;
+    for seed in 1..=6 {
+        Lab::new(seed, |setup| setup.cluster = Arc::new(cluster(9))).run(|lab| {
+            let actors =
+                [held(), carrier(3, 0)].into_iter().chain((0..16).map(|at| carrier(6 + at % 3, at / 3)));
+            let (letters, caused) = (Vec::from_iter(actors.map(|to| lab.note(to))), lab.note(held()));
+            lab.relay(&letters[1], &caused, control(9_000));
+            let (ran, has_run) = mpsc::channel();
+            lab.script(&letters[0], move |_, _| _ = ran.send(()));
+            let group = lab.send_all(letters.clone(), Together::Atomic, window(40, 9_000));
+            assert!(lab.run_until(Span::secs(5), |_| has_run.try_recv().is_ok()));
+            let near = Ends::only((0..3).map(node).chain([Peer::Client(lab.client)]));
+            let deaf = lab.impair(near.rest(), near, true, Conditions::CUT);
+            lab.run_for(ms(700));
+            (3..9).for_each(|node| lab.kill(Peer::Node(NodeId(node))));
+            lab.run_for(ms(20));
+            lab.heal(deaf);
+            (3..6).for_each(|node| lab.restart(NodeId(node)));
+            lab.run_for(ms(1_500));
+            verdicts_lost += u32::from(lab.reports(&group, 0).iter().all(|(_, it)| !it.is_final()));
+            (6..9).for_each(|node| lab.restart(NodeId(node)));
+            lab.expect_delivered(&group);
+            lab.run_for(Span::secs(3));
+            let expected = [letters[0].clone(), caused];
+            assert_eq!(order_of(lab, &expected), expected);
+        });
+    }
+    assert!(verdicts_lost > 0, "the third zone never decided");
+}
+
 /// Whenever the silenced node is the decider, one member runs again long after the first has counted.
 #[test]
 fn an_actor_hears_of_its_wide_group_s_success_after_the_last_turn() {

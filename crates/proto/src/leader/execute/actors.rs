@@ -30,7 +30,7 @@ pub(super) struct Occupancy {
     /// The member for whose verdict it waits.
     pub provisional: Option<u64>,
     /// If other turns may go ahead of that member's, the era in which it first ran.
-    pub redoable_in: Option<u32>,
+    pub redoable_in: Option<u64>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
     /// Its reports each need a turn that can fail alone.
@@ -140,11 +140,11 @@ impl Executor {
     }
 
     /// The member whose provisional turn holds it, and the era in which others may go ahead of that.
-    pub(in crate::leader) fn holder(&self, slot: u32) -> Option<(u64, Option<u32>)> {
+    pub(in crate::leader) fn holder(&self, slot: u32) -> Option<(u64, Option<u64>)> {
         self.actors.get(&slot).and_then(|actor| Some((actor.provisional?, actor.redoable_in)))
     }
 
-    pub(in crate::leader) fn set_holder(&mut self, slot: u32, member: Option<u64>, redoable_in: Option<u32>) {
+    pub(in crate::leader) fn set_holder(&mut self, slot: u32, member: Option<u64>, redoable_in: Option<u64>) {
         let actor = self.occupancy(slot);
         (actor.provisional, actor.redoable_in) = (member, redoable_in);
     }

@@ -46,7 +46,7 @@ pub enum Action {
         heard: Vec<ShardId>,
         is_repeat: bool,
     },
-    EndEra(u32),
+    EndEra(u64),
 }
 
 #[derive(Clone, Debug, PartialEq, Hash)]

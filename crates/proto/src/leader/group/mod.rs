@@ -53,7 +53,7 @@ pub struct Present {
     pub is_strained: bool,
     /// What queues in the network may add to each hop.
     pub link_queue: Span,
-    pub era: u32,
+    pub era: u64,
     pub retry_after: Span,
 }
 

@@ -305,7 +305,10 @@ impl Router {
                     let incomplete = Frame::group(to, GroupMessage::Incomplete { group, heard, answer_to });
                     cx.host.net.send_to(sender, step.at_once(Lane::Prompt), incomplete);
                 }
-                Action::EndEra(era) => cx.host.net.end_era(era),
+                Action::EndEra(era) => {
+                    cx.host.net.end_era(era);
+                    cx.log.era = cx.host.net.era;
+                }
             }
         }
     }
