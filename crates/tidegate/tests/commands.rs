@@ -6,6 +6,8 @@ mod applying;
 mod calling;
 #[path = "commands/deploying.rs"]
 mod deploying;
+#[path = "commands/editing_rules.rs"]
+mod editing_rules;
 #[path = "commands/failing.rs"]
 mod failing;
 #[path = "commands/guarding.rs"]
@@ -51,6 +53,7 @@ use std::{
 use applying::*;
 use calling::*;
 use deploying::*;
+use editing_rules::*;
 use failing::*;
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
@@ -163,6 +166,8 @@ fn main() -> ExitCode {
         a_service_manager_hears_of_readiness_only_once_the_node_can_serve,
         nodes_go_by_host_names_and_clients_by_a_few_addresses,
         rules_are_replaced_while_running,
+        a_separation_that_is_split_keeps_its_waits,
+        an_outsider_frees_no_place_in_an_interlock_that_was_narrowed,
         a_program_is_upgraded_under_load_while_nodes_are_killed,
         a_refused_start_changes_no_file,
         check_refuses_files_that_the_data_here_contradicts,

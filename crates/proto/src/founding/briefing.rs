@@ -103,7 +103,8 @@ impl Briefings {
 
     /// Call it when a shard has been read from the disk, before any other node is briefed.
     pub(crate) fn gather(&mut self, host: &Owner, shards: &[Shard]) {
-        let mut pages = Vec::from_iter(shards.iter().flat_map(|shard| shard.bequests(host.rules())));
+        let mut pages =
+            Vec::from_iter(shards.iter().flat_map(|shard| shard.bequests(host.rules(), &host.net.cluster)));
         pages.iter().for_each(|page| self.inherit(page));
         // Of two pages for one rule, the longer is passed on.
         pages.sort_by_key(|page| page.rule.patterns.len() + page.lingering.len());
@@ -135,7 +136,9 @@ impl Briefings {
             return;
         }
         self.own.retain(|&id, _| {
-            shards.iter().any(|it| it.bequests(host.rules()).iter().any(|it| it.rule.id == id))
+            shards
+                .iter()
+                .any(|it| it.bequests(host.rules(), &host.net.cluster).iter().any(|it| it.rule.id == id))
         });
         let is_starting = self.near.iter().any(|&shard| !host.has_run(shard));
         self.informants.retain(|node| !host.net.cluster.retired.contains(node));

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cell, CellKey, Cells, Change, Form, Key, Role, Rule, Rules, Timing, Touch, UNREADABLE, digest,
-    keys::NOBODY,
+    edit_dates::date_of_start, keys::NOBODY,
 };
 use crate::{Kind, LowerTime, Moment, Reason, ShardId, Span, UpperTime};
 
@@ -23,7 +23,7 @@ pub(crate) const DATE_KEPT: Span = Span::secs(60);
 /// The same at a keeper, which cannot see those of other shards. Shared rules carry little traffic.
 const SHARED_DATE_KEPT: Span = Span::secs(600);
 /// No message's key starts with this.
-const PREFIX: &str = "\0date ";
+pub(super) const PREFIX: &str = "\0date ";
 /// Stands for the holder in the key of an opening's date.
 const OPENED: &str = "\0opened";
 
@@ -138,7 +138,7 @@ impl Date {
 
 impl CellKey {
     /// Part of the disk format.
-    fn date(&self, holder: &str) -> Self {
+    pub(super) fn date(&self, holder: &str) -> Self {
         Self { key: format!("{PREFIX}{:x}", digest(&(&*self.key, holder))).into(), ..*self }
     }
 
@@ -197,6 +197,8 @@ impl Rules {
             };
             forgotten.undated.is_some_and(precedes) && (rule.is_revocable() || holds().any(is_undated))
                 || rule.is_revocable() && forgotten.revoked.is_some_and(precedes)
+                || rule.is_revocable()
+                    && date_of_start(cells, touch.cell.shard, rule.id).is_some_and(precedes)
                 || holds()
                     .filter_map(|(key, holder)| date(key, holder)?.unknown_to(decided.pair))
                     .any(precedes)

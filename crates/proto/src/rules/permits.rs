@@ -36,6 +36,19 @@ impl RulePermit {
     fn expires(&self, limits: &Requires) -> UpperTime {
         after(self.started, limits.within).min(after(self.sent, limits.sent_within))
     }
+
+    fn covers(&self, limits: &Requires, turn: &Timing) -> bool {
+        self.ripens(limits) <= turn.started.lower && turn.ended.upper <= self.expires(limits)
+    }
+
+    fn merged(self, other: Self) -> Self {
+        Self {
+            uses: self.uses + other.uses,
+            sent: self.sent.min(other.sent),
+            started: self.started.min(other.started),
+            ended: self.ended.max(other.ended),
+        }
+    }
 }
 
 fn after(time: UpperTime, limit: Option<Span>) -> UpperTime {
@@ -101,14 +114,7 @@ impl RulePermits {
         let timeless = limits.at_least == Span::ZERO && new.expires(limits) == UpperTime::NEVER;
         let merge = timeless || self.live.len() >= PERMITS_MAX;
         match self.live.last_mut().filter(|_| merge) {
-            Some(last) if limits.once => {
-                *last = RulePermit {
-                    uses: last.uses + 1,
-                    sent: last.sent.min(new.sent),
-                    started: last.started.min(new.started),
-                    ended: last.ended.max(new.ended),
-                };
-            }
+            Some(last) if limits.once => *last = last.merged(new),
             Some(last) => *last = new,
             None => self.live.push(new),
         }
@@ -116,11 +122,21 @@ impl RulePermits {
 
     /// Uses up the permit that covers the whole turn and expires last, since that one's life was lent to its commands.
     fn spend(&mut self, limits: &Requires, turn: &Timing) {
-        let covering = self.live.iter_mut().filter(|permit| {
-            permit.ripens(limits) <= turn.started.lower && turn.ended.upper <= permit.expires(limits)
-        });
+        let covering = self.live.iter_mut().filter(|permit| permit.covers(limits, turn));
         if let Some(permit) = covering.max_by_key(|permit| permit.expires(limits)) {
             permit.uses -= 1;
+        }
+    }
+
+    /// If no permit covers the turn, other limits let it run, on any permit that it followed. Those are merged and lose one
+    /// use, so what is left is no better than what the turn did not use.
+    pub(super) fn spend_unknown(&mut self, limits: &Requires, turn: &Timing) {
+        if self.live.iter().any(|permit| permit.covers(limits, turn)) {
+            return;
+        }
+        let earlier = self.live.extract_if(.., |permit| permit.started <= turn.started.upper);
+        if let Some(all) = earlier.reduce(RulePermit::merged).filter(|all| all.uses > 1) {
+            self.live.insert(0, RulePermit { uses: all.uses - 1, ..all });
         }
     }
 

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::RuleId;
+use super::{RuleId, Succession};
 use crate::{ShardId, Term};
 
 /// A shard that will not answer for minutes is asked all that time, so only so many are asked at once.
@@ -23,6 +23,10 @@ pub(crate) enum Question {
     IsOver(RuleId),
     /// To a keeper: is every key of this interlock open?
     IsOpen(RuleId),
+    /// From a keeper: will you report the turns that match this heir to its earlier version too?
+    Follows(Succession),
+    /// From a keeper: does your page of this earlier version, if you have one, say just what its heir does?
+    AddsNothing(RuleId),
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -47,6 +51,11 @@ impl Polls {
 
     pub(crate) fn is_answered(&self, question: Question) -> bool {
         self.0.get(&question).is_some_and(BTreeSet::is_empty)
+    }
+
+    /// Whether this shard has yet to answer, or the question has yet to be put.
+    pub(crate) fn awaits(&self, question: Question, shard: ShardId) -> bool {
+        self.0.get(&question).is_none_or(|pending| pending.contains(&shard))
     }
 
     /// Gives a shard to ask in place of the one that answered.

@@ -5,6 +5,7 @@
 mod books;
 mod cases;
 mod cast;
+mod edited;
 mod judge;
 mod machines;
 mod queues;
@@ -15,6 +16,7 @@ mod spec;
 mod stage;
 mod swarm;
 mod swarm_of_alarms;
+mod swarm_of_edits;
 mod swarm_of_restarts;
 mod swarm_of_sets;
 mod trial;

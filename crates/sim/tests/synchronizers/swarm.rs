@@ -51,15 +51,6 @@ impl Edit {
     fn eras(self, [began, between, ended]: [Span; 3]) -> Vec<Spec> {
         match self {
             Self::Kept(it) | Self::Renamed(it) => vec![it],
-            // A group that was gathered before a full stop keeps its window, and this stop takes no time.
-            Self::Retimed(old, new)
-                if let (Shape::Gathered { within, .. }, Shape::Gathered { within: shorter, .. }) =
-                    (old.shape, new.shape)
-                    && began == ended
-                    && shorter < within =>
-            {
-                vec![Spec { era: ended + within..NEVER, ..new }, old]
-            }
             Self::Retimed(old, new) => {
                 vec![Spec { era: Span::ZERO..began, ..old }, Spec { era: ended..NEVER, ..new }]
             }

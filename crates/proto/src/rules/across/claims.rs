@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
 use crate::{
     ActorId, Moment, ShardId, Span, Term, UpperTime,
-    rules::{Decided, Timing, Touch},
+    rules::{Decided, RuleId, Timing, Touch},
 };
 
 /// A claim holds passes no longer than this while it waits for another keeper, which may be cut off.
@@ -153,6 +153,17 @@ impl Claims {
     pub(crate) fn is_for(&self, message: u64, touches: &[Touch]) -> bool {
         let claim = self.claims.get(&message);
         claim.is_some_and(|claim| claim.keepers.iter().flat_map(|(_, touches)| touches).eq(touches))
+    }
+
+    /// The messages that still wait for a pass, and whose claims touch this rule.
+    pub(crate) fn under(&self, rule: RuleId) -> Vec<u64> {
+        let touches =
+            |claim: &PassClaim| claim.keepers.iter().flat_map(|it| &it.1).any(|it| it.rule() == rule);
+        self.claims
+            .iter()
+            .filter(|(_, claim)| claim.asking().is_some() && touches(claim))
+            .map(|(&message, _)| message)
+            .collect()
     }
 
     /// The messages that have had all their passes for a while.

@@ -10,7 +10,8 @@ use super::{
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
     rules::{
-        CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Rule, Rules, Timing, Touch, date_opening,
+        CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Role, Rule, Rules, Timing, Touch,
+        date_opening, edit_dates::without_overtaken_openings,
     },
 };
 
@@ -238,17 +239,15 @@ impl Keeper {
                     let (pair, mut changes) = (kept.pairs.get(&pass).copied(), Vec::new());
                     if let Some(theirs) = used {
                         let (timing, started) = (loan.timing(theirs, present, cells), theirs.started.upper);
-                        changes = rules.record(cells, &loan.touches, &timing, pass.term < self.serial.term);
+                        let is_old = pass.term < self.serial.term;
+                        let heeded = is_old
+                            .then(|| without_overtaken_openings(cells, &loan.touches, loan.since.upper));
+                        let touches = heeded.as_ref().unwrap_or(&loan.touches);
+                        changes = rules.record(cells, touches, &timing, is_old);
                         let turn =
                             ClosingTurn { shard: from, started, ended: timing.ended, is_safety: false };
-                        rules.add_dates(
-                            cells,
-                            &loan.touches,
-                            (turn, pair),
-                            LowerTime::LONG_AGO,
-                            &mut changes,
-                        );
-                        let opened = rules.may_open(cells, &loan.touches, present.ours);
+                        rules.add_dates(cells, touches, (turn, pair), LowerTime::LONG_AGO, &mut changes);
+                        let opened = rules.may_open(cells, touches, present.ours);
                         changes.extend(opened.map(|cell| date_opening(cell, timing.ended)));
                     }
                     out.push(Action::TakeBack(pass, used.map(|_| from), changes));
@@ -317,6 +316,10 @@ impl Keeper {
     ) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
+        // This keeper's file lacks the member's rule, or has another version. With a pass it would run alone.
+        if matches!(waiter.touches[0].role, Role::Member(_)) {
+            return false;
+        }
         if let Some(reason) = bar(claim.shard, &waiter.touches) {
             reason.into_iter().for_each(|reason| self.hold(claim, LowerTime::NEVER, &reason, out));
             return false;
