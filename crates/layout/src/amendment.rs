@@ -9,7 +9,7 @@ use tidegate_proto::{Instant, NodeId, Peer, Span};
 use crate::{
     Errand, Extent, Mail, Version, Word,
     handout::Handout,
-    proposal::{Proposal, Verdict},
+    proposal::{Motion, Proposal, Verdict},
 };
 
 const TELL_AGAIN: Span = Span::millis(200);
@@ -43,13 +43,21 @@ pub struct Amendment {
 impl Amendment {
     /// `nonce` is random. If the version is the parent itself, it is only brought to every node.
     pub fn new(now: Instant, nonce: u64, parent: Version, version: Version) -> Self {
-        let proposal = Proposal::new(now, nonce, Some(parent.clone()), version.clone(), false);
+        let proposal = Proposal::new(now, nonce, Some(parent.clone()), version.clone(), Motion::Plain);
         let stage = Stage::Proposing(proposal.into());
         let mut amendment = Self { parent, version, stage, awaits_rules: false, handout: Handout::new(now) };
         if amendment.version.id() == amendment.parent.id() {
             amendment.begin_telling(now);
         }
         amendment
+    }
+
+    /// Brings an agreed version to one node, which may be retired.
+    pub fn telling(now: Instant, version: Version, node: NodeId) -> Self {
+        Self {
+            stage: Stage::Telling { lacking: [node].into(), at: now },
+            ..Self::new(now, 0, version.clone(), version)
+        }
     }
 
     /// A node then counts as having the version only once no turn can run there under other rules.

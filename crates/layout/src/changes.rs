@@ -128,7 +128,7 @@ fn of_nodes(old: &Head, new: &Head) -> Vec<Change> {
 }
 
 /// By their keys in the cluster file.
-fn settings(settings: &Settings) -> [(&'static str, String); 8] {
+pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 8] {
     let Settings {
         drift_ppm,
         report_bound,

@@ -24,8 +24,8 @@ pub struct Head {
     pub revoked: BTreeSet<String>,
     /// Of what each rules file says, however it is laid out. A second is replacing the first.
     pub rules: Vec<Digest>,
-    /// Of all rules, and all live settings, that a command has replaced. Files that still have those are merely old.
-    pub(crate) replaced: BTreeSet<Digest>,
+    /// Of each thing that it [remembers](crate::past::Past), and of all rules files that a command has replaced.
+    pub(crate) past: BTreeSet<Digest>,
     /// Of the version's other parts: the actors, the cluster file and the rules files.
     pub(crate) parts: [Digest; 3],
 }
@@ -85,11 +85,6 @@ impl Head {
         Digest::of(&(self.fixed(), &self.settings, nodes, &self.rules))
     }
 
-    /// Of its rules, and of its live settings.
-    pub(crate) fn replaceable(&self) -> [Digest; 2] {
-        [Digest::of(&self.rules), Digest::of(&Settings::default().with_live(&self.settings))]
-    }
-
     /// Of what a process keeps from its start to its end.
     pub fn fixed(&self) -> Digest {
         Digest::of(&(&self.name, self.settings.with_live(&Settings::default()), self.parts[0]))
@@ -104,6 +99,11 @@ impl Head {
     /// Whether a node that runs this can take all of `next` with no restart.
     pub fn can_become(&self, next: &Self) -> bool {
         self.fixed() == next.fixed() && next.has_nodes_of(self)
+    }
+
+    /// Whether it has the rules and the actors of the agreed version.
+    pub fn may_serve_for(&self, agreed: &Self) -> bool {
+        self.rules == agreed.rules && self.fixed() == agreed.fixed()
     }
 
     /// Whether nodes that have either can serve together.

@@ -21,6 +21,8 @@ pub enum Wanted {
     Exactly(VersionId),
     /// The newest agreed version that any of them has.
     Newest,
+    /// Only how they stand.
+    Nothing,
 }
 
 pub struct Lookup {
@@ -75,6 +77,7 @@ impl Lookup {
         let version = match self.wanted {
             Wanted::Running | Wanted::Exactly(_) => stance.running,
             Wanted::Newest => stance.agreed.filter(|_| is_complete)?.digest,
+            Wanted::Nothing => return None,
         };
         Some((node, Download::new(now, Peer::Node(node), version, self.extent, self.known.as_ref())))
     }

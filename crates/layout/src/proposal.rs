@@ -12,7 +12,8 @@
 //!   the whole majority held it, and a node that forgets it afterwards hears of it before it is sure again.
 //!
 //! Nodes that are lost for good can leave too few voters. So an edit of the nodes' own files also passes once every node
-//! that it leaves in service runs it. That rests on the operator's word that the others are gone.
+//! that it leaves in service has it, unless a majority answers and is divided. That rests on the operator's word that
+//! the others are gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -26,6 +27,8 @@ use crate::{
 };
 
 const ASK_AGAIN: Span = Span::millis(200);
+/// A node that has answered none of so many rounds of a poll counts as silent.
+const SILENT_ROUNDS: u64 = 3;
 
 /// How many of `voters` nodes share one with every majority.
 pub(crate) fn blocking(voters: usize) -> usize {
@@ -44,6 +47,16 @@ pub fn can_agree(parent: &Head, stances: &BTreeMap<NodeId, Stance>) -> bool {
         parent.in_service().filter_map(|node| stances.get(&node).copied()),
         parent.in_service().count(),
     )
+}
+
+/// What must hold before a version is put to the vote.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Motion {
+    Plain,
+    /// Enough nodes' files say the same.
+    Edit,
+    /// The nodes have taken up both rules files, but for at most one in each zone that is silent.
+    SecondStep,
 }
 
 enum Phase {
@@ -73,6 +86,7 @@ struct Reply {
 pub(crate) struct Proposal {
     parent: Option<Version>,
     own: Version,
+    motion: Motion,
     voters: BTreeSet<NodeId>,
     /// Of an edit, with the nodes that it leaves in service.
     intent: Option<(Digest, BTreeSet<NodeId>)>,
@@ -89,19 +103,21 @@ pub(crate) struct Proposal {
 }
 
 impl Proposal {
-    /// `nonce` is random. An edit of a node's own files goes ahead only if enough nodes' files say the same.
+    /// `nonce` is random.
     pub(crate) fn new(
         now: Instant,
         nonce: u64,
         parent: Option<Version>,
         own: Version,
-        is_edit: bool,
+        motion: Motion,
     ) -> Self {
         // No answer to another proposal, or to a plain question, can pass for one to this.
         let round = (nonce >> 1).max(1);
         Self {
             voters: parent.as_ref().unwrap_or(&own).head().in_service().collect(),
-            intent: is_edit.then(|| (own.head().intent(), own.head().in_service().collect())),
+            motion,
+            intent: (motion == Motion::Edit)
+                .then(|| (own.head().intent(), own.head().in_service().collect())),
             parent,
             own,
             ballot: Ballot { count: 1, nonce },
@@ -169,7 +185,25 @@ impl Proposal {
                 |node| self.replies.get(node).is_some_and(|it| counts(it) && is_edited(&it.stance));
             nodes.len() > 1 && nodes.iter().all(has_edit)
         };
-        is_majority(votes, self.voters.len()) || self.intent.as_ref().is_some_and(is_unanimous)
+        let are_most_gone =
+            || self.has_heard_all() && self.voters.iter().filter_map(stance).count() <= self.voters.len() / 2;
+        let is_any_against = || self.replies.values().any(|it| !is_edited(&it.stance));
+        let may_pass = || !self.is_polling() || are_most_gone() || self.has_heard_all() && !is_any_against();
+        is_majority(votes, self.voters.len()) || self.intent.as_ref().is_some_and(is_unanimous) && may_pass()
+    }
+
+    /// Whether every voter that runs has had the time to answer in this phase.
+    fn has_heard_all(&self) -> bool {
+        self.round > self.since + SILENT_ROUNDS || self.unheard().is_empty()
+    }
+
+    fn is_ripe(&self) -> bool {
+        let mut zones = BTreeSet::new();
+        let is_alone = |node: NodeId| zones.insert(&self.own.head().nodes[node.0 as usize].spec.zone);
+        self.motion != Motion::SecondStep
+            || self.has_heard_all()
+                && self.replies.values().all(|reply| reply.stance.has_taken_rules)
+                && self.unheard().into_iter().all(is_alone)
     }
 
     /// Whether a quorum held its votes at the moment at which some round began.
@@ -189,7 +223,7 @@ impl Proposal {
         match &self.phase {
             Phase::Accepting(version) if is_confirmed => return Some(Verdict::Agreed(version.clone())),
             _ if self.is_overtaken => return Some(Verdict::Overtaken),
-            Phase::Polling if has_quorum => self.begin(now, Phase::Promising),
+            Phase::Polling if has_quorum && self.is_ripe() => self.begin(now, Phase::Promising),
             Phase::Promising if is_confirmed => self.begin(now, self.after_promises(now)),
             _ if has_quorum && !self.is_confirming => (self.is_confirming, self.ask_at) = (true, now),
             _ => {}

@@ -1,12 +1,12 @@
 //! What a node keeps on its disk.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
 use tidegate_proto::Blob;
 
-use crate::{Extent, Head, Version, version::encode, words::Ballot};
+use crate::{Extent, Head, Version, merge::Matched, version::encode, words::Ballot};
 
 #[derive(Clone, Debug, Default)]
 pub struct Stored {
@@ -16,6 +16,8 @@ pub struct Stored {
     pub(crate) files: Option<Files>,
     pub(crate) promised: Ballot,
     pub(crate) accepted: Option<(Ballot, Version)>,
+    /// Names of revoked keys that the agreed version lacks.
+    pub(crate) revoked: BTreeSet<String>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -34,23 +36,19 @@ type Parts = Arc<[Blob]>;
 type Fields = (Option<Parts>, Option<Files>, Ballot, Option<(Ballot, Parts)>);
 
 impl Stored {
-    /// The agreed version, unless the node's files have been edited since. Files that are merely old change nothing.
-    pub fn overruling(&self, files: &Version) -> Option<&Version> {
-        let adds_nothing =
-            |agreed: &Version| self.edit(files, agreed).head().content() == agreed.head().content();
-        self.agreed
-            .as_ref()
-            .filter(|agreed| self.files == Some(Files::of(files.head())) || adds_nothing(agreed))
-    }
-
-    /// What the node's files would make of the agreed version. If they last said all that it does, nothing in them is
-    /// left over, so they may also bring back what a command has replaced.
-    pub fn edit(&self, files: &Version, agreed: &Version) -> Version {
-        if self.files == Some(Files::of(agreed.head())) {
-            files.after(agreed)
-        } else {
-            files.as_edit_of(agreed)
+    /// The next version, as these files of the node's own would have it. `None` if they are merely old.
+    pub fn edit(&self, files: &Version) -> Option<Version> {
+        let Some(agreed) = &self.agreed else { return Some(files.clone()) };
+        let in_force = Files::of(agreed.head());
+        if self.has_seen(files.head()) || Files::of(files.head()) == in_force {
+            return None;
         }
+        let matched = match self.files {
+            Some(last) if last == in_force => Matched::Wholly,
+            Some(last) if last.intent == in_force.intent => Matched::ButForAddresses,
+            _ => Matched::Not,
+        };
+        Some(files.as_edit_of(agreed, matched)).filter(|edit| edit.head().content() != in_force.content)
     }
 
     /// Whether these are the files that the node last had.
@@ -61,36 +59,47 @@ impl Stored {
     /// Without its vote, for a copy that outlives the data directory.
     #[must_use]
     pub fn copy(&self) -> Self {
-        Self { agreed: self.agreed.clone(), files: self.files, ..Self::default() }
+        Self {
+            agreed: self.agreed.clone(),
+            files: self.files,
+            revoked: self.revoked.clone(),
+            ..Self::default()
+        }
     }
 
     /// This, unless the copy is newer.
     #[must_use]
     pub fn or_newer(self, copy: Self) -> Self {
-        if copy.agreed.as_ref().map(Version::id) > self.agreed.as_ref().map(Version::id) {
-            copy
-        } else {
-            self
-        }
+        let revoked = &self.revoked | &copy.revoked;
+        let is_newer = copy.agreed.as_ref().map(Version::id) > self.agreed.as_ref().map(Version::id);
+        let mut newest = Self { revoked, ..if is_newer { copy } else { self } };
+        newest.drop_agreed_revocations();
+        newest
+    }
+
+    pub(crate) fn drop_agreed_revocations(&mut self) {
+        self.revoked.retain(|name| self.agreed.as_ref().is_none_or(|it| !it.head().revoked.contains(name)));
     }
 
     pub fn encode(&self) -> Blob {
         let accepted = self.accepted.as_ref().map(|(ballot, version)| (*ballot, version.parts().clone()));
         let agreed = self.agreed.as_ref().map(|version| version.parts().clone());
         let fields: Fields = (agreed, self.files, self.promised, accepted);
-        let bytes = encode(&fields);
+        let bytes = encode(&(fields, &self.revoked));
         encode(&(Digest::of(&bytes), bytes))
     }
 
     /// `None` if it is damaged.
     pub fn decode(file: &[u8]) -> Option<Self> {
         let (digest, bytes): (Digest, Blob) = postcard::from_bytes(file).ok()?;
-        let (agreed, files, promised, accepted): Fields =
-            postcard::from_bytes(Some(&bytes).filter(|bytes| Digest::of(bytes) == digest)?).ok()?;
+        let ((agreed, files, promised, accepted), rest): (Fields, _) =
+            postcard::take_from_bytes(Some(&bytes).filter(|bytes| Digest::of(bytes) == digest)?).ok()?;
+        // Release 0.6.0 wrote only the fields.
+        let revoked = if rest.is_empty() { BTreeSet::new() } else { postcard::from_bytes(rest).ok()? };
         let whole =
             |parts: Parts| Version::from_parts(parts).filter(|it| it.parts().len() == Extent::Whole as usize);
         let agreed = agreed.map_or(Some(None), |parts| whole(parts).map(Some))?;
         let accepted = accepted.map_or(Some(None), |(ballot, parts)| Some(Some((ballot, whole(parts)?))))?;
-        Some(Self { agreed, files, promised, accepted })
+        Some(Self { agreed, files, promised, accepted, revoked })
     }
 }

@@ -6,7 +6,10 @@ use serde::{Deserialize, Serialize};
 use tidegate_link::{Digest, Network};
 use tidegate_proto::{Blob, Cluster, NodeId};
 
-use crate::{Head, LEVEL, NodeEntry};
+use crate::{
+    Head, LEVEL, NodeEntry,
+    past::{Facts, Past, Subject, differences, facts_of_rules},
+};
 
 /// What a version keeps of the files that it was made from.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -43,6 +46,8 @@ pub struct Version {
     digest: Digest,
     /// The head's bytes, and as many of its parts as were wanted.
     parts: Arc<[Blob]>,
+    /// For a node's own files: what gave their [meanings](Texts::meanings), and can give that of a merged rules file.
+    pub(crate) meaning_of: Option<fn(&str) -> Digest>,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Blob {
@@ -73,16 +78,22 @@ impl Version {
             settings: settings.clone(),
             nodes: nodes.collect(),
             revoked: Default::default(),
-            replaced: Default::default(),
+            past: Default::default(),
             rules: texts.meanings.clone(),
             parts: parts.each_ref().map(Digest::of),
         };
         Self::of(head, &parts)
     }
 
+    /// With this, the parts of its rules that a command has replaced can give way one by one.
+    #[must_use]
+    pub fn with_meanings_by(self, meaning_of: fn(&str) -> Digest) -> Self {
+        Self { meaning_of: Some(meaning_of), ..self }
+    }
+
     fn of(head: Head, parts: &[Blob]) -> Self {
         let parts: Arc<[_]> = [encode(&head)].into_iter().chain(parts.iter().cloned()).collect();
-        Self { head: head.into(), digest: Digest::of(&parts[0]), parts }
+        Self { head: head.into(), digest: Digest::of(&parts[0]), parts, meaning_of: None }
     }
 
     /// `None` unless the first is a sound head, and the others are what it names.
@@ -90,7 +101,12 @@ impl Version {
         let (first, rest) = parts.split_first()?;
         let head: Head = postcard::from_bytes(first).ok().filter(Head::is_sound)?;
         let is_whole = rest.iter().map(Digest::of).eq(head.parts.into_iter().take(rest.len()));
-        is_whole.then(|| Self { head: head.into(), digest: Digest::of(first), parts: parts.clone() })
+        is_whole.then(|| Self {
+            head: head.into(),
+            digest: Digest::of(first),
+            parts: parts.clone(),
+            meaning_of: None,
+        })
     }
 
     fn edited(&self, edit: impl FnOnce(&mut Head)) -> Self {
@@ -99,11 +115,27 @@ impl Version {
         Self::of(head, &self.parts[1..])
     }
 
+    /// Its actors, with this head and these files.
+    pub(crate) fn with_texts(&self, head: Head, texts: &Texts) -> Self {
+        let parts = [self.parts[1].clone(), encode(&texts.cluster), encode(&texts.rules)];
+        let digests = [self.head.parts[0], Digest::of(&parts[1]), Digest::of(&parts[2])];
+        Self::of(Head { rules: texts.meanings.clone(), parts: digests, ..head }, &parts)
+    }
+
     /// These files as the version that follows `parent`.
     pub(crate) fn after(&self, parent: &Self) -> Self {
         self.edited(|head| {
             (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
-            head.replaced.extend(&parent.head.replaced);
+            head.past.extend(&parent.head.past);
+            if head.intent() != parent.head.intent() {
+                head.remember(&Past::Intent(parent.head.intent()));
+            }
+            if head.rules != parent.head.rules {
+                head.past.remove(&Digest::of(&Past::Halfway(&parent.head.rules)));
+                for subject in differences(&parent.facts_of_rules(), &self.facts_of_rules()) {
+                    head.remember(&Past::Changed(subject));
+                }
+            }
             head.revoked.extend(parent.head.revoked.iter().cloned());
             for (new, old) in head.nodes.iter_mut().zip(&parent.head.nodes) {
                 new.former.extend(old.former.iter().cloned());
@@ -113,32 +145,23 @@ impl Version {
         })
     }
 
-    /// Likewise for a node's own files. Whatever a command has replaced is merely old in them, and gives way.
-    pub(crate) fn as_edit_of(&self, agreed: &Self) -> Self {
-        let [has_old_rules, has_old_settings] =
-            self.head.replaceable().map(|it| agreed.head.replaced.contains(&it));
-        let (mut head, mut parts) = (Head::clone(&self.head), self.parts[1..].to_vec());
-        if has_old_rules {
-            (head.rules, head.parts[2]) = (agreed.head.rules.clone(), agreed.head.parts[2]);
-            parts[2] = agreed.parts[3].clone();
-        }
-        if has_old_settings {
-            head.settings = head.settings.with_live(&agreed.head.settings);
-        }
-        for (own, agreed) in head.nodes.iter_mut().zip(&agreed.head.nodes) {
-            own.is_retired |= agreed.stays_retired;
-            if agreed.former.contains(&own.place()) {
-                (own.address, own.host) = (agreed.address, agreed.host.clone());
-            }
-        }
-        Self::of(head, &parts).after(agreed)
-    }
-
     /// Likewise for a command's files, and every process is to follow the nodes whose addresses differ.
     pub fn applied_to(&self, parent: &Self) -> Self {
         let note_past = |head: &mut Head| {
-            let own = head.replaceable();
-            head.replaced.extend(parent.head.replaceable().into_iter().filter(|old| !own.contains(old)));
+            let mut replace = |old: &Facts, new: &Facts| {
+                let is_of_new_node =
+                    |subject| matches!(subject, &Subject::Place(_)) && !old.contains_key(subject);
+                for subject in differences(old, new).into_iter().filter(|subject| !is_of_new_node(subject)) {
+                    head.remember(&Past::Replaced(subject, old.get(subject)));
+                }
+            };
+            replace(&parent.head.facts(), &self.head.facts());
+            for (text, meaning) in parent.rules_texts().iter().zip(&parent.head.rules) {
+                if !self.head.rules.contains(meaning) {
+                    replace(&facts_of_rules(text), &self.facts_of_rules());
+                }
+            }
+            head.past.extend((head.rules != parent.head.rules).then(|| Digest::of(&parent.head.rules)));
             let pairs = head.nodes.iter_mut().zip(&parent.head.nodes);
             for (new, old) in pairs {
                 new.former.insert(old.place());
@@ -153,13 +176,22 @@ impl Version {
         if parent.head.shares_rules_with(&self.head) {
             return Some(vec![self.clone()]);
         }
-        let both = encode(&vec![parent.texts()?.rules.first()?, self.texts()?.rules.first()?]);
-        let mut head = Head {
-            rules: vec![*parent.head.rules.first()?, *self.head.rules.first()?],
-            ..Head::clone(&self.head)
+        let (old, new) = (parent.texts()?, self.texts()?);
+        let both = Texts {
+            rules: vec![old.rules.first()?.clone(), new.rules.first()?.clone()],
+            meanings: vec![*old.meanings.first()?, *new.meanings.first()?],
+            cluster: new.cluster,
         };
-        head.parts[2] = Digest::of(&both);
-        Some(vec![Self::of(head, &[self.parts[1].clone(), self.parts[2].clone(), both]), self.clone()])
+        let mut head = Head::clone(&self.head);
+        head.remember(&Past::Halfway(&both.meanings));
+        Some(vec![self.with_texts(head, &both), self.clone()])
+    }
+
+    /// The next version, if this one is [half way](Head::is_halfway) to other rules.
+    pub(crate) fn second_step(&self) -> Option<Self> {
+        let mut texts = self.head.is_halfway().then(|| self.texts())??;
+        (texts.rules, texts.meanings) = (texts.rules.split_off(1), texts.meanings.split_off(1));
+        Some(self.with_texts(Head::clone(&self.head), &texts).applied_to(self))
     }
 
     /// The next version, which differs only in shutting out a client key.
@@ -190,6 +222,10 @@ impl Version {
         let bare = Arc::new(Cluster { settings: self.head.settings.clone(), ..Cluster::default() });
         let listed = Arc::unwrap_or_clone(self.head.renew(&bare));
         Some(Arc::new(Cluster { shards, endpoints, sets, changing_sets, ..listed }))
+    }
+
+    pub(crate) fn rules_texts(&self) -> Vec<Arc<str>> {
+        self.texts().unwrap_or_default().rules
     }
 
     /// `None` unless it was fetched whole.

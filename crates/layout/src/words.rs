@@ -1,5 +1,7 @@
 //! What processes say to each other about the layout. Any word may be lost, repeated or late.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
 use tidegate_proto::{Blob, Client, Instant, NodeId, Peer};
@@ -24,6 +26,22 @@ pub trait Errand {
 
     /// Call it after any words, and every few milliseconds.
     fn advance(&mut self, now: Instant, mail: &mut Mail);
+}
+
+/// Tells nodes once that a key is revoked. They pass that on with no vote.
+pub struct Revocation {
+    pub name: String,
+    pub nodes: Vec<NodeId>,
+}
+
+impl Errand for Revocation {
+    fn hear(&mut self, _: Instant, _: NodeId, _: &Word) {}
+
+    fn advance(&mut self, _: Instant, mail: &mut Mail) {
+        mail.extend(
+            self.nodes.drain(..).map(|node| (Peer::Node(node), Word::Revoked([self.name.clone()].into()))),
+        );
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -56,6 +74,8 @@ pub enum Word {
         version: Digest,
         objection: Option<String>,
     },
+    /// These client keys are shut out, whatever the agreed version says.
+    Revoked(BTreeSet<String>),
 }
 
 impl Word {
@@ -94,12 +114,16 @@ pub struct Ballot {
 pub struct Stance {
     /// The newest version that it knows to be agreed.
     pub agreed: Option<VersionId>,
-    /// The version whose nodes it works with. After an edit of its own files, that is not agreed yet.
+    /// The version that a process which starts from it is to have. After an edit of its files, that is not agreed yet.
     pub running: Digest,
     /// No turn can run there under other rules than those of the agreed version.
     pub has_taken_rules: bool,
-    /// The [intent](crate::Head::intent) of its edit, if it runs one.
+    /// The [intent](crate::Head::intent) of its edit, if it has one.
     pub(crate) edit: Option<Digest>,
+    /// It has started with that edit, and has yet to hear how the others stand.
+    pub(crate) is_waiting: bool,
+    /// Of the revocations that it has beyond the agreed version.
+    pub(crate) revoked: u64,
     /// `None` while its disk lacks any of this.
     pub(crate) vote: Option<Vote>,
     /// It has heard enough others since its start to know that it has forgotten no vote.

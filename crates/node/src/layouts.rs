@@ -36,7 +36,23 @@ const LAYOUT_UNCOPIED: Trouble = Trouble::condition(
 pub enum LayoutSource {
     /// Its own files, or code that stands for them.
     Files(Texts),
+    /// Its own `files`, brought up to the agreed version. That made these `texts` of them.
+    Merged {
+        files: Version,
+        texts: Texts,
+    },
     Agreed(Version),
+}
+
+/// Lets another thread read what a node knows of the layout.
+pub struct LayoutView(pub(crate) mpsc::SyncSender<Input>);
+
+impl LayoutView {
+    /// The agreed version if there is one, and the node's keys. `None` once the node has stopped.
+    pub fn read(&self) -> Option<(Option<Version>, NodeKeys)> {
+        let (asker, answer) = mpsc::channel();
+        self.0.send(Input::Agreed(asker)).ok().and_then(|()| answer.recv().ok())
+    }
 }
 
 /// Makes a version's rules for the node's program. An error is for an operator to read.
@@ -56,6 +72,7 @@ pub(crate) enum Input {
     Files(Option<Version>),
     Reload(Version, mpsc::Sender<bool>),
     Running(mpsc::Sender<Version>),
+    Agreed(mpsc::Sender<(Option<Version>, NodeKeys)>),
     /// As the key file has them.
     Keys(NodeKeys),
     /// How the write to the data directory went, if there was one, and that of the copy.
@@ -71,6 +88,7 @@ pub(crate) struct Renewal {
     pub(crate) edition: Edition,
     /// If they differ.
     pub(crate) rules: Option<Arc<Rules>>,
+    pub(crate) is_held: bool,
     pub(crate) number: u64,
 }
 
@@ -87,6 +105,8 @@ pub(crate) struct LayoutKeeping {
     compiler: Option<Arc<dyn RulesCompiler>>,
     /// Of the rules that the I/O thread was last given.
     rules: Vec<Digest>,
+    /// As the I/O thread was last told.
+    pub(crate) is_held: bool,
     renewals: u64,
     saver: Option<JoinHandle<()>>,
     unsaved: Option<Stored>,
@@ -128,7 +148,7 @@ impl NodeSetup {
     pub fn version(&self) -> Version {
         match &self.layout {
             LayoutSource::Agreed(version) => version.clone(),
-            LayoutSource::Files(texts) => {
+            LayoutSource::Files(texts) | LayoutSource::Merged { texts, .. } => {
                 Version::draft(&self.cluster_name, &self.cluster, &self.network, texts)
             }
         }
@@ -140,12 +160,14 @@ impl LayoutKeeping {
     pub(crate) fn new(setup: &mut NodeSetup) -> Result<Self, Error> {
         let version = setup.version();
         let rules = version.head().rules.clone();
-        let stored = setup.outside.read_layout(&setup.data_dir, version.head())?;
-        let origin = match &setup.layout {
-            LayoutSource::Agreed(_) => Origin::Agreed(version),
-            LayoutSource::Files(_) => Origin::Files(version),
+        let (given, origin) = match &setup.layout {
+            LayoutSource::Agreed(_) => (&version, Origin::Agreed),
+            LayoutSource::Files(_) => (&version, Origin::Files(version.clone())),
+            LayoutSource::Merged { files, .. } => (files, Origin::Files(files.clone())),
         };
-        let registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, origin);
+        let stored = setup.outside.read_layout(&setup.data_dir, given.head())?;
+        let mut registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, version, origin);
+        registrar.revoke(host_now(), &setup.keys.revoked);
         let head = registrar.running().head();
         head.readdress(&setup.cluster.nodes, &mut setup.network);
         setup.cluster = head.renew(&setup.cluster);
@@ -153,6 +175,7 @@ impl LayoutKeeping {
         setup.keys.revoked.extend(revoked.iter().cloned());
         Ok(Self {
             number: registrar.edition().number,
+            is_held: registrar.is_held(),
             registrar,
             file: LayoutFile::inside(&setup.data_dir),
             outside: setup.outside.clone(),
@@ -226,7 +249,11 @@ impl LayoutKeeping {
             Input::Files(files) => self.registrar.note_files(files),
             Input::Reload(files, asker) => _ = asker.send(self.registrar.reload(host_now(), files)),
             Input::Running(asker) => _ = asker.send(self.registrar.running().clone()),
+            Input::Agreed(asker) => {
+                _ = asker.send((self.registrar.stored().agreed.clone(), self.keys.clone()))
+            }
             Input::Keys(keys) => {
+                self.registrar.revoke(host_now(), &keys.revoked);
                 self.keys = keys;
                 self.post_keys(inbox);
             }
@@ -266,22 +293,34 @@ impl LayoutKeeping {
         }
         self.renewals += 1;
         let (rules, number) = (self.compile(), self.renewals);
+        // A node that cannot compile the agreed rules must not serve under those of its edit.
+        let is_held = self.registrar.is_held() || self.is_held && self.rules != head.rules;
+        if is_held && number == 1 {
+            let why = self.registrar.remark();
+            tracing::warn!(event = "not_ready", why, "waiting for the other nodes to agree on its files");
+        }
+        self.is_held = is_held;
         inbox.post(
             Lane::Prompt,
-            Notice::Layout(Renewal { head, before, cluster, edition, rules, number }.into()),
+            Notice::Layout(Renewal { head, before, cluster, edition, rules, is_held, number }.into()),
         );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
     }
 
-    /// The running version's rules, if the node lacks them.
+    /// The running version's rules, if the node lacks them. Those that it started with are recorded only once they are
+    /// agreed.
     fn compile(&mut self) -> Option<Arc<Rules>> {
-        let version = Some(self.registrar.running()).filter(|it| it.head().rules != self.rules)?;
+        let (version, is_held) = (self.registrar.running(), self.registrar.is_held());
+        let are_new = version.head().rules != self.rules;
+        if is_held || !(are_new || self.is_held && self.compiler.is_some()) {
+            return None;
+        }
         let compiled =
             self.compiler.as_deref().ok_or_else(|| FIXED_RULES.into()).and_then(|it| it.take_up(version));
         let rules =
             compiled.inspect_err(|why| tracing::error!(why, "cannot take up the agreed rules")).ok()?;
         self.rules = version.head().rules.clone();
-        Some(rules)
+        are_new.then_some(rules)
     }
 
     fn post_keys(&self, inbox: &Inbox) {

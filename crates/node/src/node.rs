@@ -22,7 +22,7 @@ use crate::{
     engine::{Engine, Outcome},
     host,
     inbox::{Inbox, Notice},
-    layouts::{Input, LayoutKeeping, LayoutSource, RulesCompiler},
+    layouts::{Input, LayoutKeeping, LayoutSource, LayoutView, RulesCompiler},
     recall::Recall,
     restoring::{Read, Reading},
     wire::Wire,
@@ -109,7 +109,7 @@ impl Starting {
         } = setup;
         static IS_WARM: AtomicBool = AtomicBool::new(false);
         crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
-        let marks = marks_of(&keys);
+        let (marks, revoked) = (marks_of(&keys), keys.revoked.clone());
         let link = Link::node(id, network, keys).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
@@ -138,6 +138,8 @@ impl Starting {
             |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
         let readings = unread.into_iter().filter_map(set_aside).collect();
         node.set_layout(cluster, keeping.edition());
+        node.hold(keeping.is_held);
+        node.set_revoked(revoked);
         host::tell_boot(&mut node, &wire.clock)?;
         Ok((
             Self { identity, id, node, wire, keeping, opening, readings, damaged: Vec::new(), data_dir },
@@ -222,8 +224,8 @@ impl NodeHandle {
         self.inbox.post(Lane::Lazy, Notice::Trouble(trouble, detail));
     }
 
-    /// The node's own files now say this. If that is an edit, the node runs it and proposes it to the others. False if
-    /// that needs a restart.
+    /// The node's own files now say this. If that is an edit, the node proposes it to the others. False if that needs a
+    /// restart.
     #[must_use]
     pub fn reload(&self, files: Version) -> bool {
         let (asker, answer) = mpsc::channel();
@@ -239,6 +241,11 @@ impl NodeHandle {
     pub fn layout(&self) -> Option<Version> {
         let (asker, answer) = mpsc::channel();
         self.layouts.send(Input::Running(asker)).ok().and_then(|()| answer.recv().ok())
+    }
+
+    /// A view of the node's layout that does not keep the node running.
+    pub fn layout_view(&self) -> LayoutView {
+        LayoutView(self.layouts.clone())
     }
 
     /// Hands over every shard that the node leads. It goes on as a follower.

@@ -52,7 +52,7 @@ impl OutsideFiles {
         };
         let port =
             |head: &Head| head.nodes.iter().find(|it| it.spec.name == self.node).map(|it| it.address.port());
-        let copy = read(&self.file(COPY))?;
+        let copy = self.read_copy()?;
         let copy = match &copy.agreed {
             // A machine's own files may have other addresses for all nodes than the agreed version has.
             Some(agreed) if is_ours(agreed) || copy.has_seen(given) || port(agreed.head()) == port(given) => {
@@ -66,6 +66,11 @@ impl OutsideFiles {
             }
         };
         Ok(inside.or_newer(copy))
+    }
+
+    /// The copy, whichever files it goes with.
+    pub fn read_copy(&self) -> Result<Stored, Error> {
+        read(&self.file(COPY))
     }
 
     /// The copies that nodes of this name have under this key, for one that does not know its cluster's name yet.

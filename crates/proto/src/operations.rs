@@ -35,6 +35,7 @@ impl Wishes {
             }
             Order::Drain(_)
             | Order::Report
+            | Order::Vacate(_)
             | Order::GoOnWithout { .. }
             | Order::GoOnAlone { .. }
             | Order::Release(_) => {}

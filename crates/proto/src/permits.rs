@@ -1,6 +1,6 @@
 //! What each client may do. Only a session, or another node's introduction, changes that.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,6 +18,8 @@ pub(crate) struct Permits {
     sessions: FxHashMap<ClientId, Permit>,
     /// Clients that other nodes have spoken for, and when one last did.
     introduced: FxHashMap<ClientId, (Permit, Instant)>,
+    /// Names of keys. A node that speaks for one may not know of that yet.
+    revoked: BTreeSet<String>,
 }
 
 impl Permits {
@@ -33,6 +35,11 @@ impl Permits {
         self.sessions.remove(&client);
     }
 
+    pub(crate) fn set_revoked(&mut self, names: BTreeSet<String>) {
+        self.introduced.retain(|_, (permit, _)| !names.contains(&*permit.name));
+        self.revoked = names;
+    }
+
     pub(crate) fn introduce(
         &mut self,
         now: Instant,
@@ -43,7 +50,7 @@ impl Permits {
     ) {
         if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
             *at = now;
-        } else if !self.sessions.contains_key(&client) {
+        } else if !self.sessions.contains_key(&client) && !self.revoked.contains(&*name) {
             self.introduced.retain(|_, (_, at)| now - *at < INTRODUCTION_LASTS);
             self.introduced.insert(client, (Permit::new(name, grant, cluster), now));
         }

@@ -35,6 +35,18 @@ impl World {
         Some(&self.machines[node.0 as usize].process.as_ref()?.layouts.registrar.as_ref()?.0)
     }
 
+    /// The same, for what a node does on a SIGHUP.
+    pub fn with_registrar<T>(
+        &mut self,
+        node: NodeId,
+        act: impl FnOnce(&mut Registrar, Instant) -> T,
+    ) -> Option<T> {
+        let (index, now) = (node.0 as usize, self.local_now(Peer::Node(node)));
+        let result = act(&mut self.machines[index].process.as_mut()?.layouts.registrar.as_mut()?.0, now);
+        self.wake_by(index, self.now());
+        Some(result)
+    }
+
     /// A running client drives this errand, in place of its last.
     pub fn send_on_errand<E: Errand + 'static>(&mut self, client: ClientId, errand: E) -> Rc<RefCell<E>> {
         let (index, errand) = (self.index(Peer::Client(client)), Rc::new(RefCell::new(errand)));
@@ -61,9 +73,10 @@ impl World {
     pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<(Registrar, Arc<Cluster>)>> {
         let (now, machine) = (self.local_now(Peer::Node(node)), &self.machines[node.0 as usize]);
         let (files, stored) = (machine.files.clone()?, Stored::decode(&machine.disk.synced.layout));
-        let cluster = files.cluster().expect("files are whole");
-        let registrar =
-            Registrar::new(now, node, self.rng.u64(..), stored.unwrap_or_default(), Origin::Files(files));
+        let stored = stored.unwrap_or_default();
+        let started = stored.edit(&files).or(stored.agreed.clone()).expect("first files are an edit");
+        let cluster = started.cluster().expect("files are whole");
+        let registrar = Registrar::new(now, node, self.rng.u64(..), stored, started, Origin::Files(files));
         let cluster = registrar.running().head().renew(&cluster);
         Some(Box::new((registrar, cluster)))
     }
@@ -83,6 +96,8 @@ impl World {
                 if registrar.take_change() {
                     *cluster = registrar.running().head().renew(cluster);
                     node.set_layout(cluster.clone(), registrar.edition());
+                    node.hold(registrar.is_held());
+                    node.set_revoked(registrar.revoked().cloned().collect());
                     node.remark_on_layout(registrar.remark());
                 }
                 registrar

@@ -21,7 +21,7 @@ use crate::{
     layout::{
         PlanError, RecordError, meaning_of,
         record::{self, Records},
-        texts_of,
+        strays, texts_of,
     },
 };
 
@@ -200,8 +200,7 @@ impl Deployment {
         data_dir: impl Into<PathBuf>,
     ) -> Result<NodeHandle, Error> {
         let data_dir = data_dir.into();
-        let own =
-            self.brought_up_to(&data_dir, &self.stored(&data_dir, &self.beside(&data_dir, id, &keys))?)?;
+        let own = self.brought_up_to(&self.stored(&data_dir, &self.beside(&data_dir, id, &keys))?)?;
         own.start(own.node_setup(id, keys, data_dir))
     }
 
@@ -214,38 +213,37 @@ impl Deployment {
 
     /// What a node has kept of the layout, in its data or outside.
     pub(crate) fn stored(&self, data_dir: &Path, outside: &OutsideFiles) -> Result<Stored, Error> {
-        let given = match &self.source {
-            LayoutSource::Files(texts) => self.layout.draft(texts),
-            LayoutSource::Agreed(version) => version.clone(),
-        };
+        let given =
+            if let LayoutSource::Merged { files, .. } = &self.source { files } else { &self.version() };
         Ok(outside.read_layout(data_dir, given.head())?)
     }
 
-    /// What a node with this data is to run: the agreed version there, unless these files have been edited since.
-    pub(crate) fn brought_up_to(&self, data_dir: &Path, stored: &Stored) -> Result<Self, Error> {
-        let LayoutSource::Files(texts) = &self.source else { return Ok(self.clone()) };
-        let files = self.layout.draft(texts);
-        match (stored.overruling(&files), &stored.agreed) {
-            (Some(agreed), _) if agreed.head().content() != files.head().content() => {
-                let cluster = agreed.cluster().ok_or_else(Error::unreadable_layout)?;
-                let own =
-                    Self::of_version(self.layout.following(agreed.head(), cluster), &self.app, agreed, true)?;
-                return Ok(Self { told_retired: self.told_retired.clone(), ..own });
-            }
-            (None, Some(agreed)) => {
-                record::check_nodes(data_dir, agreed.head(), self.layout.cluster())?;
-                let edit = stored.edit(&files, agreed);
-                let layout = self.layout.following(edit.head(), edit.head().renew(self.layout.cluster()));
-                let own = Self::of_version(layout, &self.app, &edit, false)?;
-                return Ok(Self {
-                    source: self.source.clone(),
-                    told_retired: self.told_retired.clone(),
-                    ..own
-                });
-            }
-            _ => {}
+    /// What a node that is started from it runs.
+    pub(crate) fn version(&self) -> Version {
+        match &self.source {
+            LayoutSource::Files(texts) | LayoutSource::Merged { texts, .. } => self.layout.draft(texts),
+            LayoutSource::Agreed(version) => version.clone(),
         }
-        Ok(self.clone())
+    }
+
+    /// What a node that has kept this is to start with: the agreed version, and any edit that these files make of it.
+    pub(crate) fn brought_up_to(&self, stored: &Stored) -> Result<Self, Error> {
+        let (LayoutSource::Files(_), Some(agreed)) = (&self.source, &stored.agreed) else {
+            return Ok(self.clone());
+        };
+        let files = self.version();
+        let version = stored.edit(&files).unwrap_or_else(|| agreed.clone());
+        if version.head().content() == files.head().content() {
+            return Ok(self.clone());
+        }
+        let (cluster, texts) = version.cluster().zip(version.texts()).ok_or_else(Error::unreadable_layout)?;
+        let own =
+            Self::of_texts(self.layout.following(version.head(), cluster), &self.app, texts.clone(), &[])?;
+        Ok(Self {
+            source: LayoutSource::Merged { files, texts },
+            told_retired: self.told_retired.clone(),
+            ..own
+        })
     }
 
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
@@ -262,37 +260,60 @@ impl Deployment {
         let (directory, cluster, rules) =
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
         let (id, program) = (setup.id, setup.program.manifest().digest());
+        let (agreed, own) = (self.stored(&directory, &setup.outside)?.agreed, self.version());
         let (mut starting, records) = Starting::new(setup, |disk| {
             let read =
                 |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
-            Records::check(read, &directory, id, &cluster, self.app.catalogue(), &rules)
+            Records::check(
+                read,
+                &directory,
+                id,
+                &cluster,
+                self.app.catalogue(),
+                &rules,
+                (agreed.as_ref(), &own),
+            )
         })?;
         starting.node().note_appended(records.appended());
         if !records.know(program) {
             starting.read_all()?;
         }
         let misfit = starting.node().examine();
-        Ok(starting.run(&records.for_program(&directory, program, misfit)?)?)
+        let node = starting.run(&records.for_program(&directory, program, misfit)?)?;
+        let (view, thread) = (node.layout_view(), std::thread::Builder::new().name("tidegate-strays".into()));
+        thread.spawn(move || strays::keep_calling(&view, id)).map_err(|cause| {
+            tidegate_node::Error::System { action: "start a thread", cause: cause.into() }
+        })?;
+        Ok(node)
     }
 
-    /// Whether the layout and the rules fit what a node's `data_dir` was written under. That node may be running.
+    /// What a node would start with, unless that contradicts its data. The node may be running.
     #[cfg(feature = "cli")]
-    pub(crate) fn check_data(&self, data_dir: &Path) -> Result<(), Error> {
+    pub(crate) fn check_data(&self, data_dir: &Path, stored: &Stored) -> Result<Self, Error> {
         let read = |name, _| {
             tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
         };
-        let own = self.brought_up_to(data_dir, &tidegate_node::read_stored_layout(data_dir)?)?;
+        let own = self.brought_up_to(stored)?;
+        let versions = (stored.agreed.as_ref(), &own.version());
         // Which node it is changes only what would be written.
-        Records::check(read, data_dir, NodeId(0), own.layout.cluster(), own.app.catalogue(), &own.rules)
-            .map(drop)
+        Records::check(
+            read,
+            data_dir,
+            NodeId(0),
+            own.layout.cluster(),
+            own.app.catalogue(),
+            &own.rules,
+            versions,
+        )?;
+        Ok(own)
     }
 
-    /// Tells a running node of the nodes that `layout` has at its end, and records them in its `data_dir`. Once most
-    /// nodes have been told, that is the cluster's next version. Gives how many are new.
-    pub fn add_nodes(&mut self, node: &NodeHandle, data_dir: &Path, layout: Layout) -> Result<usize, Error> {
+    /// Tells a running node of the nodes that `layout` has at its end. Once most nodes have been told, that is the
+    /// cluster's next version, which the node keeps in its own data directory. Gives how many are new.
+    pub fn add_nodes(&mut self, node: &NodeHandle, _data_dir: &Path, layout: Layout) -> Result<usize, Error> {
         let LayoutSource::Files(texts) = &mut self.source else { return Err(Error::NeedsRestart) };
         texts.cluster = None;
-        reload(node, data_dir, &layout, texts)?;
+        reload(node, &layout, texts)?;
         let known = std::mem::replace(&mut self.layout, layout).addresses().len();
         Ok(self.layout.addresses().len().saturating_sub(known))
     }
@@ -354,18 +375,9 @@ fn with_help(why: Error) -> String {
     miette::Diagnostic::help(&why).map_or_else(|| why.to_string(), |help| format!("{why}; {help}"))
 }
 
-/// Has a running node take newly read files, if they have been edited. It takes all of the edit, or nothing.
-pub(crate) fn reload(
-    node: &NodeHandle,
-    data_dir: &Path,
-    layout: &Layout,
-    texts: &Texts,
-) -> Result<(), Error> {
-    let files = layout.draft(texts);
-    match (node.reload(files.clone()), node.layout()) {
-        (true, Some(running)) if running.head().content() == files.head().content() => {
-            record::note_nodes(data_dir, layout.cluster())
-        }
+/// Has a running node propose newly read files, if they have been edited. It takes all of the edit, or nothing.
+pub(crate) fn reload(node: &NodeHandle, layout: &Layout, texts: &Texts) -> Result<(), Error> {
+    match (node.reload(layout.draft(texts)), node.layout()) {
         (true, _) => Ok(()),
         (false, Some(running)) if running.head().rules != texts.meanings => Err(Error::RulesEdited),
         (false, _) => Err(Error::NeedsRestart),

@@ -20,6 +20,8 @@ mod neighbouring;
 mod outlasting;
 #[path = "api/ports.rs"]
 mod ports;
+#[path = "commands/proposing.rs"]
+mod proposing;
 #[path = "commands/reaching.rs"]
 mod reaching;
 #[path = "api/releases.rs"]
@@ -60,6 +62,7 @@ use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
 use neighbouring::*;
 use outlasting::*;
+use proposing::*;
 use reaching::*;
 use reloading::*;
 use restoring::*;
@@ -152,6 +155,17 @@ fn main() -> ExitCode {
         a_node_that_waits_for_its_seeds_starts_with_the_newest_key_file,
         what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else,
         files_that_were_in_force_bring_back_replaced_rules_by_an_edit,
+        three_nodes_of_seven_that_restart_without_a_rule_deliver_nothing_that_it_forbids,
+        apply_undoes_nothing_that_came_from_another_directory_until_that_is_seen,
+        an_edit_of_old_files_keeps_all_that_was_applied_and_layout_prints_the_result,
+        every_file_that_was_in_force_or_is_put_back_starts_a_node,
+        check_and_layout_know_what_a_restored_node_knows,
+        apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
+        apply_refuses_rules_whose_second_step_could_not_be_agreed,
+        a_dry_run_says_that_a_new_trip_can_stop_a_changing_set,
+        the_drain_of_an_apply_that_is_killed_is_undone,
+        a_key_that_one_node_has_shut_out_works_through_no_other,
+        a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,

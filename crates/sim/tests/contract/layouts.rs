@@ -18,7 +18,7 @@ fn restart_with(world: &mut World, nodes: impl IntoIterator<Item = u32>, files: 
 }
 
 /// With no shards, nodes hear of each other only what their registrars say.
-fn bare_world(seed: u64, nodes: u32, network: impl FnOnce(&mut Conditions)) -> World {
+pub(crate) fn bare_world(seed: u64, nodes: u32, network: impl FnOnce(&mut Conditions)) -> World {
     let files = Cluster { nodes: cluster(nodes).nodes, ..Cluster::default() };
     let mut setup = Setup::new(seed, Arc::new(files.clone()), Arc::new(Puppets::default()));
     network(&mut setup.network);
@@ -32,12 +32,12 @@ fn agreed(world: &World, number: u32) -> Option<VersionId> {
     world.registrar(NodeId(number))?.stance().agreed
 }
 
-fn running(world: &World, number: u32) -> Version {
+pub(crate) fn running(world: &World, number: u32) -> Version {
     world.registrar(NodeId(number)).unwrap().running().clone()
 }
 
 #[track_caller]
-fn await_that(world: &mut World, mut holds: impl FnMut(&mut World) -> bool) -> Span {
+pub(crate) fn await_that(world: &mut World, mut holds: impl FnMut(&mut World) -> bool) -> Span {
     let began = world.now();
     while !holds(world) {
         assert!(world.now() - began < Span::secs(60), "it never came to hold");
@@ -47,11 +47,19 @@ fn await_that(world: &mut World, mut holds: impl FnMut(&mut World) -> bool) -> S
 }
 
 #[track_caller]
-fn await_version(world: &mut World, nodes: impl Iterator<Item = u32> + Clone, number: u32) -> Span {
+pub(crate) fn await_version(
+    world: &mut World,
+    nodes: impl Iterator<Item = u32> + Clone,
+    number: u32,
+) -> Span {
     await_that(world, |world| nodes.clone().all(|it| agreed(world, it).is_some_and(|id| id.number == number)))
 }
 
-fn propose(world: &mut World, parent: &Version, version: Version) -> (ClientId, Rc<RefCell<Amendment>>) {
+pub(crate) fn propose(
+    world: &mut World,
+    parent: &Version,
+    version: Version,
+) -> (ClientId, Rc<RefCell<Amendment>>) {
     propose_as(world, Grant::everything(), parent, version)
 }
 
@@ -203,7 +211,7 @@ fn an_edit_of_the_nodes_own_files_is_a_version_once_most_have_it_and_old_files_u
     new.settings.replace_after = Span::secs(7);
     restart_with(world, 0..2, &new);
     world.run_for(Span::secs(10));
-    assert_eq!([0, 4].map(|it| running(world, it).head().settings == new.settings), [true, false]);
+    assert_eq!([0, 4].map(|it| running(world, it).head().settings == new.settings), [false, false]);
     assert!(world.observation(NodeId(0)).unwrap().layout_remark.unwrap().contains("which most nodes lack"));
     restart_with(world, [2], &new);
     await_version(world, 0..5, 2);

@@ -35,6 +35,7 @@ mod moves;
 mod observing;
 mod order;
 mod overload;
+mod own_files;
 mod own_turns;
 mod pasts;
 mod plain;

@@ -67,7 +67,6 @@ impl Client {
         self.with_protocol(Lane::Lazy, |client, _| client.lacks_layout())
     }
 
-    #[cfg(feature = "cli")]
     pub(crate) fn run_errand<E: Errand>(&self, errand: &mut E, is_over: impl FnMut(&E) -> bool) {
         futures_lite::future::block_on(run_errand(&self.connection().handle, errand, is_over));
     }

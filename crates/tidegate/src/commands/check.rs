@@ -1,12 +1,18 @@
 //! `check`: reads everything that a node would, and says what it means.
 
-use std::{collections::BTreeSet, fs, net::SocketAddr, path::PathBuf};
+use std::{
+    collections::BTreeSet,
+    fs,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
 
 use miette::{IntoDiagnostic, WrapErr, ensure};
+use tidegate_node::{layout::in_brief, read_stored_layout};
 use tidegate_proto::{Cluster, NodeId, ShardSpec};
 
-use super::{ClusterOption, say};
-use crate::{App, Deployment, Layout};
+use super::{ClusterOption, kept::LayoutsOption, say};
+use crate::{App, ClusterFile, Deployment, Error, Layout};
 
 #[derive(Debug, clap::Args)]
 pub struct Check {
@@ -25,6 +31,8 @@ pub struct Check {
     /// are on this machine]
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    #[command(flatten)]
+    layouts: LayoutsOption,
 }
 
 impl Check {
@@ -33,7 +41,7 @@ impl Check {
         let deployment = Deployment::from_file(&file, app)?;
         let cluster = deployment.layout().cluster();
         let lost = self.lost_nodes(deployment.layout())?;
-        let directories: Vec<_> = match self.data {
+        let directories: Vec<_> = match self.data.clone() {
             Some(directory) => {
                 fs::read_dir(&directory)
                     .into_diagnostic()
@@ -45,12 +53,13 @@ impl Check {
                     .map(crate::NodeId)
                     .zip(&cluster.nodes)
                     .filter(|(id, _)| !cluster.retired.contains(id));
-                in_service.map(|(_, node)| file.data.join(&node.name)).filter(|it| it.exists()).collect()
+                in_service.map(|(_, node)| file.data.join(&node.name)).collect()
             }
         };
         let (readable, unread): (Vec<_>, Vec<_>) =
-            directories.iter().partition(|it| fs::read_dir(it).is_ok());
-        readable.into_iter().try_for_each(|directory| deployment.check_data(directory))?;
+            directories.iter().partition(|it| !it.exists() || fs::read_dir(it).is_ok());
+        let compared = readable.into_iter().map(|directory| self.compare(&file, &deployment, directory));
+        let old = compared.collect::<miette::Result<Vec<_>>>()?;
         let unread = unread.iter().map(|it| {
             format!("{} cannot be read, so the files are not compared with its data", it.display())
         });
@@ -87,6 +96,7 @@ impl Check {
             .chain(empty)
             .chain(unfound)
             .chain(unread)
+            .chain(old.into_iter().flatten())
             .chain(address_notes(deployment.layout().addresses()))
             .collect::<BTreeSet<_>>()
         {
@@ -96,6 +106,31 @@ impl Check {
             tell_of_loss(cluster, &lost);
         }
         Ok(())
+    }
+
+    /// Fails unless the node with this data would start, and enforce each of these rules. Gives a note on what is old.
+    fn compare(&self, file: &ClusterFile, files: &Deployment, data: &Path) -> miette::Result<Option<String>> {
+        // Only the node's own user may be able to read its copy.
+        let stored = match self.layouts.outside_of(data, Some(file)).filter(|it| it.read_copy().is_ok()) {
+            Some(outside) => files.stored(data, &outside)?,
+            None => read_stored_layout(data).map_err(Error::from)?,
+        };
+        if stored.agreed.is_none() && !data.exists() {
+            return Ok(None);
+        }
+        let own = files.check_data(data, &stored)?;
+        let (own, files) = (own.version(), files.version());
+        let ignored = files.synchronizers_missing_from(&own);
+        ensure!(
+            ignored.is_empty(),
+            help = "`layout --rules` prints the rules that are in force. To bring these back, run `apply`",
+            "a node would start, but would not enforce {} as these files have it: a later version has replaced that",
+            in_brief(&ignored)
+        );
+        let changes = own.changes_to(&files);
+        let note =
+            || format!("these files are old, and a node that starts on them does not {}", in_brief(&changes));
+        Ok((!changes.is_empty()).then(note))
     }
 
     fn lost_nodes(&self, layout: &Layout) -> miette::Result<BTreeSet<NodeId>> {

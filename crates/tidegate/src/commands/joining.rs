@@ -20,6 +20,15 @@ use crate::{App, Client, Deployment, Error, Layout, layout::seeds, millis, secs}
 /// After a blackout the seeds may be down too, and a node that has a layout must not keep its shards waiting.
 const PATIENCE_WITH_LAYOUT: Duration = millis(300);
 const PATIENCE: Duration = secs(2);
+/// A node with an empty directory is in no such hurry, but its seeds may be gone for good.
+const TRIES_WITH_COPY: u32 = 4;
+
+/// What a node has from its last run.
+pub(super) struct LastLayout {
+    version: Version,
+    /// Its data directory has no layout.
+    is_only_copy: bool,
+}
 
 /// The layout of the node's last run. If its data has none, only the seeds say which cluster's copy is its own.
 pub(super) fn last_layout(
@@ -28,11 +37,15 @@ pub(super) fn last_layout(
     layouts: &Path,
     mark: &str,
     node: &str,
-) -> Result<Option<Version>, Error> {
+) -> Result<Option<LastLayout>, Error> {
     let has_seed = |copy: &Version| seeds::split(seeds).into_iter().any(|seed| copy.head().has_place(seed));
     let copied = || OutsideFiles::copies_of(layouts, mark, node).into_iter().find(has_seed);
-    let Some(known) = read_stored_layout(data)?.agreed.or_else(copied) else { return Ok(None) };
-    Ok(OutsideFiles::new(layouts, &known.head().name, mark, node).read_layout(data, known.head())?.agreed)
+    let inside = read_stored_layout(data)?.agreed;
+    let is_only_copy = inside.is_none();
+    let Some(known) = inside.or_else(copied) else { return Ok(None) };
+    let stored =
+        OutsideFiles::new(layouts, &known.head().name, mark, node).read_layout(data, known.head())?;
+    Ok(stored.agreed.map(|version| LastLayout { version, is_only_copy }))
 }
 
 /// With no layout on its disk it waits for a seed, and gives `None` once it `is_stopped`. It reads the keys for each
@@ -40,23 +53,28 @@ pub(super) fn last_layout(
 pub(super) fn fetch(
     seeds: &str,
     mut read_keys: impl FnMut() -> Result<NodeKeys, KeyError>,
-    stored: Option<Version>,
+    last: Option<LastLayout>,
     app: &App,
     mut is_stopped: impl FnMut() -> bool,
 ) -> Result<Option<Deployment>, Error> {
-    let (seeds, patience) =
-        (seeds::split(seeds), if stored.is_some() { PATIENCE_WITH_LAYOUT } else { PATIENCE });
+    let is_in_hurry = last.as_ref().is_some_and(|last| !last.is_only_copy);
+    let (stored, mut tries) = (last.map(|last| last.version), 0);
+    let (seeds, patience) = (seeds::split(seeds), if is_in_hurry { PATIENCE_WITH_LAYOUT } else { PATIENCE });
     seeds::parse(&seeds)?;
     let mut try_seeds =
         || ask(&seeds, &read_keys()?.issue("a starting node", Grant::everything())?, patience);
     let (version, is_agreed) = loop {
+        tries += 1;
         match (try_seeds(), &stored) {
             (Ok(found), None) => break found,
             (Ok(found), Some(own)) if found.0.id().number > own.id().number => break found,
-            (_, Some(own)) => break (own.clone(), true),
-            (Err(_), None) if is_stopped() => return Ok(None),
-            (Err(why), None) => {
-                tracing::warn!(event = "not_ready", %why, "waiting for a seed to give it the layout");
+            (found, Some(own)) if found.is_ok() || is_in_hurry || tries >= TRIES_WITH_COPY => {
+                break (own.clone(), true);
+            }
+            _ if is_stopped() => return Ok(None),
+            (found, _) => {
+                let why = found.err().map(|why| why.to_string());
+                tracing::warn!(event = "not_ready", why, "waiting for a seed to give it the layout");
                 thread::sleep(millis(500));
             }
         }

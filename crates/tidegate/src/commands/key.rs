@@ -160,6 +160,12 @@ impl Revoke {
         let amender = Amender::new(&client, secs(self.timeout));
         loop {
             let (parent, _) = amender.newest()?;
+            // That needs no vote, for which too few nodes may run.
+            let nodes = parent.head().in_service().collect();
+            client.run_errand(
+                &mut tidegate_node::layout::Revocation { name: self.name.clone(), nodes },
+                |_| true,
+            );
             let is_known = parent.head().revoked.contains(&self.name);
             let version = if is_known { parent.clone() } else { parent.revoking(&self.name) };
             let Some(lacking) = amender.amend(&parent, &version, |_| true)? else { continue };

@@ -6,7 +6,7 @@ use futures_lite::future::block_on;
 use miette::{ensure, miette};
 use tidegate_node::read_stored_layout;
 
-use super::{Access, amending::Amender, remark, say};
+use super::{Access, amending::Amender, kept::LayoutsOption, remark, say, seen::SeenFile};
 use crate::{Client, Error, secs};
 
 #[derive(Debug, clap::Args)]
@@ -19,16 +19,26 @@ pub struct Print {
     /// Print the rules file that is replacing it
     #[arg(long, conflicts_with = "rules")]
     next_rules: bool,
-    /// Ask no node, and read this node's data directory
+    /// Ask no node, and read what the node with this data directory has kept
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
+    #[command(flatten)]
+    layouts: LayoutsOption,
 }
 
 impl Print {
     pub(super) fn run(self) -> miette::Result<()> {
         let version = match &self.data {
             Some(data) => {
-                let stored = read_stored_layout(data).map_err(Error::from)?;
+                let outside = self.layouts.outside_of(data, self.access.cluster.load().ok().as_ref());
+                let copy = outside.and_then(|it| it.read_copy().ok()).unwrap_or_default();
+                if copy.agreed.is_none() {
+                    remark(format_args!(
+                        "note: the node's copy of the layout was not found, and is newer if this data was restored. \
+                         `--layouts` says where it is."
+                    ));
+                }
+                let stored = read_stored_layout(data).map_err(Error::from)?.or_newer(copy);
                 stored
                     .agreed
                     .ok_or_else(|| miette!("{} has no layout that nodes have agreed on", data.display()))?
@@ -51,7 +61,14 @@ impl Print {
             _ => texts.cluster.as_ref().ok_or("this layout was made in code, and has no file"),
         };
         let text = text.map_err(|why| miette!("{why}"))?;
+        SeenFile::beside(&self.access.cluster.path).add(|seen| match self.rules || self.next_rules {
+            true => seen.note_rules(&version, usize::from(self.next_rules)),
+            false => seen.note_cluster_file(&version),
+        });
         remark(format_args!("This is version {} of the layout.", version.id().number));
+        if texts.rules.len() > 1 {
+            remark(format_args!("It has two rules files, and both hold. `--next-rules` prints the second."));
+        }
         if !version.head().revoked.is_empty() {
             remark(format_args!("It revokes the keys {:?}.", Vec::from_iter(&version.head().revoked)));
         }

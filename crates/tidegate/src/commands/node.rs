@@ -98,7 +98,7 @@ impl Node {
         let keys = revocations.load_keys(&key_file)?;
         let outside =
             OutsideFiles::new(&layouts, deployment.layout().name(), &keys.current()?.mark(), &self.name);
-        let deployment = deployment.brought_up_to(&data, &deployment.stored(&data, &outside)?)?;
+        let deployment = deployment.brought_up_to(&deployment.stored(&data, &outside)?)?;
         let (layout, id) = (deployment.layout(), deployment.layout().node(&self.name)?);
         let setup = deployment.node_setup(id, keys, &data);
         if let Some(address) = self.metrics {
@@ -119,7 +119,7 @@ impl Node {
         // Looking names up can take many seconds, for which no revocation or stop may wait.
         let ((ask_for_files, asked), growing) = (mpsc::sync_channel(1), node.clone());
         if let Some(file) = file {
-            thread::spawn(move || own_files::watch(&growing, &self.cluster.path, file, &data, &asked));
+            thread::spawn(move || own_files::watch(&growing, &self.cluster.path, file, &asked));
         }
         let signalled = node.clone();
         thread::spawn(move || {

@@ -20,13 +20,7 @@ const FILES_NOT_IN_FORCE: Trouble = Trouble::condition(
 
 /// Tells the node whenever its files change, and has it take them whenever that is asked for. Whoever asked believes
 /// that they are now in force, so a failure stands as a trouble until a reload succeeds.
-pub(super) fn watch(
-    node: &NodeHandle,
-    path: &Path,
-    mut file: ClusterFile,
-    data: &Path,
-    asked: &mpsc::Receiver<()>,
-) {
+pub(super) fn watch(node: &NodeHandle, path: &Path, mut file: ClusterFile, asked: &mpsc::Receiver<()>) {
     let (mut seen, mut failure, mut is_asked) = (Vec::new(), None, false);
     loop {
         let stamps = stamps(path, &file);
@@ -39,10 +33,8 @@ pub(super) fn watch(
             });
             node.note_files(texts.as_ref().ok().map(|texts| file.layout.draft(texts)));
             if is_asked {
-                failure = texts
-                    .map_err(Error::from)
-                    .and_then(|texts| reload(node, data, &file.layout, &texts))
-                    .err();
+                failure =
+                    texts.map_err(Error::from).and_then(|texts| reload(node, &file.layout, &texts)).err();
                 failure
                     .iter()
                     .for_each(|why| tracing::error!(%why, "keeping the old cluster file and rules"));

@@ -133,8 +133,11 @@ impl ClusterFile {
 }
 
 pub(crate) fn texts_of(cluster: Option<Arc<str>>, rules: Vec<Arc<str>>) -> Texts {
-    let said = rules.iter().map(|text| meaning_of(text, None).unwrap_or_else(|| text.to_string()));
-    Texts { cluster, meanings: said.map(|it| Digest::of(&it)).collect(), rules }
+    Texts { cluster, meanings: rules.iter().map(|text| digest_of_meaning(text)).collect(), rules }
+}
+
+pub(super) fn digest_of_meaning(text: &str) -> Digest {
+    Digest::of(&meaning_of(text, None).unwrap_or_else(|| text.into()))
 }
 
 /// All that a TOML file says but for one key, however it is laid out.

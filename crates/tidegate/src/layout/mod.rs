@@ -23,6 +23,7 @@ mod placement;
 mod plan;
 pub(crate) mod record;
 pub(crate) mod seeds;
+pub(crate) mod strays;
 
 use std::{
     collections::BTreeMap,
@@ -105,6 +106,7 @@ impl Layout {
     /// What it would be as a cluster's first version.
     pub(crate) fn draft(&self, texts: &Texts) -> Version {
         Version::draft(&self.name, self.cluster(), &self.places(), texts)
+            .with_meanings_by(file::digest_of_meaning)
     }
 
     /// Its network, without the digest.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustc_hash::FxHashSet;
-use tidegate_node::{Record, layout::Head};
+use tidegate_node::{Record, layout::Version};
 use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, rules::Rules};
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
@@ -19,6 +19,8 @@ const KEEPERS: &str = "keepers.txt";
 const PROGRAM: &str = "last program: ";
 const ZONE: &str = "one zone: nodes ";
 const HEADER: &str = "layout format: 1";
+/// Marks a fact that no agreed version had when it was written. It binds only once one has.
+const PROPOSED: &str = "proposed: ";
 
 /// A node's data does not go with the cluster file or the program.
 #[derive(Debug, thiserror::Error, miette::Diagnostic)]
@@ -111,7 +113,7 @@ pub(crate) struct Records {
 impl Records {
     /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
     /// the number of shards that it was written under. `read` takes a record's name, and the state version that
-    /// first had it.
+    /// first had it. `agreed` is the newest version that the node knows of, and `own` the one that it would start with.
     pub(crate) fn check(
         read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
         directory: &Path,
@@ -119,8 +121,13 @@ impl Records {
         cluster: &Cluster,
         app: &Catalogue,
         rules: &Rules,
+        (agreed, own): (Option<&Version>, &Version),
     ) -> Result<(Self, Option<usize>), Error> {
-        let (layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(KEEPERS, 4)?);
+        let (mut layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(KEEPERS, 4)?);
+        let current = facts(cluster);
+        let before_edit = agreed.filter(|agreed| agreed.head().content() != own.head().content());
+        let binding = before_edit.and_then(Version::cluster).map_or_else(|| current.clone(), |it| facts(&it));
+        layout.text = without_withdrawn(&layout.text, &[&current, &binding]);
         let renew = |old: &Record, text: Result<String, RecordError>| match text {
             Ok(text) => Ok(Record::new(old.name, text)),
             Err(why) if old.is_verified => Err(why),
@@ -130,16 +137,27 @@ impl Records {
         let old_shards = layout.text.contains(HEADER).then(|| shards.count());
         // Most nodes have none, so it is never missed.
         let mut appended = read("appended.txt", u32::MAX)?;
+        let is_kept = |number: &&str| number.parse().is_ok_and(|shard| has_shard(&layout.text, shard));
+        appended.text = appended.text.lines().filter(is_kept).flat_map(|number| [number, "\n"]).collect();
         let is_new = |shard: &ShardId| old_shards.is_some_and(|old| shard.0 as usize >= old);
         for shard in cluster.shards_near(me).filter(is_new).filter(|&it| cluster.has_only_retired(it)) {
             appended.text += &format!("{}\n", shard.0);
         }
-        let records = Self {
+        let mut records = Self {
             appended: Record::new(appended.name, appended.text),
-            layout: renew(&layout, extend_layout(&layout, directory, cluster))?,
+            layout: renew(
+                &layout,
+                check_facts(&layout.text, &current, directory, cluster).map(|()| marked(&current, &binding)),
+            )?,
             shapes: renew(&shapes, keep_shapes(&shapes, directory, app))?,
             keepers: renew(&keepers, extend_keepers(&keepers, directory, cluster, rules))?,
         };
+        // The record lacks the nodes that an agreed version has added while this node ran.
+        check_facts(&binding, &current, directory, cluster)?;
+        if agreed.is_some_and(|agreed| !own.head().may_serve_for(agreed.head())) {
+            // The node records its keepers once it knows which rules it is to run.
+            records.keepers = Record::new(KEEPERS, keepers.text);
+        }
         Ok((records, old_shards))
     }
 
@@ -171,11 +189,6 @@ impl Records {
     }
 }
 
-/// Records a layout that only adds nodes to the one that a running node has checked.
-pub(crate) fn note_nodes(directory: &Path, cluster: &Cluster) -> Result<(), Error> {
-    rewrite(directory, Record::new(LAYOUT, facts(cluster)))
-}
-
 /// Whether a running node could take up these rules.
 pub(crate) fn check_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
     let record = Record::peek(directory, KEEPERS).map_err(|why| tidegate_node::Error::Open(why.into()))?;
@@ -194,23 +207,31 @@ fn rewrite(directory: &Path, record: Record) -> Result<(), Error> {
         .map_err(|why| tidegate_node::Error::Open(std::sync::Arc::new(why.into())))?)
 }
 
-/// The record may lack the nodes that an agreed version has added while this node ran.
-pub(crate) fn check_nodes(directory: &Path, agreed: &Head, cluster: &Cluster) -> Result<(), RecordError> {
-    let nodes = agreed.renew(&Default::default());
-    extend_layout(&Record::new(LAYOUT, facts(&nodes)), directory, cluster).map(drop)
+/// A record's facts, without their marks, and without those proposals that none of these lists has.
+fn without_withdrawn(record: &str, lists: &[&str]) -> String {
+    let standing: FxHashSet<_> = lists.iter().flat_map(|list| list.lines()).collect();
+    let kept = record.lines().filter_map(|line| match line.strip_prefix(PROPOSED) {
+        Some(fact) => standing.contains(fact).then_some(fact),
+        None => Some(line),
+    });
+    kept.flat_map(|fact| [fact, "\n"]).collect()
 }
 
-fn extend_layout(record: &Record, directory: &Path, cluster: &Cluster) -> Result<String, RecordError> {
-    let current = facts(cluster);
+fn marked(current: &str, agreed: &str) -> String {
+    let agreed: FxHashSet<_> = agreed.lines().collect();
+    current.lines().flat_map(|fact| [if agreed.contains(fact) { "" } else { PROPOSED }, fact, "\n"]).collect()
+}
+
+/// `current` has the facts of `cluster`.
+fn check_facts(earlier: &str, current: &str, directory: &Path, cluster: &Cluster) -> Result<(), RecordError> {
     let holding: FxHashSet<_> = current.lines().collect();
     let is_broken = |fact: &&str| !holding.contains(fact) && !fact.starts_with(ZONE);
-    if let Some(broken) = record.text.lines().find(is_broken) {
+    if let Some(broken) = earlier.lines().find(is_broken) {
         let instead = current.lines().find(|fact| fact.split(':').next() == broken.split(':').next());
         let now = instead.map_or("no such thing".into(), |fact| format!("`{fact}`"));
         return Err(RecordError::Contradicted { directory: directory.into(), stored: broken.into(), now });
     }
-    check_zones(&record.text, directory, cluster)?;
-    Ok(current)
+    check_zones(earlier, directory, cluster)
 }
 
 /// A zone may be renamed, or joined with another. But any of its nodes may have come to hold a shard of it.

@@ -110,7 +110,7 @@ pub(crate) fn seeds_in(cluster: &Path) -> Option<&str> {
 }
 
 /// A client of a made-up cluster of just these nodes. They let it do nothing but ask.
-fn visit(seeds: &[Location], key: &ClientKey) -> Result<Visitor, Error> {
+pub(super) fn visit(seeds: &[Location], key: &ClientKey) -> Result<Visitor, Error> {
     let spec = NodeSpec { name: String::new(), zone: String::new(), domain: None };
     let names =
         (0..).map(NodeId).zip(seeds).filter_map(|(node, seed)| Some((node, seed.host_name()?.clone())));

@@ -7,7 +7,7 @@ use tidegate::{Client, NodeId, prelude::*};
 
 use super::{Crane, Note, Running, Site, eventually, lift, locked, note, ports, terminal};
 
-fn read(site: &Site, name: &str) -> String {
+pub(crate) fn read(site: &Site, name: &str) -> String {
     fs::read_to_string(site.path(name)).unwrap()
 }
 
@@ -16,17 +16,17 @@ fn draft(site: &Site, change: impl FnOnce(String) -> String) {
     fs::write(site.path("new.toml"), change(site.run("layout").unwrap())).unwrap();
 }
 
-fn apply(site: &Site, change: impl FnOnce(String) -> String) -> Result<String, String> {
+pub(crate) fn apply(site: &Site, change: impl FnOnce(String) -> String) -> Result<String, String> {
     draft(site, change);
     site.run("apply new.toml")
 }
 
-fn with_fourth_node(site: &Site) -> impl Fn(String) -> String {
+pub(crate) fn with_fourth_node(site: &Site) -> impl Fn(String) -> String {
     let port = site.port + 9;
     move |file| format!("{file}\n[[node]]\nname = \"node-3\"\naddress = \"127.0.0.1:{port}\"\n")
 }
 
-fn retiring(number: usize) -> impl Fn(String) -> String {
+pub(crate) fn retiring(number: usize) -> impl Fn(String) -> String {
     let name = format!("name = \"node-{number}\"\n");
     move |file| file.replace(&name, &format!("{name}retired = true\n"))
 }
@@ -35,7 +35,7 @@ fn from_seed(site: &Site, number: usize, seed: u16) -> Running {
     site.spawn(&format!("node node-{number} --log error -c tidegate://127.0.0.1:{}", site.port + 3 * seed))
 }
 
-fn status(site: &Site) -> String {
+pub(crate) fn status(site: &Site) -> String {
     String::from_utf8(site.command("status").output().unwrap().stdout).unwrap()
 }
 

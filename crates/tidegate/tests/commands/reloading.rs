@@ -22,7 +22,7 @@ pub(crate) fn check_refuses_files_that_the_data_here_contradicts(site: &Site) {
             format!("data = 'elsewhere'\n{}", edited.replace("data =", "#")),
         )
         .unwrap();
-        site.run("check").unwrap();
+        site.run("check --layouts elsewhere").unwrap();
         site.fails("check --data data/node-0", why);
     }
     site.fails("check --data nowhere", "cannot read nowhere");

@@ -1,16 +1,17 @@
 //! `apply`: makes the cluster file the next version of the layout.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{collections::BTreeMap, path::PathBuf};
 
 use futures_lite::future::block_on;
 use miette::{bail, ensure};
-use tidegate_node::layout::{Change, Stance, Version, can_agree, in_brief};
+use tidegate_node::layout::{Change, Seen, Stance, Version, can_agree, in_brief};
 use tidegate_proto::{NodeId, ShardId};
 
-use super::operator::OperatorOptions;
+use super::operator::{Operator, OperatorOptions};
 use crate::commands::{
     amending::{Amender, names, too_few},
     say,
+    seen::SeenFile,
 };
 use crate::{Client, ClusterFile, Error};
 
@@ -28,13 +29,17 @@ pub struct Apply {
     /// Only say what would change, or why it cannot
     #[arg(long)]
     dry_run: bool,
+    /// The version that these files were made from. They may then undo any of it, and are refused if another is in force
+    #[arg(long, value_name = "VERSION")]
+    base: Option<u32>,
 }
 
 type Stances = BTreeMap<NodeId, Stance>;
 
 impl Apply {
     pub(in crate::commands) fn run(self) -> miette::Result<()> {
-        let file = ClusterFile::load(self.file.as_ref().unwrap_or(&self.options.access.cluster.path))?;
+        let path = self.file.as_ref().unwrap_or(&self.options.access.cluster.path);
+        let (file, seen) = (ClusterFile::load(path)?, SeenFile::beside(path));
         let (files, key) = (file.layout.draft(&file.parsed_texts()?), self.options.access.key_for(&file)?);
         ensure!(
             key.grant().operator,
@@ -45,15 +50,31 @@ impl Apply {
         let (client, patience) = (operator.client.clone(), operator.patience);
         let (parent, stances) = Amender::new(&client, patience).newest()?;
         let (changes, number) = (parent.changes_to(&files), parent.id().number);
+        let note_files = || {
+            seen.add(|seen| {
+                seen.note_cluster_file(&files);
+                (0..files.head().rules.len()).for_each(|file| seen.note_rules(&files, file));
+            })
+        };
         if changes.is_empty() {
             say!("Nothing to change: version {number} of the layout says the same.");
+            if self.dry_run {
+                return Ok(());
+            }
+            note_files();
             // An earlier run may have ended before every node had it.
-            return if self.dry_run { Ok(()) } else { carry_out(&client, patience, parent, &[]) };
+            return carry_out(&mut operator, parent, &[]);
         }
         say!("Compared with version {number} of the layout, these files would:");
         changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
         check(&parent, &files, &changes, &stances)?;
+        check_base(&parent, &files, self.base, &seen.read())?;
         let steps = files.steps_from(&parent).ok_or_else(Error::unreadable_layout)?;
+        ensure!(
+            steps.len() == 1 || can_agree(files.head(), &stances),
+            help = "apply the rules and the nodes one after the other",
+            "nothing was changed, since new rules take two votes, and too few of this file's nodes run for the second"
+        );
         let in_service = || files.head().in_service().filter(|node| stances.contains_key(node)).collect();
         steps.iter().rev().try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
         if parent.head().rules != files.head().rules {
@@ -73,22 +94,46 @@ impl Apply {
         if !can_agree(files.head(), &stances) {
             say!("After this, no further change can be agreed until more of the nodes run.");
         }
+        if files.changes_trips_of(&parent) && !file.layout.cluster().changing_sets.is_empty() {
+            say!("The trips change, which can stop a changing set. Its machines then need the set's resume.");
+        } else if self.dry_run {
+            say!("No machine would need a resume.");
+        }
         if self.dry_run {
-            say!("No machine would need a resume. Nothing was changed.");
+            say!("Nothing was changed.");
             return Ok(());
         }
-        operator.drain(&drains, &leaving)?;
-        carry_out(&client, patience, parent, &steps)
+        note_files();
+        operator.vacate(&drains, &leaving, |operator| carry_out(operator, parent, &steps))
     }
 }
 
+/// Refuses files that would undo what someone else may have applied since they were made.
+fn check_base(parent: &Version, files: &Version, base: Option<u32>, seen: &Seen) -> miette::Result<()> {
+    let number = parent.id().number;
+    let help = "make your change in the files that `layout` and `layout --rules` print";
+    if let Some(base) = base {
+        ensure!(
+            base == number,
+            help = help,
+            "nothing was changed, since version {number} is in force, and not {base}"
+        );
+        return Ok(());
+    }
+    let unseen = files.unseen_in(parent, seen);
+    ensure!(
+        unseen.is_empty(),
+        help =
+            format!("{help} in this directory. If you mean every change in the list, add `--base {number}`"),
+        "nothing was changed, since these files seem to be older than the layout in force, in {}",
+        in_brief(&unseen)
+    );
+    Ok(())
+}
+
 /// Each step waits until every node that answers has the one before in force. Others take only the newest, later.
-fn carry_out(
-    client: &Client,
-    patience: Duration,
-    mut version: Version,
-    steps: &[Version],
-) -> miette::Result<()> {
+fn carry_out(operator: &mut Operator, mut version: Version, steps: &[Version]) -> miette::Result<()> {
+    let (client, patience, first) = (&operator.client.clone(), operator.patience, version.clone());
     let mut amender = Amender::new(client, patience);
     amender.awaits_rules = steps.last().is_none_or(|last| last.head().rules != version.head().rules);
     let settle = |version: &Version| {
@@ -104,16 +149,31 @@ fn carry_out(
         Ok(lacking)
     };
     for step in steps {
-        // Going back to the old rules must not wait for a node that cannot take the new ones.
-        if amender.awaits_rules && !version.head().rules.starts_with(&step.head().rules) {
-            settle(&version)?;
-        }
-        if version.head().rules.len() > step.head().rules.len() {
-            say!("Under version {}, the old rules and the new both hold.", version.id().number);
-        }
-        version = agree(client, &amender, version, step)?;
+        let take_step = || {
+            // Going back to the old rules must not wait for a node that cannot take the new ones.
+            if amender.awaits_rules && !version.head().rules.starts_with(&step.head().rules) {
+                settle(&version)?;
+            }
+            if version.head().rules.len() > step.head().rules.len() {
+                say!("Under version {}, the old rules and the new both hold.", version.id().number);
+            }
+            agree(client, &amender, version.clone(), step)
+        };
+        version = take_step()
+            .map_err(|why| if version.id() == first.id() { why } else { half_done(&version, &why) })?;
     }
     let lacking = settle(&version)?;
+    if amender.awaits_rules || version.head().settings != first.head().settings {
+        let shards = operator.shards_left_to(&lacking)?;
+        ensure!(
+            shards.is_empty(),
+            help = "they take it as soon as they hear another node. Run the command again to see that",
+            "version {} is agreed, but there is no word from {}, where {} may go on under an older one",
+            version.id().number,
+            names(version.head(), &lacking),
+            in_brief(&Vec::from_iter(shards.iter().map(|&shard| operator.describe(shard))))
+        );
+    }
     say!("Version {} of the layout is in force.", version.id().number);
     if !lacking.is_empty() {
         say!(
@@ -122,6 +182,18 @@ fn carry_out(
         );
     }
     Ok(())
+}
+
+/// The error of a second step, which cannot say that nothing was changed.
+fn half_done(first_step: &Version, why: &miette::Report) -> miette::Report {
+    let why = why.to_string();
+    miette::miette!(
+        help = "unless another change has replaced it, the nodes take the second step once they can. `layout` says \
+                what is in force",
+        "version {} was agreed, with all these changes and both rules files, but the old rules were not taken out: {}",
+        first_step.id().number,
+        why.split_once(", since ").map_or(&*why, |(_, reason)| reason)
+    )
 }
 
 /// Gives the agreed version that says what these files do.

@@ -1,20 +1,19 @@
 //! One node's part: it keeps the newest version, votes on the next, and passes both on.
-//!
-//! A node also has files of its own. It runs an *edit* of those at once, as it must while too few nodes are up to
-//! agree on anything, and proposes it. Files that are merely older than the agreed version change nothing.
+
+mod editing;
+mod revoking;
 
 use std::collections::BTreeSet;
 
 use tidegate_link::Digest;
 use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
 
+use self::editing::Edit;
 use crate::{
-    Extent, Head, Mail, NodeEntry, Stance, Stored, Version, VersionId, Word,
-    changes::in_brief,
+    Extent, Mail, Stance, Stored, Version, VersionId, Word,
     download::{self, Download},
     handout::Handout,
-    proposal::{Proposal, Verdict, blocking},
-    stored::Files,
+    proposal::{Motion, Proposal, Verdict, blocking},
     words::{Ballot, Request, Vote},
 };
 
@@ -27,14 +26,19 @@ const TURN: Span = Span::millis(300);
 const TURNS: u32 = 16;
 /// A proposer that has been silent for this long is taken for dead.
 const PROPOSER_SILENCE: Span = Span::secs(1);
+/// A command has this long to take its second step, before the nodes take it.
+const SECOND_STEP_AFTER: Span = Span::secs(2);
+const NAMES_IN_A_WORD: usize = 100;
 const OBJECTION_CHARS_MAX: usize = 2000;
 const POLL_FOR: Span = Span::secs(1);
 const PROPOSE_FOR: Span = Span::secs(20);
 
 /// Where a starting node has its layout from.
 pub enum Origin {
+    /// Its own files, as they are written.
     Files(Version),
-    Agreed(Version),
+    /// It was given an agreed version.
+    Agreed,
 }
 
 /// Feed it words, call [`advance`](Self::advance), and then take what it has to install, save and send, in that order.
@@ -53,10 +57,9 @@ pub struct Registrar {
     running: Version,
     /// The rules under which every turn here runs, unless others are being taken up.
     taken_rules: Option<Vec<Digest>>,
-    /// The files that the running version was made from, while it is an edit.
-    edit: Option<Files>,
-    /// Of the running version.
-    intent: Digest,
+    edit: Option<Edit>,
+    /// It [is held](Self::is_held) until this many changes are on the disk.
+    held_until: u64,
     is_uninstalled: bool,
     /// The node's own files, as they were last read.
     files: Option<Version>,
@@ -84,9 +87,8 @@ pub struct Registrar {
 }
 
 impl Registrar {
-    /// `run` is random.
-    pub fn new(now: Instant, me: NodeId, run: u64, stored: Stored, origin: Origin) -> Self {
-        let (Origin::Files(started) | Origin::Agreed(started)) = &origin;
+    /// `run` is random. `started` is what the process was made from.
+    pub fn new(now: Instant, me: NodeId, run: u64, stored: Stored, started: Version, origin: Origin) -> Self {
         let mut registrar = Self {
             me,
             run,
@@ -99,7 +101,7 @@ impl Registrar {
             running: started.clone(),
             taken_rules: None,
             edit: None,
-            intent: started.head().intent(),
+            held_until: 0,
             is_uninstalled: true,
             files: None,
             are_files_unreadable: false,
@@ -119,62 +121,11 @@ impl Registrar {
             mail: Mail::new(),
         };
         match origin {
-            Origin::Files(files) => _ = registrar.reload(now, files),
-            Origin::Agreed(version) => registrar.adopt(now, version),
+            Origin::Files(files) => registrar.start_with(now, files),
+            Origin::Agreed => registrar.adopt(now, started),
         }
         registrar.follow(now);
         registrar
-    }
-
-    /// The node's files now say this, or cannot be read. That changes nothing until they are [reloaded](Self::reload).
-    pub fn note_files(&mut self, files: Option<Version>) {
-        (self.are_files_unreadable, self.is_uninstalled) = (files.is_none(), true);
-        self.files = files;
-        self.match_files();
-    }
-
-    /// Runs the files if they have been edited. False if that edit needs a restart.
-    pub fn reload(&mut self, now: Instant, files: Version) -> bool {
-        self.note_files(Some(files.clone()));
-        match (self.stored.overruling(&files), self.running.head()) {
-            (Some(_), _) if self.edit.is_none() => return true,
-            (Some(agreed), running) if running.can_become(agreed.head()) => self.edit = None,
-            (Some(_), _) => return false,
-            (None, running) => {
-                let edit = self
-                    .stored
-                    .agreed
-                    .as_ref()
-                    .map_or(files.clone(), |agreed| self.stored.edit(&files, agreed));
-                if !running.can_become(edit.head()) || self.needs_command(edit.head()) {
-                    return false;
-                }
-                (self.edit, self.running) = (Some(Files::of(files.head())), edit);
-            }
-        }
-        self.follow(now);
-        true
-    }
-
-    /// Only a command can see that a node which is to move has stopped, or take all nodes to other rules in step.
-    fn needs_command(&self, files: &Head) -> bool {
-        let own = [self.started.head(), self.running.head()];
-        let stays = |(at, entry): (usize, &NodeEntry)| {
-            own.iter().any(|head| head.nodes.get(at).is_some_and(|it| it.place() == entry.place()))
-        };
-        own[0].mtu != files.mtu
-            || !self.stored.agreed.iter().chain([&self.running]).any(|it| it.head().rules == files.rules)
-            || !files.nodes.iter().take(own[1].nodes.len()).enumerate().all(stays)
-    }
-
-    fn match_files(&mut self) {
-        if let Some(files) = self.files.as_ref().filter(|it| self.stored.overruling(it).is_some()) {
-            self.settle_files(Files::of(files.head()));
-        }
-    }
-
-    fn settle_files(&mut self, files: Files) {
-        self.changes += u64::from(self.stored.files.replace(files) != Some(files));
     }
 
     fn agreed(&self) -> Option<VersionId> {
@@ -185,33 +136,30 @@ impl Registrar {
         if Some(version.id()) <= self.agreed() {
             return;
         }
-        let (content, own) = (version.head().content(), self.running.as_edit_of(&version).head().content());
+        let was_held = self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
-        // A version overrules no edit that it has no bearing on. Nor can one that lacks what the node has taken on.
-        let (new, edited) = (version.head(), self.running.head());
-        let is_beside = before.is_some_and(|before| {
-            before.head().content() == content
-                || before.head().rules == new.rules && edited.rules != new.rules
-        });
-        let overrules = !is_beside && edited.can_become(new);
-        if let Some(files) = self.edit.take_if(|_| own == content || overrules) {
-            self.settle_files(files);
-        }
+        self.stored.drop_agreed_revocations();
+        self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
         (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
         self.changes += 1;
-        self.match_files();
+        if was_held {
+            self.held_until = self.changes;
+        }
         self.follow(now);
     }
 
     /// Call it when the agreed version or the edit has changed.
     fn follow(&mut self, now: Instant) {
-        match &self.stored.agreed {
-            Some(agreed) if self.edit.is_some() => self.running = self.stored.edit(&self.running, agreed),
-            Some(agreed) if agreed.head().has_nodes_of(self.running.head()) => self.running = agreed.clone(),
-            _ => {}
-        }
-        self.intent = self.running.head().intent();
-        self.taken_rules.take_if(|taken| *taken != self.running.head().rules);
+        self.choose_running();
+        self.tell_neighbours(now);
+        self.stand_back(if self.is_halfway() { now + SECOND_STEP_AFTER } else { now });
+    }
+
+    fn is_halfway(&self) -> bool {
+        self.stored.agreed.as_ref().is_some_and(|it| it.head().rules.len() > 1 && it.head().is_halfway())
+    }
+
+    fn tell_neighbours(&mut self, now: Instant) {
         let voters = self.voters();
         let own = voters.partition_point(|&node| node <= self.me);
         // So news reaches all in a few hops, by many ways, and a small cluster's nodes hear enough to be sure.
@@ -219,8 +167,7 @@ impl Registrar {
         let neighbours =
             (1..=voters.len()).filter(is_neighbour).map(|step| voters[(own + step - 1) % voters.len()]);
         self.untold = neighbours.filter(|&node| node != self.me).collect();
-        (self.tell_at, self.tell_gap, self.is_uninstalled) = (now, TELL_GAP_MIN, true);
-        self.stand_back(now);
+        (self.tell_at, self.tell_gap) = (now, TELL_GAP_MIN);
     }
 
     fn voters(&self) -> Vec<NodeId> {
@@ -268,12 +215,22 @@ impl Registrar {
             (&Word::Vet(version), _) if rights == Rights::Change && self.trial.is_none() => {
                 self.trial = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)))
             }
+            (Word::Revoked(names), _) if rights == Rights::Change => {
+                self.revoke(now, names);
+                if let Peer::Node(node) = from
+                    && self.untold.insert(node)
+                {
+                    // It may lack some of this node's.
+                    self.tell_at = self.tell_at.min(now + TELL_GAP_MIN);
+                }
+            }
             (Word::Fetch { .. }, _) => {
                 let Stored { agreed, accepted, .. } = &self.stored;
                 let offered = self.proposal.as_ref().and_then(|(proposal, _)| proposal.offered());
                 let versions = agreed.iter().chain(accepted.iter().map(|it| &it.1)).chain(offered);
+                let edit = self.edit.as_ref().map(|edit| &edit.version);
                 let allowed = if rights == Rights::Follow { Extent::Actors } else { Extent::Whole };
-                self.handout.hear(from, word, allowed, versions.chain([&self.running]));
+                self.handout.hear(from, word, allowed, versions.chain([&self.running]).chain(edit));
             }
             _ => {}
         }
@@ -323,8 +280,11 @@ impl Registrar {
 
     fn compare(&mut self, now: Instant, node: NodeId, stance: &Stance) {
         self.learn(now, Peer::Node(node), stance.agreed);
-        let Some(vote) = stance.vote else { return };
         let is_level = stance.agreed == self.agreed();
+        if is_level && self.is_waiting() && self.voters().contains(&node) {
+            self.hear_of_edit(now, node, stance);
+        }
+        let Some(vote) = stance.vote else { return };
         if let Some(mut witnesses) = self.witnesses.take() {
             if is_level {
                 self.promise(vote.promised);
@@ -336,7 +296,12 @@ impl Registrar {
             let heard = voters.iter().filter(|node| witnesses.contains(node)).count();
             self.witnesses = (heard < blocking(voters.len())).then_some(witnesses);
         }
-        if is_level && self.witnesses.as_ref().is_none_or(|witnesses| witnesses.contains(&node)) {
+        if is_level && stance.revoked != self.digest_of_revoked() {
+            // Even an empty list makes that node compare in its turn.
+            let names = Vec::from_iter(self.stored.revoked.iter().cloned());
+            let lists = names.chunks(NAMES_IN_A_WORD).chain(names.is_empty().then_some(&[][..]));
+            self.mail.extend(lists.map(|it| (Peer::Node(node), Word::Revoked(it.iter().cloned().collect()))));
+        } else if is_level && self.witnesses.as_ref().is_none_or(|witnesses| witnesses.contains(&node)) {
             self.untold.remove(&node);
         }
     }
@@ -345,13 +310,15 @@ impl Registrar {
         let accepted = self.stored.accepted.as_ref().map(|(ballot, version)| (*ballot, version.id().digest));
         Stance {
             agreed: self.agreed(),
-            running: self.running.id().digest,
+            running: self.shown().id().digest,
             has_taken_rules: self
                 .stored
                 .agreed
                 .as_ref()
                 .is_some_and(|it| self.taken_rules.as_ref() == Some(&it.head().rules)),
-            edit: self.edit.map(|_| self.intent),
+            edit: self.edit.as_ref().map(|edit| edit.intent),
+            is_waiting: self.is_waiting(),
+            revoked: self.digest_of_revoked(),
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
             is_sure: self.witnesses.is_none(),
             run: self.run,
@@ -405,23 +372,24 @@ impl Registrar {
         }
     }
 
-    /// What it would propose, and whether as an edit. A version that it has accepted may be agreed already.
-    fn motion(&self) -> Option<(&Version, bool)> {
-        match &self.stored.accepted {
-            Some((_, version)) => {
-                Some((version, self.edit.is_some() && self.intent == version.head().intent()))
-            }
-            None => self.edit.map(|_| (&self.running, true)),
+    /// What it would propose. A version that it has accepted may be agreed already.
+    fn motion(&mut self) -> Option<(Version, Motion)> {
+        if let Some((_, version)) = &self.stored.accepted {
+            let is_edit = self.edit.as_ref().is_some_and(|edit| edit.intent == version.head().intent());
+            return Some((version.clone(), if is_edit { Motion::Edit } else { Motion::Plain }));
         }
+        let edit = self.edit.as_ref().map(|edit| (edit.version.clone(), Motion::Edit));
+        let step =
+            self.stored.agreed.as_ref().and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
+        // Either may be unable to pass, and must not shut the other out.
+        if edit.is_some() && step.is_some() && self.random.bool() { step } else { edit.or(step) }
     }
 
     fn propose(&mut self, now: Instant) {
         if self.proposal.is_none() && self.propose_at <= now {
-            let nonce = self.random.u64(..);
-            let propose = |(own, is_edit): (&Version, _)| {
-                (Proposal::new(now, nonce, self.stored.agreed.clone(), own.clone(), is_edit), now)
-            };
-            self.proposal = self.motion().map(propose);
+            let (nonce, parent) = (self.random.u64(..), self.stored.agreed.clone());
+            self.proposal =
+                self.motion().map(|(own, motion)| (Proposal::new(now, nonce, parent, own, motion), now));
         }
         let Some((proposal, began)) = &mut self.proposal else { return };
         match proposal.advance(now, &mut self.mail) {
@@ -435,7 +403,7 @@ impl Registrar {
     }
 
     pub fn next_wake(&self) -> Instant {
-        let has_motion = self.edit.is_some() || self.stored.accepted.is_some();
+        let has_motion = self.edit.is_some() || self.stored.accepted.is_some() || self.is_halfway();
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads
@@ -444,8 +412,8 @@ impl Registrar {
             .fold(self.handout.next_wake(), Instant::min)
     }
 
-    /// Whether [`running`](Self::running), [`edition`](Self::edition) or [`revoked`](Self::revoked) may have changed since
-    /// the last call.
+    /// Whether [`running`](Self::running), [`edition`](Self::edition), [`revoked`](Self::revoked) or
+    /// [`is_held`](Self::is_held) may have changed since the last call.
     pub fn take_change(&mut self) -> bool {
         std::mem::take(&mut self.is_uninstalled)
     }
@@ -460,10 +428,6 @@ impl Registrar {
             number: self.agreed().map_or(0, |id| id.number),
             nodes: self.running.head().nodes.len() as u32,
         }
-    }
-
-    pub fn revoked(&self) -> impl Iterator<Item = &String> {
-        self.stored.agreed.iter().flat_map(|version| &version.head().revoked)
     }
 
     /// Every turn here now runs under these rules.
@@ -495,35 +459,11 @@ impl Registrar {
     }
 
     pub fn handle_saved(&mut self) {
+        self.is_uninstalled |= self.saved < self.held_until;
         self.saved = self.saving.take().unwrap_or(self.saved);
     }
 
     pub fn take_mail(&mut self) -> Mail {
         std::mem::take(&mut self.mail)
-    }
-
-    /// How the node or its files differ from the agreed version, if they do.
-    pub fn remark(&self) -> Option<String> {
-        let Some(agreed) = &self.stored.agreed else {
-            return Some("runs its own files, until most nodes have started with the same".into());
-        };
-        let differs = |other: &Version| other.head().content() != agreed.head().content();
-        if self.edit.is_some() {
-            let changes = in_brief(&agreed.changes_to(&self.running));
-            Some(format!("runs an edit of its own files, which most nodes lack: {changes}"))
-        } else if !self.started.head().can_become(agreed.head()) {
-            let mut changes = self.started.changes_to(agreed);
-            changes.retain(|change| !change.is_live());
-            Some(format!("needs a restart, to {}", in_brief(&changes)))
-        } else if self.taken_rules.is_none() {
-            Some("has yet to take up the rules of this version".into())
-        } else if agreed.head().rules.len() > 1 {
-            Some("enforces two rules files, until either is applied alone".into())
-        } else if self.are_files_unreadable {
-            Some("has files that cannot be read, and would not start with them".into())
-        } else {
-            let changes = in_brief(&agreed.changes_to(self.files.as_ref().filter(|files| differs(files))?));
-            Some(format!("has files that are not in force, and would {changes}"))
-        }
     }
 }

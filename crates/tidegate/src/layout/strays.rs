@@ -1,0 +1,70 @@
+//! Tells retired nodes of the newest layout.
+//!
+//! No node hears a retired one. One that returns with an old disk would therefore go on taking revoked keys, and three
+//! with empty disks would run their shard again. They may not know of any node that is now in service, so those call
+//! them as clients.
+
+use std::{
+    thread,
+    time::{Duration, Instant},
+};
+
+use futures_lite::future::block_on;
+use tidegate_node::{
+    LayoutView, host_now,
+    layout::{Amendment, Extent, Lookup, Progress, Version, Wanted},
+    link::{ClientKey, NodeKeys},
+};
+use tidegate_proto::{Grant, NodeId};
+
+use super::{Layout, seeds};
+use crate::{Client, Error, client::run_errand, millis, secs};
+
+/// The nodes in service share the calls, so that there is one about this often.
+const CALL_EVERY: Duration = millis(400);
+const ANSWER_WITHIN: Duration = millis(250);
+const TELL_FOR: Duration = secs(2);
+
+/// Runs until the node has stopped.
+pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
+    while let Some((agreed, keys)) = view.read() {
+        let callers = Vec::from_iter(agreed.iter().flat_map(|it| it.head().in_service()));
+        if let Some(agreed) =
+            agreed.filter(|it| callers.contains(&me) && callers.len() < it.head().nodes.len())
+            && let Err(why) = call(&agreed, &keys)
+        {
+            tracing::debug!(%why, "cannot call the retired nodes");
+        }
+        thread::sleep(CALL_EVERY.mul_f64(callers.len().max(1) as f64 * (0.5 + fastrand::f64())));
+    }
+}
+
+fn call(agreed: &Version, keys: &NodeKeys) -> Result<(), Error> {
+    let key = &keys.issue("a node in service", Grant::everything())?;
+    let retired = agreed.head().entries().filter(|(_, entry)| entry.is_retired);
+    let (nodes, places): (Vec<_>, Vec<_>) = retired.map(|(node, entry)| (node, entry.place())).unzip();
+    let visitor = seeds::visit(&seeds::parse(&Vec::from_iter(places.iter().map(String::as_str)))?, key)?;
+    let asked = (0..nodes.len() as u32).map(NodeId).collect();
+    let (mut lookup, began) = (Lookup::new(asked, Wanted::Nothing, Extent::Head, None), Instant::now());
+    block_on(run_errand(&visitor, &mut lookup, |it| {
+        it.stances().len() == nodes.len() || began.elapsed() > ANSWER_WITHIN
+    }));
+    drop(visitor);
+    let behind = lookup.stances().iter().filter(|(_, stance)| stance.agreed < Some(agreed.id()));
+    let told = behind.map(|(at, _)| tell(agreed, nodes[at.0 as usize], &places[at.0 as usize], key));
+    // One that fails must not keep the others from being told.
+    Vec::from_iter(told).into_iter().collect()
+}
+
+fn tell(agreed: &Version, node: NodeId, place: &str, key: &ClientKey) -> Result<(), Error> {
+    // Only a client that has a node's own actors may tell it anything.
+    let (layout, _) = block_on(Layout::fetch_version(&[place], key, ANSWER_WITHIN))?;
+    let name = &agreed.head().nodes[node.0 as usize].spec.name;
+    if layout.name() == agreed.head().name && layout.node(name)? == node {
+        let (mut telling, began) = (Amendment::telling(host_now(), agreed.clone(), node), Instant::now());
+        Client::start(&layout, key.clone())?.run_errand(&mut telling, |it| {
+            it.progress() == Progress::Agreed(Vec::new()) || began.elapsed() > TELL_FOR
+        });
+    }
+    Ok(())
+}

@@ -1,0 +1,262 @@
+//! Files that are old, or edited on too few nodes, change nothing and keep no node from starting.
+
+use std::{fs, process::Command};
+
+use rustix::process::Signal;
+use tidegate::{ClientKey, Layout, prelude::*};
+
+use super::{
+    Crane, Running, Site, append_node,
+    applying::{apply, await_version, read, retiring, status, with_fourth_node},
+    eventually, four_nodes, lift, note, ports, terminal,
+};
+
+const NO_RULES: &str = "# None.\n";
+const OTHER_RULE: &str = "\n[[synchronizer]]\nname = 'other'\nscope = ['crane']\nrequires = [{ message = 'query', after = 'note' }]\n";
+const PLANNER: &str = "\n[[actors]]\ntype = 'planner'\ncount = 1\n";
+
+fn write(site: &Site, name: &str, text: impl AsRef<str>) {
+    fs::create_dir_all(site.path(name).parent().unwrap()).unwrap();
+    fs::write(site.path(name), text.as_ref()).unwrap();
+}
+
+fn copy(site: &Site, from: &str, to: &str) {
+    _ = fs::remove_dir_all(site.path(to));
+    assert!(
+        Command::new("cp").arg("-r").args([from, to].map(|it| site.path(it))).status().unwrap().success()
+    );
+}
+
+fn lifts_unlocked(site: &Site, patience: Duration) -> bool {
+    let client = site.client("operator").unwrap();
+    let crane = client.directory().nth::<Crane>(0).unwrap();
+    client.send(crane, &lift("never"), Terms::normal(patience)).unwrap().blocking_outcome().is_delivered()
+}
+
+fn restart(site: &Site, nodes: &mut [Running]) {
+    nodes.iter_mut().for_each(|node| node.ends_well_on(Signal::TERM));
+    nodes.iter_mut().enumerate().for_each(|(number, node)| *node = site.node(number));
+}
+
+/// The layout that the node on this port gives to this key.
+fn fetch(site: &Site, port: u16, key: &str) -> Result<Layout, tidegate::Error> {
+    let key = ClientKey::load(&site.path(&format!("keys/{key}.key"))).unwrap();
+    futures_lite::future::block_on(Layout::fetch(&[&format!("127.0.0.1:{port}")], &key))
+}
+
+pub(crate) fn three_nodes_of_seven_that_restart_without_a_rule_deliver_nothing_that_it_forbids(site: &Site) {
+    let (port, _ports) = ports::reserve(12);
+    (0..4).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "zone = 'far'\n"));
+    let mut nodes = Vec::from_iter((0..7).map(|number| site.node(number)));
+    await_version(site, 1);
+    write(site, "rules.toml", NO_RULES);
+    nodes[3..].iter().for_each(Running::pause);
+    restart(site, &mut nodes[..3]);
+    assert!(!lifts_unlocked(site, secs(4)));
+    nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
+    assert_eq!(note(&site.client("operator").unwrap(), 1), [1]);
+    assert!(!lifts_unlocked(site, secs(1)));
+    eventually(|| status(site).contains("proposes an edit of its own files"));
+
+    nodes[3].ends_well_on(Signal::TERM);
+    nodes[3] = site.node(3);
+    await_version(site, 2);
+    assert!(lifts_unlocked(site, secs(20)));
+}
+
+pub(crate) fn apply_undoes_nothing_that_came_from_another_directory_until_that_is_seen(site: &Site) {
+    let file = read(site, "cluster.toml");
+    write(site, "rules.toml", NO_RULES);
+    let _nodes = site.nodes();
+    write(site, "other/cluster.toml", format!("{file}\n[settings]\nreplace_after = '5s'\n"));
+    write(site, "other/rules.toml", terminal::RULES);
+    site.run("apply other/cluster.toml --key keys/operator.key").unwrap();
+
+    write(site, "rules.toml", terminal::RULES);
+    site.fails("apply", "in `replace_after`");
+    let file = site.run("layout").unwrap();
+    for (cluster, rules) in
+        [(with_fourth_node(site)(file.clone()), NO_RULES), (file.clone(), OTHER_RULE), (file, NO_RULES)]
+    {
+        write(site, "new.toml", cluster);
+        write(site, "rules.toml", rules);
+        site.fails("apply new.toml --dry-run", "in synchronizer twistlock");
+        site.fails("apply new.toml", "in synchronizer twistlock");
+    }
+    site.fails("apply new.toml --base 1", "version 3 is in force");
+    site.run("apply new.toml --base 3 --dry-run").unwrap();
+    assert!(!lifts_unlocked(site, millis(300)));
+    site.run("layout --rules").unwrap();
+    site.run("apply new.toml").unwrap();
+    assert!(lifts_unlocked(site, secs(20)));
+}
+
+pub(crate) fn an_edit_of_old_files_keeps_all_that_was_applied_and_layout_prints_the_result(site: &Site) {
+    site.append_fourth_node();
+    write(site, "rules.toml", NO_RULES);
+    let (first, mut nodes) = (read(site, "cluster.toml"), four_nodes(site));
+    write(site, "applied.toml", terminal::RULES);
+    let settings = "\n[settings]\ntakeover_delay = '9ms'\n";
+    apply(site, |file| retiring(3)(file).replace("rules.toml", "applied.toml") + settings).unwrap();
+
+    write(site, "rules.toml", OTHER_RULE);
+    write(site, "cluster.toml", format!("mtu = 1400\n{first}\n[settings]\nshard_memory_mib = 300\n"));
+    assert!(site.run("check").unwrap().contains("these files are old"));
+    restart(site, &mut nodes[..3]);
+    await_version(site, 4);
+    assert!(!lifts_unlocked(site, millis(300)));
+    let (file, rules) = (site.run("layout").unwrap(), site.run("layout --rules").unwrap());
+    assert!(["retired = true", "9ms", "300", "1400"].iter().all(|it| file.contains(it)), "{file}");
+    assert!(rules.contains("twistlock") && rules.contains("other"), "{rules}");
+    write(site, "printed/cluster.toml", file);
+    write(site, "printed/rules.toml", rules);
+    assert!(
+        site.run("apply printed/cluster.toml --key keys/operator.key").unwrap().contains("Nothing to change")
+    );
+}
+
+pub(crate) fn every_file_that_was_in_force_or_is_put_back_starts_a_node(site: &Site) {
+    let (first, mut nodes) = (read(site, "cluster.toml"), site.nodes());
+    await_version(site, 1);
+    note(&site.client("operator").unwrap(), 1);
+    write(site, "mistake.toml", with_fourth_node(site)(first.clone()).replace("node-3", "oops") + PLANNER);
+    nodes[0].ends_well_on(Signal::TERM);
+    nodes[0] = site.spawn("node node-0 --log error -c mistake.toml");
+    eventually(|| read(site, "data/node-0/layout.txt").contains("oops"));
+    site.run("check").unwrap();
+    restart(site, &mut nodes[..1]);
+    await_version(site, 1);
+
+    let second = with_fourth_node(site)(first.clone()) + "retired = true\n";
+    apply(site, |_| second.clone()).unwrap();
+    let third = format!("{second}{PLANNER}node = 'node-1'\n");
+    for file in [third.clone(), second, first] {
+        write(site, "cluster.toml", file);
+        site.run("check").unwrap();
+        restart(site, &mut nodes);
+        nodes.iter_mut().for_each(|node| node.says("is ready"));
+        assert_eq!(site.run("layout").unwrap(), third);
+    }
+    write(site, "cluster.toml", third);
+    assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
+}
+
+pub(crate) fn check_and_layout_know_what_a_restored_node_knows(site: &Site) {
+    let (first, mut nodes) = (read(site, "cluster.toml"), site.nodes());
+    await_version(site, 1);
+    nodes[0].ends_well_on(Signal::TERM);
+    copy(site, "data/node-0", "backup");
+    nodes[0] = site.node(0);
+    await_version(site, 1);
+    site.run("layout --rules").unwrap();
+    write(site, "none.toml", NO_RULES);
+    apply(site, |file| with_fourth_node(site)(file).replace("rules.toml", "none.toml")).unwrap();
+    drop(nodes);
+    copy(site, "backup", "data/node-0");
+    assert!(site.run("layout --data data/node-0").unwrap().contains("node-3"));
+    site.fails("check --data data/node-0", "would not enforce synchronizer twistlock");
+    write(site, "cluster.toml", first + PLANNER);
+    site.fails("check --data data/node-0", "node 3: node-3");
+    site.fails("node node-0", "node 3: node-3");
+    fs::remove_dir_all(site.path("data")).unwrap();
+    site.fails("check", "node 3: node-3");
+}
+
+pub(crate) fn apply_fails_while_a_silent_zone_may_serve_under_the_old_rules(site: &Site) {
+    let (port, _ports) = ports::reserve(12);
+    (0..4).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "zone = 'far'\n"));
+    let nodes = Vec::from_iter((0..7).map(|number| site.node(number)));
+    // After a change that all have stored, each node is sure that it has forgotten no vote.
+    site.run("key revoke nobody --key keys/operator.key --timeout 30").unwrap();
+    await_version(site, 2);
+    nodes[..3].iter().for_each(Running::pause);
+    let why = apply(site, |file| file + "\n[settings]\nreplace_after = '5s'\n").unwrap_err();
+    assert!(why.contains("version 3 is agreed, but there is no word from node-0, node-1, node-2"), "{why}");
+    site.fails("apply new.toml", "may go on under an older one");
+    nodes[..3].iter().for_each(|node| node.signal(Signal::CONT));
+    await_version(site, 3);
+
+    // Silent nodes that hold no shard can act on nothing.
+    nodes[5..].iter().for_each(Running::pause);
+    write(site, "rules.toml", NO_RULES);
+    assert!(site.run("apply new.toml").unwrap().contains("No word from node-5, node-6"));
+}
+
+pub(crate) fn apply_refuses_rules_whose_second_step_could_not_be_agreed(site: &Site) {
+    let (_nodes, (port, _ports)) = (site.nodes(), ports::reserve(9));
+    await_version(site, 1);
+    (0..3).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, ""));
+    write(site, "rules.toml", format!("{}{OTHER_RULE}", terminal::RULES));
+    site.fails("apply --dry-run", "two votes");
+    site.fails("apply", "two votes");
+    assert!(!site.run("layout").unwrap().contains("node-3"));
+}
+
+pub(crate) fn a_dry_run_says_that_a_new_trip_can_stop_a_changing_set(_: &Site) {
+    let site = &Site::of("resuming");
+    let set = "\n[[set]]\nname = 'lane'\nmembers = ['gate']\nmay_join = ['gate']\n";
+    write(
+        site,
+        "cluster.toml",
+        read(site, "cluster.toml") + set + "[[endpoint]]\nname = 'motor'\neach = 'gate'\n",
+    );
+    let _nodes = site.nodes();
+    let rule = |line| format!("[[synchronizer]]\nname = 'brake'\nscope = ['gate']\n{line}\n");
+    let trip = rule("trips = [{ message = 'halt', resume = 'resume' }]");
+    for (rules, needs_resume) in [("forget = ['gone/interlock']".into(), false), (trip, true)] {
+        write(site, "rules.toml", rules);
+        let said = site.run("apply --dry-run").unwrap();
+        assert_eq!(said.contains("No machine would need a resume"), !needs_resume, "{said}");
+        assert_eq!(said.contains("need the set's resume"), needs_resume, "{said}");
+    }
+}
+
+pub(crate) fn the_drain_of_an_apply_that_is_killed_is_undone(site: &Site) {
+    site.append_fourth_node();
+    let _nodes = four_nodes(site);
+    await_version(site, 1);
+    let holds = || {
+        let status = site.command("status --json").output().unwrap().stdout;
+        serde_json::from_slice::<serde_json::Value>(&status).unwrap_or_default()["nodes"][0]["holds"].clone()
+    };
+    let before = holds();
+    write(site, "new.toml", retiring(0)(read(site, "cluster.toml")));
+    let mut applying = site.spawn("apply new.toml");
+    applying.says("first moved off");
+    std::thread::sleep(millis(40));
+    drop(applying);
+    // Long enough for the drain, which takes under a second. On a slow machine the command may have got further.
+    std::thread::sleep(secs(2));
+    eventually(|| holds() == before || site.run("layout").is_ok_and(|file| file.contains("retired = true")));
+}
+
+pub(crate) fn a_key_that_one_node_has_shut_out_works_through_no_other(site: &Site) {
+    copy(site, "keys", "other");
+    let _others =
+        [1, 2].map(|number| site.spawn(&format!("node node-{number} --log error --keys other/cluster.key")));
+    let told = site.node(0);
+    await_version(site, 1);
+    site.run("key issue lost --target crane").unwrap();
+    let keys = read(site, "keys/cluster.key").replace("revoked = []", "revoked = ['lost']");
+    write(site, "keys/cluster.key", keys);
+    told.signal(Signal::HUP);
+    for port in [0, 3, 6].map(|offset| site.port + offset) {
+        eventually(|| fetch(site, port, "lost").is_err_and(|why| why.to_string().contains("revoked")));
+    }
+}
+
+pub(crate) fn a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout(site: &Site) {
+    let mut nodes = site.nodes();
+    apply(site, with_fourth_node(site)).unwrap();
+    let _added = site.spawn("node node-3 --log error -c new.toml");
+    await_version(site, 2);
+    nodes[0].ends_well_on(Signal::TERM);
+    apply(site, retiring(0)).unwrap();
+    site.run("key issue lost --read").unwrap();
+    site.run("key revoke lost --key keys/operator.key --timeout 30").unwrap();
+    for options in ["", " --data empty --layouts nothing"] {
+        let _stray = site.spawn(&format!("node node-0 --log error{options}"));
+        eventually(|| fetch(site, site.port, "operator").is_ok_and(|it| it.cluster().retired.len() == 1));
+        eventually(|| fetch(site, site.port, "lost").is_err_and(|why| why.to_string().contains("revoked")));
+    }
+}
