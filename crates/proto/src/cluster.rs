@@ -233,11 +233,17 @@ pub enum Kinds {
     All,
     /// These alone.
     Only(Vec<String>),
-    /// Every kind but these.
+    /// Every kind but these. With `resume` among them, no kind that the rules call a resume either.
     AllBut(Vec<String>),
 }
 
 impl Kinds {
+    /// Whether they also leave out whatever the rules in force call a resume. A key that is barred from `resume` cannot
+    /// have named those that were declared after it was issued.
+    pub(crate) fn bar_every_resume(&self) -> bool {
+        matches!(self, Self::AllBut(names) if names.iter().any(|name| name == "resume"))
+    }
+
     /// Whether this is one of them.
     pub fn contains(&self, kind: crate::Kind) -> bool {
         let is_among = |names: &[String]| names.iter().any(|name| crate::name_hash(name) == kind.0);

@@ -99,6 +99,7 @@ fn main() -> ExitCode {
         a_terminated_node_exits_well_and_its_actors_carry_on,
         keys_are_revoked_and_rotated_while_running,
         a_stop_button_cannot_resume_unless_its_key_says_so,
+        a_stop_button_cannot_send_a_resume_that_was_declared_after_its_key,
         a_panic_cannot_forge_a_line_of_the_log,
         a_revocation_that_a_node_cannot_read_is_a_trouble_until_it_can,
         the_time_to_encode_a_message_counts_against_its_deadline,

@@ -37,6 +37,7 @@ mod order;
 mod overload;
 mod own_files;
 mod own_turns;
+mod pairs;
 mod pasts;
 mod plain;
 mod poor_samples;

@@ -80,8 +80,11 @@ fn succeeds(site: &Site, app: &str, line: &str) -> bool {
 fn start(site: &Site) -> Running {
     fs::create_dir(site.path("gates")).unwrap();
     assert!(succeeds(site, "resuming", &format!("init --port {}", site.port)));
-    let mut child =
-        command(site, "resuming", "up").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    up(site, "resuming")
+}
+
+fn up(site: &Site, app: &str) -> Running {
+    let mut child = command(site, app, "up").stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
     let mut up = Running { output: BufReader::new(child.stdout.take().unwrap()), child };
     up.says("All 3 nodes are ready");
     up
@@ -130,6 +133,18 @@ pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
     assert!(succeeds(site, "releasing", "key issue clear --priority safety --target gate"));
     let key = tidegate::ClientKey::load(&site.path("gates/keys/clear.key")).unwrap();
     assert_eq!(key.grant().kinds, tidegate::Kinds::AllBut(vec!["release".into(), "resume".into()]));
+}
+
+pub(crate) fn a_stop_button_cannot_send_a_resume_that_was_declared_after_its_key(site: &Site) {
+    fs::create_dir(site.path("gates")).unwrap();
+    assert!(succeeds(site, "resuming", &format!("init --port {}", site.port)));
+    assert!(succeeds(site, "resuming", "key issue button --priority safety --target gate"));
+    fs::write(site.path("gates/rules.toml"), "stops = ['halt']\nresumes = ['release']\n").unwrap();
+    let _up = up(site, "releasing");
+    let terms = Terms::safety(secs(20));
+    assert!(matches!(send(site, "button", &Halt, terms), Outcome::Delivered(_)));
+    assert_eq!(send(site, "button", &Release, terms), Outcome::Refused(Reason::Forbidden));
+    assert!(matches!(send(site, "operator", &Release, terms), Outcome::Delivered(_)));
 }
 
 pub(crate) fn a_panic_cannot_forge_a_line_of_the_log(site: &Site) {

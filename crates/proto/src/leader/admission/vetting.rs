@@ -52,7 +52,9 @@ pub(in crate::leader) fn vet(
         let is_in_set = |set| is_granted(view, set, broadcast, message);
         let permit = view.host.permit(client);
         if !permit.is_some_and(|it| {
-            it.may_send(claimed, message.kind, view.actor(message.target), actor_type, is_in_set)
+            let to = view.actor(message.target);
+            it.may_send(claimed, message.kind, to, actor_type, is_in_set)
+                && !(it.grant.kinds.bar_every_resume() && view.host.rules.resumes(to, message.kind))
         }) {
             return Err(Reason::Forbidden);
         }

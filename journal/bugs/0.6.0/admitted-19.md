@@ -1,0 +1,29 @@
+# admitted-19: two healthy nodes of three deliver no stop
+
+Status: open
+
+Found by an outside test of what the manual admitted (a model). Node C is down or cut off for 3 s. Node B dies, and C is back. Every stop is `Unconfirmed` until B returns or an operator gives it up. Nothing is lost, and trips still brake.
+
+Cause: after a second A and B vote C out, and go on as a pair. Only the pair can seat C again.
+
+## Why no fix keeps the other promises
+
+Two things could be wanted of three nodes:
+
+1. C is cut off, B dies, and C is back. A and C serve. That is this bug.
+2. C is cut off or dead, and A restarts. A and B serve. The manual promises that, and it is why C is voted out.
+
+No protocol has both if one disk may go back unnoticed, as when a virtual machine is rolled back. Take this run. C is cut off, and A's disk is copied. Then B is cut off instead. A and C cannot tell that from 1, so they serve, and a stop is delivered. Now C is cut off again, A restarts on the copy, and B is back. Neither A nor B can tell that from 2 with a slow restart, so they serve, and the stop is lost. Only cuts, one restart and one bad disk were used, which the guarantees allow.
+
+So one of the two must wait. This was worked out on paper, and none of these was built:
+
+| Option | What it gives, and costs |
+|---|---|
+| Vote nobody out unless a spare wants the seat | Mends 1, but only if C never restarted. While any node of three is dead, each restart of another halts the shard until the dead one is back. That is the same bug, in a far commoner case. |
+| Only the pair's leader may go on with C | Mends 1 if the follower dies, and breaks 2 if the leader crashes. |
+| Trust a disk whose token outside the data directory matches | Gives both, but the run above then loses a delivered stop when a whole volume is rolled back. A halt is the lesser harm. |
+| B's goodbye at SIGTERM frees A | Safe, since B's next run is trusted with nothing. It mends only an operator's stop of B while C is away, and not this case. |
+
+A fourth node in the zone does end it: the spare takes C's seat about a second after C has gone.
+
+Test: `pairs::a_pair_s_survivor_serves_with_the_member_that_was_cut_off` in `crates/sim/tests/contract` is expected to fail. The test after it holds case 2.
