@@ -3,6 +3,9 @@
 //! A client that was only cut off repeats what it has not heard about. So a stream is kept until the client has
 //! stopped asking about every message in it, which the log records as its [`Horizon`]. Where that is hours away
 //! and the room is needed, the outcomes go first. What is left still tells a repeat from a new message.
+//!
+//! A stream whose client has heard of everything goes sooner, though not within [`SHORT_DEADLINE_MAX`]. Copies of its
+//! frames can outlast that, in a paused node or in the network, so no frame that may be as old begins a stream.
 
 use std::cmp::Reverse;
 

@@ -154,6 +154,7 @@ impl Bench {
         let track = Track::of(priority, deadline);
         Submit {
             is_urged: false,
+            made_in: 0,
             stream: StreamId { from: Party::Client(self.client), to: Party::Shard(SHARD), track },
             leader: None,
             stamp: Stamp { at: self.clock.get(), moment: Moment::default() },

@@ -55,7 +55,8 @@ impl State {
                 return Err(Unreadable::out_of_range());
             }
             StreamChange::Epoch(epoch) => self.begin_epoch(index, epoch),
-            StreamChange::Era(era) => self.added.era.set(index, (), Some(era)),
+            // A node that has restarted may know only an earlier one.
+            StreamChange::Era(era) => self.added.era.set(index, (), Some(era.max(self.era()))),
             StreamChange::Heard { stream, epoch } => {
                 let mut epochs = self.added.heard_epochs.get(&stream).cloned().unwrap_or_default();
                 let first = self.inbox.get(&stream).map_or(0, |inbox| inbox.first());

@@ -61,6 +61,7 @@ mod seats;
 mod senders;
 mod slices;
 mod spawning;
+mod stale_copies;
 mod step_work;
 mod takeover;
 mod time;

@@ -200,6 +200,10 @@ fn so_it_does_although_the_shard_that_passes_it_on_restarts() {
     let mut verdicts_lost = 0;
     for seed in 1..=6 {
         Lab::new(seed, |setup| setup.cluster = Arc::new(cluster(9))).run(|lab| {
+            // So the nodes that restart first hear of an era that is over, and is not the first.
+            let earlier = members(lab);
+            let earlier = lab.send_all(earlier, Together::Atomic, window(40, 400));
+            lab.expect_delivered(&earlier);
             let actors =
                 [held(), carrier(3, 0)].into_iter().chain((0..16).map(|at| carrier(6 + at % 3, at / 3)));
             let (letters, caused) = (Vec::from_iter(actors.map(|to| lab.note(to))), lab.note(held()));
