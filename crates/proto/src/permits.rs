@@ -145,6 +145,7 @@ impl Permit {
     pub(crate) fn may_tell_set(&self, set: SetId, kind: Kind, is_stop: bool) -> bool {
         self.grant.priority == Priority::Safety
             && self.grant.kinds.contains(kind)
+            && (is_stop || !self.grant.kinds.bar_every_resume())
             && (self.covers(set) || is_stop && self.touched_sets.contains(&set))
     }
 
