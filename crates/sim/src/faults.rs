@@ -219,6 +219,11 @@ impl World {
         self.impair(side.clone(), side.rest(), true, Conditions::CUT)
     }
 
+    /// What is sent to this process on one lane is lost, as behind a filter of that lane's port or traffic class.
+    pub fn lose_lane(&mut self, to: Peer, lane: tidegate_proto::Lane) -> Impairment {
+        self.network.lose_lane(to, lane)
+    }
+
     /// From now on `tamper` sees each envelope, with its sender and receiver, and may change it. Links are
     /// authenticated, so this stands for a faulty peer, which is outside the fault model.
     pub fn tamper(&mut self, tamper: impl FnMut(Peer, Peer, &mut Vec<u8>) + 'static) {
@@ -227,6 +232,7 @@ impl World {
 
     pub fn heal(&mut self, impairment: Impairment) {
         self.network.damage.remove(&impairment);
+        self.network.lost_lanes.remove(&impairment);
     }
 
     /// Each sync that starts from now on takes this much longer. Zero undoes it.

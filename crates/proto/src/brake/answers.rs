@@ -24,6 +24,8 @@ const DOUBLINGS_MAX: u32 = 2;
 const LOSSY_FOR: Span = Span::secs(60);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;
+/// One in this many quick copies also goes on another lane. The first of those leaves within a stop's 20 ms.
+const OTHER_LANE_EVERY: u32 = 4;
 
 /// What queues add to the wait for a gateway's answer to something that has been sent this many times before.
 pub(super) fn back_off(net: &Net, tries: u32) -> Span {
@@ -41,6 +43,18 @@ pub(super) enum Sent {
     Untripped,
     /// It can no longer be on time.
     Late,
+}
+
+impl Sent {
+    /// Whether it is repeated only slowly, once it has been sent this many times before.
+    pub(super) fn is_slow(self, tries: u32) -> bool {
+        matches!(self, Self::Late) || tries >= QUICK_REPEATS_MAX
+    }
+
+    /// Whether so many copies have had no answer that the safety lane may be the fault.
+    pub(super) fn needs_other_lane(self, tries: u32) -> bool {
+        tries > 0 && self.is_slow(tries) || (tries + 1).is_multiple_of(OTHER_LANE_EVERY)
+    }
 }
 
 #[derive(Debug, Default)]
@@ -81,11 +95,10 @@ impl Answers {
         sent: Sent,
     ) -> Span {
         match sent {
-            Sent::Late => SLOWLY,
-            _ if tries >= QUICK_REPEATS_MAX => SLOWLY,
+            _ if sent.is_slow(tries) => SLOWLY,
             Sent::Tripped if is_crowded && !self.lossy.contains(&endpoint) => WAIT_IN_A_CROWD,
             Sent::Tripped if tries == 0 && !self.lossy.contains(&endpoint) => WAIT_MAX,
-            Sent::Tripped | Sent::Untripped => self.patience(endpoint),
+            _ => self.patience(endpoint),
         }
     }
 }

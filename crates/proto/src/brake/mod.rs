@@ -13,13 +13,15 @@
 pub(crate) mod answers;
 pub(crate) mod courier;
 pub(crate) mod gate;
+mod progress;
 pub(crate) mod relay;
+mod signal;
 #[cfg(test)]
 mod stories;
 mod words;
 
-pub(crate) use crate::wire::line::AttachmentEpoch;
+pub(crate) use crate::wire::line::{AttachmentEpoch, CommandId};
 pub(crate) use crate::wire::line::{DEFAULT_STOP, DEFAULT_STOP_SENDER, GO_SAFE, Line, LineMark, Stop};
-pub use gate::{Command, GoSafe, Signal, Trip};
+pub use signal::{Command, GoSafe, Signal, Trip};
 
 pub(crate) use words::*;

@@ -101,8 +101,14 @@ fn id(turn: Turn) -> Option<MessageId> {
 impl World {
     fn new(left: Bounds) -> Self {
         let mut world = Self { left, ..Self::default() };
-        let welcome =
-            Welcome { epoch: 1, clear_at: LowerTime(0), latest: None, ended: Vec::new(), owed: Vec::new() };
+        let welcome = Welcome {
+            epoch: 1,
+            made: moment(0),
+            clear_at: LowerTime(0),
+            latest: None,
+            ended: Vec::new(),
+            owed: Vec::new(),
+        };
         world.gate.handle_welcome(ACTOR.shard, welcome, world.shift());
         world.take().unwrap();
         world
@@ -198,10 +204,12 @@ impl World {
             began: moment(at),
             ended: moment(at),
             stop: id(turn).map(|id| Stop { id: Some(id) }),
+            trip: None,
             opens_epoch: false,
         };
         let commands = turns.into_iter().zip(first + 1..).map(command).collect();
-        let word = Commands { slot: 0, epoch: 1, vouched, floor: 1, first: first as u64 + 1, commands };
+        let word =
+            Commands { slot: 0, epoch: 1, vouched, floor: 1, first: first as u64 + 1, commands, brake: None };
         self.gate.handle_commands((ACTOR.shard, NodeId(node)), word, self.shift(), &mut Vec::new());
     }
 

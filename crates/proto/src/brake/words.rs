@@ -1,7 +1,8 @@
 //! What replicas and gateways say to each other. Any replica passes a word on, in either direction.
 
 pub(crate) use crate::wire::gateway::{
-    Addressed, CommandWord, Commands, DefaultStop, FromGateway, ToGateway, TripWord, Welcome,
+    Addressed, CommandWord, Commands, DefaultStop, Departure, FromGateway, HandOver, ToGateway, TripWord,
+    Welcome,
 };
 
 use crate::{
@@ -26,6 +27,10 @@ impl Shift {
 
     pub(crate) fn upper(self, time: UpperTime) -> UpperTime {
         self.ours.upper - (self.theirs.upper - time)
+    }
+
+    pub(crate) fn trip(self, trip: TripWord) -> TripWord {
+        TripWord { sent: self.moment(trip.sent), expires: self.upper(trip.expires), ..trip }
     }
 
     pub(crate) fn lower(self, time: LowerTime) -> LowerTime {
@@ -66,13 +71,24 @@ impl FromGateway {
 impl Addressed<ToGateway> {
     /// Sends it over this node's own link.
     pub(crate) fn send(self, net: &mut Net) {
-        let is_urgent =
-            matches!(self.word, ToGateway::Trips(_) | ToGateway::Commands(_) | ToGateway::GoSafe { .. });
+        let is_urgent = matches!(
+            self.word,
+            ToGateway::Trips(_) | ToGateway::Commands(_) | ToGateway::GoSafe { .. } | ToGateway::Heard { .. }
+        );
         self.send_on(net, lane(is_urgent));
     }
 
     pub(crate) fn send_on(self, net: &mut Net, lane: Lane) {
         net.send(crate::Peer::Client(self.client), net.step.at_once(lane), Frame::ToGateway(Box::new(self)));
+    }
+
+    /// Sends a copy on the prompt lane, since a filter or a policer may drop only what is on the safety lane.
+    pub(crate) fn send_off_safety_lane(self, net: &mut Net) {
+        net.send_alone(
+            crate::Peer::Client(self.client),
+            Lane::Prompt,
+            Some(&Frame::ToGateway(Box::new(self))),
+        );
     }
 
     /// Also sends it through the shard's other replicas, since this node's own link may be the fault.

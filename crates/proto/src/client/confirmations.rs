@@ -4,6 +4,9 @@ use std::collections::BTreeMap;
 
 use crate::{EndpointId, Moment, ShardId, Span, UpperTime, timeouts::STANDS_FOR};
 
+/// The most that slow confirmations add. So no command outlives its withdrawal by over half a second.
+const SLOWNESS_MAX: Span = Span::millis(400);
+
 #[derive(Debug, Default)]
 pub(super) struct Confirmations {
     known: BTreeMap<(EndpointId, ShardId), Confirmed>,
@@ -42,7 +45,9 @@ impl Confirmations {
             known.usual = if made_after < STANDS_FOR { taken.min(known.earlier.1) } else { Span::ZERO };
             (known.earlier, known.paused) = ((now, taken), paused);
         }
-        known.until = known.until.max(as_of.upper + STANDS_FOR + known.usual);
+        // A confirmation gets back only time that it has lost itself, so none counts for long after it has come.
+        let slowness = known.usual.min(age).min(SLOWNESS_MAX);
+        known.until = known.until.max(as_of.upper + STANDS_FOR + slowness);
     }
 
     /// For a command whose turn began no earlier than `sent`.

@@ -1,7 +1,9 @@
 //! A program outside the cluster: a sender, and perhaps an endpoint.
 
 mod asker;
+mod attachment;
 mod awaited;
+mod bond;
 mod commands;
 mod confirmations;
 mod contacts;
@@ -10,6 +12,7 @@ mod events;
 mod failed_stops;
 mod sets;
 mod tallies;
+mod touch;
 
 use std::{
     collections::{BTreeMap, VecDeque},

@@ -41,14 +41,19 @@ impl Net {
         self.links.get(&Peer::Node(node)).is_some_and(|link| link.asked_in_vain >= ANSWER_WITHIN)
     }
 
-    /// An envelope of its own for each, since a queued one could ride along on another lane.
     pub(super) fn show_lanes(&mut self, to: Peer, wanted: [bool; 3]) {
-        let (now, drift_ppm) = (self.now(), self.drift_ppm());
-        let Some(link) = self.links.get_mut(&to) else { return };
         for lane in LANES.into_iter().filter(|&lane| wanted[lane as usize]) {
-            let bytes = link.header(now, drift_ppm, lane).to_vec();
-            self.transmits.push_back(Transmit::Envelope { to, lane, bytes });
+            self.send_alone(to, lane, None);
         }
+    }
+
+    /// Sends an envelope on this very lane, if the link is open. A queued frame could ride along on another lane.
+    pub(crate) fn send_alone(&mut self, to: Peer, lane: Lane, frame: Option<&Frame>) {
+        let (now, drift_ppm) = (self.now(), self.drift_ppm());
+        let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return };
+        let mut bytes = link.header(now, drift_ppm, lane).to_vec();
+        frame.into_iter().for_each(|frame| crate::codec::append(frame, &mut bytes));
+        self.transmits.push_back(Transmit::Envelope { to, lane, bytes });
     }
 
     /// The lanes on which a node has not been heard for this long.

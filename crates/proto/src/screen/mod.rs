@@ -34,7 +34,7 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
                 if let FromGateway::Received { outcomes, .. } = &said.word { &outcomes[..] } else { &[] };
             said.client == client
                 && spec.is_some_and(|spec| spec.shards.contains(&said.shard))
-                && outcomes.iter().all(|run| run.status.is_final() && is_hand_over(run))
+                && outcomes.iter().all(|it| it.run.status.is_final() && is_hand_over(&it.run))
         }
         Frame::Group { message: GroupMessage::Forsaken(group), .. } => {
             matches!(group.from, Address::Client { client: sender, .. } if sender == client)

@@ -1,45 +1,107 @@
-//! The sets' stops that a replica has received, until its shard's log has them.
+//! The stops that a replica is a witness of, until its shard's log has them.
 //!
-//! A stop can brake by its trip and then expire before any leader has seen it. Its set is stopped all the same, so the
-//! replica tells each leader until it sees that committed.
+//! A stop can brake by its trip and then expire before any leader has seen it. Its set is stopped all the same. And if
+//! the gateway was only asking to attach, no entry says that its successor owes a default stop. So the replica keeps
+//! such a stop on its disk, and tells each leader until that is committed, even after it has lost its seat.
 
 use std::collections::BTreeMap;
 
 use super::SeenStop;
-use crate::{Instant, Kind, SetId, Span};
+use crate::{
+    Instant, Kind, SetId, Span,
+    brake::{Shift, relay::Relay},
+    net::{Net, frame::Stamp},
+};
 
 /// The log has nearly every stop sooner than this.
 const REPEAT: Span = Span::millis(50);
+/// Two logs have nearly every stop sooner than this, so it seldom costs a write of its own.
+const KEEP_AFTER: Span = Span::millis(10);
 const TOLD_AT_ONCE_MAX: usize = 512;
+
+#[derive(Clone, Copy, Debug)]
+struct Witnessed {
+    stop: SeenStop,
+    /// When it came, or the first of those that it has replaced.
+    came: Instant,
+    is_on_disk: bool,
+}
 
 #[derive(Debug, Default)]
 pub(crate) struct Untold {
-    /// The latest of each kind for each actor, and when it came.
-    stops: BTreeMap<(u32, SetId, Kind), (SeenStop, Instant)>,
+    /// The latest of each kind for each actor.
+    stops: BTreeMap<(u32, Option<SetId>, Kind), Witnessed>,
+    /// What an earlier run left on the disk, with the timeline of its times.
+    recalled: Option<(Stamp, Vec<SeenStop>)>,
+    /// The disk has a stop that has since been logged or replaced.
+    is_disk_stale: bool,
     look_at: Instant,
+    tell_at: Instant,
 }
 
 impl Untold {
     pub(crate) fn add(&mut self, now: Instant, stop: SeenStop) {
-        let known = self.stops.entry((stop.slot, stop.set, stop.kind)).or_insert((stop, now));
-        let is_later = match known.0.id.stream == stop.id.stream {
-            true => known.0.id.seq < stop.id.seq,
-            false => known.0.sent.lower < stop.sent.lower,
+        let new = Witnessed { stop, came: now, is_on_disk: false };
+        let known = self.stops.entry((stop.slot, stop.set, stop.kind)).or_insert(new);
+        let is_later = match known.stop.id.stream == stop.id.stream {
+            true => known.stop.id.seq < stop.id.seq,
+            false => known.stop.sent.lower < stop.sent.lower,
         };
-        if is_later {
-            *known = (stop, now);
+        let needs_latch = known.stop.needs_latch || stop.needs_latch;
+        if is_later || needs_latch != known.stop.needs_latch {
+            self.is_disk_stale |= std::mem::take(&mut known.is_on_disk);
+            known.stop = SeenStop { needs_latch, ..if is_later { stop } else { known.stop } };
         }
     }
 
+    pub(crate) fn recall(&mut self, stamp: Stamp, stops: Vec<SeenStop>) {
+        self.recalled = Some((stamp, stops));
+    }
+
     pub(crate) fn is_due(&self, now: Instant) -> bool {
-        !self.stops.is_empty() && self.look_at <= now
+        (!self.stops.is_empty() || self.is_disk_stale || self.recalled.is_some()) && self.look_at <= now
+    }
+
+    pub(crate) fn forget(&mut self, is_logged: impl Fn(&SeenStop) -> bool) {
+        for (_, logged) in self.stops.extract_if(.., |_, it| is_logged(&it.stop)) {
+            self.is_disk_stale |= logged.is_on_disk;
+        }
+    }
+
+    /// Whether the disk should be written now. A stop that `may_count` already is given longer to do so.
+    pub(crate) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&SeenStop) -> bool) -> bool {
+        self.take_up_recalled(net);
+        self.look_at = net.now() + KEEP_AFTER / 2;
+        let is_overdue =
+            |it: &Witnessed| net.now() - it.came >= if may_count(&it.stop) { REPEAT } else { KEEP_AFTER };
+        self.is_disk_stale || self.stops.values().any(|it| !it.is_on_disk && is_overdue(it))
+    }
+
+    /// What is about to be written to the disk.
+    pub(crate) fn for_disk(&mut self, net: &Net, wanted: bool) -> Vec<SeenStop> {
+        self.take_up_recalled(net);
+        // A write for another cause takes no new stop along, since taking that off again would cost another.
+        let takes_all = std::mem::take(&mut self.is_disk_stale) || wanted;
+        self.stops.values_mut().for_each(|it| it.is_on_disk |= takes_all);
+        self.stops.values().filter(|it| it.is_on_disk).map(|it| it.stop).collect()
     }
 
     /// Those that the leader should be told of now.
-    pub(crate) fn overdue(&mut self, now: Instant, is_logged: impl Fn(&SeenStop) -> bool) -> Vec<SeenStop> {
-        self.look_at = now + REPEAT;
-        self.stops.retain(|_, (stop, _)| !is_logged(stop));
-        let overdue = self.stops.values().filter(|(_, came)| now - *came >= REPEAT);
-        overdue.map(|(stop, _)| *stop).take(TOLD_AT_ONCE_MAX).collect()
+    pub(crate) fn overdue(&mut self, now: Instant) -> Vec<SeenStop> {
+        let overdue = self.stops.values().filter(|it| self.tell_at <= now && now - it.came >= REPEAT);
+        let overdue: Vec<_> = overdue.map(|it| it.stop).take(TOLD_AT_ONCE_MAX).collect();
+        if !overdue.is_empty() {
+            self.tell_at = now + REPEAT;
+        }
+        overdue
+    }
+
+    fn take_up_recalled(&mut self, net: &Net) {
+        let Some((stamp, stops)) = self.recalled.take() else { return };
+        let shift = Shift { theirs: stamp.timeline(net.drift_ppm()).at(net.now()), ours: Relay::moment(net) };
+        stops
+            .into_iter()
+            .for_each(|stop| self.add(net.now(), SeenStop { sent: shift.moment(stop.sent), ..stop }));
+        self.is_disk_stale = true;
     }
 }

@@ -49,39 +49,51 @@ impl Shard {
                 let word = said.answer(&host.net, ToGateway::Detached { epoch: Some(epoch) });
                 return reply(host, is_direct, word);
             }
-            FromGateway::Here { epoch, is_deaf, is_tripped } => {
+            FromGateway::Here { epoch, asked, wants_proof, is_deaf, is_tripped } => {
                 if is_direct {
                     self.presence.note_call(now, (endpoint, epoch), is_deaf, is_tripped);
                     self.relay.listen(endpoint, client);
-                    said.answer(&host.net, ToGateway::Heard).send(&mut host.net);
+                    let word = ToGateway::Heard { asked, is_in_quorum: host.net.serves(self.id) };
+                    said.answer(&host.net, word).send(&mut host.net);
                 }
-                !is_attached(epoch)
+                wants_proof || !is_attached(epoch)
             }
-            FromGateway::Tripped { ref ids, epoch } => {
+            FromGateway::Tripped { ref handed, ref spent, epoch } => {
                 // The entry that says that it has left can overtake its last word.
                 let last = known.map(|(_, it)| it.epoch - u64::from(it.client.is_none()));
-                if epoch.is_some() && last <= epoch {
+                if epoch.is_none() {
+                    self.witness_trips(now, endpoint, handed);
+                } else if last <= epoch {
                     let commanded =
                         |&id: &_| logged(&self.state, self.replica.committed(), id) == Logged::Commanded;
-                    self.relay.handle_tripped(&mut host.net, endpoint, ids, ids.iter().all(commanded));
+                    self.relay.handle_tripped(
+                        &mut host.net,
+                        endpoint,
+                        [handed, spent],
+                        handed.iter().all(commanded),
+                    );
                 }
                 // The leader tells the stop's sender too, in case this word is lost.
                 self.leader.is_none() && !said.is_repeat
             }
-            FromGateway::Received { slot, epoch, number, .. } => {
-                if is_attached(epoch) {
-                    // A number that this log lacks may be of lost turns, and be used again.
-                    let line = Line { endpoint, slot };
-                    let last = self.state.last_issued(line).map_or(0, |(last, _)| last);
-                    self.courier.handle_received(now, &mut self.answers, line, number.min(last));
+            FromGateway::Received { slot, epoch, last, .. } => {
+                let line = Line { endpoint, slot };
+                if is_attached(epoch) && !self.state.lacks_issued(line, last) {
+                    self.courier.handle_received(now, &mut self.answers, line, last.number);
                 }
                 true
             }
-            FromGateway::Leave { .. } => {
+            // A copy that another replica has passed on can come after the gateway's next word.
+            FromGateway::Leave { .. } if is_direct => {
                 self.relay.unlisten(endpoint, client);
                 true
             }
-            FromGateway::Attach { .. } | FromGateway::Waiting => true,
+            FromGateway::Attach { .. } if is_direct => {
+                self.presence.note_request(now, endpoint);
+                self.relay.listen(endpoint, client);
+                true
+            }
+            FromGateway::Attach { .. } | FromGateway::Leave { .. } | FromGateway::Waiting => true,
         };
         if !concerns_leader {
         } else if let Some((router, ref mut cx)) = self.lead(host) {
@@ -121,8 +133,16 @@ impl Shard {
         };
         let (shard, state, timeline, round_trip) =
             (self.id, &self.state, self.timeline, self.round_trip(host));
-        let view =
-            View { shard, state, timeline, standing, round_trip, leader_heard, answers: &self.answers };
+        let view = View {
+            shard,
+            state,
+            timeline,
+            standing,
+            round_trip,
+            leader_heard,
+            answers: &self.answers,
+            relay: &self.relay,
+        };
         self.courier.advance(&mut host.net, &view);
     }
 }

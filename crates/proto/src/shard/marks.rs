@@ -22,7 +22,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use crate::{
-    Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline, codec,
+    Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline,
+    brake::relay::Relay,
+    codec,
     host::Host,
     net::frame::{Frame, OldMark, Stamp},
     operations::Operation,
@@ -106,12 +108,20 @@ fn narrowest(readings: &[Moment], last: Moment, least: LowerTime) -> Option<Mome
 }
 
 impl Shard {
-    /// Takes up the marks on the disk, if they were made in this boot of the host.
+    /// Takes up the marks on the disk, if they were made in this boot of the host, and the untold stops behind them.
     pub(crate) fn recall_marks(&mut self, now: Instant, boot: Boot) {
-        let Ok((id, marks)) = postcard::from_bytes::<(u128, [Option<ClockMark>; 2])>(self.replica.note())
+        let Ok(((id, marks), rest)) =
+            postcard::take_from_bytes::<(u128, [Option<ClockMark>; 2])>(self.replica.note())
         else {
             return;
         };
+        if let Ok(Some((Stamp { at, moment }, stops))) = postcard::from_bytes(rest) {
+            let stamp = match at + boot.ahead {
+                at if id == boot.id && at <= now => Stamp { at, moment: parted(moment, BOOT_DOUBT) },
+                _ => Stamp { at: now, moment: Moment { upper: moment.upper + BLACKOUT, ..moment } },
+            };
+            self.untold.recall(stamp, stops);
+        }
         [self.marks.latest, self.marks.settled] = marks.map(|mark| {
             let mut mark = mark?.shifted(boot.ahead);
             mark.reading.moment = parted(mark.reading.moment, BOOT_DOUBT);
@@ -162,12 +172,23 @@ impl Shard {
     }
 
     fn keep_marks(&mut self, host: &Host) {
+        self.write_note(host, false);
+    }
+
+    /// Writes the marks and the [untold stops](crate::sets::Untold), whose times both rest on the host's boot.
+    pub(super) fn write_note(&mut self, host: &Host, is_for_stops: bool) {
+        let stops = self.untold.for_disk(&host.net, is_for_stops);
         let marks = &mut self.marks;
         marks.has_kept_settled = marks.settled.is_some();
         if let Some(Boot { id, ahead }) = host.boot() {
             let kept =
                 [marks.latest, marks.settled].map(|mark| mark.map(|it| it.shifted(Span::ZERO - ahead)));
-            self.replica.keep_note(codec::exactly(&(id, kept)));
+            let stamp = Stamp { at: host.net.now() - ahead, moment: Relay::moment(&host.net) };
+            self.replica.keep_note(codec::exactly(&(
+                id,
+                kept,
+                (!stops.is_empty()).then_some((stamp, stops)),
+            )));
         }
     }
 

@@ -1,6 +1,6 @@
 //! Which gateways live. The log says only which have attached, and one that has died stays attached there.
 //!
-//! Each gateway calls every replica once a second. Only operators are told what comes of that: nothing waits for it.
+//! Each gateway calls every replica once a second. Nothing waits for such a call.
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -24,11 +24,26 @@ struct Call {
     tripped_since: Option<Instant>,
 }
 
-/// The last call of each endpoint's latest gateway.
 #[derive(Debug, Default)]
-pub(super) struct Presence(FxHashMap<EndpointId, Call>);
+pub(super) struct Presence {
+    /// The last call of each endpoint's latest gateway.
+    calls: FxHashMap<EndpointId, Call>,
+    /// When a gateway last asked to attach as each.
+    requests: FxHashMap<EndpointId, Instant>,
+}
 
 impl Presence {
+    pub(super) fn note_request(&mut self, now: Instant, endpoint: EndpointId) {
+        self.requests.insert(endpoint, now);
+    }
+
+    /// Whether a gateway may be asking to attach as this endpoint.
+    pub(super) fn is_asked_for(&self, now: Instant, endpoint: EndpointId) -> bool {
+        self.requests.get(&endpoint).is_some_and(|&asked| {
+            now - asked < GATEWAY_SILENT_AFTER && self.calls.get(&endpoint).is_none_or(|call| call.at < asked)
+        })
+    }
+
     pub(super) fn note_call(
         &mut self,
         now: Instant,
@@ -37,9 +52,9 @@ impl Presence {
         is_tripped: bool,
     ) {
         let earlier =
-            self.0.get(&endpoint).filter(|call| call.epoch == epoch).and_then(|call| call.tripped_since);
+            self.calls.get(&endpoint).filter(|call| call.epoch == epoch).and_then(|call| call.tripped_since);
         let tripped_since = is_tripped.then_some(earlier.unwrap_or(now));
-        self.0.insert(endpoint, Call { epoch, at: now, is_deaf, tripped_since });
+        self.calls.insert(endpoint, Call { epoch, at: now, is_deaf, tripped_since });
     }
 }
 
@@ -48,7 +63,7 @@ impl Shard {
         let mut all = ShardGateways { shard: self.id, ..ShardGateways::default() };
         for (&endpoint, (_, gateway)) in self.state.added.gateways.iter() {
             // A follower can hear of a gateway before its log does.
-            let call = self.presence.0.get(&endpoint).filter(|call| call.epoch >= gateway.epoch);
+            let call = self.presence.calls.get(&endpoint).filter(|call| call.epoch >= gateway.epoch);
             let contact = match call.filter(|call| now - call.at < GATEWAY_SILENT_AFTER) {
                 Some(call) if call.is_deaf => Contact::Deaf,
                 Some(_) => Contact::Heard,

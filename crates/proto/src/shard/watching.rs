@@ -92,9 +92,10 @@ impl Shard {
         if submit.stream.track.priority() > crate::Priority::Control && host.net.window.is_short() {
             return;
         }
-        // A leader that ignored a client that it has never met would be deposed for it.
+        // A leader that ignored a client that it has never met would be deposed for it. A gateway's default stop needs
+        // no grant, so the track decides and not the key.
         if let Party::Client(client) = submit.stream.from
-            && host.is_safety(submit.stream.at_receiver())
+            && submit.stream.track.is_safety()
             && let Some(introduction) = host.introduction(client)
         {
             self.forward(host, lane, introduction);

@@ -10,7 +10,7 @@ use crate::{
     cache::Prefetch,
     stream::{Message, Party, Status, StreamKey, Track, local_part},
     timeouts::COMMAND_GRACE,
-    wire::line::{AttachmentEpoch, GO_SAFE, Line, LineMark, Stop},
+    wire::line::{AttachmentEpoch, CommandId, GO_SAFE, Line, LineMark, Stop},
 };
 
 /// Beyond this many commands with no outcome on one line, the oldest stays `Unconfirmed` for good.
@@ -121,6 +121,13 @@ impl State {
     pub(crate) fn last_issued(&self, line: Line) -> Option<(u64, &Issued)> {
         let window = self.added.commands.get(&line)?;
         window.range(window.end().saturating_sub(1)..window.end()).next()
+    }
+
+    /// Whether the line has no command of that number yet, or has another. One that was settled and dropped passes.
+    pub(crate) fn lacks_issued(&self, line: Line, CommandId { number, ended }: CommandId) -> bool {
+        self.added.commands.get(&line).is_none_or(|window| {
+            number >= window.end() || window.get(number).is_some_and(|it| it.command.ended.upper != ended)
+        })
     }
 
     /// Marks an ordinary command with what its turn has seen. `None` if its gateway has gone since it was made.

@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     MessageId, Run, Stamp, Track,
-    line::{AttachmentEpoch, Stop},
+    line::{AttachmentEpoch, CommandId, Stop},
 };
 use crate::{
-    Address, Age, Blob, ClientId, EndpointId, Kind, LowerTime, Moment, SetId, ShardId, Term, Ticket,
+    Address, Age, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Term, Ticket,
     UpperTime,
 };
 
@@ -28,17 +28,42 @@ pub(crate) enum FromGateway {
     /// It names the epoch that it was told of. So only a gateway that can hear, and still wants to, displaces another.
     /// `attempt` counts this client's attachments.
     Attach { attempt: u32, replaces: Option<AttachmentEpoch> },
-    /// Keeps the path open, and asks whether it still counts. The rest is for operators: that it has had no answer
-    /// lately, and that a trip is open.
-    Here { epoch: AttachmentEpoch, is_deaf: bool, is_tripped: bool },
-    /// It hands over nothing more. With `clean`, no trip was open.
-    Leave { epoch: AttachmentEpoch, clean: bool },
-    /// These trips have been handed over.
-    Tripped { ids: Vec<MessageId>, epoch: Option<AttachmentEpoch> },
-    /// It has a line's commands up to this number, and these are their outcomes so far.
-    Received { slot: u32, epoch: AttachmentEpoch, number: u64, outcomes: Vec<Run> },
+    /// Keeps the path open, and asks whether it still counts and whether stops can reach it.
+    Here {
+        epoch: AttachmentEpoch,
+        /// On the gateway's clock. The answer names it.
+        asked: Instant,
+        /// No replica in a quorum has answered lately, so it asks the leader to answer after a commit.
+        wants_proof: bool,
+        /// These two are for operators: no replica has answered lately, and a trip is open.
+        is_deaf: bool,
+        is_tripped: bool,
+    },
+    /// It hands over nothing more of these attachments.
+    Leave { departure: Departure, is_tripped: bool },
+    /// The trips in `handed` have been handed over. Those in `spent` never will be, and need no further copy.
+    Tripped { handed: Vec<MessageId>, spent: Vec<MessageId>, epoch: Option<AttachmentEpoch> },
+    /// It has a line's commands up to the `last`, and these are their outcomes so far.
+    Received { slot: u32, epoch: AttachmentEpoch, last: CommandId, outcomes: Vec<HandOver> },
     /// Ordinary commands wait in it, and it asks whether they still stand.
     Waiting,
+}
+
+/// The end of a client's attachments to one endpoint at one shard, and of its requests for them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Departure {
+    /// The last attempt that has ended.
+    pub attempt: u32,
+    /// The last attempt whose welcome it got, or zero. Only a welcome says what earlier gateways owed.
+    pub welcomed: u32,
+}
+
+/// What became of consecutive safety commands at their gateway.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct HandOver {
+    pub run: Run,
+    /// Completes the [`CommandId`] of the one command in the run. A run of those that never arrived has none.
+    pub ended: Option<UpperTime>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -54,20 +79,27 @@ pub(crate) enum ToGateway {
         attempt: u32,
         welcome: Welcome,
     },
-    /// The answer to [`FromGateway::Here`].
-    Heard,
+    /// The answer to [`FromGateway::Here`]. It takes the lane that stops take.
+    Heard {
+        asked: Instant,
+        /// This replica is in a quorum, so no stop can count that it does not hear of.
+        is_in_quorum: bool,
+    },
     /// This epoch is over. With none, the key does not allow it.
     Detached {
         epoch: Option<AttachmentEpoch>,
     },
+    /// The answer to [`FromGateway::Leave`].
+    Left {
+        attempt: u32,
+    },
     Trips(Vec<TripWord>),
     Commands(Commands),
-    /// From a replica that cannot send the line's last command, which has this number. `ended` only names that one.
+    /// From a replica that cannot send this command, which is the last of its line.
     GoSafe {
         slot: u32,
         epoch: AttachmentEpoch,
-        number: u64,
-        ended: UpperTime,
+        command: CommandId,
     },
     /// These ordinary commands are withdrawn. All others still stood at `as_of`.
     Standing {
@@ -79,6 +111,8 @@ pub(crate) enum ToGateway {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Welcome {
     pub epoch: AttachmentEpoch,
+    /// The turn of any stop that was sent after this sends its command to this attachment.
+    pub made: Moment,
     /// By then all that was sent to earlier gateways has expired.
     pub clear_at: LowerTime,
     /// The latest safety command, and the slot of the actor that sent it.
@@ -124,6 +158,8 @@ pub(crate) struct Commands {
     pub floor: u64,
     pub first: u64,
     pub commands: Vec<CommandWord>,
+    /// The latest command beyond these that is late or a declared stop's: its number, and when its turn ended.
+    pub brake: Option<(u64, Moment)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -135,6 +171,8 @@ pub(crate) struct CommandWord {
     pub began: Moment,
     pub ended: Moment,
     pub stop: Option<Stop>,
+    /// That stop's trip, unless the gateway is known to have had it.
+    pub trip: Option<TripWord>,
     /// Those before it were for earlier gateways.
     pub opens_epoch: bool,
 }

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{MessageId, Party};
-use crate::{Blob, ClientId, EndpointId, Kind, LowerTime, Span, name_hash};
+use crate::{Blob, ClientId, EndpointId, Kind, LowerTime, Span, UpperTime, name_hash};
 
 /// Stands for a safety command that its turn did not send, or could not.
 pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
@@ -35,6 +35,14 @@ pub(crate) const MARK_BYTES_MAX: usize = 32;
 pub(crate) struct Line {
     pub endpoint: EndpointId,
     pub slot: u32,
+}
+
+/// Names a safety command of one line. Its number alone does not, since a shard that has lost turns uses it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct CommandId {
+    pub number: u64,
+    /// When its turn ended. It stays on its shard's timeline, and is only ever tested for equality.
+    pub ended: UpperTime,
 }
 
 /// Marks a command of a turn whose message is a declared trip.

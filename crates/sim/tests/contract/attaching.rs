@@ -25,18 +25,27 @@ fn a_gateway_that_was_replaced_in_a_short_fade_is_told_within_a_round() {
 
 #[test]
 fn a_refusal_detaches_a_gateway_only_while_it_hears_no_replica() {
-    at_quay(1, false, |quay| {
-        let refuse_for_a_while = |quay: &mut Quay<'_>| {
-            for _ in 0..15 {
-                quay.lab.with_client(quay.gateway, |client, now| client.handle_refusal(now, NodeId(1)));
-                quay.lab.run_for(ms(200));
+    // A node that has refused a key while the others took it says nothing new when they fall silent.
+    for (before, after, detaches) in [(None, 1, true), (Some(1), 2, true), (Some(1), 1, false)] {
+        at_quay(1, false, |quay| {
+            let refuse_for_a_while = |quay: &mut Quay<'_>, node| {
+                for _ in 0..15 {
+                    quay.lab
+                        .with_client(quay.gateway, |client, now| client.handle_refusal(now, NodeId(node)));
+                    quay.lab.run_for(ms(200));
+                }
+                quay.lab.journal(quay.gateway).detached.len()
+            };
+            assert_eq!(refuse_for_a_while(quay, after), 0);
+            if let Some(before) = before {
+                let gateway = Ends::only([quay.gateway_peer()]);
+                quay.lab.impair(gateway, Ends::only([node(before)]), false, Conditions::CUT);
+                assert_eq!(refuse_for_a_while(quay, before), 0);
             }
-            quay.lab.journal(quay.gateway).detached.len()
-        };
-        assert_eq!(refuse_for_a_while(quay), 0);
-        quay.lab.partition([Peer::Client(quay.gateway)]);
-        assert_eq!(refuse_for_a_while(quay), 1);
-    });
+            quay.lab.partition([Peer::Client(quay.gateway)]);
+            assert_eq!(refuse_for_a_while(quay, after), usize::from(detaches), "{before:?} {after}");
+        });
+    }
 }
 
 #[test]

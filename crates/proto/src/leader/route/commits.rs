@@ -30,7 +30,9 @@ impl Router {
                 AfterCommit::Group(committed) => self.handle_group_commit(cx, *committed),
                 AfterCommit::Send { to, lane, frame } => net.send_to(to, step.at_once(lane), *frame),
                 AfterCommit::Gateway(word) => word.send_by_all(net, Lane::Prompt),
-
+                AfterCommit::Node(node, frame) => {
+                    net.send(Peer::Node(node), step.at_once(Lane::Prompt), *frame)
+                }
                 AfterCommit::Repeat { shard, message } => self.tell(cx, shard, *message, true),
             }
         }

@@ -194,9 +194,21 @@ pub(in crate::leader) fn possible_stops(
 }
 
 /// Takes a replica's word of a stop. Its time is on this shard's timeline.
-pub(super) fn hear_replica(cx: &mut Context, stop @ SeenStop { id, slot, set, kind, sent }: SeenStop) {
-    if !cx.state().has_noted(&stop, u64::MAX) {
+pub(super) fn hear_replica(cx: &mut Context, stop @ SeenStop { id, slot, set, kind, sent, .. }: SeenStop) {
+    if let Some(set) = set.filter(|_| !cx.state().has_noted(&stop, u64::MAX)) {
         note_stop(cx, (slot, set, kind), Some(id), sent);
+    }
+    let (view, actor) = (cx.view(), cx.view().actor(slot));
+    let is_latched =
+        view.state.added.stopped.get(&slot).is_some_and(|&ended| !sent_before(ended, sent, view.now));
+    let is_chosen = |of| set.map_or_else(|| is_in(view, slot, of), |set| set == of);
+    if stop.needs_latch
+        && !is_latched
+        && view.state.actors.contains_key(&slot)
+        && let Some(spec) = view.host.rules.trips().in_set((actor, None), kind, is_chosen)
+    {
+        let default = spec.default.clone();
+        super::stops::owe_default_stop(cx, actor, kind, default);
     }
 }
 

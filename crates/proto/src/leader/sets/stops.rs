@@ -20,7 +20,7 @@ use crate::{
         commits::AfterCommit,
         context::{Context, View},
     },
-    net::frame::Stamp,
+    net::frame::{Frame, Stamp},
     sets::{Asking, CanvassId, SeenStop, StandingStop, StopWord},
     state::{Alarm, AlarmChange, Chore, Fact, Op, Raisings, SetChange},
     stream::Slot,
@@ -87,10 +87,16 @@ impl Sets {
                 }
                 answers.into_iter().for_each(|answer| self.hear_canvassed(cx, answer, from));
             }
-            StopWord::Seen { stops, stamp } => {
+            StopWord::Seen { stops, stamp, by } => {
+                let noted = StopWord::Noted(stops.iter().map(|stop| (stop.id, stop.needs_latch)).collect());
                 for stop in stops {
                     news::hear_replica(cx, SeenStop { sent: our_time(cx.view(), stamp, stop.sent), ..stop });
                 }
+                // The answer may rest on entries that have yet to be committed.
+                cx.log.record(Op::Nothing);
+                let frame =
+                    Frame::Group { to: cx.shard, forwarded: true, message: GroupMessage::SetStop(noted) };
+                cx.log.after_commit(AfterCommit::Node(by, Box::new(frame)));
             }
             StopWord::Ask { set, actor, asking } => {
                 let (shards, now) = (witnesses(cx.view(), set), (cx.leadership.term, cx.now));
@@ -125,7 +131,7 @@ impl Sets {
                     cx.log.record(Op::Set(SetChange::Payload { key: (set, kind), payload: None }));
                 }
             }
-            StopWord::Done { .. } => {}
+            StopWord::Done { .. } | StopWord::Noted(_) => {}
         }
     }
 

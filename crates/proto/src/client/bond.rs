@@ -1,0 +1,171 @@
+//! A gateway's tie to one shard of one endpoint: how far it has got, and what it says to the replicas, and when.
+
+use smallvec::SmallVec;
+
+use super::touch::Touch;
+use crate::{
+    Instant, NodeId, ShardId, Span,
+    brake::{AttachmentEpoch, Departure, FromGateway},
+    net::Net,
+    timeouts::GATEWAY_SILENT_AFTER,
+};
+
+/// In a round a gateway asks each replica, on the safety lane, whether it still counts. That keeps firewalls open and
+/// clock bounds narrow, finds a node that has restarted, and makes up for lost word of a successor.
+pub(super) const ROUND_EVERY: Span = Span::secs(1);
+pub(super) const ASK_AGAIN_AFTER: Span = Span::millis(100);
+/// A gateway that leaves says so this many times, unless it is answered.
+const LEAVES_MAX: u32 = 10;
+
+/// One shard's view of one attachment, as far as the gateway knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Stage {
+    Asking { attempt: u32, replaces: Option<AttachmentEpoch> },
+    Attached(AttachmentEpoch),
+    Leaving { tries: u32 },
+}
+
+/// The attempts of this client that a shard may have logged as attachments. It outlasts each of them.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Attempts {
+    /// What ends them all.
+    pub departure: Departure,
+    /// The shard has yet to answer that they have ended.
+    pub may_stand: bool,
+}
+
+#[derive(Debug)]
+pub(super) struct Bond {
+    pub stage: Stage,
+    pub attempts: Attempts,
+    /// Ends the attempts before this one. Without it the shard would take them for a crash, which costs a resume.
+    earlier: Departure,
+    /// The replicas that owe an answer to its word.
+    pub silent: SmallVec<[NodeId; 3]>,
+    pub touch: Touch,
+    round_at: Instant,
+    pub again_at: Instant,
+    /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
+    pub last_words: Vec<FromGateway>,
+    /// Since when replicas have refused its key with none of them being heard, and which have.
+    refused: Option<(Instant, SmallVec<[NodeId; 3]>)>,
+    /// A replica that has refused its key while another took it, as one does that has missed a rotation.
+    dissenter: Option<NodeId>,
+}
+
+impl Bond {
+    pub(super) fn new(now: Instant, attempt: u32, attempts: Attempts, last_words: Vec<FromGateway>) -> Self {
+        Self {
+            stage: Stage::Asking { attempt, replaces: None },
+            attempts,
+            earlier: attempts.departure,
+            silent: SmallVec::new(),
+            touch: Touch::new(now),
+            round_at: now,
+            again_at: Instant::NEVER,
+            last_words,
+            refused: None,
+            dissenter: None,
+        }
+    }
+
+    /// It first says so `at` this time.
+    pub(super) fn enter(&mut self, stage: Stage, at: Instant) {
+        match stage {
+            // Only a request that names an epoch can be logged.
+            Stage::Asking { attempt, replaces: Some(_) } => {
+                (self.attempts.departure.attempt, self.attempts.may_stand) = (attempt, true)
+            }
+            Stage::Attached(_) => {
+                self.attempts.departure.welcomed = self.attempts.departure.attempt;
+                (self.earlier, self.last_words) = Default::default();
+            }
+            Stage::Asking { .. } | Stage::Leaving { .. } => {}
+        }
+        (self.stage, self.round_at, self.again_at) = (stage, at, Instant::NEVER);
+        (self.silent, self.refused) = Default::default();
+    }
+
+    pub(super) fn hear(&mut self, node: NodeId) {
+        self.silent.retain(|other| *other != node);
+        self.dissenter.take_if(|dissenter| *dissenter == node);
+    }
+
+    /// Notes that a node has refused its key. True if all replicas have, or if those that have not are silent.
+    pub(super) fn is_shut_out(&mut self, net: &Net, shard: ShardId, node: NodeId) -> bool {
+        let (now, members) = (net.now(), net.replicas(shard));
+        if !members.contains(&node) {
+            return false;
+        }
+        let answered = self.refused.take_if(|(since, _)| members.iter().any(|&it| net.heard(it) > *since));
+        if let Some((since, refusers)) = answered {
+            self.dissenter = refusers.into_iter().find(|&it| net.heard(it) <= since);
+        }
+        let (since, refusers) = self.refused.get_or_insert((now, SmallVec::new()));
+        if !refusers.contains(&node) {
+            refusers.push(node);
+        }
+        let is_news = refusers.iter().any(|&it| Some(it) != self.dissenter);
+        refusers.len() == members.len() || is_news && now - *since > ROUND_EVERY
+    }
+
+    pub(super) fn has_given_up(&self) -> bool {
+        self.stage == Stage::Leaving { tries: LEAVES_MAX }
+    }
+
+    pub(super) fn is_round_due(&self, now: Instant) -> bool {
+        matches!(self.stage, Stage::Attached(_)) && self.round_at <= now
+    }
+
+    pub(super) fn next_wake(&self) -> Instant {
+        let is_content = matches!(self.stage, Stage::Attached(_)) && self.silent.is_empty();
+        if is_content { self.round_at } else { self.round_at.min(self.again_at) }
+    }
+
+    /// What goes ahead of its word.
+    pub(super) fn words_ahead(&self, is_tripped: bool) -> impl Iterator<Item = FromGateway> {
+        let leaves = matches!(self.stage, Stage::Asking { .. }) && self.earlier.attempt > 0;
+        let leave = leaves.then_some(FromGateway::Leave { departure: self.earlier, is_tripped });
+        self.last_words.iter().cloned().chain(leave)
+    }
+
+    pub(super) fn word(&mut self, now: Instant, is_tripped: bool) -> FromGateway {
+        match &mut self.stage {
+            &mut Stage::Asking { attempt, replaces } => FromGateway::Attach { attempt, replaces },
+            &mut Stage::Attached(epoch) => FromGateway::Here {
+                epoch,
+                asked: now,
+                wants_proof: self.touch.wants_proof(now),
+                is_deaf: self.touch.unanswered() >= GATEWAY_SILENT_AFTER,
+                is_tripped,
+            },
+            Stage::Leaving { tries } => {
+                *tries += 1;
+                FromGateway::Leave { departure: self.attempts.departure, is_tripped }
+            }
+        }
+    }
+
+    /// The nodes to speak to now.
+    pub(super) fn hearers(&mut self, net: &mut Net, shard: ShardId) -> SmallVec<[NodeId; 3]> {
+        let (now, members) = (net.now(), net.replicas(shard));
+        self.silent.retain(|it| members.contains(it));
+        if !self.silent.is_empty() {
+            net.doubt_replicas(shard);
+        }
+        if !matches!(self.stage, Stage::Attached(_)) || self.round_at <= now {
+            (self.silent, self.round_at) = (members, now + ROUND_EVERY);
+        }
+        // It asks again after 100 and 400 ms, and once all have been silent for a round, about once in each.
+        let asked_for = now - (self.round_at - ROUND_EVERY);
+        let back_off = match self.stage {
+            Stage::Attached(_) => {
+                asked_for * 2
+                    + (self.touch.unanswered().clamp(ROUND_EVERY, ROUND_EVERY * 2) - ROUND_EVERY) / 2
+            }
+            _ => Span::ZERO,
+        };
+        self.again_at = now + ASK_AGAIN_AFTER + back_off;
+        self.silent.clone()
+    }
+}

@@ -1,0 +1,17 @@
+# history-5: a zone's stop was called braked, yet its set forgot it and a joiner drove in
+
+Status: fixed
+
+Found by an outside check of a record under faults (a model). Only one replica received a set's stop, during a cut. That node and the tripped gateway were restarted before the cut ended. A joiner then drove, in 4 of 4 runs.
+
+Cause: both witnesses kept the stop only in memory. By reading, a replica that lost its seat meanwhile never told of it either.
+
+Fix: a replica writes such a stop beside its clock marks once it has waited 10 ms with no second log having it, or 50 ms uncommitted. It tells the replicas of it, seated or not, until its own log or the leader's answer shows the commit.
+
+The trip does not wait for that write, since it must need no disk. If the replica and every tripped gateway die before the write ends, nothing is left from which any node could know of the stop, and its sender has been told `Unconfirmed`. Only stopping every set of each crashed gateway would cover that, and then one machine's crash would keep all joiners out of its zone.
+
+Test: `witnessed_stops::*` in `crates/tidegate/tests/turns`, and `testing/bugs/turns/trip-outlives-restarts.py` in CI.
+
+Runs: The outside script showed the bug on 0.6.0, and now passes on real processes, as does its control. The script in CI fails on 0.6.0 too.
+
+Cost: two small writes for a set's stop that is that slow. The replica's note grows at its end, so old notes still decode. After a reboot of the witness nobody knows the stop's age, so it stops the set although a resume may have come since.
