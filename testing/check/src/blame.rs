@@ -16,6 +16,8 @@ const RECOVERY: Nanos = 1000 * MILLISECOND;
 const ONSET: Nanos = 250 * MILLISECOND;
 /// How seldom chance alone may give as many failures, for a fault that takes time and for one that should take none.
 const CHANCE_MAX: [f64; 2] = [0.1, 0.001];
+/// Fewer operations than this, none of which failed, are too few to show that any would fail without a fault.
+const COMPARED_MIN: u64 = 30;
 
 /// One stop. Its due time counts from the start of the warm-up.
 pub(crate) struct Stop {
@@ -55,19 +57,20 @@ struct Sample {
 struct Cost {
     due: u64,
     charged: u64,
+    unclear: u64,
     outage_ms: Option<f64>,
 }
 
-/// `brakes` has the same stops, judged at their gateways.
+/// `stops` has the same stops three times: judged at their senders, at the gateways that were not left out, and at all.
 pub(crate) fn fault_figures<'a>(
     plan: &Plan,
     run: &Run,
-    (stops, brakes): (Vec<Stop>, Vec<Stop>),
+    stops: [Vec<Stop>; 3],
     others: impl Iterator<Item = (&'a tidegate_scenario::Traffic, &'a TrafficFigures)>,
     moment_length: Nanos,
 ) -> Vec<FaultFigures> {
-    let [stops, brakes] = [stops, brakes].map(|stops| with_outages(plan, stops));
-    let [of_stops, of_brakes] = [&stops, &brakes].map(|stops| costs_to_stops(plan, run, stops));
+    let [stops, brakes, all_brakes] = stops.map(|stops| with_outages(plan, stops));
+    let [of_stops, of_brakes] = [&stops, &all_brakes].map(|stops| costs_to_stops(plan, run, stops));
     let mut of_others = vec![Cost::default(); run.faults.len()];
     for (traffic, figures) in others {
         let mut samples = Samples { run, groups: BTreeMap::new() };
@@ -78,6 +81,7 @@ pub(crate) fn fault_figures<'a>(
         }
         for (sum, cost) in of_others.iter_mut().zip(samples.costs()) {
             (sum.due, sum.charged) = (sum.due + cost.due, sum.charged + cost.charged);
+            sum.unclear += cost.unclear;
         }
     }
     let seconds = |at: Nanos| (at - run.epoch - plan.measured().start) as f64 / 1e9;
@@ -99,6 +103,7 @@ pub(crate) fn fault_figures<'a>(
         not_braked_charged: has_gateways.then_some(of_brakes[index].charged),
         others_due: of_others[index].due,
         others_charged: of_others[index].charged,
+        unclear: [&of_stops, &of_brakes, &of_others].map(|costs| costs[index].unclear),
     });
     figures.collect()
 }
@@ -196,8 +201,11 @@ impl Samples<'_> {
             let mut without =
                 (0..=others.len()).rev().filter_map(|length| self.groups.get(&others[..length]));
             let usual = without.find(|it| it.due > 0).copied().unwrap_or_default();
-            let is_shown =
-                samples.iter().any(|it| it.stands_out(usual, takes_no_time(&self.run.faults[fault])));
+            let (is_harmless, mut all) = (takes_no_time(&self.run.faults[fault]), Sample::default());
+            samples.iter().for_each(|&sample| all.add(sample));
+            let is_shown = samples.iter().any(|it| it.stands_out(usual, is_harmless));
+            // That a fault is not shown to be the cause does not clear it, if the usual rate explains little.
+            let is_unclear = !is_shown && !is_harmless && all.excess_over(usual) * 2 > all.failed;
             for sample in samples {
                 let (cost, charged) =
                     (&mut costs[fault], if is_shown { sample.excess_over(usual) } else { 0 });
@@ -205,8 +213,10 @@ impl Samples<'_> {
                 if charged > 0 && sample.outage > 0 {
                     cost.outage_ms = Some(cost.outage_ms.unwrap_or(0.0).max(sample.outage as f64 / 1e6));
                 }
-                let outage = if charged > 0 { 0 } else { sample.outage };
-                let rest = Sample { due: sample.due - charged, failed: sample.failed - charged, outage };
+                let unclear = if is_unclear { sample.excess_over(usual) } else { 0 };
+                cost.unclear += unclear;
+                let (taken, outage) = (charged + unclear, if charged > 0 { 0 } else { sample.outage });
+                let rest = Sample { due: sample.due - taken, failed: sample.failed - taken, outage };
                 open.entry((others.len(), others.to_vec())).or_default().add(rest);
             }
         }
@@ -231,7 +241,7 @@ impl Sample {
     /// Whether it has more failures than chance could well have given.
     fn stands_out(self, usual: Self, is_harmless: bool) -> bool {
         // With nothing to compare, only a fault that takes time is taken for the cause.
-        if usual.due == 0 {
+        if usual.due == 0 || usual.failed == 0 && usual.due < COMPARED_MIN && !is_harmless {
             return !is_harmless;
         }
         // How much likelier the two samples are with rates of their own than with one.

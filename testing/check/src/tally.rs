@@ -145,7 +145,13 @@ impl Tally {
         let traffic: BTreeMap<_, _> = traffic.collect();
         let others = plan.scenario.traffic.iter().filter(|it| !matches!(it.kind, Kind::Stop { .. }));
         let others = others.map(|it| (it, &traffic[&it.name]));
-        let faults = fault_figures(plan, run, (self.stops, equipment.stops), others, self.moment_length);
+        let faults = fault_figures(
+            plan,
+            run,
+            [self.stops, equipment.stops, equipment.whole_stops],
+            others,
+            self.moment_length,
+        );
         let count = |violation| self.findings.violations.get(&violation).map_or(0, |(count, _)| *count);
         let excused = |kind| self.findings.excused.get(&kind).copied().unwrap_or(0);
         let reports = [

@@ -151,6 +151,9 @@ impl TrafficFigures {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct BrakeFigures {
     pub braked: u64,
+    /// The stops that every gateway had in time, with none left out. The summary and the page go by this.
+    #[serde(default)]
+    pub wholly_braked: u64,
     /// All their gateways were left out, so they are neither braked nor timed.
     pub stops_without_gateways: u64,
     /// From when the stop was due until the last gateway had it. `None` is a failure.
@@ -225,4 +228,7 @@ pub struct FaultFigures {
     /// The same for the valid operations of all other traffic, in any zone.
     pub others_due: u64,
     pub others_charged: u64,
+    /// The failures of stops, of brakes and of the others that it may have caused, but too few to rule out chance.
+    #[serde(default)]
+    pub unclear: [u64; 3],
 }

@@ -48,7 +48,7 @@ fn each_failed_stop_is_charged_once_and_not_to_a_harmless_fault() {
     assert!(kill > 0 && step == 0 && partition > 0, "{report}");
     assert_eq!(kill + partition, stops.offered - stops.on_time);
     let unbraked: u64 = faults.iter().filter_map(|fault| fault.not_braked_charged).sum();
-    assert_eq!(unbraked, stops.offered - stops.brakes.as_ref().unwrap().braked, "{report}");
+    assert_eq!(unbraked, stops.offered - stops.brakes.as_ref().unwrap().wholly_braked, "{report}");
 }
 
 #[test]
@@ -102,4 +102,42 @@ fn a_fault_that_no_stop_met_has_no_outage_but_its_cost_to_the_rest() {
     let fault = &report.verdict.faults[0];
     assert!(failed(&report) > 10 && fault.others_charged == failed(&report), "{report}");
     assert_eq!((fault.stops_due, fault.charged_outage_ms), (0, None));
+}
+
+#[test]
+fn a_stop_that_missed_some_machines_is_not_called_braked() {
+    for fault in ["do = 'kill-gateway'", "do = 'pause-gateway', lasts = '2s'"] {
+        let report = drill(&format!("{{ at = '1s', nodes = [0, 1], {fault} }}"));
+        let (text, charged) = (report.to_string(), report.verdict.faults[0].not_braked_charged.unwrap());
+        assert!(charged > 10 && text.contains(&format!(" {charged} did NOT brake")), "{report}");
+        assert!(!text.contains("(100%) braked") && !report.to_html().contains("class=\"kept\""), "{report}");
+    }
+}
+
+#[test]
+fn failures_that_are_too_few_to_judge_have_an_unknown_cause() {
+    let lossy = TERMINAL.replace("rate = 50", "rate = 20")
+        + "network = { loss = 0.05, delay = '2ms', jitter = '2ms' }\n";
+    let fault = "{ at = '1s', do = 'slow-disk', nodes = 'all', delay = '10us', lasts = '2s' }";
+    let mut reports = (0..40).map(|seed| run(&format!("seed = {seed}{lossy}"), fault));
+    let report = reports.find(|it| it.verdict.faults[0].unclear[0] > 0).expect("a doubtful run");
+    let text = report.to_string();
+    let count = |row| {
+        let cells = text.lines().find_map(|line| line.strip_prefix(row)).unwrap();
+        cells.split_whitespace().next().unwrap().parse::<u64>().unwrap()
+    };
+    assert_eq!(count("unknown") + count("no fault"), failed(&report), "{report}");
+}
+
+#[test]
+fn an_early_fault_is_charged_with_what_fails_only_after_it() {
+    let lifts = r#"[{ name = "lift", kind = "lift", from = "planner", rate = 10, priority = "control", deadline = "100ms" }, "#;
+    for seed in 1..=6 {
+        let terminal =
+            format!("seed = {seed}{}", TERMINAL.replace('[', lifts).replace("cranes = 2", "cranes = 4"));
+        let report = run(&terminal, "{ at = '500ms', do = 'kill-gateway', nodes = [0, 1] }");
+        let lifts = &report.verdict.traffic["lift"];
+        assert!(lifts.on_time < lifts.valid, "{report}");
+        assert_eq!(report.verdict.faults[0].others_charged, lifts.valid - lifts.on_time, "{report}");
+    }
 }

@@ -96,6 +96,15 @@ test("a dead zone that no stop met has no outage, and shows its cost to lifts", 
   assert.ok(parseInt(kill["others failed"]) > 100);
 });
 
+test("a report is not green if stops missed the machines of dead gateways", async (t) => {
+  const [page, [kill, none]] = await report(t, `traffic = [${stops('rate = 10, deadline = "20ms"')}]
+    fault = [{ at = "1s", do = "kill-gateway", nodes = [0, 1] }]`);
+  assert.ok(Number(kill["not braked"]) > 10 && none["not braked"] === "0");
+  assert.match(await page.locator("#verdict strong").innerText(), new RegExp(` ${kill["not braked"]} did NOT brake`));
+  assert.doesNotMatch(await page.locator("#verdict").innerText(), /\(100%\) braked/);
+  assert.equal(await page.locator("#verdict").getAttribute("class"), "fault");
+});
+
 test("on a phone every fault has its label, and every cell of their table is on the screen", async (t) => {
   const times = [1, 1.2, 1.4, 3, 5, 8.5, 9.9];
   const faults = times.map((at, n) => `{ at = "${at * 1000}ms", do = "pause", nodes = [${n % 6}], lasts = "100ms" }`);

@@ -93,6 +93,8 @@ pub(crate) struct Equipment {
     pub(crate) brakes: BTreeMap<usize, BrakeFigures>,
     /// Each measured stop, with whether each of its zones was braked.
     pub(crate) stops: Vec<Stop>,
+    /// The same, with no gateway left out.
+    pub(crate) whole_stops: Vec<Stop>,
 }
 
 impl Equipment {
@@ -145,20 +147,24 @@ impl Equipment {
         for Operation { due, id } in stops {
             plan.targets(id, &mut targets);
             let (deadline, mut zones, mut slowest) = (plan.deadline(id), BTreeMap::new(), None);
+            let mut whole = BTreeMap::new();
             for &target in &targets {
                 let (fates, deafness) = &machines[target as usize];
+                let took = fates.braked_at.get(&id).map_or(Nanos::MAX, |at| at - run.epoch - due);
+                *whole.entry(plan.roster.zone(target)).or_insert(true) &= took <= deadline;
                 let braked = zones.entry(plan.roster.zone(target)).or_insert(true);
                 if deafness.is_left_out(run.epoch + due) {
                     figures.gateways_left_out += 1;
                     continue;
                 }
-                let took = fates.braked_at.get(&id).map_or(Nanos::MAX, |at| at - run.epoch - due);
                 *braked &= took <= deadline;
                 slowest = slowest.max(Some((took, target)));
             }
             let zones = zones.into_iter().map(|(zone, braked)| (zone, braked && slowest.is_some()));
             let sender = plan.sender(id).expect("it is in the plan");
             self.stops.push(Stop { due, deadline, sender, zones: zones.collect() });
+            figures.wholly_braked += u64::from(whole.values().all(|&braked| braked));
+            self.whole_stops.push(Stop { due, deadline, sender, zones: whole.into_iter().collect() });
             let Some((took, target)) = slowest else {
                 figures.stops_without_gateways += 1;
                 continue;

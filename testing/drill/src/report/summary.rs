@@ -105,15 +105,20 @@ impl Report {
         let others = self.traffic().filter(|(traffic, _)| !matches!(traffic.kind, Kind::Stop { .. }));
         let moments = || others.clone().flat_map(|(_, figures)| &figures.timeline);
         let failed = moments().map(|it| it.valid - it.on_time).sum();
+        let unclear = [0, 1, 2].map(|column| faults.iter().map(|it| it.unclear[column]).sum::<u64>());
+        if unclear != [0; 3] {
+            let [stops, brakes, others] = unclear.map(HumanCount);
+            rows.push(row(&format!("unknown|||{stops}||{brakes}|{others}")));
+        }
         rows.extend((!faults.is_empty()).then(|| {
             vec![
                 "no fault".into(),
                 String::new(),
                 String::new(),
-                rest(all, late, |it| it.stops_charged),
+                rest(all, late, |it| it.stops_charged + it.unclear[0]),
                 String::new(),
-                rest(all, unbraked, |it| it.not_braked_charged.unwrap_or(0)),
-                rest(moments().map(|it| it.valid).sum(), failed, |it| it.others_charged),
+                rest(all, unbraked, |it| it.not_braked_charged.unwrap_or(0) + it.unclear[1]),
+                rest(moments().map(|it| it.valid).sum(), failed, |it| it.others_charged + it.unclear[2]),
             ]
         }));
         if self.gateways.is_none() {
@@ -185,8 +190,8 @@ impl Report {
             };
             format!(
                 "{name}: of {offered} stops, {} braked and {confirmed}. Button to brake: median {p50}, p99.9 {p999}. \
-                 Struck gateways were left out {} times, and {} default stops ran.",
-                of_all(brakes.braked),
+                 Struck gateways were left out of that {} times, and {} default stops ran.",
+                of_all(brakes.wholly_braked),
                 HumanCount(brakes.gateways_left_out),
                 HumanCount(brakes.default_stops),
             )
@@ -239,7 +244,7 @@ impl Report {
     pub(super) fn failed_stops(&self) -> [u64; 3] {
         let stops = self.traffic().filter(|(traffic, _)| matches!(traffic.kind, Kind::Stop { .. }));
         stops.fold([0; 3], |[late, unbraked, all], (_, it)| {
-            let braked = it.brakes.as_ref().map_or(it.offered, |brakes| brakes.braked);
+            let braked = it.brakes.as_ref().map_or(it.offered, |brakes| brakes.wholly_braked);
             [late + it.offered - it.on_time, unbraked + it.offered.saturating_sub(braked), all + it.offered]
         })
     }
