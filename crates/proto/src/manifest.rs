@@ -35,13 +35,20 @@ impl Manifest {
     pub const NONE: &Self = &Self { digest: 0, current: Vec::new(), migrated: Vec::new() };
 
     /// `current` has the states that it saves and the messages that it takes, and `migrated` the other states
-    /// that it can read. `handlers` names each actor type with each message that it takes.
-    pub fn new(mut current: Vec<Form>, mut migrated: Vec<Form>, mut handlers: Vec<(&str, &str)>) -> Self {
+    /// that it can read. `handlers` names each actor type with each message that it takes, and the part that takes it.
+    /// `spawnable` names the types that a turn may spawn.
+    pub fn new(
+        mut current: Vec<Form>,
+        mut migrated: Vec<Form>,
+        mut handlers: Vec<(&str, &str, Part)>,
+        mut spawnable: Vec<&str>,
+    ) -> Self {
         current.sort();
         current.dedup();
         migrated.sort();
-        handlers.sort_unstable();
-        let bytes = codec::exactly(&(&current, &migrated, &handlers));
+        handlers.sort_unstable_by_key(|&(actor, kind, _)| (actor, kind));
+        spawnable.sort_unstable();
+        let bytes = codec::exactly(&(&current, &migrated, &handlers, &spawnable));
         let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
         Self { digest: bytes.iter().fold(0xcbf2_9ce4_8422_2325, mix), current, migrated }
     }

@@ -76,6 +76,10 @@ impl<'a> Draft<'a> {
             Some(value) if !shared || keepers.is_empty() => {
                 return Err(value.error("`kept_by` needs a shared rule and at least one actor", "remove it"));
             }
+            // A group's keepers remember nothing, so no record would refuse a program whose handlers moved them.
+            None if matches!(form, Form::Atomic { .. }) => {
+                keepers.extend(matchers.iter().flat_map(|matcher| &matcher.named_at_first))
+            }
             None if shared => keepers.extend(matchers.iter().flat_map(|matcher| names.at_first(&matcher.to))),
             _ => {}
         }

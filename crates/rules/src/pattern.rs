@@ -1,7 +1,7 @@
 //! Reads the patterns that say which messages a rule is about.
 
 use tidegate_proto::{
-    Kind, Part, name_hash,
+    ActorId, Kind, Part, name_hash,
     rules::{Key, Pattern, Role, Senders, Target},
 };
 
@@ -22,6 +22,8 @@ pub(crate) struct Matcher<'a> {
     pub kind: &'a KindInfo,
     /// All that the file names, whichever kinds this program's actors take.
     pub named: Vec<Target>,
+    /// Those of them that are there before anyone joins or leaves a set.
+    pub named_at_first: Vec<ActorId>,
     /// Only those that take the kind.
     pub to: Selection,
     /// Whether one of them takes it as a safety message.
@@ -68,7 +70,7 @@ impl<'a> PatternReader<'a, '_> {
             to = self.within_scope(value)?;
             words += &format!(" to {}", to.written.join(" or "));
         }
-        let named = self.names.targets(&to);
+        let (named, named_at_first) = (self.names.targets(&to), self.names.at_first(&to).collect());
         let handler = |actor_type| self.names.handler(actor_type, &kind.name);
         to.types.retain(|&actor_type| handler(actor_type).is_some());
         to.actors.retain(|&actor| handler(self.names.spec(actor).actor_type).is_some());
@@ -81,7 +83,7 @@ impl<'a> PatternReader<'a, '_> {
         let from = part("from").map(|value| self.senders(value, &mut words)).transpose()?;
         let key = part("key").or(self.key).map_or(Ok(Key::Constant), |value| read_key(value, kind))?;
         let pattern = Pattern { kind: Kind(name_hash(&kind.name)), to: self.names.targets(&to), from, key };
-        Ok(Matcher { role, pattern, kind, named, to, safety, words, line: value.line() })
+        Ok(Matcher { role, pattern, kind, named, named_at_first, to, safety, words, line: value.line() })
     }
 
     fn within_scope(&self, value: Value<'_>) -> Result<Selection, Error> {

@@ -384,8 +384,9 @@ fn latching(
     kind: Kind,
 ) -> Option<Latching> {
     let declared = || host.rules.trips().of(actor).map(|trip| (trip.stop, trip.resume));
-    // A spawned actor's stop would outlive it.
-    let usual = (declared().next().is_none() && actor.slot < FIRST_SPAWNED_SLOT).then_some((STOP, RESUME));
+    // The stop of a spawned actor that has retired would never be dropped.
+    let is_there = actor.slot < FIRST_SPAWNED_SLOT || state.actors.contains_key(&actor.slot);
+    let usual = (declared().next().is_none() && is_there).then_some((STOP, RESUME));
     let pairs = || declared().chain(usual);
     if let Some((_, resume)) = pairs().find(|pair| pair.0 == kind) {
         return Some(Latching::Stop(resume));

@@ -2,8 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Cell, CellKey, Cells, Form, Key, Pages, Role, Rule, RuleId, Rules, Target, Tie, Ties, Touch};
-use crate::{ActorId, ActorType, LowerTime, Moment, Program, ShardId, Shown, Span, UpperTime};
+use super::{
+    Cell, CellKey, Cells, Form, Key, Pages, Role, Rule, RuleId, Rules, Target, Tie, Ties, Touch, page::Phase,
+};
+use crate::{ActorId, ActorType, Cluster, LowerTime, Moment, Program, ShardId, Shown, Span, UpperTime};
 
 /// Those that hold something back come first.
 const KEYS_MAX: usize = 20;
@@ -17,6 +19,8 @@ pub struct RuleView {
     pub gates: Vec<String>,
     /// Whether it holds back a message of whose key it remembers nothing.
     pub holds_unknown_keys: bool,
+    /// What all of its messages wait for, whatever its keys say.
+    pub holds_all_until: Option<String>,
     /// For a rule across actors, the shards that keep the keys that concern this one.
     pub kept_by: Vec<ShardId>,
     /// The first few that this shard keeps, and how many there are.
@@ -34,16 +38,22 @@ pub struct KeyView {
 }
 
 impl Rules {
-    /// These, and those that have left the file while they held something.
-    pub(crate) fn in_book<'a>(&'a self, pages: &'a Pages) -> impl Iterator<Item = &'a Rule> {
-        let lingering = pages.values().filter(|page| page.live && self.rule(page.rule.id).is_none());
-        self.rules.iter().chain(lingering.map(|page| &page.rule))
+    /// The file with all that a shard's pages add to it, as that shard's leader enforces them.
+    pub(crate) fn in_book(&self, shard: ShardId, cluster: &Cluster, pages: &Pages) -> Self {
+        let unsettled = pages.values().filter(|page| !page.is_settled(shard, pages, self));
+        let mut unsettled = Vec::from_iter(unsettled.map(|page| page.rule.id));
+        unsettled.sort_unstable();
+        self.in_shard((shard, cluster), (pages, &unsettled), |_| false)
+    }
+
+    /// Whether a rule holds all of its messages, since it has yet to start.
+    pub(crate) fn is_starting(&self, id: RuleId) -> bool {
+        matches!(self.phases.get(&id), Some(Phase::Starting | Phase::Awaited))
     }
 
     /// Those that can hold back a message to this actor, or raise an alarm for it.
     pub(crate) fn concerning<'a>(
         &'a self,
-        pages: &'a Pages,
         actor: ActorId,
         actor_type: ActorType,
         ties: &'a dyn Ties,
@@ -55,7 +65,7 @@ impl Rules {
                 named == actor && ties.tie(actor.slot, set).map_or(founder, |tie| tie == Tie::Member)
             }
         };
-        self.in_book(pages).filter_map(move |rule| {
+        self.rules.iter().filter_map(move |rule| {
             let binds = |role| match rule.form {
                 Form::Terms(_) => false,
                 Form::Demand { .. } => role == Role::Starts,
@@ -69,6 +79,14 @@ impl Rules {
 }
 
 impl Rule {
+    /// What its messages wait for once its keeper doubts its cells.
+    pub(crate) fn ends_doubt(&self) -> &'static str {
+        match self.is_interlock() {
+            true => "`tidegate release`, since its holders are in doubt",
+            false => "its time to pass, since a turn may have been lost",
+        }
+    }
+
     pub(crate) fn view(&self, program: &dyn Program, cells: &Cells, actor: ActorId, now: Moment) -> RuleView {
         let gated = || self.patterns.iter().filter(|(role, _)| matches!(role, Role::Gated | Role::Member(_)));
         // Unless it depends on the message.
@@ -106,6 +124,7 @@ impl Rule {
                 self.form,
                 Form::Requires(_) | Form::Recurring(_) | Form::Atomic { .. }
             ),
+            holds_all_until: None,
             kept_by,
             keys: (keys, count),
         }

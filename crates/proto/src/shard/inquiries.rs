@@ -130,15 +130,18 @@ impl Shard {
         let mut inspector = Inspector {
             state: self.state.clone(),
             now: self.timeline.map_or(self.state.time(), |timeline| timeline.at(host.net.now())),
+            epoch: self.replica.term().epoch(),
             program: host.program().clone(),
             rules: host.rules().clone(),
             cluster: host.net.cluster.clone(),
             names,
         };
-        let committed = self.replica.committed();
+        let (shard, committed) = (self.id, self.replica.committed());
         Box::new(move || {
             inspector.state.undo(committed);
             inspector.state.doubt_cells();
+            let pages = inspector.state.added.rulebook.pages();
+            inspector.rules = inspector.rules.in_book(shard, &inspector.cluster, pages).into();
             read(&inspector)
         })
     }

@@ -11,7 +11,7 @@ use crate::{
     history::Source,
     inquiry::{Inspection, Membership, Pending, TimerView},
     program::guarded,
-    rules::{Gate, RuleId, RuleView, Rules, Subject, Ties},
+    rules::{Gate, Rule, RuleId, RuleView, Rules, Subject, Ties},
     state::{Presence, State},
     stream::{Inbound, Slot},
 };
@@ -29,6 +29,8 @@ pub(crate) struct Inspector {
     /// Only what is committed.
     pub state: State,
     pub now: Moment,
+    /// Of the replica's term.
+    pub epoch: u64,
     pub program: Arc<dyn Program>,
     pub rules: Arc<Rules>,
     pub cluster: Arc<Cluster>,
@@ -45,8 +47,7 @@ impl Inspector {
         };
         let own = (0..).map(EndpointId).zip(&self.cluster.endpoints).filter(|(_, it)| it.actor == Some(id));
         let gateway = |endpoint| self.state.attached(endpoint).map(|(client, _)| self.key_name(client));
-        let pages = self.state.added.rulebook.pages();
-        let rules = self.rules.concerning(pages, id, actor.actor_type, &self.state);
+        let rules = self.rules.concerning(id, actor.actor_type, &self.state);
         Some(Inspection {
             parts: [Part::Body, Part::Latch].map(show),
             saved_bytes: actor.saved.each_ref().map(|saved| saved.len()),
@@ -55,14 +56,26 @@ impl Inspector {
             waiting: self.waiting(id, actor.actor_type),
             sets: self.sets(id),
             endpoints: own.map(|(endpoint, _)| (endpoint, gateway(endpoint))).collect(),
-            rules: rules.map(|rule| rule.view(&*self.program, &self.state.cells, id, self.now)).collect(),
+            rules: rules.map(|rule| self.view(&rule, id)).collect(),
         })
     }
 
     pub(crate) fn shared_rules(&self, actor: ActorId, wanted: &[RuleId]) -> Vec<RuleView> {
-        let known = self.rules.in_book(self.state.added.rulebook.pages());
-        let rules = known.filter(|rule| rule.is_shared() && wanted.contains(&rule.id));
-        rules.map(|rule| rule.view(&*self.program, &self.state.cells, actor, self.now)).collect()
+        let rules = wanted.iter().filter_map(|&id| self.rules.rule(id)).filter(|rule| rule.is_shared());
+        rules.map(|rule| self.view(rule, actor)).collect()
+    }
+
+    fn view(&self, rule: &Rule, actor: ActorId) -> RuleView {
+        let is_kept = self.state.added.rulebook.pages().get(&rule.id).is_some_and(|page| page.live);
+        let awaited = match self.state.added.trust.get(&rule.id).filter(|_| is_kept) {
+            Some(trust) if trust.doubted_at.is_some() => Some(rule.ends_doubt()),
+            Some(trust) if trust.compared_in != self.epoch => {
+                Some("its keeper to hear from every shard under it")
+            }
+            _ => self.rules.is_starting(rule.id).then_some("every shard to take up this new rule"),
+        };
+        let view = rule.view(&*self.program, &self.state.cells, actor, self.now);
+        RuleView { holds_all_until: awaited.map(Into::into), ..view }
     }
 
     pub(crate) fn timers(&self, slot: u32) -> (Vec<TimerView>, usize) {

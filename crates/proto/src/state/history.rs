@@ -124,6 +124,13 @@ impl History {
         self.stops.contains_key(&(slot, resume))
     }
 
+    /// A spawned actor has no trips, so it can have only the usual stop.
+    pub(super) fn forget_spawned(&mut self, index: u64, slot: u32) {
+        if self.awaits(slot, crate::history::RESUME) {
+            self.stops.set(index, (slot, crate::history::RESUME), None);
+        }
+    }
+
     /// A copy without the entries after `index`.
     pub(crate) fn as_of(&self, index: u64) -> Self {
         let mut copy = self.clone();

@@ -67,6 +67,9 @@ impl Inspect {
             say!("{}", inspection.text(local_time));
         }
         ensure!(inspection.is_current, "no leader of shard {} answered", inspection.shard);
+        if let Some(keeper) = inspection.rules.iter().flat_map(|rule| &rule.unreached).next() {
+            miette::bail!("no leader of shard {keeper} answered");
+        }
         Ok(())
     }
 }

@@ -114,6 +114,8 @@ pub struct RuleView {
     pub waits_for: String,
     /// Whether it holds back a message whose key is not listed.
     pub holds_other_keys: bool,
+    /// What all of its messages wait for, whatever its keys say, as while its keeper is in doubt.
+    pub holds_all_until: Option<String>,
     /// Up to 20 for each shard that keeps some. Those that hold come first.
     pub keys: Vec<KeyView>,
     /// How many there are.
@@ -163,10 +165,11 @@ impl Client {
             if freshness == Freshness::Current {
                 kept.remove(&shard);
             }
-            for rules::RuleView { id, keys: (keys, count), .. } in parts {
+            for rules::RuleView { id, keys: (keys, count), holds_all_until, .. } in parts {
                 if let Some(rule) = found.rules.iter_mut().find(|rule| rule.id == id) {
                     rule.keys.0.extend(keys);
                     rule.keys.1 += count;
+                    rule.holds_all_until = rule.holds_all_until.take().or(holds_all_until);
                 }
             }
         }
@@ -236,7 +239,7 @@ impl Inspection {
             timer_count: found.timers.1,
             waiting: found.waiting.0.into_iter().map(waiting).collect(),
             waiting_count: found.waiting.1,
-            rules: found.rules.into_iter().map(|rule| RuleView::new(names, rule, unreached)).collect(),
+            rules: joined(found.rules.into_iter().map(|rule| RuleView::new(names, rule, unreached))),
         }
     }
 
@@ -288,10 +291,11 @@ impl RuleView {
             Some(("client", key)) => format!("key {key}"),
             _ => text,
         };
+        let holds_all = rule.holds_all_until.is_some() && !rule.gates.is_empty();
         let key = |view: rules::KeyView| KeyView {
             key: named(view.key),
-            holds: view.holds,
-            changes_in_ms: view.changes_in.map(ms),
+            holds: view.holds || holds_all,
+            changes_in_ms: view.changes_in.filter(|_| !holds_all).map(ms),
             closed_by: view.holders.into_iter().filter(|holder| !holder.is_empty()).map(named).collect(),
         };
         let mut keys: Vec<_> = rule.keys.0.into_iter().map(key).collect();
@@ -300,7 +304,8 @@ impl RuleView {
             rule: rule.name,
             gates: rule.gates,
             waits_for: rule.waits_for,
-            holds_other_keys: rule.holds_unknown_keys,
+            holds_other_keys: rule.holds_unknown_keys || holds_all,
+            holds_all_until: rule.holds_all_until,
             keys,
             key_count: rule.keys.1,
             unreached: unreached
@@ -316,6 +321,9 @@ impl RuleView {
         let head = match (&*gates, self.holds_other_keys, self.keys.iter().any(|key| key.holds)) {
             ("", ..) if self.keys.is_empty() => format!("{rule} demands nothing now"),
             ("", ..) => format!("{rule} waits for an answer"),
+            _ if let Some(awaited) = &self.holds_all_until => {
+                format!("{rule} HOLDS {gates} now, and waits for {awaited}")
+            }
             (_, true, _) => format!("{rule} holds {gates} until {waits_for}"),
             (_, _, true) => format!("{rule} HOLDS {gates} now, until {waits_for}"),
             _ if self.unreached.is_empty() => format!("{rule} lets {gates} pass now"),
@@ -343,6 +351,15 @@ impl RuleView {
             .chain(unreached)
             .collect()
     }
+}
+
+/// After an edit a rule can have several versions. One that is open must not seem to let pass what another holds.
+fn joined(versions: impl Iterator<Item = RuleView>) -> Vec<RuleView> {
+    let mut all = Vec::from_iter(versions);
+    let is_idle = |it: &RuleView| !it.holds_other_keys && it.keys.is_empty() && it.unreached.is_empty();
+    let busy = Vec::from_iter(all.iter().filter(|it| !is_idle(it)).map(|it| it.rule.clone()));
+    all.retain(|it| !is_idle(it) || !busy.contains(&it.rule));
+    all
 }
 
 fn letter(kind: &str, message: Option<&RawValue>) -> String {

@@ -18,11 +18,13 @@ pub(crate) fn manifest(app: &Catalogue, cluster: &Cluster) -> Manifest {
             current.extend(forms.next());
             migrated.extend(forms);
         }
-        for kind in app.kinds.iter().filter(|kind| actor.handlers.iter().any(|it| it.kind == kind.name)) {
+        for kind in &app.kinds {
+            let Some(handler) = actor.handlers.iter().find(|it| it.kind == kind.name) else { continue };
             let (name, fingerprint) = (kind.name.as_str(), kind.fingerprint);
             current.push(Form { name: name.into(), purpose: Purpose::Message, fingerprint });
-            handlers.push((actor.name, name));
+            handlers.push((actor.name, name, if handler.safety { Part::Latch } else { Part::Body }));
         }
     }
-    Manifest::new(current, migrated, handlers)
+    let spawnable = app.actors.iter().filter(|actor| actor.spawnable).map(|actor| actor.name);
+    Manifest::new(current, migrated, handlers, spawnable.collect())
 }

@@ -6,6 +6,7 @@ mod client;
 mod cluster_file;
 mod dropping;
 mod faults;
+mod handlers;
 mod large;
 mod order;
 mod placement;

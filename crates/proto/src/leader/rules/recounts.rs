@@ -71,13 +71,9 @@ impl Recounts {
             touches.iter().filter(|it| it.role() == Role::Gated && self.closed.contains(&it.rule()));
         let doubted = closed.clone().find(|it| trust(state, it.rule()).doubted_at.is_some());
         if let Some(rule) = doubted.and_then(|it| kept_rule(state, it.rule())) {
-            let waited_for = match rule.is_interlock() {
-                true => "`tidegate release`, since its holders are in doubt",
-                false => "its time to pass, since a turn may have been lost",
-            };
             return Some(Some(Reason::Constraint {
                 rule: rule.name.as_str().into(),
-                waited_for: waited_for.into(),
+                waited_for: rule.ends_doubt().into(),
             }));
         }
         let is_compared = |it: &Touch| self.open.contains(&(it.rule(), Counterpart::Claimant(from)));
@@ -308,6 +304,14 @@ pub(super) fn count_return(state: &State, pass: Serial, from: ShardId) -> Option
         .filter(|_| state.added.counting.get().is_some_and(|it| it.since <= pass.term))?;
     let rules = BTreeSet::from_iter(loan.cells().map(|cell| cell.rule)).into_iter().collect();
     Some(Op::Recount(Box::new(RecountChange::Used(pass, Counterpart::Claimant(from), rules))))
+}
+
+/// A rule goes on under a new id, so a turn that was lost under the old one must still show.
+pub(super) fn copy_sums(cx: &mut Context, old: RuleId, new: RuleId) {
+    let own = cx.state().added.pass_sums.iter().filter(|((rule, _), _)| *rule == old);
+    for (with, sum) in BTreeSet::from_iter(own.map(|(&(_, with), &sum)| (with, sum))) {
+        record(cx, RecountChange::Sum(new, with, sum));
+    }
 }
 
 /// Whether a rule's cells may be wrong, so that it may be closed although none of them is.
