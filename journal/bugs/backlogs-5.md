@@ -1,6 +1,6 @@
 # backlogs-5: five more walks depose live leaders
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of backlogs (a model). Lines of code below are those of 27bd9fb.
 
@@ -23,3 +23,5 @@ With that list's slices at full speed, `broadcast` had 17 and 29 takeovers. At o
 Since [ways-1](ways-1.md), a broadcast's message is logged once. In one run each on shared cores, `broadcast` had 39 takeovers before that and 26 after. Three steps still grow with the recipients: the leader's compiling of the turn, its applying of it, and each follower's. In the turns that follow, the profile's first entries are lookups of actors (`Rows::spilled`).
 
 It is closed by a limit, and not by a faster step. A turn that broadcasts to a fixed set of over 10,000 now fails at once, with the reason. A refusal for each recipient would cost as much as the broadcast. In one run each on seven idle cores, 9,999 recipients and the refused 60,000 gave no takeover and no failed stop. Stops, changing sets and a handler's own loop of sends are not limited, and were not measured at that width. Test: `large::a_broadcast_to_ten_thousand_is_delivered_and_a_wider_one_fails_its_turn`.
+
+The sends that have no limit are open. Test, expected to fail: `open::steps::a_turn_s_loop_of_sends_is_applied_in_slices` in `crates/sim/tests/contract`. A loop of 60,000 takes two million units of work in one step.

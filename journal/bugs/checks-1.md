@@ -49,3 +49,10 @@ An independent reader (a model) found them.
 - A new leader still says `Expired` of a message that a rule held, so `expect_withheld` in `crates/tidegate/tests/api/stored.rs` still tries again after a takeover.
 
 The cost: each process of a real drill reads its threads' statistics 50 times a second, which counts in `cores`. Only nodes did before, 10 times a second. That has not been measured.
+
+Test, expected to fail: `a_miss_is_caught_if_an_idle_worker_had_most_of_the_window_after_a_stall` in `testing/check/tests/check/excuses.rs`.
+
+Two more checks were loosened for 0.6.0, and still are:
+
+- `a_shortage_of_packets_costs_bulk_first_and_no_stop` gained a second of warm-up, and takes the mean of its control flows. That hides part of [queues-2](queues-2.md).
+- Over 300 [scripts on real processes](../old-scripts.md) gave way to tests that are mostly simulated. Nobody took each fix out to see its new test fail.

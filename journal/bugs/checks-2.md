@@ -9,3 +9,5 @@ Seed 22000900215 has three nodes, which use 0.96 of the two cores. Control group
 The seed passes since the fixes of drill-6, but it was not traced, and no other seeds on two cores were searched. A guess: the holds are booked at the speed of a core that is not shared.
 
 The test is `on_two_cores_accepted_groups_miss_only_for_the_time_that_was_lost`, in `testing/drill/tests/excuses.rs`.
+
+[known-31](0.6.0/known-31.md) has the cause, and a test that is expected to fail.

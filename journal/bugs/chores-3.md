@@ -15,3 +15,5 @@ Open: both members that stay are still needed from the entry until the newcomer 
 Tests: `moves::a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_without_it_on_an_order` in `crates/sim/tests/contract` kills either member at 32 moments of a move. It requires that some of them halt the shard. `healing::no_death_during_a_copy_loses_a_stop` covers the copy.
 
 The swarm finds it too, as a late report: seed 1009100257 at 9d3b4184 ([swarm-4](swarm-4.md)).
+
+Test, expected to fail: `moves::no_death_just_after_a_move_halts_the_shard` in `crates/sim/tests/contract`.

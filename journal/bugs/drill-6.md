@@ -101,3 +101,5 @@ Not traced: 2001500676 (misses beside timers of 40 ms), 2001600051 (late reports
 With all these fixes, at 10e1b3b2, three of 1,500 fresh workloads from 2001800000 failed. Groups missed in 2001800366 and 2001801412, and 2001800891 had needless refusals. At fe1b7cda four of another 1,500 had failed, so the fresh rate has again not measurably fallen.
 
 2001200494 was the judge's mistake. It counted as needless the waitlisting of messages behind their own sender's group, which the manual describes.
+
+Of 1,000 fresh workloads that an outside test (a model) ran on 0.6.0, 2009300349 failed.

@@ -1,6 +1,6 @@
 # manual-7: one disk from before a restore overruled a new stop, if the member that was out knew that it was
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of the operator's manual (a model). A backup was made while node-0 was out. After the restore the pair delivered a stop. In a blackout node-1 had its disk from before the restore, and node-2 booted late. Nodes 0 and 1 started the abandoned history, and the crane lifted. See `testing/bugs/manual/old-disk-and-member-that-knew-it-was-out.py`, also with `replaced`.
 
@@ -27,3 +27,5 @@ Cost: up to 31 bytes in a shard's meta, and a few more in each claim. A blackout
 - A disk that is heard before the restored shard's first commit: see [operator-5](operator-5.md).
 
 One case is decidable and left, read but not tried. Seats that `go-on-without` gave away carry no entry of their own until the next commit. If a restore abandons them before that, and such a disk turns up, the order takes effect late.
+
+That case is open, and has no test.

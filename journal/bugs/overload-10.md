@@ -1,6 +1,6 @@
 # overload-10: a leader was deposed each time a large backlog doubled
 
-Status: fixed
+Status: partly fixed
 
 An independent test of overload (a model) found it, with `testing/bugs/overload/backlog-doubles.py`.
 
@@ -13,3 +13,5 @@ The test of the table is `slab::tests::no_insertion_fills_a_new_table`. Items th
 It showed again when all scripts were run at d2fee8c and just before: 2, 5 and 2 takeovers on a busy machine, and 1, 1 and 2 on idle cores, where the control had none. The script fails from 2. What still grows in one step was not traced.
 
 It is closed by a limit, five times what a port queues on a node. An accepted message counts for at least 1/262,144 of `shard_memory`, so priorities and senders share that number as they share the bytes. In one run on seven idle cores, the script had 102,749 accepted, the rest refused, and no takeover. A shard at the full 262,144 was not measured. Test: `slices::a_backlog_of_tiny_messages_ends_at_its_limit_and_leaves_room_for_others`.
+
+It stays open until a full shard has been measured. That has no test.

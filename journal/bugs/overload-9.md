@@ -1,6 +1,6 @@
 # overload-9: a stop that ran long after the call was reported as delivered within 20 ms
 
-Status: fixed
+Status: partly fixed
 
 **Found by** an independent test of overload (a model), and again as clients-13 by one of the clients.
 
@@ -15,3 +15,5 @@ Status: fixed
 **Test.** `crates/tidegate/tests/commands/calling.rs`: `the_time_to_encode_a_message_counts_against_its_deadline` and `a_stop_that_is_late_before_it_leaves_still_trips`. Python's encoder has no hook by which a test could slow it, so that path has only `testing/bugs/clients/deadline-starts-after-the-call.py`.
 
 **Cost.** One more clock read for each send. Stops behind a busy client's lock are now refused where they were wrongly delivered; they still trip. The lock can still be held for tens of milliseconds when a backlog of 250,000 doubles or fails at once, so a stop button should have a client of its own.
+
+The wait for that lock is open, and has no test. The simulator has no locks.

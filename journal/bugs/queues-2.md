@@ -9,4 +9,4 @@ Found by the project's own simulated drills, while [queues on links](../link-que
 - Jitter between nodes can pass for a narrow link. At 5 ms, one run at fe1b7cda had 60% of control on time and broke promises. At 20 ms, 2% to 7% of control is on time, where 0.5.0 had 32%.
 - At 20% loss with the first follower dead, a brake's p99 is 17 ms, where 0.5.0 had 2.4.
 
-There is no test yet. [A cure for most of it](../shared-links.md) is built, and not merged.
+Test, expected to fail: `links_with_half_of_the_calm_need_break_no_promise` in `testing/drill/tests/narrow.rs`. [A cure for most of it](../shared-links.md) is built, and not merged.

@@ -1,6 +1,6 @@
 # records-5: one record seemed to have two messages of one sender out of order
 
-Status: by the record, an error of the checker, which is mended
+Status: fixed; by the record, it was an error of the checker
 
 Found by the check of a record against the promises (`testing/bugs/records/soak.py --seed 2`) at d2fee8c, in 1 of 76,416 pairs of one round of `ledgers.py order`.
 

@@ -13,3 +13,5 @@ Status: fixed
 **Test.** `crates/sim/tests/contract/handlers.rs`: `failures_make_no_sound_turn_run_again_and_again`.
 
 **Cost.** Those turns each save the actor's state, which admission has not planned for. With a large state and frequent failures, accepted messages can still miss.
+
+That rest is [streams-2](0.6.0/streams-2.md).

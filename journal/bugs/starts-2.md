@@ -1,6 +1,6 @@
 # starts-2: a set's resume is delivered to every member, and the set is then stopped again
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of the fixes to edited sets (a model). The resume came about 1.2 s after a join, or after the start that added the set, within some tens of milliseconds. It showed in 2 of 4 tries with a join, and in 8 of 16 with an added set. The second way came with the fix of [tools-8](tools-8.md). It errs on the safe side.
 
@@ -15,3 +15,5 @@ Not changed: a recall, or a member whose resume is still on its way at the secon
 Test: `stopped_sets::a_resume_that_a_joiner_has_taken_is_not_undone_by_an_older_answer` and the test after it, in `crates/tidegate/tests/turns`. Script: `testing/bugs/starts/resume-is-undone-by-an-entering-member.py`, also with `--join`.
 
 Cost: such a join takes up to three more canvasses. The question and the answer have changed on the wire.
+
+What was not changed is open, and has no test.

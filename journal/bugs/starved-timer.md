@@ -1,6 +1,6 @@
 # starved-timer: a timer whose thread got no core was reported as a failed handler
 
-Status: fixed
+Status: partly fixed
 
 Found by the drills' checker on a starved machine, as `false_outcome`: actors had reports of `Missed(HandlerFailed)` with the runtime's own ticket, though no handler fails in a drill.
 
@@ -11,3 +11,5 @@ Fix: every other verdict of `HandlerFailed` for slowness already asks whether th
 Waiting for the starved thread instead would save those tries. But where sleep cannot be seen, as without `/proc`, a real hang would then hold its actor for ever.
 
 Test: `blame::a_timer_whose_thread_gets_no_core_has_not_failed_and_runs_once_it_gets_one` in `crates/sim/tests/contract`. The original run was not repeated, so that this was its cause is by reading: no other path gives a timer that reason without a failed or crashed handler.
+
+It stays listed until a drill on a starved host has been repeated. `testing/bugs/run.py drill-3` is the nearest test.

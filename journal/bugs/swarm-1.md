@@ -14,4 +14,4 @@ Status: fixed
 
 **Test.** `crates/sim/tests/contract/brakes.rs`: `a_node_that_has_lost_its_seat_trips_no_later_gateway`.
 
-**Cost.** None. A seated replica that cannot hear a gateway can still trip its successor within ten seconds. That errs on the safe side, and costs a resume.
+**Cost.** None. A seated replica that cannot hear a gateway could still trip its successor within ten seconds. The work on [gateways' answers](../gateways-answers.md) ended that: the first test of `crates/sim/tests/contract/successors.rs` failed before it, and passes since.

@@ -1,6 +1,6 @@
 # swarm-5: a shard commits nothing for 130 ms after its links are whole again
 
-Status: fixed
+Status: partly fixed
 
 Found by the swarm's seed 39 at 4d4f2f09, as `lost_brake`: three gateways got their trips, but no command for 149 ms. We first suspected the changes for a zone that starts alone, which had just been made. They are not on its path, and the checker was right.
 
@@ -13,3 +13,5 @@ Not changed: a repeat that is itself lost still waits out the round trip, since 
 Test: `lossy::a_follower_that_has_all_that_was_resent_need_not_wait_out_a_queue_for_its_next_gap` in `crates/sim/tests/contract`.
 
 That test also failed once queues were forgotten sooner, since its queue lasts. Its first two forms passed without the fix: too few envelopes crossed the slow links for the leader to see a queue. Its stops have 50 ms and took 10 to 19.9 ms, because under a queue the gap is seen only at a heartbeat.
+
+The lost repeat is open. Test, expected to fail: `open::brakes::entries_whose_repeat_was_lost_too_are_sent_again_once_the_link_is_whole` in `crates/sim/tests/contract`. 7 of 10 stops fail beside the queue.

@@ -27,3 +27,7 @@ A hand-over that finds no lull in 2 s can still cost a tight group its booking. 
 | 750001076 | A shortage of processors left 4 ms of queue planned on each hop, as in the second row above. |
 | 1009600115 | A held message missed beside a flood and large turns, before the first fault. Its actor was not free, and the batch that then had it ended after its deadline. The cause was not found. |
 | 96000175 | A group missed while the other zone's disks were slow. Not traced. |
+
+An outside test (a model) ran 100 fresh seeds that are short of processors on 0.6.0. Nine failed: 750300000 plus 21, 22, 35, 57, 58, 77, 81, 83 and 92.
+
+Test, expected to fail: `testing/bugs/run.py swarm-6` searches that range.

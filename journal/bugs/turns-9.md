@@ -1,6 +1,6 @@
 # turns-9: after three hung turns an actor was dead, in silence
 
-Status: fixed
+Status: partly fixed
 
 Found by an independent test of sets and turns (a model). Its messages were accepted and missed, its timer never ran, and `status` was healthy. Script: `testing/bugs/turns/three-hangs-kill-actor.py`.
 
@@ -11,3 +11,5 @@ Fix: each hang from the third on pauses the actor, for twice as long as the last
 Test: `hangs::an_actor_whose_turns_hang_is_paused_openly_and_runs_again` in `crates/sim/tests/contract`.
 
 Cost: an actor can hold more than three threads: one more for each doubling of the time, up to one an hour. Messages that were accepted before a pause can still miss.
+
+That rest is open. Test, expected to fail: `open::admission::a_pause_for_hangs_makes_no_accepted_message_miss` in `crates/sim/tests/contract`.

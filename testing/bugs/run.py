@@ -6,7 +6,7 @@
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
   run --ci            those that are marked `ci`: a fixed bug's must pass, and an open bug's must show it
-  run --listed        none: only compares the README's known issues with bugs.toml
+  run --listed        none: only compares the README's known issues and bugs.toml with the journal
 
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
 A bug that needs the whole machine for minutes runs only if it is named.
@@ -43,11 +43,20 @@ BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
 
 
 def check_readme():
+    """The known issues must link to exactly those files of the journal whose status does not begin with "fixed"."""
     section = Path("README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
-    listed = set(re.findall(r"journal/bugs/([a-z]+-\d+)\.md", section))
-    differing = listed ^ {bug["names"][0] for bug in BUGS if bug.get("open")}
-    if differing:
-        sys.exit(f"the README's known issues and bugs.toml differ in: {' '.join(sorted(differing))}")
+    listed = set(map(Path, re.findall(r"journal/bugs/[\w./-]+\.md", section)))
+    notes = Path("journal/bugs").rglob("*.md")
+    unfixed = {it for it in notes if not re.search(r"^Status: fixed\b", it.read_text(), re.MULTILINE)}
+    errors = [f"{it} is not fixed, so the README's known issues need a row for it" for it in unfixed - listed]
+    errors += [f"{it} is fixed or missing, but the README's known issues list it" for it in listed - unfixed]
+    for bug in BUGS:
+        name = bug["names"][0]
+        is_open = any(it.stem == name for it in unfixed)
+        if is_open != bug.get("open", False):
+            errors.append(f"by the journal, {name} needs `open = {str(is_open).lower()}` in bugs.toml")
+    if errors:
+        sys.exit("\n".join(sorted(errors)))
 
 
 def log_of(command, flags):

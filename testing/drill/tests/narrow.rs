@@ -145,3 +145,15 @@ fn a_gateway_on_a_wire_answers_a_stop_with_one_datagram() {
     // Each also greets its replicas, with up to four datagrams a second.
     assert!(gateways.sent_per_s < stops * 63.0 * 1.5 + 126.0 * 4.0, "{report}");
 }
+
+/// A known issue. Nearly every seed shows it.
+#[test]
+#[should_panic(expected = "queues-2")]
+fn links_with_half_of_the_calm_need_break_no_promise() {
+    for seed in 1..=6 {
+        let report = start_of("whole-load", |it| {
+            (it.seed, it.warmup, it.capacity.packets_per_s) = (seed, it.duration, Some(1_000.0));
+        });
+        assert_eq!(report.conclusion(), Conclusion::PromisesKept, "queues-2: {report}");
+    }
+}

@@ -45,3 +45,15 @@ fn a_long_turn_is_not_refused_for_a_booking_at_its_deadline() {
     let flow = &report.verdict.traffic["flow-2"];
     assert_eq!(flow.on_time, flow.offered, "{report}");
 }
+
+/// About one seed in four shows this open bug, and the search ends at the first.
+#[test]
+#[should_panic(expected = "known-31")]
+fn a_backlog_beside_holds_misses_nothing_on_any_seed() {
+    let scenario = read("tests/workloads/backlog-beside-holds.toml");
+    for seed in 1..=64 {
+        let report = simulated::run(&Scenario { seed, ..scenario.clone() }, None).unwrap();
+        let missed: u64 = report.verdict.traffic.values().map(|it| it.accepted_then_missed).sum();
+        assert_eq!(missed, 0, "known-31, seed {seed}: {report}");
+    }
+}

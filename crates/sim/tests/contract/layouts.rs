@@ -74,6 +74,19 @@ fn propose_as(
     (client, world.send_on_errand(client, amendment))
 }
 
+#[test]
+#[should_panic(expected = "known-21")]
+fn two_of_three_nodes_agree_though_one_has_restarted_since_the_third_died() {
+    let world = &mut bare_world(1, 3, |_| {});
+    world.kill(node(2));
+    world.kill(node(1));
+    world.restart(NodeId(1));
+    let parent = running(world, 0);
+    propose(world, &parent, parent.revoking("key"));
+    world.run_for(Span::secs(30));
+    assert_eq!(agreed(world, 0).map(|it| it.number), Some(2), "known-21");
+}
+
 /// Commands race to revoke keys, and die at any point. One disk at a time is emptied or put back.
 fn storm(seed: u64) -> usize {
     let mut rng = Rng::with_seed(seed);

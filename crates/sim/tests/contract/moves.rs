@@ -98,3 +98,15 @@ fn a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_withou
     }
     assert_eq!(halts.len(), 4, "{halts:?}");
 }
+
+#[test]
+#[should_panic(expected = "chores-3")]
+fn no_death_just_after_a_move_halts_the_shard() {
+    for (seed, dead) in (1..=6).zip([0, 2].into_iter().cycle()) {
+        let (mut lab, _) = Lab::draining(seed);
+        lab.run_until_moved();
+        lab.kill(node(dead));
+        lab.run_for(CHANGES * 2);
+        assert!(lab.commits_a_stop(), "chores-3: {:?}", lab.waits());
+    }
+}

@@ -12,10 +12,16 @@ use crate::{
     step_work::expect_steps_within,
 };
 
-const ORDINARY: [&str; 3] = ["enter", "leave", "retire"];
+const ORDINARY: [&str; 5] = ["enter", "leave", "retire", "work", "fail"];
+/// What the turns of `work` and `fail` declare and take.
+const WORK: Span = Span::micros(100);
 
 fn kind(name: &str) -> Kind {
     Kind(name_hash(name))
+}
+
+fn takes_time(of: Kind) -> bool {
+    of == kind("work") || of == kind("fail")
 }
 
 /// Its kinds have names, and its actors no state.
@@ -24,7 +30,7 @@ struct Named;
 impl Program for Named {
     fn handler(&self, _: ActorType, of: Kind) -> Option<HandlerSpec> {
         let part = if of == kind("stop") { Part::Latch } else { Part::Body };
-        Some(HandlerSpec { part, budget: Span::micros(20) })
+        Some(HandlerSpec { part, budget: if takes_time(of) { WORK } else { Span::micros(20) } })
     }
 
     fn field(&self, _: Kind, _: &str, payload: &[u8]) -> Option<String> {
@@ -38,10 +44,14 @@ impl Program for Named {
 
 impl Live for Named {
     fn run(&mut self, input: Input<'_>, turn: &mut Turn<'_>) -> Result<(), String> {
-        if matches!(input, Input::Message { kind: of, .. } if of == kind("retire")) {
+        let Input::Message { kind: of, .. } = input else { return Ok(()) };
+        if of == kind("retire") {
             turn.retire();
         }
-        Ok(())
+        if takes_time(of) {
+            turn.clock().spend(WORK);
+        }
+        if of == kind("fail") { Err("it was told to fail".into()) } else { Ok(()) }
     }
 
     fn save(&self, _: &mut Vec<u8>) -> Result<(), String> {
@@ -49,7 +59,7 @@ impl Live for Named {
     }
 }
 
-fn under(rule: &str, wake_latency: Span) -> Lab {
+pub(crate) fn compiled(rule: &str) -> (Cluster, rules::Rules) {
     let mut cluster = cluster(NODES);
     for actor in cluster.shards.iter_mut().flat_map(|shard| &mut shard.actors) {
         actor.actor_type = ActorType(name_hash("named"));
@@ -69,13 +79,18 @@ fn under(rule: &str, wake_latency: Span) -> Lab {
     };
     let file = format!("[[synchronizer]]\nname = 'rule'\nscope = 'named'\n{rule}\n");
     let rules = tidegate_rules::compile(&file, &cluster, &catalogue).unwrap().rules;
+    (cluster, rules)
+}
+
+pub(crate) fn under(rule: &str, wake_latency: Span) -> Lab {
+    let (cluster, rules) = compiled(rule);
     Lab::new(1, |setup| {
         (setup.cluster, setup.rules, setup.program) = (Arc::new(cluster), Arc::new(rules), Arc::new(Named));
         setup.hardware.wake_latency = wake_latency;
     })
 }
 
-fn send(lab: &mut Lab, by: &Flooder, to: ActorId, name: &str, terms: Terms) -> Ticket {
+pub(crate) fn send(lab: &mut Lab, by: &Flooder, to: ActorId, name: &str, terms: Terms) -> Ticket {
     let letter = lab.letter(Address::Actor(to), kind(name), 4);
     by.send(lab, 0, vec![letter], Together::Independent, terms)
 }

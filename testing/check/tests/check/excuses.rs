@@ -191,3 +191,12 @@ fn a_late_report_beside_a_short_stall_or_one_off_its_path_is_caught() {
     assert_eq!(late_with(true, 175, 275, 100), (1, 0), "it was late before the stall");
     assert_eq!(late_with(true, 0, 130, 130), (1, 0), "a stall before the bound earns no time");
 }
+
+/// A known issue: an eighth of a window excuses a miss, however much its worker had to spare.
+#[test]
+#[should_panic(expected = "checks-1")]
+fn a_miss_is_caught_if_an_idle_worker_had_most_of_the_window_after_a_stall() {
+    let (miss, home) = order();
+    let verdict = miss().stall(home, 10, 22, 12).drill.verdict();
+    assert_eq!(verdict.violations[&BrokenAdmission], 1, "checks-1");
+}

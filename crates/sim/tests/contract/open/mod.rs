@@ -1,0 +1,22 @@
+//! Open bugs. Each test demands what is promised, and is expected to fail with its bug's name.
+//! The bug's file in `journal/bugs` has the cause. Once a test passes, move it to its subject's file.
+
+mod admission;
+mod brakes;
+mod steps;
+mod trust;
+mod waits;
+
+use tidegate_proto::*;
+
+fn is_delivered(report: &Report) -> bool {
+    matches!(report.outcome, Outcome::Delivered(_))
+}
+
+fn is_overloaded(report: &Report) -> bool {
+    matches!(report.outcome, Outcome::Refused(Reason::Overloaded { .. }))
+}
+
+fn has_expired(report: &Report) -> bool {
+    report.outcome == Outcome::Missed(Reason::Expired)
+}

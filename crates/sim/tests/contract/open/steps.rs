@@ -1,0 +1,126 @@
+//! Steps that grow with what a shard holds. A stop waits for each, and followers then depose a live leader.
+
+use tidegate_proto::*;
+use tidegate_sim::Processors;
+
+use crate::{
+    lab::*,
+    puppet::{QUIET, TINY},
+    ruled_backlogs::{compiled, send, under},
+    slices::Flooder,
+};
+
+/// The bound is that of the steps which are sliced.
+fn expect_short_steps(lab: &mut Lab, lasts: Span, bug: &str) {
+    lab.take_largest_step();
+    lab.run_for(lasts);
+    let largest = lab.take_largest_step();
+    assert!(largest <= 30_000, "{bug}: {largest} units of work in one step");
+}
+
+#[test]
+#[should_panic(expected = "strain-3")]
+fn a_permit_for_one_message_does_not_wake_all_that_wait() {
+    let mut lab = under("requires = { message = 'leave', after = 'enter', once = true }", Span::micros(20));
+    let (flooder, permitter) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    let waits = lab.letter(Address::Actor(carrier(0, 0)), Kind(name_hash("leave")), 4);
+    for sender in 0..45_000 {
+        flooder.send(
+            &mut lab,
+            sender,
+            vec![waits.clone()],
+            Together::Independent,
+            terms(Priority::Bulk, 60_000),
+        );
+        if sender % 200 == 199 {
+            lab.run_for(ms(10));
+        }
+    }
+    lab.run_for(ms(500));
+    expect_short_steps(&mut lab, ms(100), "with no permit");
+    send(&mut lab, &permitter, carrier(0, 0), "enter", control(100));
+    expect_short_steps(&mut lab, ms(100), "strain-3");
+}
+
+#[test]
+#[should_panic(expected = "strain-7")]
+fn an_unread_reply_expires_without_a_look_at_all_the_others() {
+    let mut lab = Lab::new(1, |setup| setup.checks_invariants = false);
+    let flooder = Flooder::new(&mut lab);
+    lab.journal(flooder.0).holds_commands = true;
+    let reply = lab.letter(Address::Client { client: flooder.0, sender: 0 }, QUIET, 4);
+    let question = lab.note(carrier(0, 0));
+    lab.script(&question, move |turn, _| {
+        turn.send(vec![reply.clone(); 200], Together::Independent, terms(Priority::Normal, 3_000));
+    });
+    for _ in 0..250 {
+        flooder.send(&mut lab, 0, vec![question.clone()], Together::Independent, control(500));
+        lab.run_for(ms(10));
+    }
+    expect_short_steps(&mut lab, ms(200), "before any has expired");
+    expect_short_steps(&mut lab, ms(500), "strain-7");
+}
+
+#[test]
+#[should_panic(expected = "backlogs-5")]
+fn a_turn_s_loop_of_sends_is_applied_in_slices() {
+    let mut lab = Lab::new(1, |setup| setup.checks_invariants = false);
+    let (order, onward) = (lab.note(planner(0, 0)), lab.letter(Address::Actor(planner(1, 0)), TINY, 4));
+    lab.script(&order, move |turn, _| {
+        for _ in 0..60_000 {
+            turn.send([onward.clone()], Together::Independent, terms(Priority::Bulk, 9_000));
+        }
+    });
+    lab.send(&order, control(500));
+    expect_short_steps(&mut lab, ms(200), "backlogs-5");
+}
+
+#[test]
+#[should_panic(expected = "strain-9")]
+fn a_burst_of_bulk_deposes_no_live_leader() {
+    let takeovers_beside = |burst: usize| {
+        let processors = Processors { shared: false, slowdown: 16.0, ..Processors::shared(2) };
+        let mut lab = Lab::new(1, |setup| setup.hardware.processors = Some(processors));
+        let flooder = Flooder::new(&mut lab);
+        let count = |lab: &Lab| lab.nodes().map(|it| lab.status(it).unwrap().counters.takeovers).sum::<u64>();
+        let (before, tiny) = (count(&lab), lab.letter(Address::Actor(carrier(0, 0)), TINY, 500));
+        for round in 0..800 {
+            if round % 100 == 0 {
+                flooder.send(
+                    &mut lab,
+                    0,
+                    vec![tiny.clone(); burst],
+                    Together::Independent,
+                    terms(Priority::Bulk, 2_000),
+                );
+            }
+            lab.send_stop([carrier(0, 1)]);
+            lab.run_for(ms(5));
+        }
+        count(&lab) - before
+    };
+    assert_eq!(takeovers_beside(1), 0);
+    assert_eq!(takeovers_beside(30_000), 0, "strain-9");
+}
+
+#[test]
+#[should_panic(expected = "known-40")]
+fn the_first_leader_under_edited_rules_goes_through_its_keys_in_slices() {
+    let rule = |within| {
+        format!("requires = {{ message = 'leave', after = 'enter', key = 'key', within = '{within}' }}")
+    };
+    let mut lab = under(&rule("1h"), Span::micros(20));
+    let flooder = Flooder::new(&mut lab);
+    for at in 0..50_000 {
+        send(&mut lab, &flooder, planner(0, 0), "enter", control(5_000));
+        if at % 100 == 0 {
+            lab.run_for(ms(10));
+        }
+    }
+    lab.run_for(Span::secs(1));
+    for (within, case) in [("1h", "with no edit"), ("2h", "known-40")] {
+        lab.set_rules(compiled(&rule(within)).1);
+        lab.nodes().for_each(|node| lab.renew_rules(node));
+        expect_short_steps(&mut lab, Span::secs(3), case);
+    }
+}

@@ -1,0 +1,9 @@
+# known-20: after a blackout, one zone that stays down closes every interlock that it shares
+
+Status: open
+
+Found by an outside reading of the manual and the journal (a model). A keeper lets nothing by until every shard under the rule has answered, or an operator runs `release`. One differing sum closes all of its keys. It errs on the safe side.
+
+That is the price of [recounts](../../recounts.md), which notice copies that were made at different times. No fix was tried.
+
+Test, expected to fail: `open::waits::a_zone_that_stays_down_after_a_blackout_closes_no_interlock_that_it_never_used` in `crates/sim/tests/contract`.
