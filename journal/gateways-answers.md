@@ -24,7 +24,7 @@ Our own tests missed them because they gave each gateway one attachment, one end
 | A stop was called braked with no trip | 49 |
 | An older move followed a stop | 4 |
 
-A seed ends at its first failure. None of those 300 was a forgotten trip or a swallowed stop, which need more aim and have scripted tests.
+A seed ends at its first failure. None of those 300 was a forgotten trip or a swallowed stop, which need more aim and have scripted tests. With the fixes, seeds 1,000 to 3,999 all pass.
 
 ## When a gateway is in touch
 

@@ -175,7 +175,7 @@ impl Shard {
         self.write_note(host, false);
     }
 
-    /// Writes the marks and the [untold stops](crate::sets::Untold), whose times both rest on the host's boot.
+    /// Writes the marks and the [untold stops](super::untold), whose times both rest on the host's boot.
     pub(super) fn write_note(&mut self, host: &Host, is_for_stops: bool) {
         let stops = self.untold.for_disk(&host.net, is_for_stops);
         let marks = &mut self.marks;

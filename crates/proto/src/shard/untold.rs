@@ -6,11 +6,11 @@
 
 use std::collections::BTreeMap;
 
-use super::SeenStop;
 use crate::{
     Instant, Kind, SetId, Span,
     brake::{Shift, relay::Relay},
     net::{Net, frame::Stamp},
+    sets::SeenStop,
 };
 
 /// The log has nearly every stop sooner than this.
@@ -28,7 +28,7 @@ struct Witnessed {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Untold {
+pub(super) struct Untold {
     /// The latest of each kind for each actor.
     stops: BTreeMap<(u32, Option<SetId>, Kind), Witnessed>,
     /// What an earlier run left on the disk, with the timeline of its times.
@@ -40,7 +40,7 @@ pub(crate) struct Untold {
 }
 
 impl Untold {
-    pub(crate) fn add(&mut self, now: Instant, stop: SeenStop) {
+    pub(super) fn add(&mut self, now: Instant, stop: SeenStop) {
         let new = Witnessed { stop, came: now, is_on_disk: false };
         let known = self.stops.entry((stop.slot, stop.set, stop.kind)).or_insert(new);
         let is_later = match known.stop.id.stream == stop.id.stream {
@@ -54,22 +54,22 @@ impl Untold {
         }
     }
 
-    pub(crate) fn recall(&mut self, stamp: Stamp, stops: Vec<SeenStop>) {
+    pub(super) fn recall(&mut self, stamp: Stamp, stops: Vec<SeenStop>) {
         self.recalled = Some((stamp, stops));
     }
 
-    pub(crate) fn is_due(&self, now: Instant) -> bool {
+    pub(super) fn is_due(&self, now: Instant) -> bool {
         (!self.stops.is_empty() || self.is_disk_stale || self.recalled.is_some()) && self.look_at <= now
     }
 
-    pub(crate) fn forget(&mut self, is_logged: impl Fn(&SeenStop) -> bool) {
+    pub(super) fn forget(&mut self, is_logged: impl Fn(&SeenStop) -> bool) {
         for (_, logged) in self.stops.extract_if(.., |_, it| is_logged(&it.stop)) {
             self.is_disk_stale |= logged.is_on_disk;
         }
     }
 
     /// Whether the disk should be written now. A stop that `may_count` already is given longer to do so.
-    pub(crate) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&SeenStop) -> bool) -> bool {
+    pub(super) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&SeenStop) -> bool) -> bool {
         self.take_up_recalled(net);
         self.look_at = net.now() + KEEP_AFTER / 2;
         let is_overdue =
@@ -78,7 +78,7 @@ impl Untold {
     }
 
     /// What is about to be written to the disk.
-    pub(crate) fn for_disk(&mut self, net: &Net, wanted: bool) -> Vec<SeenStop> {
+    pub(super) fn for_disk(&mut self, net: &Net, wanted: bool) -> Vec<SeenStop> {
         self.take_up_recalled(net);
         // A write for another cause takes no new stop along, since taking that off again would cost another.
         let takes_all = std::mem::take(&mut self.is_disk_stale) || wanted;
@@ -87,7 +87,7 @@ impl Untold {
     }
 
     /// Those that the leader should be told of now.
-    pub(crate) fn overdue(&mut self, now: Instant) -> Vec<SeenStop> {
+    pub(super) fn overdue(&mut self, now: Instant) -> Vec<SeenStop> {
         let overdue = self.stops.values().filter(|it| self.tell_at <= now && now - it.came >= REPEAT);
         let overdue: Vec<_> = overdue.map(|it| it.stop).take(TOLD_AT_ONCE_MAX).collect();
         if !overdue.is_empty() {
