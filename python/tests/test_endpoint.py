@@ -61,12 +61,8 @@ def test_a_second_client_takes_the_endpoint_over(client: Client, site: Site) -> 
 def test_a_stop_trips_the_gateways_that_are_there_and_names_the_rest(client: Client) -> None:
     drive = client.attach("drive/2")
     assert isinstance(drive.next(), GoSafe)
-    # A stop's command can overtake its trip, and is then all that comes.
-    for _ in range(20):
-        stop = client.broadcast("quay", "stop", None, tidegate.Terms("safety", within_ms=3_000))
-        if isinstance(first := drive.next(), Trip):
-            break
-    assert isinstance(first, Trip)
+    stop = client.broadcast("quay", "stop", None, tidegate.Terms("safety", within_ms=3_000))
+    assert isinstance(drive.next(), Trip)
     assert set(stop.not_braked()) == {report.to for report in stop.outcomes()} - {"carrier/2"}
     del drive
     told = client.attach("drive/2").next()

@@ -44,3 +44,19 @@ def test_watch_leaves_at_a_signal(idle_site: Site, ending: signal.Signals) -> No
         watch.send_signal(ending)
         assert watch.wait() == -ending
         assert has_left(idle_site)
+
+
+PLAIN = DAEMON.partition("threading.Thread")[0]
+
+
+@pytest.mark.parametrize(
+    "program",
+    [DAEMON + "1 / 0", PLAIN + "1 / 0", WORKER.replace('"hoist/0")', '"hoist/0"); 1 / 0')],
+    ids=["daemon", "plain", "worker"],
+)
+def test_a_gateway_that_dies_of_an_exception_does_not_leave(idle_site: Site, program: str) -> None:
+    with idle_site.up():
+        command = [sys.executable, "-c", program]
+        ended = subprocess.run(command, cwd=idle_site.directory, capture_output=True, text=True, check=False)
+        assert "ZeroDivisionError" in ended.stderr
+        assert not has_left(idle_site)

@@ -212,10 +212,13 @@ impl Link {
         self.counters.sessions_opened
     }
 
-    /// The session that each client last used.
-    pub fn client_sessions(&self) -> impl Iterator<Item = ClientSession> + '_ {
-        self.peers
-            .clients()
+    /// The session that each client last used, in the order in which to recall them. Those that have fallen silent
+    /// are probably gone, and come last. Buttons and gateways come first, and of those the oldest.
+    pub fn client_sessions(&self, now: Instant) -> impl Iterator<Item = ClientSession> + '_ {
+        let mut clients = Vec::from_iter(self.peers.clients());
+        clients.sort_by_cached_key(|(_, slot)| (now - slot.heard > LOST_AFTER, !slot.is_urgent, slot.serial));
+        clients
+            .into_iter()
             .map(|(id, slot)| ClientSession { address: slot.addresses[Lane::Prompt as usize], id })
     }
 

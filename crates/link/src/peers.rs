@@ -15,11 +15,11 @@ use crate::{
     NewSession, SESSIONS_MAX,
     crypto::random,
     datagram::SessionId,
-    handshake::{Agreed, Attempt},
+    handshake::{Agreed, Attempt, Caller},
     keys::KeyClaim,
     link::LOST_AFTER,
     path::Path,
-    shares::{Share, Shares},
+    shares::{Share, Shares, is_urgent},
 };
 
 /// Ending a session takes the node's I/O thread some time, so one sweep ends at most this many early.
@@ -50,6 +50,8 @@ pub(crate) struct Slot {
     pub(crate) path: Path,
     /// A node has none.
     share: Option<Share>,
+    /// Stops depend on its key.
+    pub(crate) is_urgent: bool,
 }
 
 #[derive(Default)]
@@ -169,9 +171,12 @@ impl Peers {
         }
         self.serials += 1;
         let (serial, path) = (self.serials, Path::default());
+        let is_urgent = matches!(&agreed.peer, Caller::Client { claim, .. } if is_urgent(&claim.grant));
         let share = agreed.peer.key_name().map(|name| self.shares.take(name));
-        self.slots
-            .insert(id, Box::new(Slot { agreed, peer, serial, offer, addresses, heard: now, path, share }));
+        self.slots.insert(
+            id,
+            Box::new(Slot { agreed, peer, serial, offer, addresses, heard: now, path, share, is_urgent }),
+        );
     }
 
     /// Puts a session to use, now that the other end has completed the handshake.

@@ -52,7 +52,7 @@ impl Shares {
 }
 
 /// Whether it is the key of a stop button, a gateway or an operator.
-fn is_urgent(grant: &Grant) -> bool {
+pub(crate) fn is_urgent(grant: &Grant) -> bool {
     let attaches =
         !grant.endpoint_names.is_empty() || grant.endpoints.as_ref().is_none_or(|it| !it.is_empty());
     grant.priority == Priority::Safety || grant.operator || attaches

@@ -146,12 +146,10 @@ mod tests {
     }
 
     /// On a shared core the kernel's ticks can see under half of a thread's work, so this goes on until they have seen enough.
-    fn work_too_long(meter: &Meter) {
-        for _ in 0..20 {
-            crate::clock::LocalClock(None).spend(ALLOWED * 2);
-            if meter.sampled() > ALLOWED {
-                break;
-            }
+    fn work_too_long(_: &Meter) {
+        let (before, give_up) = (time_sampled(gettid()).0, host_now() + Span::secs(60));
+        while time_sampled(gettid()).0 - before < ALLOWED * 2 && host_now() < give_up {
+            crate::clock::LocalClock(None).spend(ALLOWED / 8);
         }
     }
 

@@ -81,13 +81,13 @@ impl Recall {
         let has_news = link.sessions_opened() != self.sessions_opened;
         if now >= self.listed_at + if has_news { LIST_GAP } else { LIST_EVERY } {
             self.listed_at = now;
-            self.list(link);
+            self.list(now, link);
         }
     }
 
     fn call(&mut self, now: Instant, link: &mut Link) {
         if self.called == 0 {
-            let back: HashSet<_> = link.client_sessions().map(|session| session.address).collect();
+            let back: HashSet<_> = link.client_sessions(now).map(|session| session.address).collect();
             self.missing.retain(|session| self.round < ROUNDS && !back.contains(&session.address));
         }
         self.missing.iter().skip(self.called).take(BATCH).for_each(|&session| link.recall(session));
@@ -102,10 +102,9 @@ impl Recall {
         };
     }
 
-    fn list(&mut self, link: &Link) {
+    fn list(&mut self, now: Instant, link: &Link) {
         // Those that are missing stay listed, in case this run is as short as the last.
-        let mut list: Vec<_> = link.client_sessions().chain(self.missing.iter().copied()).collect();
-        list.sort_unstable();
+        let list: Vec<_> = link.client_sessions(now).chain(self.missing.iter().copied()).collect();
         if list == self.listed || self.writer.try_send(list.clone()).is_ok() {
             (self.listed, self.sessions_opened) = (list, link.sessions_opened());
         }

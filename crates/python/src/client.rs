@@ -1,6 +1,10 @@
 //! The Rust client's handles, addressed by name.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 use futures_lite::{FutureExt, future};
 use pyo3::prelude::*;
@@ -324,6 +328,22 @@ impl Ticket {
 pub(crate) struct Endpoint {
     shared: Arc<Shared>,
     attachment: Arc<async_lock::Mutex<Attachment>>,
+}
+
+static HAS_CRASHED: AtomicBool = AtomicBool::new(false);
+
+/// The process is ending by an exception, so no gateway may pass for one that left in good order.
+#[pyfunction]
+pub(crate) fn note_crash() {
+    HAS_CRASHED.store(true, Relaxed);
+}
+
+impl Drop for Endpoint {
+    fn drop(&mut self) {
+        if HAS_CRASHED.load(Relaxed) {
+            std::mem::forget(self.attachment.clone());
+        }
+    }
 }
 
 #[derive(IntoPyObject)]

@@ -31,7 +31,7 @@ fn value_error(why: impl ToString) -> PyErr {
 mod _native {
     #[pymodule_export]
     use crate::{
-        client::{Connection, Endpoint, Sender, Ticket, connect},
+        client::{Connection, Endpoint, Sender, Ticket, connect, note_crash},
         encode::encode,
         history::History,
         values::{Command, Report, Terms},

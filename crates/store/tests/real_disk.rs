@@ -290,7 +290,9 @@ fn copies_of_a_busy_node_hold_all_that_was_acknowledged_before_them() {
                 }
             }
         });
-        for index in acknowledged.into_iter().take(12) {
+        // Taking all that waits frees the writer to run through each copy.
+        let latest = move || acknowledged.try_iter().take(64).last().or_else(|| acknowledged.recv().ok());
+        for index in std::iter::from_fn(latest).take(12) {
             let copy = scratch.path().join(index.to_string());
             copy_live(&live, &copy).unwrap();
             assert!(copy_live(&live, &copy).is_err(), "it overwrote a directory");

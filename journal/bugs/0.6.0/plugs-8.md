@@ -6,8 +6,8 @@ Found by an outside test of the clients (a model). With two nodes dead, a stop b
 
 Cause: a safety stream has a window of 4 MiB, which only a leader's answers open. A repeat also had only the oldest 24 KiB, so a stop behind four such messages was never repeated.
 
-Fix: after eight repeats with no answer, what is in flight no longer counts against a safety stream's window. A repeat that does not hold all also sends the newest 24 KiB.
+Fix: after eight repeats with no answer, what is in flight no longer counts against a safety stream's window. For the repeats, see [routes-5](routes-5.md).
 
 Test: `repeated_stops::a_stop_trips_behind_any_amount_of_unanswered_safety_messages` in `crates/sim/tests/contract`.
 
-Cost: a repeat of a long safety stream is two frames.
+Cost: more safety traffic goes to a shard that is down.

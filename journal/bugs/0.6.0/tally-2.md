@@ -8,7 +8,7 @@ Cause: the *era* that keeps effects behind their group was only in memory, excep
 
 Fix: a leader logs the node's era ahead of the first change that it makes in it, and a new leader takes the log's era up before it sends. An idle shard logs nothing. Since no restart resets the count any more, it has 64 bits. Old logs decode as they are.
 
-The first fix passed its test and still failed the outside script, in every round but the first. A restarted node had heard an older era from the zone that missed the verdict, and its first entry wrote that over the log's. The log now keeps the greater, and the test begins with an earlier group.
+The first fix passed its test and still failed the outside script, in every round but the first. A restarted node had heard an older era from the zone that missed the verdict, and its first entry wrote that over the log's. The log now keeps the greater, and the test begins with an earlier group. An outside test of the fix found the same, as routes-6.
 
 Having each restart end an era was weighed and left. The restarted node does not know which, and nor need the next node on the way.
 

@@ -2,6 +2,7 @@
 
 import atexit
 import os
+import sys
 import threading
 from pathlib import Path
 from typing import NoReturn, TypeAlias
@@ -32,8 +33,12 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
 
 
 @atexit.register
-def _close_all() -> None:
+def _close_all(status: int = 0) -> None:
     """Else a script that sends and ends would lose its messages, and a gateway would count as crashed."""
+    uncaught = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
+    has_crashed = status != 0 or isinstance(uncaught, Exception)
+    if has_crashed:
+        _native.note_crash()
     report = threading.excepthook
     # A daemon thread that still waits was about to be ended in silence.
     threading.excepthook = lambda failure: None if isinstance(failure.exc_value, Closed) else report(failure)
@@ -41,7 +46,7 @@ def _close_all() -> None:
         for connection in list(connections):
             connection.flush().block()
     finally:
-        for closing in [connection.close() for connection in list(connections)]:
+        for closing in [it.close() for it in list(connections) if it.is_closed() or not has_crashed]:
             closing.block()
 
 
@@ -60,7 +65,7 @@ def _is_worker() -> bool:
 def _close_and_exit(status: int) -> NoReturn:
     """A forked worker ends with `os._exit` even when all went well, and that runs no exit handler."""
     try:
-        _close_all()
+        _close_all(status)
     finally:
         _exit_at_once(status)
 

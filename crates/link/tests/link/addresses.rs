@@ -71,7 +71,7 @@ fn a_handshake_that_began_at_the_old_address_ends_at_the_new() {
 #[test]
 fn a_client_that_is_calling_heeds_the_recall_of_an_earlier_session() {
     let mut net = Net::joined(CLIENT, B);
-    let listed = net.links[B].client_sessions().next().unwrap();
+    let listed = net.links[B].client_sessions(net.now).next().unwrap();
     assert!(net.opens(CLIENT, B));
     net.pass(Span::secs(1));
     net.connect(CLIENT, B);

@@ -56,3 +56,18 @@ fn a_program_that_connects_for_each_message_does_not_shut_out_its_own_key() {
         assert!(!net.links[B].expire(net.now).contains(&quiet));
     }
 }
+
+#[test]
+fn a_gateway_is_recalled_before_clients_that_have_gone_or_stop_nothing() {
+    let mut net = Net::new();
+    (0..100).for_each(|_| assert!(connects(&mut net, "operator", &Grant::everything())));
+    net.pass(Span::secs(5));
+    (0..100).for_each(|_| assert!(connects(&mut net, "planner", &grant(Priority::Normal))));
+    let others = Vec::from_iter(net.links[B].client_sessions(net.now));
+    assert!(connects(
+        &mut net,
+        "gateway",
+        &Grant { endpoint_names: vec!["hoist/0".into()], ..grant(Priority::Normal) }
+    ));
+    assert!(net.links[B].client_sessions(net.now).skip(1).eq(others));
+}

@@ -1,6 +1,11 @@
 //! A message on a link whose clock sample is so old that drift would make it seem expired.
 
-use super::{Net, Step, link::Link, sampling::FRESH_FOR};
+use super::{
+    Net, Step,
+    frame::{Frame, Path},
+    link::Link,
+    sampling::FRESH_FOR,
+};
 use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, wire::Party};
 
 /// A stop waits for a fresh clock sample if drift may have added this much doubt.
@@ -32,6 +37,14 @@ impl Link {
     fn first_answer_by(&self, now: Instant, drift_ppm: u32) -> Instant {
         let round_trips = self.width.unwrap_or_default() * ROUND_TRIPS_TO_REOPEN;
         self.hailed + round_trips.min((now - self.timed).ppm(drift_ppm))
+    }
+
+    /// When to repeat the request for which a stop is being held.
+    pub(super) fn asks_again_at(&self) -> Instant {
+        if self.cold_until <= self.offered || !self.holds_stop() {
+            return Instant::NEVER;
+        }
+        self.offered + self.width.unwrap_or_default() + ASK_AGAIN_AFTER
     }
 
     /// Takes an envelope for a clock sample, unless it is left over from a pause of this process. Such a one is as old
@@ -75,17 +88,35 @@ impl Net {
     }
 
     /// Asks for a sample if a stop to this node needs one. The link then holds its safety frames, whoever hurries them.
-    pub(super) fn warm_up(&mut self, node: NodeId) {
+    pub(super) fn warm_up(&mut self, node: NodeId, frame: &Frame) {
         let (to, now, drift_ppm) = (Peer::Node(node), self.now(), self.drift_ppm());
         let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return };
         if (now - link.sampled).ppm(4 * drift_ppm) < DOUBT_MAX {
             return;
         }
-        if !link.awaits_sample(now) && now - link.pinged > PATIENCE {
+        let ((slack, is_new), round_trip) = (slack_of(frame), link.width.unwrap_or_default());
+        // A request that is open may have been lost in a cut that has just ended.
+        let is_doomed = is_new && (now - link.timed).ppm(2 * drift_ppm) > slack / 2;
+        let is_first =
+            (is_doomed || !link.awaits_sample(now) && now - link.pinged > PATIENCE) && link.cold_until <= now;
+        if is_first {
             link.note_ping(now);
             let bytes = link.greeting(now, drift_ppm);
             self.transmits.push_back(Transmit::Envelope { to, lane: Lane::Safety, bytes });
         }
-        link.cold_until = link.first_answer_by(now, drift_ppm).max(link.pinged + PATIENCE);
+        let answered_by =
+            link.first_answer_by(now, drift_ppm).max(link.pinged + PATIENCE * (1 + i64::from(is_doomed)));
+        // A trip needs no sample, so the stop leaves while it can still brake in time.
+        let until = answered_by.min(now + (slack - round_trip).min(slack / 2)).max(link.pinged + PATIENCE);
+        if link.cold_until <= now || is_new && until < link.cold_until {
+            link.cold_until = until;
+        }
     }
+}
+
+/// The time that a frame's last message has left, and whether it is being sent for the first time.
+fn slack_of(frame: &Frame) -> (Span, bool) {
+    let Frame::Submit(submit) = frame else { return (Span::ZERO, false) };
+    let left = submit.items.last().map(|item| item.message.expires() - submit.stamp.moment.upper);
+    (left.unwrap_or_default(), left.is_some() && submit.path == Path::All)
 }

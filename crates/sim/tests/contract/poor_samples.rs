@@ -117,3 +117,30 @@ fn so_is_the_first_control_message() {
 fn so_is_the_first_stop_over_a_slow_link() {
     expect_delivered_after_pauses(terms(Priority::Safety, 60), ms(4));
 }
+
+#[test]
+fn so_is_the_first_stop_after_a_long_cut() {
+    in_lab(|lab| {
+        for lasts in [15_000, 15_070, 15_140].map(ms) {
+            let client = Peer::Client(lab.client);
+            let cut = lab.partition([client]);
+            lab.run_for(lasts);
+            lab.heal(cut);
+            lab.run_for(ms(1));
+            let stop = lab.send_stop([carrier(0, 0)]);
+            lab.expect_delivered(&stop);
+            lab.run_for(Span::secs(2));
+        }
+    });
+}
+
+#[test]
+fn so_is_one_whose_request_for_a_sample_is_lost() {
+    in_lab(|lab| {
+        let (client, pause) = (Peer::Client(lab.client), Span::secs(15));
+        let (fade, until) = (lab.mute([client]), lab.now() + pause + ms(2));
+        lab.at(until, move |world| world.heal(fade));
+        let outcome = outcome_after_pause(lab, pause, Span::ZERO, terms(Priority::Safety, 20));
+        assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
+    });
+}

@@ -8,7 +8,7 @@ use std::{
     time::Instant,
 };
 
-use futures_lite::future::{block_on, or, poll_once, zip};
+use futures_lite::future::{block_on, poll_once, zip};
 use tidegate::{
     AskError, Client, ClusterFile, Deployment, Detached, Disconnected, Error, Grant, Json, Layout,
     NodeHandle, NodeId, NodeKeys, Priority, Signal, prelude::*, proto::Role,
@@ -221,20 +221,21 @@ fn a_brake_after_the_deadline_does_not_count_however_late_one_asks() {
         &App::new().actor(crane).actor(ActorDef::<Planner>::default()).provide(Port("Keelhaven")),
         "[[synchronizer]]\nname = 'brake'\nscope = ['crane']\ntrips = [{ message = 'stop', resume = 'go_on' }]",
     );
-    let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap());
+    let hoist = client.attach(client.directory().endpoint("hoist/0").unwrap());
     hoist.blocking_attached().unwrap();
     let stop = |within| client.send(cluster.crane(0), &Stop, Terms::safety(within)).unwrap();
     let late = stop(millis(200));
     assert!(!late.blocking_braked());
     // Replicas tell of trips in order, so word of the first has come with that of this one.
     let patient = stop(secs(10));
-    // The stop's command can overtake its trip, so the gateway takes whatever comes.
-    let take_all = async {
-        loop {
-            hoist.next().await.unwrap();
+    let mut hoist = hoist.silence_after(secs(60));
+    loop {
+        match hoist.blocking_next().unwrap() {
+            Signal::Trip(trip) if trip.ticket == patient.ticket() => break,
+            other => assert!(!matches!(other, Signal::Silence), "the trip never came"),
         }
-    };
-    assert!(block_on(or(patient.braked(), take_all)) && !late.blocking_braked());
+    }
+    assert!(patient.blocking_braked() && !late.blocking_braked());
 }
 
 #[test]
