@@ -172,7 +172,8 @@ enum tidegate_status tidegate_nodes_connected(struct tidegate_client client, siz
 // Waits until every send is accepted or has an outcome. Then it gives up the client's endpoints, releases its
 // tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT. Of the time that is left, a gateway
 // takes up to a second to be heard leaving.
-enum tidegate_status tidegate_close(struct tidegate_client client, int64_t timeout_us);
+enum tidegate_status tidegate_close(struct tidegate_client client,
+                                    int64_t timeout_us);
 
 // Becomes the gateway of an endpoint such as "hoist/0", in place of any other, and waits until its actors send
 // here. The first signal is TIDEGATE_GO_SAFE. With TIDEGATE_FOREVER as `silence_us`, no silence is ever told.

@@ -14,8 +14,8 @@ __all__ = [
     "Ticket",
     "Wait",
     "connect",
-    "note_crash",
     "encode",
+    "note_crash",
 ]
 
 _T = TypeVar("_T")
