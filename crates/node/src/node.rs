@@ -15,7 +15,7 @@ use tidegate_proto::{
     observe::{Observation, Trouble},
     rules::Rules,
 };
-use tidegate_store::{Identity, Opening, Record, Unread};
+use tidegate_store::{Anchor, Identity, Opening, Record, Unread};
 
 use crate::{
     Error, FaultHooks, IoCounters, JobCounters,
@@ -99,6 +99,7 @@ impl Starting {
             cluster_name,
             cluster,
             network,
+            outside,
             listen,
             keys,
             rules,
@@ -126,12 +127,13 @@ impl Starting {
 
         let name = cluster.nodes[id.0 as usize].name.clone();
         let identity = Identity { cluster: cluster_name, node: name, keys: marks };
-        let mut opening =
-            Opening::read(&data_dir, &identity, disk_faults).map_err(|error| Error::Open(error.into()))?;
+        let anchor = Anchor { token: outside.file("token"), shards: cluster.shards.len() };
+        let mut opening = Opening::read(&data_dir, &identity, Some(anchor), disk_faults)
+            .map_err(|error| Error::Open(error.into()))?;
         let (checked, old_shards) = check(&opening)?;
         let (mut stored, unread) = (opening.take_stored(), opening.take_unread());
         stored.extend(unread.iter().map(Unread::outline));
-        let old_shards = old_shards.unwrap_or(cluster.shards.len());
+        let old_shards = old_shards.max(opening.shards_in_doubt()).unwrap_or(cluster.shards.len());
         let node = Node::grown(wire.clock.now(), id, cluster.clone(), rules, program, stored, old_shards);
         let mut node = node.map_err(|error| Error::Start(error.into()))?;
         let set_aside =

@@ -90,8 +90,7 @@ impl OutsideFiles {
 
     /// Whether the copy could be written.
     pub(crate) fn probe(&self) -> Result<(), String> {
-        let trial = self.file("probe");
-        trial.provide(&[]).and_then(|()| trial.remove()).map_err(|why| {
+        self.file(COPY).probe().map_err(|why| {
             let layouts = self.layouts.display();
             format!(
                 "it can keep no copy of the layout outside its data: {why}; let it write to {layouts}, or start it \

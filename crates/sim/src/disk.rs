@@ -23,11 +23,16 @@ impl DiskImage {
         self
     }
 
-    /// What the store would read if these files were copied back from a backup.
+    /// What the store would read if these files were copied back from a backup. If there are none, that is an empty
+    /// directory of a node that has run.
     pub fn restored(mut self) -> Self {
         for shard in self.shards.values_mut().filter(|it| it.shard != ShardId::REGISTER) {
             shard.meta = tidegate_proto::replication::mark_copy(&shard.meta);
         }
+        let shard = ShardId::REGISTER;
+        let register =
+            self.shards.entry(shard).or_insert_with(|| StoredShard { shard, ..Default::default() });
+        register.meta = tidegate_proto::mark_register_damaged(&register.meta);
         self
     }
 

@@ -38,6 +38,12 @@ impl LayoutFile {
         self.write(bytes)
     }
 
+    /// Whether it could be written. This tries a file beside it.
+    pub fn probe(&self) -> Result<(), DiskError> {
+        let trial = Self { name: format!("{}.probe", self.name), ..self.clone() };
+        trial.provide(b"probe").and_then(|()| trial.remove())
+    }
+
     pub fn remove(&self) -> Result<(), DiskError> {
         self.read()?.map_or(Ok(()), |_| self.open().remove(&self.name))
     }

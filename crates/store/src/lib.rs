@@ -26,6 +26,7 @@
 
 mod checkpoint;
 mod chore;
+mod continuity;
 mod credit;
 mod disk;
 mod error;
@@ -54,6 +55,7 @@ mod tampering;
 mod tests;
 mod writer;
 
+pub use continuity::Anchor;
 pub use disk::{AlignedBuffer, Disk, DiskFile, Mode, RealDisk};
 pub use error::{DiskError, OpenError};
 pub use files::Unread;

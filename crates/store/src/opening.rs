@@ -5,7 +5,6 @@ use std::{
     fs::{self, TryLockError},
     path::{Path, PathBuf},
     sync::Arc,
-    time::UNIX_EPOCH,
 };
 
 use tidegate_proto::{Pool, StoredShard};
@@ -13,6 +12,7 @@ use tidegate_proto::{Pool, StoredShard};
 use crate::{
     Event, Identity, OpenError, Record, Store, Unread,
     checkpoint::STRETCH_BYTES_MAX,
+    continuity::{Anchor, Continuity},
     disk::{Directories, Directory, Disk, RealDisk},
     error::Context,
     files::Save,
@@ -27,11 +27,6 @@ use crate::{
 /// Reading a larger planning shard would keep equipment waiting.
 const READ_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
 
-/// An empty file that each start makes anew.
-const STARTED_FILE: &str = "started";
-/// Notes when the file system made that file. No program that copies files can keep that time.
-const CREATED_FILE: &str = "created.txt";
-
 /// A directory that is locked and has been read. Dropping this leaves it as it was.
 pub struct Opening {
     path: PathBuf,
@@ -39,22 +34,28 @@ pub struct Opening {
     lock: fs::File,
     identity: Identity,
     vintage: Vintage,
+    continuity: Continuity,
     lacks_register: bool,
     found: Recovered,
 }
 
 impl Opening {
     /// Creates the directory if there is none. Damaged data leaves its shard in an older state or absent.
-    pub fn read(path: &Path, identity: &Identity, disk: Option<Arc<dyn Disk>>) -> Result<Self, OpenError> {
+    pub fn read(
+        path: &Path,
+        identity: &Identity,
+        anchor: Option<Anchor>,
+        disk: Option<Arc<dyn Disk>>,
+    ) -> Result<Self, OpenError> {
         let disk = disk.unwrap_or_else(|| Arc::new(RealDisk));
         create_directory(path)?;
         let (lock, directories) = (lock(path)?, Directories::inside(disk.clone(), path));
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
-        let noted = Directory::new(disk.clone(), path.into()).read(CREATED_FILE)?;
-        if noted.is_some_and(|noted| noted != creation_time(path).as_bytes()) {
-            tracing::warn!("{}: this directory is a copy", path.display());
+        let continuity = Continuity::read(&Directory::new(disk.clone(), path.into()), path, anchor)?;
+        let is_in_doubt = continuity.doubt.is_some();
+        if is_in_doubt {
             found.mark_copy();
         }
         found
@@ -63,9 +64,15 @@ impl Opening {
         if lacks_register {
             // Earlier releases wrote the identity first, so that alone may be left of a first start that was killed.
             let was_used = (found.has_data() || found.has_records) && !found.has_segments(Pool::Planning);
-            found.add_register(vintage.is_current() || was_used || !found.damage.is_empty());
+            found.add_register(is_in_doubt || vintage.is_current() || was_used || !found.damage.is_empty());
         }
-        Ok(Self { path: path.into(), disk, lock, identity: identity.clone(), vintage, lacks_register, found })
+        let identity = identity.clone();
+        Ok(Self { path: path.into(), disk, lock, identity, vintage, continuity, lacks_register, found })
+    }
+
+    /// How many shards may have run, if this may not be the directory that its node last ran on.
+    pub fn shards_in_doubt(&self) -> Option<usize> {
+        self.continuity.doubt.map(|doubt| doubt.shards)
     }
 
     /// Nothing may be said on the strength of these until the store is open, which makes them durable.
@@ -122,8 +129,7 @@ impl Opening {
 
         recovery::make_durable(&directories, &mut self.found)?;
         // After the shards, which have taken over the word that they are copies.
-        directory.replace(STARTED_FILE, &[], &[])?;
-        directory.replace(CREATED_FILE, creation_time(path).as_bytes(), &[])?;
+        self.continuity.renew(&directory, path)?;
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());
         }
@@ -136,13 +142,6 @@ impl Opening {
     fn directory(&self) -> Directory {
         Directory::new(self.disk.clone(), self.path.clone())
     }
-}
-
-/// In nanoseconds since 1970. Empty where the file system keeps no such time.
-fn creation_time(path: &Path) -> String {
-    let created = fs::metadata(path.join(STARTED_FILE)).and_then(|it| it.created());
-    let since = created.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    since.map_or_else(String::new, |since| format!("{}\n", since.as_nanos()))
 }
 
 fn lock(path: &Path) -> Result<fs::File, OpenError> {

@@ -102,11 +102,17 @@ impl Recovered {
         self.shards.push(FoundShard { pool: Pool::Planning, checkpoint, files: Vec::new() });
     }
 
-    /// Says in each shard's meta that the directory is a copy. Call it before any is read.
+    /// Says in each shard's meta that the directory is a copy, and in the register that it may lack shards. Call it
+    /// before any is read.
     pub(crate) fn mark_copy(&mut self) {
         let to_save = self.shards.iter_mut().map(|found| &mut found.checkpoint);
         let all = to_save.chain(self.unread.iter_mut().map(|unread| &mut unread.checkpoint));
-        all.filter(|it| it.shard != ShardId::REGISTER).for_each(|it| it.meta = mark_copy(&it.meta));
+        for checkpoint in all {
+            match checkpoint.shard {
+                ShardId::REGISTER => checkpoint.mark_damaged(),
+                _ => checkpoint.meta = mark_copy(&checkpoint.meta),
+            }
+        }
     }
 
     pub(crate) fn register(&self) -> Option<&Checkpoint> {

@@ -53,14 +53,14 @@ pub struct Store {
 }
 
 impl Store {
-    /// Both steps of an [`Opening`], for a caller that has nothing to check between them.
+    /// Both steps of an [`Opening`], for a caller that has nothing to check between them, and no anchor.
     pub fn open(
         path: &Path,
         identity: &Identity,
         disk: Option<Arc<dyn Disk>>,
         report: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<(Self, Vec<StoredShard>), OpenError> {
-        let mut opening = Opening::read(path, identity, disk)?;
+        let mut opening = Opening::read(path, identity, None, disk)?;
         opening.read_all()?;
         let stored = opening.take_stored();
         Ok((opening.open(&[], report)?, stored))

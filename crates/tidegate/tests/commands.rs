@@ -10,6 +10,8 @@ mod deploying;
 mod editing_rules;
 #[path = "commands/failing.rs"]
 mod failing;
+#[path = "commands/going_back.rs"]
+mod going_back;
 #[path = "commands/guarding.rs"]
 mod guarding;
 #[path = "commands/looking_back.rs"]
@@ -57,6 +59,7 @@ use calling::*;
 use deploying::*;
 use editing_rules::*;
 use failing::*;
+use going_back::*;
 use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
@@ -130,6 +133,7 @@ fn main() -> ExitCode {
         a_node_is_added_while_running_and_shards_move_on_command,
         a_node_is_added_with_no_restart_of_any_node_or_client,
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
+        nodes_that_start_before_their_volumes_wait_and_overrule_nothing,
         two_empty_directories_wait_for_their_data_or_for_an_operator,
         a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
         a_gateway_that_missed_the_replacement_of_all_nodes_reads_its_file_again,

@@ -6,6 +6,9 @@
 //! is one that disagrees with two that are not, unless it only has entries that never counted. Otherwise either may
 //! hold what the other lacks, and the shard waits for an operator. No election begins while any disagree.
 //!
+//! It also waits if two members are copies, and the third has commits that both lack. That may be the only disk with
+//! confirmed turns. Or it was left out of a restore, and would bring back turns that other shards have given up.
+//!
 //! A replica gives way by *setting its log aside*: it goes on as a blank one, so it cannot make a second bad disk
 //! pass. The disk keeps the log until the replica takes a leader's in its place, and a restart finds it again.
 
@@ -30,18 +33,24 @@ impl Replica {
         disputed.sort_unstable();
         match disputed[..] {
             [(least, _), (next, _), ..] if least == next => {
-                self.impasse.forks = disputed.into_iter().map(|(_, node)| node).collect();
-                self.impasse.forks.sort_unstable();
-                // One that is healthy does not ask by itself, and must know in order to obey an operator.
-                if let Some(&(node, ..)) = all.iter().find(|(node, _, it)| it.healthy && *node != self.me) {
-                    self.send(node, Message::Nominate);
-                }
+                self.await_choice(all, disputed.into_iter().map(|(_, node)| node).collect())
             }
             [(_, node), ..] if node == self.me => self.set_log_aside(),
             [(_, node), ..] => self.send(node, Message::Nominate),
+            [] if is_partly_restored(all) => self.await_choice(all, self.seats.seated().collect()),
             [] => return true,
         }
         false
+    }
+
+    /// Waits for an operator to give up the log of one of these members.
+    fn await_choice(&mut self, all: &[(NodeId, usize, ProbeAnswer)], sides: Vec<NodeId>) {
+        self.impasse.forks = sides;
+        self.impasse.forks.sort_unstable();
+        // One that is healthy does not ask by itself, and must know in order to obey an operator.
+        if let Some(&(node, ..)) = all.iter().find(|(node, _, it)| it.healthy && *node != self.me) {
+            self.send(node, Message::Nominate);
+        }
     }
 
     /// Whether a leader's message shows that what this replica took for committed is not. Only the `tip` of its
@@ -76,4 +85,11 @@ impl Replica {
             self.write(Unsynced::Index(0), Write::Install(Snapshot::default()));
         }
     }
+}
+
+/// Whether two members have been put back to before a commit that the third still has.
+fn is_partly_restored(all: &[(NodeId, usize, ProbeAnswer)]) -> bool {
+    let sound = || all.iter().map(|(.., it)| it).filter(|it| it.is_sound());
+    let copies_before = |index| sound().filter(|it| it.is_copy && it.log.last.index < index).count();
+    sound().any(|it| !it.is_copy && copies_before(it.committed) == 2)
 }

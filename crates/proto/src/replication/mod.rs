@@ -133,11 +133,12 @@ pub enum Message {
     },
     /// The receiver should ask how the members stand: its log seems the best, or of another history.
     Nominate,
-    /// `runs` are those of the voters, by rank.
+    /// `runs` are those of the voters, by rank. `was_restored` is as in [`Interregnum`].
     FullBid {
         term: Term,
         last: Position,
         runs: [Option<u64>; 3],
+        was_restored: bool,
     },
     FullVote {
         term: Term,
@@ -414,7 +415,9 @@ impl Replica {
             }
             Message::ProbeAnswer { asked_in, ref standing } => self.on_standing(rank, asked_in, standing),
             Message::Nominate => self.probe(),
-            Message::FullBid { term, last, runs } => self.on_full_bid(term, last, runs),
+            Message::FullBid { term, last, runs, was_restored } => {
+                self.on_full_bid(term, last, runs, was_restored)
+            }
             Message::FullVote { term } => self.on_full_vote(rank, term),
             Message::Knock => self.on_knock(from),
             Message::Welcome => self.on_welcome(rank),

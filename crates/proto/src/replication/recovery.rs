@@ -28,7 +28,9 @@ pub struct ProbeAnswer {
     pub(super) healthy: bool,
     blank: bool,
     outdated: bool,
-    is_copy: bool,
+    pub(super) is_copy: bool,
+    /// How far it knows its log to be committed.
+    pub(super) committed: u64,
     tenure: Option<Seats>,
     /// It knows that an entry has been committed.
     has_run: bool,
@@ -111,6 +113,9 @@ impl Replica {
         if let Some(rank) = self.rank(node) {
             self.runs.in_session[rank] = Some(run);
             self.forget_rank(rank);
+        }
+        if let Office::Follower { leader, .. } = &mut self.office {
+            leader.take_if(|leader| *leader == node);
         }
     }
 
@@ -213,6 +218,7 @@ impl Replica {
     }
 
     pub(super) fn standing(&self) -> ProbeAnswer {
+        let proven = self.history.proven.last;
         ProbeAnswer {
             term: self.term,
             log: self.log.ancestry(),
@@ -220,6 +226,7 @@ impl Replica {
             blank: self.kept.blank,
             outdated: self.history.outdated,
             is_copy: self.is_copy,
+            committed: self.committed.max(if self.log.holds(proven) { proven.index } else { 0 }),
             tenure: self.tenure,
             has_run: self.history.proven.last.index > 0,
             is_registered: self.roll.has_run(),
@@ -354,8 +361,7 @@ impl Replica {
             let excused = healthy == 1 && self.seats.out().is_some();
             if excused || has_roll && unweighed.is_empty() {
                 let term = Term::of_epoch(highest.epoch() + 1).draw_stem(self.runs.trusted, false);
-                let is_doubtful =
-                    |(node, _, it): &&(_, _, ProbeAnswer)| it.is_copy || self.has_lost_data(*node, it);
+                let is_doubtful = |(node, _, it): &&(_, _, ProbeAnswer)| self.may_lack_commits(*node, it);
                 let may_have_run = self.roll.has_run() || self.impasse.waives_roll;
                 let was_restored =
                     if founds { may_have_run } else { all.iter().filter(is_doubtful).count() >= 2 };
@@ -385,7 +391,22 @@ impl Replica {
         !answer.is_sound() && self.newcomer.is_none_or(|newcomer| newcomer.node != node)
     }
 
+    /// Whether this seat's disk may have lost what it acknowledged. Each commit is on two disks, so it takes two such
+    /// seats to lose one. An order ends the wait for a disk, but not this doubt.
+    fn may_lack_commits(&self, node: NodeId, answer: &ProbeAnswer) -> bool {
+        let is_given_up = self.newcomer.is_some_and(|it| it.node == node && it.is_by_order);
+        answer.is_copy || self.has_lost_data(node, answer) || is_given_up && !answer.is_sound()
+    }
+
+    /// Members cease to be blank before the word of a restore is committed. So each counts as a copy until then, or a
+    /// crash could leave no sign of the loss. That goes to disk with the election's epoch.
+    fn keep_doubt(&mut self, was_restored: bool) {
+        self.is_copy |= was_restored;
+    }
+
     fn bid_in_full(&mut self, term: Term, founds: bool, interregnum: Interregnum) {
+        let was_restored = interregnum.was_restored;
+        self.keep_doubt(was_restored);
         if founds {
             self.fill_blank();
         }
@@ -393,14 +414,24 @@ impl Replica {
         let has_voted = |node| node == self.me || self.seats.out() == Some(node);
         self.full_bid = Some(FullBid::Candidate(self.members().map(has_voted), interregnum));
         for other in self.others() {
-            self.send(other, Message::FullBid { term, last: self.log.last(), runs: self.runs.trusted });
+            self.send(
+                other,
+                Message::FullBid { term, last: self.log.last(), runs: self.runs.trusted, was_restored },
+            );
         }
     }
 
-    pub(super) fn on_full_bid(&mut self, term: Term, last: Position, runs: [Option<u64>; 3]) {
+    pub(super) fn on_full_bid(
+        &mut self,
+        term: Term,
+        last: Position,
+        runs: [Option<u64>; 3],
+        was_restored: bool,
+    ) {
         if term <= self.term || last < self.log.last() {
             return;
         }
+        self.keep_doubt(was_restored);
         if last.index == 0 {
             self.fill_blank();
         }

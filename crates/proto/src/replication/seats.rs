@@ -44,6 +44,8 @@ pub struct Seats {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Newcomer {
     pub node: NodeId,
+    /// An operator gave it the seat of a disk that may have had commits which the others lack.
+    pub is_by_order: bool,
     pub is_welcomed: bool,
     /// It knocked before the seats were on this disk.
     is_waiting: bool,
@@ -223,6 +225,8 @@ impl Replica {
         let has_watched = stays && self.health == Health::Healthy;
         self.newcomer = newcomer.filter(|_| has_watched).map(|node| Newcomer {
             node,
+            // Only an order skips versions.
+            is_by_order: seats.version() != old.version() + 1,
             is_welcomed: false,
             is_waiting: false,
         });
