@@ -156,6 +156,7 @@ fn main() -> ExitCode {
         former_members_with_old_files_and_old_or_empty_disks_do_not_run_their_shard_again,
         a_node_that_can_keep_no_copy_of_the_layout_is_troubled_and_refuses_a_change,
         a_cluster_takes_no_layout_from_another_whose_key_is_in_the_same_directory,
+        a_node_with_an_mtu_of_its_own_keeps_a_revocation_through_the_loss_of_its_data,
         a_key_in_a_directory_that_cannot_be_written_hinders_no_change,
         a_node_that_waits_for_its_seeds_starts_with_the_newest_key_file,
         what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else,

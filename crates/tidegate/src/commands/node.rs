@@ -73,7 +73,6 @@ impl Node {
     fn serve(self, app: &App, mut signals: Signals) -> Result<(), Error> {
         let seeds = seeds_in(&self.cluster.path);
         let file = seeds.is_none().then(|| self.cluster.load()).transpose()?;
-        file.iter().try_for_each(|file| file.layout.node(&self.name).map(drop))?;
         check_plain_name("name", &self.name)?;
         let (all_data, keys) = file.clone().map_or((DATA.into(), KEYS.into()), |file| (file.data, file.keys));
         let (data, key_file) =

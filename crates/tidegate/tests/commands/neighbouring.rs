@@ -99,3 +99,20 @@ pub(crate) fn a_node_that_waits_for_its_seeds_starts_with_the_newest_key_file(si
     eventually(|| fetch("new").is_ok());
     assert!(fetch("old").is_err());
 }
+
+pub(crate) fn a_node_with_an_mtu_of_its_own_keeps_a_revocation_through_the_loss_of_its_data(site: &Site) {
+    let mut nodes = site.nodes();
+    await_version(site, 1);
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("narrow.toml"), format!("mtu = 1400\n{file}")).unwrap();
+    let start = || site.spawn("node node-0 --log error -c narrow.toml");
+    nodes[0].ends_well_on(Signal::TERM);
+    nodes[0] = start();
+    site.run("key issue lost --target crane").unwrap();
+    site.run("key revoke lost --key keys/operator.key --timeout 30").unwrap();
+    drop(nodes);
+    fs::remove_dir_all(site.path("data/node-0")).unwrap();
+    let _alone = start();
+    eventually(|| site.client("operator").is_ok());
+    assert!(site.client("lost").is_err());
+}

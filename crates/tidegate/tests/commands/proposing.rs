@@ -248,7 +248,12 @@ pub(crate) fn a_key_that_one_node_has_shut_out_works_through_no_other(site: &Sit
 pub(crate) fn a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout(site: &Site) {
     let mut nodes = site.nodes();
     apply(site, with_fourth_node(site)).unwrap();
-    let _added = site.spawn("node node-3 --log error -c new.toml");
+    let mut added = site.spawn("node node-3 --log error -c new.toml");
+    await_version(site, 2);
+    // Even a file from before it was added starts a node.
+    site.run("apply new.toml").unwrap();
+    added.ends_well_on(Signal::TERM);
+    let _added = site.node(3);
     await_version(site, 2);
     nodes[0].ends_well_on(Signal::TERM);
     apply(site, retiring(0)).unwrap();
