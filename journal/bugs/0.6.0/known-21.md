@@ -1,9 +1,17 @@
-# known-21: three nodes, one dead and one restarted since, agree on no layout
+# known-21: with one node of three dead and another restarted, no layout can be agreed
 
 Status: open
 
-Found by an outside reading of the manual and the journal (a model). `apply` and `key revoke` then cannot finish, though the shards serve.
+Found by the design of agreed layouts (a model). Its notes also said that nodes do not finish an `apply` that was killed.
 
-Cause: a restarted node's disk may be old, so it does not vote until it has heard enough others. [The logged layout](../../logged-layout.md) has the argument. No fix was tried.
+Cause: a node that has restarted may have an old disk, and so may have forgotten its vote. And only the command knew of its second step.
 
-Test, expected to fail: `layouts::two_of_three_nodes_agree_though_one_has_restarted_since_the_third_died` in `crates/sim/tests/contract`.
+Fix: in part. A first step is marked as one, and after 2 s the nodes take the second, once all that answer have both files and no zone has two that are silent. Revocations no longer wait for a vote.
+
+What is left is a safe wait. If the dead node and the restarted one had agreed on a version, and the second's machine was then rolled back, the two that run would see just what they see now. Keeping the vote in the copy too would help only if no whole machine were ever rolled back. The way out is to retire the dead node in both files.
+
+Test: `own_files::the_nodes_take_the_second_step_of_a_command_that_died_but_not_without_a_zone`. `layouts::two_of_three_nodes_agree_though_one_has_restarted_since_the_third_died` is expected to fail.
+
+Runs: simulated only.
+
+Cost: none.

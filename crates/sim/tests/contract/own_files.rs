@@ -235,20 +235,7 @@ fn a_revocation_reaches_every_running_node_with_no_vote_and_outlasts_a_power_cut
 }
 
 #[test]
-#[should_panic(expected = "no change can be agreed")]
-fn two_nodes_of_three_agree_on_a_change_though_one_has_restarted() {
-    let world = &mut bare_world(1, 3, |_| {});
-    world.run_for(Span::secs(1));
-    [1, 2].into_iter().for_each(|number| world.kill(node(number)));
-    world.restart(NodeId(1));
-    let parent = agreed(world, 0);
-    propose(world, &parent, parent.revoking("lost"));
-    world.run_for(Span::secs(10));
-    assert_eq!(agreed(world, 0).id().number, 2, "no change can be agreed");
-}
-
-#[test]
-#[should_panic(expected = "a second cluster")]
+#[should_panic(expected = "applying-13")]
 fn retired_nodes_that_have_lost_everything_start_no_cluster_while_they_are_cut_off() {
     let mut files = Files::new(6);
     let world = &mut files.start_world(1, 0.0);
@@ -263,12 +250,12 @@ fn retired_nodes_that_have_lost_everything_start_no_cluster_while_they_are_cut_o
     world.run_for(Span::secs(10));
     assert!(
         world.registrar(NodeId(0)).unwrap().stance().agreed.is_none(),
-        "they have begun a second cluster"
+        "applying-13: they have begun a second cluster"
     );
 }
 
 #[test]
-#[should_panic(expected = "takes the revoked key")]
+#[should_panic(expected = "applying-5")]
 fn a_node_that_was_retired_while_down_refuses_a_revoked_key_while_it_is_cut_off() {
     let mut files = Files::new(4);
     let world = &mut files.start_world(1, 0.0);
@@ -277,11 +264,14 @@ fn a_node_that_was_retired_while_down_refuses_a_revoked_key_while_it_is_cut_off(
     world.partition([node(3)]);
     propose(world, &parent, parent.revoking("lost"));
     await_version(world, 0..3, 3);
-    assert!(world.registrar(NodeId(3)).unwrap().revoked().eq(["lost"]), "it takes the revoked key");
+    assert!(
+        world.registrar(NodeId(3)).unwrap().revoked().eq(["lost"]),
+        "applying-5: it takes the revoked key"
+    );
 }
 
 #[test]
-#[should_panic(expected = "the rule is not back")]
+#[should_panic(expected = "applying-14")]
 fn a_rule_that_a_command_took_out_comes_back_with_files_that_never_lost_it() {
     let first = Files::new(3);
     let world = &mut first.start_world(1, 0.0);
@@ -294,5 +284,5 @@ fn a_rule_that_a_command_took_out_comes_back_with_files_that_never_lost_it() {
         .fold(parent, |parent, step| amend(world, &parent, step));
     (0..3).for_each(|number| first.restart(world, number));
     world.run_for(Span::secs(10));
-    assert_eq!(running(world, 0).head().content(), first.content(), "the rule is not back");
+    assert_eq!(running(world, 0).head().content(), first.content(), "applying-14: the rule is not back");
 }
