@@ -271,7 +271,7 @@ impl Deployment {
                 &cluster,
                 self.app.catalogue(),
                 &rules,
-                (agreed.as_ref(), &own),
+                (agreed.as_ref(), &own, matches!(self.source, LayoutSource::Agreed(_)).then_some(program)),
             )
         })?;
         starting.node().note_appended(records.appended());
@@ -294,7 +294,7 @@ impl Deployment {
             tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
         };
         let own = self.brought_up_to(stored)?;
-        let versions = (stored.agreed.as_ref(), &own.version());
+        let versions = (stored.agreed.as_ref(), &own.version(), None);
         // Which node it is changes only what would be written.
         Records::check(
             read,

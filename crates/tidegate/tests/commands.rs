@@ -187,6 +187,7 @@ fn main() -> ExitCode {
         nodes_go_by_host_names_and_clients_by_a_few_addresses,
         rules_are_replaced_while_running,
         a_separation_that_is_split_keeps_its_waits,
+        a_node_that_missed_a_shared_rules_removal_and_return_starts_from_seeds,
         an_outsider_frees_no_place_in_an_interlock_that_was_narrowed,
         a_program_is_upgraded_under_load_while_nodes_are_killed,
         a_refused_start_changes_no_file,

@@ -78,7 +78,8 @@ pub enum RecordError {
     /// A shared rule would lose what it remembers.
     #[error("the shared rule {rule} now has other actors, so it would forget all that it remembers")]
     #[diagnostic(help(
-        "give it a `kept_by` with the actors that {} lists for it; or rename it, to let it start empty", path.display()
+        "give it a `kept_by` with the actors that {} lists for it; or rename it, to let it start empty; or, if \
+         the cluster took these rules while this node was down, start it from seeds once", path.display()
     ))]
     KeysMoved {
         /// The rule's name.
@@ -114,6 +115,7 @@ impl Records {
     /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
     /// the number of shards that it was written under. `read` takes a record's name, and the state version that
     /// first had it. `agreed` is the newest version that the node knows of, and `own` the one that it would start with.
+    /// With `vetted_for`, the cluster has agreed on `own`, and this is the digest of the node's program.
     pub(crate) fn check(
         read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
         directory: &Path,
@@ -121,9 +123,13 @@ impl Records {
         cluster: &Cluster,
         app: &Catalogue,
         rules: &Rules,
-        (agreed, own): (Option<&Version>, &Version),
+        (agreed, own, vetted_for): (Option<&Version>, &Version, Option<u64>),
     ) -> Result<(Self, Option<usize>), Error> {
-        let (mut layout, shapes, keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(KEEPERS, 4)?);
+        let (mut layout, shapes, mut keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(KEEPERS, 4)?);
+        // The nodes that agreed have checked each step that this one missed. Only another program can still move keys.
+        if vetted_for.is_some_and(|program| has_last_run(&shapes, program)) {
+            keepers.text.clear();
+        }
         let current = facts(cluster);
         let before_edit = agreed.filter(|agreed| agreed.head().content() != own.head().content());
         let binding = before_edit.and_then(Version::cluster).map_or_else(|| current.clone(), |it| facts(&it));
@@ -154,7 +160,7 @@ impl Records {
         };
         // The record lacks the nodes that an agreed version has added while this node ran.
         check_facts(&binding, &current, directory, cluster)?;
-        if agreed.is_some_and(|agreed| !own.head().may_serve_for(agreed.head())) {
+        if vetted_for.is_none() && agreed.is_some_and(|agreed| !own.head().may_serve_for(agreed.head())) {
             // The node records its keepers once it knows which rules it is to run.
             records.keepers = Record::new(KEEPERS, keepers.text);
         }
@@ -167,7 +173,7 @@ impl Records {
 
     /// Whether this is the program that last ran here.
     pub(crate) fn know(&self, digest: u64) -> bool {
-        self.shapes.text.lines().any(|stored| stored == format!("{PROGRAM}{digest:016x}"))
+        has_last_run(&self.shapes, digest)
     }
 
     /// Refuses a program that does not fit the data, unless it is the one that last ran here. That one could
@@ -267,6 +273,10 @@ fn keep_shapes(record: &Record, directory: &Path, app: &Catalogue) -> Result<Str
         Some(shape) => Err(RecordError::Unreadable { directory: directory.into(), shape: shape.into() }),
         None => Ok(record.text.clone()),
     }
+}
+
+fn has_last_run(shapes: &Record, program: u64) -> bool {
+    shapes.text.lines().any(|stored| stored == format!("{PROGRAM}{program:016x}"))
 }
 
 fn old_shapes(text: &str) -> impl Iterator<Item = &str> {

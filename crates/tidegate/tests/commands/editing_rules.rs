@@ -2,9 +2,10 @@
 
 use std::fs;
 
+use rustix::process::Signal;
 use tidegate::{Client, prelude::*};
 
-use super::{Crane, Note, Site, lift, locked};
+use super::{Crane, Note, Site, eventually, lift, locked};
 
 fn rule(name: &str, scope: &str, body: &str) -> String {
     format!("[[synchronizer]]\nname = '{name}'\nscope = [{scope}]\n{body}\n")
@@ -56,4 +57,26 @@ pub(crate) fn an_outsider_frees_no_place_in_an_interlock_that_was_narrowed(site:
     assert!(is_held(&client, "A"));
     deliver(&client, 1, &Note(1));
     deliver(&client, 0, &lift("A"));
+}
+
+pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_seeds(site: &Site) {
+    let kept_by = |keeper| {
+        let keys = format!("message = 'lift', after = 'locked', shared = true, kept_by = '{keeper}'");
+        rule("lock", "'crane'", &format!("requires = {{ {keys} }}"))
+    };
+    fs::write(site.path("rules.toml"), kept_by("crane/0")).unwrap();
+    let mut nodes = site.nodes();
+    eventually(|| {
+        site.run("status").is_ok_and(|it| it.contains("at version 1.") && !it.contains("has only"))
+    });
+    nodes[2].ends_well_on(Signal::TERM);
+    for rules in ["# None.".into(), kept_by("crane/1")] {
+        fs::write(site.path("rules.toml"), rules).unwrap();
+        site.run("apply").unwrap();
+    }
+    // By its files alone, it cannot tell this from an edit that would lose the rule's keys.
+    site.fails("node node-2", "start it from seeds");
+    nodes[2] = site.spawn(&format!("node node-2 --log error -c tidegate://127.0.0.1:{}", site.port));
+    nodes[2].says("is ready");
+    eventually(|| site.run("status").is_ok_and(|it| !it.contains("has only") && !it.contains("has yet to")));
 }
