@@ -32,7 +32,7 @@ pub(crate) enum Company {
     Unlisted,
     /// By their [`memory_digest`](Rule::memory_digest).
     Listed(Vec<u64>),
-    /// One of them relies on its cells, so it takes nothing from its heir that allows more.
+    /// One of them relies on its cells, so it takes nothing from the file that allows more.
     Split,
 }
 
@@ -108,15 +108,16 @@ impl Page {
         Rule { patterns: [&self.rule.patterns[..], &self.lingering].concat(), ..self.rule.clone() }
     }
 
-    /// Whether one of these `rivals` relies on its cells for more than they would forbid under the `heir`.
+    /// Whether its cells would forbid too little under the `heir`, for that or for one of these `rivals`.
     pub(super) fn is_split_by(&self, rivals: &[&Rule], heir: &Rule, file: &Rules, cluster: &Cluster) -> bool {
         let versions = Versions { old: &self.whole_rule(), heir, cluster };
         // A shared rule's page of an earlier release does not say whether it went in turn order.
         let is_known = !self.rule.is_shared() || self.company != Company::Unlisted;
         let loses_dates = is_known && !self.in_turn_order && file.in_turn_order.contains(&heir.id);
-        rivals.iter().any(|rival| {
-            versions.is_split_by(rival) || loses_dates && !file.in_turn_order.contains(&rival.id)
-        })
+        versions.miscounts()
+            || rivals.iter().any(|rival| {
+                versions.is_split_by(rival) || loses_dates && !file.in_turn_order.contains(&rival.id)
+            })
     }
 
     /// The page of an earlier version, as it goes on under this `heir`.
@@ -127,7 +128,13 @@ impl Page {
             rivals.retain(|rival| !known.contains(&rival.memory_digest()));
         }
         let is_split = self.company == Company::Split || self.is_split_by(&rivals, heir, file, cluster);
-        let rule = Versions { old, heir, cluster }.continued(is_split);
+        let mut rule = Versions { old, heir, cluster }.continued(is_split);
+        // An actor that has left a demand could meet another's. It may only while some file has it under a like one.
+        let is_alone =
+            !file.edit.incoming.contains(&heir.id) && file.overlapping(old, cluster).next().is_none();
+        if is_alone && matches!(rule.form, Form::Demand { .. }) {
+            rule.patterns.clone_from(&heir.patterns);
+        }
         let company = match &self.company {
             _ if is_split => Company::Split,
             Company::Unlisted => file.company_of(&rule, cluster),
@@ -189,6 +196,7 @@ impl Page {
             && file.rule(self.rule.id).is_some_and(|rule| rule.sees_safety == self.rule.sees_safety)
             && (self.live || !self.rule.is_kept_in(shard))
             && !self.is_understudy(pages, file)
+            && !self.is_recast(file)
     }
 
     /// Of a rule that is not live. `promised` is whether every shard has promised to report.
@@ -225,10 +233,14 @@ impl Rules {
                 all.add_rule(Rule { waits_for: page.rule.waits_for.clone() + note, ..page.rule.clone() });
                 all.in_turn_order.extend(self.heir_of(&page.rule).filter(|_| page.in_turn_order).map(|_| id));
             }
+            if page.is_recast(self) {
+                all.rules[all.by_id[&id]].form.clone_from(&page.rule.form);
+            }
             all.rules[all.by_id[&id]].sees_safety |= page.rule.sees_safety;
             page.lingering.iter().for_each(|pattern| all.add_pattern(all.by_id[&id], pattern.clone()));
             all.list_sides(all.by_id[&id]);
             let phase = match (page.live, page.is_understudy(pages, self)) {
+                (true, _) if page.is_recast(self) => None,
                 (true, true) => Some(Phase::Leaving),
                 (false, true) => Some(Phase::Over),
                 (true, false) => {
@@ -247,7 +259,11 @@ impl Rules {
         is_earlier.then(|| self.rules.iter().find(|new| new.family == old.family))?
     }
 
-    fn overlapping<'a>(&'a self, rule: &'a Rule, cluster: &'a Cluster) -> impl Iterator<Item = &'a Rule> {
+    pub(super) fn overlapping<'a>(
+        &'a self,
+        rule: &'a Rule,
+        cluster: &'a Cluster,
+    ) -> impl Iterator<Item = &'a Rule> {
         self.rules.iter().filter(|other| other.overlaps(rule, cluster))
     }
 

@@ -5,11 +5,10 @@
 //!
 //! That is unsafe if the edit also *splits* the rule: it lets the heir allow more, and has another rule forbid it instead.
 //! That *rival* starts empty, so the earlier version then keeps its own triggers, and takes only what is stricter.
-
-use std::mem::discriminant;
+//! So it does if the heir would [miscount](Versions::miscounts) its places.
 
 use super::{Form, Pattern, Role, Rule, Target, digest};
-use crate::{ActorId, Cluster};
+use crate::{ActorId, Cluster, Span};
 
 type Patterns = [(Role, Pattern)];
 
@@ -51,6 +50,17 @@ impl Versions<'_> {
         left
     }
 
+    /// Whether `at_most` comes or goes together with an `until`. Of the places that were taken under both files, that
+    /// would free all where its own file frees one.
+    pub(super) fn miscounts(self) -> bool {
+        let Self { old, heir, cluster } = self;
+        let (counted, other) = if old.counts() { (old, heir) } else { (heir, old) };
+        let own = unmatched(cluster, &counted.patterns, &other.patterns);
+        old.counts() != heir.counts()
+            && own.iter().any(|(role, _)| *role == Role::Ends)
+            && meet(cluster, (Role::Starts, &old.patterns), (Role::Starts, &heir.patterns))
+    }
+
     /// Whether the earlier version, read under its heir, could allow what both it and this `rival` forbid.
     pub(super) fn is_split_by(self, rival: &Rule) -> bool {
         let Self { old, heir, cluster } = self;
@@ -59,7 +69,9 @@ impl Versions<'_> {
             unmatched(cluster, &unmatched(cluster, &heir.patterns, &old.patterns), &rival.patterns);
         let lost = unmatched(cluster, &old.patterns, &merged.patterns);
         new_ends.iter().any(|(role, _)| *role == Role::Ends)
-            || [Role::Gated, Role::Starts].into_iter().any(|role| meet(cluster, role, &lost, &rival.patterns))
+            || [Role::Gated, Role::Starts]
+                .into_iter()
+                .any(|role| meet(cluster, (role, &lost), (role, &rival.patterns)))
             || stricter(&old.form, &heir.form) != heir.form
             || old.counts() != heir.counts()
     }
@@ -77,13 +89,19 @@ impl Rule {
 
     /// Whether it is another rule than `old`, and one turn can make both hold the same message or owe an alarm.
     pub(super) fn overlaps(&self, old: &Self, cluster: &Cluster) -> bool {
-        let meets = |role| meet(cluster, role, &self.patterns, &old.patterns);
-        let are_demands =
-            matches!(old.form, Form::Demand { .. }) && discriminant(&self.form) == discriminant(&old.form);
-        self.is_binding()
-            && self.family != old.family
-            && meets(Role::Starts)
-            && (are_demands || meets(Role::Gated))
+        let meets = |own, its| meet(cluster, (own, &self.patterns), (its, &old.patterns));
+        let follows = |its| meets(Role::Starts, its);
+        let has_same_cause = match (&self.form, &old.form) {
+            _ if !self.is_binding() || self.family == old.family => return false,
+            (Form::Demand { .. }, Form::Demand { .. }) => return follows(Role::Starts),
+            (Form::Interlock { .. }, Form::Requires(_)) => follows(Role::Ends),
+            (Form::Separation { .. }, Form::Requires(limits)) => {
+                follows(Role::Ends) || limits.at_least > Span::ZERO && follows(Role::Starts)
+            }
+            (Form::Separation { .. }, Form::Recurring(_)) => follows(Role::Starts),
+            _ => old.is_binding() && follows(Role::Starts),
+        };
+        has_same_cause && meets(Role::Gated, Role::Gated)
     }
 
     /// A digest of all that decides what it remembers. An interlock counts the same places under any `at_most`.
@@ -145,13 +163,17 @@ fn without(
     patterns.iter().filter_map(rest).collect()
 }
 
-/// Whether some message can play this role under both lists.
-fn meet(cluster: &Cluster, role: Role, patterns: &Patterns, others: &Patterns) -> bool {
+/// Whether some message can play each role under its list.
+fn meet(
+    cluster: &Cluster,
+    (role, patterns): (Role, &Patterns),
+    (other_role, others): (Role, &Patterns),
+) -> bool {
     let reaches = |one: &Pattern, other: &Pattern| {
         one.to.iter().any(|&target| other.covers(target, cluster) || other.names_in_a_set(target.widest()))
     };
     patterns.iter().filter(|(its, _)| *its == role).any(|(_, one)| {
-        let mut others = others.iter().filter(|(its, other)| *its == role && other.kind == one.kind);
+        let mut others = others.iter().filter(|(its, other)| *its == other_role && other.kind == one.kind);
         others.any(|(_, other)| reaches(one, other) || reaches(other, one))
     })
 }

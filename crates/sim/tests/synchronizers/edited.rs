@@ -2,7 +2,7 @@
 //!
 //! `A` is the message that a rule holds, `B` its `after`, and `C` its `until`, `revoked_by` or `expect`.
 
-use tidegate_proto::{Outcome, Reason, Span, rules::Rules};
+use tidegate_proto::{NodeId, Outcome, Peer, Reason, Span, rules::Rules};
 
 use crate::{
     Context,
@@ -139,7 +139,7 @@ fn a_group_that_was_gathered_before_a_full_stop_is_held_to_the_new_file() {
         let cast = trial.cast.clone();
         let has_begun = |_: &mut _| cast.backstage().record.runs.iter().any(|run| run.is(MEMBER));
         assert!(trial.world.run_until(Span::secs(1), has_begun));
-        trial.world.nodes().for_each(|node| trial.world.kill(tidegate_proto::Peer::Node(node)));
+        trial.world.nodes().for_each(|node| trial.world.kill(Peer::Node(node)));
         trial.world.run_for(Span::millis(100));
         trial.restart_all(compile(&new));
         trial.world.run_for(Span::secs(10));
@@ -396,6 +396,105 @@ fn an_until_from_before_a_second_place_does_not_free_it_once_at_most_is_removed(
             yard.wait(400);
             assert!(!drives.into_iter().any(|note| yard.is_delivered(note)));
             assert!(yard.passes(0, "C", 199) && yard.passes(0, "A", 199));
+        });
+    }
+}
+
+#[test]
+fn an_actor_that_has_left_a_shared_demand_does_not_meet_it() {
+    let alarm =
+        format!("{{ send = 'Alarm', with = {{ note = {ALARM_NOTES} }}, to = 'a5', deadline = '50ms' }}");
+    let keys = format!("after = 'B', expect = 'C', within = '6s', otherwise = {alarm}{SHARED}");
+    each_way(&rule("dog", &[0, 1], "demand", &keys), |yard| {
+        assert!(yard.passes(0, "B", 0));
+        yard.edit(&rule("dog", &[0], "demand", &keys));
+        assert!(yard.passes(1, "C", 0));
+        yard.wait(6000);
+        assert_eq!(yard.alarms(), 1);
+    });
+}
+
+#[test]
+fn a_revocation_holds_after_its_rule_is_recast_as_an_interlock_until_that_rule_is_forgotten() {
+    for (first, second) in [(SHARED, SHARED), (LOCAL, SHARED), (SHARED, LOCAL), (LOCAL, LOCAL)] {
+        let permit = |scope, message| {
+            rule(
+                "permit",
+                scope,
+                "requires",
+                &format!("message = {message}, after = 'C', revoked_by = 'B'{first}"),
+            )
+        };
+        let lane = rule("lane", &[0], "interlock", &format!("{LANE}{second}"));
+        for rest in [String::new(), permit(&[1], "['A', 'D']"), permit(&[0, 1], "'D'")] {
+            each_way(&permit(&[0, 1], "['A', 'D']"), |yard| {
+                assert!(yard.passes(0, "B", 0) && yard.passes(0, "B", 1));
+                yard.edit(&format!("{rest}{lane}"));
+                assert!(!yard.passes(0, "A", 0), "{rest}");
+                assert!(yard.passes(0, "C", 0) && yard.passes(0, "A", 0) && !yard.passes(0, "A", 1));
+                yard.edit(&format!("forget = 'permit/requires'\n{lane}"));
+                assert!(yard.passes(0, "A", 1));
+            });
+        }
+    }
+}
+
+#[test]
+fn a_requires_ends_at_once_beside_an_interlock_that_has_heard_the_same_turns() {
+    for sharing in [LOCAL, SHARED] {
+        let permit = rule(
+            "permit",
+            &[0],
+            "requires",
+            &format!("message = 'A', after = 'D', revoked_by = 'B'{sharing}"),
+        );
+        let lane = rule("lane", &[0], "interlock", LANE);
+        each_way(&(permit + &lane), |yard| {
+            yard.edit(&lane);
+            assert!(yard.passes(0, "A", 0));
+        });
+    }
+}
+
+#[test]
+fn a_wait_holds_after_it_is_recast_as_a_separation_and_then_ends() {
+    for sharing in [LOCAL, SHARED] {
+        let permit = |more| rule("permit", &[0], "requires", &format!("{PERMIT}{more}{sharing}"));
+        let pause = rule("pause", &[0], "separation", "message = 'A', after = 'B', at_least = '5s'");
+        for rest in [String::new(), permit("")] {
+            each_way(&permit(", at_least = '9s'"), |yard| {
+                assert!(yard.passes(0, "B", 0));
+                yard.edit(&format!("{rest}{pause}"));
+                assert!(!yard.passes(0, "A", 0), "{rest}");
+                yard.wait(6500);
+                assert!(yard.passes(0, "A", 0), "{rest}");
+            });
+        }
+    }
+}
+
+#[test]
+fn a_new_version_of_a_shared_rule_does_not_wait_for_a_zone_that_it_does_not_name() {
+    let lane = |more| compile(&rule("lane", &[0, 1], "interlock", &format!("{LANE}{more}{SHARED}")));
+    let rules = lane("");
+    let mut yard = Yard { trial: Trial::new(1, rules.clone()), rules, by_apply: false, senders: 0 };
+    assert!(yard.passes(0, "B", 0));
+    yard.trial.restart_all(lane(", at_most = 1"));
+    (3..6).for_each(|node| yard.trial.world.kill(Peer::Node(NodeId(node))));
+    yard.wait(5000);
+    assert!(yard.passes(1, "A", 1) && !yard.passes(1, "A", 0));
+}
+
+#[test]
+fn an_until_that_only_the_counting_file_has_does_not_free_every_place() {
+    for sharing in [LOCAL, SHARED] {
+        let lane =
+            |keys| rule("lane", &[0], "interlock", &format!("message = 'A', after = 'B', {keys}{sharing}"));
+        each_way(&lane("until = 'C'"), |yard| {
+            assert!(yard.passes(0, "B", 0) && yard.passes(0, "B", 0));
+            yard.edit(&lane("until = 'D', at_most = 1"));
+            assert!(yard.passes(0, "D", 0) && !yard.passes(0, "A", 0));
+            assert!(yard.passes(0, "C", 0) && yard.passes(0, "A", 0));
         });
     }
 }

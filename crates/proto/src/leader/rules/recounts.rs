@@ -141,8 +141,9 @@ impl RuleGate {
             if page.live && old.compared_in != term.epoch() {
                 for shard in (0..cx.host.net.cluster.shards.len() as u32).map(ShardId) {
                     let with = Counterpart::Claimant(shard);
-                    // A page names no actor of another shard.
-                    if !file.has(rule.id) || may_claim(cx.view(), rule, shard) || has_sum(cx, with) {
+                    // A page of an earlier release names no actor of another shard, unless an heir has added them.
+                    let may_lack_names = !file.has(rule.id) && file.heir_of(rule).is_none();
+                    if may_lack_names || may_claim(cx.view(), rule, shard) || has_sum(cx, with) {
                         recounts.begin(rule.id, with);
                     }
                 }
