@@ -36,7 +36,7 @@ A shard that only the new version names has no page of the earlier one. The keep
 
 Both steps of an edit in place now had the same list of rules, and so the same digest. A leader in step 2 revised nothing, started the new version the slow way, and dropped the places that it had just been handed. The new swarm found that in 7 of 600 seeds.
 
-Fresh seeds then showed two more cases, in 4 of 3,000. If `at_most` came or went together with an `until`, that `until` freed all places where its own file frees one, and the other file none. Such an edit now counts as a split. A first try did so even where `after` had changed too, and an older test showed that those keys then never opened. And a shared `requires` was loosened at its keeper before its claimant had the rule on one actor that took over.
+Fresh seeds then showed two more cases, in 4 of 3,000. If `at_most` came or went together with an `until`, that `until` freed all places where its own file frees one, and the other file none. Such an edit now counts as a split. A first try did so even where `after` had changed too, and an older test showed that those keys then never opened. And a shared `requires` was loosened at its keeper before its claimant had the rule on one actor that took over. The next 3,000 had one failure: an interlock was widened beside another that began to count, and the new `until` freed all of its places.
 
 After a full stop, an earlier version compared its sums with every shard of the cluster, so a zone that was down held a rule that did not name it. It now asks only the shards under it.
 

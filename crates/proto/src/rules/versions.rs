@@ -65,8 +65,11 @@ impl Versions<'_> {
     pub(super) fn is_split_by(self, rival: &Rule) -> bool {
         let Self { old, heir, cluster } = self;
         let merged = self.continued(false);
-        let new_ends =
-            unmatched(cluster, &unmatched(cluster, &heir.patterns, &old.patterns), &rival.patterns);
+        let mut new_ends = unmatched(cluster, &heir.patterns, &old.patterns);
+        // An `until` that the rival has too is harmless, unless it frees only one place there.
+        if heir.counts() || !rival.counts() {
+            new_ends = unmatched(cluster, &new_ends, &rival.patterns);
+        }
         let lost = unmatched(cluster, &old.patterns, &merged.patterns);
         new_ends.iter().any(|(role, _)| *role == Role::Ends)
             || [Role::Gated, Role::Starts]

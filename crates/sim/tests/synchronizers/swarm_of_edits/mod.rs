@@ -149,8 +149,9 @@ fn what_both_files_forbid_stays_forbidden_through_an_edit() {
     assert!(crate::seeds().count() < 40 || tally.len() == 6, "some check was never made");
 }
 
-/// The first two remove `at_most` and an `until` from a shared rule. The last splits a local `requires` off a shared one.
+/// The first two remove `at_most` and an `until` from a shared rule. The third splits a local `requires` off a shared one.
+/// The last widens one interlock while another begins to count.
 #[test]
 fn edits_hold_that_only_a_long_search_broke() {
-    [500_447, 501_228, 501_681].into_iter().for_each(|seed| trial(seed, &mut Tally::new()));
+    [500_447, 501_228, 501_681, 701_595].into_iter().for_each(|seed| trial(seed, &mut Tally::new()));
 }
