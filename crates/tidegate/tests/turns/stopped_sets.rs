@@ -303,6 +303,18 @@ fn a_key_that_names_those_who_may_join_stops_and_resumes_an_empty_set() {
 }
 
 #[test]
+fn a_stop_to_an_empty_set_is_refused_if_no_member_could_take_it_at_its_priority() {
+    let mut port = Port::new(EMPTY_YARD, &trip());
+    let yard = port.sim.set("yard");
+    let reports = port.sim.broadcast(yard, &Stop::default(), Terms::normal(millis(200)));
+    assert_eq!(
+        Vec::from_iter(reports.into_iter().map(|it| it.outcome)),
+        [Outcome::Refused(Reason::NoHandler)]
+    );
+    assert!(port.sim.broadcast(yard, &Stop::default(), urgent()).is_empty());
+}
+
+#[test]
 fn a_member_that_joins_again_gets_the_stop_that_it_has_missed() {
     let mut port =
         Port::new("members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/3']", &trip());

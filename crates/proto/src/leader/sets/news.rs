@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{is_granted, is_in, is_member, spec};
 use crate::{
-    ActorId, Blob, EndpointId, Kind, Moment, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span, Terms,
+    ActorId, Blob, EndpointId, Kind, Moment, Part, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span, Terms,
     UpperTime,
     brake::DefaultStop,
     leader::{
@@ -80,7 +80,11 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
 pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) -> Result<(), Reason> {
     let (view, slot, priority) = (cx.view(), message.target, id.stream.track.priority());
     let Some(broadcast @ (set, kind, _)) = declared(view, message.kind, &message.payload, priority) else {
-        return Ok(());
+        return if sets::unwrap(message.kind, &message.payload).is_some() {
+            check_takers(view, id, message)
+        } else {
+            Ok(())
+        };
     };
     let (is_stop, actor_type) = (is_stop(view, kind), view.state.actor_type(slot));
     let has_right = match id.stream.party {
@@ -106,6 +110,25 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
     }
     ops.into_iter().for_each(|op| cx.log.record(op));
     Ok(())
+}
+
+/// Refuses a client's broadcast that no candidate could take, such as a stop at an ordinary priority. It would pass for a
+/// success while the set is empty. One letter of each broadcast is enough for that.
+fn check_takers(view: View, id: MessageId, message: &Message) -> Result<(), Reason> {
+    let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload) else { return Ok(()) };
+    let (Party::Client(_), Some(spec)) = (id.stream.party, spec(view, set)) else { return Ok(()) };
+    let is_first = spec.candidates.first() == Some(&view.actor(message.target));
+    if !is_first && Listing::of(message.kind) != Some(Listing::Witness) || is_member(view, set, message) {
+        return Ok(());
+    }
+    let kind = view.host.program.true_kind(kind, payload);
+    let part = if id.stream.track.is_safety() { Part::Latch } else { Part::Body };
+    let takes = |actor: &ActorId| {
+        let handler =
+            view.host.net.cluster.actor(*actor).and_then(|it| view.host.program.handler(it.actor_type, kind));
+        handler.is_some_and(|it| it.part == part || view.host.rules.raises(kind))
+    };
+    if spec.candidates.iter().any(takes) { Ok(()) } else { Err(Reason::NoHandler) }
 }
 
 /// The changes that count with a safety turn.

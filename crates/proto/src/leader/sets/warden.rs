@@ -129,7 +129,15 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
             false => resume.is_some() || is_akin(pair) || !pairs.iter().any(is_akin),
         };
         let heirs: Vec<_> = pairs.iter().filter(inherits).collect();
-        heirs.into_iter().for_each(|&pair| open(cx, set, pair, at));
+        for &pair in heirs {
+            // Any resume that is on record was heard before the edit, when it did not end this stop.
+            let heard = resumed(cx.view(), set, pair.1).filter(|_| resume.is_some() && !is_declared);
+            let later = |at: Moment, it: Moment| Moment {
+                upper: at.upper.max(it.upper),
+                lower: at.lower.max(it.lower),
+            };
+            open(cx, set, pair, heard.into_iter().fold(at, later));
+        }
         if !is_declared {
             note_fact(cx, old, None);
         }

@@ -1,0 +1,13 @@
+# stops-7: an edit of the trips ended the stop of an empty set
+
+Status: fixed
+
+Found by an outside test of rules and stops (a model). The set had had one trip's stop, and then the other trip's resume. An edit made that the resume of both, and the next joiner drove.
+
+Cause: the warden passed the stop on to the new pair with its old time, and took the earlier resume for its end.
+
+Fix: a stop whose trip is gone passes on with a time no earlier than any resume on record. The warden follows an edit before it hears anything else, so all those are from before the edit.
+
+Test: `edited_sets::another_trip_s_resume_from_before_an_edit_does_not_end_the_stop` in `crates/tidegate/tests/turns`. Its first version passed on the old code, since that file's edits lose the clocks, and a resume then counts as older than any stop.
+
+Cost: none.
