@@ -8,7 +8,7 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A stop failed. Run `tidegate explain --priority safety`." }
       - alert: TidegateCannotBrake
-        expr: tidegate_gateways{contact=~"silent|deaf"} > 0 or tidegate_not_braked > 0
+        expr: tidegate_gateways{contact=~"silent|deaf|hung"} > 0 or tidegate_not_braked > 0
         for: 15s
         labels: { severity: critical }
         annotations: { summary: "A machine cannot be braked, or has not had its stop. Run `tidegate status`." }

@@ -1,5 +1,7 @@
+import json
 import sys
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
@@ -47,6 +49,25 @@ def test_silence_is_told_once_even_with_the_cluster_gone(idle_site: Site) -> Non
         assert time.monotonic() - start >= 1
         with pytest.raises(TimeoutError):
             hoist.next(timeout_ms=1_200)
+
+
+def test_status_names_a_gateway_whose_program_takes_nothing(client: Client, site: Site) -> None:
+    def await_status(contact: str, key: str) -> None:
+        end = time.monotonic() + 60
+        while True:
+            hoist = json.loads(site.run("status", "--json").stdout)["gateways"][0]
+            if (hoist["contact"], hoist[key]) == (contact, ["crane/0"]):
+                return
+            assert time.monotonic() < end, hoist
+
+    hoist = client.attach("hoist/0")
+    assert isinstance(hoist.next(), GoSafe)
+    assert client.send("crane/0", "stop", None, SAFETY).settled().delivered
+    await_status("hung", "not_braked")
+    with suppress(TimeoutError):
+        while True:
+            hoist.next(timeout_ms=2_000)
+    await_status("heard", "braked")
 
 
 def test_a_second_client_takes_the_endpoint_over(client: Client, site: Site) -> None:

@@ -209,6 +209,25 @@ static void a_stop_trips_the_gateway_and_names_those_without_one(void) {
     OK(tidegate_close(client, PATIENCE));
 }
 
+static void await_status(const char *words) {
+    char command[100];
+    snprintf(command, sizeof command, "tidegate status 2>/dev/null | grep '%s' >/dev/null", words);
+    for (const int64_t end = tidegate_now_us() + PATIENCE; system(command) != 0;) {
+        CHECK(tidegate_now_us() < end);
+    }
+}
+
+static void status_names_a_gateway_whose_program_takes_nothing(void) {
+    tidegate_client client = connected();
+    tidegate_endpoint hoist = attached(client, "hoist/1", TIDEGATE_FOREVER);
+    tidegate_signal signal;
+    OK(tidegate_send(client, "crane/1", "stop", NULL, SAFETY, NULL));
+    await_status("hung.* hoist/1");
+    await_status("NOT braked.* hoist/1");
+    while (tidegate_next(hoist, 0, &signal) == TIDEGATE_OK) {}
+    OK(tidegate_close(client, PATIENCE));
+}
+
 static void silence_is_told_once(void) {
     tidegate_client client = connected();
     const int64_t began = tidegate_now_us();
@@ -347,6 +366,7 @@ int main(void) {
     outcomes_say_why();
     a_command_wakes_poll_and_then_expires();
     a_stop_trips_the_gateway_and_names_those_without_one();
+    status_names_a_gateway_whose_program_takes_nothing();
     silence_is_told_once();
     a_wait_ends_when_its_endpoint_does();
     signals_and_forks_stay_the_programs_own();

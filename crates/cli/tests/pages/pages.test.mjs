@@ -12,6 +12,7 @@ const MARKUP = '<img src="x" onerror="document.body.remove()">';
 function well(state) {
   const zones = state.zones.map((zone) => ({ ...zone, is_complete: true, stops: { delivered: 0, failed: 0 } }));
   const nothing = { unknown_shards: 0, unknown_zones: [], zones_lacking_brakes: [], lacks_withheld: false, brakes: {} };
+  const stopped = state.equipment.stopped.map((group) => ({ ...group, unsure: [] }));
   return {
     ...state,
     healthy: true,
@@ -21,7 +22,7 @@ function well(state) {
     troubled_shards: [],
     troubled_gateways: [],
     outcomes: state.outcomes.filter(({ outcome }) => outcome === "delivered"),
-    equipment: { ...state.equipment, ...nothing, zones_with_stops: zones.map(({ name }) => name) },
+    equipment: { ...state.equipment, ...nothing, stopped, zones_with_stops: zones.map(({ name }) => name) },
   };
 }
 
@@ -37,6 +38,7 @@ function port(state, draws) {
     kind: "stop",
     since_ms: 1.7e12,
     actors: each(63, (n) => `carrier/${zone * 63 + n}`),
+    unsure: [],
     unheard_s: zone === 19 ? 9 : null,
   }));
   const brake = (late) => brakesOf(63 - late, late, late ? 31.5 : 6.2);

@@ -1,8 +1,10 @@
 // The live page of a small quay, whose nodes and gateways are real processes.
 
 import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
+import { constants, openSync, readSync, writeSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -19,16 +21,24 @@ async function freePorts(first = 20000 + 9 * (process.pid % 1000)) {
 }
 
 test("a quay", { timeout: 600_000 }, async (t) => {
-  const { start, run, watch } = await rig(t);
+  const { directory, start, run, watch } = await rig(t);
   const port = await freePorts();
   await run(`init --port ${port}`);
-  await Promise.all([0, 1, 2].map((n) => start(`node node-${n}`).says(/is ready/)));
+  const nodes = [];
+  const startNodes = (...numbers) => Promise.all(numbers.map((n) => (nodes[n] = start(`node node-${n}`)).says(/is ready/)));
+  const kill = (...children) => Promise.all(children.map((child) => (child.kill("SIGKILL"), child.ended)));
+  await startNodes(0, 1, 2);
   await run(`key issue gateways ${ENDPOINTS.map((name) => `--endpoint ${name}`).join(" ")}`);
   await run("key issue blind --any-target");
   const live = (key) => watch(start(`live --listen 127.0.0.1:0 --key keys/${key}.key`));
   const gateways = {};
   const attach = (name) => (gateways[name] = start(`watch --as ${name} --key keys/gateways.key`)).says(/attached/);
   const toQuay = (kind) => run(`send quay ${kind} --broadcast --priority safety --within 5s`);
+  // A default stop can overtake a resume.
+  async function resumeUntil(shown) {
+    for (let tries = 0; tries < 100 && !(await shown.count()); tries++) await Promise.all([toQuay("resume"), sleep(500)]);
+    await shown.waitFor();
+  }
   async function assertMetric(series, wanted) {
     const texts = () => Promise.all([0, 3, 6].map(async (n) => (await fetch(`http://127.0.0.1:${port + n}/metrics`)).text()));
     const total = async () => (await texts()).flatMap((text) => text.split("\n")).filter((line) => line.startsWith(`${series} `)).reduce((sum, line) => sum + Number(line.split(" ")[1]), 0);
@@ -119,5 +129,55 @@ test("a quay", { timeout: 600_000 }, async (t) => {
     const status = await run("status");
     assert.match(status, /8 of 8 machines CANNOT be braked/);
     await assertMetric('tidegate_gateways{contact="silent"}', 8);
+  });
+
+  await t.test("a machine whose gateway's program hangs is not braked, until that program goes on", async () => {
+    await Promise.all(ENDPOINTS.slice(1).map(attach));
+    // `watch` blocks once the pipe to its reader is full.
+    execFileSync("mkfifo", [`${directory}/pipe`]);
+    const pipe = openSync(`${directory}/pipe`, constants.O_RDWR | constants.O_NONBLOCK);
+    const untilBlocked = (step) => assert.throws(() => { for (;;) step(); }, { code: "EAGAIN" });
+    gateways["hoist/0"] = start("watch --as hoist/0 --key keys/gateways.key", {}, openSync(`${directory}/pipe`, "w"));
+    await see(figure(page, "Gateways heard"), /^8 of 8$/);
+    await see(figure(page, "Machines stopped"), /^8$/);
+    untilBlocked(() => writeSync(pipe, "\n"));
+    try {
+      await resumeUntil(concern(page, "hoist/0 is hung"));
+      await assertNotGreen(page);
+      await toQuay("stop");
+      await see(figure(page, "Machines stopped"), /^7; 1 NOT braked$/);
+      await see(page.locator("#stopped summary"), "crane/0 NOT braked");
+      await see(concern(page, "Machines cannot be braked"), "hoist/0 is hung");
+      assert.match(await run("status"), /NOT braked.* hoist\/0/);
+    } finally {
+      untilBlocked(() => readSync(pipe, Buffer.alloc(4096)));
+    }
+    await see(figure(page, "Gateways heard"), /^8 of 8$/);
+    await see(figure(page, "Machines stopped"), /^8$/);
+  });
+
+  await t.test("a dead gateway's last trip brakes nothing", async () => {
+    await resumeUntil(figure(page, "Machines stopped").filter({ hasText: /^0$/ }));
+    await kill(nodes[0], nodes[1]);
+    await toQuay("stop");
+    const tripped = page.locator("#stopped summary", { hasText: "braked by a trip" });
+    await tripped.waitFor();
+    await kill(...Object.values(gateways));
+    await startNodes(0, 1);
+    await tripped.waitFor({ state: "detached" });
+  });
+
+  await t.test("a machine that was not braked is unknown, and not stopped, once no replica can tell", async () => {
+    await toQuay("stop");
+    await see(page.locator("#stopped summary"), "8 machines NOT braked");
+    await page.locator("#stopped li", { hasText: "not serve or answer" }).waitFor({ state: "detached" });
+    // The page reads the stops apart from the brakes.
+    const stops = async () => (await (await fetch(`${page.url()}state`)).json()).equipment.stopped.flatMap((group) => group.actors);
+    for (let tries = 0; tries < 300 && (await stops()).length < 8; tries++) await sleep(200);
+    await kill(...nodes);
+    await see(page.locator("#health.bad"), "No node answers");
+    const rows = await page.locator("#stopped summary").allInnerTexts();
+    assert.ok(rows.length > 0 && rows.every((row) => row.includes("unknown whether braked")), rows.join("\n"));
+    await shoot(page, "quay-unknown");
   });
 });

@@ -40,13 +40,13 @@ export async function rig(t) {
     assert.deepEqual(errors, []);
   });
 
-  function start(line, env) {
-    const child = spawn(process.env.TIDEGATE, line.split(" "), { cwd: directory, env: { ...process.env, ...env } });
+  function start(line, env, output = "pipe") {
+    const child = spawn(process.env.TIDEGATE, line.split(" "), { cwd: directory, env: { ...process.env, ...env }, stdio: ["pipe", output, "pipe"] });
     children.push(child);
     child.ended = once(child, "close");
     child.lines = [];
     const listeners = [];
-    for (const stream of [child.stdout, child.stderr]) {
+    for (const stream of [child.stdout, child.stderr].filter(Boolean)) {
       createInterface(stream).on("line", (said) => (child.lines.push(said), listeners.forEach((listener) => listener())));
     }
     child.says = (pattern) =>

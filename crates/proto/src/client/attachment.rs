@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use smallvec::SmallVec;
 
 use crate::{
-    ActorId, ClientId, Instant, Moment, NodeId, Peer, ShardId, Span,
+    ActorId, ClientId, Instant, Moment, NodeId, Peer, ShardId, Span, UpperTime,
     brake::{
         AttachmentEpoch, Commands, FromGateway, HandOver, Shift, TripWord,
         answers::{ANSWER_WAITS, Losses},
@@ -13,6 +13,7 @@ use crate::{
     },
     net::Net,
     stream::{MessageId, Status},
+    wire::gateway::Intake,
 };
 
 /// A command is usually taken at once, and then one receipt does.
@@ -22,6 +23,8 @@ const OUTCOMES_KEPT_MIN: usize = 16;
 /// A repeat that comes sooner after its answer has probably crossed that.
 const CROSSES_WITHIN: Span = Span::millis(10);
 const OUTCOMES_SENT_MAX: usize = 128;
+/// Less than a round, so the second call that finds a signal waiting says so.
+const HUNG_AFTER: Span = Span::millis(500);
 
 /// Where a word came from.
 #[derive(Clone, Copy, Debug)]
@@ -61,6 +64,10 @@ pub(super) struct Attachment {
     tripper: Option<(ShardId, NodeId, Instant)>,
     /// A replica is [waiting](crate::brake::answers) for what is owed.
     is_awaited: bool,
+    /// When a call first found a signal waiting, unless the program has taken one since.
+    pub untaken_since: Option<Instant>,
+    /// What each shard had sent when a call last found nothing waiting.
+    taken_until: BTreeMap<ShardId, UpperTime>,
 }
 
 impl Attachment {
@@ -70,6 +77,22 @@ impl Attachment {
 
     pub(super) fn is_awaited(&self) -> bool {
         self.is_awaited
+    }
+
+    /// For a call to this shard.
+    pub(super) fn intake(&mut self, now: Instant, shard: ShardId) -> Intake {
+        self.untaken_since = self.gate.has_signal().then(|| self.untaken_since.unwrap_or(now));
+        if self.gate.has_begun() && !self.gate.has_signal() {
+            self.taken_until.insert(shard, self.gate.received_until(shard));
+        } else if let Some(oldest) = self.gate.oldest_waiting(shard) {
+            // One actor's command can arrive after another's later one has been taken.
+            self.taken_until.entry(shard).and_modify(|until| *until = (*until).min(oldest - Span(1)));
+        }
+        Intake {
+            taken_until: self.taken_until.get(&shard).copied(),
+            is_tripped: self.gate.has_taken_trip(),
+            is_hung: self.untaken_since.is_some_and(|since| now - since >= HUNG_AFTER),
+        }
     }
 
     /// Another gateway has had this shard.

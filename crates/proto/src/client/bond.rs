@@ -8,6 +8,7 @@ use crate::{
     brake::{AttachmentEpoch, Departure, FromGateway},
     net::Net,
     timeouts::GATEWAY_SILENT_AFTER,
+    wire::gateway::Intake,
 };
 
 /// In a round a gateway asks each replica, on the safety lane, whether it still counts. That keeps firewalls open and
@@ -129,7 +130,7 @@ impl Bond {
         self.last_words.iter().cloned().chain(leave)
     }
 
-    pub(super) fn word(&mut self, now: Instant, is_tripped: bool) -> FromGateway {
+    pub(super) fn word(&mut self, now: Instant, is_tripped: bool, intake: Intake) -> FromGateway {
         match &mut self.stage {
             &mut Stage::Asking { attempt, replaces } => FromGateway::Attach { attempt, replaces },
             &mut Stage::Attached(epoch) => FromGateway::Here {
@@ -137,7 +138,7 @@ impl Bond {
                 asked: now,
                 wants_proof: self.touch.wants_proof(now),
                 is_deaf: self.touch.unanswered() >= GATEWAY_SILENT_AFTER,
-                is_tripped,
+                intake,
             },
             Stage::Leaving { tries } => {
                 *tries += 1;

@@ -103,6 +103,10 @@ pub enum Occasion {
     DefaultStop,
     /// An earlier leader ran it.
     Unknown,
+    /// A stop whose trip the gateway took sooner, at most this long `after` the stop was sent.
+    Tripped {
+        after: Span,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

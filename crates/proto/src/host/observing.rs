@@ -24,6 +24,7 @@ impl Host {
             now,
             failures: observer.failures.counts(),
             stale_resumes: observer.failures.stale_resumes,
+            repeats: observer.failures.repeats,
             stops: observer.stops.clone(),
             events: observer.events.latest(),
             troubles: observer.troubles.reports(now),

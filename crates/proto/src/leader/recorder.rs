@@ -9,14 +9,16 @@
 //! A flood of failures must stay cheap. So those that nobody asked for are only counted, and the rest are rationed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
 };
 
 use super::LogWriter;
+use rustc_hash::FxHashMap;
+
 use crate::{
-    ActorId, Address, Blob, ClientId, EndpointId, FIRST_SPAWNED_SLOT, Instant, Kind, Part, Priority, Reason,
-    Span, UpperTime, codec,
+    ActorId, Address, Blob, ClientId, EndpointId, FIRST_SPAWNED_SLOT, Instant, Kind, LowerTime, Part,
+    Priority, Reason, Span, UpperTime, codec,
     history::{Contents, Ending, Happened, Occasion, RESUME, Ring, STOP, Source},
     host::Services,
     job::Cause,
@@ -42,6 +44,7 @@ const GATEWAY_BURST: i64 = 20;
 const COUNT_FOR: Span = Span::secs(10);
 /// A command that has no last record by then has gone with its turn, or its gateway.
 const OCCASION_FOR: Span = Span::secs(60);
+const TRIPS_KEPT: usize = 8;
 
 #[derive(Debug, Default)]
 pub(crate) struct Recorder {
@@ -56,6 +59,8 @@ pub(crate) struct Recorder {
     inherited_resumes: Option<BTreeSet<Kind>>,
     /// Of the safety commands that await their last record, by when each was sent.
     occasions: BTreeMap<(UpperTime, Line), Occasion>,
+    /// The latest trips that each endpoint's gateway has taken, and by when.
+    trips: FxHashMap<EndpointId, VecDeque<(MessageId, LowerTime)>>,
 }
 
 /// Whether an ordinary turn for this cause has a record. Asked for every turn.
@@ -98,6 +103,13 @@ pub(crate) fn of_shard(host: &Services, what: &Happened) -> Op {
 }
 
 impl Recorder {
+    /// A gateway has said that its program has taken these trips.
+    pub(crate) fn note_trips(&mut self, endpoint: EndpointId, handed: &[MessageId], now: LowerTime) {
+        let trips = self.trips.entry(endpoint).or_default();
+        trips.extend(handed.iter().map(|&id| (id, now)));
+        trips.drain(..trips.len().saturating_sub(TRIPS_KEPT));
+    }
+
     /// Notes what a turn was for, until the safety commands among its changes have their records.
     pub(crate) fn note_commands(
         &mut self,
@@ -251,13 +263,20 @@ impl Recorder {
         if letter.kind == GO_SAFE || host.program.kind_name(letter.kind).is_some() {
             letter.payload = None;
         }
+        let (to, ending, took) = (line.endpoint, ending(status), time_taken(log, command, status));
+        let tripped_after = || {
+            let (id, trips) = (stop.as_ref()?.id?, self.trips.get(&to)?);
+            trips.iter().find(|trip| trip.0 == id).map(|&(_, at)| at - command.sent.lower)
+        };
         let occasion = match self.occasions.get(&(command.sent.upper, line)) {
+            Some(&Occasion::Stop { before }) if let Some(after) = tripped_after().filter(|&it| it < took) => {
+                Occasion::Tripped { after: before + after }
+            }
             Some(&occasion) => occasion,
             // The runtime sent it, with no turn.
             None if letter.kind == GO_SAFE && stop.is_none() => Occasion::Stop { before: Span::ZERO },
             None => Occasion::Unknown,
         };
-        let (to, ending, took) = (line.endpoint, ending(status), time_taken(log, command, status));
         let what = Happened::SafetyCommand {
             to,
             letter,

@@ -3,7 +3,10 @@
 //! A note counts once its entry is committed. A leader that wakes from a pause finds messages expired which
 //! its successor has delivered, and must not report those.
 
-use std::{collections::VecDeque, ops::Range};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    ops::Range,
+};
 
 use rustc_hash::FxHashSet;
 
@@ -18,18 +21,26 @@ use crate::{
     observe::{Failure, Fate, Hold, Observer, Route, Trace},
     rules::Rules,
     stream::{Message, MessageId, Party, Slot, Status, StreamKey},
+    wire::line::DEFAULT_STOP_SENDER,
 };
 
 /// Beyond this many uncommitted failures, a further one is only counted with the last of its sort.
 const UNCOMMITTED_MAX: usize = 32;
 const MARKS_MAX: usize = 2048;
+const COUNTED_MAX: usize = 4096;
 
 #[derive(Debug)]
 struct Pending {
     index: u64,
     sent: UpperTime,
     failure: Failure,
+    /// The turn of a stop, or the one that sent a safety command.
+    turn: Option<Turn>,
 }
+
+/// When a turn began and when it ended, each with its actor's slot. Its commands bear the first time, and a "go safe"
+/// in their place the second.
+type Turn = [(UpperTime, u32); 2];
 
 #[derive(Debug)]
 pub(super) struct Traces {
@@ -43,12 +54,14 @@ pub(super) struct Traces {
     marks: VecDeque<(u64, UpperTime)>,
     /// Earlier arrivals have no mark.
     marked_from: u64,
+    /// The latest turns that have counted as a failed stop, the oldest first.
+    counted: BTreeSet<(UpperTime, u32)>,
 }
 
 impl Traces {
     pub(super) fn new(shard: ShardId) -> Self {
-        let (failures, stops, led_from, marks, marked_from) = Default::default();
-        Self { shard, failures, stops, led_from, marks, marked_from }
+        let (failures, stops, led_from, marks, marked_from, counted) = Default::default();
+        Self { shard, failures, stops, led_from, marks, marked_from, counted }
     }
 
     pub(super) fn check_invariants(&self) {
@@ -137,7 +150,14 @@ impl Traces {
             hold: (!delivered).then(|| hold(log, is_busy, item, message, failure.reason.as_ref())),
             ..self.trace(log, schedule, message, item.part, item.cost)
         });
-        let pending = pending(log, sent, failure);
+        let turn = item
+            .ran
+            .filter(|_| delivered)
+            .map(|(started, ended)| [started, ended].map(|at| (at.upper, item.slot)));
+        if is_default_stop(&failure) {
+            self.counted.extend(turn.into_iter().flatten());
+        }
+        let pending = Pending { turn, ..pending(log, sent, failure) };
         if delivered { self.stops.push_back(pending) } else { self.failures.push(pending) }
     }
 
@@ -227,16 +247,19 @@ impl Traces {
             _ => self.failure(Priority::Safety, status),
         };
         let (from, to) = (Party::Shard(self.shard).address(line.slot), Address::Endpoint(line.endpoint));
-        self.note_at_sender(
-            log,
-            failure,
-            self.route(log, from, to, command.kind, command.deadline, Span::ZERO),
-        );
+        let route = Some(self.route(log, from, to, command.kind, command.deadline, Span::ZERO));
+        // It is folded with no other, since each has its own turn.
+        let (failure, turn) = (Failure { route, ..failure }, Some([(command.sent.upper, line.slot); 2]));
+        self.failures.push(Pending { index: log.index(), sent: log.now().upper, failure, turn });
     }
 
     pub(super) fn publish(&mut self, log: &LogWriter, observer: &mut Observer) {
         let (committed, local, now) = (log.committed(), log.step().now, log.now().upper);
-        let mut publish = |Pending { sent, mut failure, .. }| {
+        let mut publish = |Pending { sent, mut failure, turn, .. }| {
+            if is_default_stop(&failure) || turn.iter().flatten().any(|at| self.counted.contains(at)) {
+                observer.failures.repeats += failure.count;
+            }
+            self.counted.extend(turn.into_iter().flatten());
             failure.trace.iter_mut().for_each(|trace| trace.committed = now - sent);
             observer.failures.record(local, failure);
         };
@@ -247,13 +270,16 @@ impl Traces {
                 publish(stop);
             }
         }
+        while self.counted.len() > COUNTED_MAX {
+            self.counted.pop_first();
+        }
     }
 
     /// Its change is yet to be logged, at the earliest in the open entry.
     fn note_at_sender(&mut self, log: &LogWriter, failure: Failure, route: Route) {
         if !self.is_folded(log, &failure) {
             let failure = Failure { route: Some(route), ..failure };
-            let pending = Pending { index: log.index(), sent: log.now().upper, failure };
+            let pending = Pending { index: log.index(), sent: log.now().upper, failure, turn: None };
             self.failures.push(pending);
         }
     }
@@ -353,6 +379,11 @@ fn hold(log: &LogWriter, is_busy: bool, item: &Item, message: &Message, reason: 
     }
 }
 
+/// A gateway sends one for a stop whose command it has missed, so that stop has been counted.
+fn is_default_stop(failure: &Failure) -> bool {
+    matches!(failure.route, Some(Route { from: Address::Client { sender: DEFAULT_STOP_SENDER, .. }, .. }))
+}
+
 fn pending(log: &LogWriter, sent: UpperTime, failure: Failure) -> Pending {
-    Pending { index: log.last_change(), sent, failure }
+    Pending { index: log.last_change(), sent, failure, turn: None }
 }

@@ -193,6 +193,8 @@ pub(crate) struct Failures {
     failed_stop: Option<Sort>,
     /// They are in the tallies too.
     pub stale_resumes: u64,
+    /// So are these further failures of stops that have been counted.
+    pub repeats: u64,
 }
 
 impl Failures {

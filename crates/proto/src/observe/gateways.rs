@@ -17,6 +17,8 @@ pub enum Contact {
     Silent,
     /// It calls, and says that it has had no answer for three seconds.
     Deaf,
+    /// It calls and is answered, but its program takes nothing of what waits for it.
+    Hung,
     /// It calls, and is answered.
     Heard,
 }
@@ -26,8 +28,12 @@ pub struct ShardGateways {
     pub shard: ShardId,
     /// Those that are not absent.
     pub contacts: Vec<(EndpointId, Contact)>,
-    /// Those that last said that they brake for a trip which no turn has closed.
+    /// Those that call, and say that they brake for a trip which no turn has closed.
     pub tripped: Vec<EndpointId>,
-    /// Endpoints that have not had the last safety command of the stopped actor in this slot.
+    /// Endpoints whose programs have not taken the last safety command of the stopped actor in this slot.
     pub unbraked: Vec<(EndpointId, u32)>,
+    /// Those that have taken it, or a trip or "go safe" in its place.
+    pub braked: Vec<(EndpointId, u32)>,
+    /// Those that have not said yet, or to which the stop sent no command.
+    pub unsure: Vec<(EndpointId, u32)>,
 }

@@ -50,6 +50,8 @@ pub struct Observation {
     pub failures: Vec<FailureCount>,
     /// How many of those are [stale resumes](Failure::is_stale_resume).
     pub stale_resumes: u64,
+    /// How many are of the commands or default stops of a stop that has been counted already.
+    pub repeats: u64,
     pub stops: StopTimes,
     /// The latest few, the oldest first.
     pub events: Vec<NodeEvent>,

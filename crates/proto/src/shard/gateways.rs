@@ -49,9 +49,9 @@ impl Shard {
                 let word = said.answer(&host.net, ToGateway::Detached { epoch: Some(epoch) });
                 return reply(host, is_direct, word);
             }
-            FromGateway::Here { epoch, asked, wants_proof, is_deaf, is_tripped } => {
+            FromGateway::Here { epoch, asked, wants_proof, is_deaf, intake } => {
                 if is_direct {
-                    self.presence.note_call(now, (endpoint, epoch), is_deaf, is_tripped);
+                    self.presence.note_call(now, (endpoint, epoch), is_deaf, intake);
                     self.relay.listen(endpoint, client);
                     let word = ToGateway::Heard { asked, is_in_quorum: host.net.serves(self.id) };
                     said.answer(&host.net, word).send(&mut host.net);
@@ -59,6 +59,9 @@ impl Shard {
                 wants_proof || !is_attached(epoch)
             }
             FromGateway::Tripped { ref handed, ref spent, epoch } => {
+                if !handed.is_empty() {
+                    self.presence.note_trip(endpoint);
+                }
                 // The entry that says that it has left can overtake its last word.
                 let last = known.map(|(_, it)| it.epoch - u64::from(it.client.is_none()));
                 if epoch.is_none() {
@@ -73,13 +76,17 @@ impl Shard {
                         handed.iter().all(commanded),
                     );
                 }
+                if let Some((router, ref mut cx)) = self.lead(host) {
+                    router.note_trips(cx, endpoint, handed);
+                }
                 // The leader tells the stop's sender too, in case this word is lost.
                 self.leader.is_none() && !said.is_repeat
             }
-            FromGateway::Received { slot, epoch, last, .. } => {
+            FromGateway::Received { slot, epoch, last, ref outcomes } => {
                 let line = Line { endpoint, slot };
                 if is_attached(epoch) && !self.state.lacks_issued(line, last) {
                     self.courier.handle_received(now, &mut self.answers, line, last.number);
+                    self.presence.note_outcomes(line, outcomes);
                 }
                 true
             }

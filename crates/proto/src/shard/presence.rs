@@ -1,6 +1,8 @@
-//! Which gateways live. The log says only which have attached, and one that has died stays attached there.
+//! Which gateways live, and which have braked. The log says only which have attached, and one that has died stays attached there.
 //!
 //! Each gateway calls every replica once a second. Nothing waits for such a call.
+
+use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -8,9 +10,15 @@ use super::Shard;
 use crate::{
     EndpointId, Instant, Span,
     brake::{AttachmentEpoch, Line},
+    net::Net,
     observe::{Contact, ShardGateways},
     state::Told,
     timeouts::GATEWAY_SILENT_AFTER,
+    wire::{
+        Status,
+        gateway::{HandOver, Intake},
+        line::CommandId,
+    },
 };
 
 /// Every stop opens a trip for a moment. One that is open for this long has had no turn.
@@ -21,7 +29,10 @@ struct Call {
     epoch: AttachmentEpoch,
     at: Instant,
     is_deaf: bool,
+    intake: Intake,
     tripped_since: Option<Instant>,
+    /// Its program has taken a trip since this call.
+    has_news: bool,
 }
 
 #[derive(Debug, Default)]
@@ -30,6 +41,8 @@ pub(super) struct Presence {
     calls: FxHashMap<EndpointId, Call>,
     /// When a gateway last asked to attach as each.
     requests: FxHashMap<EndpointId, Instant>,
+    /// The latest command of each line that a program is known to have taken.
+    handed: FxHashMap<Line, CommandId>,
 }
 
 impl Presence {
@@ -49,23 +62,41 @@ impl Presence {
         now: Instant,
         (endpoint, epoch): (EndpointId, AttachmentEpoch),
         is_deaf: bool,
-        is_tripped: bool,
+        intake: Intake,
     ) {
         let earlier =
             self.calls.get(&endpoint).filter(|call| call.epoch == epoch).and_then(|call| call.tripped_since);
-        let tripped_since = is_tripped.then_some(earlier.unwrap_or(now));
-        self.calls.insert(endpoint, Call { epoch, at: now, is_deaf, tripped_since });
+        let tripped_since = intake.is_tripped.then_some(earlier.unwrap_or(now));
+        self.calls.insert(endpoint, Call { epoch, at: now, is_deaf, intake, tripped_since, has_news: false });
+    }
+
+    /// A gateway's program has taken a trip.
+    pub(super) fn note_trip(&mut self, endpoint: EndpointId) {
+        self.calls.entry(endpoint).and_modify(|call| call.has_news = true);
+    }
+
+    /// A receipt tells of a hand-over up to a second before the next call does.
+    pub(super) fn note_outcomes(&mut self, line: Line, outcomes: &[HandOver]) {
+        if let Some(&HandOver { ref run, ended: Some(ended) }) = outcomes.last()
+            && matches!(run.status, Status::Delivered { .. })
+        {
+            self.handed.insert(line, CommandId { number: run.first, ended });
+        }
     }
 }
 
 impl Shard {
-    pub(crate) fn gateways(&self, now: Instant) -> ShardGateways {
+    pub(crate) fn gateways(&self, net: &Net) -> ShardGateways {
+        let (now, cluster) = (net.now(), &net.cluster);
         let mut all = ShardGateways { shard: self.id, ..ShardGateways::default() };
         for (&endpoint, (_, gateway)) in self.state.added.gateways.iter() {
             // A follower can hear of a gateway before its log does.
-            let call = self.presence.calls.get(&endpoint).filter(|call| call.epoch >= gateway.epoch);
-            let contact = match call.filter(|call| now - call.at < GATEWAY_SILENT_AFTER) {
+            let call = self
+                .last_call(endpoint)
+                .filter(|call| call.epoch >= gateway.epoch && now - call.at < GATEWAY_SILENT_AFTER);
+            let contact = match call {
                 Some(call) if call.is_deaf => Contact::Deaf,
+                Some(call) if call.intake.is_hung => Contact::Hung,
                 Some(_) => Contact::Heard,
                 None if gateway.client.is_some() => Contact::Silent,
                 None => continue,
@@ -78,21 +109,61 @@ impl Shard {
             }
         }
         let stopped: FxHashSet<_> = self.state.added.history.stops().map(|(slot, ..)| slot).collect();
-        let lines = self.state.added.commands.keys().filter(|line| stopped.contains(&line.slot));
-        all.unbraked =
-            lines.filter(|&&line| self.lacks_command(line)).map(|it| (it.endpoint, it.slot)).collect();
+        if stopped.is_empty() {
+            return all;
+        }
+        let own = (0..).map(EndpointId).zip(&cluster.endpoints).filter_map(|(endpoint, spec)| {
+            Some(Line { endpoint, slot: spec.actor.filter(|actor| actor.shard == self.id)?.slot })
+        });
+        let lines = self.state.added.commands.keys().copied().chain(own);
+        for line in BTreeSet::from_iter(lines.filter(|line| stopped.contains(&line.slot))) {
+            let list = match self.is_braked(now, line) {
+                Some(true) => &mut all.braked,
+                Some(false) => &mut all.unbraked,
+                None => &mut all.unsure,
+            };
+            list.push((line.endpoint, line.slot));
+        }
         all
     }
 
-    /// Whether the time for a line's last command is over, and no gateway has had it.
-    fn lacks_command(&self, line: Line) -> bool {
-        let Some((number, last)) = self.state.last_issued(line) else { return false };
-        // A gateway that has attached since was told to go safe, and one that has left since was running.
-        let is_replaced = self.state.gateway(line.endpoint).is_some_and(|(index, it)| match last.epoch {
-            Some(epoch) => it.epoch > epoch,
-            None => it.client.is_some() || index > last.index,
-        });
-        let is_awaited = self.state.added.open_lines.get(&line).is_some_and(|&received| received < number);
-        !is_replaced && (last.epoch.is_none() || is_awaited && last.told != Told::Nothing)
+    /// Of the endpoint's latest gateway, even if that has left.
+    fn last_call(&self, endpoint: EndpointId) -> Option<&Call> {
+        let (_, gateway) = self.state.gateway(endpoint)?;
+        let epoch = gateway.epoch - u64::from(gateway.client.is_none());
+        self.presence.calls.get(&endpoint).filter(|call| call.epoch >= epoch)
+    }
+
+    /// Whether a gateway's program has taken a stopped actor's last command, or something in its place. None if
+    /// this replica cannot tell.
+    fn is_braked(&self, now: Instant, line: Line) -> Option<bool> {
+        let (added, (number, last)) = (&self.state.added, self.state.last_issued(line)?);
+        // The turn of a stop that no trip names need not send a command.
+        let is_of_stop = last.command.stop.is_some()
+            || added.stop_entries.get(&line.slot).is_some_and(|&entry| entry <= last.index);
+        let (ended, call) = (last.command.ended.upper, self.last_call(line.endpoint));
+        let intake = call.map(|call| call.intake).unwrap_or_default();
+        let fresh = call.filter(|call| now - call.at < GATEWAY_SILENT_AFTER);
+        // A gateway that has attached since began with "go safe".
+        let is_successor = |epoch| match last.epoch {
+            Some(its) => epoch > its,
+            None => self.state.attached(line.endpoint).is_some(),
+        };
+        let is_replaced = self.state.attached(line.endpoint).is_some_and(|(_, epoch)| is_successor(epoch));
+        let is_received = added.open_lines.get(&line).is_none_or(|&received| received >= number);
+        let is_taken = |until| call.is_some_and(|it| is_successor(it.epoch)) || is_received && ended <= until;
+        if fresh.is_some() && intake.is_tripped {
+            Some(true)
+        } else if !is_of_stop {
+            None
+        } else if self.presence.handed.get(&line) == Some(&CommandId { number, ended })
+            || intake.taken_until.is_some_and(is_taken)
+        {
+            Some(true)
+        } else {
+            let is_lost =
+                !is_replaced && (last.epoch.is_none() || !is_received && last.told != Told::Nothing);
+            ((is_lost || intake.is_hung) && !fresh.is_some_and(|call| call.has_news)).then_some(false)
+        }
     }
 }

@@ -35,9 +35,9 @@ pub(crate) enum FromGateway {
         asked: Instant,
         /// No replica in a quorum has answered lately, so it asks the leader to answer after a commit.
         wants_proof: bool,
-        /// These two are for operators: no replica has answered lately, and a trip is open.
+        /// These two are for operators: no replica has answered lately, and what its program has taken.
         is_deaf: bool,
-        is_tripped: bool,
+        intake: Intake,
     },
     /// It hands over nothing more of these attachments.
     Leave { departure: Departure, is_tripped: bool },
@@ -47,6 +47,18 @@ pub(crate) enum FromGateway {
     Received { slot: u32, epoch: AttachmentEpoch, last: CommandId, outcomes: Vec<HandOver> },
     /// Ordinary commands wait in it, and it asks whether they still stand.
     Waiting,
+}
+
+/// What a gateway's program has taken. Its client goes on receiving and calling while that program hangs.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Intake {
+    /// Of the shard's commands that the client has received, it has taken all whose turns had ended by then.
+    /// None until it has taken the "go safe" that begins its attachment.
+    pub taken_until: Option<UpperTime>,
+    /// It has taken a trip that is still open.
+    pub is_tripped: bool,
+    /// A signal has waited since an earlier call, and it has taken none.
+    pub is_hung: bool,
 }
 
 /// The end of a client's attachments to one endpoint at one shard, and of its requests for them.

@@ -76,3 +76,93 @@ fn a_lone_replica_knows_who_is_tripped() {
         assert_eq!(known(quay, 2).tripped, []);
     });
 }
+
+const LINE: [(EndpointId, u32); 1] = [(GATEWAY, MACHINE.slot)];
+
+#[test]
+fn a_machine_is_braked_only_once_its_program_has_taken_the_stop() {
+    for trips in [true, false] {
+        at_quay(1, trips, |quay| {
+            quay.hold(true);
+            quay.press(if trips { STOP } else { NAMED_STOP });
+            for node in 0..3 {
+                let known = known(quay, node);
+                assert_eq!(known.contacts, [(GATEWAY, Contact::Hung)]);
+                assert!(known.unbraked == LINE && known.braked.is_empty() && known.tripped.is_empty());
+            }
+            quay.hold(false);
+            quay.lab.kill(node(0));
+            quay.lab.restart(NodeId(0));
+            for node in 0..3 {
+                let known = known(quay, node);
+                assert!(known.braked == LINE && known.contacts == [(GATEWAY, Contact::Heard)], "{known:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn a_stop_that_sent_no_command_is_not_known_to_have_braked() {
+    for has_line in [true, false] {
+        at_quay(1, false, |quay| {
+            if has_line {
+                quay.press(RESUME);
+                quay.lab.run_for(ms(100));
+            }
+            let stop = quay.lab.letter(Address::Actor(MACHINE), NAMED_STOP, 4);
+            quay.lab.send(&stop, terms(Priority::Safety, 20));
+            assert_eq!(known(quay, 0).unsure, LINE);
+        });
+    }
+}
+
+#[test]
+fn a_dead_gateway_is_not_tripped() {
+    at_quay(1, true, |quay| {
+        [0, 1].into_iter().for_each(|number| quay.lab.kill(node(number)));
+        quay.press(STOP);
+        assert_eq!(known(quay, 2).tripped, [GATEWAY]);
+        quay.lab.kill(Peer::Client(quay.gateway));
+        [0, 1].into_iter().for_each(|number| quay.lab.restart(NodeId(number)));
+        assert_eq!(known(quay, 2).tripped, []);
+    });
+}
+
+#[test]
+fn a_machine_that_a_trip_has_braked_is_never_called_not_braked() {
+    at_quay(1, true, |quay| {
+        (0..3).for_each(|node| quay.lab.stall_disk(NodeId(node), Span::secs(8)));
+        quay.press(STOP);
+        let of_leader = |quay: &mut Quay<'_>| {
+            quay.lab.run_for(ms(50));
+            observation(quay.lab, NodeId(0))
+                .gateways
+                .into_iter()
+                .find(|it| it.shard == MACHINE.shard)
+                .unwrap()
+        };
+        (0..20).for_each(|_| assert_eq!(of_leader(quay).unbraked, []));
+        assert_eq!(of_leader(quay).braked, LINE);
+        // Its default stops all have one note, and the lab lets no note count twice. None has been synced.
+        quay.lab.kill(Peer::Client(quay.gateway));
+        (0..3).for_each(|node| quay.lab.cut_power(NodeId(node)));
+        (0..3).for_each(|node| quay.lab.restart(NodeId(node)));
+        quay.lab.run_for(Span::secs(10));
+    });
+}
+
+#[test]
+fn a_stop_fails_once_whatever_becomes_of_its_command_and_default_stops() {
+    for stall in [30, 300, 900] {
+        at_quay(1, true, |quay| {
+            (1..3).for_each(|node| quay.lab.stall_disk(NodeId(node), ms(stall)));
+            quay.press(STOP);
+            quay.lab.run_for(Span::secs(8));
+            let failed = |node| {
+                let seen = observation(quay.lab, NodeId(node));
+                seen.failures.iter().map(|it| it.count).sum::<u64>() - seen.repeats
+            };
+            assert_eq!((0..3).map(failed).sum::<u64>(), 1, "{stall} ms");
+        });
+    }
+}

@@ -16,6 +16,8 @@ pub(crate) const CARRIER: ActorType = ActorType(1);
 pub(crate) const PLANNER: ActorType = ActorType(2);
 
 pub(crate) const STOP: Kind = Kind(1);
+/// It counts as a stop where no trip is declared.
+pub(crate) const NAMED_STOP: Kind = Kind(name_hash("stop"));
 pub(crate) const RESUME: Kind = Kind(5_002);
 pub(crate) const UNKNOWN: Kind = Kind(2);
 /// Leaves no trace, so that there can be many.
@@ -98,7 +100,7 @@ impl Program for Puppets {
     fn handler(&self, actor_type: ActorType, kind: Kind) -> Option<HandlerSpec> {
         match kind {
             UNKNOWN => None,
-            STOP | RESUME => {
+            STOP | NAMED_STOP | RESUME => {
                 (actor_type == CARRIER).then_some(HandlerSpec { part: Part::Latch, budget: Span::micros(20) })
             }
             TINY => Some(HandlerSpec { part: Part::Body, budget: Span::micros(1) }),

@@ -27,6 +27,10 @@ pub struct GatewayView {
     pub is_tripped: bool,
     /// The stopped actors whose last safety command it has not had.
     pub not_braked: Vec<String>,
+    /// The stopped actors for which its program has taken that, or a trip or "go safe" in its place.
+    pub braked: Vec<String>,
+    /// The stopped actors of which neither is known.
+    pub unsure: Vec<String>,
 }
 
 impl GatewayView {
@@ -68,15 +72,19 @@ pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> V
             }
         }
     }
-    let mut not_braked = BTreeMap::<_, Vec<_>>::new();
-    for (&shard, (_, gateways)) in &best {
-        for &(endpoint, slot) in &gateways.unbraked {
-            not_braked
-                .entry(endpoint)
-                .or_default()
-                .push(name_of_actor(layout.directory(), ActorId { shard, slot }));
+    let by_endpoint = |list: fn(&ShardGateways) -> &[(EndpointId, u32)]| {
+        let mut all = BTreeMap::<_, Vec<_>>::new();
+        for (&shard, (_, gateways)) in &best {
+            for &(endpoint, slot) in list(gateways) {
+                all.entry(endpoint)
+                    .or_default()
+                    .push(name_of_actor(layout.directory(), ActorId { shard, slot }));
+            }
         }
-    }
+        all
+    };
+    let (mut not_braked, mut braked, mut unsure) =
+        (by_endpoint(|it| &it.unbraked), by_endpoint(|it| &it.braked), by_endpoint(|it| &it.unsure));
     let cluster = &**layout.cluster();
     let view = |(id, spec, shards): (EndpointId, &EndpointSpec, Vec<ShardId>)| {
         let contact = |shard: &ShardId| match contacts.get(&(*shard, id)) {
@@ -93,6 +101,8 @@ pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> V
             contact: wrong.or(contacts().min().flatten()),
             is_tripped: tripped.contains(&id),
             not_braked: not_braked.remove(&id).unwrap_or_default(),
+            braked: braked.remove(&id).unwrap_or_default(),
+            unsure: unsure.remove(&id).unwrap_or_default(),
         }
     };
     commanded(cluster).map(view).collect()

@@ -150,11 +150,11 @@ impl Scrape {
         let led = || observation.gateways.iter().filter(|it| leads(it.shard));
         let known = led()
             .flat_map(|it| it.contacts.iter().map(|&(endpoint, contact)| ((it.shard, endpoint), contact)));
-        let (known, mut counts): (BTreeMap<_, _>, _) = (known.collect(), [0.0; 4]);
+        let (known, mut counts): (BTreeMap<_, _>, _) = (known.collect(), [0.0; 5]);
         for (endpoint, _, shards) in commanded(&self.cluster).filter(|(.., shards)| leads(shards[0])) {
             counts[known.get(&(shards[0], endpoint)).copied().unwrap_or(Contact::Absent) as usize] += 1.0;
         }
-        let contacts = [Contact::Heard, Contact::Deaf, Contact::Silent, Contact::Absent];
+        let contacts = [Contact::Heard, Contact::Hung, Contact::Deaf, Contact::Silent, Contact::Absent];
         let help = "Endpoints of the equipment that it leads. Only those that are heard can be braked.";
         out.by(Gauge, "gateways", help, "contact", &contacts.map(|it| (it.into(), counts[it as usize])))?;
         let help = "Endpoints that have not had the last safety command of a stopped actor.";

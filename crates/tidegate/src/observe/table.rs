@@ -33,6 +33,7 @@ fn section(f: &mut fmt::Formatter<'_>, head: &str, rows: impl Iterator<Item = St
 fn gateway_troubles(it: &GatewayView) -> impl Iterator<Item = &'static str> {
     let contact = match it.contact {
         Some(Contact::Heard) => None,
+        Some(Contact::Hung) => Some("hung: it calls, but its program takes nothing"),
         Some(Contact::Deaf) => Some("deaf: it calls, but hears no answer"),
         Some(Contact::Silent) => Some("silent: it has not called for 3 s"),
         Some(Contact::Absent) => Some("absent: none is attached"),

@@ -46,7 +46,8 @@ type Sort = (Priority, Option<Fate>, String);
 #[derive(Clone, Debug, Default)]
 pub(super) struct Totals {
     outcomes: BTreeMap<Sort, u64>,
-    stale_resumes: u64,
+    /// Safety messages that failed, and are no further failed stop.
+    uncounted: u64,
     stops: StopTimes,
     pub(super) takeovers: u64,
 }
@@ -59,7 +60,7 @@ impl Totals {
         let failed = failures.map(|it| ((it.priority, Some(it.fate), it.reason.to_string()), it.count));
         Self {
             outcomes: delivered.into_iter().chain(failed).collect(),
-            stale_resumes: observation.stale_resumes,
+            uncounted: observation.stale_resumes + observation.repeats,
             stops: observation.stops.clone(),
             takeovers: status.counters.takeovers,
         }
@@ -89,7 +90,7 @@ impl Totals {
             *self.outcomes.entry(sort.clone()).or_default() += gain;
         }
         self.takeovers += after.takeovers.saturating_sub(before.takeovers);
-        self.stale_resumes += after.stale_resumes.saturating_sub(before.stale_resumes);
+        self.uncounted += after.uncounted.saturating_sub(before.uncounted);
         self.stops.add_gain(&before.stops, &after.stops);
     }
 
@@ -105,7 +106,7 @@ impl Totals {
     pub(super) fn stops(&self) -> StopFigures {
         let failed = self.outcomes.iter().filter(|(sort, _)| sort.0 == Priority::Safety && sort.1.is_some());
         let [p50_ms, p99_ms, max_ms] = [0.5, 0.99, 1.0].map(|quantile| self.stops.quantile(quantile).map(ms));
-        let failed = failed.map(|(_, count)| count).sum::<u64>().saturating_sub(self.stale_resumes);
+        let failed = failed.map(|(_, count)| count).sum::<u64>().saturating_sub(self.uncounted);
         StopFigures { delivered: self.stops.count(), failed, p50_ms, p99_ms, max_ms }
     }
 }

@@ -18,9 +18,11 @@ pub(super) struct Brake {
     pub(super) shard: ShardId,
     pub(super) endpoint: EndpointId,
     pub(super) handing: Handing,
+    /// No later record can take its place.
+    pub(super) is_settled: bool,
 }
 
-/// A time is the most that can have passed from the stop's send until the gateway had it, or "go safe" for it.
+/// A time is the most that can have passed from the stop's send until the gateway had it, its trip, or "go safe" for it.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Handing {
     InTime(f64),
@@ -40,9 +42,15 @@ impl Brake {
         let &Happened::SafetyCommand { to, ref ending, took, occasion, .. } = what else { return None };
         // A "go safe" expires as its way of being handed over.
         let has_expired = *ending == Ending::Missed(Reason::Expired) && !is_go_safe;
-        let took = ms(if let Occasion::Stop { before } = occasion { before + took } else { took });
+        let took = ms(match occasion {
+            Occasion::Stop { before } => before + took,
+            Occasion::Tripped { after } => after,
+            _ => took,
+        });
         let handing = match (occasion, ending) {
             (Occasion::Resume, _) => return None,
+            (Occasion::Tripped { .. }, _) if took <= LIMIT_MS => Handing::InTime(took),
+            (Occasion::Tripped { .. }, _) => Handing::Late(took),
             (Occasion::DefaultStop, Ending::Delivered | Ending::Missed(_)) => Handing::DefaultStop,
             (_, Ending::Refused(_)) => Handing::Never,
             (_, Ending::Unconfirmed) => Handing::Unconfirmed,
@@ -50,7 +58,7 @@ impl Brake {
             (Occasion::Unknown, _) => Handing::Untimed,
             _ => Handing::InTime(took),
         };
-        Some(Self { shard, endpoint: to, handing })
+        Some(Self { shard, endpoint: to, handing, is_settled: *ending != Ending::Unconfirmed })
     }
 }
 

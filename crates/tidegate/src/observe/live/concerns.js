@@ -6,6 +6,9 @@ const NAMED_MAX = 4;
 // Rules and stops withhold messages on purpose.
 const INTENDED = ["constraint", "superseded"];
 
+// These gateways have attached, and cannot brake their machines.
+export const LOST = ["silent", "deaf", "hung"];
+
 export const count = (number) => Math.round(number).toLocaleString("en");
 export const sum = (items, pick) => items.reduce((total, item) => total + pick(item), 0);
 export const bound = (ms) => (ms < 1000 ? `≤ ${ms} ms` : "> 250 ms");
@@ -26,14 +29,17 @@ export function survey(state, zones) {
   const failed = sum(zones, (zone) => zone.stops.failed);
   // A trouble also tells of stops that failed at their senders, or before the watching began.
   const hasFailures = failed > 0 || troubles.some(({ name }) => name.startsWith("stop_"));
+  const notBraked = new Set(gateways.flatMap((gateway) => gateway.not_braked));
+  const stopped = equipment.stopped.filter((group) => isOwn(group.zone));
   return {
     nodes,
     troubles,
     shards: state.troubled_shards.filter((shard) => shard.members.some(isMember)),
     gateways,
     endpoints: (...contacts) => gateways.filter((gateway) => contacts.includes(gateway.contact)).map((gateway) => gateway.endpoint),
-    notBraked: [...new Set(gateways.flatMap((gateway) => gateway.not_braked))],
-    stopped: equipment.stopped.filter((group) => isOwn(group.zone)),
+    notBraked: [...notBraked],
+    unsure: [...new Set(stopped.flatMap((group) => group.unsure))].filter((actor) => !notBraked.has(actor)),
+    stopped,
     isUnread,
     // Safety messages run there, but nothing says which of them stop a machine.
     isUndeclared: !isUnread && zones.some((zone) => zone.stops.delivered && !equipment.zones_with_stops.includes(zone.name)),
@@ -50,10 +56,11 @@ export function survey(state, zones) {
 // The worst first. Each has its tone, its words and a short form of them, and gives its detail or true if it holds.
 const OF_ZONES = [
   ["bad", "Stopped machines are not braked", "not braked", (it) => some(it.notBraked)],
-  ["bad", "Machines cannot be braked", "gateways lost", (it) => some(it.gateways.filter(({ contact }) => ["silent", "deaf"].includes(contact)).map((lost) => `${lost.endpoint} is ${lost.contact}`))],
+  ["bad", "Machines cannot be braked", "gateways lost", (it) => some(it.gateways.filter(({ contact }) => LOST.includes(contact)).map((lost) => `${lost.endpoint} is ${lost.contact}`))],
   ["bad", "Shards not serving", "not serving", (it) => it.shards.some((shard) => !shard.leader)],
   ["bad", "Stops or resumes have failed", "stops failed", (it) => it.hasFailures && (!it.failed || count(it.failed))],
   ["bad", "Brakes were late", "brakes late", ({ brakes }) => brakes.missed && `${count(brakes.missed)} of ${count(brakes.timed)}`],
+  ["warn", "It is unknown whether machines have braked", "brakes unknown", (it) => some(it.unsure)],
   ["warn", `Stops took over ${STOP_LIMIT_MS} ms`, "stops slow", (it) => it.slowestMs > STOP_LIMIT_MS && `slowest ${bound(it.slowestMs)}`],
   ["warn", "Degraded", "degraded", (it) => it.troubles.length > 0 || it.shards.length > 0 || some(it.nodes.filter((node) => node.state !== "ready").map((node) => node.name))],
   ["warn", "Machines without a gateway cannot be braked", "no gateway", (it) => some(it.endpoints("absent"))],

@@ -14,14 +14,14 @@ use tidegate_proto::{
 };
 
 use super::{
-    brakes::{Brake, Brakes, Handing},
+    brakes::{Brake, Brakes},
     history::WINDOW,
 };
 use crate::{
     Layout, ReadError,
     client::Inquiries,
     history::{Event, name_of_actor},
-    observe::{ShardView, overview::zone_of},
+    observe::{GatewayView, ShardView, gateways::commanded, overview::zone_of},
     secs,
 };
 
@@ -40,6 +40,8 @@ const KEPT_MAX: usize = 100_000;
 #[derive(Default)]
 struct Feed {
     zone: String,
+    /// Whether its actors can command any endpoint.
+    has_machines: bool,
     place: Option<[RingMark; 2]>,
     stops: Vec<Event>,
     stops_are_known: bool,
@@ -77,15 +79,32 @@ pub(super) struct Equipment {
     is_forbidden: bool,
     brakes: VecDeque<(Instant, Brake)>,
     withheld: VecDeque<(Instant, Event)>,
+    /// The actors that have a gateway, by the latest word of their replicas.
+    machines: BTreeMap<String, Machine>,
+}
+
+/// From least to most weight, for an actor that has several gateways.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Machine {
+    /// Its replica knows of no stop. The list of stops was read a moment earlier or later.
+    Running,
+    Braked,
+    /// It is not known to have braked.
+    Unsure,
 }
 
 impl Equipment {
     pub(super) fn new(layout: &Layout) -> Self {
         let cluster = layout.cluster();
-        let feed = |shard| Feed { zone: zone_of(cluster, ShardId(shard)).into(), ..Feed::default() };
-        let (is_forbidden, brakes, withheld) = Default::default();
+        let commanding = BTreeSet::from_iter(commanded(cluster).flat_map(|(.., shards)| shards));
+        let feed = |shard| Feed {
+            zone: zone_of(cluster, ShardId(shard)).into(),
+            has_machines: commanding.contains(&ShardId(shard)),
+            ..Feed::default()
+        };
+        let (is_forbidden, brakes, withheld, machines) = Default::default();
         let feeds = (0..cluster.shards.len() as u32).map(feed).collect();
-        Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld }
+        Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld, machines }
     }
 
     pub(super) fn note_outages(&mut self, now: Instant, shards: &[ShardView]) {
@@ -95,6 +114,37 @@ impl Equipment {
                 feed.missed[Ring::Safety as usize] = Some(now);
             }
         }
+    }
+
+    pub(super) fn note_brakes(&mut self, gateways: &[GatewayView]) {
+        self.machines.clear();
+        for it in gateways {
+            let own = if it.contact.is_some() { Machine::Running } else { Machine::Unsure };
+            let lists = [
+                (it.actor.as_slice(), own),
+                (&it.braked, Machine::Braked),
+                (&it.unsure, Machine::Unsure),
+                (&it.not_braked, Machine::Unsure),
+            ];
+            for (actors, machine) in lists {
+                for actor in actors {
+                    self.machines
+                        .entry(actor.clone())
+                        .and_modify(|it| *it = machine.max(*it))
+                        .or_insert(machine);
+                }
+            }
+        }
+    }
+
+    fn machine(&self, stop: &Event) -> Machine {
+        let known = stop.actor.as_ref().and_then(|actor| self.machines.get(actor)).copied();
+        // An actor that can command no machine has nothing to brake.
+        known.unwrap_or(if self.feeds[stop.shard as usize].has_machines {
+            Machine::Unsure
+        } else {
+            Machine::Braked
+        })
     }
 
     /// Takes the answers so far, and asks again.
@@ -169,9 +219,7 @@ impl Equipment {
         if let Some(what @ Happened::SafetyCommand { to, settles, .. }) = &what
             && let Some(brake) = Brake::of(shard, what, event.kind.as_deref() == Some("go_safe"))
         {
-            let is_earlier = |(_, it): &(_, Brake)| {
-                (it.shard, it.endpoint, it.handing) == (shard, *to, Handing::Unconfirmed)
-            };
+            let is_earlier = |(_, it): &(_, Brake)| (it.shard, it.endpoint) == (shard, *to) && !it.is_settled;
             if let Some(earlier) = settles.then(|| self.brakes.iter().rposition(is_earlier)).flatten() {
                 self.brakes.remove(earlier);
             }
@@ -192,7 +240,9 @@ impl Equipment {
         let mut stopped = BTreeMap::<_, Vec<&Event>>::new();
         for feed in &self.feeds {
             let unheard_s = feed.heard.filter(|_| feed.is_unknown(now)).map(|heard| (now - heard).as_secs());
-            for stop in &feed.stops {
+            for stop in
+                feed.stops.iter().filter(|it| unheard_s.is_some() || self.machine(it) != Machine::Running)
+            {
                 stopped.entry((&feed.zone, &stop.from, &stop.kind, unheard_s)).or_default().push(stop);
             }
         }
@@ -202,8 +252,10 @@ impl Equipment {
             let since = stops[0].time.duration_since(std::time::UNIX_EPOCH).ok();
             stops.sort_by_key(|stop| stop.actor.as_deref().map(|it| (crate::directory::type_in(it), crate::directory::index_in(it))));
             let actors: Vec<_> = stops.iter().map(|stop| &stop.actor).collect();
+            let unsure = stops.iter().filter(|stop| self.machine(stop) != Machine::Braked);
+            let unsure: Vec<_> = unsure.map(|stop| &stop.actor).collect();
             let since_ms = since.map(|since| since.as_millis() as u64);
-            json!({ "zone": zone, "from": from, "kind": kind, "since_ms": since_ms, "actors": actors, "unheard_s": unheard_s })
+            json!({ "zone": zone, "from": from, "kind": kind, "since_ms": since_ms, "actors": actors, "unsure": unsure, "unheard_s": unheard_s })
         });
 
         let mut brakes = BTreeMap::<_, Brakes>::new();

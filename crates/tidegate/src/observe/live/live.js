@@ -1,7 +1,7 @@
 // Draws /state. Every string enters the page as a text node, never as markup.
 // A redraw changes only what differs, so it takes no click, focus or selection away.
 
-import { STOP_LIMIT_MS, allConcerns, bound, concernsOf, count, hasFailed, sum, survey } from "./concerns.js";
+import { LOST, STOP_LIMIT_MS, allConcerns, bound, concernsOf, count, hasFailed, sum, survey } from "./concerns.js";
 
 const CHART = { width: 380, left: 44, right: 366, top: 10, topMs: 25 };
 const UNKNOWN = ["unknown", "warn"];
@@ -122,10 +122,10 @@ function failedStops({ failed, hasFailures, isComplete }) {
   return hasFailures ? ["1 or more", "bad"] : isComplete ? ["0", "good"] : UNKNOWN;
 }
 
-function brakeFigure({ brakes, lacksBrakes }) {
+function brakeFigure({ brakes, lacksBrakes, notBraked, unsure }) {
   if (!brakes.timed) return lacksBrakes ? UNKNOWN : ["none seen"];
   const text = `${count(brakes.in_time)} of ${count(brakes.timed)}${lacksBrakes ? " seen, others unknown" : ""}`;
-  return [text, brakes.missed ? "bad" : lacksBrakes ? "warn" : "good"];
+  return [text, brakes.missed ? "bad" : lacksBrakes || notBraked.length + unsure.length ? "warn" : "good"];
 }
 
 function brakeLine(known, slowestMs) {
@@ -148,7 +148,7 @@ function zoneCard(zone, at, state, known) {
   const heads = ["Leads", "Backlog", "Clock bound"].map((name) => html("th", { class: "number" }, name));
   const stops = html("small", { class: max_ms > STOP_LIMIT_MS ? "warn" : "" }, summary, tone === "good" ? "" : html("b", { class: tone }, ` · failed: ${failures}`));
   const lost = known.gateways.filter(({ contact }) => contact !== "heard").map(({ endpoint, contact }) => `${endpoint} ${contact ?? "unknown"}`);
-  const gateways = html("summary", { class: known.endpoints("silent", "deaf").length ? "bad" : "warn" }, `Gateways not heard: ${count(lost.length)}`);
+  const gateways = html("summary", { class: known.endpoints(...LOST).length ? "bad" : "warn" }, `Gateways not heard: ${count(lost.length)}`);
   return html(
     "article",
     { class: "card", id: `zone-${at}` },
@@ -202,14 +202,18 @@ function machinesRow(key, tone, zone, actors, text, isOld) {
 function stoppedMachines(known) {
   const [notBraked, sure] = [new Set(known.notBraked), new Set()];
   const byZone = (pick) => [...Map.groupBy(known.gateways.filter((it) => pick(it).length), (it) => it.zone)].map(([zone, all]) => [zone, [...new Set(all.flatMap(pick))]]);
-  const stopped = known.stopped.flatMap(({ zone, from, kind, since_ms, actors, unheard_s }) => {
-    const [braked, isOld] = [actors.filter((actor) => !notBraked.has(actor)), unheard_s !== null];
+  const stopped = known.stopped.flatMap(({ zone, from, kind, since_ms, actors, unsure, unheard_s }) => {
+    const unknown = new Set(unsure.filter((actor) => !notBraked.has(actor)));
+    const [braked, isOld] = [actors.filter((actor) => !notBraked.has(actor) && !unknown.has(actor)), unheard_s !== null];
     // A shard that has not answered may have resumed its machines since.
     if (!isOld) braked.forEach((actor) => sure.add(actor));
     const text = ` since ${clock(since_ms)}, ${kind} from ${from}${isOld ? ` (as of ${ago(unheard_s)} ago)` : ""}`;
-    return braked.length ? [machinesRow([from, kind, since_ms, isOld], "stopped", zone, braked, text, isOld)] : [];
+    return [
+      unknown.size ? machinesRow([from, kind, since_ms, "unknown"], "warn", zone, [...unknown], ` unknown whether braked; told to stop${text}`) : [],
+      braked.length ? machinesRow([from, kind, since_ms, isOld], "stopped", zone, braked, text, isOld) : [],
+    ].flat();
   });
-  const tripped = byZone(({ is_tripped, actor, endpoint }) => (is_tripped ? [actor ?? endpoint].filter((it) => !sure.has(it) && !notBraked.has(it)) : []));
+  const tripped = byZone(({ is_tripped, actor, endpoint }) => (is_tripped ? [actor ?? endpoint].filter((it) => !sure.has(it) && !notBraked.has(it) && !known.unsure.includes(it)) : []));
   tripped.forEach(([, actors]) => actors.forEach((actor) => sure.add(actor)));
   const rows = [
     ...byZone((it) => it.not_braked).map(([zone, actors]) => machinesRow("not braked", "bad", zone, actors, " NOT braked: no gateway has had the stop")),
@@ -230,14 +234,14 @@ function withheldRow({ rule, kind, count: times, ago_s, actor, text }, isPartial
   return html("li", { "data-key": [rule, kind] }, html("b", {}, rule), ` withheld ${count(times)} × ${kind}${isPartial ? " or more" : ""}`, latest);
 }
 
-function stoppedFigure({ notBraked, isUnread, isUndeclared }, sure) {
-  const isWhole = !isUnread && !isUndeclared;
+function stoppedFigure({ notBraked, unsure, isUnread, isUndeclared }, sure) {
+  const isWhole = !isUnread && !isUndeclared && !unsure.length;
   const text = isWhole ? count(sure) : sure ? `${count(sure)} or more` : "unknown";
   return notBraked.length ? [`${text}; ${count(notBraked.length)} NOT braked`, "bad"] : [text, !isWhole ? "warn" : sure && "stopped"];
 }
 
 function gatewayFigure(known, all) {
-  const [lost, absent, unknown] = [["silent", "deaf"], ["absent"], [null]].map((contacts) => known.endpoints(...contacts).length);
+  const [lost, absent, unknown] = [LOST, ["absent"], [null]].map((contacts) => known.endpoints(...contacts).length);
   return [`${count(all - lost - absent - unknown)} of ${count(all)}${unknown ? `, ${count(unknown)} unknown` : ""}`, lost ? "bad" : absent + unknown && "warn"];
 }
 

@@ -104,6 +104,17 @@ fn a_command_that_is_settled_late_counts_once_and_is_the_slowest() {
 }
 
 #[test]
+fn a_brake_whose_trip_was_prompt_is_in_time_once_however_late_its_command() {
+    let tripped = Occasion::Tripped { after: Span::millis(4) };
+    let all = [
+        ended(tripped, Ending::Unconfirmed, 50, false),
+        ended(tripped, Ending::Missed(Reason::Expired), 200, true),
+    ];
+    let brakes = &after(millis(500), records(Duration::ZERO, all))["brakes"]["main"];
+    assert_eq!(["in_time", "late", "not_handed"].map(|key| &brakes[key]), [1, 0, 0]);
+}
+
+#[test]
 fn what_is_read_late_has_its_true_age() {
     let state = after(secs(70), records(secs(40), [command(stop_after(3))]));
     assert!(state["brakes"]["main"]["points"][0][0].as_u64().unwrap() >= 40_000, "{state}");
