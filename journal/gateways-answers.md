@@ -50,6 +50,12 @@ Sending every copy on two lanes would double a stop's datagrams. A frame that is
 | Chain a hash through each line | Exact, but a new stored field. |
 | **The end of the command's turn, as logged** | Chosen. It is stored already, and is only tested for equality, so no clock is trusted. |
 
+## What it costs
+
+`bench/cost.py` counts 205,092 instructions and 6.99 datagrams for one machine's stop. The manual had 202,400 and 7.1. Other fixes of this release are in that difference too.
+
+The gate remembers more, so its model check has more states: 264,627, 677,914 and 55,972, where it had 91,460, 105,486 and 29,403. The first long story had not ended after ten minutes. So the two long ones take states as equal that differ only in what can add a "go safe". The short ones stay exact.
+
 ## Wrong guesses
 
 - Moving the round's answer to the safety lane seemed free. But that answer had kept the prompt lane's hole in a firewall open, and its loss had made the gateway tell its new address there. So a gateway now also sends an empty envelope on that lane.

@@ -184,7 +184,7 @@ impl World {
                 (self.left.waits, self.now) = (self.left.waits.saturating_sub(1), self.now + 1);
                 self.gate.advance(moment(self.now), &mut Vec::new());
             }
-            Step::Ask => self.gate.ask_default_stops(moment(self.now), |_, _| {
+            Step::Ask => self.gate.ask_default_stops(moment(self.now), |_, _, _| {
                 self.asked.push(self.now);
                 id(Turn::Default(self.asked.len() - 1))
             }),
@@ -292,45 +292,57 @@ fn ensure(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
     holds.then_some(()).ok_or(otherwise)
 }
 
-fn explore(world: &World, seen: &mut HashSet<u64>, story: &mut Vec<Step>) {
+/// Tells states apart.
+type Digest = fn(&World, &mut DefaultHasher);
+
+/// For stories whose exact states would be too many.
+fn coarsely(world: &World, hasher: &mut DefaultHasher) {
+    let World { gate, left, now, presses, asked, line, takeover, obeyed, is_braked } = world;
+    gate.hash_coarsely(hasher);
+    (left, now, presses, asked, line, takeover, obeyed, is_braked).hash(hasher);
+}
+
+fn explore(world: &World, digest: Digest, seen: &mut HashSet<u64>, story: &mut Vec<Step>) {
     for step in world.steps() {
         let mut next = world.clone();
         story.push(step);
         next.step(step).unwrap_or_else(|broken| panic!("{broken}: {story:?}"));
         let mut hasher = DefaultHasher::new();
-        next.hash(&mut hasher);
+        digest(&next, &mut hasher);
         if seen.insert(hasher.finish()) {
             next.check().unwrap_or_else(|broken| panic!("{broken}: {story:?}"));
-            explore(&next, seen, story);
+            explore(&next, digest, seen, story);
         }
         story.pop();
     }
 }
 
-fn check_all(stops: u8, resumes: u8, waits: u8, takeovers: u8) {
+fn check_all(stops: u8, resumes: u8, waits: u8, takeovers: u8, digest: Digest) {
     let (bounds, mut seen) = (Bounds { stops, resumes, waits, takeovers }, HashSet::new());
-    explore(&World::new(bounds), &mut seen, &mut Vec::new());
+    explore(&World::new(bounds), digest, &mut seen, &mut Vec::new());
     println!("{bounds:?}: {} states", seen.len());
 }
 
 #[test]
 fn the_fence_holds_when_a_resume_crosses_two_stops() {
-    check_all(2, 1, 1, 0);
+    check_all(2, 1, 1, 0, World::hash);
 }
 
 #[test]
 fn the_fence_holds_through_lost_default_stops() {
-    check_all(1, 2, 2, 0);
+    check_all(1, 2, 2, 0, World::hash);
 }
 
 #[test]
 fn the_fence_holds_through_a_takeover() {
-    check_all(1, 1, 1, 1);
+    check_all(1, 1, 1, 1, World::hash);
 }
 
 #[test]
 #[ignore = "takes minutes, so .ci/run asks for it by name"]
 fn the_fence_holds_in_longer_stories() {
-    check_all(2, 1, 2, 0);
-    check_all(2, 1, 1, 1);
+    std::thread::scope(|scope| {
+        scope.spawn(|| check_all(2, 1, 2, 0, coarsely));
+        check_all(2, 1, 1, 1, coarsely);
+    });
 }

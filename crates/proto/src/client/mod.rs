@@ -437,8 +437,8 @@ impl Client {
         self.endpoints.ask_default_stops(
             now,
             std::mem::take(&mut self.events.default_stop_failed),
-            |endpoint, actor, stop| {
-                let payload = crate::codec::exactly(&(endpoint, stop));
+            |endpoint, actor, stop, earlier| {
+                let payload = crate::codec::exactly(&(endpoint, stop, earlier));
                 let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
                 let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);
                 let terms = Terms {

@@ -206,3 +206,41 @@ fn no_further_default_stop_is_asked_for_while_the_command_of_one_waits_for_a_bus
         assert_eq!(quay.default_stops(), 1);
     });
 }
+
+#[test]
+fn a_stop_from_before_a_gateway_asked_to_attach_costs_no_default_stop_however_slow_the_welcome() {
+    with_trips(|quay| {
+        let cut =
+            quay.lab.impair(Ends::only([node(2)]), Ends::only([node(0), node(1)]), false, Conditions::CUT);
+        quay.lab.with_client(quay.gateway, |client, now| client.detach(now, GATEWAY));
+        quay.lab.run_for(ms(100));
+        quay.press(STOP);
+        quay.lab.run_for(Span::secs(1));
+        quay.gateway = quay.lab.add_client(Grant::everything());
+        let (gateway, slow) =
+            (Ends::only([quay.gateway_peer()]), Conditions { delay: ms(80), ..Conditions::PERFECT });
+        quay.lab.impair(gateway, Ends::all(), false, slow);
+        quay.lab.with_client(quay.gateway, |client, now| client.attach(now, GATEWAY));
+        quay.lab.run_for(Span::secs(3));
+        quay.lab.heal(cut);
+        quay.lab.run_for(Span::secs(3));
+        assert_eq!(quay.lab.journal(quay.gateway).attached.len(), 1);
+        assert_eq!((quay.trips(), quay.default_stops()), (0, 0));
+    });
+}
+
+#[test]
+fn a_gateway_that_cannot_hear_that_its_default_stop_has_counted_causes_no_other() {
+    with_trips(|quay| {
+        let stop = quay.lab.stop(MACHINE);
+        quay.lab.script(&stop, |_, _| panic!("this stop cannot be read"));
+        quay.lab.send(&stop, terms(Priority::Safety, 20));
+        quay.lab.run_for(ms(10));
+        let deaf = quay.lab.deafen(quay.gateway);
+        quay.lab.run_for(ms(3_500));
+        quay.lab.heal(deaf);
+        quay.lab.run_for(Span::secs(2));
+        assert!(quay.drives());
+        assert_eq!(quay.default_stops(), 1);
+    });
+}
