@@ -54,7 +54,7 @@ Sending every copy on two lanes would double a stop's datagrams. A frame that is
 
 `bench/cost.py` counts 205,092 instructions and 6.99 datagrams for one machine's stop. The manual had 202,400 and 7.1. Other fixes of this release are in that difference too.
 
-The gate remembers more, so its model check has more states: 264,627, 677,914 and 55,972, where it had 91,460, 105,486 and 29,403. The first long story had not ended after ten minutes. So the two long ones take states as equal that differ only in what can add a "go safe". The short ones stay exact.
+The gate remembers more, so its model check has more states: 264,627, 677,914 and 55,972, where it had 91,460, 105,486 and 29,403. The first long story had not ended after ten minutes. So the two long ones take states as equal that differ only in what can add a "go safe". They then have 5.3 and 4.8 million, and took 225 s side by side. The short ones stay exact.
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@ Found by a second outside test of clients and gateways (a model). Its key had on
 
 Cause: a follower introduced a client to the leader only if its key had the priority `safety`, and the leader drops a stranger's frames. Most tests gave gateways a key for everything.
 
-Fix: a follower introduces the sender of any frame on a safety track. The leader still judges it by its grant. Such a key still causes no takeover and passes no budget, since it could then shut out real stops: its default stop is repeated until one counts.
+Fix: a follower also introduces the sender of a default stop. The leader still judges it by its grant. Such a key still causes no takeover and passes no budget, since it could then shut out real stops: its default stop is repeated until one counts.
 
 Test: `open_trips::a_default_stop_goes_round_a_leader_that_has_never_met_its_gateway_whatever_the_key` in `crates/sim/tests/contract`.
 

@@ -108,6 +108,7 @@ impl World {
             latest: None,
             ended: Vec::new(),
             owed: Vec::new(),
+            latched: Vec::new(),
         };
         world.gate.handle_welcome(ACTOR.shard, welcome, world.shift());
         world.take().unwrap();

@@ -6,6 +6,7 @@ use super::{
 };
 use crate::{
     Lane, NodeId, Peer, Position, Span,
+    brake::DEFAULT_STOP,
     host::Host,
     net::frame::{Frame, Note, StreamId, Submit},
     stream::Party,
@@ -93,9 +94,10 @@ impl Shard {
             return;
         }
         // A leader that ignored a client that it has never met would be deposed for it. A gateway's default stop needs
-        // no grant, so the track decides and not the key.
+        // no grant.
         if let Party::Client(client) = submit.stream.from
-            && submit.stream.track.is_safety()
+            && (host.permits().is_safety(host.net.now(), submit.stream.at_receiver())
+                || submit.items.iter().any(|item| item.message.kind == DEFAULT_STOP))
             && let Some(introduction) = host.introduction(client)
         {
             self.forward(host, lane, introduction);

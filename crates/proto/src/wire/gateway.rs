@@ -134,6 +134,8 @@ pub(crate) struct Welcome {
     /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot, and with a set if
     /// the actor has a default stop for each set.
     pub owed: Vec<(u32, Kind, Option<SetId>)>,
+    /// The latest stops whose turns have counted, and sent their commands to no gateway or to an earlier one.
+    pub latched: Vec<MessageId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -244,3 +244,39 @@ fn a_gateway_that_cannot_hear_that_its_default_stop_has_counted_causes_no_other(
         assert_eq!(quay.default_stops(), 1);
     });
 }
+
+/// Has `stop` send one at each moment of a slow attachment. Its deadline must allow for the link, since a command
+/// that comes over 50 ms after that rightly costs a default stop.
+fn stop_during_attachments(stop: impl Fn(&mut Quay<'_>)) {
+    for moment in (0..500).step_by(45) {
+        let lab = &mut quay_lab(|_| {}, 1, true);
+        let (gateway, slow) =
+            (lab.add_client(Grant::everything()), Conditions { delay: ms(80), ..Conditions::PERFECT });
+        lab.impair(Ends::only([Peer::Client(gateway)]), Ends::all(), false, slow);
+        lab.run_for(Span::secs(1));
+        lab.with_client(gateway, |client, now| client.attach(now, GATEWAY));
+        lab.run_for(ms(moment));
+        let quay = &mut Quay { lab, gateway };
+        stop(quay);
+        quay.lab.run_for(Span::secs(3));
+        assert_eq!(quay.default_stops(), 0, "a stop that had counted ran again, at {moment} ms");
+    }
+}
+
+#[test]
+fn a_client_s_stop_that_counts_while_a_gateway_attaches_is_not_run_again() {
+    stop_during_attachments(|quay| {
+        let stop = quay.lab.stop(MACHINE);
+        quay.lab.send(&stop, terms(Priority::Safety, 500));
+    });
+}
+
+#[test]
+#[should_panic(expected = "a stop that had counted ran again")]
+fn nor_is_an_actor_s() {
+    stop_during_attachments(|quay| {
+        let (trigger, stop) = (quay.lab.note(planner(3, 0)), quay.lab.stop(MACHINE));
+        quay.lab.relay(&trigger, &stop, terms(Priority::Safety, 500));
+        quay.lab.send(&trigger, control(100));
+    });
+}
