@@ -349,8 +349,18 @@ pub(crate) fn former_members_with_old_files_and_old_or_empty_disks_do_not_run_th
 }
 
 pub(crate) fn a_node_that_can_keep_no_copy_of_the_layout_is_troubled_and_refuses_a_change(site: &Site) {
+    // Nodes that never had that place could not tell a first start from lost volumes, and would wait.
+    let mut nodes = site.nodes();
+    await_version(site, 1);
+    nodes.iter().for_each(|node| node.pause());
+    fs::remove_dir_all(site.path("keys/layouts")).unwrap();
     fs::write(site.path("keys/layouts"), "not a directory").unwrap();
-    let _nodes = site.nodes();
+    nodes.iter().for_each(|node| node.signal(Signal::CONT));
+    for (number, node) in nodes.iter_mut().enumerate() {
+        node.ends_well_on(Signal::TERM);
+        *node = site.node(number);
+        node.says("is ready");
+    }
     eventually(|| status(site).contains("layout_uncopied"));
     assert!(apply(site, with_fourth_node(site)).unwrap_err().contains("keys/layouts"));
     site.fails("key revoke keys/lost.key", "has a slash");
