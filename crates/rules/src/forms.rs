@@ -40,6 +40,8 @@ pub(crate) struct Draft<'a> {
     pub alarm_kind: String,
     /// Whatever runs after a closing opens it, however long before that it was decided.
     pub in_turn_order: bool,
+    /// The file says `turn_order`, so nothing implies it.
+    pub states_its_order: bool,
 }
 
 impl<'a> Draft<'a> {
@@ -94,6 +96,7 @@ impl<'a> Draft<'a> {
             alarm_words,
             alarm_kind,
             in_turn_order: table.flag("turn_order")?,
+            states_its_order: table.get("turn_order").is_some(),
         })
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tidegate_proto::{
     Address, Kind, Priority, name_hash,
-    rules::{Form, Role},
+    rules::{Form, Role, Target},
 };
 
 use crate::{
@@ -122,9 +122,23 @@ fn sides<'a, 'n>(rule: &'a Draft<'n>) -> Option<(Vec<&'a Matcher<'n>>, Vec<&'a M
 
 /// Whether a rule counts places, and the file has its `until` wait for its `after`, as in a bounded buffer. Such an
 /// `until` is meant to be sent before the place is taken.
-pub(crate) fn awaits_its_closing(rule: &Draft<'_>, drafts: &[Draft<'_>]) -> bool {
+pub(crate) fn awaits_its_closing(rule: &Draft<'_>, drafts: &[Draft<'_>], names: &Names<'_>) -> bool {
+    let has_all = |wider: &Matcher<'_>, own: &Matcher<'_>| {
+        let is_named = |&target: &Target| {
+            let wholes = match target {
+                Target::Type(_) => [target; 2],
+                Target::Actor(actor) | Target::While { actor, .. } => {
+                    [Target::Actor(actor), Target::Type(names.spec(actor).actor_type)]
+                }
+            };
+            wider.named.iter().any(|it| *it == target || wholes.contains(it))
+        };
+        (wider.pattern.kind, &wider.pattern.key) == (own.pattern.kind, &own.pattern.key)
+            && (wider.pattern.from.is_none() || wider.pattern.from == own.pattern.from)
+            && (wider.named == own.named || own.named.iter().all(is_named))
+    };
     let shares = |other: &Draft<'_>, its: Role, own: Role| {
-        rule.with_role(own).all(|a| other.with_role(its).any(|b| a.pattern.kind == b.pattern.kind))
+        rule.with_role(own).all(|a| other.with_role(its).any(|b| has_all(b, a)))
     };
     matches!(rule.form, Form::Interlock { at_most: Some(_), .. })
         && drafts.iter().any(|other| {

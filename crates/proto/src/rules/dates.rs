@@ -295,9 +295,14 @@ impl Rules {
         (cells, forgotten): (&Cells, Forgotten),
         touches: &[Touch],
         time: UpperTime,
+        now: Moment,
     ) -> Option<Reason> {
         let gated = touches.iter().filter(|touch| touch.role == Role::Gated && time != UpperTime::NEVER);
         gated.filter_map(|touch| Some((self.rule(touch.cell.rule)?, &touch.cell))).find_map(|(rule, key)| {
+            let has_ripened = |cell| rule.waits_for_time(cell, now + (time - now.upper));
+            if time < now.upper && cells.get(key).is_some_and(has_ripened) {
+                return Some(rule.reason(&key.key));
+            }
             match cells.get(&key.date(OPENED)).and_then(Cell::date) {
                 Some(Date::Opened(at)) => (at.upper >= time).then(|| rule.reason(&key.key)),
                 _ => (forgotten.opened >= Some(time))

@@ -330,7 +330,7 @@ impl Keeper {
             out.push(tell(claim.shard, ToClaimant::Stale { claim }));
             return false;
         }
-        let gate = match kept.rules.opened_since(dates, &waiter.touches, waiter.stale_at) {
+        let gate = match kept.rules.opened_since(dates, &waiter.touches, waiter.stale_at, now) {
             Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason },
             None => kept.rules.judge(kept.cells, &waiter.touches, now),
         };

@@ -1,0 +1,13 @@
+# admitted-4: a timer that a shared window held past its slack drove seconds later
+
+Status: fixed
+
+Found by an outside test of what the manual admitted (a model). The shard was paused from before the timer was due until the window had opened. The timer ran 3.8 s after its slack.
+
+Cause: a keeper looked only for dated openings. Time opens a window with no turn, so nothing dates that.
+
+Fix: for a timer past its slack, the keeper also asks how the window or permit stood as the slack ended, as a rule on one actor does.
+
+Test: `overdue::so_has_a_shared_window_or_permit_that_time_alone_opens` in `crates/tidegate/tests/turns`.
+
+Cost: none.
