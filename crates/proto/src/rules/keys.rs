@@ -2,7 +2,9 @@
 
 use std::sync::{Arc, LazyLock};
 
-use super::{CellKey, Form, KEY_BYTES_MAX, Key, Match, Reach, Role, Rule, Rules, Subject, Touch, digest};
+use super::{
+    CellKey, Form, KEY_BYTES_MAX, Key, Match, Reach, Role, Rule, RuleId, Rules, Subject, Touch, digest,
+};
 use crate::{ActorId, Address, Blob, Kind, Program, Reason, wire::line::DEFAULT_STOP_SENDER};
 
 /// The keys of a larger payload are not read on the node's own thread, unless it is a safety message.
@@ -34,6 +36,36 @@ impl Keys {
 impl Rules {
     pub(crate) fn keys_of(&self, kind: Kind) -> Option<&Keys> {
         self.may_name(kind).then(|| self.keys.get(&kind))?
+    }
+
+    /// The rules on its actor that a stop closes, and that [judge](Self::judges_openings) what may undo it.
+    pub(crate) fn judges_closed_by<'a>(&'a self, stop: &Subject<'a>) -> impl Iterator<Item = RuleId> {
+        // A rule that is coming or going may not record the closing.
+        let closed = self.matching(&self.local, stop).filter(|it| it.rule.closer() == Some(it.role));
+        closed
+            .filter(|it| !self.phases.contains_key(&it.rule.id) && self.judges_openings(it))
+            .map(|it| it.rule.id)
+    }
+
+    /// Likewise those that a resume opens.
+    pub(crate) fn judges_opened_by<'a>(&'a self, resume: &Subject<'a>) -> impl Iterator<Item = RuleId> {
+        let opened = self.matching(&self.local, resume).filter(|it| it.rule.opener() == Some(it.role));
+        opened.filter(|it| self.judges_openings(it)).map(|it| it.rule.id)
+    }
+
+    /// Whether a rule knows better than its actor which resumes may follow a closing: it goes in turn order, or it has a
+    /// date for each key or holder.
+    fn judges_openings(&self, Match { rule, pattern, .. }: &Match<'_>) -> bool {
+        let varies = |key: &Key| matches!(key, Key::Field(_) | Key::Sender);
+        let has_dates = match &rule.form {
+            // An interlock drops a date when it opens, though another kind of `until` may leave the latch set.
+            Form::Interlock { paired_by, .. } => {
+                let untils = || rule.patterns.iter().filter(|it| it.0 == Role::Ends).map(|it| it.1.kind);
+                (varies(&pattern.key) || varies(paired_by)) && untils().min() == untils().max()
+            }
+            _ => varies(&pattern.key),
+        };
+        has_dates || self.in_turn_order.contains(&rule.id)
     }
 
     /// Why the message can never be delivered, if one of its keys cannot be read.

@@ -170,7 +170,12 @@ impl<'a> Books<'a> {
             };
             let sender = self.author(post).map(|author| author.actor).ok_or(post.origin);
             let earlier = pairs.entry((sender, run.actor)).or_default();
-            let ahead = earlier.iter().find(|it| it.precedes(run) && self.was_sent_before(run.note, it.note));
+            // An ordinary turn's stop leaves when that turn counts, and a later safety turn does not wait for that.
+            let is_from_latch = |it: &Run| Some(self.author(self.record.post(it.note)?)?.is_safety);
+            let may_pass = |it| run.is(STOP) && [run, it].map(is_from_latch) == [Some(false), Some(true)];
+            let ahead = earlier
+                .iter()
+                .find(|it| it.precedes(run) && self.was_sent_before(run.note, it.note) && !may_pass(it));
             let posts = || ahead.map(|it| (post, self.record.post(it.note)));
             check!(tally, "send order holds", ahead.is_none(), "{run:?} is behind {ahead:?}: {:?}", posts());
             earlier.push(run);

@@ -1,10 +1,10 @@
 //! Acts on the cells whose time has come.
 
-use super::{RuleGate, raise};
+use super::{RuleGate, raise, resumes};
 use crate::{
     Span,
     leader::context::Context,
-    rules::{Cell, CellKey, Cells, Change, ClosingTurn, DATE_KEPT, Forgotten},
+    rules::{Cell, CellKey, Cells, Change, DATE_KEPT},
     state::{GuardChange, Op},
 };
 
@@ -21,14 +21,8 @@ impl RuleGate {
         if !is_due || self.is_catching_up && !cx.has_log_room() {
             return;
         }
-        if self.reviewed_at.is_none() && !cx.state().added.forgotten_dates.contains_key(&None) {
-            // No leader has dated closings here yet. If any turn has run, it may have been one.
-            let has_run = cx.state().actors.values().any(|actor| actor.started || actor.latch_version > 0);
-            let dates = Forgotten {
-                undated: has_run.then(|| ClosingTurn::by(cx.shard, cx.now)),
-                ..Forgotten::default()
-            };
-            cx.log.record(Op::Guard(GuardChange::Forgotten { slot: None, dates }));
+        if self.reviewed_at.is_none() {
+            resumes::begin_dating(cx);
         }
         let due = cx.log.take_due_cells();
         if self.reviewed_at.is_none_or(|at| step.now - at >= OUTAGE) {
