@@ -4,7 +4,7 @@
 
 Outside tests found seven edits by `apply` that let through what both files forbid ([stops-3](bugs/0.6.0/stops-3.md) to 6, and 9 to 11). A rule that left the file was [carried on with care](rule-edits.md). One that was edited in place kept its id and its cells, and the new file alone said what those meant.
 
-Of the 20 single cases in `edited.rs`, 14 were seen to fail before their fixes, and one repeats a seed. The others check that an edit holds no more than it must.
+Of the 21 single cases in `edited.rs`, 15 were seen to fail before their fixes, and one repeats a seed. The others check that an edit holds no more than it must.
 
 The swarm of rules only renamed, retimed, added and removed rules, and did not judge a retimed one during its edit. So a second swarm now edits scopes, kinds, members, keys, `shared` and limits, and splits rules. It judges each run by the old file before the edit, by the new one after it, and throughout by what each pair of an old and a new rule both forbid. On 0.6.0, 51 of its first 600 seeds broke a rule, and `apply` would have refused 9 more.
 
@@ -36,7 +36,7 @@ A shard that only the new version names has no page of the earlier one. The keep
 
 Both steps of an edit in place now had the same list of rules, and so the same digest. A leader in step 2 revised nothing, started the new version the slow way, and dropped the places that it had just been handed. The new swarm found that in 7 of 600 seeds.
 
-Fresh seeds then showed two more cases, in 4 of 3,000. If `at_most` came or went together with an `until`, that `until` freed all places where its own file frees one, and the other file none. Such an edit now counts as a split. A first try did so even where `after` had changed too, and an older test showed that those keys then never opened. And a shared `requires` was loosened at its keeper before its claimant had the rule on one actor that took over. The next 3,000 had one failure: an interlock was widened beside another that began to count, and the new `until` freed all of its places.
+Fresh seeds then showed two more cases, in 4 of 3,000. If `at_most` came or went together with an `until`, that `until` freed all places where its own file frees one, and the other file none. Such an edit now counts as a split. A first try did so even where `after` had changed too, and an older test showed that those keys then never opened. And a shared `requires` was loosened at its keeper before its claimant had the rule on one actor that took over. The next 3,000 had one failure: an interlock was widened beside another that began to count, and the new `until` freed all of its places. A third 3,000 also had one: in step 1, a new `after` of a `requires` was not compared with the old rule's revocations. Each is mended, and a fourth 3,000 passed. At that rate, rarer cases may be left.
 
 After a full stop, an earlier version compared its sums with every shard of the cluster, so a zone that was down held a rule that did not name it. It now asks only the shards under it.
 

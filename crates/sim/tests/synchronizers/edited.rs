@@ -320,12 +320,14 @@ fn a_permit_that_was_sent_before_a_revocation_is_void_under_any_new_rule() {
     let lock = |name, scope, keys: &str| rule(name, scope, "requires", keys);
     let (local, shared) = (lock("lock", &[0], PERMIT), lock("lock", &[0], &format!("{PERMIT}{SHARED}")));
     let unrevoked = lock("lock", &[0], "message = 'A', after = 'B'");
+    let by_another = lock("lock", &[0], "message = 'A', after = 'D', revoked_by = 'C'");
     let (elsewhere, renamed) = (lock("lock", &[1], PERMIT), lock("renamed", &[0], PERMIT));
     for files in [
         &[&shared, &local][..],
         &[&local, &shared],
         &[&unrevoked, &local],
         &[&elsewhere, &local],
+        &[&by_another, &local],
         &[&shared, &local, &renamed],
     ] {
         each_way(files[0], |yard| {
@@ -497,4 +499,17 @@ fn an_until_that_only_the_counting_file_has_does_not_free_every_place() {
             assert!(yard.passes(0, "C", 0) && yard.passes(0, "A", 0));
         });
     }
+}
+
+#[test]
+fn a_new_kind_of_permit_from_before_a_revocation_is_void_in_the_first_step() {
+    let lock = |keys| compile(&rule("lock", &[0], "requires", keys));
+    let rules = lock("message = 'A', after = 'D', revoked_by = 'C'");
+    let mut yard = Yard { trial: Trial::new(1, rules.clone()), rules, by_apply: true, senders: 0 };
+    let old = yard.post((0, "B", 0), (3000, 4000));
+    yard.wait(50);
+    assert!(yard.passes(0, "C", 0));
+    yard.step(yard.rules.alongside(&lock(PERMIT)).unwrap(), |yard| yard.wait(2));
+    yard.wait(4000);
+    assert_eq!(yard.trial.outcome(old), Outcome::Missed(Reason::Superseded));
 }
