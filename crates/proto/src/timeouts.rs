@@ -10,6 +10,9 @@ pub(crate) const COMMAND_GRACE: Span = Span::millis(50);
 /// The furthest that a deadline may lie ahead.
 pub const HORIZON: Span = Span::secs(24 * 3600);
 
+/// How far the upper clock jumps after an outage of unknown length.
+pub(crate) const BLACKOUT: Span = Span(HORIZON.0 * 2);
+
 /// A message with a longer deadline goes on a track of its own, so that it does not hold back the floor.
 pub(crate) const SHORT_DEADLINE_MAX: Span = Span::secs(10);
 

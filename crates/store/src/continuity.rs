@@ -58,22 +58,23 @@ impl Continuity {
         let Some(anchor) = anchor else {
             return Ok(Self { anchor: None, doubt: is_copy.then_some(Doubt { shards: 0 }) });
         };
-        let outside = text_or_no_token(anchor.token.read()?);
+        let outside = anchor.token.read()?;
+        let trial =
+            outside.as_ref().map_or_else(|| anchor.token.probe(), |bytes| anchor.token.overwrite(bytes));
+        let outside = text_or_no_token(outside);
         let mut lines = outside.lines();
         let token = lines.next().unwrap_or_default();
-        let shards_then = lines.next().and_then(|it| it.parse().ok()).unwrap_or(anchor.shards);
+        let shards_then =
+            lines.next().and_then(|it| it.parse().ok()).unwrap_or(anchor.shards).min(anchor.shards);
         let is_matched = text_or_no_token(directory.read(TOKENS_FILE)?).lines().any(|it| it == token);
-        let doubt = if let Err(why) = anchor.token.probe() {
+        let doubt = if let Err(why) = trial {
             // Earlier starts may have failed to write there too, so neither a match nor a lack means anything.
             let advice = "let the node write there, or start it with `--layouts`";
             doubt(anchor.shards, &format!("this directory counts as a copy at each start: {why}; {advice}"))
         } else if !is_matched {
-            doubt(
-                shards_then.min(anchor.shards),
-                "this directory is a copy or is empty, though its node has run",
-            )
+            doubt(shards_then, "this directory is a copy or is empty, though its node has run")
         } else if is_copy {
-            doubt(anchor.shards, "this directory is a copy")
+            doubt(shards_then, "this directory is a copy")
         } else {
             None
         };
@@ -82,13 +83,17 @@ impl Continuity {
 
     /// Makes this the directory that the node last ran on. Call it once the shards have any doubt on disk.
     pub(crate) fn renew(&self, directory: &Directory, path: &Path) -> Result<(), DiskError> {
+        // After a crash, the old note must not stand beside the new file.
+        if directory.read(CREATED_FILE)?.is_some() {
+            directory.remove(CREATED_FILE)?;
+        }
         directory.replace(STARTED_FILE, &[], &[])?;
         directory.replace(CREATED_FILE, creation_time(path).as_bytes(), &[])?;
         let Some((anchor, old)) = &self.anchor else { return Ok(()) };
         let new = format!("{:016x}\n", random());
         directory.replace(TOKENS_FILE, format!("{new}{old}\n").as_bytes(), &[])?;
         // A node that cannot write there still serves. Its next start finds no match.
-        if let Err(why) = anchor.token.provide(format!("{new}{}\n", anchor.shards).as_bytes()) {
+        if let Err(why) = anchor.token.overwrite(format!("{new}{}\n", anchor.shards).as_bytes()) {
             tracing::warn!("{}: the next start will take this directory for a copy: {why}", path.display());
         }
         directory.replace(TOKENS_FILE, new.as_bytes(), &[])

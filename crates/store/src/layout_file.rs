@@ -1,10 +1,11 @@
 //! The files in which a node keeps the cluster's layout.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{fs::File, os::unix::fs::FileExt, path::PathBuf, sync::Arc};
 
 use crate::{
     DiskError,
     disk::{Directory, RealDisk},
+    error::Context,
     store::create_directory,
 };
 
@@ -36,6 +37,20 @@ impl LayoutFile {
         }
         create_directory(&self.directory)?;
         self.write(bytes)
+    }
+
+    /// For a few bytes, which a disk writes whole. Once the file exists, this needs no free space.
+    pub(crate) fn overwrite(&self, bytes: &[u8]) -> Result<(), DiskError> {
+        if self.read()?.is_none() {
+            return self.provide(bytes);
+        }
+        let path = self.directory.join(&self.name);
+        let written = File::options().write(true).open(&path).and_then(|file| {
+            file.write_all_at(bytes, 0)?;
+            file.set_len(bytes.len() as u64)?;
+            file.sync_data()
+        });
+        written.cannot("write", &path)
     }
 
     /// Whether it could be written. This tries a file beside it.

@@ -18,12 +18,16 @@ impl Machine {
         assert!(Command::new("sh").args(["-c", line]).current_dir(&self.0).status().unwrap().success());
     }
 
-    /// Also gives how many shards are in doubt.
-    fn open(&self, shards: usize) -> (Store, Option<usize>) {
+    fn read(&self, shards: usize) -> Opening {
         let identity = Identity { cluster: "port".into(), node: "a".into(), keys: Vec::new() };
         let token = LayoutFile { directory: self.0.path().join("outside"), name: "a.token".into() };
         let anchor = Some(Anchor { token, shards });
-        let opening = Opening::read(&self.0.path().join("node"), &identity, anchor, None).unwrap();
+        Opening::read(&self.0.path().join("node"), &identity, anchor, None).unwrap()
+    }
+
+    /// Also gives how many shards are in doubt.
+    fn open(&self, shards: usize) -> (Store, Option<usize>) {
+        let opening = self.read(shards);
         let doubt = opening.shards_in_doubt();
         (opening.open(&[], |_| {}).unwrap(), doubt)
     }
@@ -84,4 +88,63 @@ fn shards_that_are_newer_than_the_last_run_are_not_in_doubt() {
     machine.run();
     machine.shell("rm -r node");
     assert_eq!(machine.open(SHARDS + 1).1, Some(SHARDS));
+}
+
+#[test]
+fn a_full_disk_outside_costs_no_proof() {
+    let machine = Machine::new();
+    machine.run();
+    // No new file can be made there.
+    machine.shell("mkdir outside/a.token.draft outside/a.token.probe.draft");
+    assert_eq!([machine.run(), machine.run()], [None, None]);
+}
+
+#[test]
+fn a_start_that_ends_between_the_file_and_its_creation_time_raises_no_doubt() {
+    let machine = Machine::new();
+    machine.run();
+    machine.shell("sleep 0.02");
+    let opening = machine.read(SHARDS);
+    machine.shell("mkdir node/created.txt.draft");
+    assert!(opening.open(&[], |_| {}).is_err());
+    machine.shell("rmdir node/created.txt.draft");
+    assert_eq!(machine.run(), None);
+}
+
+#[test]
+fn nor_are_newer_shards_in_doubt_in_a_directory_that_was_moved() {
+    let machine = Machine::new();
+    machine.run();
+    machine.shell("echo restored > node/created.txt");
+    assert_eq!(machine.open(SHARDS + 1).1, Some(SHARDS));
+}
+
+#[test]
+#[should_panic(expected = "tokens-1")]
+fn a_volume_that_went_back_within_one_run_is_in_doubt() {
+    let machine = Machine::new();
+    let running = machine.open(SHARDS);
+    machine.shell("mkdir backup && cp -a node/*.t* backup");
+    drop(running);
+    machine.shell("cp -a backup/* node");
+    assert!(machine.run().is_some(), "tokens-1");
+}
+
+#[test]
+#[should_panic(expected = "tokens-2")]
+fn an_empty_mount_point_at_the_first_start_with_tokens_is_in_doubt() {
+    let machine = Machine::new();
+    machine.run();
+    machine.shell("rm -r outside/a.token node");
+    assert!(machine.run().is_some(), "tokens-2");
+}
+
+#[test]
+#[should_panic(expected = "tokens-6")]
+fn a_new_node_that_could_not_write_outside_at_first_doubts_no_shard() {
+    let machine = Machine::new();
+    machine.shell("touch outside");
+    machine.run();
+    machine.shell("rm outside");
+    assert!(machine.run().is_none_or(|shards| shards == 0), "tokens-6");
 }

@@ -29,10 +29,9 @@ use crate::{
     net::frame::{Frame, OldMark, Stamp},
     operations::Operation,
     state::{Outages, Record},
+    timeouts::BLACKOUT,
 };
 
-/// When nobody knows how long a shard was down, its upper clock jumps past every deadline and freshness.
-const BLACKOUT: Span = Span(HORIZON.0 * 2);
 /// An older mark would add over 2 ms of doubt for the entries since.
 const MARK_EVERY: Span = Span::secs(1);
 /// Two processes may reckon a host's suspended time this differently.
