@@ -210,6 +210,8 @@ fn no_further_default_stop_is_asked_for_while_the_command_of_one_waits_for_a_bus
 #[test]
 fn a_stop_from_before_a_gateway_asked_to_attach_costs_no_default_stop_however_slow_the_welcome() {
     with_trips(|quay| {
+        // The follower repeats a trip only if it has applied the attachment, and has not heard that it ended.
+        quay.lab.run_for(Span::secs(3));
         let cut =
             quay.lab.impair(Ends::only([node(2)]), Ends::only([node(0), node(1)]), false, Conditions::CUT);
         quay.lab.with_client(quay.gateway, |client, now| client.detach(now, GATEWAY));
