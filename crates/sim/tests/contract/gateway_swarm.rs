@@ -308,6 +308,9 @@ impl Swarm {
             // The first may be refused for a restore.
             for _ in 0..2 {
                 self.run_for(ms(500));
+                if self.site == Site::RestoredBelt {
+                    self.lab.order_as(self.lab.client, MACHINE.shard, Order::Release(name_hash("machines")));
+                }
                 let drive = self.lab.letter(Address::Endpoint(self.machines[machine].endpoint), MOVE, 4);
                 self.order((MACHINE, MOVE), control(100), &drive, control(400));
             }

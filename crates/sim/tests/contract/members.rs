@@ -67,6 +67,31 @@ fn former_members_that_are_restored_from_old_copies_start_no_second_copy() {
 }
 
 #[test]
+#[should_panic(expected = "admitted-9")]
+fn an_order_to_skip_the_roll_call_starts_no_second_copy() {
+    in_one_zone(|lab| {
+        lab.keep_stopping(0, ms(100));
+        let copies: Vec<_> = (0..3).map(NodeId).map(|node| (node, lab.copy_disk(node).restored())).collect();
+        (0..3).for_each(|dead| lab.replace_dead(dead));
+        lab.impair(Ends::only((0..3).map(node)), Ends::only((3..6).map(node)), false, Conditions::CUT);
+        lab.restore(copies);
+        lab.run_for(CHANGES);
+        let operator = lab.add_client(Grant::everything());
+        lab.impair(
+            Ends::only([Peer::Client(operator)]),
+            Ends::only((3..6).map(node)),
+            false,
+            Conditions::CUT,
+        );
+        lab.run_for(Span::secs(1));
+        let order = Order::GoOnWithout { missing: NodeId(3), new: NodeId(3) };
+        lab.with_client(operator, |it, now| it.order(now, SHARD, order));
+        lab.run_for(CHANGES);
+        assert_eq!(lab.leaders(SHARD).len(), 1, "admitted-9");
+    });
+}
+
+#[test]
 fn after_a_blackout_one_node_of_the_zone_may_be_silent_and_two_only_when_told() {
     for silent in [1, 2] {
         in_one_zone(|lab| {

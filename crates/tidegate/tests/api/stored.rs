@@ -249,10 +249,20 @@ fn write_this_versions_directory() {
     archive.into_inner().unwrap().finish().unwrap();
 }
 
+/// Unpacking makes a copy, and a restore drops permits. An upgrade finds the directory that the node last ran on, whose
+/// note has the true creation time.
+fn leave_as_in_an_upgrade(directory: &Path) {
+    let Ok(started) = fs::metadata(directory.join("started")) else { return };
+    let since_1970 = started.created().map(|time| time.duration_since(std::time::UNIX_EPOCH).unwrap());
+    let note = since_1970.map(|time| format!("{}\n", time.as_nanos())).unwrap_or_default();
+    fs::write(directory.join("created.txt"), note).unwrap();
+}
+
 fn expect_whole(archive: &Path) {
     let data = tempfile::tempdir().unwrap();
     tar::Archive::new(GzDecoder::new(File::open(archive).unwrap())).unpack(data.path()).unwrap();
     assert!(all_have_snapshots(data.path()));
+    (0..3).for_each(|n| leave_as_in_an_upgrade(&data.path().join(format!("n{n}"))));
     let cluster = Cluster::start(data.path(), Role("reader"));
 
     let (mut contents, began) = (cluster.contents(), std::time::Instant::now());

@@ -2,23 +2,28 @@
 
 use serde::{Deserialize, Serialize};
 use tidegate::{ClusterFile, Deployment, Grant, NodeId, prelude::*, testing::Simulation};
-use tidegate_proto::{Order, Peer, ShardId, Wait};
+use tidegate_proto::{Order, Peer, ShardId, Wait, name_hash};
 use tidegate_sim::{Conditions, DiskImage, Rng};
 
-use crate::yard::{synchronizer, trip};
+use crate::yard::{Do, Port, Step, YARD, join, patient, synchronizer, trip};
 
 const SHARD: ShardId = ShardId(0);
 const NODES: u32 = 4;
+const INTERLOCK: &str = "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]";
 
 #[derive(Default, Serialize, Deserialize)]
-struct Rig;
+struct Rig {
+    child: Option<Addr<Rig>>,
+}
+#[derive(Serialize, Deserialize)]
+struct Spawn;
 #[derive(Serialize, Deserialize)]
 struct Drive;
 #[derive(Serialize, Deserialize)]
 struct Stop;
 #[derive(Serialize, Deserialize)]
 struct Resume;
-messages!(Drive = "drive", Stop = "stop", Resume = "resume");
+messages!(Spawn = "spawn", Drive = "drive", Stop = "stop", Resume = "resume");
 
 impl Actor for Rig {
     const NAME: &str = "rig";
@@ -35,9 +40,18 @@ impl Handle<Drive> for Rig {
     }
 }
 
+impl Handle<Spawn> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: Spawn, cx: &mut Context<Self>) -> Handled {
+        self.child = Some(cx.spawn(&Self::default())?);
+        Ok(())
+    }
+}
+
 impl HandleSafety<Stop> for Rig {
     const BUDGET: Duration = micros(30);
-    fn handle(is_stopped: &mut bool, _: Stop, _: &mut SafetyContext) -> Handled {
+    fn handle(is_stopped: &mut bool, _: Stop, cx: &mut SafetyContext) -> Handled {
+        cx.send(cx.own_endpoint("motor")?, &Stop, Terms::safety(millis(200)));
         *is_stopped = true;
         Ok(())
     }
@@ -66,7 +80,7 @@ impl Quay {
             String::from_iter((0..NODES).map(node))
         );
         let rig = ActorDef::<Rig>::default().handles::<Drive>().handles_safety::<Stop>();
-        let app = App::new().actor(rig.handles_safety::<Resume>());
+        let app = App::new().actor(rig.handles_safety::<Resume>().handles::<Spawn>().spawnable());
         let layout = ClusterFile::parse("cluster.toml", &file).unwrap().layout;
         let mut sim = Simulation::of(&Deployment::new(layout, &app, rules).unwrap(), seed);
         sim.run_for(secs(1));
@@ -82,8 +96,13 @@ impl Quay {
     }
 
     fn back_up(&mut self) -> Vec<DiskImage> {
+        self.take_images().into_iter().map(DiskImage::restored).collect()
+    }
+
+    /// Of whole machines, so that no disk shows that it has gone back.
+    fn take_images(&mut self) -> Vec<DiskImage> {
         self.cut_power();
-        let copies = (0..NODES).map(|node| self.sim.world().copy_disk(NodeId(node)).restored()).collect();
+        let copies = (0..NODES).map(|node| self.sim.world().copy_disk(NodeId(node))).collect();
         self.start(0..NODES);
         self.sim.run_for(secs(3));
         copies
@@ -151,7 +170,7 @@ enum Fate {
 fn lose_disks_after_a_stop(seed: u64) -> bool {
     use Fate::*;
     let mut rng = Rng::with_seed(seed);
-    let rules = trip();
+    let rules = [trip(), synchronizer("'rig'", INTERLOCK), String::new()][seed as usize % 3].clone();
     let mut quay = Quay::new(seed, &rules);
     quay.detach();
     let copies = quay.back_up();
@@ -211,8 +230,6 @@ fn a_power_cut_with_one_bad_disk_at_most_stops_nothing() {
     }
 }
 
-const INTERLOCK: &str = "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]";
-
 #[test]
 fn a_shard_that_the_copies_know_nothing_of_does_not_start_anew() {
     let mut quay = Quay::new(0, &trip());
@@ -243,4 +260,109 @@ fn a_follower_does_not_name_a_leader_that_has_restarted() {
     quay.start([0]);
     quay.sim.run_for(secs(3));
     assert_eq!(quay.sim.world().status(NodeId(2)).unwrap().shards[0].leader, None);
+}
+
+#[test]
+fn a_machine_with_no_trip_is_held_after_a_restore_until_it_is_resumed_or_released() {
+    for is_resumed in [true, false] {
+        let mut quay = Quay::new(0, "");
+        let copies = quay.back_up();
+        quay.restore(&copies);
+        assert_eq!(quay.drives(), Some(false));
+        quay.restore(&[]);
+        assert_eq!(quay.drives(), Some(false));
+        match is_resumed {
+            true => assert!(quay.sim.deliver(quay.rig, &Resume, Terms::safety(secs(1))).is_delivered()),
+            false => quay.order(Order::Release(name_hash("machines"))),
+        }
+        assert_eq!(quay.drives(), Some(true));
+    }
+}
+
+#[test]
+fn a_restore_brings_back_no_permit() {
+    let rule = "requires = [{ message = 'drive', after = 'spawn', once = true }]";
+    let (mut quay, terms) = (Quay::new(0, &synchronizer("'rig'", rule)), Terms::control(secs(1)));
+    assert!(quay.sim.deliver(quay.rig, &Spawn, terms).is_delivered());
+    let copies = quay.back_up();
+    assert!(quay.sim.deliver(quay.rig, &Drive, terms).is_delivered());
+    quay.restore(&copies);
+    assert_eq!(quay.drives(), None);
+    assert!(quay.sim.deliver(quay.rig, &Spawn, terms).is_delivered());
+    assert!(quay.drives().is_some());
+}
+
+#[test]
+fn a_restore_gives_no_address_twice() {
+    let mut quay = Quay::new(0, "");
+    let (copies, mut children) = (quay.back_up(), Vec::new());
+    for _ in 0..3 {
+        assert!(quay.drives().is_some());
+        assert!(quay.sim.deliver(quay.rig, &Spawn, Terms::control(secs(1))).is_delivered());
+        let child = tidegate::Address::from(quay.sim.state(quay.rig).child.unwrap());
+        assert!(!children.contains(&child));
+        children.push(child);
+        quay.restore(&copies);
+    }
+}
+
+#[test]
+fn a_gateway_that_has_had_a_lost_command_makes_its_shard_hold_the_machines() {
+    let mut quay = Quay::new(0, "");
+    let images = quay.take_images();
+    (0..2).for_each(|_| quay.stop());
+    quay.sim.run_for(secs(1));
+    quay.restore(&images);
+    // Both run before the gateway's answer, so only a hold can stop the rig.
+    quay.sim.send(quay.rig, &Stop, Terms::safety(secs(1)));
+    assert!(quay.sim.deliver(quay.rig, &Resume, Terms::safety(secs(1))).is_delivered());
+    quay.sim.run_for(secs(1));
+    assert!(quay.drives() == Some(false) && !quay.sim.latch(quay.rig));
+    quay.order(Order::Release(name_hash("machines")));
+    assert_eq!(quay.drives(), Some(true));
+}
+
+#[test]
+#[should_panic(expected = "rollbacks-1")]
+fn whole_machines_that_are_rolled_back_with_no_witness_stay_stopped() {
+    let mut quay = Quay::new(0, &trip());
+    quay.detach();
+    let images = quay.take_images();
+    quay.stop();
+    quay.restore(&images);
+    assert_ne!(quay.drives(), Some(true), "rollbacks-1");
+}
+
+fn put_the_west_back(port: &mut Port, disks: impl IntoIterator<Item = DiskImage>) {
+    for (node, disk) in (0..3).map(NodeId).zip(disks) {
+        port.sim.world().cut_power(node);
+        port.sim.world().replace_disk(node, disk);
+    }
+    port.start(0..3);
+}
+
+#[test]
+fn a_zone_that_has_had_a_lost_message_makes_its_sender_stop_the_machines() {
+    let mut port = Port::new(YARD, &trip());
+    let (images, tell_the_east) = (port.back_up(), Do(vec![Step::Resume("yard".into())]));
+    (0..9).for_each(|_| assert!(port.sim.deliver(port.rig(2), &tell_the_east, patient()).is_delivered()));
+    port.sim.run_for(secs(1));
+    put_the_west_back(&mut port, images);
+    assert!(port.flags(2).is_empty());
+    assert!((0..3).any(|_| port.sim.deliver(port.rig(2), &tell_the_east, patient()).is_delivered()));
+    port.sim.run_for(secs(1));
+    assert_eq!(port.flags(2), [""]);
+}
+
+#[test]
+#[should_panic(expected = "admitted-7")]
+fn copies_from_different_moments_leave_no_group_half_done() {
+    let mut port = Port::new(YARD, "");
+    let (images, enter) = (port.back_up(), Do(vec![join("yard")]));
+    let group = Group::atomic().with(port.rig(2), &enter).with(port.rig(5), &enter);
+    assert!(port.sim.deliver_group(group, patient()).is_delivered());
+    port.sim.run_for(secs(3));
+    put_the_west_back(&mut port, images.into_iter().map(DiskImage::restored));
+    let [west, east] = [2, 5].map(|rig| port.sim.state(port.rig(rig)).joined.len());
+    assert_eq!(west, east, "admitted-7");
 }

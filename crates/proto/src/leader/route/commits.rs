@@ -58,7 +58,14 @@ impl Router {
         if self.sender.has_receipts() {
             let (settled, ahead) = self.sender.read_receipts(&mut cx.log, &mut self.outbound, cx.host.net);
             self.settle(cx, settled);
-            ahead.into_iter().for_each(|next| self.sender.skip_to(&mut cx.log, &mut self.outbound, next));
+            for next in ahead {
+                self.sender.skip_to(&mut cx.log, &mut self.outbound, next);
+                // Any key could say the same, and so stop machines that are none of its own.
+                if let crate::stream::Party::Shard(_) = next.stream.party {
+                    crate::leader::sets::note_witness(cx);
+                    self.answer_restore(cx);
+                }
+            }
             self.route(cx);
         }
     }

@@ -149,7 +149,15 @@ impl RuleGate {
                 }
             }
             if rule.is_kept_in(me) {
-                recounts.set_trust(cx, rule.id, if page.live && !is_first_start { old } else { compared });
+                recounts.set_trust(
+                    cx,
+                    rule.id,
+                    if page.live && !is_first_start {
+                        old
+                    } else {
+                        Trust { doubted_at: old.doubted_at, ..compared }
+                    },
+                );
             }
             let is_claimant = is_new_epoch && may_claim(cx.view(), rule, me);
             for with in rule.keepers.iter().map(|keeper| Counterpart::Keeper(keeper.shard)) {
@@ -280,14 +288,17 @@ impl RuleGate {
         }
     }
 
+    /// This shard may have lost turns. Sums cannot show those that the other side has lost too.
+    pub(in crate::leader) fn doubt_all(&mut self, cx: &mut Context) {
+        drop_permits(cx, |_| true);
+        let pages = cx.state().added.rulebook.pages().values().map(|page| &page.rule);
+        let kept = pages.filter(|rule| remembers_for_long(rule) && rule.is_kept_in(cx.shard));
+        BTreeSet::from_iter(kept.map(|rule| rule.id)).into_iter().for_each(|id| self.doubt(cx, id));
+    }
+
     fn doubt(&mut self, cx: &mut Context, id: RuleId) {
         match kept_rule(cx.state(), id).map(|rule| matches!(rule.form, Form::Requires(_))) {
-            Some(true) => {
-                let cells =
-                    cx.state().cells.iter().filter(|(key, cell)| key.rule == id && cell.has_permits());
-                let keys = Vec::from_iter(cells.map(|(key, _)| key.clone()));
-                keys.into_iter().for_each(|key| cx.log.record(Op::Cell { key, cell: None }));
-            }
+            Some(true) => drop_permits(cx, |rule| rule == id),
             Some(false) => {
                 let doubted = Trust { doubted_at: Some(cx.now.lower), ..trust(cx.state(), id) };
                 self.recounts.set_trust(cx, id, doubted);
@@ -295,6 +306,12 @@ impl RuleGate {
             None => {}
         }
     }
+}
+
+fn drop_permits(cx: &mut Context, is_doubted: impl Fn(RuleId) -> bool) {
+    let cells = cx.state().cells.iter().filter(|(key, cell)| is_doubted(key.rule) && cell.has_permits());
+    let keys = Vec::from_iter(cells.map(|(key, _)| key.clone()));
+    keys.into_iter().for_each(|key| cx.log.record(Op::Cell { key, cell: None }));
 }
 
 /// What a keeper logs with the return of a pass that this shard has used.
@@ -360,8 +377,9 @@ fn may_claim(view: View, rule: &Rule, shard: ShardId) -> bool {
     })
 }
 
+/// One that is only starting counts, since a restored keeper may have lost the page under which it had run.
 fn kept_rule(state: &State, id: RuleId) -> Option<&Rule> {
-    state.added.rulebook.pages().get(&id).filter(|page| page.live).map(|page| &page.rule)
+    state.added.rulebook.pages().get(&id).map(|page| &page.rule)
 }
 
 fn trust(state: &State, rule: RuleId) -> Trust {

@@ -4,23 +4,60 @@
 //!
 //! The first leader after that logs [`Fact::Restored`] in its first entry. Whichever leader finds the fact owes each
 //! machine its default stops, and clears it only behind those. Ordinary turns and resumes wait behind such stops.
+//!
+//! Disks do not show every restore. A gateway or a shard that has had more from this one than its log has is a
+//! *witness* to one, and the leader that hears it logs the fact then.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, hash::BuildHasher};
+
+use rustc_hash::FxBuildHasher;
 
 use super::{
+    holds::hold_machines,
     is_in, stops,
     warden::{fact, note_fact},
 };
-use crate::{leader::context::Context, state::Fact};
+use crate::{
+    leader::context::Context,
+    state::{Fact, Life, Op},
+};
 
 pub(in crate::leader) fn note_restore(cx: &mut Context) {
     note_fact(cx, Fact::Restored, Some(cx.now));
+    let earlier = cx.state().added.set_facts.keys().copied().find(|it| matches!(it, Fact::WentBack(_)));
+    earlier.into_iter().for_each(|earlier| note_fact(cx, earlier, None));
+    note_fact(cx, Fact::WentBack(cx.leadership.term.epoch()), Some(cx.now));
+}
+
+/// Turns are lost only between two epochs, so a further witness must not undo the resumes that followed the first.
+pub(in crate::leader) fn note_witness(cx: &mut Context) {
+    if !has_gone_back(cx) {
+        note_restore(cx);
+    }
+}
+
+/// Whether the shard may have lost turns as its present epoch began.
+fn has_gone_back(cx: &Context) -> bool {
+    fact(cx.view(), Fact::WentBack(cx.leadership.term.epoch())).is_some()
+}
+
+/// Whether it has yet to stop its machines for that.
+pub(in crate::leader) fn is_restored(cx: &Context) -> bool {
+    fact(cx.view(), Fact::Restored).is_some()
+}
+
+/// Lost turns may have spawned actors whose addresses others still have. So a restore skips this part of the slots
+/// that are left, and a random number up to as many again, since the same backup may be restored twice.
+const SKIPPED_SLOTS_DIVISOR: u32 = 16;
+
+pub(in crate::leader) fn skip_lost_slots(cx: &mut Context) {
+    let free = cx.state().first_free_slot();
+    let part = (u32::MAX - free) / SKIPPED_SLOTS_DIVISOR;
+    let drawn = FxBuildHasher.hash_one(cx.leadership.term) % (u64::from(part) + 1);
+    cx.log.record(Op::Life { slot: free + part + drawn as u32, life: Life::Skip });
 }
 
 pub(in crate::leader) fn stop_restored_machines(cx: &mut Context) {
-    if fact(cx.view(), Fact::Restored).is_none() {
-        return;
-    }
     let (cluster, rules) = (cx.host.net.cluster.clone(), cx.host.rules.clone());
     let own = rules.trips().iter().filter(|spec| spec.actor.shard == cx.shard);
     let living = own.filter(|spec| cx.state().actors.contains_key(&spec.actor.slot));
@@ -33,5 +70,6 @@ pub(in crate::leader) fn stop_restored_machines(cx: &mut Context) {
             stops::owe_default_stop(cx, actor, stop, spec.default.clone());
         }
     }
+    hold_machines(cx);
     note_fact(cx, Fact::Restored, None);
 }

@@ -25,7 +25,7 @@ pub enum Operate {
     Move(Move),
     /// Restart shards that wait for nodes, or for their data, that are gone for good. This can lose data
     GoOnWithout(GoOnWithout),
-    /// Reopen a shared rule that is closed because turns may have been lost. Check first who holds it
+    /// Free a shared rule, or machines with no trip, after turns may have been lost. Check the yard first
     Release(Release),
 }
 
@@ -71,7 +71,7 @@ pub struct GoOnWithout {
 
 #[derive(Debug, Args)]
 pub struct Release {
-    /// As `status` names it, such as lane/interlock
+    /// As `status` names it, such as lane/interlock; or `machines`
     rule: String,
     #[command(flatten)]
     options: OperatorOptions,
@@ -222,7 +222,10 @@ impl Release {
         let done =
             |_, seating: &Seating| !seating.rules_in_doubt.contains(rule) && seating.in_step.len() >= 2;
         operator.insist(&shards, |_| vec![Order::Release(name_hash(rule))], done)?;
-        say!("{rule} goes on with the holders that its keepers know");
+        match &**rule {
+            "machines" => say!("machines with no trip take commands again"),
+            _ => say!("{rule} goes on with the holders that its keepers know"),
+        }
         Ok(())
     }
 }
