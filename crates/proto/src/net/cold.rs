@@ -39,9 +39,9 @@ impl Link {
         self.hailed + round_trips.min((now - self.timed).ppm(drift_ppm))
     }
 
-    /// When to repeat the request for which a stop is being held.
+    /// When to repeat the request for a sample without which a stop would seem expired.
     pub(super) fn asks_again_at(&self) -> Instant {
-        if self.cold_until <= self.offered || !self.holds_stop() {
+        if self.cold_until <= self.offered || self.doomed_at < self.pinged || !self.holds_stop() {
             return Instant::NEVER;
         }
         self.offered + self.width.unwrap_or_default() + ASK_AGAIN_AFTER
@@ -103,6 +103,9 @@ impl Net {
             link.note_ping(now);
             let bytes = link.greeting(now, drift_ppm);
             self.transmits.push_back(Transmit::Envelope { to, lane: Lane::Safety, bytes });
+        }
+        if is_doomed {
+            link.doomed_at = now;
         }
         let answered_by =
             link.first_answer_by(now, drift_ppm).max(link.pinged + PATIENCE * (1 + i64::from(is_doomed)));

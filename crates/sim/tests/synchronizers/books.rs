@@ -162,6 +162,19 @@ impl<'a> Books<'a> {
         }
     }
 
+    /// An ordinary turn's stop leaves when that turn counts. A safety turn that began before then does not wait for it.
+    fn may_pass(&self, later: &Run, stop: &Run) -> bool {
+        let author = |run: &Run| self.author(self.record.post(run.note)?);
+        let (Some(latch), Some(ordinary)) = (author(later), author(stop)) else { return false };
+        let effects = self.turns.iter().filter(|run| author(run).is_some_and(|it| it.id == ordinary.id));
+        let reports = self.reports(ordinary.note).iter().filter(|(_, report)| {
+            report.to == Address::Actor(actor(ordinary.actor))
+                && matches!(report.outcome, Outcome::Delivered(_))
+        });
+        let mut had_counted_by = effects.map(|run| run.started).chain(reports.map(|(at, _)| *at));
+        stop.is(STOP) && latch.is_safety && !ordinary.is_safety && had_counted_by.all(|at| latch.started < at)
+    }
+
     fn check_order(&self, tally: &mut Tally) {
         let mut pairs = BTreeMap::<_, Vec<&Run>>::new();
         for run in self.turns {
@@ -170,12 +183,9 @@ impl<'a> Books<'a> {
             };
             let sender = self.author(post).map(|author| author.actor).ok_or(post.origin);
             let earlier = pairs.entry((sender, run.actor)).or_default();
-            // An ordinary turn's stop leaves when that turn counts, and a later safety turn does not wait for that.
-            let is_from_latch = |it: &Run| Some(self.author(self.record.post(it.note)?)?.is_safety);
-            let may_pass = |it| run.is(STOP) && [run, it].map(is_from_latch) == [Some(false), Some(true)];
-            let ahead = earlier
-                .iter()
-                .find(|it| it.precedes(run) && self.was_sent_before(run.note, it.note) && !may_pass(it));
+            let ahead = earlier.iter().find(|it| {
+                it.precedes(run) && self.was_sent_before(run.note, it.note) && !self.may_pass(it, run)
+            });
             let posts = || ahead.map(|it| (post, self.record.post(it.note)));
             check!(tally, "send order holds", ahead.is_none(), "{run:?} is behind {ahead:?}: {:?}", posts());
             earlier.push(run);
