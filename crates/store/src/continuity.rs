@@ -54,7 +54,9 @@ impl Continuity {
             tracing::warn!("{}: {why}", path.display());
             Some(Doubt { shards })
         };
-        let is_copy = directory.read(CREATED_FILE)?.is_some_and(|it| it != creation_time(path).as_bytes());
+        let stale_note = directory.read(CREATED_FILE)?.filter(|it| it != creation_time(path).as_bytes());
+        let is_copy = stale_note.is_some();
+        let is_marked = stale_note.is_some_and(|it| !it.trim_ascii().iter().all(u8::is_ascii_digit));
         let Some(anchor) = anchor else {
             return Ok(Self { anchor: None, doubt: is_copy.then_some(Doubt { shards: 0 }) });
         };
@@ -71,6 +73,9 @@ impl Continuity {
             // Earlier starts may have failed to write there too, so neither a match nor a lack means anything.
             let advice = "let the node write there, or start it with `--layouts`";
             doubt(anchor.shards, &format!("this directory counts as a copy at each start: {why}; {advice}"))
+        } else if is_marked {
+            // The token may have gone back with the directory, and so may its count of shards.
+            doubt(anchor.shards, "this directory is a copy")
         } else if !is_matched {
             doubt(shards_then, "this directory is a copy or is empty, though its node has run")
         } else if is_copy {

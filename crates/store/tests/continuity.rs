@@ -115,8 +115,16 @@ fn a_start_that_ends_between_the_file_and_its_creation_time_raises_no_doubt() {
 fn nor_are_newer_shards_in_doubt_in_a_directory_that_was_moved() {
     let machine = Machine::new();
     machine.run();
-    machine.shell("echo restored > node/created.txt");
+    machine.shell("sleep 0.02 && mv node old && cp -a old node");
     assert_eq!(machine.open(SHARDS + 1).1, Some(SHARDS));
+}
+
+#[test]
+fn a_mark_by_hand_doubts_newer_shards_too() {
+    let machine = Machine::new();
+    machine.run();
+    machine.shell("echo restored > node/created.txt");
+    assert_eq!(machine.open(SHARDS + 1).1, Some(SHARDS + 1));
 }
 
 #[test]

@@ -6,7 +6,7 @@ Found by an outside test of the fixes for clients and links (a model). So was on
 
 Cause: a stop asked for a sample only if no request was open, and after a cut a lost one always is. It never asked twice.
 
-Fix: a new stop that the doubt would cost half of its time asks afresh, and the link asks again after each round trip while it holds a stop.
+Fix: a new stop that the doubt would cost half of its time asks afresh, and the link asks again after each round trip while it holds that stop. At first it did so for any held stop. Gateways whose shard had no quorum then sent 37 datagrams a second, and `gateways_whose_default_stops_go_unanswered_ask_ever_less_often` failed.
 
 Test: `poor_samples::so_is_the_first_stop_after_a_long_cut` and the next, in `crates/sim/tests/contract`.
 

@@ -62,7 +62,11 @@ pub(crate) struct Alive;
 /// A turn of 100 ms that sends `crane/2` a stop, through this set if one is named, and then a [`Drive`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Hazard(pub(crate) Option<String>);
+/// Sets a timer for a [`Clear`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClearSoon;
 messages!(
+    ClearSoon = "clear_soon",
     Stop = "stop",
     Halt = "halt",
     Resume = "resume",
@@ -149,6 +153,14 @@ impl Handle<Hazard> for Crane {
     }
 }
 
+impl Handle<ClearSoon> for Crane {
+    const BUDGET: Duration = micros(5);
+    fn handle(&mut self, _: ClearSoon, cx: &mut Context<Self>) -> Handled {
+        cx.set_timer(Timer::after(millis(100)), &Clear { zone: 0 });
+        Ok(())
+    }
+}
+
 impl Handle<Drive> for Crane {
     const BUDGET: Duration = micros(5);
     fn handle(&mut self, _: Drive, _: &mut Context<Self>) -> Handled {
@@ -164,7 +176,7 @@ impl Handle<Clear> for Crane {
 }
 
 fn app() -> App {
-    let crane = ActorDef::<Crane>::default().handles::<Plan>().handles::<Hazard>();
+    let crane = ActorDef::<Crane>::default().handles::<Plan>().handles::<Hazard>().handles::<ClearSoon>();
     let crane = crane.handles::<Drive>().handles::<Clear>().handles_safety::<Beat>();
     let crane = crane.handles_safety::<Stop>().handles_safety::<Halt>().handles_safety::<Resume>();
     App::new().actor(crane.handles_safety::<Alive>())

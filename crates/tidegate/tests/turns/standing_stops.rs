@@ -59,6 +59,19 @@ fn a_stop_leaves_though_a_safety_turn_has_overtaken_its_turn() {
     }
 }
 
+#[test]
+fn but_not_to_open_what_that_safety_turn_has_closed() {
+    let rule = "interlock = [{ message = 'drive', after = 'alive', until = 'stop' }]";
+    let mut quay =
+        Quay::under(&file(&format!("{}\n{rule}", TRIPS[2])).replace("['halt']", "['halt', 'stop']"));
+    let [from, _, to] = quay.cranes;
+    quay.sim.session(|session| session.sender(5).send(from, &Hazard(None), control(3000))).unwrap();
+    quay.sim.run_for(millis(70));
+    assert!(quay.sim.deliver(from, &Beat(true), safety()).is_delivered());
+    quay.sim.run_for(secs(2));
+    assert!(!quay.sim.deliver(to, &Drive { zone: 0 }, control(100)).is_delivered());
+}
+
 /// Whether a resume for zone 0 runs that was decided before all this.
 fn resumes_after(file: &str, meanwhile: impl FnOnce(&mut Quay)) -> bool {
     let mut quay = Quay::under(file);
@@ -77,6 +90,14 @@ fn an_old_resume_undoes_no_stop_under_any_trips_and_rules() {
         let file = file(&format!("{trips}\n{rules}"));
         assert!(!resumes_after(&file, |quay| quay.stop("stop", 0)), "{file}");
     }
+}
+
+#[test]
+fn nor_an_ordinary_stop_that_came_by_a_timer() {
+    let has_run = resumes_after("stops = ['clear']", |quay| {
+        assert!(quay.sim.deliver(quay.cranes[0], &ClearSoon, control(100)).is_delivered());
+    });
+    assert!(!has_run);
 }
 
 #[test]
