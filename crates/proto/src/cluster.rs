@@ -342,6 +342,4 @@ pub enum Order {
         missing: [NodeId; 2],
         new: [NodeId; 2],
     },
-    /// Keep off this node for as long as the order is repeated. It is not logged, so it ends with its command.
-    Vacate(NodeId),
 }

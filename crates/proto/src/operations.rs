@@ -35,7 +35,6 @@ impl Wishes {
             }
             Order::Drain(_)
             | Order::Report
-            | Order::Vacate(_)
             | Order::GoOnWithout { .. }
             | Order::GoOnAlone { .. }
             | Order::Release(_) => {}

@@ -169,7 +169,6 @@ fn main() -> ExitCode {
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,
         a_dry_run_says_that_a_new_trip_can_stop_a_changing_set,
-        the_drain_of_an_apply_that_is_killed_is_undone,
         a_key_that_one_node_has_shut_out_works_through_no_other,
         a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout,
         up_leaves_a_retired_node_out,

@@ -1,15 +1,13 @@
-# applying-12: a killed `apply` left a node drained and not retired
+# applying-12: a killed `apply` leaves a node drained and not retired
 
-Status: fixed
+Status: open
 
-Found by an outside test of changing a cluster (a model). Ten seconds later the node held nothing, and `status` was healthy.
+Found by an outside test of changing a cluster (a model). Ten seconds later the node held nothing, and `status` was healthy. `undrain` brings its shards back.
 
-Cause: the drain was logged before the vote.
+Cause: the drain is logged before the vote.
 
-Fix: `apply` gives an order that is not logged, and lapses 3 s after it was last repeated. The other way was a version that marks the node as leaving, for the nodes to finish. That needs a second vote, and proof that silent shards have left.
+Tried: an order that was not logged, and lapsed 3 s after `apply` last repeated it. The finder's script passed. But a paused `apply` then halted shards ([files-1](files-1.md)), which is worse, so the fix was undone.
 
-Test: `the_drain_of_an_apply_that_is_killed_is_undone`, which fails on the old code.
+Not tried: a version that marks the node as leaving, for the nodes to finish. That needs a second vote, and proof that silent shards have left.
 
-Runs: The finder's script and its control each passed once on real processes.
-
-Cost: a drain that outlasts `--timeout` is undone too. `drain` first keeps it.
+It has no test. The one that came with the fix killed `apply` after 40 ms, and so cannot be relied on to fail.

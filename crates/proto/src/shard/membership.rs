@@ -31,8 +31,6 @@ const CHOICE_AFTER: Span = Span::millis(250);
 const RESEATING_FOR: Span = Span::millis(200);
 /// A good replica makes way only for a node that has answered for this long.
 const STEADY_AFTER: Span = Span::secs(2);
-/// An order to vacate a node lapses this long after it was last given.
-const VACATE_FOR: Span = Span::secs(3);
 const TELL_ZONE_EVERY: Span = Span::secs(1);
 /// How long the zone is told of a shard that has started or is back where the cluster file has it.
 const TELL_ZONE_FOR: Span = Span::secs(10);
@@ -63,8 +61,6 @@ pub(super) struct Membership {
     needed_at: Instant,
     /// The changes for which the last review hailed. By the answer, a slower follower would be behind again.
     hailed_for: Vec<Swap>,
-    /// Nodes that count as drained, each until then.
-    vacated: Vec<(NodeId, Instant)>,
 }
 
 #[derive(Debug)]
@@ -104,7 +100,6 @@ impl Membership {
             inviting_since: None,
             needed_at: Instant::LONG_AGO,
             hailed_for: Vec::new(),
-            vacated: Vec::new(),
         }
     }
 
@@ -120,15 +115,9 @@ impl Membership {
             willing,
             inviting_since,
             needed_at: now,
-            vacated: std::mem::take(&mut self.vacated),
             ..Self::new(now, self.places, members)
         };
         has_moved
-    }
-
-    pub(super) fn vacate(&mut self, now: Instant, node: NodeId) {
-        self.vacated.retain(|&(other, _)| other != node);
-        self.vacated.push((node, now + VACATE_FOR));
     }
 
     fn note_willing(&mut self, now: Instant, node: NodeId, is_calm: bool) {
@@ -151,8 +140,7 @@ impl Shard {
             Some(wishes) => (wishes.places, &wishes.drained[..]),
             None => (self.membership.places, &[][..]),
         };
-        let is_vacated = |node: &NodeId| self.membership.vacated.iter().any(|(vacated, _)| vacated == node);
-        let fit = |node: &NodeId| members.contains(node) && !drained.contains(node) && !is_vacated(node);
+        let fit = |node: &NodeId| members.contains(node) && !drained.contains(node);
         places.into_iter().chain(members).find(fit).unwrap_or(members[0])
     }
 
@@ -191,7 +179,6 @@ impl Shard {
         }
         membership.reviewed_at = now;
         membership.hailed_for.clear();
-        membership.vacated.retain(|&(_, until)| now < until);
         membership.willing.retain(|willing| now - willing.last < WILLING_FOR);
         let (wanted_since, inviting_since) =
             (membership.wanted_since.take(), membership.inviting_since.take());
@@ -242,12 +229,6 @@ impl Shard {
     }
 
     pub(super) fn wishes(&self) -> Wishes {
-        let mut wishes = self.logged_wishes();
-        wishes.drained.extend(self.membership.vacated.iter().map(|&(node, _)| node));
-        wishes
-    }
-
-    pub(super) fn logged_wishes(&self) -> Wishes {
         let first = || Wishes { places: self.membership.places, drained: Vec::new() };
         self.state.wishes.get(&()).cloned().unwrap_or_else(first)
     }
@@ -454,7 +435,7 @@ impl Shard {
             return;
         }
         self.membership.drains_told_at = now;
-        let mut drained = self.logged_wishes().drained;
+        let mut drained = self.wishes().drained;
         drained.retain(|node| !cluster.retired.contains(node));
         if drained.is_empty() {
             return;

@@ -120,8 +120,7 @@ impl Shard {
         // A roll call would not find the shard anywhere else.
         let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);
         match order {
-            Order::Drain(node) | Order::Vacate(node) if node.0 as usize >= host.net.cluster.nodes.len() => {}
-            Order::Vacate(node) => self.membership.vacate(host.net.now(), node),
+            Order::Drain(node) if node.0 as usize >= host.net.cluster.nodes.len() => {}
             Order::Release(name) => {
                 if self.lead(host).is_some_and(|(router, ref mut cx)| router.release_rule(cx, name)) {
                     self.record(host, record);
@@ -153,9 +152,9 @@ impl Shard {
                 }
             }
             _ => {
-                let mut wishes = self.logged_wishes();
+                let mut wishes = self.wishes();
                 wishes.obey(order, &host.net.cluster);
-                if wishes != self.logged_wishes() {
+                if wishes != self.wishes() {
                     self.lead(host)
                         .into_iter()
                         .for_each(|(router, ref mut cx)| router.record(cx, record.clone()));

@@ -211,25 +211,6 @@ pub(crate) fn a_dry_run_says_that_a_new_trip_can_stop_a_changing_set(_: &Site) {
     }
 }
 
-pub(crate) fn the_drain_of_an_apply_that_is_killed_is_undone(site: &Site) {
-    site.append_fourth_node();
-    let _nodes = four_nodes(site);
-    await_version(site, 1);
-    let holds = || {
-        let status = site.command("status --json").output().unwrap().stdout;
-        serde_json::from_slice::<serde_json::Value>(&status).unwrap_or_default()["nodes"][0]["holds"].clone()
-    };
-    let before = holds();
-    write(site, "new.toml", retiring(0)(read(site, "cluster.toml")));
-    let mut applying = site.spawn("apply new.toml");
-    applying.says("first moved off");
-    std::thread::sleep(millis(40));
-    drop(applying);
-    // Long enough for the drain, which takes under a second. On a slow machine the command may have got further.
-    std::thread::sleep(secs(2));
-    eventually(|| holds() == before || site.run("layout").is_ok_and(|file| file.contains("retired = true")));
-}
-
 pub(crate) fn a_key_that_one_node_has_shut_out_works_through_no_other(site: &Site) {
     copy(site, "keys", "other");
     let _others =

@@ -104,7 +104,8 @@ impl Apply {
             return Ok(());
         }
         note_files();
-        operator.vacate(&drains, &leaving, |operator| carry_out(operator, parent, &steps))
+        operator.drain(&drains, &leaving)?;
+        carry_out(&mut operator, parent, &steps)
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    sync::mpsc::{self, RecvTimeoutError},
     thread,
     time::{Duration, Instant},
 };
@@ -173,31 +172,6 @@ impl Operator {
         };
         shards.retain(|&shard| !self.seating(shard).is_some_and(is_elsewhere));
         Ok(shards)
-    }
-
-    /// Moves these shards off these nodes, and keeps them off while `then` runs. If the command dies, they go back.
-    pub(super) fn vacate(
-        &mut self,
-        shards: &[ShardId],
-        nodes: &[NodeId],
-        then: impl FnOnce(&mut Self) -> miette::Result<()>,
-    ) -> miette::Result<()> {
-        let orders = &Vec::from_iter(nodes.iter().copied().map(Order::Vacate));
-        let ((running, ended), client) = (mpsc::channel::<()>(), self.client.clone());
-        thread::scope(|scope| {
-            let _running = running;
-            scope.spawn(move || {
-                while ended.recv_timeout(ROUND) == Err(RecvTimeoutError::Timeout) {
-                    shards.iter().for_each(|&shard| client.order(shard, orders));
-                }
-            });
-            let have_left = |_, seating: &Seating| nodes.iter().all(|&node| super::has_left(seating, node));
-            self.insist(shards, |_| orders.clone(), have_left).map_err(|why| {
-                let help = "the shards go back by themselves. Give a longer `--timeout`";
-                miette::miette!(help = help, "the layout was not changed, since the drain was {why}")
-            })?;
-            then(self)
-        })
     }
 
     /// Those of the surveyed shards whose history any replica finds in doubt on this node. Each side of a rivalry names
