@@ -1,6 +1,6 @@
 # history-5: a zone's stop was called braked, yet its set forgot it and a joiner drove in
 
-Status: fixed
+Status: open
 
 Found by an outside check of a record under faults (a model). Only one replica received a set's stop, during a cut. That node and the tripped gateway were restarted before the cut ended. A joiner then drove, in 4 of 4 runs.
 
@@ -15,3 +15,5 @@ Test: `witnessed_stops::*` in `crates/tidegate/tests/turns`, and `testing/bugs/t
 Runs: The outside script showed the bug on 0.6.0, and now passes on real processes, as does its control. The script in CI fails on 0.6.0 too.
 
 Cost: two small writes for a set's stop that is that slow. The replica's note grows at its end, so old notes still decode. After a reboot of the witness nobody knows the stop's age, so it stops the set although a resume may have come since.
+
+It stays open for the time before that write ends, which has no test.

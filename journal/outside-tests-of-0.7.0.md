@@ -1,0 +1,32 @@
+# Outside tests of 0.7.0
+
+Each test was written and run by a model that had not written the code. It had the brief, the promises and the known bugs. A find counts only if it repeats on real processes, and passes with its trigger left out. Each find has a file in [bugs/0.6.0](bugs/0.6.0), under its test's name.
+
+| Test | Part | Finds | What held |
+|---|---|---|---|
+| tally | The core, with clients' records checked against the promises | 3 | 26 rounds of faults under load, with 712,992 turns, showed nothing more. Its checker noticed 4 of 4 planted faults. |
+| plugs | Clients and connectors | 11 | 115,483 commands and 1,847 braked stops. |
+| upkeep | Backup, restore and upgrade | 8 | 40,413 sends across an upgrade. |
+| routes | The fixes for clients and links | 6 | |
+| hands | The fixes for gateways | 3 | |
+| tokens | The fixes for restores | 8 | 18 power cuts with no load. |
+| files | The fixes for files, `apply` and edits | 3 | One upgrade with six edits of shared rules. |
+| dates | The fixes for stops | 6 | |
+
+## What they teach
+
+Tests of fixes found as much as tests of the release, and many of those finds were caused by the fix itself. Some were caused by a fix of a fix ([dates-5](bugs/0.6.0/dates-5.md)). One fix was undone ([files-1](bugs/0.6.0/files-1.md)).
+
+The same checks found changed tests weaker than those they replaced:
+
+- Four tests of clients and links. They were replaced again.
+- The swarm's check of send order let any ordinary turn's stop be passed. It now allows that only to a safety turn that began before the ordinary one is known to have counted.
+- The test of a node that cannot write to `layouts/` no longer makes a first start so. That case is [tokens-6](bugs/0.6.0/tokens-6.md), and belongs back in the test once that is fixed.
+
+## Leads
+
+- In two runs, none of 8 shared permits that 0.6.0 had granted permitted anything after the upgrade. There was no control.
+- Seed 700493 of the swarm of `apply` failed once, on an unfinished build, with a timer that ran 2 s late.
+- By reading, a restore that mixes copies from before and after an edit of a shared rule goes unnoticed.
+- By reading, the library's default `layouts/` may be on the same volume as the data.
+- By reading, a machine that is held after a restore still gets its safety moves.
