@@ -11,7 +11,7 @@ Each test was written and run by a model that had not written the code. It had t
 | hands | The fixes for gateways | 3 | |
 | tokens | The fixes for restores | 8 | 18 power cuts with no load. |
 | files | The fixes for files, `apply` and edits | 3 | One upgrade with six edits of shared rules. |
-| dates | The fixes for stops | 6 | |
+| dates | The fixes for stops | 7 | 2,886 rounds in 150 s, with 87 faults. |
 
 ## What they teach
 
@@ -30,3 +30,5 @@ The same checks found changed tests weaker than those they replaced:
 - By reading, a restore that mixes copies from before and after an edit of a shared rule goes unnoticed.
 - By reading, the library's default `layouts/` may be on the same volume as the data.
 - By reading, a machine that is held after a restore still gets its safety moves.
+- With no quorum, an unconfirmed stop that is sent just before a first gateway starts leaves no default stop.
+- By reading, a heartbeat can still drop a declared stop that is sent inside a group.
