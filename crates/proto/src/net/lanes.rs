@@ -56,6 +56,14 @@ impl Net {
         self.transmits.push_back(Transmit::Envelope { to, lane, bytes });
     }
 
+    /// Sends an envelope on the prompt lane, unless one has left there `within` this time.
+    pub(crate) fn open_prompt_lane(&mut self, node: NodeId, within: Span) {
+        let to = Peer::Node(node);
+        if self.links.get(&to).is_some_and(|link| self.now() - link.prompt_sealed >= within) {
+            self.send_alone(to, Lane::Prompt, None);
+        }
+    }
+
     /// The lanes on which a node has not been heard for this long.
     pub(crate) fn silent_lanes(&self, node: NodeId, span: Span) -> Vec<Lane> {
         let link = self.links.get(&Peer::Node(node));
