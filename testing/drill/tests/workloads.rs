@@ -3,6 +3,7 @@
 use std::path::Path;
 
 use rayon::prelude::*;
+use tidegate_check::Violation;
 use tidegate_drill::{
     report::{Conclusion, Report},
     simulated,
@@ -40,8 +41,8 @@ fn a_backlog_beside_holds_misses_no_more_often_than_it_did() {
     let scenario = read("tests/workloads/backlog-beside-holds.toml");
     let has_missed = |&seed: &u64| {
         let report = simulated::run(&Scenario { seed, ..scenario.clone() }, None).unwrap();
-        let missed: u64 = report.verdict.traffic.values().map(|it| it.accepted_then_missed).sum();
-        assert!(report.verdict.violations.values().sum::<u64>() <= missed, "{report}");
+        let missed = report.verdict.violations[&Violation::BrokenAdmission];
+        assert_eq!(report.verdict.violations.values().sum::<u64>(), missed, "{report}");
         assert!(missed > 0 || report.conclusion() == Conclusion::PromisesKept, "{report}");
         missed > 0
     };
