@@ -12,6 +12,7 @@ Each test was written and run by a model that had not written the code. It had t
 | tokens | The fixes for restores | 8 | 18 power cuts with no load. |
 | files | The fixes for files, `apply` and edits | 3 | One upgrade with six edits of shared rules. |
 | dates | The fixes for stops | 7 | 2,886 rounds in 150 s, with 87 faults. |
+| recheck | The check of records again, after the last fixes | 1 | 11 rounds with 325,851 turns. The five with no restore, loss or edit had no complaint. |
 
 ## What they teach
 
@@ -21,6 +22,8 @@ The same checks found changed tests weaker than those they replaced:
 
 - Four tests of clients and links. They were replaced again.
 - The swarm's check of send order let any ordinary turn's stop be passed. It now allows that only to a safety turn that began before the ordinary one is known to have counted.
+- `the_fence_holds_in_longer_stories` merges states, so its search is no longer exhaustive. That is still to be mended.
+- `gateway_swarm` releases machines even on seeds with no restore, so a needless hold would pass. So is that.
 - The test of a node that cannot write to `layouts/` no longer makes a first start so. That case is [tokens-6](bugs/0.6.0/tokens-6.md), and belongs back in the test once that is fixed.
 
 ## Leads
