@@ -34,6 +34,7 @@ mod files;
 mod frame;
 mod identity;
 mod layout_file;
+mod lock;
 mod log;
 mod next_snapshots;
 mod opening;

@@ -2,7 +2,6 @@
 //! start that is refused, here or by whoever looks at what was read, changes no file.
 
 use std::{
-    fs::{self, TryLockError},
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -14,9 +13,9 @@ use crate::{
     checkpoint::STRETCH_BYTES_MAX,
     continuity::{Anchor, Continuity},
     disk::{Directories, Directory, Disk, RealDisk},
-    error::Context,
     files::Save,
     identity::{self, Vintage},
+    lock::DirectoryLock,
     log::Log,
     recovery::{self, Recovered},
     segments::SEGMENT_BYTES,
@@ -31,7 +30,7 @@ const READ_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
 pub struct Opening {
     path: PathBuf,
     disk: Arc<dyn Disk>,
-    lock: fs::File,
+    lock: DirectoryLock,
     identity: Identity,
     vintage: Vintage,
     continuity: Continuity,
@@ -49,7 +48,7 @@ impl Opening {
     ) -> Result<Self, OpenError> {
         let disk = disk.unwrap_or_else(|| Arc::new(RealDisk));
         create_directory(path)?;
-        let (lock, directories) = (lock(path)?, Directories::inside(disk.clone(), path));
+        let (lock, directories) = (DirectoryLock::take(path)?, Directories::inside(disk.clone(), path));
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
@@ -141,14 +140,5 @@ impl Opening {
 
     fn directory(&self) -> Directory {
         Directory::new(self.disk.clone(), self.path.clone())
-    }
-}
-
-fn lock(path: &Path) -> Result<fs::File, OpenError> {
-    let directory = fs::File::open(path).cannot("open", path)?;
-    match directory.try_lock() {
-        Ok(()) => Ok(directory),
-        Err(TryLockError::WouldBlock) => Err(OpenError::Locked(path.into())),
-        Err(TryLockError::Error(error)) => Ok(Err(error).cannot("lock", path)?),
     }
 }

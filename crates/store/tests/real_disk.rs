@@ -271,6 +271,17 @@ fn a_directory_is_refused_when_in_use_foreign_of_another_version_or_unidentified
 }
 
 #[test]
+fn a_directory_opens_again_while_another_thread_starts_programs() {
+    let scratch = tempfile::tempdir_in("/dev/shm").unwrap();
+    std::thread::scope(|scope| {
+        let opener = scope.spawn(|| (0..50).for_each(|_| drop(Node::open(scratch.path(), None))));
+        while !opener.is_finished() {
+            assert!(std::process::Command::new("true").status().unwrap().success());
+        }
+    });
+}
+
+#[test]
 fn copies_of_a_busy_node_hold_all_that_was_acknowledged_before_them() {
     let scratch = tempfile::tempdir().unwrap();
     let live = scratch.path().join("live");
