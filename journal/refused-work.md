@@ -34,7 +34,6 @@ None was tried on this tree. Those for links rest on one another.
 
 | For | Its note in that journal | Its tests there |
 |---|---|---|
-| joins-1 | `bugs/joins-1.md` | `a_resume_that_fails_at_the_only_joiner_leaves_the_zone_stopped`, and those after it |
 | ties-1 | `bugs/swarm-6.md` | `an_end_that_never_counted_gives_way_to_the_election_that_went_on_without_it` |
 | queues-1 | `shared-links.md` | `a_leader_that_dies_during_or_just_after_jitter_costs_no_stop` |
 | Most of queues-2 | `floods-and-jams.md`, `jammed-links.md` | `links_that_carry_less_than_the_calm_need_still_brake_and_carry_most_control`, `heavy_jitter_refuses_nothing` |

@@ -1,6 +1,6 @@
 # starts-2: a set's resume is delivered to every member, and the set is then stopped again
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent test of the fixes to edited sets (a model). The resume came about 1.2 s after a join, or after the start that added the set, within some tens of milliseconds. It showed in 2 of 4 tries with a join, and in 8 of 16 with an added set. The second way came with the fix of [tools-8](tools-8.md). It errs on the safe side.
 
@@ -10,10 +10,8 @@ Fix: a joiner's question names the set's latest resume that it has taken, and th
 
 At first it asked again without end, so resumes that came every 50 ms, and that one member rejected, kept it from joining. Now it takes the fourth answer as it is.
 
-Not changed: a recall, or a member whose resume is still on its way at the second round, can stop a joiner that has taken the resume. By reading, either needs a fault, and a second resume ends it.
+Two more ways needed a fault. A recall for a late stop could arrive after the resume. It now says when the stop came, and a joiner that has taken a resume which was surely sent later ignores it. And the resume could still be on its way to another member, which rightly keeps the set stopped. The joiner now goes on asking until that resume's deadline, for at most 10 s.
 
-Test: `stopped_sets::a_resume_that_a_joiner_has_taken_is_not_undone_by_an_older_answer` and the test after it, in `crates/tidegate/tests/turns`. Script: `testing/bugs/starts/resume-is-undone-by-an-entering-member.py`, also with `--join`.
+Test: `stopped_sets::a_resume_that_a_joiner_has_taken_is_not_undone_by_an_older_answer` and the three after it, in `crates/tidegate/tests/turns`. Script: `testing/bugs/starts/resume-is-undone-by-an-entering-member.py`, also with `--join`.
 
-Cost: such a join takes up to three more canvasses. The question and the answer have changed on the wire.
-
-What was not changed is open, and has no test.
+Cost: such a join takes up to three more canvasses. If the set stays stopped, it also waits out the deadlines of up to three resumes. The question, the answer and the recall have changed on the wire.

@@ -16,4 +16,6 @@ Runs: The outside script showed the bug on 0.6.0, and now passes on real process
 
 Cost: two small writes for a set's stop that is that slow. The replica's note grows at its end, so old notes still decode. After a reboot of the witness nobody knows the stop's age, so it stops the set although a resume may have come since.
 
-It stays open for the time before that write ends, which has no test.
+It stays open for the time before that write ends, and no fix exists that keeps joins going with one node down. Take two runs in which a node and a gateway die together. In one, they had just had a stop, whose sender is gone. All who are left have had the same inputs in both runs, so they admit a joiner in both or in neither. For an empty set there is no gateway, so every death of a node would have to stop every set that it serves. Writing at once would only shorten the time, at the price of a write on each replica for each stop.
+
+`witnessed_stops::a_stop_outlasts_a_witness_that_dies_before_its_write` is expected to fail.

@@ -153,6 +153,7 @@ impl World {
                 let (id, sent) = (id(Turn::Stop(stop)).unwrap(), moment(self.presses[stop].at));
                 let (from, ticket) = (Address::Client { client: ClientId(0), sender: 0 }, Ticket(id.seq));
                 let trip = TripWord {
+                    epoch: Default::default(),
                     id,
                     slot: 0,
                     kind: STOP,

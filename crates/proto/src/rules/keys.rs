@@ -38,6 +38,11 @@ impl Rules {
         self.may_name(kind).then(|| self.keys.get(&kind))?
     }
 
+    /// The kinds that close an interlock or revoke a permit at some actor.
+    pub(crate) fn closers(&self) -> impl Iterator<Item = Kind> {
+        self.closers.iter().copied()
+    }
+
     /// The rules on its actor that a stop closes, and that [judge](Self::judges_openings) what may undo it.
     pub(crate) fn judges_closed_by<'a>(&'a self, stop: &Subject<'a>) -> impl Iterator<Item = RuleId> {
         // A rule that is coming or going may not record the closing.
@@ -157,6 +162,14 @@ pub(super) fn touches<'a>(
                 holder: holder.clone(),
             });
         }
+        if rule.sees_safety
+            && let Some(holder) = rule.holder_for_default_stop(role, subject.from)
+            && rule.patterns.iter().any(|(_, it)| matches!(it.key, Key::Field(_) | Key::Sender))
+        {
+            let ActorId { shard, slot } = rule.keeper(&UNREADABLE, subject.to);
+            let cell = CellKey { shard, slot, rule: rule.id, key: UNREADABLE.clone() };
+            touches.push(Touch { cell, role, holder: holder.into() });
+        }
     }
     touches.sort_unstable();
     touches.dedup();
@@ -164,6 +177,20 @@ pub(super) fn touches<'a>(
 }
 
 impl Rule {
+    /// A default stop stands for a stop whose key is unknown, so it also closes the cell of [`UNREADABLE`], and any `until`
+    /// undoes that. Gives the name in which a message does either.
+    fn holder_for_default_stop(&self, role: Role, from: Address) -> Option<&'static str> {
+        let is_default_stop = matches!(from, Address::Client { sender: DEFAULT_STOP_SENDER, .. });
+        match (&self.form, role) {
+            (Form::Interlock { .. }, Role::Ends) => Some(NOBODY),
+            (Form::Interlock { .. }, Role::Starts) if is_default_stop => Some(NOBODY),
+            (Form::Requires(_), Role::Ends) | (Form::Separation { .. }, Role::Starts) if is_default_stop => {
+                Some("")
+            }
+            _ => None,
+        }
+    }
+
     /// Whether a message in this role touches the cell of [`UNREADABLE`].
     fn heeds_unreadable(&self, role: Role, has_key: bool) -> bool {
         match (&self.form, role) {

@@ -8,13 +8,15 @@ use super::{Author, Event, Events, Outgoing, Reports, State, Unreadable};
 use crate::{
     Address, ClientId, EndpointId, LowerTime, Moment, Reason, Ticket,
     cache::Prefetch,
-    stream::{Message, Party, Status, StreamKey, Track, local_part},
+    stream::{Epoch, Message, MessageId, Party, Status, StreamKey, Track, local_part},
     timeouts::COMMAND_GRACE,
     wire::line::{AttachmentEpoch, CommandId, GO_SAFE, Line, LineMark, Stop},
 };
 
 /// Beyond this many commands with no outcome on one line, the oldest stays `Unconfirmed` for good.
 const UNSETTLED_MAX: u64 = 1024;
+/// A replica repeats no more trips than this to one gateway.
+const LATCHED_MAX: usize = 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Gateway {
@@ -105,9 +107,25 @@ pub(crate) enum LineChange {
         author: Author,
         command: Arc<SafetyCommand>,
     },
+    /// This stop has counted, which its command may fail to tell the endpoint's gateway.
+    Latched {
+        endpoint: EndpointId,
+        stop: (MessageId, Epoch),
+    },
+    /// A "go safe" that closes the trip of a stop which has counted earlier. It is no new stop of the actor.
+    Remind {
+        line: Line,
+        stop: MessageId,
+        at: Moment,
+    },
 }
 
 impl State {
+    /// The latest stops that were noted as [latched](LineChange::Latched), each with its sender's epoch.
+    pub(crate) fn latched_stops(&self, endpoint: EndpointId) -> &[(MessageId, Epoch)] {
+        self.added.latched_stops.get(&endpoint).map_or(&[], |stops| stops)
+    }
+
     /// With the entry that attached it, or saw it leave.
     pub(crate) fn gateway(&self, endpoint: EndpointId) -> Option<(u64, Gateway)> {
         self.added.gateways.get(&endpoint).copied()
@@ -171,6 +189,18 @@ impl State {
                 self.settle_line(index, line, numbers.clone(), status, events)
             }
             LineChange::Received { line, number } => self.tidy_line(index, line, number),
+            LineChange::Latched { endpoint, stop } => {
+                let known = self.latched_stops(endpoint);
+                let kept = [&known[known.len().saturating_sub(LATCHED_MAX - 1)..], &[stop]].concat();
+                self.added.latched_stops.set(index, endpoint, Some(kept));
+            }
+            LineChange::Remind { line, stop, at } => {
+                let stopped = self.added.stopped.get(&line.slot).copied();
+                let command =
+                    SafetyCommand { stop: Some(Stop { id: Some(stop) }), ..SafetyCommand::go_safe(line, at) };
+                self.issue(index, line, Author::Rule, &Arc::new(command), events)?;
+                self.added.stopped.set(index, line.slot, stopped);
+            }
         }
         Ok(())
     }

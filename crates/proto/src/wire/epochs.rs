@@ -11,7 +11,7 @@ use smallvec::SmallVec;
 use super::Run;
 
 /// Clients, which are never restored, have the default. So has what was stored before there were epochs.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Epoch(#[serde(with = "postcard::fixint::le")] pub u32);
 
 /// The epochs of one stream's messages, each with the number from which it holds.

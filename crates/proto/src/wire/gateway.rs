@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    MessageId, Run, Stamp, Track,
+    Epoch, MessageId, Run, Stamp, Track,
     line::{AttachmentEpoch, CommandId, Stop},
 };
 use crate::{
@@ -135,12 +135,14 @@ pub(crate) struct Welcome {
     /// the actor has a default stop for each set.
     pub owed: Vec<(u32, Kind, Option<SetId>)>,
     /// The latest stops whose turns have counted, and sent their commands to no gateway or to an earlier one.
-    pub latched: Vec<MessageId>,
+    pub latched: Vec<(MessageId, Epoch)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct TripWord {
     pub id: MessageId,
+    /// Of its sender. One that has lost turns uses their numbers again, but in another epoch.
+    pub epoch: Epoch,
     pub slot: u32,
     pub kind: Kind,
     /// The changing set to which it was broadcast.

@@ -54,6 +54,7 @@ struct Swarm {
     last_move: Option<Letter>,
     stops: Vec<(ClientId, Sent)>,
     backup: Vec<DiskImage>,
+    was_restored: bool,
 }
 
 impl Swarm {
@@ -66,8 +67,18 @@ impl Swarm {
         let machine =
             |endpoint| Machine { endpoint, gateway: start_gateway(&mut lab, endpoint), handed: Vec::new() };
         let machines = endpoints.into_iter().map(machine).collect();
-        let (asked, last_move, stops, backup) = Default::default();
-        Self { lab, rng: Rng::with_seed(seed).fork(), site, machines, asked, last_move, stops, backup }
+        let (asked, last_move, stops, backup, was_restored) = Default::default();
+        Self {
+            lab,
+            rng: Rng::with_seed(seed).fork(),
+            site,
+            machines,
+            asked,
+            last_move,
+            stops,
+            backup,
+            was_restored,
+        }
     }
 
     /// Each gateway's program takes one signal every few milliseconds.
@@ -215,6 +226,7 @@ impl Swarm {
             .zip(self.backup.drain(..))
             .for_each(|(number, copy)| self.lab.replace_disk(NodeId(number), copy));
         (0..3).for_each(|number| self.lab.restart(NodeId(number)));
+        self.was_restored = true;
         self.lab.client = self.lab.add_client(Grant::everything());
     }
 
@@ -268,10 +280,7 @@ impl Swarm {
             for &(at, what) in handed.iter().filter(|(at, _)| *at > delivered + ms(500)) {
                 let is_older =
                     matches!(what, Handed::Move { asked, is_safety: false } if asked + ms(TURN_MS) < stop.at);
-                assert!(
-                    !is_older || self.site == Site::RestoredBelt,
-                    "a held move outlived a stop, at {at:?}"
-                );
+                assert!(!is_older || self.was_restored, "a held move outlived a stop, at {at:?}");
             }
         }
     }
@@ -308,7 +317,7 @@ impl Swarm {
             // The first may be refused for a restore.
             for _ in 0..2 {
                 self.run_for(ms(500));
-                if self.site == Site::RestoredBelt {
+                if self.was_restored {
                     self.lab.order_as(self.lab.client, MACHINE.shard, Order::Release(name_hash("machines")));
                 }
                 let drive = self.lab.letter(Address::Endpoint(self.machines[machine].endpoint), MOVE, 4);

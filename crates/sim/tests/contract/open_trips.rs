@@ -274,11 +274,95 @@ fn a_client_s_stop_that_counts_while_a_gateway_attaches_is_not_run_again() {
 }
 
 #[test]
-#[should_panic(expected = "a stop that had counted ran again")]
 fn nor_is_an_actor_s() {
     stop_during_attachments(|quay| {
         let (trigger, stop) = (quay.lab.note(planner(3, 0)), quay.lab.stop(MACHINE));
         quay.lab.relay(&trigger, &stop, terms(Priority::Safety, 500));
         quay.lab.send(&trigger, control(100));
     });
+}
+
+#[test]
+fn nor_are_several_whose_leader_ends_before_the_welcome() {
+    let lab = &mut quay_lab(|_| {}, 1, true);
+    let gateway = lab.add_client(Grant::everything());
+    lab.run_for(Span::secs(1));
+    // Its first request is heard, so that it gets trips, and its second only after the takeover.
+    let deaf = lab.deafen(gateway);
+    lab.with_client(gateway, |client, now| client.attach(now, GATEWAY));
+    lab.run_for(ms(20));
+    let mute = lab.mute([Peer::Client(gateway)]);
+    lab.heal(deaf);
+    let quay = &mut Quay { lab, gateway };
+    for _ in 0..3 {
+        quay.press(STOP);
+        quay.lab.run_for(ms(30));
+    }
+    quay.lab.kill(node(0));
+    quay.lab.heal(mute);
+    quay.lab.run_for(Span::secs(3));
+    assert_eq!((quay.trips(), quay.default_stops()), (3, 0));
+    assert!(quay.drives());
+}
+
+#[test]
+fn a_gateway_that_is_deaf_until_its_default_stop_is_given_up_on_causes_no_other() {
+    at_unaudited_quay(|quay| {
+        let stop = quay.lab.stop(MACHINE);
+        quay.lab.script(&stop, |_, _| panic!("this stop cannot be read"));
+        quay.lab.send(&stop, terms(Priority::Safety, 20));
+        quay.lab.run_for(ms(10));
+        let deaf = quay.lab.deafen(quay.gateway);
+        quay.lab.run_for(Span::secs(140));
+        quay.press(RESUME);
+        quay.lab.run_for(Span::secs(1));
+        quay.lab.heal(deaf);
+        quay.lab.run_for(Span::secs(5));
+        assert!(quay.drives());
+        assert_eq!(quay.default_stops(), 1);
+    });
+}
+
+#[test]
+fn nor_does_one_that_misses_its_command_among_many_late_ones() {
+    at_unaudited_quay(|quay| {
+        let stop = quay.lab.stop(MACHINE);
+        quay.lab.script(&stop, |_, _| panic!("this stop cannot be read"));
+        quay.lab.send(&stop, terms(Priority::Safety, 20));
+        quay.lab.run_for(ms(10));
+        let deaf = quay.lab.deafen(quay.gateway);
+        for _ in 0..8 {
+            quay.lab.run_for(ms(200));
+            quay.press(RESUME);
+        }
+        quay.lab.heal(deaf);
+        quay.lab.run_for(Span::secs(3));
+        assert!(quay.drives());
+        assert_eq!(quay.default_stops(), 1);
+    });
+}
+
+#[test]
+fn with_no_quorum_the_latch_follows_any_trip_that_a_first_gateway_is_handed() {
+    let mut seen = std::collections::BTreeSet::new();
+    for (survivor, lead) in (0..3).cycle().zip([-20_000, -2_000, -500, -100, 0, 100, 500, 2_000, 20_000]) {
+        let lab = &mut quay_lab(|_| {}, 1, true);
+        let gateway = lab.add_client(Grant::everything());
+        lab.run_for(ms(300));
+        let quay = &mut Quay { lab, gateway };
+        quay.leave_only(survivor);
+        let attaches_at = quay.lab.now() + ms(30) + Span::micros(lead);
+        quay.lab.at(attaches_at, move |world| world.with_client(gateway, |it, now| it.attach(now, GATEWAY)));
+        quay.lab.run_for(ms(30));
+        quay.press(STOP);
+        quay.lab.run_for(ms(300));
+        let is_tripped = quay.trips() > 0;
+        assert!(is_tripped || quay.lab.journal(quay.lab.client).braked.is_empty(), "{lead}");
+        quay.lab.kill(Peer::Client(gateway));
+        quay.end_outage();
+        // A leader that survives may still commit the stop's own turn.
+        assert!(!is_tripped || !quay.lab.history(MACHINE).latch.is_empty(), "{lead}");
+        seen.insert(is_tripped);
+    }
+    assert_eq!(seen.len(), 2, "the stops must come before and after the gateway asks");
 }

@@ -171,11 +171,16 @@ impl Restarts<'_> {
                 .zip(&self.books.record.posts)
                 .filter(move |(_, it)| it.kind == kind && it.way == Way::Broadcast(zone))
         };
+        // A resume that failed wherever it ran ends no stop.
+        let has_failed = |note| {
+            self.books.turns_of(note).is_empty()
+                && self.books.record.runs.iter().any(|run| run.note == note && run.failed)
+        };
         // A set that is resumed while an actor is on its way in does not stop that one.
         let first_move = |actor, from: Span, stopped: Span, zone: Option<u32>| {
             let own = resumes.iter().filter(|&&(it, decided)| it.actor == actor && decided >= stopped);
-            let of_set =
-                zone.into_iter().flat_map(|zone| broadcasts(zone, RESUME)).map(|(_, it): (u32, _)| it.sent);
+            let of_set = zone.into_iter().flat_map(|zone| broadcasts(zone, RESUME));
+            let of_set = of_set.filter(|&(note, _)| !has_failed(note)).map(|(_, it)| it.sent);
             let resumed = own.map(|(it, _)| it.ended).chain(of_set.filter(|&sent| sent >= stopped)).min();
             let moves = turns.iter().find(|it| it.actor == actor && it.is(latch.b) && it.started >= from);
             moves.filter(|moves| resumed.is_none_or(|resumed| moves.started < resumed))
@@ -216,6 +221,20 @@ impl Restarts<'_> {
             if let Some((joined, stopped)) = joined.zip(last_stop(join.key, join.started)) {
                 let moved = first_move(join.actor, joined.ended, stopped, Some(join.key));
                 check!(tally, "so is one that joins", moved.is_none(), "{moved:?} after {joined:?}");
+                // Other rules, or a resume of its own, would hide most joiners that were not stopped.
+                let is_meanwhile = |at: Span| stopped <= at && at <= joined.ended;
+                let may_be_resumed =
+                    self.all.iter().any(|it| matches!(it.shape, Shape::Demand { send: RESUME, .. }))
+                        || broadcasts(join.key, RESUME)
+                            .any(|(note, it)| is_meanwhile(it.sent) && !has_failed(note));
+                let is_stopped =
+                    turns.iter().any(|it| it.actor == join.actor && it.is(STOP) && is_meanwhile(it.started));
+                check!(
+                    tally,
+                    "so is one that joins",
+                    may_be_resumed || is_stopped,
+                    "no stop before {joined:?}"
+                );
             }
         }
     }

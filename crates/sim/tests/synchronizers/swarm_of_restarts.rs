@@ -136,6 +136,19 @@ impl Story {
         self.probe(Span::millis(1500));
     }
 
+    /// A stopped zone is left by all. Its resume fails at the first that joins, and then another joins.
+    fn desert(&mut self, rng: &mut Rng) {
+        let zone = rng.u32(..2);
+        let outsiders = rng.choose_multiple((0..ACTORS).filter(|&it| !founds(zone, it)), 2);
+        self.trial.post_as(32, Way::Single, vec![(outsiders[1], RESUME, 0)], (0, 100));
+        self.tell_zone(zone, STOP);
+        (0..ACTORS).for_each(|actor| _ = self.trial.send(actor, LEAVE, zone, Span::millis(300)));
+        self.trial.fail_resume_at_joiner(zone, outsiders[0], up_to(rng, Span::millis(1500)));
+        self.trial.send(outsiders[1], JOIN, zone, Span::millis(300));
+        self.trial.world.run_for(Span::millis(1300));
+        self.probe(Span::millis(300));
+    }
+
     /// The backup has machines that run, and timers and alarms that would resume them.
     fn restore(&mut self, rng: &mut Rng) {
         (0..2).for_each(|zone| self.tell_zone(zone, RESUME));
@@ -171,6 +184,7 @@ fn trial(seed: u64, tally: &mut Tally) {
             3 => story.rename(rng),
             4 | 5 => story.enter(rng, roaming),
             6 if has_trips => story.restore(rng),
+            7 if has_trips && roaming => story.desert(rng),
             _ => story.tell_zone(rng.u32(..2), rng.choice([STOP, RESUME]).unwrap()),
         }
         story.trial.traffic(&story.specs, TRAFFIC, true);

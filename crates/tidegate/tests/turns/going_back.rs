@@ -23,7 +23,24 @@ struct Drive;
 struct Stop;
 #[derive(Serialize, Deserialize)]
 struct Resume;
-messages!(Spawn = "spawn", Drive = "drive", Stop = "stop", Resume = "resume");
+/// A second stop, which leaves the latch alone.
+#[derive(Serialize, Deserialize)]
+struct Halt;
+/// A safety message that moves the machine.
+#[derive(Serialize, Deserialize)]
+struct Creep;
+/// A move that relies on the rules, and does not read the latch.
+#[derive(Serialize, Deserialize)]
+struct Haul;
+messages!(
+    Spawn = "spawn",
+    Drive = "drive",
+    Stop = "stop",
+    Resume = "resume",
+    Halt = "halt",
+    Creep = "creep",
+    Haul = "haul"
+);
 
 impl Actor for Rig {
     const NAME: &str = "rig";
@@ -36,6 +53,14 @@ impl Handle<Drive> for Rig {
         if !cx.latch()? {
             cx.send(cx.own_endpoint("motor")?, &Drive, Terms::control(secs(1)));
         }
+        Ok(())
+    }
+}
+
+impl Handle<Haul> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: Haul, cx: &mut Context<Self>) -> Handled {
+        cx.send(cx.own_endpoint("motor")?, &Haul, Terms::control(secs(1)));
         Ok(())
     }
 }
@@ -65,6 +90,23 @@ impl HandleSafety<Resume> for Rig {
     }
 }
 
+impl HandleSafety<Halt> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(_: &mut bool, _: Halt, _: &mut SafetyContext) -> Handled {
+        Ok(())
+    }
+}
+
+impl HandleSafety<Creep> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(is_stopped: &mut bool, _: Creep, cx: &mut SafetyContext) -> Handled {
+        if !*is_stopped {
+            cx.send(cx.own_endpoint("motor")?, &Creep, Terms::safety(millis(200)));
+        }
+        Ok(())
+    }
+}
+
 /// One rig on nodes 0 to 2, and a spare node.
 struct Quay {
     sim: Simulation,
@@ -80,6 +122,7 @@ impl Quay {
             String::from_iter((0..NODES).map(node))
         );
         let rig = ActorDef::<Rig>::default().handles::<Drive>().handles_safety::<Stop>();
+        let rig = rig.handles_safety::<Halt>().handles_safety::<Creep>().handles::<Haul>();
         let app = App::new().actor(rig.handles_safety::<Resume>().handles::<Spawn>().spawnable());
         let layout = ClusterFile::parse("cluster.toml", &file).unwrap().layout;
         let mut sim = Simulation::of(&Deployment::new(layout, &app, rules).unwrap(), seed);
@@ -146,6 +189,12 @@ impl Quay {
             (0..3).any(|_| self.sim.deliver(self.rig, &Drive, Terms::control(secs(1))).is_delivered());
         self.sim.run_for(secs(1));
         serves.then(|| !self.sim.commands("motor/0").is_empty())
+    }
+
+    fn hauls(&mut self) -> bool {
+        assert!(self.sim.deliver(self.rig, &Haul, Terms::control(secs(1))).is_delivered());
+        self.sim.run_for(secs(1));
+        !self.sim.commands("motor/0").is_empty()
     }
 
     /// A gateway that saw the stop, or lost its cluster, would stop the machine by itself.
@@ -277,6 +326,42 @@ fn a_machine_with_no_trip_is_held_after_a_restore_until_it_is_resumed_or_release
         }
         assert_eq!(quay.drives(), Some(true));
     }
+}
+
+#[test]
+fn so_is_one_that_has_a_trip_for_only_one_of_its_stops() {
+    for (stops, after) in [("stops = ['halt']\n", "halt"), ("", "spawn")] {
+        let rules = format!(
+            "trips = [{{ message = 'stop', resume = 'resume' }}]
+            interlock = [{{ message = 'drive', after = '{after}', until = 'resume' }}]"
+        );
+        let mut quay = Quay::new(0, &(stops.to_string() + &synchronizer("'rig'", &rules)));
+        let copies = quay.back_up();
+        quay.restore(&copies);
+        assert_eq!(quay.drives(), Some(false));
+        assert!(!quay.hauls(), "{after}");
+        assert!(quay.sim.deliver(quay.rig, &Resume, Terms::safety(secs(1))).is_delivered());
+        assert!(quay.hauls(), "{after}");
+    }
+}
+
+#[test]
+fn a_held_machine_gets_the_safety_commands_of_stops_alone() {
+    let mut quay = Quay::new(0, "");
+    let copies = quay.back_up();
+    quay.restore(&copies);
+    assert_eq!(quay.drives(), Some(false));
+    let is_handed = |quay: &mut Quay| {
+        quay.sim.run_for(millis(300));
+        !quay.sim.commands("motor/0").is_empty()
+    };
+    assert!(quay.sim.deliver(quay.rig, &Creep, Terms::safety(secs(1))).is_delivered());
+    assert!(!is_handed(&mut quay));
+    quay.stop();
+    assert!(is_handed(&mut quay));
+    assert!(quay.sim.deliver(quay.rig, &Resume, Terms::safety(secs(1))).is_delivered());
+    assert!(quay.sim.deliver(quay.rig, &Creep, Terms::safety(secs(1))).is_delivered());
+    assert!(is_handed(&mut quay));
 }
 
 #[test]

@@ -92,6 +92,54 @@ fn a_resume_that_a_joiner_has_taken_is_not_undone_by_an_older_answer() {
 }
 
 #[test]
+fn nor_by_a_member_that_the_same_resume_reaches_later() {
+    for wait in [600, 1100] {
+        let mut port = stopped(YARD, &trip());
+        port.tell(1, [join("yard")]);
+        port.sim.run_for(millis(wait - 500));
+        let (button, yard) = (port.as_client(Grant::everything(), |_| {}), port.sim.set("yard"));
+        let cut = port.sim.world().impair_each(move |from, to| match to {
+            Peer::Node(NodeId(3..)) if from == button => Conditions::CUT,
+            _ => Conditions::PERFECT,
+        });
+        port.act_as(button, |it| _ = it.broadcast(yard, &Resume::default(), Terms::safety(secs(5))));
+        port.sim.run_for(secs(3));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(4));
+        assert_eq!([1, 3, 4].map(|rig| port.flags(rig).len()), [0; 3], "{wait}");
+        assert_eq!(port.sim.state(port.rig(1)).joined.len(), 1);
+    }
+}
+
+#[test]
+fn nor_by_a_recall_for_an_earlier_stop() {
+    for is_resumed in [false, true] {
+        let mut port = Port::new(YARD, &trip());
+        let (button, yard) = (port.as_client(Grant::everything(), |_| {}), port.sim.set("yard"));
+        let cut = port.sim.world().partition([button]);
+        port.act_as(button, |it| _ = it.broadcast(yard, &Stop::default(), Terms::safety(secs(9))));
+        assert_eq!(port.enter(1), FREE);
+        port.sim.world().impair_each(|from, to| match (from, to) {
+            (Peer::Node(NodeId(3..)), Peer::Node(NodeId(..3))) => {
+                Conditions { delay: millis(400).into(), ..Conditions::PERFECT }
+            }
+            _ => Conditions::PERFECT,
+        });
+        port.sim.world().heal(cut);
+        assert!((0..300).any(|_| {
+            port.sim.run_for(millis(10));
+            !port.flags(3).is_empty()
+        }));
+        port.sim.run_for(millis(300));
+        if is_resumed {
+            assert_eq!(port.broadcast("yard", &Resume::default(), urgent()), 3);
+        }
+        port.sim.run_for(secs(2));
+        assert_eq!(port.flags(1).is_empty(), is_resumed);
+    }
+}
+
+#[test]
 fn resumes_that_keep_coming_in_vain_hold_up_no_join_for_good() {
     let mut port = stopped(YARD, &trip());
     port.tell(1, [join("yard")]);

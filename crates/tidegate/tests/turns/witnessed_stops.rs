@@ -61,3 +61,18 @@ fn that_stop_undoes_no_later_resume() {
         assert!(port.enter(1).is_empty(), "{has_told}");
     }
 }
+
+#[test]
+#[should_panic(expected = "history-5")]
+fn a_stop_outlasts_a_witness_that_dies_before_its_write() {
+    let mut port = Port::new(SETS[0], &trip());
+    let (yard, button) = (port.sim.set("yard"), port.as_client(Grant::everything(), |_| {}));
+    let cut = port.sim.world().partition([button, node(5)]);
+    port.act_as(button, |it| _ = it.broadcast(yard, &Stop::default(), urgent()));
+    port.sim.run_for(millis(1));
+    port.sim.world().kill(button);
+    port.sim.world().cut_power(NodeId(5));
+    port.sim.world().heal(cut);
+    port.start(5..6);
+    assert_eq!(port.enter(1), [""], "history-5");
+}

@@ -42,6 +42,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
             candidates.map(|to| alarm(Address::Actor(to), Some(set))).collect()
         }
     };
+    alarms.iter().for_each(|alarm| leader::sets::alarm_offer(view, alarm, raised, ops));
     let wanted = alarms.into_iter().filter(|alarm| !is_void(view, alarm));
     if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
         let decided = if view.host.rules.is_stop(kind) { raised } else { armed_at(armed, raised) };

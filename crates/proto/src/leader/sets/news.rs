@@ -5,21 +5,25 @@
 //! A stop is noted on every way by which it can brake: where it leaves, where it arrives or is adopted as an alarm, on
 //! a replica's word, and with a gateway's default stop. A resume is noted only with a turn for it that counts, and only
 //! if its sender may resume the whole set. Each member is *held* from a stop until a resume of its own counts, so one
-//! that a resume has passed by keeps the set stopped.
+//! that a resume has passed by keeps the set stopped. Senders may not know of an actor that is still entering, so that one
+//! counts as a member only for a resume that reaches it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{is_granted, is_in, is_member, spec};
+use super::{
+    is_granted, is_in, is_member, spec,
+    warden::{fact, note_fact},
+};
 use crate::{
-    ActorId, Blob, EndpointId, Kind, Moment, Part, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span, Terms,
-    UpperTime,
+    ActorId, Address, Blob, EndpointId, Kind, Moment, Part, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span,
+    Terms, UpperTime,
     brake::DefaultStop,
     leader::{
         context::{Context, View},
         schedule::{Item, Work},
     },
     sets::{self, FOR_MEMBER, Listing, SeenStop, sent_before},
-    state::{Alarm, Chore, Op, SetChange, SetHold},
+    state::{Alarm, Chore, Fact, Op, Presence, SetChange, SetHold},
     stream::{Message, MessageId, Party, Slot},
 };
 
@@ -72,6 +76,49 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
     {
         set_news(view, (set, alarm.kind, &alarm.payload), raised, ops);
     }
+    alarm_offer(view, alarm, raised, ops);
+}
+
+/// The changes for an alarm, if it is a set's resume for one of this shard's actors.
+pub(in crate::leader) fn alarm_offer(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
+    if let (Some(set), Address::Actor(to), Priority::Safety) = (alarm.member_of, alarm.to, alarm.priority)
+        && to.shard == view.shard
+        && view.host.rules.trips().is_stop(alarm.kind) == Some(false)
+        && view.host.program.handler(view.state.actor_type(to.slot), alarm.kind).is_some()
+    {
+        offer(view, (to.slot, set), alarm.kind, raised, ops);
+    }
+}
+
+/// The changes for a set's resume that has reached this actor, if that is still entering.
+fn offer(view: View, (slot, set): (u32, SetId), resume: Kind, sent: Moment, ops: &mut Vec<Op>) {
+    if !is_entering(view, slot, set) {
+        return;
+    }
+    let at = no_later_than_now(view, sent);
+    ops.push(Op::Set(SetChange::Owe { chore: Chore::Offered { set, kind: resume }, at }));
+    for spec in view.host.rules.trips().of(view.actor(slot)).filter(|spec| spec.resume == resume) {
+        if let Some(stopped) = fact(view, Fact::StoppedEntering(set, spec.actor, spec.stop)) {
+            let (key, old) = ((slot, set, spec.stop), hold_of(view, (slot, set, spec.stop)));
+            let stopped = old.stopped.into_iter().chain([stopped]).max_by_key(|it| it.lower);
+            ops.push(Op::Set(SetChange::Hold { key, hold: SetHold { stopped, ..old } }));
+        }
+    }
+}
+
+fn is_entering(view: View, slot: u32, set: SetId) -> bool {
+    view.state.place(slot, set).is_some_and(|place| place.standing == Presence::Entering)
+}
+
+/// For an actor that has left, or has been given the stops that stand.
+pub(super) fn end_entering(cx: &mut Context, slot: u32, set: SetId) {
+    let (rules, actor) = (cx.host.rules.clone(), cx.view().actor(slot));
+    let stopped = rules.trips().of(actor).map(|spec| Fact::StoppedEntering(set, actor, spec.stop));
+    for ended in stopped.chain([Fact::Resuming(set, actor)]) {
+        if fact(cx.view(), ended).is_some() {
+            note_fact(cx, ended, None);
+        }
+    }
 }
 
 /// Takes note of a message for a member of a set, whether its target is one or not. A sender hears nothing of those
@@ -102,9 +149,14 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
         }
     } else if is_stop {
         set_news(view, broadcast, message.sent, &mut ops);
-        ops.extend(hold(view, (slot, set, kind), Some(id), came_now(view, message.sent)));
+        hold(view, (slot, set, kind), Some(id), came_now(view, message.sent), &mut ops);
     } else if is_member(view, set, message) && view.host.program.handler(actor_type, kind).is_some() {
         ops.push(Op::Set(SetChange::Resume { id, set: Some(set) }));
+        offer(view, (slot, set), kind, message.sent, &mut ops);
+        if view.state.place(slot, set).is_some_and(|it| it.owed_word || it.standing == Presence::Entering) {
+            let (fact, at) = (Fact::Resuming(set, view.actor(slot)), Some(message.sent + message.deadline));
+            ops.push(Op::Set(SetChange::Fact { fact, at }));
+        }
     } else if message.expires() > view.now.upper {
         set_news(view, broadcast, message.sent, &mut ops);
     }
@@ -152,7 +204,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
         _ => return,
     };
     match (view.host.rules.trips().is_stop(kind), set) {
-        (Some(true), Some(set)) => ops.extend(hold(view, (slot, set, kind), None, view.now)),
+        (Some(true), Some(set)) => hold(view, (slot, set, kind), None, view.now, ops),
         (Some(false), Some(set)) => ops.extend(owe(view, Chore::Tell { set, kind, is_stop: false }, sent)),
         _ => {}
     }
@@ -165,6 +217,10 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
             if old.stopped.map_or(set.is_some(), |stopped| !sent_before(sent, stopped, view.now)) {
                 let hold = SetHold { stopped: None, resumed: Some(sent), ..old };
                 ops.push(Op::Set(SetChange::Hold { key, hold }));
+            }
+            let entering = Fact::StoppedEntering(of, spec.actor, spec.stop);
+            if fact(view, entering).is_some_and(|stopped| !sent_before(sent, stopped, view.now)) {
+                ops.push(Op::Set(SetChange::Fact { fact: entering, at: None }));
             }
         }
     }
@@ -242,9 +298,9 @@ pub(super) fn note_stop(
     id: Option<MessageId>,
     sent: Moment,
 ) {
-    let ops =
-        [owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, sent), hold(cx.view(), key, id, sent)];
-    ops.into_iter().flatten().for_each(|op| cx.log.record(op));
+    let mut ops = Vec::from_iter(owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, sent));
+    hold(cx.view(), key, id, sent, &mut ops);
+    ops.into_iter().for_each(|op| cx.log.record(op));
 }
 
 /// For a stop that the set may have had while nobody took note.
@@ -264,6 +320,11 @@ pub(super) fn hold_joiner(cx: &mut Context, key: HoldKey) {
 pub(super) fn last_resume(view: View, slot: u32, set: SetId) -> Option<UpperTime> {
     let stops = view.host.rules.trips().of(view.actor(slot)).map(|spec| spec.stop);
     stops.filter_map(|stop| hold_of(view, (slot, set, stop)).resumed).map(|sent| sent.upper).max()
+}
+
+/// Whether the actor has taken a resume that was surely sent after a stop that came then.
+pub(super) fn is_resumed_since(view: View, key: HoldKey, stopped: Moment) -> bool {
+    hold_of(view, key).resumed.is_some_and(|it| !sent_before(it, stopped, view.now))
 }
 
 /// Whether a resume of the set is due at this actor, whose turn may have begun.
@@ -286,7 +347,8 @@ pub(super) fn release_leaver(cx: &mut Context, slot: u32, set: SetId) {
 /// The stops that this shard's living members are still under, each with the resume that they lack.
 pub(super) fn held(view: View, set: SetId) -> Vec<(Kind, Kind)> {
     let own = spec(view, set).into_iter().flat_map(|spec| spec.candidates_in(view.shard));
-    let members = own.filter(|it| view.state.actors.contains_key(&it.slot) && is_in(view, it.slot, set));
+    let living = own.filter(|it| view.state.actors.contains_key(&it.slot));
+    let members = living.filter(|it| is_in(view, it.slot, set) || is_entering(view, it.slot, set));
     let lacking = members.flat_map(|&actor| {
         let pairs = view.host.rules.trips().pairs_in(set, actor);
         pairs.filter(move |&(stop, _)| hold_of(view, (actor.slot, set, stop)).stopped.is_some())
@@ -334,11 +396,21 @@ fn hold_of(view: View, key: HoldKey) -> SetHold {
     view.state.added.set_holds.get(&key).map(|(_, hold)| *hold).unwrap_or_default()
 }
 
-fn hold(view: View, key @ (slot, set, _): HoldKey, id: Option<MessageId>, at: Moment) -> Option<Op> {
-    view.host.rules.trips().of(view.actor(slot)).next()?;
+fn hold(view: View, key @ (slot, set, stop): HoldKey, id: Option<MessageId>, at: Moment, ops: &mut Vec<Op>) {
+    if view.host.rules.trips().of(view.actor(slot)).next().is_none() {
+        return;
+    }
     let (old, at) = (hold_of(view, key), no_later_than_now(view, at));
-    let stands = is_in(view, slot, set) && old.resumed.is_none_or(|it| sent_before(it, at, view.now));
+    let lacks_resume = !is_resumed_since(view, key, at);
+    let entering = Fact::StoppedEntering(set, view.actor(slot), stop);
+    if lacks_resume
+        && is_entering(view, slot, set)
+        && fact(view, entering).is_none_or(|it| it.lower < at.lower)
+    {
+        ops.push(Op::Set(SetChange::Fact { fact: entering, at: Some(at) }));
+    }
+    let stands = is_in(view, slot, set) && lacks_resume;
     let stopped = old.stopped.into_iter().chain(stands.then_some(at)).max_by_key(|it| it.lower);
     let hold = SetHold { noted: id.or(old.noted), stopped, ..old };
-    (hold != old).then_some(Op::Set(SetChange::Hold { key, hold }))
+    ops.extend((hold != old).then_some(Op::Set(SetChange::Hold { key, hold })));
 }

@@ -51,13 +51,15 @@ impl Sets {
                 warden::follow_edits(cx, set);
             }
             match chore {
-                Chore::Tell { set, .. } | Chore::Unheard { set, .. } if warden(cx.view(), set).is_some() => {
+                _ if let Some((set, _)) = chore.subject().filter(|it| warden(cx.view(), it.0).is_some()) => {
                     tell_warden(cx, set, vec![(chore, at)], None)
                 }
                 Chore::Recall { set, actor }
                     if let stops @ [_, ..] = &stops_for(cx.view(), set, actor, &BTreeSet::new())[..] =>
                 {
-                    say_of_stops(cx, actor.shard, StopWord::Recall { set, actor, stops: stops.into(), at });
+                    let (stops, stopped) = (stops.into(), warden::latest_stop(cx.view(), set, actor));
+                    let stamp = Stamp { at: now, moment: cx.now };
+                    say_of_stops(cx, actor.shard, StopWord::Recall { set, actor, stops, stopped, stamp, at });
                 }
                 _ => cx.log.record(Op::Set(SetChange::Done(chore))),
             }
@@ -68,9 +70,7 @@ impl Sets {
         match word {
             StopWord::News { chores, from, stamp, answers } => {
                 for (chore, at, payload) in chores {
-                    let (Chore::Tell { set, kind, .. } | Chore::Unheard { set, kind }) = chore else {
-                        continue;
-                    };
+                    let Some((set, kind)) = chore.subject() else { continue };
                     let ours = our_time(cx.view(), stamp, at);
                     warden::follow_edits(cx, set);
                     if payload.is_some()
@@ -80,7 +80,8 @@ impl Sets {
                     }
                     match chore {
                         Chore::Tell { is_stop: true, .. } => warden::hear_of_stop(cx, set, kind, ours),
-                        Chore::Unheard { .. } if warden::had_takers(cx.view(), set, kind, ours) => {}
+                        Chore::Unheard { .. } => warden::hear_of_unheard(cx, set, kind, ours),
+                        Chore::Offered { .. } => warden::hear_of_offer(cx, set, kind, ours),
                         _ => warden::hear_of_resume(cx, set, kind, ours),
                     }
                     say_of_stops(cx, from, StopWord::Done { chore, at });
@@ -105,7 +106,7 @@ impl Sets {
                 unheard.into_iter().for_each(|shard| say_of_stops(cx, shard, StopWord::Canvass(id)));
             }
             StopWord::Canvass(id) => {
-                let is_news = |chore| matches!(chore, Chore::Tell { set, .. } | Chore::Unheard { set, .. } if set == id.set);
+                let is_news = |chore: Chore| chore.subject().is_some_and(|(set, _)| set == id.set);
                 let chores = cx.state().added.set_chores.iter().map(|(&chore, &at)| (chore, at));
                 let chores = chores.filter(|(chore, _)| is_news(*chore)).collect();
                 // A deposed leader might not know of a stop, but it cannot commit even nothing.
@@ -113,7 +114,12 @@ impl Sets {
                 tell_warden(cx, id.set, chores, Some((id, news::held(cx.view(), id.set))));
             }
             StopWord::Answer { set, slot, asking, stops } => self.hear_warden((slot, set), asking, stops),
-            StopWord::Recall { set, actor, stops, at } => {
+            StopWord::Recall { set, actor, mut stops, stopped, stamp, at } => {
+                // The warden may have yet to hear of that resume.
+                let stopped = our_time(cx.view(), stamp, stopped);
+                stops.retain(|(stop, _)| {
+                    !news::is_resumed_since(cx.view(), (actor.slot, set, *stop), stopped)
+                });
                 let spec = cx.host.net.cluster.changing_sets.get(&set);
                 let is_news = cx.state().actors.contains_key(&actor.slot)
                     && self.recalled.insert((actor.slot, set), at) != Some(at);
@@ -140,6 +146,7 @@ impl Sets {
         let Some(canvass) = self.canvasses.hear(answer, from, cx.now) else { return };
         warden::follow_edits(cx, set);
         note_fact(cx, Fact::Canvassed(set), Some(canvass.began));
+        warden::keep_membership(cx, set, actor);
         // A deposed leader might not know of a stop, but it cannot commit this.
         note_fact(cx, Fact::Asked(set, actor), Some(cx.now));
         let (asking, stops) = (canvass.asking, stops_for(cx.view(), set, actor, &canvass.held));

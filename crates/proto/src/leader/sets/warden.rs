@@ -5,6 +5,10 @@
 //! A stop is open for each resume that some candidate pairs with it, until that resume was surely sent later. The two
 //! times are compared when the second is heard of, since a blackout would later hide which came first. What an edit of
 //! the trips leaves without a meaning passes to the trips that may have taken its place.
+//!
+//! A resume to an empty set has no turn, so it counts on the word of a shard that turned it away. That shard cannot know
+//! that the set was empty, and the warden's roll does not say what has reached an actor that is still entering. So such a
+//! resume only *lifts* a stop, which stands again if that actor's shard tells that it was offered the resume.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +18,7 @@ use crate::{
     leader::context::{Context, View},
     rules::digest,
     sets::{StandingStop, sent_before},
-    state::{Chore, Fact, Op, SetChange},
+    state::{Chore, Enrolment, Fact, Op, SetChange},
 };
 
 pub(super) fn hear_of_stop(cx: &mut Context, set: SetId, stop: Kind, at: Moment) {
@@ -25,36 +29,106 @@ pub(super) fn hear_of_stop(cx: &mut Context, set: SetId, stop: Kind, at: Moment)
     pairs.into_iter().for_each(|pair| open(cx, set, pair, at));
 }
 
+/// For one that has had a turn.
 pub(super) fn hear_of_resume(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
     let rules = cx.host.rules.clone();
     for (stop, _) in rules.trips().pairs().filter(|pair| pair.1 == resume) {
-        let open = Fact::Open(set, stop, resume);
-        if fact(cx.view(), open).is_some_and(|stopped| !sent_before(at, stopped, cx.now)) {
-            note_fact(cx, open, None);
-        }
+        end_stop(cx, Fact::Open(set, stop, resume), at);
+        end_stop(cx, Fact::Lifted(set, stop, resume), at);
     }
     if resumed(cx.view(), set, resume).is_none_or(|known| known.upper < at.upper) {
         note_fact(cx, Fact::Resumed(set, resume), Some(at));
     }
 }
 
-/// Whether a resume that was sent then was for some member. If so, only a turn makes it count.
-pub(super) fn had_takers(view: View, set: SetId, resume: Kind, sent: Moment) -> bool {
-    let Some(spec) = spec(view, set) else { return false };
-    let was_member = |actor| match view.state.rolls.get(&(set, actor)).map(|known| known.left) {
-        None => spec.is_founder(actor),
+/// For a resume that some shard had nobody to take.
+pub(super) fn hear_of_unheard(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
+    if had_takers(cx.view(), set, resume, at) {
+        return;
+    }
+    let rules = cx.host.rules.clone();
+    for (stop, _) in rules.trips().pairs().filter(|pair| pair.1 == resume) {
+        if let Some(stopped) = end_stop(cx, Fact::Open(set, stop, resume), at) {
+            note_latest(cx, Fact::Lifted(set, stop, resume), stopped);
+        }
+    }
+    if fact(cx.view(), Fact::Unheard(set, resume)).is_none_or(|known| known.upper < at.upper) {
+        note_fact(cx, Fact::Unheard(set, resume), Some(at));
+    }
+}
+
+/// For resumes that have reached an actor which was entering.
+pub(super) fn hear_of_offer(cx: &mut Context, set: SetId, resume: Kind, at: Moment) {
+    note_latest(cx, Fact::Offered(set, resume), at);
+    let may_be_same = |unheard| sent_before(unheard, at, cx.now) && sent_before(at, unheard, cx.now);
+    if !fact(cx.view(), Fact::Unheard(set, resume)).is_some_and(may_be_same) {
+        return;
+    }
+    note_fact(cx, Fact::Unheard(set, resume), None);
+    let lifted = cx.state().added.set_facts.iter().filter_map(|(fact, &stopped)| match *fact {
+        Fact::Lifted(of, stop, its) if (of, its) == (set, resume) => Some((stop, stopped)),
+        _ => None,
+    });
+    for (stop, stopped) in Vec::from_iter(lifted) {
+        open(cx, set, (stop, resume), stopped);
+        note_fact(cx, Fact::Lifted(set, stop, resume), None);
+    }
+}
+
+/// Gives the stop's time, if a resume that was sent then ends it.
+fn end_stop(cx: &mut Context, stop: Fact, sent: Moment) -> Option<Moment> {
+    let stopped = fact(cx.view(), stop).filter(|&stopped| !sent_before(sent, stopped, cx.now))?;
+    note_fact(cx, stop, None);
+    Some(stopped)
+}
+
+/// Logs a keeper's news of a candidate. That replaces all that the roll says of it, so the warden keeps what it needs.
+pub(super) fn enrol(cx: &mut Context, set: SetId, actor: ActorId, enrolment: Enrolment) {
+    let is_warden = spec(cx.view(), set).is_some_and(|it| it.warden() == cx.shard);
+    let stays = enrolment.left.is_none()
+        && cx.state().rolls.get(&(set, actor)).is_none_or(|known| known.left.is_none())
+        && was_member(cx.view(), set, actor, cx.now);
+    if is_warden {
+        keep_membership(cx, set, actor);
+    }
+    cx.log.record(Op::Set(SetChange::Enrol { set, actor, enrolment }));
+    if is_warden && stays && cx.host.rules.trips().of(actor).next().is_some() {
+        note_fact(cx, Fact::Asked(set, actor), Some(cx.now));
+    }
+}
+
+/// Notes until when this actor is known to have been a member. Call it before that knowledge is replaced.
+pub(super) fn keep_membership(cx: &mut Context, set: SetId, actor: ActorId) {
+    let rules = cx.host.rules.clone();
+    let until = cx.state().rolls.get(&(set, actor)).and_then(|known| known.left).unwrap_or(cx.now);
+    if was_member(cx.view(), set, actor, until) {
+        rules
+            .trips()
+            .pairs_in(set, actor)
+            .for_each(|pair| note_latest(cx, Fact::Offered(set, pair.1), until));
+    }
+}
+
+fn was_member(view: View, set: SetId, actor: ActorId, sent: Moment) -> bool {
+    match view.state.rolls.get(&(set, actor)).map(|known| known.left) {
+        None => spec(view, set).is_some_and(|it| it.is_founder(actor)),
         Some(Some(left)) => sent_before(sent, left, view.now),
         // One with a trip is no sure member before it has asked.
         Some(None) => match fact(view, Fact::Asked(set, actor)) {
             Some(asked) => sent_before(asked, sent, view.now),
             None => view.host.rules.trips().of(actor).next().is_none(),
         },
-    };
+    }
+}
+
+/// Whether a resume that was sent then was for somebody. If so, only a turn makes it count.
+fn had_takers(view: View, set: SetId, resume: Kind, sent: Moment) -> bool {
     let takes_it = |actor| {
         let listed = view.host.net.cluster.actor(actor);
         listed.is_some_and(|it| view.host.program.handler(it.actor_type, resume).is_some())
     };
-    spec.candidates.iter().any(|&actor| was_member(actor) && takes_it(actor))
+    fact(view, Fact::Offered(set, resume)).is_some_and(|offered| sent_before(sent, offered, view.now))
+        || candidates(view, set).iter().any(|&actor| was_member(view, set, actor, sent) && takes_it(actor))
 }
 
 /// The stops that a joiner must get. Members are still `held` by those, whatever the set has had.
@@ -69,6 +143,13 @@ pub(super) fn stops_for(
     let stops: BTreeSet<_> =
         view.host.rules.trips().pairs_in(set, actor).filter(stands).map(|it| it.0).collect();
     stops.into_iter().map(|stop| (stop, view.state.added.set_payloads.get(&(set, stop)).cloned())).collect()
+}
+
+/// When the latest of the stops came that stand for this actor.
+pub(super) fn latest_stop(view: View, set: SetId, actor: ActorId) -> Moment {
+    let pairs = view.host.rules.trips().pairs_in(set, actor);
+    let times = pairs.filter_map(|(stop, resume)| fact(view, Fact::Open(set, stop, resume)));
+    times.max_by_key(|it| it.lower).unwrap_or(view.now)
 }
 
 /// Notes when an edit has changed who has each stop, since any of them may have been moved to another trip.
@@ -124,6 +205,7 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
             true => {
                 (pair.0 == stop || may_have_moved(cx.view(), set, (stop, at), **pair))
                     && resumed(cx.view(), set, pair.1).is_none_or(|it| may_precede(it, at))
+                    && fact(cx.view(), Fact::Unheard(set, pair.1)).is_none_or(|it| may_precede(it, at))
             }
             // Nothing says which trip has taken the place of one that is gone.
             false => resume.is_some() || is_akin(pair) || !pairs.iter().any(is_akin),
@@ -131,12 +213,13 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
         let heirs: Vec<_> = pairs.iter().filter(inherits).collect();
         for &pair in heirs {
             // Any resume that is on record was heard before the edit, when it did not end this stop.
-            let heard = resumed(cx.view(), set, pair.1).filter(|_| resume.is_some() && !is_declared);
+            let heard = [resumed(cx.view(), set, pair.1), fact(cx.view(), Fact::Unheard(set, pair.1))];
+            let heard = heard.into_iter().flatten().filter(|_| resume.is_some() && !is_declared);
             let later = |at: Moment, it: Moment| Moment {
                 upper: at.upper.max(it.upper),
                 lower: at.lower.max(it.lower),
             };
-            open(cx, set, pair, heard.into_iter().fold(at, later));
+            open(cx, set, pair, heard.fold(at, later));
         }
         if !is_declared {
             note_fact(cx, old, None);
@@ -148,6 +231,8 @@ fn open(cx: &mut Context, set: SetId, (stop, resume): (Kind, Kind), at: Moment) 
     let (known, now) = (fact(cx.view(), Fact::Open(set, stop, resume)), cx.now);
     if resumed(cx.view(), set, resume).is_some_and(|it| !sent_before(it, at, now)) {
         return;
+    } else if fact(cx.view(), Fact::Unheard(set, resume)).is_some_and(|it| !sent_before(it, at, now)) {
+        return note_latest(cx, Fact::Lifted(set, stop, resume), at);
     }
     let missed_it = |(fact, &asked): (&Fact, &Moment)| match *fact {
         Fact::Asked(its, actor) if its == set && sent_before(at, asked, now) => Some(actor),
@@ -158,8 +243,12 @@ fn open(cx: &mut Context, set: SetId, (stop, resume): (Kind, Kind), at: Moment) 
         if known.is_none() { facts.iter().filter_map(missed_it).collect() } else { Vec::new() };
     recalled.retain(|&actor| cx.host.rules.trips().pairs_in(set, actor).any(|pair| pair == (stop, resume)));
     recalled.into_iter().for_each(|actor| recall(cx, set, actor));
-    if known.is_none_or(|known| known.lower < at.lower) {
-        note_fact(cx, Fact::Open(set, stop, resume), Some(at));
+    note_latest(cx, Fact::Open(set, stop, resume), at);
+}
+
+fn note_latest(cx: &mut Context, what: Fact, at: Moment) {
+    if fact(cx.view(), what).is_none_or(|known| known.lower < at.lower) {
+        note_fact(cx, what, Some(at));
     }
 }
 

@@ -1,0 +1,34 @@
+#!/usr/bin/env python3
+"""A new machine with no trip is appended to the cluster file, in a fixed set that is stopped. It must not drive.
+
+With --control the set has been resumed, and it must drive.
+"""
+
+from rig import *
+
+
+def test():
+    members = rigs(1, 'sets = ["yard"]')
+    cluster = Cluster(members + MOTORS)
+    button = Button(cluster)
+    for kind in ["stop", "resume"][: 1 + CONTROL]:
+        button.until_delivered("yard", kind, how="broadcast", within=1000)
+    button.proc.kill()
+    cluster.down()
+    cluster.write("cluster.toml", members + '[[endpoint]]\nname = "winch"\nfrom = ["rig/1"]\n', "a")
+    cluster.up()
+    button, gateway = Button(cluster), Gateway(cluster, "winch")
+
+    def drives():
+        button.until_delivered("rig/1", "plain", {"then": "send @winch drive control 2000"}, "control", 2000)
+        sleep(1)
+        return "drive" in gateway.since(0)
+
+    if not CONTROL:
+        if drives():
+            return True
+        button.until_delivered("yard", "resume", how="broadcast", within=1000)
+    wait_for("a move", drives, 30)
+
+
+main(test)
