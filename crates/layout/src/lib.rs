@@ -8,6 +8,7 @@ mod amendment;
 mod changes;
 mod download;
 mod follower;
+mod forks;
 mod handout;
 mod head;
 mod lookup;

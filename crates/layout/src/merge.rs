@@ -1,8 +1,10 @@
 //! What a node's own files make of the agreed version. Whatever is merely old in them gives way.
+//!
+//! Release 0.6.0 did not record which values its commands replaced. Where it may have replaced any, all that files
+//! would change or take away counts as old, unless the node's last files matched the agreed version.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tidegate_link::Digest;
 use tidegate_proto::{Cluster, Settings};
 
 use crate::{
@@ -39,7 +41,7 @@ impl Version {
             head.take_newer_settings(old);
             head.nodes.iter_mut().zip(&old.nodes).for_each(|(own, old)| own.is_retired |= old.stays_retired);
         }
-        head.keep_nodes_in_service(old);
+        head.keep_nodes_in_service(old, matched);
         for (own, old) in head.nodes.iter_mut().zip(&old.nodes) {
             if matched < Matched::Wholly && old.former.contains(&own.place()) {
                 (own.address, own.host) = (old.address, old.host.clone());
@@ -109,7 +111,10 @@ impl Version {
 fn renew_rules(text: &str, agreed: &Version) -> Option<Arc<str>> {
     let (own, newest) = (facts_of_rules(text), agreed.facts_of_rules());
     let mut old = differences(&own, &newest);
-    old.retain(|subject| agreed.head().remembers(&Past::Replaced(subject, own.get(subject))));
+    old.retain(|subject| {
+        agreed.head().remembers(&Past::Replaced(subject, own.get(subject)))
+            || !agreed.head().knows_replaced_values() && newest.contains_key(subject)
+    });
     old.first()?;
     let mut newer = BTreeMap::from_iter(parts_of_rules(agreed.rules_texts().last()?));
     newer.retain(|subject, _| old.contains(subject));
@@ -138,12 +143,11 @@ impl Head {
     }
 
     fn take_newer_settings(&mut self, agreed: &Self) {
-        // Release 0.6.0 remembered the three together.
-        let are_all_old = agreed.past.contains(&Digest::of(&Settings::default().with_live(&self.settings)));
         let facts = self.facts();
         let is_old = |key| {
             let subject = Subject::Setting(key);
-            are_all_old || agreed.remembers(&Past::Replaced(&subject, facts.get(&subject)))
+            !agreed.knows_replaced_values()
+                || agreed.remembers(&Past::Replaced(&subject, facts.get(&subject)))
         };
         let newest = |key| if is_old(key) { &agreed.settings } else { &self.settings };
         self.settings = Settings {
@@ -156,7 +160,7 @@ impl Head {
 
     /// A node that a command has taken back may hold a shard again, and an edit drains nothing. So its old mark counts
     /// only beside a new one, in files that give up so many nodes that no command could.
-    fn keep_nodes_in_service(&mut self, agreed: &Self) {
+    fn keep_nodes_in_service(&mut self, agreed: &Self, matched: Matched) {
         let adds_marked = self.nodes.iter().skip(agreed.nodes.len()).any(|entry| entry.is_retired);
         let pairs = self.nodes.iter_mut().zip(&agreed.nodes);
         let marked = pairs.filter(|(own, old)| own.is_retired && !old.is_retired).map(|(own, _)| own);
@@ -164,8 +168,14 @@ impl Head {
             let (subject, value) = retirement(&entry.spec.name);
             agreed.remembers(&Past::Replaced(&subject, Some(&value)))
         });
-        if new.is_empty() && !adds_marked || old.len() + new.len() < blocking(agreed.in_service().count()) {
+        let (marks, voters) = (old.len() + new.len(), agreed.in_service().count());
+        if new.is_empty() && !adds_marked || marks < blocking(voters) {
             old.into_iter().for_each(|entry| entry.is_retired = false);
+        }
+        // Release 0.6.0 left no trace of taking a node back, so marks are left to a command while one could be agreed.
+        let may_be_old = matched == Matched::Not && !agreed.knows_whole_past() && !adds_marked;
+        if may_be_old && voters - marks > blocking(voters) {
+            new.into_iter().for_each(|entry| entry.is_retired = false);
         }
     }
 }

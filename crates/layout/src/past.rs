@@ -34,6 +34,14 @@ pub(crate) enum Past<'a> {
     Changed(&'a Subject),
     /// These two rules files are a command's first step, and the second is to follow.
     Halfway(&'a [Digest]),
+    /// Every version since the first has noted all of the above, which release 0.6.0 did not.
+    Whole,
+    /// No command of 0.6.0 has replaced a rule or a setting.
+    ValuesOnRecord,
+    /// A later release than 0.6.0 has made this version.
+    Upgraded,
+    /// Release 0.6.0 made no version of this history with this number, or a higher one.
+    UpgradedAt(u32),
 }
 
 impl Head {
@@ -43,6 +51,28 @@ impl Head {
 
     pub(crate) fn remember(&mut self, past: &Past<'_>) {
         self.past.insert(Digest::of(past));
+    }
+
+    pub(crate) fn inherit_past(&mut self, parent: &Self) {
+        self.past.extend(&parent.past);
+        self.note_upgrade(parent.number.saturating_add(1));
+        if parent.knows_whole_past() {
+            self.remember(&Past::Whole);
+        }
+        if parent.knows_replaced_values() {
+            self.remember(&Past::ValuesOnRecord);
+        }
+    }
+
+    /// Whether what it does not remember never happened.
+    pub(crate) fn knows_whole_past(&self) -> bool {
+        self.number == 1 || self.remembers(&Past::Whole)
+    }
+
+    /// Likewise, but only of the rules and settings that commands have replaced. For those, 0.6.0 left a digest of the
+    /// whole, which does not say what part had changed.
+    pub(crate) fn knows_replaced_values(&self) -> bool {
+        self.past.is_empty() || self.remembers(&Past::ValuesOnRecord)
     }
 
     /// Whether a command has begun to replace the rules, and the nodes are to finish that if it does not.
@@ -125,14 +155,20 @@ impl Version {
     /// The parts of `agreed` that these files would undo although their user may never have seen them, in words.
     ///
     /// A file does not say which version it was made from. So a part counts as seen only if that is on record, or if
-    /// it has been the same since the first version.
+    /// it is known to have been the same since the first version.
     pub fn unseen_in(&self, agreed: &Self, seen: &Seen) -> Vec<String> {
         let (head, mut unseen) = (agreed.head(), Vec::new());
         let (old, new) = (head.facts(), self.head().facts());
         let goes_back = |subject, new: &Facts| head.remembers(&Past::Replaced(subject, new.get(subject)));
         let (reverted, fresh): (Vec<_>, Vec<_>) =
             differences(&old, &new).into_iter().partition(|subject| goes_back(subject, &new));
-        unseen.extend(reverted.into_iter().filter(|subject| !seen.0.contains(&mark_of(subject, &old))));
+        let is_of_new_node = |subject: &Subject| match subject {
+            Subject::Place(node) | Subject::Retired(node) => !old.contains_key(&Subject::Place(node.clone())),
+            _ => false,
+        };
+        let doubtful = fresh.iter().copied().filter(|it| !head.knows_whole_past() && !is_of_new_node(it));
+        let undone = reverted.into_iter().chain(doubtful);
+        unseen.extend(undone.filter(|subject| !seen.0.contains(&mark_of(subject, &old))));
 
         let (old, new) = (agreed.facts_of_rules(), self.facts_of_rules());
         let has_old_rules = head.has_replaced_rules(&self.head().rules);
@@ -140,7 +176,10 @@ impl Version {
         unseen.extend(differences(&old, &new).into_iter().filter(|&subject| {
             let is_seen = has_seen_rules || seen.0.contains(&mark_of(subject, &old));
             // Whoever edits the cluster file may not have looked at the rules file that it names.
-            let is_doubtful = !fresh.is_empty() || has_old_rules || head.remembers(&Past::Changed(subject));
+            let is_doubtful = !fresh.is_empty()
+                || has_old_rules
+                || !head.knows_whole_past()
+                || head.remembers(&Past::Changed(subject));
             let is_undone = if old.contains_key(subject) {
                 is_doubtful
             } else {

@@ -67,14 +67,23 @@ impl Stored {
         }
     }
 
-    /// This, unless the copy is newer.
+    /// This, unless the copy is newer. It has the revocations of both.
     #[must_use]
-    pub fn or_newer(self, copy: Self) -> Self {
-        let revoked = &self.revoked | &copy.revoked;
+    pub fn or_newer(mut self, copy: Self) -> Self {
+        let revoked = self.all_revoked().chain(copy.all_revoked()).cloned().collect();
+        if let Some((own, other)) = self.agreed.as_ref().zip(copy.agreed.as_ref())
+            && let Some(renumbered) = own.outranking(other)
+        {
+            self = Self { agreed: Some(renumbered), ..self.copy() };
+        }
         let is_newer = copy.agreed.as_ref().map(Version::id) > self.agreed.as_ref().map(Version::id);
         let mut newest = Self { revoked, ..if is_newer { copy } else { self } };
         newest.drop_agreed_revocations();
         newest
+    }
+
+    pub(crate) fn all_revoked(&self) -> impl Iterator<Item = &String> {
+        self.agreed.iter().flat_map(|version| &version.head().revoked).chain(&self.revoked)
     }
 
     pub(crate) fn drop_agreed_revocations(&mut self) {

@@ -109,7 +109,7 @@ impl Version {
         })
     }
 
-    fn edited(&self, edit: impl FnOnce(&mut Head)) -> Self {
+    pub(crate) fn edited(&self, edit: impl FnOnce(&mut Head)) -> Self {
         let mut head = Head::clone(&self.head);
         edit(&mut head);
         Self::of(head, &self.parts[1..])
@@ -126,7 +126,7 @@ impl Version {
     pub(crate) fn after(&self, parent: &Self) -> Self {
         self.edited(|head| {
             (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
-            head.past.extend(&parent.head.past);
+            head.inherit_past(&parent.head);
             if head.intent() != parent.head.intent() {
                 head.remember(&Past::Intent(parent.head.intent()));
             }

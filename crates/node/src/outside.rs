@@ -53,19 +53,15 @@ impl OutsideFiles {
         let port =
             |head: &Head| head.nodes.iter().find(|it| it.spec.name == self.node).map(|it| it.address.port());
         let copy = self.read_copy()?;
-        let copy = match &copy.agreed {
-            // A machine's own files may have other addresses for all nodes than the agreed version has.
-            Some(agreed) if is_ours(agreed) || copy.has_seen(given) || port(agreed.head()) == port(given) => {
-                copy
-            }
-            Some(_) => return Err(Error::ForeignLayout(self.directory.clone())),
-            None => {
-                // Release 0.6.0 named its copy by the node alone.
-                let unowned = read(&LayoutFile { directory: self.layouts.clone(), ..self.file(COPY) })?;
-                Some(unowned).filter(|it| it.agreed.as_ref().is_some_and(is_ours)).unwrap_or_default()
-            }
-        };
-        Ok(inside.or_newer(copy))
+        // A machine's own files may have other addresses for all nodes than the agreed version has.
+        let fits = |it: &Version| is_ours(it) || copy.has_seen(given) || port(it.head()) == port(given);
+        if !copy.agreed.as_ref().is_none_or(fits) {
+            return Err(Error::ForeignLayout(self.directory.clone()));
+        }
+        // Release 0.6.0 named its copy by the node alone, and writes it again if the cluster goes back to that release.
+        let unowned = read(&LayoutFile { directory: self.layouts.clone(), ..self.file(COPY) })?;
+        let unowned = Some(unowned).filter(|it| it.agreed.as_ref().is_some_and(is_ours)).unwrap_or_default();
+        Ok(inside.or_newer(unowned).or_newer(copy))
     }
 
     /// The copy, whichever files it goes with.

@@ -18,6 +18,8 @@ mod guarding;
 mod looking_back;
 #[path = "commands/neighbouring.rs"]
 mod neighbouring;
+#[path = "commands/old_layouts.rs"]
+mod old_layouts;
 #[path = "commands/outlasting.rs"]
 mod outlasting;
 #[path = "api/ports.rs"]
@@ -64,6 +66,7 @@ use guarding::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
 use neighbouring::*;
+use old_layouts::*;
 use outlasting::*;
 use proposing::*;
 use reaching::*;
@@ -165,6 +168,8 @@ fn main() -> ExitCode {
         apply_undoes_nothing_that_came_from_another_directory_until_that_is_seen,
         an_edit_of_old_files_keeps_all_that_was_applied_and_layout_prints_the_result,
         every_file_that_was_in_force_or_is_put_back_starts_a_node,
+        older_files_undo_nothing_that_was_applied_before_the_upgrade,
+        a_second_upgrade_goes_on_from_what_was_agreed_after_going_back,
         check_and_layout_know_what_a_restored_node_knows,
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,

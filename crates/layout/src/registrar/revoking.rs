@@ -10,7 +10,7 @@ use super::Registrar;
 impl Registrar {
     /// The names of all keys that the node must refuse.
     pub fn revoked(&self) -> impl Iterator<Item = &String> {
-        self.stored.agreed.iter().flat_map(|version| &version.head().revoked).chain(&self.stored.revoked)
+        self.stored.all_revoked()
     }
 
     /// Shuts these keys out here, and soon on every node that this one can reach.

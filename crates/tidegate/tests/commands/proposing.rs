@@ -11,29 +11,29 @@ use super::{
     eventually, four_nodes, lift, note, ports, terminal,
 };
 
-const NO_RULES: &str = "# None.\n";
-const OTHER_RULE: &str = "\n[[synchronizer]]\nname = 'other'\nscope = ['crane']\nrequires = [{ message = 'query', after = 'note' }]\n";
+pub(crate) const NO_RULES: &str = "# None.\n";
+pub(crate) const OTHER_RULE: &str = "\n[[synchronizer]]\nname = 'other'\nscope = ['crane']\nrequires = [{ message = 'query', after = 'note' }]\n";
 const PLANNER: &str = "\n[[actors]]\ntype = 'planner'\ncount = 1\n";
 
-fn write(site: &Site, name: &str, text: impl AsRef<str>) {
+pub(crate) fn write(site: &Site, name: &str, text: impl AsRef<str>) {
     fs::create_dir_all(site.path(name).parent().unwrap()).unwrap();
     fs::write(site.path(name), text.as_ref()).unwrap();
 }
 
-fn copy(site: &Site, from: &str, to: &str) {
+pub(crate) fn copy(site: &Site, from: &str, to: &str) {
     _ = fs::remove_dir_all(site.path(to));
     assert!(
         Command::new("cp").arg("-r").args([from, to].map(|it| site.path(it))).status().unwrap().success()
     );
 }
 
-fn lifts_unlocked(site: &Site, patience: Duration) -> bool {
+pub(crate) fn lifts_unlocked(site: &Site, patience: Duration) -> bool {
     let client = site.client("operator").unwrap();
     let crane = client.directory().nth::<Crane>(0).unwrap();
     client.send(crane, &lift("never"), Terms::normal(patience)).unwrap().blocking_outcome().is_delivered()
 }
 
-fn restart(site: &Site, nodes: &mut [Running]) {
+pub(crate) fn restart(site: &Site, nodes: &mut [Running]) {
     nodes.iter_mut().for_each(|node| node.ends_well_on(Signal::TERM));
     nodes.iter_mut().enumerate().for_each(|(number, node)| *node = site.node(number));
 }

@@ -1,0 +1,124 @@
+//! Layouts that release 0.6.0 agreed on, whose heads remember less than later ones.
+
+use std::{collections::BTreeSet, fs, path::PathBuf};
+
+use rustix::process::Signal;
+use tidegate::prelude::*;
+use tidegate_node::{layout::Head, link::Digest, read_stored_layout};
+
+use super::{
+    Running, Site,
+    applying::{apply, await_version, read, retiring},
+    four_nodes,
+    proposing::{NO_RULES, OTHER_RULE, copy, lifts_unlocked, restart, write},
+    terminal,
+};
+
+const SETTING: &str = "\n[settings]\ntakeover_delay = '9ms'\n";
+
+fn stop(nodes: &mut [Running]) {
+    nodes.iter_mut().for_each(|node| node.ends_well_on(Signal::TERM));
+}
+
+fn stored_path(site: &Site, node: usize) -> PathBuf {
+    site.path(&format!("data/node-{node}/layout.version"))
+}
+
+fn copy_path(site: &Site, node: usize) -> PathBuf {
+    let cluster = fs::read_dir(site.path("keys/layouts")).unwrap().next().unwrap().unwrap();
+    cluster.path().join(format!("node-{node}.version"))
+}
+
+/// All that 0.6.0 remembers of the rules in force once a command has replaced them.
+fn trace_of_rules(site: &Site) -> Digest {
+    Digest::of(&read_stored_layout(&site.path("data/node-0")).unwrap().agreed.unwrap().head().rules)
+}
+
+/// Makes a stopped node's layout what 0.6.0 would have stored, with this trace of the past and no copy.
+fn store_as_0_6_0(site: &Site, node: usize, trace: Digest) {
+    let path = stored_path(site, node);
+    let (_, fields): (Digest, Vec<u8>) = postcard::from_bytes(&fs::read(&path).unwrap()).unwrap();
+    let (mut agreed, rest): (Option<Vec<Vec<u8>>>, _) = postcard::take_from_bytes(&fields).unwrap();
+    let first_part = &mut agreed.as_mut().unwrap()[0];
+    let mut head = serde_json::to_value(postcard::from_bytes::<Head>(first_part).unwrap()).unwrap();
+    head["past"] = serde_json::to_value(BTreeSet::from([trace])).unwrap();
+    *first_part = postcard::to_stdvec(&serde_json::from_value::<Head>(head).unwrap()).unwrap();
+    let fields = [&postcard::to_stdvec(&agreed).unwrap(), rest].concat();
+    fs::write(path, postcard::to_stdvec(&(Digest::of(&fields), fields)).unwrap()).unwrap();
+    fs::remove_file(copy_path(site, node)).unwrap();
+}
+
+pub(crate) fn older_files_undo_nothing_that_was_applied_before_the_upgrade(site: &Site) {
+    site.append_fourth_node();
+    write(site, "rules.toml", NO_RULES);
+    let (first, mut nodes) = (read(site, "cluster.toml"), four_nodes(site));
+    await_version(site, 1);
+    site.run("apply").unwrap();
+    let trace = trace_of_rules(site);
+    write(site, "other/cluster.toml", first.clone() + SETTING);
+    write(site, "other/rules.toml", terminal::RULES);
+    site.run("apply other/cluster.toml --key keys/operator.key").unwrap();
+    stop(&mut nodes);
+    (0..4).for_each(|node| store_as_0_6_0(site, node, trace));
+    nodes = four_nodes(site);
+    // A version that this release makes knows no more of the time before.
+    site.run("key revoke nobody --key keys/operator.key --timeout 30").unwrap();
+
+    write(site, "rules.toml", OTHER_RULE);
+    write(site, "new.toml", first.clone() + SETTING);
+    site.fails("apply new.toml", "in synchronizer twistlock");
+    write(site, "third/cluster.toml", &first);
+    write(site, "third/rules.toml", terminal::RULES);
+    site.fails("apply third/cluster.toml --key keys/operator.key", "in `takeover_delay`");
+
+    // The mark may be from before the node was taken back.
+    write(site, "cluster.toml", retiring(3)(first));
+    restart(site, &mut nodes[..3]);
+    await_version(site, 5);
+    assert!(!lifts_unlocked(site, millis(300)));
+    let (file, rules) = (site.run("layout").unwrap(), site.run("layout --rules").unwrap());
+    assert!(file.contains("9ms") && !file.contains("retired = true"), "{file}");
+    assert!(rules.contains("twistlock") && rules.contains("other"), "{rules}");
+
+    apply(site, |file| file).unwrap();
+    assert!(!site.run("layout --rules").unwrap().contains("twistlock"));
+}
+
+pub(crate) fn a_second_upgrade_goes_on_from_what_was_agreed_after_going_back(site: &Site) {
+    write(site, "rules.toml", NO_RULES);
+    let keys = ["early", "late"];
+    keys.iter().for_each(|name| _ = site.run(&format!("key issue {name} --target crane")).unwrap());
+    let mut nodes = site.nodes();
+    site.run("apply").unwrap();
+    stop(&mut nodes);
+    copy(site, "data/node-0/layout.version", "first.version");
+    let trace = trace_of_rules(site);
+    let change = |all_rules: &[&str], key: &str| {
+        let mut nodes = site.nodes();
+        for rules in all_rules {
+            write(site, "applied.toml", rules);
+            apply(site, |file| file.replace("rules.toml", "applied.toml")).unwrap();
+        }
+        site.run(&format!("key revoke {key} --key keys/operator.key --timeout 30")).unwrap();
+        stop(&mut nodes);
+    };
+
+    change(&[OTHER_RULE, NO_RULES], "early");
+    let abandoned = fs::read(copy_path(site, 0)).unwrap();
+    for node in 0..3 {
+        fs::copy(site.path("first.version"), stored_path(site, node)).unwrap();
+        fs::remove_file(copy_path(site, node)).unwrap();
+    }
+    change(&[terminal::RULES], "late");
+    for node in 0..3 {
+        store_as_0_6_0(site, node, trace);
+        fs::write(copy_path(site, node), &abandoned).unwrap();
+    }
+    // This node missed all that was changed in between.
+    fs::copy(site.path("first.version"), stored_path(site, 2)).unwrap();
+
+    let _nodes = site.nodes();
+    await_version(site, 1004);
+    assert!(!lifts_unlocked(site, millis(300)));
+    assert!(keys.iter().all(|key| site.client(key).is_err()));
+}
