@@ -538,6 +538,7 @@ impl Link {
             }
         };
         slot.heard = now;
+        let sender = slot.sender();
         match content {
             Content::Probe(Probe { is_answer: true, size, sent }) => {
                 slot.path.handle_answer(now, self.network.mtu, size.into(), sent)
@@ -560,7 +561,9 @@ impl Link {
         let envelope = match content {
             Content::Confirm | Content::Probe(_) => None,
             Content::Whole(bytes) => Some(Cow::Borrowed(bytes)),
-            Content::Piece(piece) => self.reassembly[lane as usize].add(now, serial, piece)?.map(Cow::Owned),
+            Content::Piece(piece) => {
+                self.reassembly[lane as usize].add(now, serial, sender, piece)?.map(Cow::Owned)
+            }
         };
         let session = is_offer.then(|| self.peers.adopt(id));
         Ok(Received { session, envelope: envelope.map(|bytes| (peer, bytes)) })

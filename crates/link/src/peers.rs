@@ -19,6 +19,7 @@ use crate::{
     keys::KeyClaim,
     link::LOST_AFTER,
     path::Path,
+    reassembly::Sender,
     shares::{Share, Shares, is_urgent},
 };
 
@@ -52,6 +53,12 @@ pub(crate) struct Slot {
     share: Option<Share>,
     /// Stops depend on its key.
     pub(crate) is_urgent: bool,
+}
+
+impl Slot {
+    pub(crate) fn sender(&self) -> Sender {
+        self.share.as_ref().map_or(Sender::Node { session: self.serial }, |share| Sender::Key(share.number()))
+    }
 }
 
 #[derive(Default)]

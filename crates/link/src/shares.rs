@@ -25,6 +25,11 @@ impl Share {
         Arc::strong_count(&self.0) - 1
     }
 
+    /// No other key has it while this one has a session.
+    pub(crate) fn number(&self) -> usize {
+        Arc::as_ptr(&self.0).addr()
+    }
+
     pub(crate) fn is_large(&self) -> bool {
         self.sessions() > MANY
     }

@@ -180,6 +180,8 @@ impl Process {
 pub(crate) struct Machine {
     pub(crate) peer: Peer,
     pub(crate) grant: Grant,
+    /// A client with none has a key of its own.
+    pub(crate) key_name: Option<String>,
     pub(crate) oscillator: Oscillator,
     /// The latest true time at which a job has read it, and the rate that it is to have from then.
     pub(crate) clock_read_until: Span,
@@ -207,6 +209,7 @@ impl Machine {
         Self {
             peer,
             grant,
+            key_name: None,
             oscillator,
             boots: 0,
             disk: Disk::default(),

@@ -1,9 +1,17 @@
 # known-27: one key can use up a node's room for envelopes and a shard's room for outcomes
 
-Status: open
+Status: fixed
 
-Found by an outside reading of the manual and the journal (a model). Neither room is shared out by key. A few thousand connections that acknowledge nothing make other clients' messages of that priority and below wait. The same mistake for sessions was [admitted-23](admitted-23.md).
+Found by an outside reading of the manual and the journal (a model). Neither room was shared out by key. A few thousand connections that acknowledge nothing make other clients' messages of that priority and below wait. The same mistake for sessions was [admitted-23](admitted-23.md).
 
-No fix was tried.
+Fix, for envelopes: when a lane is full, the key or node that holds the most loses its oldest. Before, the oldest of all went.
 
-Test, expected to fail: `open::trust::clients_that_acknowledge_no_outcome_leave_room_for_another_key` in `crates/sim/tests/contract`. With 1 MiB for a shard, 100 such clients let none of another's ten messages through. The room for envelopes has no test.
+Fix, for outcomes: large streams could never use the last third of the room, but any number of small ones could. A key now gets more of that only while it holds less than is free. No one key counts against that third, or a control key would still shut out bulk. Keys are counted only once room is short, so a calm shard pays one test for each visit.
+
+A new swarm of keys then found a third way, in 5 of 6 short runs. Followers took the crowd's stops, for which the leader had no room, for signs of its death. They deposed it over 300 times, and then rested for so long that new rules waited 14 s. A stop of a key that holds a quarter of a share in a crowded shard now causes no takeover. A silent leader is still replaced.
+
+Not changed: messages that wait behind a lost one are still limited by stream. Their senders repeat what is dropped, and no harm was shown.
+
+Tests: `a_key_whose_envelopes_stay_incomplete_costs_no_other_sender_one` in `crates/link/tests/link`, and `keys.rs` in `crates/sim/tests/contract`. The test that was expected to fail gave each of its 100 clients a key of its own, since the simulator had no other. They now share one.
+
+Cost: clients that share a key also share its room. Several keys together can still fill it.

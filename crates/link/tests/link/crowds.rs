@@ -1,7 +1,7 @@
-//! Keys that open more sessions than a node can hold.
+//! Keys that open more sessions, or begin more envelopes, than a node can hold.
 
 use tidegate_link::SESSIONS_MAX;
-use tidegate_proto::{Grant, Priority, Span};
+use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Lane, Priority, Span};
 
 use crate::net::*;
 
@@ -31,6 +31,25 @@ fn no_key_shuts_out_another() {
     assert_eq!(fill(&mut net, "greedy", &Grant::everything()), SESSIONS_MAX);
     assert!(connects(&mut net, "button", &grant(Priority::Safety)));
     assert!(connects(&mut net, "planner", &grant(Priority::Bulk)));
+}
+
+#[test]
+fn a_key_whose_envelopes_stay_incomplete_costs_no_other_sender_one() {
+    let (mut net, large) = (Net::joined(A, B), vec![1; ENVELOPE_BYTES_MAX]);
+    assert!(connects(&mut net, "button", &grant(Priority::Safety)));
+    let all_but_first_piece = |net: &mut Net, from| {
+        net.send(from, B, Lane::Safety, &large);
+        net.deliver_next();
+        net.hold()
+    };
+    let rests = [A, CLIENT].map(|from| all_but_first_piece(&mut net, from));
+    for _ in 0..(20 << 20) / ENVELOPE_BYTES_MAX {
+        assert!(connects(&mut net, "lossy", &grant(Priority::Bulk)));
+        all_but_first_piece(&mut net, CLIENT);
+    }
+    assert!(net.links[B].counters().incomplete_envelopes > 0);
+    rests.into_iter().flatten().for_each(|piece| net.deliver(piece));
+    assert_eq!(net.envelopes(B).len(), 2);
 }
 
 #[test]

@@ -164,16 +164,23 @@ fn storm(seed: u64) -> usize {
     confirmed.len()
 }
 
+/// `LAYOUT_SEEDS` gives another count, and `LAYOUT_FIRST_SEED` another start.
+pub(crate) fn seeds(count: u64) -> std::ops::Range<u64> {
+    let read = |name, default| std::env::var(name).map_or(default, |text| text.parse().unwrap());
+    let first = read("LAYOUT_FIRST_SEED", 0);
+    first..first + read("LAYOUT_SEEDS", count)
+}
+
 fn cut_if(is_cut: bool) -> Conditions {
     Conditions { loss: f64::from(u8::from(is_cut)), ..Conditions::PERFECT }
 }
 
 #[test]
 fn no_two_versions_have_one_number_and_no_confirmed_revocation_is_lost() {
-    let seeds = std::env::var("LAYOUT_SEEDS").map_or(40, |count| count.parse().unwrap());
-    let confirmed: usize = (0..seeds).inspect(|seed| eprintln!("seed {seed}")).map(storm).sum();
+    let seeds = seeds(40);
+    let confirmed: usize = seeds.clone().inspect(|seed| eprintln!("seed {seed}")).map(storm).sum();
     eprintln!("{confirmed} revocations were confirmed");
-    assert!(confirmed as u64 > seeds);
+    assert!(confirmed > seeds.count());
 }
 
 #[test]

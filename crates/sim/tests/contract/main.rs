@@ -23,6 +23,7 @@ mod hangs;
 mod healing;
 mod histories;
 mod history;
+mod keys;
 mod lab;
 mod layouts;
 mod links;

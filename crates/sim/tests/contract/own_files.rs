@@ -9,7 +9,7 @@ use tidegate_sim::{DiskImage, Rng, Setup, World, files_of};
 
 use crate::{
     lab::*,
-    layouts::{await_that, await_version, bare_world, propose, running},
+    layouts::{await_that, await_version, bare_world, propose, running, seeds},
     puppet::Puppets,
 };
 
@@ -173,8 +173,7 @@ fn settle(world: &mut World, files: &Files) {
 
 #[test]
 fn nodes_serve_only_agreed_rules_and_no_edit_changes_what_it_does_not_touch() {
-    let seeds = std::env::var("LAYOUT_SEEDS").map_or(30, |count| count.parse().unwrap());
-    for seed in 0..seeds {
+    for seed in seeds(30) {
         eprintln!("seed {seed}");
         storm(seed);
     }

@@ -1,5 +1,7 @@
 //! What clients may make a shard remember. A correct client limits itself, but a broken one does not.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 
 use crate::{
@@ -26,11 +28,66 @@ struct Usage {
     /// Of clients' streams, by priority.
     outcomes: [u64; 4],
     fences: FxHashMap<Party, u32>,
+    /// It is counted only once room is short.
+    by_key: Option<Box<KeyUsage>>,
+}
+
+/// The outcomes of each key's clients. Those whose keys are not known, since they have no session, count as one key.
+#[derive(Debug, Default)]
+struct KeyUsage {
+    /// Each key's place in `held`.
+    keys: FxHashMap<Option<Arc<str>>, usize>,
+    clients: FxHashMap<Party, usize>,
+    held: Vec<u64>,
+}
+
+impl KeyUsage {
+    fn count(view: View<'_>) -> Box<Self> {
+        let mut usage = Self::default();
+        for (&stream, _) in view.state.inbox.iter().filter(|&(&stream, _)| is_a_client_s(stream)) {
+            let key = usage.key_of(view, stream.party);
+            usage.held[key] += weight(view.state, stream);
+        }
+        usage.into()
+    }
+
+    fn key_of(&mut self, view: View<'_>, party: Party) -> usize {
+        *self.clients.entry(party).or_insert_with(|| {
+            let permit = if let Party::Client(client) = party { view.host.permit(client) } else { None };
+            *self.keys.entry(permit.map(|permit| permit.name.clone())).or_insert_with(|| {
+                self.held.push(0);
+                self.held.len() - 1
+            })
+        })
+    }
+
+    #[cold]
+    fn recount(&mut self, party: Party, before: u64, after: u64) {
+        if let Some(&key) = self.clients.get(&party) {
+            self.held[key] = (self.held[key] + after).saturating_sub(before);
+        }
+    }
 }
 
 impl Usage {
-    fn of(&mut self, stream: StreamKey) -> &mut u64 {
-        &mut self.outcomes[stream.track.priority() as usize]
+    #[inline]
+    fn recount(&mut self, stream: StreamKey, before: u64, after: u64) {
+        let outcomes = &mut self.outcomes[stream.track.priority() as usize];
+        *outcomes = (*outcomes + after).saturating_sub(before);
+        if let Some(by_key) = &mut self.by_key {
+            by_key.recount(stream.party, before, after);
+        }
+    }
+
+    /// What a key may take of the last share, which large streams cannot use. It gets more only while it holds less
+    /// than is free. No one key counts against that share, though at a higher priority it may hold that much.
+    #[cold]
+    fn reserve_for(&mut self, view: View<'_>, party: Party, share: u64, all: u64) -> u64 {
+        let by_key = self.by_key.get_or_insert_with(|| KeyUsage::count(view));
+        let key = by_key.key_of(view, party);
+        let fullest = by_key.held.iter().max().map_or(0, |&held| held.min(all));
+        let free = (3 * share).saturating_sub(all - fullest.saturating_sub(2 * share));
+        free.saturating_sub(by_key.held[key]) / 2
     }
 
     /// Of all streams, as far as the present setting would have let them in.
@@ -84,22 +141,25 @@ impl Quotas {
         let (own, all) = (weight(view.state, stream), self.usage(view.state).counted(view));
         // Each may hold as much as is still free. A lone one gets its whole share, and none gets it all.
         let large = (2 * share).saturating_sub(all + own) / 2;
-        let modest = MODEST_OUTCOMES.saturating_sub(own).min((3 * share).saturating_sub(all));
-        (own, large.max(modest))
+        let modest = MODEST_OUTCOMES.saturating_sub(own);
+        if large >= modest {
+            return (own, large);
+        }
+        (own, large.max(modest.min(self.usage(view.state).reserve_for(view, stream.party, share, all))))
     }
 
     /// A stream that counted for this much may have changed.
     #[inline]
     pub(super) fn recount(&mut self, state: &State, stream: StreamKey, before: u64) {
         if let Some(usage) = self.0.as_mut().filter(|_| is_a_client_s(stream)) {
-            *usage.of(stream) = (*usage.of(stream) + weight(state, stream)).saturating_sub(before);
+            usage.recount(stream, before, weight(state, stream));
         }
     }
 
     /// Its stream may be new.
     pub(super) fn count_one(&mut self, stream: StreamKey) {
         if let Some(usage) = self.0.as_mut().filter(|_| is_a_client_s(stream)) {
-            *usage.of(stream) += 1 + STREAM_OVERHEAD;
+            usage.recount(stream, 0, 1 + STREAM_OVERHEAD);
         }
     }
 
@@ -131,7 +191,7 @@ impl Quotas {
         self.0.get_or_insert_with(|| {
             let mut fences = FxHashMap::default();
             state.fences.keys().for_each(|channel| *fences.entry(channel.stream.party).or_default() += 1);
-            Usage { outcomes: outcomes(state), fences }
+            Usage { outcomes: outcomes(state), fences, by_key: None }
         })
     }
 }

@@ -1,11 +1,7 @@
-//! What a node takes on trust from an old key, a client or a clock.
-
-use std::sync::Arc;
+//! What a node takes on trust from an old key or a clock.
 
 use tidegate_proto::*;
-use tidegate_sim::{Conditions, Ends};
 
-use super::is_delivered;
 use crate::{brakes::*, lab::*, puppet::*, slices::Flooder};
 
 #[test]
@@ -30,30 +26,6 @@ fn a_stop_button_s_key_from_before_grants_had_kinds_cannot_resume() {
     });
     assert_eq!(stops, 1);
     assert_eq!(resumes, 0, "admitted-22");
-}
-
-#[test]
-#[should_panic(expected = "known-27")]
-fn clients_that_acknowledge_no_outcome_leave_room_for_another_key() {
-    let delivered_beside = |clients: usize| {
-        let mut lab = Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.shard_memory = 1 << 20);
-        let letter = lab.letter(Address::Actor(planner(0, 0)), TINY, 4);
-        let crowd = Vec::from_iter(
-            (0..clients).map(|_| Flooder(lab.add_client(Grant { operator: false, ..Grant::everything() }))),
-        );
-        let other = Flooder::new(&mut lab);
-        let deaf = Ends::only(crowd.iter().map(|it| Peer::Client(it.0)));
-        lab.impair(deaf.rest(), deaf, true, Conditions::CUT);
-        for client in &crowd {
-            client.send(&mut lab, 0, vec![letter.clone(); 500], Together::Independent, control(9_000));
-            lab.run_for(ms(5));
-        }
-        other.send(&mut lab, 0, vec![letter; 10], Together::Independent, control(200));
-        lab.run_for(ms(300));
-        other.count(&lab, is_delivered)
-    };
-    assert_eq!(delivered_beside(1), 10);
-    assert_eq!(delivered_beside(100), 10, "known-27");
 }
 
 #[test]

@@ -1,0 +1,45 @@
+//! The keys whose clients leave so many outcomes unacknowledged that a sound leader may have no room for their stops.
+//!
+//! The next leader would have none either, so such stops cause no takeover.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use super::View;
+use crate::{Instant, Span, stream::Party};
+
+/// A count walks every stream, and hundreds of stops may be overdue at once.
+const COUNT_EVERY: Span = Span::millis(20);
+
+#[derive(Debug, Default)]
+pub(super) struct Hoarders {
+    keys: Vec<Arc<str>>,
+    counted_at: Option<Instant>,
+}
+
+impl Hoarders {
+    pub(super) fn include(&mut self, view: &View, sender: Party) -> bool {
+        let key_of = |party| match party {
+            Party::Client(client) => view.permits.of_sender(view.now(), client).map(|permit| &permit.name),
+            Party::Shard(_) => None,
+        };
+        let Some(key) = key_of(sender) else { return false };
+        if self.counted_at.is_none_or(|at| view.now() - at >= COUNT_EVERY) {
+            let (inboxes, many) = (&view.state.inbox, view.net.cluster.settings.unsettled_max() as usize);
+            let mut held = FxHashMap::<_, usize>::default();
+            if inboxes.iter().map(|(_, inbox)| inbox.len()).sum::<usize>() > many {
+                inboxes.iter().for_each(|(stream, inbox)| {
+                    *held.entry(key_of(stream.party)).or_default() += inbox.len()
+                });
+            }
+            self.keys = held
+                .into_iter()
+                .filter(|&(_, held)| held > many / 4)
+                .filter_map(|(key, _)| key.cloned())
+                .collect();
+            self.counted_at = Some(view.now());
+        }
+        self.keys.contains(key)
+    }
+}
