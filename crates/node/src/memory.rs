@@ -48,6 +48,13 @@ pub(crate) fn usage() -> Option<Usage> {
     })
 }
 
+/// The shared memory that the process has mapped, and all that the machine has. Reading a file in a tmpfs adds only to
+/// the first, and filling a shared mapping to both.
+pub(crate) fn shared_bytes() -> [u64; 2] {
+    [("/proc/self/status", "RssShmem:"), ("/proc/meminfo", "Shmem:")]
+        .map(|(file, label)| number_after(Path::new(file), label).unwrap_or(0) << 10)
+}
+
 pub(crate) fn faults(thread: Pid) -> Option<u64> {
     field(&read_to_string(format!("/proc/self/task/{}/stat", thread.as_raw_pid())).ok()?, 7)
 }

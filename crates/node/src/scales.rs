@@ -16,6 +16,7 @@ const GROWTH_MIN_BYTES: u64 = 8 << 20;
 /// The process at one moment. All turns share it, so that their number adds little to the cost.
 pub(crate) struct Reading {
     process: Usage,
+    shared_bytes: [u64; 2],
     /// The threads that are in a job, or were halted in one.
     in_turns: Vec<Pid>,
     available_bytes: Option<u64>,
@@ -26,6 +27,7 @@ pub(crate) struct Reading {
 pub(crate) struct Scale {
     thread: Pid,
     process: Usage,
+    shared_bytes: [u64; 2],
     own_faults: u64,
     /// From when the process had first grown by much.
     census: Option<Arc<Census>>,
@@ -54,7 +56,13 @@ struct Census {
 
 impl Reading {
     pub(crate) fn take(in_turns: Vec<Pid>) -> Option<Self> {
-        Some(Self { process: memory::usage()?, in_turns, available_bytes: None, census: None })
+        Some(Self {
+            process: memory::usage()?,
+            shared_bytes: memory::shared_bytes(),
+            in_turns,
+            available_bytes: None,
+            census: None,
+        })
     }
 
     fn census(&mut self) -> Option<Arc<Census>> {
@@ -69,16 +77,28 @@ impl Reading {
 
 impl Scale {
     pub(crate) fn new(thread: Pid, now: &Reading) -> Option<Self> {
-        Some(Self { thread, process: now.process, own_faults: memory::faults(thread)?, census: None })
+        Some(Self {
+            thread,
+            process: now.process,
+            shared_bytes: now.shared_bytes,
+            own_faults: memory::faults(thread)?,
+            census: None,
+        })
     }
 
     /// What the process has gained since, if that is much.
     pub(crate) fn growth(&mut self, now: &mut Reading) -> Option<Weight> {
-        let taken = now.process.resident_bytes.checked_sub(self.process.resident_bytes);
-        let taken = taken.filter(|&taken| taken >= GROWTH_MIN_BYTES)?;
+        let private = now.process.resident_bytes.saturating_sub(self.process.resident_bytes);
+        let [mapped, made] = [0, 1].map(|at| now.shared_bytes[at].saturating_sub(self.shared_bytes[at]));
+        let taken = Some(private + mapped.min(made)).filter(|&taken| taken >= GROWTH_MIN_BYTES)?;
         self.census = self.census.take().or_else(|| now.census());
         now.available_bytes = now.available_bytes.or_else(memory::available_bytes);
-        Some(Weight { taken, left: now.available_bytes?.min(now.process.room_in_limits(&self.process)) })
+        let of_machine = Weight { taken, left: now.available_bytes? };
+        // Filling a shared mapping uses up none of the process's own limits.
+        let of_limits = Weight { taken: private, left: now.process.room_in_limits(&self.process) };
+        let is_tighter = u128::from(private) * u128::from(of_machine.left)
+            > u128::from(taken) * u128::from(of_limits.left);
+        Some(if is_tighter && private >= GROWTH_MIN_BYTES { of_limits } else { of_machine })
     }
 
     /// Threads share their memory, but each has its own count of pages that it touched first. Where turns have taken
@@ -148,6 +168,27 @@ mod tests {
     fn memory_that_the_programs_own_threads_took_is_held_against_a_turn() {
         memory::in_own_process(|| {
             assert_eq!(taker_beside(|body| drop(std::thread::spawn(body))), Some(Taker::ProgramsThreads));
+        });
+    }
+
+    #[test]
+    fn a_shared_mapping_counts_if_a_turn_fills_it_and_not_if_it_was_full() {
+        memory::in_own_process(|| {
+            const BYTES: u64 = 64 << 20;
+            let file = std::fs::File::from(
+                rustix::fs::memfd_create("shared", rustix::fs::MemfdFlags::empty()).unwrap(),
+            );
+            file.set_len(BYTES).unwrap();
+            let before = Reading::take(Vec::new()).unwrap();
+            let mut scale = Scale::new(gettid(), &before).unwrap();
+            crate::sys::map_for_good(&file, BYTES as usize);
+            let mut after = Reading::take(Vec::new()).unwrap();
+            assert!(after.shared_bytes[1] > BYTES / 2);
+            // Other processes change the machine's figure too, so its growth is made up.
+            after.shared_bytes[1] = before.shared_bytes[1];
+            assert!(scale.growth(&mut after).is_none());
+            after.shared_bytes[1] += BYTES;
+            assert!(scale.growth(&mut after).unwrap().taken > BYTES / 2);
         });
     }
 

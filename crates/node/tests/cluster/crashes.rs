@@ -352,3 +352,29 @@ fn nodes_outlast_a_system_that_has_no_thread_for_them() {
     }
     pass_in_children("nodes_outlast_a_system_that_has_no_thread_for_them", &["block"]);
 }
+
+#[test]
+#[should_panic(expected = "known-24")]
+fn a_node_that_has_no_thread_to_spare_outlasts_a_stop_that_hangs() {
+    if std::env::var(AS_CHILD).is_ok() {
+        _ = std::os::unix::fs::chown(std::env::temp_dir(), Some(61_398), None);
+        _ = rustix::thread::set_thread_uid(rustix::process::Uid::from_raw(61_398));
+        let site = Site::with(&[(Pool::Equipment, 12)]);
+        let (nodes, client, limit) = (site.start_all(), site.client(), getrlimit(Resource::Nproc));
+        let (said, heard) = std::sync::mpsc::channel();
+        std::thread::spawn(move || {
+            while said.send(nodes.iter().all(|node| node.status().is_some())).is_ok() {
+                std::thread::sleep(std::time::Duration::from_millis(100));
+            }
+        });
+        setrlimit(Resource::Nproc, Rlimit { current: Some(1), ..limit }).unwrap();
+        for slot in 0..12 {
+            client.send_on(terms(STOP), ActorId { slot, ..COUNTER }, slot, HUNG_STOP, &[]);
+            _ = site.hangs.recv_timeout(std::time::Duration::from_millis(300));
+        }
+        let all_answer = (0..300).all(|_| heard.recv_timeout(std::time::Duration::from_secs(3)) == Ok(true));
+        println!("{}", if all_answer { PASSED } else { "known-24" });
+        std::process::abort();
+    }
+    pass_in_children("a_node_that_has_no_thread_to_spare_outlasts_a_stop_that_hangs", &["hang"]);
+}

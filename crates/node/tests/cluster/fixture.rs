@@ -24,6 +24,8 @@ pub(crate) const CRASH: Kind = Kind(4);
 pub(crate) const CRASH_LATER: Kind = Kind(5);
 /// Counts, and fills the state with 3 MiB of the count.
 pub(crate) const GROW: Kind = Kind(6);
+/// A safety message whose handler never returns.
+pub(crate) const HUNG_STOP: Kind = Kind(7);
 pub(crate) const PLANNERS: [ActorId; 2] =
     [ActorId { shard: ShardId(1), slot: 0 }, ActorId { shard: ShardId(1), slot: 1 }];
 
@@ -52,7 +54,7 @@ struct Counter {
 impl Program for Counting {
     fn handler(&self, _: ActorType, kind: Kind) -> Option<HandlerSpec> {
         Some(HandlerSpec {
-            part: if kind == STOP { Part::Latch } else { Part::Body },
+            part: if kind == STOP || kind == HUNG_STOP { Part::Latch } else { Part::Body },
             budget: Span::micros(10),
         })
     }
@@ -79,7 +81,7 @@ impl Live for Counter {
                 turn.send([letter], Together::Independent, terms(COUNT));
             }
             Input::Message { kind: GROW, .. } => (self.count, self.copies) = (self.count + 1, 3 << 17),
-            Input::Message { kind: HANG, .. } => {
+            Input::Message { kind: HANG | HUNG_STOP, .. } => {
                 let _ = self.hangs.send(());
                 loop {
                     std::thread::park();
