@@ -31,7 +31,7 @@ The same checks found changed tests weaker than those they replaced:
 - In two runs, none of 8 shared permits that 0.6.0 had granted permitted anything after the upgrade. There was no control.
 - Seed 700493 of the swarm of `apply` failed once, on an unfinished build, with a timer that ran 2 s late.
 - By reading, a restore that mixes copies from before and after an edit of a shared rule goes unnoticed.
-- By reading, the library's default `layouts/` may be on the same volume as the data.
+- The library's default `layouts/` is beside the data directory, and so on its volume unless that directory is the mount point. The library is given no other path. `Deployment::with_layouts` now names one; without it such a node is as in [rollbacks-1](bugs/0.6.0/rollbacks-1.md).
 - By reading, a machine that is held after a restore still gets its safety moves.
 - With no quorum, an unconfirmed stop that is sent just before a first gateway starts leaves no default stop.
 - By reading, a heartbeat can still drop a declared stop that is sent inside a group.

@@ -111,6 +111,7 @@ pub struct Deployment {
     source: LayoutSource,
     /// The nodes that the files, or else the seeds, call retired.
     told_retired: BTreeSet<NodeId>,
+    layouts: Option<PathBuf>,
 }
 
 impl Deployment {
@@ -165,7 +166,15 @@ impl Deployment {
             app: app.clone(),
             source: LayoutSource::Files(texts.clone()),
             plain_words: compiled.plain_words,
+            layouts: None,
         })
+    }
+
+    /// Has its nodes keep what must outlive their data in this directory. Choose one on another volume than the data,
+    /// and never restore it: only then can a node tell that its volume is not mounted, or was rolled back.
+    #[must_use]
+    pub fn with_layouts(self, directory: impl Into<PathBuf>) -> Self {
+        Self { layouts: Some(directory.into()), ..self }
     }
 
     /// The nodes and what lives on them.
@@ -192,7 +201,7 @@ impl Deployment {
     /// A start that is refused changes no file.
     ///
     /// If the nodes have agreed on a later layout since this node first had this one, it runs the later one.
-    /// It keeps a copy of that in a directory `layouts` beside `data_dir`, which must never be restored from a backup.
+    /// It keeps a copy of that in a directory `layouts` beside `data_dir`, or in [another](Self::with_layouts).
     pub fn start_node(
         &self,
         id: NodeId,
@@ -208,7 +217,8 @@ impl Deployment {
         // A wrong number or an empty key is refused at the start, with a better error than could be given here.
         let node = self.layout.cluster().nodes.get(id.0 as usize).map_or("", |spec| &spec.name);
         let mark = keys.current().map(|secret| secret.mark()).unwrap_or_default();
-        OutsideFiles::new(&OutsideFiles::layouts_beside(data_dir), self.layout.name(), &mark, node)
+        let layouts = self.layouts.clone().unwrap_or_else(|| OutsideFiles::layouts_beside(data_dir));
+        OutsideFiles::new(&layouts, self.layout.name(), &mark, node)
     }
 
     /// What a node has kept of the layout, in its data or outside.
@@ -242,6 +252,7 @@ impl Deployment {
         Ok(Self {
             source: LayoutSource::Merged { files, texts },
             told_retired: self.told_retired.clone(),
+            layouts: self.layouts.clone(),
             ..own
         })
     }
@@ -261,6 +272,9 @@ impl Deployment {
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
         let (id, program) = (setup.id, setup.program.manifest().digest());
         let (agreed, own) = (self.stored(&directory, &setup.outside)?.agreed, self.version());
+        let is_vetted = matches!(self.source, LayoutSource::Agreed(_))
+            || record::check_keepers(&directory, &cluster, &rules).is_err()
+                && agreed.as_ref().is_some_and(|known| self.has_agreed_keepers(known, &setup.keys));
         let (mut starting, records) = Starting::new(setup, |disk| {
             let read =
                 |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
@@ -271,13 +285,18 @@ impl Deployment {
                 &cluster,
                 self.app.catalogue(),
                 &rules,
-                (agreed.as_ref(), &own, matches!(self.source, LayoutSource::Agreed(_)).then_some(program)),
+                (agreed.as_ref(), &own, is_vetted.then_some(program)),
             )
         })?;
         starting.node().note_appended(records.appended());
         if !records.know(program) {
             starting.read_all()?;
         }
+        records.check_seats(
+            &directory,
+            &cluster,
+            &starting.node().status(tidegate_node::host_now()).shards,
+        )?;
         let misfit = starting.node().examine();
         let node = starting.run(&records.for_program(&directory, program, misfit)?)?;
         let (view, thread) = (node.layout_view(), std::thread::Builder::new().name("tidegate-strays".into()));
@@ -285,6 +304,18 @@ impl Deployment {
             tidegate_node::Error::System { action: "start a thread", cause: cause.into() }
         })?;
         Ok(node)
+    }
+
+    /// Whether the cluster keeps its shared rules where these rules would. A node that has missed the steps to that
+    /// cannot tell it from an edit that moves keys, so it asks the others unless the version that it knows says so.
+    fn has_agreed_keepers(&self, known: &Version, keys: &NodeKeys) -> bool {
+        let matches_newest = || {
+            let newest = self.layout.fetch_agreed(keys).ok().filter(|newest| newest.id() > known.id())?;
+            let agreed = Self::of_version(Layout::of(&newest).ok()?, &self.app, &newest, true).ok()?.rules;
+            let moves = |(rule, own)| agreed.keepers().any(|(name, keepers)| name == rule && keepers != own);
+            Some(!self.rules.keepers().any(moves))
+        };
+        self.version().head().may_serve_for(known.head()) || matches_newest() == Some(true)
     }
 
     /// What a node would start with, unless that contradicts its data. The node may be running.

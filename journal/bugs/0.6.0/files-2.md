@@ -12,4 +12,6 @@ Rejected: searching for the old file among mixtures of the edited one and the ag
 
 Test: `older_files_undo_nothing_that_was_applied_before_the_upgrade`, on real processes, with a rule, a setting and a mark, by `apply` and by an edit.
 
+Runs: the test fails without the fix. The finder's script passed once in each form, and so did its controls.
+
 Cost: on a cluster that was changed under 0.6.0, `apply` needs `layout` or `--base` more often. An edit that changes or drops a rule there needs the nodes' files to match first; `check` fails if it would ignore a synchronizer.

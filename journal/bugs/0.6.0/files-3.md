@@ -12,4 +12,6 @@ Rejected: asking which release started last. One node that was started once with
 
 Test: `a_second_upgrade_goes_on_from_what_was_agreed_after_going_back`, on real processes.
 
+Runs: the test fails without the fix. The finder's script, which runs the real 0.6.0, and its control each passed once.
+
 Cost: the version's number jumps, as from 4 to 1004. A head grows by up to four digests.

@@ -84,3 +84,22 @@ fn a_node_that_calls_from_elsewhere_and_hears_no_answer_is_reported() {
         assert_eq!(found, [None, None, None, None, (from.port() == 4000).then_some(from)]);
     }
 }
+
+/// Its host forwards the published ports to an old inner address, and only the answers to its own packets to the new.
+#[test]
+#[should_panic(expected = "known-23")]
+fn a_node_whose_published_ports_lead_nowhere_gets_a_session() {
+    let (mut net, translated) = (Net::new(), ([127, 0, 0, 1], 4000).into());
+    for _ in 0..10 {
+        net.connect(A, B);
+        while let Some(datagram) = net.in_flight.pop_front() {
+            if datagram.to == translated {
+                net.deliver(Datagram { to: address(A), ..datagram });
+            } else if datagram.to.port() >= address(B).port() {
+                net.deliver(Datagram { from: translated, ..datagram });
+            }
+        }
+        net.pass(tidegate_proto::Span::secs(1));
+    }
+    assert!(!net.sessions(B).is_empty(), "known-23");
+}

@@ -10,7 +10,7 @@ use std::{
 
 use rustc_hash::FxHashSet;
 use tidegate_node::{Record, layout::Version};
-use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, rules::Rules};
+use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, ShardStatus, rules::Rules};
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
@@ -79,7 +79,7 @@ pub enum RecordError {
     #[error("the shared rule {rule} now has other actors, so it would forget all that it remembers")]
     #[diagnostic(help(
         "give it a `kept_by` with the actors that {} lists for it; or rename it, to let it start empty; or, if \
-         the cluster took these rules while this node was down, start it from seeds once", path.display()
+         the cluster took these rules while this node was down, start it while the others run", path.display()
     ))]
     KeysMoved {
         /// The rule's name.
@@ -109,13 +109,15 @@ pub(crate) struct Records {
     keepers: Record,
     /// The shards near this node that were new to its data when their three nodes were retired, one number a line.
     appended: Record,
+    /// Releases before 0.6.0 recorded none.
+    had_zones: bool,
 }
 
 impl Records {
     /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
     /// the number of shards that it was written under. `read` takes a record's name, and the state version that
     /// first had it. `agreed` is the newest version that the node knows of, and `own` the one that it would start with.
-    /// With `vetted_for`, the cluster has agreed on `own`, and this is the digest of the node's program.
+    /// With `vetted_for`, the cluster has agreed on the keepers of `own`, and this is the digest of the node's program.
     pub(crate) fn check(
         read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
         directory: &Path,
@@ -150,6 +152,7 @@ impl Records {
             appended.text += &format!("{}\n", shard.0);
         }
         let mut records = Self {
+            had_zones: layout.text.contains(ZONE),
             appended: Record::new(appended.name, appended.text),
             layout: renew(
                 &layout,
@@ -169,6 +172,25 @@ impl Records {
 
     pub(crate) fn appended(&self) -> BTreeSet<ShardId> {
         self.appended.text.lines().filter_map(|number| number.parse().ok()).map(ShardId).collect()
+    }
+
+    /// With no zones on record, a split shows only in a seat that is now outside its shard's zones.
+    pub(crate) fn check_seats(
+        &self,
+        directory: &Path,
+        cluster: &Cluster,
+        shards: &[ShardStatus],
+    ) -> Result<(), RecordError> {
+        let split = |status: &ShardStatus| {
+            let (near, name) = (cluster.nodes_near(status.shard), |id: NodeId| {
+                Some(cluster.nodes.get(id.0 as usize)?.name.clone())
+            });
+            let stray =
+                status.members.into_iter().find(|it| !near.contains(it) && !cluster.retired.contains(it))?;
+            let (node, other) = (name(cluster.shard(status.shard)?.members[0])?, name(stray)?);
+            Some(RecordError::ZoneSplit { directory: directory.into(), node, other })
+        };
+        shards.iter().filter(|_| !self.had_zones).find_map(split).map_or(Ok(()), Err)
     }
 
     /// Whether this is the program that last ran here.

@@ -77,6 +77,23 @@ impl Layout {
         Self::fetch(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key).await
     }
 
+    /// The newest version that the nodes at this layout's addresses have agreed on, for one that is starting.
+    pub(crate) fn fetch_agreed(&self, keys: &tidegate_node::link::NodeKeys) -> Result<Version, Error> {
+        const PATIENCE: Duration = crate::secs(2);
+        let key = keys.issue("a starting node", tidegate_proto::Grant::everything())?;
+        let found = self.addresses().iter().filter(|address| !address.ip().is_unspecified());
+        let places = Vec::from_iter(found.map(ToString::to_string));
+        let seeds = Vec::from_iter(places.iter().map(String::as_str));
+        let (layout, running) = futures_lite::future::block_on(Self::fetch_version(&seeds, &key, PATIENCE))?;
+        let (client, began) = (crate::Client::start(&layout, key)?, Instant::now());
+        let mut lookup =
+            Lookup::new(running.head().in_service().collect(), Wanted::Newest, Extent::Whole, Some(running));
+        client.run_errand(&mut lookup, |it| {
+            it.found().is_some() || !it.is_fetching() && began.elapsed() > PATIENCE * 2
+        });
+        lookup.found().map(|(version, _)| version.clone()).ok_or_else(|| Error::unreachable(client.refusal()))
+    }
+
     /// Looking host names up blocks.
     pub(crate) fn of(version: &Version) -> Result<Self, Error> {
         let Network { nodes: mut addresses, host_names, mtu, .. } = version.head().network();

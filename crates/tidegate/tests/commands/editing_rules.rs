@@ -59,7 +59,7 @@ pub(crate) fn an_outsider_frees_no_place_in_an_interlock_that_was_narrowed(site:
     deliver(&client, 0, &lift("A"));
 }
 
-pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_seeds(site: &Site) {
+pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_seeds_or_files(site: &Site) {
     let kept_by = |keeper| {
         let keys = format!("message = 'lift', after = 'locked', shared = true, kept_by = '{keeper}'");
         rule("lock", "'crane'", &format!("requires = {{ {keys} }}"))
@@ -69,14 +69,24 @@ pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_s
     eventually(|| {
         site.run("status").is_ok_and(|it| it.contains("at version 1.") && !it.contains("has only"))
     });
-    nodes[2].ends_well_on(Signal::TERM);
-    for rules in ["# None.".into(), kept_by("crane/1")] {
-        fs::write(site.path("rules.toml"), rules).unwrap();
-        site.run("apply").unwrap();
+    for (keeper, options) in
+        [("crane/1", format!(" -c tidegate://127.0.0.1:{}", site.port)), ("crane/2", String::new())]
+    {
+        nodes[2].ends_well_on(Signal::TERM);
+        for rules in ["# None.".into(), kept_by(keeper)] {
+            fs::write(site.path("rules.toml"), rules).unwrap();
+            site.run("apply").unwrap();
+        }
+        fs::write(site.path("rules.toml"), kept_by("crane")).unwrap();
+        site.fails("node node-2", "would forget");
+        fs::write(site.path("rules.toml"), kept_by(keeper)).unwrap();
+        // As a service manager would, since a crowded host may keep the others from answering in time.
+        eventually(|| {
+            nodes[2] = site.spawn(&format!("node node-2 --log error{options}"));
+            std::io::BufRead::lines(&mut nodes[2].output).any(|line| line.unwrap().contains("is ready"))
+        });
+        eventually(|| {
+            site.run("status").is_ok_and(|it| !it.contains("has only") && !it.contains("has yet to"))
+        });
     }
-    // By its files alone, it cannot tell this from an edit that would lose the rule's keys.
-    site.fails("node node-2", "start it from seeds");
-    nodes[2] = site.spawn(&format!("node node-2 --log error -c tidegate://127.0.0.1:{}", site.port));
-    nodes[2].says("is ready");
-    eventually(|| site.run("status").is_ok_and(|it| !it.contains("has only") && !it.contains("has yet to")));
 }

@@ -1,15 +1,15 @@
-//! Layouts that release 0.6.0 agreed on, whose heads remember less than later ones.
+//! Layouts that earlier releases stored, which remember less than later ones.
 
 use std::{collections::BTreeSet, fs, path::PathBuf};
 
 use rustix::process::Signal;
 use tidegate::prelude::*;
-use tidegate_node::{layout::Head, link::Digest, read_stored_layout};
+use tidegate_node::{Record, layout::Head, link::Digest, read_stored_layout};
 
 use super::{
     Running, Site,
     applying::{apply, await_version, read, retiring},
-    four_nodes,
+    eventually, four_nodes,
     proposing::{NO_RULES, OTHER_RULE, copy, lifts_unlocked, restart, write},
     terminal,
 };
@@ -121,4 +121,28 @@ pub(crate) fn a_second_upgrade_goes_on_from_what_was_agreed_after_going_back(sit
     await_version(site, 1004);
     assert!(!lifts_unlocked(site, millis(300)));
     assert!(keys.iter().all(|key| site.client(key).is_err()));
+}
+
+pub(crate) fn a_zone_that_is_not_on_record_cannot_lose_a_node_that_holds_a_shard(site: &Site) {
+    site.append_fourth_node();
+    let (first, mut nodes) = (read(site, "cluster.toml"), four_nodes(site));
+    site.run("apply").unwrap();
+    site.run("move crane/0 --to node-3").unwrap();
+    super::note(&site.client("operator").unwrap(), 1);
+    stop(&mut nodes);
+    // Release 0.5.0 kept no version of the layout, and no zones.
+    for node in 0..4 {
+        [stored_path(site, node), copy_path(site, node)].iter().for_each(|it| fs::remove_file(it).unwrap());
+        let data = site.path(&format!("data/node-{node}"));
+        let text = Record::peek(&data, "layout.txt").unwrap().text;
+        let facts = text.split_inclusive('\n').filter(|fact| !fact.starts_with("one zone"));
+        Record::new("layout.txt", facts.collect()).rewrite(&data).unwrap();
+    }
+    write(site, "cluster.toml", first.clone() + "zone = 'south'\n");
+    let mut moved = site.node(3);
+    eventually(|| moved.child.try_wait().unwrap().is_some());
+    site.fails("node node-3", "split a zone");
+    write(site, "cluster.toml", first);
+    let _nodes = four_nodes(site);
+    assert_eq!(super::note(&site.client("operator").unwrap(), 2), [1, 2]);
 }
