@@ -35,3 +35,5 @@ Floods ran in the same alternating runs, and the newer build also has [plain mes
 | of those 400, not delivered | 114, 193, 198 | 173, 180, 193 |
 
 Not traced: why so many of the large ones fail in both, and the slow inspection among those that follow the writing of a large state. C was not timed.
+
+By the manual's benchmark, 0.5.0 took 60 ms from a send to its outcome in Rust and through `send`, and 50 to 60 in Python. `inspect` took 70 to 80 ms, or 1,288 to 1,299 for a state of 2 MB.
