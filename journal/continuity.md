@@ -13,9 +13,44 @@
 
 The token also notes the number of shards. Without that, a node that is emptied while actors are appended would say that their shard has run.
 
-A directory with no token on either side is judged as 0.6.0 did, so the upgrade needs no operator. Volumes that are unmounted at that very start still pass for new. So does a volume that holds `layouts/` too.
+A directory with no token on either side is judged as 0.6.0 did, so the upgrade needs no operator. An unmounted volume that holds `layouts/` too still passes for new.
 
 A wrong guess: that a newcomer which an order seats should count as an empty replica in every way. The shard then waited for a second order, which `moves::a_shard_that_one_death_halts...` caught.
+
+## A cluster from before tokens
+
+At its first start with tokens, a cluster with no volumes has the disks of a new one ([tokens-2](bugs/0.6.0/tokens-2.md)).
+
+| Option | Verdict |
+|---|---|
+| Take 0.6.0's copy of the layout as a sign | Not built. Only a cluster that has had an `apply` has one. |
+| An order for every first start | Not built. It breaks the README's first two commands. |
+| A field in the key file | Not built. Older releases refuse unknown fields, and a file that is rewritten can lose it. |
+| Three fixed bytes in each new secret | Chosen. Every node has the key, and a rotation keeps its first eight bytes. |
+
+That leaves 40 random bits to tell clusters apart, and the 192 that a rotation draws. One old key in 16 million passes for new. A node under an old key cannot simply say that every shard has run, or no zone could be appended. So it does that only when nobody whom a first start must hear knows of any.
+
+## Tokens while a node runs
+
+| Option | Verdict |
+|---|---|
+| A new token at a clean stop only | Too little. A rollback often follows a crash. |
+| Note each stop outside before it is acknowledged | Not built. It is the only one that leaves nothing of [tokens-1](bugs/0.6.0/tokens-1.md). But the note must follow the entry's sync, or a power cut between them would look like a rollback. Every stop would then wait for the root disk too. |
+| Renew on a thread of its own | Chosen. |
+
+If that fails for five seconds, the directory gives up its proof until it works again. One failure must not do that, since a host that goes down may lose its root disk first.
+
+## Directories that a node has left
+
+What lies under a mount point is old data that nobody has chosen to restore ([tokens-3](bugs/0.6.0/tokens-3.md)).
+
+| Option | Verdict |
+|---|---|
+| An order for every restore | Not built. It breaks the manual's steps. |
+| Distrust a directory that is no copy and has the wrong token | That is also the real volume after a late mount. |
+| Distrust the younger of two directories | It fails where the node first ran on the bare mount point. |
+| Distrust all but the last directory that took an entry | Written first. Where one shard catches up on a bare mount point, the node's other shards would count as damaged on their real volume. |
+| The same for each shard | Chosen. Shards that are 64 apart share a bit, which can only cost a wait. |
 
 ## Machines with no trip
 
@@ -31,4 +66,4 @@ A gateway's receipt for a command that the log lacks shows a restore. So does an
 
 ## Not checked
 
-The new tests were not run against the code without their fixes. The failures of 0.6.0 are the finders' counts.
+The tests of the first tokens, of holds and of witnesses were not run against the code without their fixes. The failures of 0.6.0 are the finders' counts.

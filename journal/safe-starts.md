@@ -65,4 +65,4 @@ A rolled-back volume keeps its creation times, and a backup from 0.5.0 has no no
 
 ### seats-3 again
 
-Its "no fix is possible" was too strong: the shard waits only because it cannot tell a restore from two lost disks. But a creation time says "copy", and not "the operator accepts a loss". If all three nodes were moved to new disks and two copies were bad, going on would drop turns that the old disks still have. So the wait stays until a restore is an order, and a backup that is one cut never meets it.
+Its "no fix is possible" was too strong: the shard waits only because it cannot tell a restore from two lost disks. But a creation time says "copy", and not "the operator accepts a loss". If all three nodes were moved to new disks and two copies were bad, going on would drop turns that the old disks still have. So the wait stays until a restore is an order, and a backup that is one cut never meets it. 0.7.0 [ended it](bugs/seats-3.md).

@@ -7,6 +7,8 @@ use ring::{
 
 pub(crate) const MAC_BYTES: usize = 32;
 const FAMILY_BYTES: usize = 8;
+/// Begins each family that release 0.7.0 or a later one has made.
+const FAMILY_TAG: [u8; 3] = *b"tg7";
 pub(crate) type Mac = [u8; MAC_BYTES];
 
 pub(crate) fn random<const N: usize>() -> [u8; N] {
@@ -34,13 +36,24 @@ impl Purpose {
     }
 }
 
-/// 256 uniformly random bits.
+/// 256 bits, of which at least 192 are uniformly random.
 #[derive(Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub(crate) struct Key(#[serde(with = "hex")] [u8; 32]);
 
 impl Key {
     pub(crate) fn generate() -> Self {
         Self(random())
+    }
+
+    /// The first of a new family.
+    pub(crate) fn generate_tagged() -> Self {
+        let mut key = Self::generate();
+        key.0[..FAMILY_TAG.len()].copy_from_slice(&FAMILY_TAG);
+        key
+    }
+
+    pub(crate) fn is_tagged(&self) -> bool {
+        self.0.starts_with(&FAMILY_TAG)
     }
 
     /// A new key of the same family. It keeps [`FAMILY_BYTES`] of this one, and the other 192 bits are random.

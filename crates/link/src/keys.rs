@@ -44,7 +44,12 @@ pub struct Secret(Key);
 
 impl Secret {
     pub fn generate() -> Self {
-        Self(Key::generate())
+        Self(Key::generate_tagged())
+    }
+
+    /// Whether its cluster may have run under a release before 0.7.0, whose nodes left no sign outside their data.
+    pub fn predates_tokens(&self) -> bool {
+        !self.0.is_tagged()
     }
 
     /// A secret to rotate to, which has this one's [`mark`](Self::mark).

@@ -111,6 +111,7 @@ impl Starting {
         static IS_WARM: AtomicBool = AtomicBool::new(false);
         crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
         let (marks, revoked) = (marks_of(&keys), keys.revoked.clone());
+        let predates_tokens = keys.secrets.iter().any(|secret| secret.predates_tokens());
         let link = Link::node(id, network, keys).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
@@ -132,6 +133,8 @@ impl Starting {
             .map_err(|error| Error::Open(error.into()))?;
         let (checked, old_shards) = check(&opening)?;
         let (mut stored, unread) = (opening.take_stored(), opening.take_unread());
+        let has_log =
+            !unread.is_empty() || stored.iter().any(|it| it.snapshot.is_some() || !it.entries.is_empty());
         stored.extend(unread.iter().map(Unread::outline));
         let old_shards = old_shards.max(opening.shards_in_doubt()).unwrap_or(cluster.shards.len());
         let node = Node::grown(wire.clock.now(), id, cluster.clone(), rules, program, stored, old_shards);
@@ -139,6 +142,9 @@ impl Starting {
         let set_aside =
             |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
         let readings = unread.into_iter().filter_map(set_aside).collect();
+        if predates_tokens && !has_log {
+            node.doubt_first_start();
+        }
         node.set_layout(cluster, keeping.edition());
         node.hold(keeping.is_held);
         node.set_revoked(revoked);

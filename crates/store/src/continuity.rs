@@ -1,20 +1,22 @@
-//! Whether a directory is the one that its node last ran on.
+//! Whether a directory is the one that its node last ran on, as that run left it.
 //!
-//! Nothing inside a directory can show that, since all of it may have been put back. So each start draws a random
-//! *token*, and writes it both into the directory and to a file outside. Only a match is proof.
+//! Nothing inside a directory can show that, since all of it may have been put back. Only a match of the
+//! [tokens](crate::tokens) is proof.
 //!
-//! # Why a crash costs no proof
-//!
-//! The directory takes the new token first, and lists the old one beside it until the file outside has the new one.
+//! With no match it is empty, a copy or a volume that was rolled back, and two such make a restore. Or it is a *stray*:
+//! no copy, but a directory that the node once ran on and has since left for another, like one that a mount had hidden.
+//! Nobody has chosen to go back to that, so the shards that the other has held since count as damaged in it. To
+//! tell the two apart, each directory has a random name, and a copy gets a new one.
 
 use std::{fs, path::Path, time::UNIX_EPOCH};
 
-use crate::{DiskError, LayoutFile, checkpoint::random, disk::Directory};
+use crate::{
+    DiskError, LayoutFile, OpenError,
+    checkpoint::random,
+    disk::Directory,
+    tokens::{Inside, Outside, Renewal, ShardBits},
+};
 
-/// The tokens that the file outside may have, one on each line.
-const TOKENS_FILE: &str = "token.txt";
-/// Stands for the token of a node that has none yet.
-const NO_TOKEN: &str = "none";
 /// An empty file that each start makes anew.
 const STARTED_FILE: &str = "started";
 /// Notes when the file system made that file. No program that copies files can keep that time, so this shows a copy
@@ -31,16 +33,18 @@ pub struct Anchor {
 
 /// What a start has found out about its directory's past.
 pub(crate) struct Continuity {
-    /// With the token that it has.
-    anchor: Option<(Anchor, String)>,
+    /// With what the file outside is to say until its token is renewed, and the directory's name.
+    anchor: Option<(LayoutFile, Outside, u64)>,
     pub(crate) doubt: Option<Doubt>,
 }
 
 /// The directory may lack what its node has confirmed.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Doubt {
     /// The shards with lower numbers may have run, whatever the directory says.
     pub(crate) shards: usize,
+    /// The node has since held these in another directory.
+    pub(crate) superseded: ShardBits,
 }
 
 impl Continuity {
@@ -49,64 +53,60 @@ impl Continuity {
         directory: &Directory,
         path: &Path,
         anchor: Option<Anchor>,
-    ) -> Result<Self, DiskError> {
-        let doubt = |shards, why: &str| {
-            tracing::warn!("{}: {why}", path.display());
-            Some(Doubt { shards })
-        };
+        is_empty: bool,
+    ) -> Result<Self, OpenError> {
         let stale_note = directory.read(CREATED_FILE)?.filter(|it| it != creation_time(path).as_bytes());
         let is_copy = stale_note.is_some();
         let is_marked = stale_note.is_some_and(|it| !it.trim_ascii().iter().all(u8::is_ascii_digit));
-        let Some(anchor) = anchor else {
-            return Ok(Self { anchor: None, doubt: is_copy.then_some(Doubt { shards: 0 }) });
+        let Some(Anchor { token: file, shards }) = anchor else {
+            return Ok(Self { anchor: None, doubt: is_copy.then(Doubt::default) });
         };
-        let outside = anchor.token.read()?;
-        let trial =
-            outside.as_ref().map_or_else(|| anchor.token.probe(), |bytes| anchor.token.overwrite(bytes));
-        let outside = text_or_no_token(outside);
-        let mut lines = outside.lines();
-        let token = lines.next().unwrap_or_default();
-        let shards_then =
-            lines.next().and_then(|it| it.parse().ok()).unwrap_or(anchor.shards).min(anchor.shards);
-        let is_matched = text_or_no_token(directory.read(TOKENS_FILE)?).lines().any(|it| it == token);
+        let bytes = file.read()?;
+        let trial = match bytes.as_ref().map_or_else(|| file.probe(), |bytes| file.overwrite(bytes)) {
+            // It could only say that every shard has run, and a new cluster would believe that for good.
+            Err(why) if is_empty && bytes.is_none() => return Err(OpenError::Unanchored(path.into(), why)),
+            trial => trial,
+        };
+        let (inside, outside) = (Inside::read(directory)?, Outside::decode(bytes.as_deref(), shards));
+        let (name, is_matched) = (inside.name.filter(|_| !is_copy), inside.tokens.contains(&outside.token));
+        let is_stray = !is_matched && name.zip(outside.home).is_some_and(|(name, home)| name != home);
+        let doubt = |shards, why: &str| {
+            tracing::warn!("{}: {why}", path.display());
+            Some(Doubt { shards, superseded: if is_stray { outside.held } else { ShardBits::default() } })
+        };
         let doubt = if let Err(why) = trial {
             // Earlier starts may have failed to write there too, so neither a match nor a lack means anything.
             let advice = "let the node write there, or start it with `--layouts`";
-            doubt(anchor.shards, &format!("this directory counts as a copy at each start: {why}; {advice}"))
+            doubt(shards, &format!("this directory counts as a copy at each start: {why}; {advice}"))
         } else if is_marked {
             // The token may have gone back with the directory, and so may its count of shards.
-            doubt(anchor.shards, "this directory is a copy")
+            doubt(shards, "this directory is a copy")
+        } else if is_stray {
+            let why =
+                "this directory is out of date, as its node has since run on another, or without its volume";
+            doubt(outside.shards, why)
         } else if !is_matched {
-            doubt(shards_then, "this directory is a copy or is empty, though its node has run")
+            doubt(outside.shards, "this directory is a copy or is empty, though its node has run")
         } else if is_copy {
-            doubt(shards_then, "this directory is a copy")
+            doubt(outside.shards, "this directory is a copy")
         } else {
             None
         };
-        Ok(Self { anchor: Some((anchor, token.into())), doubt })
+        Ok(Self { anchor: Some((file, Outside { shards, ..outside }, name.unwrap_or_else(random))), doubt })
     }
 
     /// Makes this the directory that the node last ran on. Call it once the shards have any doubt on disk.
-    pub(crate) fn renew(&self, directory: &Directory, path: &Path) -> Result<(), DiskError> {
+    pub(crate) fn renew(self, directory: &Directory, path: &Path) -> Result<Option<Renewal>, DiskError> {
         // After a crash, the old note must not stand beside the new file.
         if directory.read(CREATED_FILE)?.is_some() {
             directory.remove(CREATED_FILE)?;
         }
         directory.replace(STARTED_FILE, &[], &[])?;
         directory.replace(CREATED_FILE, creation_time(path).as_bytes(), &[])?;
-        let Some((anchor, old)) = &self.anchor else { return Ok(()) };
-        let new = format!("{:016x}\n", random());
-        directory.replace(TOKENS_FILE, format!("{new}{old}\n").as_bytes(), &[])?;
-        // A node that cannot write there still serves. Its next start finds no match.
-        if let Err(why) = anchor.token.overwrite(format!("{new}{}\n", anchor.shards).as_bytes()) {
-            tracing::warn!("{}: the next start will take this directory for a copy: {why}", path.display());
-        }
-        directory.replace(TOKENS_FILE, new.as_bytes(), &[])
+        self.anchor
+            .map(|(file, outside, name)| Renewal::start(directory, path, name, file, outside))
+            .transpose()
     }
-}
-
-fn text_or_no_token(bytes: Option<Vec<u8>>) -> String {
-    bytes.map_or_else(|| NO_TOKEN.into(), |bytes| String::from_utf8_lossy(&bytes).into())
 }
 
 /// In nanoseconds since 1970. Empty where the file system keeps no such time.

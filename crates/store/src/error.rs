@@ -64,6 +64,12 @@ pub enum OpenError {
         .0.display()
     )]
     DamagedRecord(PathBuf),
+    #[error(
+        "{} is empty, and only a file outside it can tell a new node from one whose volume is missing: {}; let the node \
+         write there, or start it with `--layouts`",
+        .0.display(), .1
+    )]
+    Unanchored(PathBuf, DiskError),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }

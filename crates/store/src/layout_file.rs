@@ -41,13 +41,15 @@ impl LayoutFile {
 
     /// For a few bytes, which a disk writes whole. Once the file exists, this needs no free space.
     pub(crate) fn overwrite(&self, bytes: &[u8]) -> Result<(), DiskError> {
-        if self.read()?.is_none() {
+        let path = self.directory.join(&self.name);
+        if !path.exists() {
             return self.provide(bytes);
         }
-        let path = self.directory.join(&self.name);
         let written = File::options().write(true).open(&path).and_then(|file| {
             file.write_all_at(bytes, 0)?;
-            file.set_len(bytes.len() as u64)?;
+            if file.metadata()?.len() != bytes.len() as u64 {
+                file.set_len(bytes.len() as u64)?;
+            }
             file.sync_data()
         });
         written.cannot("write", &path)

@@ -54,6 +54,7 @@ mod store;
 mod tampering;
 #[cfg(test)]
 mod tests;
+mod tokens;
 mod writer;
 
 pub use continuity::Anchor;

@@ -52,10 +52,12 @@ impl Opening {
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
-        let continuity = Continuity::read(&Directory::new(disk.clone(), path.into()), path, anchor)?;
+        let is_empty = vintage == Vintage::Unused;
+        let continuity =
+            Continuity::read(&Directory::new(disk.clone(), path.into()), path, anchor, is_empty)?;
         let is_in_doubt = continuity.doubt.is_some();
-        if is_in_doubt {
-            found.mark_copy();
+        if let Some(doubt) = continuity.doubt {
+            found.mark_copy(doubt.superseded);
         }
         found
             .read_shards(|pool, unread| pool == Pool::Planning && unread.bytes() > READ_AT_ONCE_BYTES_MAX)?;
@@ -128,14 +130,16 @@ impl Opening {
 
         recovery::make_durable(&directories, &mut self.found)?;
         // After the shards, which have taken over the word that they are copies.
-        self.continuity.renew(&directory, path)?;
+        let renewal = self.continuity.renew(&directory, path)?;
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());
         }
         let log = Log::open(&directories, SEGMENT_BYTES, &self.found)?;
         directory.replenish_spares();
         let homes = self.found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
-        Ok(Store::new(homes, Writer::start(log, &directories, self.lock, Box::new(report))))
+        let lock = Arc::new(self.lock);
+        let writer = Writer::start(log, &directories, lock.clone(), Box::new(report));
+        Ok(Store::new(homes, writer, renewal, lock))
     }
 
     fn directory(&self) -> Directory {

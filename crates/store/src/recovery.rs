@@ -16,6 +16,7 @@ use crate::{
     roster::{self, Listed, Roster},
     segments::{FIRST_SEGMENTS, SegmentId},
     store::{POOLS, name_of},
+    tokens::ShardBits,
 };
 
 pub(crate) struct FoundShard {
@@ -103,14 +104,17 @@ impl Recovered {
     }
 
     /// Says in each shard's meta that the directory is a copy, and in the register that it may lack shards. Call it
-    /// before any is read.
-    pub(crate) fn mark_copy(&mut self) {
+    /// before any is read. The `superseded` shards count as damaged too.
+    pub(crate) fn mark_copy(&mut self, superseded: ShardBits) {
         let to_save = self.shards.iter_mut().map(|found| &mut found.checkpoint);
         let all = to_save.chain(self.unread.iter_mut().map(|unread| &mut unread.checkpoint));
         for checkpoint in all {
             match checkpoint.shard {
                 ShardId::REGISTER => checkpoint.mark_damaged(),
                 _ => checkpoint.meta = mark_copy(&checkpoint.meta),
+            }
+            if superseded.may_have(checkpoint.shard) {
+                checkpoint.mark_damaged();
             }
         }
     }

@@ -8,7 +8,9 @@ use crate::{
     DiskError, Identity, OpenError, Opening,
     disk::{Disk, RealDisk},
     error::Context,
+    lock::DirectoryLock,
     queue::Request,
+    tokens::Renewal,
     writer::{BriefWrite, Requests, Writer},
 };
 
@@ -50,6 +52,10 @@ pub struct Store {
     homes: BTreeMap<ShardId, Pool>,
     gathered: Requests,
     writer: Writer,
+    /// It is dropped after the writer, so the last token follows the last write.
+    renewal: Option<Renewal>,
+    /// No other start may come before that token.
+    _lock: Arc<DirectoryLock>,
 }
 
 impl Store {
@@ -66,13 +72,19 @@ impl Store {
         Ok((opening.open(&[], report)?, stored))
     }
 
-    pub(crate) fn new(homes: BTreeMap<ShardId, Pool>, writer: Writer) -> Self {
-        Self { homes, gathered: Vec::new(), writer }
+    pub(crate) fn new(
+        homes: BTreeMap<ShardId, Pool>,
+        writer: Writer,
+        renewal: Option<Renewal>,
+        lock: Arc<DirectoryLock>,
+    ) -> Self {
+        Self { homes, gathered: Vec::new(), writer, renewal, _lock: lock }
     }
 
     /// Serves [`Output::Write`](tidegate_proto::Output::Write).
     pub fn write(&mut self, shard: ShardId, pool: Pool, number: u64, lane: Lane, write: Write) {
         self.homes.entry(shard).or_insert(pool);
+        self.renewal.iter().for_each(|renewal| renewal.note(shard, lane, &write));
         self.gather(shard, Request::Write { number, lane, write });
     }
 

@@ -70,7 +70,7 @@ struct Shared {
     failed: AtomicBool,
     stopping: AtomicBool,
     /// Of the directory. It is released once no thread can write any more.
-    _lock: DirectoryLock,
+    _lock: Arc<DirectoryLock>,
 }
 
 /// The chore threads are apart, so that a large snapshot leaves no pool without prepared segments.
@@ -123,7 +123,7 @@ impl Writer {
     pub(crate) fn start(
         log: Log,
         directories: &Directories,
-        lock: DirectoryLock,
+        lock: Arc<DirectoryLock>,
         report: Box<dyn Fn(Event) + Send + Sync>,
     ) -> Self {
         let [(equipment, for_equipment), (planning, for_planning)] = POOLS.map(|_| mpsc::channel());

@@ -1,9 +1,18 @@
 //! Only the directory that a node last ran on passes for that.
 
-use std::{fs, process::Command};
+use std::{
+    fs,
+    process::Command,
+    thread,
+    time::{Duration, Instant},
+};
 
 use tempfile::TempDir;
-use tidegate_store::{Anchor, Identity, LayoutFile, Opening, Store};
+use tidegate_proto::{
+    Entry, Lane, NodeId, Pool, Position, ShardId, StoredShard, Write,
+    replication::{Action, Replica},
+};
+use tidegate_store::{Anchor, Identity, LayoutFile, OpenError, Opening, Store};
 
 const SHARDS: usize = 4;
 
@@ -19,10 +28,14 @@ impl Machine {
     }
 
     fn read(&self, shards: usize) -> Opening {
+        self.try_read(shards).unwrap()
+    }
+
+    fn try_read(&self, shards: usize) -> Result<Opening, OpenError> {
         let identity = Identity { cluster: "port".into(), node: "a".into(), keys: Vec::new() };
         let token = LayoutFile { directory: self.0.path().join("outside"), name: "a.token".into() };
         let anchor = Some(Anchor { token, shards });
-        Opening::read(&self.0.path().join("node"), &identity, anchor, None).unwrap()
+        Opening::read(&self.0.path().join("node"), &identity, anchor, None)
     }
 
     /// Also gives how many shards are in doubt.
@@ -34,6 +47,49 @@ impl Machine {
 
     fn run(&self) -> Option<usize> {
         self.open(SHARDS).1
+    }
+
+    /// Runs, and leaves these shards sound and with an entry.
+    fn hold(&self, shards: &[u32]) {
+        let (mut store, _) = self.open(SHARDS);
+        let entry =
+            Entry { position: Position { index: 1, ..Position::default() }, bytes: Default::default() };
+        let mut replica = replica(&StoredShard { entries: vec![entry.clone()], ..StoredShard::default() });
+        replica.note_commit();
+        let Some(Action::Write(_, meta)) = replica.poll() else { panic!("it wrote no meta") };
+        for &shard in shards {
+            store.write(ShardId(shard), Pool::Equipment, 1, Lane::Prompt, meta.clone());
+            store.write(ShardId(shard), Pool::Equipment, 2, Lane::Prompt, Write::Entry(entry.clone()));
+        }
+        store.submit();
+    }
+
+    /// Those that the next start would find damaged.
+    fn blank_shards(&self) -> Vec<u32> {
+        let stored = self.read(SHARDS).take_stored();
+        let blank = stored.iter().filter(|it| it.shard != ShardId::REGISTER && replica(it).is_blank());
+        blank.map(|it| it.shard.0).collect()
+    }
+
+    fn text(&self, path: &str) -> String {
+        fs::read_to_string(self.0.path().join(path)).unwrap()
+    }
+
+    /// Until the file outside has none of the tokens that the backup has.
+    fn await_renewal(&self) {
+        eventually(|| !self.text("backup/token.txt").contains(&self.text("outside/a.token")[..16]));
+    }
+}
+
+fn replica(stored: &StoredShard) -> Replica {
+    Replica::new(NodeId(0), [0, 1, 2].map(NodeId), stored)
+}
+
+fn eventually(holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < Duration::from_secs(60));
+        thread::sleep(Duration::from_millis(10));
     }
 }
 
@@ -70,15 +126,15 @@ fn an_upgrade_from_a_release_without_tokens_raises_no_doubt() {
 fn a_crash_between_the_two_writes_of_a_token_raises_no_doubt() {
     let machine = Machine::new();
     machine.run();
-    let tokens = machine.0.path().join("node/token.txt");
-    fs::write(&tokens, format!("newer\n{}", fs::read_to_string(&tokens).unwrap())).unwrap();
+    machine.shell("sed -i -e '1i 0123456789abcdef' -e 2d node/token.txt");
     assert_eq!(machine.run(), None);
 }
 
 #[test]
 fn a_node_that_cannot_write_outside_never_has_proof() {
     let machine = Machine::new();
-    machine.shell("touch outside");
+    machine.run();
+    machine.shell("rm -r outside && touch outside");
     assert_eq!([machine.run(), machine.run()], [Some(SHARDS); 2]);
 }
 
@@ -128,31 +184,79 @@ fn a_mark_by_hand_doubts_newer_shards_too() {
 }
 
 #[test]
-#[should_panic(expected = "tokens-1")]
 fn a_volume_that_went_back_within_one_run_is_in_doubt() {
     let machine = Machine::new();
     let running = machine.open(SHARDS);
     machine.shell("mkdir backup && cp -a node/*.t* backup");
     drop(running);
     machine.shell("cp -a backup/* node");
-    assert!(machine.run().is_some(), "tokens-1");
+    assert!(machine.run().is_some());
 }
 
 #[test]
-#[should_panic(expected = "tokens-2")]
-fn an_empty_mount_point_at_the_first_start_with_tokens_is_in_doubt() {
+fn so_it_is_if_the_run_ends_in_a_crash() {
     let machine = Machine::new();
-    machine.run();
-    machine.shell("rm -r outside/a.token node");
-    assert!(machine.run().is_some(), "tokens-2");
+    let running = machine.open(SHARDS);
+    machine.shell("mkdir backup && cp -a node/*.t* backup");
+    machine.await_renewal();
+    machine.shell("cp outside/a.token at-the-crash");
+    drop(running);
+    machine.shell("cp -a backup/* node && cp at-the-crash outside/a.token");
+    assert!(machine.run().is_some());
 }
 
 #[test]
-#[should_panic(expected = "tokens-6")]
-fn a_new_node_that_could_not_write_outside_at_first_doubts_no_shard() {
+fn a_run_that_cannot_renew_its_token_gives_up_its_proof_until_it_can() {
+    for is_mended_in_time in [false, true] {
+        let machine = Machine::new();
+        let mut running = Some(machine.open(SHARDS));
+        // The link takes the file's place in one step.
+        machine.shell("ln outside/a.token kept && ln -s . link && mv -T link outside/a.token");
+        eventually(|| machine.text("node/token.txt")[..16] == machine.text("node/token.txt")[17..33]);
+        running.take_if(|_| !is_mended_in_time);
+        machine.shell("mv -T kept outside/a.token");
+        drop(running);
+        assert_eq!(machine.run().is_none(), is_mended_in_time);
+    }
+}
+
+#[test]
+fn a_directory_that_its_node_has_left_is_damaged_in_the_shards_that_were_held_elsewhere() {
+    let machine = Machine::new();
+    machine.hold(&[0, 1, 2]);
+    machine.shell("mv node volume");
+    machine.run();
+    let swap = "mv node other && mv volume node && mv other volume";
+    machine.shell(swap);
+    assert_eq!(machine.blank_shards(), [0; 0], "the bare mount point took no entry");
+    machine.shell(swap);
+    machine.hold(&[0]);
+    machine.hold(&[1]);
+    machine.shell(swap);
+    assert_eq!(machine.blank_shards(), [0, 1]);
+    machine.hold(&[0, 1, 2]);
+    machine.shell(swap);
+    machine.run();
+    assert_eq!(machine.blank_shards(), [0, 1]);
+    machine.shell(swap);
+    assert_eq!(machine.blank_shards(), [0; 0], "nor did it the second time");
+}
+
+#[test]
+fn a_backup_of_a_disk_that_has_been_replaced_is_only_a_copy() {
+    let machine = Machine::new();
+    machine.hold(&[0]);
+    machine.shell("mv node backup");
+    machine.hold(&[0]);
+    machine.shell("sleep 0.02 && rm -r node && cp -a backup node");
+    assert_eq!((machine.blank_shards(), machine.run()), (vec![], Some(SHARDS)));
+}
+
+#[test]
+fn a_new_node_that_cannot_write_outside_is_refused_and_later_doubts_no_shard() {
     let machine = Machine::new();
     machine.shell("touch outside");
-    machine.run();
+    assert!(matches!(machine.try_read(SHARDS), Err(OpenError::Unanchored(..))));
     machine.shell("rm outside");
-    assert!(machine.run().is_none_or(|shards| shards == 0), "tokens-6");
+    assert_eq!(machine.run(), None);
 }

@@ -1,11 +1,15 @@
 # tokens-1: a volume that is rolled back to a snapshot of a running node goes unnoticed
 
-Status: open
+Status: partly fixed
 
 Found by an outside test of the fixes for restores (a model). **A stop from after the snapshot is lost, and its machine drives,** unless the directory is marked by hand. It is the rest of admitted-1.
 
 Cause: a token is drawn only at a start, so every snapshot from the latest run matches it.
 
-No fix has been tried. A new token at each clean stop would cover a planned rollback. After a kill, the file outside would have to follow the log, at least for each stop.
+Fix: a node [renews its token](../../continuity.md#tokens-while-a-node-runs) each second, within 0.1 s of a safety entry, and when it stops.
 
-Test, expected to fail: `a_volume_that_went_back_within_one_run_is_in_doubt` in `crates/store/tests/continuity.rs`.
+Left: a snapshot from the last second before a kill or a power cut still matches. A stop is lost so only if it came after that snapshot, and within about 0.1 s of the kill. The disks are then those of a power cut just before the stop, as in [rollbacks-1](rollbacks-1.md), whose test stands for both.
+
+Tests: `a_volume_that_went_back_within_one_run_is_in_doubt`, which failed before, and the two after it in `crates/store/tests/continuity.rs`.
+
+Cost: two syncs of one sector each second, and up to twenty while stops come. No entry waits for them.

@@ -1,11 +1,13 @@
 # tokens-2: the first start after the upgrade begins anew if the volumes are not mounted
 
-Status: open
+Status: fixed
 
 Found by an outside test of the fixes for restores (a model). It is all of admitted-3, for that one start: **stopped machines drive, and the real data is then overwritten.**
 
 Cause: 0.6.0 wrote no token, so an empty mount point looks like a new node.
 
-No fix has been tried. If `apply` was ever used, 0.6.0's `layouts/NODE.version` shows that the node has run. Otherwise nothing does, short of an order for every first start. The upgrade's steps warn of it.
+Fix: the cluster's key says whether it is [older than tokens](../../continuity.md#a-cluster-from-before-tokens). Under such a key, a node with no log takes part in a first start only if it, a node of its zone or an informant knows of some shard that has run. Otherwise every shard waits for its data.
 
-Test, expected to fail: `an_empty_mount_point_at_the_first_start_with_tokens_is_in_doubt` in `crates/store/tests/continuity.rs`.
+Test: the third case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes. It failed with the fix taken out.
+
+Cost: a cluster that starts afresh under a key of 0.6.0 or earlier needs `go-on-without` once, or new keys.

@@ -1,13 +1,13 @@
 # tokens-3: what late mounts left under the mount points passes for a backup
 
-Status: open
+Status: fixed
 
 Found by an outside test of tokens (a model). Two nodes had each once started before their mount, and caught up into the bare mount point. When all three started so, the shard served from those directories, and the real disks later gave way. A confirmed turn was lost in 2 of 2 runs.
 
 Cause: two old directories look like a restore, which needs no order. Machines do start stopped.
 
-Why it is open: there was no time to try a fix. Every restore could wait for an order. Until then, empty a mount point before mounting over it.
+Fix: each directory has a name, and the file outside says which one last took entries, and of which shards. In [any other that is no copy](../../continuity.md#directories-that-a-node-has-left), those shards count as damaged. Two such replicas wait.
 
-Test: none in the project.
+Tests: the second case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes, which failed with the fix taken out. `a_directory_that_its_node_has_left_is_damaged_in_the_shards_that_were_held_elsewhere` and the test after it in `crates/store/tests/continuity.rs`.
 
-Cost: none.
+Cost: a restore needs an order if it puts back the very directories or volumes that the nodes had left, and not copies of their files. The manual's mark avoids that.

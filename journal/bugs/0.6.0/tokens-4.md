@@ -1,11 +1,15 @@
 # tokens-4: a node that is left out of a restore undoes it, if one of its peers starts empty
 
-Status: open
+Status: fixed
 
 Found by an outside test of the fixes for restores (a model). The shard takes the later log, so **a group can be half done** while `status` is healthy. It is the rest of admitted-10.
 
 Cause: `is_partly_restored` wants two copies, and does not count an empty directory. By reading, a pair never has two either.
 
-No fix has been tried. It must tell that empty directory from a newcomer's, or one bad disk beside a newcomer would halt the shard.
+Fix: the shard waits if one member is a copy, another is a copy or has lost its data, and both lack a commit of the third. A newcomer's disk [says that it is one](admitted-20.md). The member that is out of a pair counts too, once it has been heard. While it is silent, a copy beside a later log is one bad disk, which a pair must survive.
 
-It has no test yet.
+An order that names an earlier log no longer sets that log aside. That would have left two blank members, and a second wait.
+
+Test: `going_back::a_node_that_is_left_out_of_a_restore_makes_its_shard_wait_for_a_choice` in `crates/tidegate/tests/turns`, now with either peer empty, and with a pair. It failed with the fix taken out.
+
+Cost: a byte in each claim. One copied and one empty disk beside an intact one now halt a shard until an order, where they used to cost only a resume.

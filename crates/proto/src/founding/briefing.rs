@@ -12,6 +12,9 @@
 //!
 //! Silence proves nothing: a zone cannot tell those that do not exist yet from those that are down. So only an operator
 //! can end the wait, and the shard then stops its machines.
+//!
+//! A cluster that is older than its nodes' tokens may have run though every disk is empty. So if none of those whom a
+//! first start must hear knows of any shard that has run, all shards count as having run.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -40,6 +43,8 @@ pub(crate) struct Briefings {
     /// Those and others' bequests, each with the shards here that are known to have it.
     bequests: Vec<(Page, BTreeSet<ShardId>)>,
     ask_at: Instant,
+    /// That nobody remembers the cluster does not show it to be new.
+    pub(crate) may_have_run: bool,
 }
 
 impl Briefings {
@@ -52,6 +57,7 @@ impl Briefings {
             own: BTreeMap::new(),
             bequests: Vec::new(),
             ask_at: now,
+            may_have_run: false,
         }
     }
 
@@ -96,9 +102,19 @@ impl Briefings {
                 None => self.heard.entry(from).or_default().merge(has_run),
             }
         }
+        if self.may_have_run && host.register_mut().bits().is_empty() && self.has_heard_all(host) {
+            let shards = host.net.cluster.shards.len() as u32;
+            (0..shards).for_each(|shard| host.register_mut().note_run(ShardId(shard)));
+        }
         if asks.or(next).is_some() {
             self.brief(host, from, *asks, next);
         }
+    }
+
+    /// Whether it has been briefed by the nodes that every first start in its zone needs.
+    fn has_heard_all(&self, host: &Owner) -> bool {
+        let mut needed = host.net.cluster.zone_of(host.id()).chain(self.informants.iter().copied());
+        needed.all(|node| node == host.id() || self.heard.contains_key(&node))
     }
 
     /// Call it when a shard has been read from the disk, before any other node is briefed.

@@ -25,6 +25,7 @@ pub struct SeatsClaim {
     pub(super) tenure: Option<Seats>,
     /// Its log was only copied, by a [learner](super::learner).
     pub(super) is_a_learners: bool,
+    pub(super) is_copy: bool,
 }
 
 /// What the replica that makes a claim has to show for it.
@@ -75,6 +76,7 @@ impl Replica {
             last,
             tenure,
             is_a_learners,
+            is_copy: self.is_copy,
         }
     }
 
@@ -95,6 +97,10 @@ impl Replica {
     /// False if it is a rival.
     pub(super) fn hear_claim(&mut self, from: NodeId, claim: &SeatsClaim) -> bool {
         self.rivals.claims.remove(&from);
+        self.rivals.gone_back.remove(&from);
+        if claim.is_copy || claim.last.index == 0 {
+            self.rivals.gone_back.insert(from, (claim.is_copy, claim.last));
+        }
         if claim.seats == self.seats || self.is_ahead_of(claim) && !self.is_doubted_by(claim) {
             return true;
         }
@@ -205,6 +211,7 @@ mod tests {
                     last,
                     tenure: Some(seats),
                     is_a_learners: false,
+                    is_copy: false,
                 },
             );
             assert_eq!(replica.seats() == seats, is_news);

@@ -3,11 +3,13 @@
 //! # Why it is safe
 //!
 //! One disk at most is bad. So a log that disagrees with another is that one if it is known to be old or damaged. So
-//! is one that disagrees with two that are not, unless it only has entries that never counted. Otherwise either may
-//! hold what the other lacks, and the shard waits for an operator. No election begins while any disagree.
+//! is one that disagrees with two that are not, unless it only has entries that never counted. A member that has voted for
+//! one side counts with it, as it would had that side's first entry reached it. Otherwise either may hold what the other
+//! lacks, and the shard waits for an operator. No election begins while any disagree.
 //!
-//! It also waits if two members are copies, and the third has commits that both lack. That may be the only disk with
-//! confirmed turns. Or it was left out of a restore, and would bring back turns that other shards have given up.
+//! It also waits if one member is a copy, another is a copy or empty, and the third has commits that both lack. That may be
+//! the only disk with confirmed turns. Or it was left out of a restore, and would bring back turns that other shards have
+//! given up.
 //!
 //! A replica gives way by *setting its log aside*: it goes on as a blank one, so it cannot make a second bad disk
 //! pass. The disk keeps the log until the replica takes a leader's in its place, and a restart finds it again.
@@ -27,7 +29,8 @@ impl Replica {
             let has_survived =
                 is_pair && own.healthy && all.iter().all(|(.., it)| it.log.last <= own.log.last);
             let witnesses = against().filter(|(.., other)| other.is_sound()).count();
-            against().next().map(|_| ((own.is_sound(), Reverse(witnesses), has_survived), *node))
+            let has_voter = all.iter().any(|(.., it)| it.has_voted_for(&own.log));
+            against().next().map(|_| ((own.is_sound(), Reverse(witnesses), has_survived, has_voter), *node))
         };
         let mut disputed: Vec<_> = all.iter().filter_map(weigh).collect();
         disputed.sort_unstable();
@@ -37,10 +40,47 @@ impl Replica {
             }
             [(_, node), ..] if node == self.me => self.set_log_aside(),
             [(_, node), ..] => self.send(node, Message::Nominate),
-            [] if is_partly_restored(all) => self.await_choice(all, self.seats.seated().collect()),
-            [] => return true,
+            [] => {
+                self.impasse.left_out = self.left_out_of_restore(all);
+                if self.impasse.left_out.is_none() {
+                    return true;
+                }
+                self.await_choice(all, self.seats.seated().collect());
+            }
         }
         false
+    }
+
+    /// The member that still has a commit which both others have gone back on, unless an operator has chosen.
+    fn left_out_of_restore(&self, all: &[(NodeId, usize, ProbeAnswer)]) -> Option<NodeId> {
+        let (node, _, later) = all.iter().find(|(.., it)| it.is_sound() && !it.is_copy)?;
+        // Whether it is a copy, if it has gone back.
+        let judge = |is_copy: bool, is_lost: bool, last: Position| {
+            ((is_copy || is_lost) && last.index < later.committed).then_some(is_copy)
+        };
+        let seated = all.iter().filter(|(other, ..)| other != node);
+        let seated =
+            seated.map(|(other, _, it)| judge(it.is_copy, self.has_lost_data(*other, it), it.log.last));
+        // One bad disk must not make a pair wait, so the member that is out counts only if it has been heard.
+        let out = self.seats.out().map(|node| {
+            let &(is_copy, last) = self.rivals.gone_back.get(&node)?;
+            judge(is_copy, true, last)
+        });
+        let copies: Vec<_> = seated.chain(out).collect::<Option<_>>()?;
+        let is_chosen =
+            self.impasse.waives_data.is_some() || all.iter().any(|(.., it)| it.waives_data.is_some());
+        (copies.contains(&true) && !is_chosen).then_some(*node)
+    }
+
+    /// An operator gives up the later log, which completes the restore, or an earlier one, which undoes it.
+    pub(super) fn choose_in_restore(&mut self, given_up: NodeId) {
+        if self.impasse.left_out == Some(given_up) {
+            if given_up != self.me {
+                return;
+            }
+            self.set_log_aside();
+        }
+        self.impasse.waives_data = Some(given_up);
     }
 
     /// Waits for an operator to give up the log of one of these members.
@@ -85,11 +125,4 @@ impl Replica {
             self.write(Unsynced::Index(0), Write::Install(Snapshot::default()));
         }
     }
-}
-
-/// Whether two members have been put back to before a commit that the third still has.
-fn is_partly_restored(all: &[(NodeId, usize, ProbeAnswer)]) -> bool {
-    let sound = || all.iter().map(|(.., it)| it).filter(|it| it.is_sound());
-    let copies_before = |index| sound().filter(|it| it.is_copy && it.log.last.index < index).count();
-    sound().any(|it| !it.is_copy && copies_before(it.committed) == 2)
 }

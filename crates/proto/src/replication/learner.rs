@@ -11,8 +11,11 @@
 //! It takes only committed entries, so it need not know whether its leader has been deposed. Its disk is thus one that
 //! a former member could have: a log, and seats that leave it out. Elections and roll calls already allow for any
 //! number of those, however old. No commit rests on it, so one that is of another history cannot even object.
+//!
+//! Its disk says that it has only learned, until it has caught up in its seat. A disk that was emptied, damaged or copied
+//! does not. So a newcomer that restarts is not taken for one that had served and lost its data.
 
-use super::{Effect, Message, Office, Progress, Replica};
+use super::{Effect, Message, Office, Progress, Replica, Unsynced};
 use crate::{Entry, NodeId, Position, Role, Term};
 
 impl Replica {
@@ -82,6 +85,9 @@ impl Replica {
         }
         self.raise_term(tip.term);
         self.office = office;
+        if !std::mem::replace(&mut self.past.has_only_learned, true) {
+            self.write_meta(Unsynced::Index(0), self.term.epoch());
+        }
         if !self.merge(previous, entries) {
             return Effect::Gap;
         }

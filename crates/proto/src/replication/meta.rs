@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, Seats};
+use super::{Ancestry, Replica, Seats, Unsynced};
 use crate::{Blob, NodeId, Position, StoredShard, Write, codec};
 
 pub(super) struct Meta {
@@ -14,6 +14,7 @@ pub(super) struct Meta {
     pub tenure: Option<Seats>,
     /// From 0.6.0 on: the store found its directory to be a copy, and the replica has seen no commit since.
     pub is_copy: bool,
+    pub since_8: Since8,
 }
 
 /// Follows the rest from state version 4 on.
@@ -38,6 +39,16 @@ pub(super) struct Since5 {
     pub proven: Ancestry,
 }
 
+/// Follows the rest from state version 8 on.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(super) struct Since8 {
+    /// It has been a [learner](super::learner) under these seats or the last, and has not served since. The store takes
+    /// this off a disk that may have lost a write.
+    pub has_only_learned: bool,
+    /// The stem of the last election of all members in which it voted.
+    pub voted_in: u64,
+}
+
 impl Meta {
     pub(super) fn read(stored: &StoredShard, first: [NodeId; 3]) -> Self {
         let base = stored.snapshot.as_ref().map_or(0, |snapshot| snapshot.position.index);
@@ -51,6 +62,7 @@ impl Meta {
             since_5: Since5::default(),
             tenure: Some(seats),
             is_copy: false,
+            since_8: Since8::default(),
         };
         Self::decode(&stored.meta, older).unwrap_or(unread)
     }
@@ -63,15 +75,43 @@ impl Meta {
         let older = || Since5 { proven, ..Since5::default() };
         let (since_5, rest) = postcard::take_from_bytes(rest).unwrap_or_else(|_| (older(), &[]));
         let (tenure, rest) = postcard::take_from_bytes(rest).unwrap_or((Some(seats), &[]));
-        Some(Self { epoch, seats, since_4, since_5, tenure, is_copy: rest == [1] })
+        let (is_copy, rest) = postcard::take_from_bytes(rest).unwrap_or((false, &[]));
+        let since_8 = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8 })
     }
 
     fn encode(&self) -> Blob {
-        codec::exactly(&(self.epoch, self.seats, &self.since_4, &self.since_5, self.tenure, self.is_copy))
+        let Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8 } = self;
+        codec::exactly(&(epoch, seats, since_4, since_5, tenure, is_copy, since_8))
     }
 
     pub(super) fn write(&self) -> Write {
         Write::Meta(self.encode())
+    }
+}
+
+impl Replica {
+    /// The shard's own bytes beside the log. They go when the log does.
+    pub fn note(&self) -> &Blob {
+        &self.kept.note
+    }
+
+    pub fn keep_note(&mut self, note: Blob) {
+        self.kept.note = note;
+        self.write_meta(Unsynced::Index(0), self.term.epoch());
+    }
+
+    /// Writes down how far the log is committed, so that the next start need not be able to undo those entries.
+    pub fn note_commit(&mut self) {
+        self.kept.committed = self.committed;
+        self.write_meta(Unsynced::Index(0), self.term.epoch());
+    }
+
+    pub(super) fn write_meta(&mut self, what: Unsynced, epoch: u64) {
+        self.renew_tenure();
+        let (since_4, since_5) = (self.kept.clone(), self.history.clone());
+        let Self { seats, tenure, is_copy, past: since_8, .. } = *self;
+        self.write(what, Meta { epoch, seats, since_4, since_5, tenure, is_copy, since_8 }.write());
     }
 }
 
@@ -83,12 +123,13 @@ pub fn noted_commit(meta: &Blob) -> u64 {
 /// What a store makes of a shard's [`StoredShard::meta`] when it finds that writes after it were lost.
 pub fn mark_damaged(meta: &Blob) -> Blob {
     let Some(mut decoded) = Meta::decode(meta, Since4::default()) else { return meta.clone() };
-    decoded.since_4.blank = true;
+    (decoded.since_4.blank, decoded.since_8.has_only_learned) = (true, false);
     decoded.encode()
 }
 
 /// What a store makes of a shard's [`StoredShard::meta`] when it finds that its directory is a copy.
 pub fn mark_copy(meta: &Blob) -> Blob {
-    let decoded = Meta::decode(meta, Since4::default());
-    decoded.map_or_else(|| meta.clone(), |decoded| Meta { is_copy: true, ..decoded }.encode())
+    let Some(mut decoded) = Meta::decode(meta, Since4::default()) else { return meta.clone() };
+    (decoded.is_copy, decoded.since_8.has_only_learned) = (true, false);
+    decoded.encode()
 }

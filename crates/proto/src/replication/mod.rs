@@ -54,7 +54,7 @@ pub use self::{
     seats::Seats,
 };
 use self::{
-    meta::{Meta, Since4, Since5},
+    meta::{Meta, Since4, Since5, Since8},
     recovery::{FullBid, Health, Impasse, ProbeAnswer},
     rivals::Rivals,
     roll::RollCall,
@@ -253,6 +253,7 @@ pub struct Replica {
     history: Since5,
     tenure: Option<Seats>,
     is_copy: bool,
+    past: Since8,
     /// The disk still has a log that is not this one.
     is_aside: bool,
     rivals: Rivals,
@@ -280,7 +281,8 @@ pub struct Replica {
 impl Replica {
     /// Every start is a recovery, even the first. `members` are those that the shard began with.
     pub fn new(me: NodeId, members: [NodeId; 3], stored: &StoredShard) -> Self {
-        let Meta { epoch, seats, mut since_4, since_5, tenure, is_copy } = Meta::read(stored, members);
+        let Meta { epoch, seats, mut since_4, since_5, tenure, is_copy, since_8 } =
+            Meta::read(stored, members);
         let base = stored.snapshot.as_ref().map_or_else(Position::default, |snapshot| snapshot.position);
         let mut log = Log::starting_after(base, &since_5.ends);
         stored.entries.iter().cloned().for_each(|entry| log.push(entry));
@@ -299,6 +301,7 @@ impl Replica {
             history: since_5,
             tenure: tenure.filter(|it| it.members.contains(&me)),
             is_copy,
+            past: since_8,
             is_aside: false,
             rivals: Rivals::default(),
             is_serving: false,
@@ -525,22 +528,6 @@ impl Replica {
         self.log.trim(index.min(self.committed));
     }
 
-    /// The shard's own bytes beside the log. They go when the log does.
-    pub fn note(&self) -> &Blob {
-        &self.kept.note
-    }
-
-    pub fn keep_note(&mut self, note: Blob) {
-        self.kept.note = note;
-        self.write_meta(Unsynced::Index(0), self.term.epoch());
-    }
-
-    /// Writes down how far the log is committed, so that the next start need not be able to undo those entries.
-    pub fn note_commit(&mut self) {
-        self.kept.committed = self.committed;
-        self.write_meta(Unsynced::Index(0), self.term.epoch());
-    }
-
     fn on_append(
         &mut self,
         from: NodeId,
@@ -670,13 +657,6 @@ impl Replica {
         self.writes += 1;
         self.unsynced.push_back((self.writes, what));
         self.actions.push_back(Action::Write(self.writes, write));
-    }
-
-    fn write_meta(&mut self, what: Unsynced, epoch: u64) {
-        self.renew_tenure();
-        let (since_4, since_5) = (self.kept.clone(), self.history.clone());
-        let Self { seats, tenure, is_copy, .. } = *self;
-        self.write(what, Meta { epoch, seats, since_4, since_5, tenure, is_copy }.write());
     }
 
     /// Promises to ignore every lower term.

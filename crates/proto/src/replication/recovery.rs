@@ -4,7 +4,10 @@ use std::cmp::Reverse;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, Interregnum, Message, Office, Progress, Replica, Seats, Unsynced, roll::SILENT_MAX};
+use super::{
+    Ancestry, Interregnum, Message, Office, Progress, Replica, Seats, Unsynced, meta::Since8,
+    roll::SILENT_MAX,
+};
 use crate::{NodeId, Position, Term, Wait};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,6 +32,7 @@ pub struct ProbeAnswer {
     blank: bool,
     outdated: bool,
     pub(super) is_copy: bool,
+    past: Since8,
     /// How far it knows its log to be committed.
     pub(super) committed: u64,
     tenure: Option<Seats>,
@@ -39,7 +43,7 @@ pub struct ProbeAnswer {
     /// It can vote in its term's epoch only once its disk is done.
     is_syncing: bool,
     /// The data that an operator has given up. A node that was recalled since has not had that order.
-    waives_data: Option<NodeId>,
+    pub(super) waives_data: Option<NodeId>,
     /// The members' [runs](super::runs), unless it has promised nothing yet.
     pub(super) trusted: Option<[Option<u64>; 3]>,
 }
@@ -47,6 +51,15 @@ pub struct ProbeAnswer {
 impl ProbeAnswer {
     pub(super) fn is_sound(&self) -> bool {
         !self.blank && !self.outdated
+    }
+
+    /// Whether it last voted in the election from which this log goes on, and has had no entry of that.
+    pub(super) fn has_voted_for(&self, log: &Ancestry) -> bool {
+        let stem = self.past.voted_in;
+        self.is_sound()
+            && stem == log.last.term.stem()
+            && stem > self.log.last.term.stem()
+            && log.covers(&self.log)
     }
 }
 
@@ -57,6 +70,8 @@ pub(super) struct Impasse {
     blanks: Vec<NodeId>,
     /// The members whose logs disagree, if none of them has to give way.
     pub forks: Vec<NodeId>,
+    /// The one among those that a restore seems to have left out. The others' logs are only shorter.
+    pub left_out: Option<NodeId>,
     /// The nodes whose answers to the roll call are missing.
     unanswered: Vec<NodeId>,
     /// An operator has said to go on without this member's data, or without the answers of those in the zone
@@ -68,7 +83,15 @@ pub(super) struct Impasse {
 impl Impasse {
     /// Forgets what the members' last answers showed.
     pub(super) fn clear(&mut self) {
-        (self.blanks, self.forks, self.unanswered) = Default::default();
+        (self.blanks, self.forks, self.left_out, self.unanswered) = Default::default();
+    }
+
+    /// Their data is given up already, so a further order is about something else. New answers would show that too, but
+    /// a member of another history gives none.
+    pub(super) fn forget_waived_blanks(&mut self) {
+        if self.waives_data.is_some() {
+            self.blanks.clear();
+        }
     }
 }
 
@@ -195,6 +218,7 @@ impl Replica {
             _ if !nodes.contains(&node) => return false,
             Wait::Replicas => return false,
             Wait::Data => self.impasse.waives_data = Some(node),
+            Wait::History if self.impasse.left_out.is_some() => self.choose_in_restore(node),
             Wait::History if is_own && !self.impasse.forks.is_empty() => self.set_log_aside(),
             Wait::Zone => {
                 self.impasse.waives_roll = true;
@@ -226,6 +250,7 @@ impl Replica {
             blank: self.kept.blank,
             outdated: self.history.outdated,
             is_copy: self.is_copy,
+            past: self.past,
             committed: self.committed.max(if self.log.holds(proven) { proven.index } else { 0 }),
             tenure: self.tenure,
             has_run: self.history.proven.last.index > 0,
@@ -279,7 +304,8 @@ impl Replica {
     }
 
     fn fill_blank(&mut self) {
-        if std::mem::take(&mut self.kept.blank) | std::mem::take(&mut self.history.outdated) {
+        let marks = [&mut self.kept.blank, &mut self.history.outdated, &mut self.past.has_only_learned];
+        if marks.map(std::mem::take).contains(&true) {
             self.write_meta(Unsynced::Index(0), self.term.epoch());
         }
     }
@@ -333,6 +359,7 @@ impl Replica {
         self.roll.is_first_start = founds;
         let blanks = if founds && !self.roll.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
         let waived = self.impasse.waives_data.or_else(|| all.iter().find_map(|(.., it)| it.waives_data));
+        let waived = waived.or_else(|| only_blank_among_copies(&all));
         if waived.is_none() {
             self.impasse.blanks = blanks.clone();
         }
@@ -387,8 +414,9 @@ impl Replica {
         if blanks.len() >= 2 && bad().any(|(.., it)| it.blank) { blanks } else { Vec::new() }
     }
 
-    fn has_lost_data(&self, node: NodeId, answer: &ProbeAnswer) -> bool {
-        !answer.is_sound() && self.newcomer.is_none_or(|newcomer| newcomer.node != node)
+    pub(super) fn has_lost_data(&self, node: NodeId, answer: &ProbeAnswer) -> bool {
+        let is_new = answer.past.has_only_learned || self.newcomer.is_some_and(|it| it.node == node);
+        !answer.is_sound() && !is_new
     }
 
     /// Whether this seat's disk may have lost what it acknowledged. Each commit is on two disks, so it takes two such
@@ -404,13 +432,19 @@ impl Replica {
         self.is_copy |= was_restored;
     }
 
+    /// The vote goes to disk with its epoch too.
+    fn vote_in_full(&mut self, term: Term) {
+        self.past.voted_in = term.stem();
+        self.raise_term(term);
+    }
+
     fn bid_in_full(&mut self, term: Term, founds: bool, interregnum: Interregnum) {
         let was_restored = interregnum.was_restored;
         self.keep_doubt(was_restored);
         if founds {
             self.fill_blank();
         }
-        self.raise_term(term);
+        self.vote_in_full(term);
         let has_voted = |node| node == self.me || self.seats.out() == Some(node);
         self.full_bid = Some(FullBid::Candidate(self.members().map(has_voted), interregnum));
         for other in self.others() {
@@ -435,7 +469,7 @@ impl Replica {
         if last.index == 0 {
             self.fill_blank();
         }
-        self.raise_term(term);
+        self.vote_in_full(term);
         self.trust_voters(runs);
         self.full_bid = Some(FullBid::Voter);
         if let Health::Lost { voted } = &mut self.health {
@@ -470,10 +504,20 @@ impl Replica {
     }
 }
 
+/// The one member that has no copy, if two others do. That is a restore, also if one of them is out of date, as copies that
+/// were made node by node can be.
+fn only_blank_among_copies(all: &[(NodeId, usize, ProbeAnswer)]) -> Option<NodeId> {
+    let copies = all.iter().filter(|(.., it)| it.is_copy && !it.blank).count();
+    all.iter().find(|(.., it)| it.blank && copies == 2).map(|&(node, ..)| node)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{StoredShard, replication::Seats};
+    use crate::{
+        StoredShard,
+        replication::{Seats, SeatsClaim, claims::Backing},
+    };
 
     #[test]
     fn a_replica_that_waits_for_the_data_of_others_still_gives_up_its_history_on_an_order() {
@@ -488,6 +532,30 @@ mod tests {
             assert_eq!(astray.waiting_for().0, Wait::Data);
             assert!(astray.waive(first[2]));
             assert_eq!(astray.seats(), seats);
+            astray.waive(first[2]);
+            assert_eq!(astray.seats(), seats, "a repeat is no new order");
+            astray.reconsider();
+            astray.waive(first[2]);
+            assert_eq!(astray.seats(), Seats::first(first));
         }
+    }
+
+    #[test]
+    fn an_order_for_one_history_passes_over_no_later_one_that_has_the_same_seats() {
+        let first = [0, 1, 2].map(NodeId);
+        let mut astray = Replica::new(first[2], first, &StoredShard::default());
+        let [old, new] =
+            [1, 2].map(|it| Position { term: Term::of_epoch(it).draw_stem([None; 3], false), index: it });
+        for (node, last) in first.into_iter().zip([old, new]) {
+            let claim = SeatsClaim {
+                proven: Ancestry::up_to(last, &[old]),
+                backing: Backing::Log,
+                last,
+                ..astray.claim()
+            };
+            astray.rivals.claims.insert(node, claim);
+        }
+        assert!(!astray.side_of(first[0]).contains(&first[1]));
+        assert!(astray.side_of(first[1]).contains(&first[0]));
     }
 }

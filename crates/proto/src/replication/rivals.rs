@@ -33,6 +33,8 @@ const GIVEN_UP_MAX: usize = 8;
 pub(super) struct Rivals {
     /// Of the nodes whose seats are of another history.
     pub claims: BTreeMap<NodeId, SeatsClaim>,
+    /// The nodes whose last claim came from a copy or an empty disk: whether it was a copy, and where its log ended.
+    pub gone_back: BTreeMap<NodeId, (bool, Position)>,
     /// The nodes that have answered a roll call, and do not stand by it.
     disowners: BTreeSet<NodeId>,
     /// The rivals that an operator has given up while they were silent.
@@ -72,6 +74,7 @@ impl Replica {
     /// An operator gives a new order, which may undo the last.
     pub fn reconsider(&mut self) {
         self.rivals.is_order_new = true;
+        self.impasse.forget_waived_blanks();
     }
 
     /// An operator gives up the history of a node that is silent. Call it each time that the order comes.
@@ -220,8 +223,12 @@ impl Replica {
     /// This rival, and those with the same seats if it holds one by its own log, and has not recovered. It may else have
     /// just given way to them, or joined them, while an operator's order is still repeated.
     pub(super) fn side_of(&self, node: NodeId) -> Vec<NodeId> {
-        let held = self.rivals.claims.get(&node).filter(|it| it.backing == Backing::Log).map(|it| it.seats);
-        let others = self.rivals.claims.iter().filter(|(_, it)| Some(it.seats) == held);
+        let held = self.rivals.claims.get(&node).filter(|it| it.backing == Backing::Log);
+        // A restore can leave the same seats to two histories. The later has an election that the other lacks.
+        let is_alike = |it: &SeatsClaim| {
+            held.is_some_and(|held| held.seats == it.seats && held.proven.has_stem_of(&it.proven))
+        };
+        let others = self.rivals.claims.iter().filter(|(_, it)| is_alike(it));
         others.map(|(other, _)| *other).chain([node]).collect()
     }
 

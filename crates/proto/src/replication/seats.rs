@@ -211,6 +211,7 @@ impl Replica {
         let waives_data = self.impasse.waives_data.filter(|_| stays && self.health != Health::Healthy);
         self.rivals.forget_all();
         self.seats = seats;
+        self.past.has_only_learned &= follow && seats.version() == old.version() + 1;
         self.learner.take_if(|(node, _)| seats.members.contains(node));
         self.coming_seats.take_if(|(_, coming)| coming.version() <= seats.version());
         for rank in (0..3).filter(|&rank| !follow || seats.since[rank] != old.since[rank]) {
@@ -223,6 +224,10 @@ impl Replica {
         (self.full_bid, self.unwelcomed, self.impasse.waives_data) = (None, [false; 3], waives_data);
         let newcomer = seats.seated().find(|&node| seats.is_newcomer(node));
         let has_watched = stays && self.health == Health::Healthy;
+        if has_watched {
+            // A member that goes out may have caught up since its last claim.
+            self.rivals.gone_back.clear();
+        }
         self.newcomer = newcomer.filter(|_| has_watched).map(|node| Newcomer {
             node,
             // Only an order skips versions.

@@ -50,8 +50,11 @@ impl Lab {
     }
 
     fn move_to(&mut self, home: u32) {
-        self.order_as(self.client, SHARD, Order::MoveTo(NodeId(home)));
-        self.run_for(CHANGES * 3);
+        // The client's route may be of the other history, until the first answers correct it.
+        let began = self.now();
+        (0..2).for_each(|_| _ = self.order_as(self.client, SHARD, Order::MoveTo(NodeId(home))));
+        let left = began + CHANGES * 3 - self.now();
+        self.run_for(left);
         assert_eq!(self.leaders(SHARD), [NodeId(home)], "{:?}", self.waits());
     }
 

@@ -69,6 +69,7 @@ mod senders;
 mod slices;
 mod spawning;
 mod stale_copies;
+mod standstills;
 mod step_work;
 mod successors;
 mod takeover;

@@ -35,3 +35,27 @@ fn a_pair_serves_again_after_one_has_restarted_on_an_old_disk_while_the_third_is
         lab.expect_delivered(&stop);
     });
 }
+
+/// This is why the first test fails. Nodes 0 and 2 cannot tell the middle of it from that test, nor nodes 0 and 1 its end
+/// from the second.
+#[test]
+fn no_stop_is_lost_if_a_pair_s_survivor_meets_each_other_member_in_turn_and_is_rolled_back_between() {
+    in_lab(|lab| {
+        let cut = lab.partition([node(2)]);
+        lab.run_for(Span::secs(3));
+        let (old, other_cut) = (lab.copy_disk(NodeId(0)), lab.partition([node(1)]));
+        lab.heal(cut);
+        lab.run_for(Span::secs(10));
+        let stop = lab.stop(carrier(0, 0));
+        let sent = lab.send(&stop, terms(Priority::Safety, 200));
+        let is_delivered = matches!(lab.outcome(&sent), Outcome::Delivered(_));
+        lab.cut_power(NodeId(0));
+        let _cut = lab.partition([node(2)]);
+        lab.heal(other_cut);
+        lab.replace_disk(NodeId(0), old);
+        lab.restart(NodeId(0));
+        lab.run_for(Span::secs(3));
+        lab.stop_crane();
+        assert!(!is_delivered || lab.turn_of(&stop).is_some(), "a delivered stop is lost");
+    });
+}

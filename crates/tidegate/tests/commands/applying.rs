@@ -349,7 +349,10 @@ pub(crate) fn former_members_with_old_files_and_old_or_empty_disks_do_not_run_th
 }
 
 pub(crate) fn a_node_that_can_keep_no_copy_of_the_layout_is_troubled_and_refuses_a_change(site: &Site) {
-    // Nodes that never had that place could not tell a first start from lost volumes, and would wait.
+    // A node that never had that place could not tell a first start from a lost volume.
+    fs::write(site.path("keys/layouts"), "not a directory").unwrap();
+    site.fails("node node-0", "--layouts");
+    fs::remove_file(site.path("keys/layouts")).unwrap();
     let mut nodes = site.nodes();
     await_version(site, 1);
     nodes.iter().for_each(|node| node.pause());

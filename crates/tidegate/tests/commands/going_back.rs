@@ -2,24 +2,80 @@
 
 use std::fs;
 
+use rustix::process::Signal;
+use tidegate::{Grant, NodeKeys};
+
 use super::{Site, eventually, note};
 
 fn status(site: &Site) -> String {
     String::from_utf8(site.command("status").output().unwrap().stdout).unwrap()
 }
 
+/// Mounts or unmounts a node's volume. What lies under the mount point is only hidden.
+fn switch_mount(site: &Site, number: usize) {
+    let [seen, hidden] = ["data", "hidden"].map(|it| site.path(&format!("{it}/node-{number}")));
+    fs::create_dir_all(&hidden).unwrap();
+    let between = site.path("between");
+    for (from, to) in [(&seen, &between), (&hidden, &seen), (&between, &hidden)] {
+        fs::rename(from, to).unwrap();
+    }
+}
+
+/// Gives the cluster a secret as 0.6.0 would have drawn it.
+fn use_older_key(site: &Site) {
+    let path = site.path("keys/cluster.key");
+    fs::write(&path, format!("version = 1\nsecrets = ['{}']\nrevoked = []\n", "5e".repeat(32))).unwrap();
+    let operator = NodeKeys::load(&path).unwrap().issue("operator", Grant::everything()).unwrap();
+    operator.save(&site.path("keys/operator.key")).unwrap();
+}
+
 pub(crate) fn nodes_that_start_before_their_volumes_wait_and_overrule_nothing(site: &Site) {
     let nodes = site.nodes();
     note(&site.client("operator").unwrap(), 1);
     drop(nodes);
-    fs::rename(site.path("data"), site.path("volumes")).unwrap();
+    mount_all_late(site);
+    mount_all_late(&after_two_late_mounts());
+    mount_all_late(&after_a_release_without_tokens());
+}
+
+fn after_two_late_mounts() -> Site {
+    let site = Site::new();
+    let mut nodes = site.nodes();
+    for number in [0, 0, 1, 1] {
+        nodes[number].ends_well_on(Signal::TERM);
+        switch_mount(&site, number);
+        nodes[number] = site.node(number);
+        nodes[number].says("is ready");
+    }
+    note(&site.client("operator").unwrap(), 1);
+    site
+}
+
+fn after_a_release_without_tokens() -> Site {
+    let site = Site::new();
+    use_older_key(&site);
+    let mut nodes = [0, 1, 2].map(|number| site.node(number));
+    eventually(|| status(&site).contains("its data is missing on"));
+    eventually(|| {
+        _ = site.run("go-on-without node-0 --accept-loss");
+        !status(&site).contains("SHARDS")
+    });
+    nodes.iter_mut().for_each(|node| node.says("is ready"));
+    note(&site.client("operator").unwrap(), 1);
+    drop(nodes);
+    fs::remove_dir_all(site.path("keys/layouts")).unwrap();
+    (0..3).for_each(|number| fs::remove_file(site.path(&format!("data/node-{number}/token.txt"))).unwrap());
+    site
+}
+
+/// The volumes have note 1.
+fn mount_all_late(site: &Site) {
+    (0..3).for_each(|number| switch_mount(site, number));
     let mut nodes = [0, 1, 2].map(|number| Some(site.node(number)));
     eventually(|| status(site).contains("its data is missing on"));
     for (number, node) in nodes.iter_mut().enumerate() {
         *node = None;
-        let mount_point = site.path(&format!("data/node-{number}"));
-        fs::remove_dir_all(&mount_point).unwrap();
-        fs::rename(site.path(&format!("volumes/node-{number}")), mount_point).unwrap();
+        switch_mount(site, number);
         *node = Some(site.node(number));
     }
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);

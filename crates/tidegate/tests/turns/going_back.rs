@@ -288,17 +288,26 @@ fn a_shard_that_the_copies_know_nothing_of_does_not_start_anew() {
 
 #[test]
 fn a_node_that_is_left_out_of_a_restore_makes_its_shard_wait_for_a_choice() {
-    for (given_up, keeps_stop) in [(2, false), (0, true)] {
-        let mut quay = Quay::new(0, "");
-        let copies = quay.back_up();
-        quay.stop();
-        quay.sim.run_for(secs(1));
-        quay.restore(&copies[..2]);
-        assert_eq!(quay.waits().first().map(|it| it.0), Some(Wait::History));
-        quay.order(Order::GoOnWithout { missing: NodeId(given_up), new: NodeId(given_up) });
-        quay.sim.run_for(secs(3));
-        assert!(quay.drives().is_some());
-        assert_eq!(quay.sim.latch(quay.rig), keeps_stop);
+    for (emptied, is_pair) in [None, Some(0), Some(1)].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (given_up, keeps_stop) in [(2, false), (0, true)] {
+            let case = format!("{emptied:?} emptied, {given_up} given up, a pair: {is_pair}");
+            let mut quay = Quay::new(0, "");
+            let mut copies = quay.back_up();
+            emptied.into_iter().for_each(|node: usize| copies[node] = DiskImage::default().restored());
+            quay.stop();
+            if is_pair {
+                [1, 3].into_iter().for_each(|node| quay.sim.world().cut_power(NodeId(node)));
+                quay.sim.run_for(secs(2));
+            }
+            quay.sim.run_for(secs(1));
+            quay.restore(&copies[..2]);
+            assert_eq!(quay.waits().first().map(|it| it.0), Some(Wait::History), "{case}");
+            quay.order(Order::GoOnWithout { missing: NodeId(given_up), new: NodeId(given_up) });
+            quay.sim.run_for(secs(3));
+            assert!(quay.drives().is_some(), "{case}");
+            assert_eq!(quay.sim.latch(quay.rig), keeps_stop, "{case}");
+            assert_eq!(quay.drives(), Some(false), "{case}");
+        }
     }
 }
 

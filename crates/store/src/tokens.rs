@@ -1,0 +1,227 @@
+//! The random *token* that a node keeps both in its directory and in a file outside.
+//!
+//! A node draws a new one when it starts, as it runs, and when it stops. So a snapshot of its volume soon ceases to
+//! match. No write waits for that, since a stop would then take three syncs in a row.
+//!
+//! # Why a crash costs no proof
+//!
+//! The directory takes the new token first, and lists the old one beside it. While the node runs, both files are written
+//! in place, within one sector and at one length.
+
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        mpsc::{self, Receiver, RecvTimeoutError, Sender},
+    },
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use tidegate_proto::{Lane, ShardId, Write};
+
+use crate::{DiskError, LayoutFile, checkpoint::random, disk::Directory, error::Context};
+
+const INSIDE_FILE: &str = "token.txt";
+const RENEW_EVERY: Duration = Duration::from_secs(1);
+/// A safety entry is followed by a new token within this.
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// After so many failures in a row the directory gives up its proof. Fewer may be a host that is going down.
+const FAILURES_MAX: u32 = 5;
+
+/// What the directory's file says, one number on each line.
+pub(crate) struct Inside {
+    /// The file outside has one of these. `None` stands for a node that had no token yet.
+    pub(crate) tokens: [Option<u64>; 2],
+    pub(crate) name: Option<u64>,
+}
+
+/// What the file outside says, likewise.
+#[derive(Clone, Copy)]
+pub(crate) struct Outside {
+    pub(crate) token: Option<u64>,
+    /// The name of the last directory that took an entry.
+    pub(crate) home: Option<u64>,
+    /// The shards that it has taken entries of.
+    pub(crate) held: ShardBits,
+    /// How many the cluster had when the node last started.
+    pub(crate) shards: usize,
+}
+
+/// A set of shards, in which those that are 64 apart share a bit.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct ShardBits(u64);
+
+impl ShardBits {
+    fn bit(shard: ShardId) -> u64 {
+        1 << (shard.0 % u64::BITS)
+    }
+
+    pub(crate) fn may_have(self, shard: ShardId) -> bool {
+        self.0 & Self::bit(shard) != 0
+    }
+}
+
+impl Inside {
+    pub(crate) fn read(directory: &Directory) -> Result<Self, DiskError> {
+        let [new, old, name] = decode(directory.read(INSIDE_FILE)?.as_deref());
+        Ok(Self { tokens: [new, old], name })
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        encode([self.tokens[0], self.tokens[1], self.name])
+    }
+}
+
+impl Outside {
+    /// The cluster has `shards` now.
+    pub(crate) fn decode(bytes: Option<&[u8]>, shards: usize) -> Self {
+        let [token, then, home, held] = decode(bytes);
+        let shards = then.map_or(shards, |then| shards.min(then as usize));
+        Self { token, shards, home, held: ShardBits(held.unwrap_or(0)) }
+    }
+
+    /// The directory of this name has taken entries of these shards. True if that is news.
+    fn note_entries(&mut self, name: u64, ShardBits(taken): ShardBits) -> bool {
+        let known = if self.home == Some(name) { self.held.0 } else { 0 };
+        let is_news = taken & !known != 0;
+        if is_news {
+            (self.home, self.held) = (Some(name), ShardBits(known | taken));
+        }
+        is_news
+    }
+
+    fn encode(&self) -> Vec<u8> {
+        encode([self.token, Some(self.shards as u64), self.home, Some(self.held.0)])
+    }
+}
+
+const NONE: &str = "----------------";
+
+fn encode<const N: usize>(numbers: [Option<u64>; N]) -> Vec<u8> {
+    numbers.map(|it| it.map_or_else(|| format!("{NONE}\n"), |it| format!("{it:016x}\n"))).concat().into()
+}
+
+/// A damaged file matches no other, and names no directory.
+fn decode<const N: usize>(bytes: Option<&[u8]>) -> [Option<u64>; N] {
+    let Some(bytes) = bytes else { return [None; N] };
+    let number = |line| if line == NONE { Some(None) } else { u64::from_str_radix(line, 16).ok().map(Some) };
+    let text = String::from_utf8_lossy(bytes);
+    let numbers: Option<Vec<_>> = text.lines().map(number).collect();
+    let damaged = || std::array::from_fn(|line| (line < 2).then(random));
+    numbers.and_then(|it| it.try_into().ok()).unwrap_or_else(damaged)
+}
+
+/// What the store has been given to write.
+#[derive(Default)]
+struct Written {
+    /// The [`ShardBits`] of this run's entries.
+    shards: AtomicU64,
+    /// Since the token was last renewed.
+    safety_entry: AtomicBool,
+}
+
+/// Renews the token on a thread of its own, and for the last time when it is dropped.
+pub(crate) struct Renewal {
+    written: Arc<Written>,
+    thread: Option<(Sender<()>, JoinHandle<()>)>,
+}
+
+impl Renewal {
+    pub(crate) fn start(
+        directory: &Directory,
+        path: &Path,
+        name: u64,
+        outside_file: LayoutFile,
+        outside: Outside,
+    ) -> Result<Self, DiskError> {
+        let (next, inside_path) = (random(), path.join(INSIDE_FILE));
+        let inside = Inside { tokens: [Some(next), outside.token], name: Some(name) };
+        directory.replace(INSIDE_FILE, &inside.encode(), &[])?;
+        let inside_file = File::options().write(true).open(&inside_path).cannot("open", &inside_path)?;
+        let mut files = Files { inside_file, inside_path, name, outside_file, outside, next };
+        // A node that cannot write there still serves.
+        if let Err(why) = files.write_outside() {
+            files.give_up_proof(&why)?;
+        }
+        let (written, (keeper, kept)) = (Arc::<Written>::default(), mpsc::channel());
+        let seen = written.clone();
+        let thread =
+            thread::Builder::new().name("token".into()).spawn(move || files.keep_renewing(&seen, &kept));
+        Ok(Self { written, thread: Some((keeper, thread.cannot("start a thread for", path)?)) })
+    }
+
+    pub(crate) fn note(&self, shard: ShardId, lane: Lane, write: &Write) {
+        if !matches!(write, Write::Meta(_)) {
+            self.written.shards.fetch_or(ShardBits::bit(shard), Relaxed);
+            if lane == Lane::Safety {
+                self.written.safety_entry.store(true, Relaxed);
+            }
+        }
+    }
+}
+
+impl Drop for Renewal {
+    fn drop(&mut self) {
+        if let Some((keeper, thread)) = self.thread.take() {
+            drop(keeper);
+            // A panic has been printed by its own thread.
+            _ = thread.join();
+        }
+    }
+}
+
+struct Files {
+    /// It stays open, so that no token goes to another directory that has taken this one's place.
+    inside_file: File,
+    inside_path: PathBuf,
+    name: u64,
+    outside_file: LayoutFile,
+    outside: Outside,
+    /// It stays the same until the file outside surely has it, since a write that failed may still get there.
+    next: u64,
+}
+
+impl Files {
+    fn keep_renewing(&mut self, written: &Written, kept: &Receiver<()>) {
+        let (mut renewed_at, mut failures, mut is_running) = (Instant::now(), 0, true);
+        while is_running {
+            is_running = kept.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout);
+            let has_moved = self.outside.note_entries(self.name, ShardBits(written.shards.load(Relaxed)));
+            let is_urgent = (written.safety_entry.swap(false, Relaxed) || has_moved) && failures == 0;
+            if is_running && !is_urgent && renewed_at.elapsed() < RENEW_EVERY {
+                continue;
+            }
+            renewed_at = Instant::now();
+            let renewed = self.write_inside().and_then(|()| self.write_outside());
+            failures = if renewed.is_ok() { 0 } else { failures + 1 };
+            if let (Err(why), FAILURES_MAX) = (renewed, failures) {
+                // If the directory's own disk has failed, the store finds that out.
+                _ = self.give_up_proof(&why);
+            }
+        }
+    }
+
+    fn write_inside(&self) -> Result<(), DiskError> {
+        let inside = Inside { tokens: [Some(self.next), self.outside.token], name: Some(self.name) };
+        let written = self.inside_file.write_all_at(&inside.encode(), 0);
+        written.and_then(|()| self.inside_file.sync_data()).cannot("write", &self.inside_path)
+    }
+
+    fn write_outside(&mut self) -> Result<(), DiskError> {
+        let renewed = Outside { token: Some(self.next), ..self.outside };
+        self.outside_file.overwrite(&renewed.encode())?;
+        (self.outside, self.next) = (renewed, random());
+        Ok(())
+    }
+
+    /// Strikes the old token off the directory's list.
+    fn give_up_proof(&mut self, why: &DiskError) -> Result<(), DiskError> {
+        tracing::warn!("unless this is mended first, the next start will take the data for a copy: {why}");
+        self.outside.token = Some(self.next);
+        self.write_inside()
+    }
+}
