@@ -17,3 +17,5 @@ Test: `overdue::a_later_leader_too_tells_a_stop_since_the_blackout_from_a_stop_t
 Cost: once a shard has had a blackout, each takeover reads its logged closings, at most 16,384.
 
 What was left is now [the rule of restarts](../restart-after-stop.md): a resume timer that was set before the stop is superseded, with or without a blackout. The tests named above are gone, and `decided::a_pause_that_is_planned_in_one_turn_does_not_end_by_itself` states the rule.
+
+An exception for a resume that the stop's own setter planned was weighed again. The manual promises that a timer which was set before a closing's turn never opens it, and programs of 0.6.0 may rely on that: a turn that sets a watchdog's stop and an unrelated resume would then move its machine. So it was not built. Test, expected to fail: `decided::open::a_pause_that_one_turn_plans_ends`.

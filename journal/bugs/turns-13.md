@@ -18,3 +18,5 @@ Refusing such heartbeats was weighed too. `check` cannot see them, since a sende
 So the promise is: a demand is met by a turn that *counts* by its limit. The alarm that remains is on the safe side.
 
 Test: `alarms::a_heartbeat_in_a_group_meets_its_watchdog_only_if_the_verdict_comes_by_the_limit` in `crates/tidegate/tests/turns`. It replaces a script that showed the same on real processes and called it a failure.
+
+Test, expected to fail: `decided::open::a_heartbeat_that_runs_in_time_in_a_slow_group_meets_its_watchdog`.

@@ -55,7 +55,7 @@ pub enum Reason {
     Expired,
     #[error("rule {rule} was not met: {waited_for}")]
     Constraint { rule: Box<str>, waited_for: Box<str> },
-    #[error("a later safety message went ahead of it")]
+    #[error("a safety message or the closing of a rule went ahead of it")]
     Superseded,
     #[error("its group was aborted: {why}")]
     GroupAborted {

@@ -140,10 +140,21 @@ pub(crate) fn awaits_its_closing(rule: &Draft<'_>, drafts: &[Draft<'_>], names: 
     let shares = |other: &Draft<'_>, its: Role, own: Role| {
         rule.with_role(own).all(|a| other.with_role(its).any(|b| has_all(b, a)))
     };
+    // Any other permit would let the `until` run without having waited for this place.
+    let has_no_other_permit = |other: &Draft<'_>| {
+        let closes = |it: &Matcher<'_>| {
+            let is_same = |own: &Matcher<'_>| {
+                own.pattern.kind == it.pattern.kind && own.pattern.from == it.pattern.from
+            };
+            rule.with_role(Role::Starts).any(is_same)
+        };
+        (rule.shared || !other.shared) && other.with_role(Role::Starts).all(closes)
+    };
     matches!(rule.form, Form::Interlock { at_most: Some(_), .. })
         && drafts.iter().any(|other| {
             matches!(other.form, Form::Requires(_))
                 && shares(other, Role::Gated, Role::Ends)
                 && shares(other, Role::Starts, Role::Starts)
+                && has_no_other_permit(other)
         })
 }

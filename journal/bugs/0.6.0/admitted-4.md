@@ -11,3 +11,7 @@ Fix: for a timer past its slack, the keeper also asks how the window or permit s
 Test: `overdue::so_has_a_shared_window_or_permit_that_time_alone_opens` in `crates/tidegate/tests/turns`.
 
 Cost: none.
+
+That fix left two cases. A rule on one actor asked only after an outage, and not after a long turn. And a window with no offset let the timer by if a later `after` had opened it. Both now [go by the cell that stood then](../../late-timers.md).
+
+Tests: `timers::held::a_rule_that_time_opens_lets_no_stale_timer_by` and `a_window_that_a_later_anchor_has_opened_lets_no_stale_timer_by`.

@@ -11,3 +11,7 @@ Fix: rules take its slack to have ended as soon as it truly can have. So it is m
 Test: `overdue::so_is_one_whose_slack_may_have_ended_in_a_blackout_of_unknown_length` in `crates/tidegate/tests/turns`, with a local and a shared interlock.
 
 Cost: after a short reboot, a timer that a rule held can be missed though its slack had not truly ended. Its actor is told.
+
+That fix left a case: ordinary messages close and open a rule on one actor, and the leader changes before the timer rings. Only the old leader knew of the opening. It is now [logged while the actor has such a timer](../../late-timers.md).
+
+Test: `timers::held::so_is_one_behind_an_ordinary_closing_whoever_leads_when_it_rings`. Cost: a cell for ten minutes, for each such opening.

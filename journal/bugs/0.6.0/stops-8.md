@@ -11,3 +11,7 @@ Fix: the `requires` must name all the interlock's actors and senders, and have i
 Test: `overdue::only_a_requires_on_the_same_messages_lets_an_old_timer_free_a_place` in `crates/tidegate/tests/turns`.
 
 Cost: a buffer whose two rules differ in scope or key now needs `turn_order = true`.
+
+Two more kinds of `requires` let the `until` run without having waited for its own place: a shared one beside an interlock on one actor, and one with a second `after`. They no longer imply turn order.
+
+Test: `decided::openings::only_a_requires_that_binds_each_until_to_its_own_after_implies_turn_order`.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Cell, CellKey, Cells, Change, Form, Key, Role, Rule, Rules, Timing, Touch, UNREADABLE, digest,
-    edit_dates::date_of_start, keys::NOBODY,
+    edit_dates::date_of_start, keys::NOBODY, openings::FormerCells,
 };
 use crate::{Kind, LowerTime, Moment, Reason, ShardId, Span, UpperTime};
 
@@ -22,6 +22,8 @@ use crate::{Kind, LowerTime, Moment, Reason, ShardId, Span, UpperTime};
 pub(crate) const DATE_KEPT: Span = Span::secs(60);
 /// The same at a keeper, which cannot see those of other shards. Shared rules carry little traffic.
 const SHARED_DATE_KEPT: Span = Span::secs(600);
+/// A shard with fewer cells than this keeps a revocation's date for longer, in inverse proportion.
+const MANY_CELLS: i64 = 16_384;
 /// No message's key starts with this.
 pub(super) const PREFIX: &str = "\0date ";
 /// Stands for the holder in the key of an opening's date.
@@ -125,6 +127,15 @@ impl Date {
         Some(Forgotten { revoked, opened, undated: None })
     }
 
+    /// For a revocation whose time is up, in a shard with so many `cells`: when to look again, if it can stay for now.
+    /// A message can be on its way for a day, and a timer can fail for any time.
+    pub(crate) fn spared_until(&self, cells: usize, now: LowerTime) -> Option<LowerTime> {
+        let Self::Revoked { last, .. } = self else { return None };
+        let until = last.ended.lower + (DATE_KEPT * MANY_CELLS / cells.max(1) as i64).min(crate::HORIZON * 2);
+        // The shard may fill up meanwhile.
+        (now < until).then(|| until.min(now + (now - last.ended.lower).max(DATE_KEPT)))
+    }
+
     /// The latest closing that this pair may not know of.
     pub(crate) fn unknown_to(&self, asker: Option<u64>) -> Option<ClosingTurn> {
         match *self {
@@ -142,6 +153,10 @@ impl CellKey {
         Self { key: format!("{PREFIX}{:x}", digest(&(&*self.key, holder))).into(), ..*self }
     }
 
+    pub(super) fn date_of_opening(&self) -> Self {
+        self.date(OPENED)
+    }
+
     pub(super) fn is_date(&self) -> bool {
         self.key.starts_with(PREFIX)
     }
@@ -153,9 +168,10 @@ impl Rules {
         self.may_name(kind) && self.openers.contains(&kind)
     }
 
-    /// Whether a rule on its own actor has this message undo a closing.
+    /// Whether a rule has this message undo a closing.
     pub(crate) fn opens_any(&self, subject: &super::Subject<'_>) -> bool {
-        self.matching(&self.local, subject).any(|it| it.rule.opener() == Some(it.role))
+        let mut all = self.matching(&self.local, subject).chain(self.matching(&self.shared, subject));
+        all.any(|it| it.rule.opener() == Some(it.role))
     }
 
     /// Whether its turns can change a date.
@@ -190,12 +206,12 @@ impl Rules {
             let date = |key: &CellKey, holder| cells.get(&key.date(holder)).and_then(Cell::date);
             let holds =
                 || keys().flat_map(|key| rule.holders_freed_by(touch).map(move |holder| (key, holder)));
-            let is_undated = |(key, holder): (&CellKey, _)| {
+            // A hold that has a date may also have been closed before the upgrade, by anyone.
+            let is_held = |(key, holder): (&CellKey, _)| {
                 let holders = cells.get(key).and_then(Cell::holders);
-                date(key, holder).is_none()
-                    && holders.is_some_and(|it| it.is_held_by(holder) || it.has_more())
+                holders.is_some_and(|it| it.is_held_by(holder) || it.has_more())
             };
-            forgotten.undated.is_some_and(precedes) && (rule.is_revocable() || holds().any(is_undated))
+            forgotten.undated.is_some_and(precedes) && (rule.is_revocable() || holds().any(is_held))
                 || rule.is_revocable() && forgotten.revoked.is_some_and(precedes)
                 || rule.is_revocable()
                     && date_of_start(cells, touch.cell.shard, rule.id).is_some_and(precedes)
@@ -293,17 +309,19 @@ impl Rules {
     pub(crate) fn opened_since(
         &self,
         (cells, forgotten): (&Cells, Forgotten),
+        former: &FormerCells,
         touches: &[Touch],
         time: UpperTime,
         now: Moment,
     ) -> Option<Reason> {
         let gated = touches.iter().filter(|touch| touch.role == Role::Gated && time != UpperTime::NEVER);
-        gated.filter_map(|touch| Some((self.rule(touch.cell.rule)?, &touch.cell))).find_map(|(rule, key)| {
-            let has_ripened = |cell| rule.waits_for_time(cell, now + (time - now.upper));
-            if time < now.upper && cells.get(key).is_some_and(has_ripened) {
+        gated.filter_map(|touch| Some((self.rule(touch.cell.rule)?, touch))).find_map(|(rule, touch)| {
+            let key = &touch.cell;
+            let was_held = || former.held_at((rule, touch), cells, now + (time - now.upper));
+            if time < now.upper && rule.opens_by_time() && was_held() {
                 return Some(rule.reason(&key.key));
             }
-            match cells.get(&key.date(OPENED)).and_then(Cell::date) {
+            match cells.get(&key.date_of_opening()).and_then(Cell::date) {
                 Some(Date::Opened(at)) => (at.upper >= time).then(|| rule.reason(&key.key)),
                 _ => (forgotten.opened >= Some(time))
                     .then(|| rule.unmet("a timer that is at most 10 minutes past its slack".into())),
@@ -312,9 +330,9 @@ impl Rules {
     }
 }
 
-/// The change by which a keeper dates the opening of this cell.
+/// The change that dates the opening of this cell.
 pub(crate) fn date_opening(key: &CellKey, at: Moment) -> Change {
-    Change::Set(key.date(OPENED), Some(Cell::of_date(Date::Opened(at), at.lower + SHARED_DATE_KEPT, at)))
+    Change::Set(key.date_of_opening(), Some(Cell::of_date(Date::Opened(at), at.lower + SHARED_DATE_KEPT, at)))
 }
 
 /// A cell as these changes leave it.
@@ -352,8 +370,14 @@ mod tests {
     use super::*;
     use crate::rules::{Pattern, Requires, RuleId};
 
-    /// Whether an opening that was decided then is stale, after a closing at 10 and an upgrade at 20.
-    fn is_stale_after_upgrade(form: Form, closer: Role, opener: Role, decided: i64) -> bool {
+    /// Whether an opening that was decided then is stale, after a closing at 10 and an upgrade at 20. Its own sender
+    /// may have closed again at 27.
+    fn is_stale_after_upgrade(
+        form: Form,
+        (closer, opener): (Role, Role),
+        decided: i64,
+        closes_again: bool,
+    ) -> bool {
         let pattern = Pattern { kind: Kind(1), to: Vec::new(), from: None, key: Key::Constant };
         let (id, shard, patterns) =
             (RuleId(1), ShardId(0), vec![(closer, pattern.clone()), (opener, pattern)]);
@@ -373,20 +397,23 @@ mod tests {
             [Touch { cell: CellKey { shard, slot: 0, rule: id, key: "".into() }, role, holder: "".into() }]
         };
         let mut cells = Cells::default();
-        for change in rules.record(
-            &cells,
-            &touch(closer),
-            &Timing { sent: at(10), started: at(10), ended: at(10) },
-            false,
-        ) {
-            let Change::Set(key, cell) = change else { unreachable!() };
-            cells.put(key, cell);
+        for time in [10].into_iter().chain(closes_again.then_some(27)) {
+            let timing = Timing { sent: at(time), started: at(time), ended: at(time) };
+            let mut changes = rules.record(&cells, &touch(closer), &timing, false);
+            if time > 20 {
+                let turn = (ClosingTurn::by(shard, at(time)), Some(7));
+                rules.add_dates(&cells, &touch(closer), turn, LowerTime::LONG_AGO, &mut changes);
+            }
+            for change in changes {
+                let Change::Set(key, cell) = change else { unreachable!() };
+                cells.put(key, cell);
+            }
         }
         let forgotten = Forgotten { undated: Some(ClosingTurn::by(shard, at(20))), ..Forgotten::default() };
         rules.is_stale(
             (&cells, forgotten),
             &touch(opener),
-            &Decided::in_turn(shard, UpperTime(decided)),
+            &Decided { pair: Some(7), ..Decided::in_turn(shard, UpperTime(decided)) },
             at(30),
         )
     }
@@ -399,10 +426,10 @@ mod tests {
         for (form, closer, opener) in
             [(permit, Role::Ends, Role::Starts), (interlock, Role::Starts, Role::Ends)]
         {
-            assert_eq!(
-                [5, 15, 25].map(|at| is_stale_after_upgrade(form.clone(), closer, opener, at)),
-                [true, true, false]
-            );
+            for again in [false, true] {
+                let is_stale = |at| is_stale_after_upgrade(form.clone(), (closer, opener), at, again);
+                assert_eq!([5, 15, 25].map(is_stale), [true, true, false]);
+            }
         }
     }
 }

@@ -2,6 +2,11 @@
 //!
 //! A leader knows exactly what it has seen. Of what it has had to forget, it knows the last opening in each *bin* of cells.
 
+mod former_cells;
+mod gated_timers;
+
+pub(super) use former_cells::FormerCells;
+use gated_timers::GatedTimers;
 use rustc_hash::FxHashMap;
 
 use crate::UpperTime;
@@ -17,11 +22,22 @@ pub(crate) struct Openings {
     /// Until then, any may have been.
     known_from: UpperTime,
     bins: FxHashMap<u16, UpperTime>,
+    /// An opening from before then is not in the log, even if a timer was overdue. An earlier release made it.
+    pub logged_from: UpperTime,
+    pub former: FormerCells,
+    pub timers: GatedTimers,
 }
 
 impl Openings {
     pub(crate) fn new(known_from: UpperTime) -> Self {
-        Self { cells: FxHashMap::default(), known_from, bins: FxHashMap::default() }
+        Self {
+            cells: FxHashMap::default(),
+            known_from,
+            bins: FxHashMap::default(),
+            logged_from: UpperTime::NEVER,
+            former: FormerCells::default(),
+            timers: GatedTimers::default(),
+        }
     }
 
     fn bin(cell: u64) -> u16 {

@@ -1,6 +1,8 @@
 //! No stop is dropped for a lesser message, and no resume undoes a stop that came after it was decided, whichever trips
 //! and rules there are or were.
 
+mod ordinary;
+
 use tidegate::prelude::*;
 use tidegate_sim::Rng;
 
@@ -33,6 +35,7 @@ const KEYED: [&str; 2] = [
     "requires = [{ message = 'drive', after = 'resume', revoked_by = 'stop', key = 'zone' }]",
 ];
 
+const FORGET: &str = "forget = ['quay/interlock']\n";
 const SUPERSEDED: Outcome = Outcome::Missed(Reason::Superseded);
 
 #[test]
@@ -113,6 +116,17 @@ fn nor_after_an_edit() {
 }
 
 #[test]
+fn nor_one_whose_interlock_was_forgotten_and_put_back() {
+    let has_run = resumes_after(&file(KEYED[0]), |quay| {
+        quay.stop("stop", 0);
+        quay.edit(&format!("{FORGET}{}", file("")));
+        quay.edit(&file(KEYED[0]));
+        quay.stop("stop", 1);
+    });
+    assert!(!has_run);
+}
+
+#[test]
 fn nor_one_that_only_the_earlier_or_the_later_file_calls_a_stop() {
     let declared = file("");
     for (before, after, runs) in [("", "", true), ("", &*declared, false), (&*declared, "", false)] {
@@ -168,7 +182,8 @@ fn story(seed: u64) -> [usize; 2] {
             7 => quay.black_out(millis(rng.u64(..2000))),
             _ => {
                 present = draw(rng);
-                quay.edit(&present);
+                let forgets = !present.contains("interlock") && rng.bool();
+                quay.edit(&format!("{}{present}", if forgets { FORGET } else { "" }));
                 if present.contains("revoked_by") {
                     revoked = planned.len();
                 }

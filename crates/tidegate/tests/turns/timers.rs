@@ -1,5 +1,8 @@
 //! Rules hold and remember a timer as they do a message.
 
+mod held;
+mod order;
+
 use tidegate::prelude::*;
 
 use crate::site::*;

@@ -2,6 +2,7 @@
 //!
 //! Send order holds across priorities, so those go first, on the safety message's deadline. If they cannot be quick,
 //! or only by making others late, they are superseded: the one case in which later traffic displaces accepted traffic.
+//! A declared stop among them is not: it keeps its own deadline, and runs after the safety message.
 //!
 //! A backlog is superseded by a fence, which keeps it from starting under any leader. Its misses follow in slices.
 
@@ -10,7 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::{
     HORIZON, Part, Reason, Span, UpperTime,
     leader::{
-        context::Context,
+        context::{Context, View},
         schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage},
     },
     state::{Channel, Fence, Op, State},
@@ -39,7 +40,8 @@ impl Superseded {
         let mut left = SLICE;
         self.queues.retain(|&queue, &mut stop| {
             let earlier = schedule.forwards(queue).take_while(|&(number, _)| number < stop);
-            for (number, _) in earlier.filter(|(_, item)| item.is_waiting()).take(left) {
+            let ended = earlier.filter(|(_, item)| item.is_waiting() && !is_stop(cx.view(), item));
+            for number in Vec::from_iter(ended.take(left).map(|(number, _)| number)) {
                 cx.miss(schedule, number, Reason::Superseded);
                 left -= 1;
             }
@@ -55,7 +57,7 @@ pub(in crate::leader) fn hurry_predecessors(now: UpperTime, schedule: &mut Sched
     waits.map(|(queue, give_up)| schedule.hurry(now, queue, give_up)).is_some()
 }
 
-/// True once the safety message may run. Otherwise an alarm is set for the end of its patience.
+/// True once the safety message may run. Otherwise it has been missed, or an alarm is set for the end of its patience.
 /// `is_undecided` says that a group holds its actor.
 pub(in crate::leader) fn make_way(
     cx: &mut Context<'_>,
@@ -83,6 +85,20 @@ pub(in crate::leader) fn make_way(
         schedule.set_alarm(number, cx.timeline.when_upper(give_up), true);
         return false;
     }
+    // A resume that went ahead of its sender's stop would be called delivered, and then be undone.
+    let is_due_stop = |item: &Item| {
+        is_stop(cx.view(), item)
+            && !item.is_held_by_rule()
+            && item.is_waiting()
+            && item.message().is_some_and(|(_, it)| it.message.opens() <= now.lower)
+    };
+    let own = schedule.get(number).and_then(Item::message).map(|(_, inbound)| &inbound.message);
+    if own.is_some_and(|it| cx.host.rules.resumes(cx.view().actor(it.target), it.kind))
+        && ahead().any(|(_, item)| is_due_stop(item))
+    {
+        cx.miss(schedule, number, Reason::Superseded);
+        return false;
+    }
     if ahead().nth(SLICE - superseded.missed_at_once).is_some() {
         if let Some((id, inbound)) = schedule.get(number).and_then(Item::message) {
             fence_earlier(cx, id.stream.party, &inbound.message, number);
@@ -92,7 +108,9 @@ pub(in crate::leader) fn make_way(
         return true;
     }
     for (earlier, item) in ahead() {
-        if item.is_waiting() {
+        if item.is_waiting() && is_stop(cx.view(), item) {
+            continue;
+        } else if item.is_waiting() {
             superseded.missed_at_once += 1;
             cx.miss(schedule, earlier, Reason::Superseded);
         } else if let Some((id, inbound)) = item.message() {
@@ -135,6 +153,17 @@ pub(super) fn fence(cx: &mut Context<'_>, id: MessageId, between: &Message) {
 #[inline]
 pub(in crate::leader) fn is_fenced(state: &State, id: MessageId, message: &Message) -> bool {
     state.fences.get(&channel(id, message)).is_some_and(|fence| id.seq < fence.below)
+}
+
+/// Whether a message must not start, because a later safety message of its sender has gone ahead.
+#[inline]
+pub(in crate::leader) fn is_superseded(view: View, id: MessageId, message: &Message) -> bool {
+    is_fenced(view.state, id, message)
+        && !view.host.rules.only_stops(view.actor(message.target), message.kind)
+}
+
+fn is_stop(view: View, item: &Item) -> bool {
+    item.message().is_some_and(|(_, it)| view.host.rules.only_stops(view.actor(item.slot), it.message.kind))
 }
 
 /// The queue of ordinary messages that a safety message is behind, and until when it waits.

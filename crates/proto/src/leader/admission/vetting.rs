@@ -72,7 +72,9 @@ pub(in crate::leader) fn vet(
         Err(Reason::DeadlineTooFar)
     } else if part == Part::Latch && (message.group.is_some() || message.release > Span::ZERO) {
         Err(Reason::SafetyCannotWait)
-    } else if is_fenced(view.state, id, message) {
+    } else if is_fenced(view.state, id, message)
+        && !rules.only_stops(view.actor(message.target), message.kind)
+    {
         Err(Reason::Superseded)
     } else {
         rules.vet_keys(cx, id, message, part).map(|()| Vetted { priority, cost })

@@ -4,10 +4,9 @@
 //! Nothing here can lose work, since a new leader starts from the log alone. Its job is to keep every step short:
 //! a timer reaches the schedule only just before it rings, and only while few others wait there unseen.
 
-use std::collections::BTreeSet;
-
 use rustc_hash::FxHashMap;
 
+use super::calendar::Calendar;
 use crate::{
     Address, LowerTime, Part, Span, Ticket, UpperTime,
     invariants::Check,
@@ -62,10 +61,8 @@ pub(super) type Sending = (u32, Ticket, Address);
 #[derive(Debug, Default)]
 pub(super) struct Ledger {
     entries: FxHashMap<Debt, Entry>,
-    /// By [`Part`], the timers that are not on the schedule, by when they ring.
-    calendar: [BTreeSet<(LowerTime, TimerId)>; 2],
-    /// By [`Part`], when the first of those rings. Every step asks.
-    first: [Option<LowerTime>; 2],
+    /// By [`Part`].
+    calendars: [Calendar; 2],
     /// By [`Part`], the number of the fresh ones.
     fresh: [usize; 2],
     /// How many safety alarms each actor is owed.
@@ -108,6 +105,10 @@ impl Ledger {
     /// When a timer whose slack `ends` then is due, if it is to pass none of its actor's earlier ones.
     pub(super) fn in_order(&self, actor: (u32, Part), ends: UpperTime) -> UpperTime {
         self.put_off.get(&actor).filter(|earlier| earlier.0 <= ends).map_or(ends, |it| it.1.max(ends))
+    }
+
+    pub(super) fn clear_put_off(&mut self, actor: (u32, Part)) {
+        self.put_off.remove(&actor);
     }
 
     pub(super) fn forget_put_off(&mut self, now: UpperTime) {
@@ -180,18 +181,8 @@ impl Ledger {
         self.holds.contains_key(&slot)
     }
 
-    pub(super) fn enter(&mut self, part: Part, rings: LowerTime, id: TimerId) {
-        self.calendar[part as usize].insert((rings, id));
-        self.first[part as usize] = Some(self.first(part).map_or(rings, |first| first.min(rings)));
-    }
-
-    pub(super) fn strike(&mut self, part: Part, rings: LowerTime, id: TimerId) {
-        self.calendar[part as usize].remove(&(rings, id));
-        self.note_first(part);
-    }
-
-    fn note_first(&mut self, part: Part) {
-        self.first[part as usize] = self.calendar[part as usize].first().map(|&(rings, _)| rings);
+    pub(super) fn calendar(&mut self, part: Part) -> &mut Calendar {
+        &mut self.calendars[part as usize]
     }
 
     /// Whether the schedule has room for a timer that rings then. Half of the room is kept for those that are due.
@@ -201,7 +192,7 @@ impl Ledger {
 
     /// When the first timer that is not on the schedule rings.
     pub(super) fn first(&self, part: Part) -> Option<LowerTime> {
-        self.first[part as usize]
+        self.calendars[part as usize].first()
     }
 
     /// Timers usually reach the schedule at a tick, well before this.
@@ -213,9 +204,7 @@ impl Ledger {
     /// The next timer for the schedule, if one rings by `horizon` and there is room.
     pub(super) fn poll(&mut self, part: Part, now: LowerTime, horizon: LowerTime) -> Option<TimerId> {
         self.first(part).filter(|&rings| rings <= horizon && self.has_room(part, rings, now))?;
-        let (_, id) = self.calendar[part as usize].pop_first()?;
-        self.note_first(part);
-        Some(id)
+        self.calendar(part).pop()
     }
 
     pub(super) fn reread(&mut self) {
@@ -229,7 +218,7 @@ impl Ledger {
 
     pub(super) fn check_invariants(&self, check: Check, state: &State, schedule: &Schedule) {
         for part in [Part::Body, Part::Latch] {
-            let first = self.calendar[part as usize].first().map(|&(rings, _)| rings);
+            let first = self.calendars[part as usize].find_first();
             assert_eq!(self.first(part), first, "the first timer to ring is known");
         }
         let is_set = |id| state.timers.get(&id).is_some() && self.number(Debt::Timer(id)).is_none();

@@ -504,7 +504,7 @@ impl Router {
         let inbound = self.rules.with_present_terms(cx.view(), id, &logged);
         // A rule has made it a safety message, and a later one may have run already.
         let is_passed =
-            inbound.priority == Priority::Safety && stops::is_fenced(cx.state(), id, &inbound.message);
+            inbound.priority == Priority::Safety && stops::is_superseded(cx.view(), id, &inbound.message);
         self.schedule_message(cx, id, inbound, arrival);
         if is_passed {
             self.miss(cx, arrival, Reason::Superseded);

@@ -213,7 +213,10 @@ impl Router {
         let at = present(cx);
         self.executor.set_holder(slot, Some(member), is_redoable.then_some(at.era));
         self.schedule.start(member, Stage::Provisional);
-        self.schedule.get_mut(member).into_iter().for_each(|item| item.ran = Some(ran));
+        if let Some(item) = self.schedule.get_mut(member) {
+            item.ran = Some(ran);
+            self.rules.note_decision(cx.view(), item);
+        }
         self.participant.handle_turn(group, member, round, &at);
     }
 

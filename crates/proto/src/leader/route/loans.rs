@@ -90,7 +90,7 @@ impl Router {
         self.admission.count_assembled(id.stream);
         let reason = match made {
             _ if !cx.state().actors.contains_key(&message.target) => cx.state().absence(message.target),
-            _ if stops::is_fenced(cx.state(), id, &message) => Reason::Superseded,
+            _ if stops::is_superseded(cx.view(), id, &message) => Reason::Superseded,
             Err(unfit) => claims::reason(cx.view(), &message, unfit),
             Ok(()) => {
                 self.judge(cx, id, message, vetted, &[]);

@@ -17,7 +17,7 @@ use crate::{
         schedule::Item,
     },
     program::Effect,
-    rules::{ClosingTurn, Subject},
+    rules::{ClosingTurn, Role, Subject},
     state::{GuardChange, Op, StopDate, StopSort},
 };
 
@@ -108,6 +108,29 @@ impl RuleGate {
 
 fn handles(view: View, slot: u32, kind: Kind) -> bool {
     view.host.program.handler(view.state.actor_type(slot), kind).is_some()
+}
+
+/// An interlock that the file forgets loses its dates, and may come back. So each stop that may have been left to it
+/// becomes one of the whole actor. Call it before the cells are dropped.
+pub(super) fn date_forgotten_stops(cx: &mut Context) {
+    let (state, shard) = (cx.state(), cx.shard);
+    let rules = state.added.rulebook.pages().values().map(|page| &page.rule);
+    let forgotten = rules.filter(|rule| rule.is_interlock() && cx.host.rules.forgets(rule));
+    let closers = forgotten.flat_map(|rule| &rule.patterns).filter(|(role, _)| *role == Role::Starts);
+    let mut ops = Vec::new();
+    for kind in closers.map(|(_, pattern)| pattern.kind) {
+        for (&slot, dates) in state.added.stop_dates.iter() {
+            let own = || dates.iter().filter(|stop| stop.kind == kind);
+            let last = own().filter_map(|stop| stop.date.unknown_to(None)).max_by_key(|it| it.ended.upper);
+            if let Some(ClosingTurn { started, ended, .. }) = last
+                && own().any(|stop| matches!(stop.sort, StopSort::Ruled { .. }))
+            {
+                let (lasted, stop) = (ended.upper - started, Box::new((kind, StopSort::Whole)));
+                ops.push(Op::Guard(GuardChange::DateStop { shard, slot, ended, lasted, pair: None, stop }));
+            }
+        }
+    }
+    ops.into_iter().for_each(|op| cx.log.record(op));
 }
 
 /// Logs since when this shard dates closings and stops, unless an earlier leader has.

@@ -2,7 +2,7 @@
 
 use super::{RuleGate, raise, resumes};
 use crate::{
-    Span,
+    Span, UpperTime,
     leader::context::Context,
     rules::{Cell, CellKey, Cells, Change, DATE_KEPT},
     state::{GuardChange, Op},
@@ -23,6 +23,8 @@ impl RuleGate {
         }
         if self.reviewed_at.is_none() {
             resumes::begin_dating(cx);
+            let upgrade = cx.state().added.dates_every_stop.get(&()).copied().flatten();
+            self.openings.logged_from = upgrade.map_or(UpperTime::LONG_AGO, |it| it.ended.upper);
         }
         let due = cx.log.take_due_cells();
         if self.reviewed_at.is_none_or(|at| step.now - at >= OUTAGE) {
@@ -37,7 +39,9 @@ impl RuleGate {
             let cell = cx.state().cells.get(&key);
             if let Some((&date, until)) = cell.and_then(Cell::kept_date) {
                 let until = Some(until.max(self.forgets_from)).filter(|&until| cx.now.lower < until);
-                self.revise_cell(cx, key, until.map(|until| Cell::of_date(date, until, cx.now)));
+                let is_wanted = !self.is_orphan(cx.view(), &key);
+                let spared = date.spared_until(cx.state().cells.len(), cx.now.lower).filter(|_| is_wanted);
+                self.revise_cell(cx, key, until.or(spared).map(|until| Cell::of_date(date, until, cx.now)));
                 continue;
             }
             if let Some(at) = cell.and_then(|cell| self.in_force.lifted_at(&key, cell, cx.now)) {

@@ -11,7 +11,7 @@ use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
     rules::{
         CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Role, Rule, Rules, Timing, Touch,
-        date_opening, edit_dates::without_overtaken_openings,
+        date_opening, edit_dates::without_overtaken_openings, openings::FormerCells,
     },
 };
 
@@ -60,6 +60,7 @@ pub(crate) struct Keeper {
     stirred: BTreeMap<CellKey, u64>,
     /// Until then, a claim that an earlier leader knew may still be on its way.
     has_heard_all: LowerTime,
+    former: FormerCells,
 }
 
 struct Queue {
@@ -148,6 +149,7 @@ impl Keeper {
             borrowers: FxHashSet::default(),
             stirred: BTreeMap::new(),
             has_heard_all: LowerTime::LONG_AGO,
+            former: FormerCells::default(),
         }
     }
 
@@ -244,6 +246,7 @@ impl Keeper {
                             .then(|| without_overtaken_openings(cells, &loan.touches, loan.since.upper));
                         let touches = heeded.as_ref().unwrap_or(&loan.touches);
                         changes = rules.record(cells, touches, &timing, is_old);
+                        self.former.note(rules, cells, &changes, present.ours);
                         let turn =
                             ClosingTurn { shard: from, started, ended: timing.ended, is_safety: false };
                         rules.add_dates(cells, touches, (turn, pair), LowerTime::LONG_AGO, &mut changes);
@@ -330,7 +333,7 @@ impl Keeper {
             out.push(tell(claim.shard, ToClaimant::Stale { claim }));
             return false;
         }
-        let gate = match kept.rules.opened_since(dates, &waiter.touches, waiter.stale_at, now) {
+        let gate = match kept.rules.opened_since(dates, &self.former, &waiter.touches, waiter.stale_at, now) {
             Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason },
             None => kept.rules.judge(kept.cells, &waiter.touches, now),
         };

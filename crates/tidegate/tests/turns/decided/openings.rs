@@ -1,0 +1,51 @@
+//! What a closing closes, and what may open it again.
+
+use tidegate::{NodeId, prelude::*};
+
+use crate::site::*;
+
+#[test]
+fn only_a_requires_that_binds_each_until_to_its_own_after_implies_turn_order() {
+    let requires = "requires = [{ message = 'permit', after = 'park' }]";
+    let from_others = requires.replace("'permit'", "{ kind = 'permit', from = 'machine/2' }");
+    for (keys, scope, requires, opens) in [
+        ("", "machine", requires, true),
+        (", turn_order = false", "machine", requires, false),
+        ("", "machine/2", requires, false),
+        ("", "machine", &from_others, false),
+        (", key = 'steps'", "machine", requires, false),
+        ("", "machine", &requires.replace(" }", ", shared = true }"), false),
+        ("", "machine", &requires.replace("'park'", "['park', 'chat']"), false),
+    ] {
+        let lane = format!(
+            "interlock = [{{ message = 'drive', after = 'park', until = 'permit', at_most = 1{keys} }}]"
+        );
+        let file = synchronizer("lane", "machine", &lane) + &synchronizer("other", scope, requires);
+        let mut site = Site::under(&file);
+        site.run(1, &[later("permit", 1000, 500, &[])]);
+        assert!(site.passes(1, &Park::default()));
+        site.sim.run_for(secs(2));
+        assert_eq!(site.passes(1, &Drive::default()), opens, "{file}");
+    }
+}
+
+#[test]
+fn a_gathered_timer_keeps_its_permit_through_a_takeover_before_its_verdict() {
+    let rules = "requires = [{ message = 'drive', after = 'permit', revoked_by = 'park' }]
+        atomic = [{ members = [{ kind = 'permit', to = 'machine/1' }, { kind = 'tick', to = 'machine/0' }], \
+                    within = '5s' }]";
+    let mut site = Site::apart(&synchronizer("site", "machine", rules));
+    assert!(site.passes(1, &Park::default()));
+    site.run(1, &[later("permit", 100, 5000, &[])]);
+    site.sim.run_for(millis(500));
+    site.sim.send(site.at[0], &Tick { steps: vec![Step::Spend(390)] }, control(9000));
+    site.sim.run_for(millis(200));
+    let NodeId(leader) = site.sim.world().leaders(site.at[1].id().shard)[0];
+    (3..6).for_each(|number| site.sim.world().pause(node(number)));
+    site.sim.run_for(millis(400));
+    site.sim.world().kill(node(leader));
+    (3..6).filter(|&it| it != leader).for_each(|number| site.sim.world().resume(node(number)));
+    site.sim.run_for(secs(5));
+    assert_eq!((site.state(1).count("permit"), site.state(1).reports), (1, vec![]));
+    assert!(site.passes(1, &Drive::default()));
+}

@@ -1,0 +1,9 @@
+# dates-8: a heartbeat ends a declared stop that was sent in a group
+
+Status: open
+
+Suspected by an outside test of the fixes for stops (a model), and then shown in the simulator. It is [history-1](history-1.md) for a group.
+
+Cause: a group is given back whole if a safety turn has sent to any of its members, whatever that member is.
+
+Test, expected to fail: `standing_stops::ordinary::a_safety_turn_ends_a_group_only_for_a_member_that_is_no_stop` in `crates/tidegate/tests/turns`.
