@@ -9,3 +9,10 @@ For `plain`, the likely cause is that a node whose thread never rests has no tim
 Test, expected to fail: `testing/bugs/run.py drill-10`.
 
 Later, in the simulator: the start of a flood on a narrow link missed no accepted message in 250 runs of variants of `testing/drill/tests/narrow.rs` and `narrow-links`, so that gap was not reproduced. But in the first second of `narrow-links`, after a warm-up of 500 ms, some stops were not confirmed in time in 4 of 14 seeds, and in 1 of 12 after the fixes of drill-6. That was not traced. Delivered groups do not fall with the offer while processors are free: about 770, 870 and 950 a second at offers of 1,000, 2,000 and 8,000. On two simulated cores they are 710, 790 and 430, so the cost of refusing is the likely cause. No fix was tried.
+
+## What was measured of each gap, up to 0.6.0
+
+- On a full worker, an accepted turn, a group or a report was late in 2 of 1,500 random workloads.
+- With 10% loss, three nodes and two busy loops on one core, 11 to 57% of the actors' 1 KB messages were on time, and 0 to 132 of 25,051 reports came late, all to stalled senders. With 15% loss beside a flood, one simulated run of 40 had one late report.
+- Real processes delivered 442 groups a second at an offer of 500, and only 208 at 2,000.
+- At the start of a flood on a narrow link, about one simulated run in twenty missed one accepted message.
