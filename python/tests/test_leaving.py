@@ -1,11 +1,16 @@
 """A gateway that ends in good order must not count as crashed, which would cost its machine a resume."""
 
+import os
 import signal
 import subprocess
 import sys
+import time
+from contextlib import suppress
 
 import pytest
 from local_cluster import Site, read_line
+
+import tidegate
 
 DAEMON = """
 import threading, tidegate
@@ -60,3 +65,93 @@ def test_a_gateway_that_dies_of_an_exception_does_not_leave(idle_site: Site, pro
         ended = subprocess.run(command, cwd=idle_site.directory, capture_output=True, text=True, check=False)
         assert "ZeroDivisionError" in ended.stderr
         assert not has_left(idle_site)
+
+
+SHAPES_HEAD = """
+import asyncio, concurrent.futures as futures, multiprocessing, os, sys, threading, time, tidegate, tidegate.aio
+FILES = "cluster.toml", "keys/operator.key"
+connect = lambda: tidegate.connect(*FILES)
+def obey():
+    print("obeying", flush=True)
+    exec(sys.argv[1])
+def take(hoist):
+    hoist.next()
+    obey()
+def serve():
+    hoist = connect().attach("hoist/0")
+    take(hoist)
+async def serve_async():
+    hoist = await (await tidegate.aio.connect(*FILES)).attach("hoist/0")
+    await hoist.next()
+    obey()
+def run(worker):
+    worker.start()
+    worker.join()
+if __name__ == "__main__":
+"""
+SHAPES = {
+    "loop": "for _ in connect().attach('hoist/0'): obey(); break",
+    "function": "serve()",
+    "global": "hoist = connect().attach('hoist/0'); take(hoist)",
+    "with": "with connect() as client: hoist = client.attach('hoist/0'); take(hoist)",
+    "finally": "client = connect(); hoist = client.attach('hoist/0')\n try: take(hoist)\n finally: client.close()",
+    "caught": "status = 0\n try: serve()\n except Exception as error: status = 1\n sys.exit(status)",
+    "thread": "run(threading.Thread(target=serve))",
+    "lent": "with connect() as it: hoist = it.attach('hoist/0'); run(threading.Thread(target=take, args=[hoist]))",
+    "fork": "run(multiprocessing.get_context('fork').Process(target=serve))",
+    "spawn": "run(multiprocessing.get_context('spawn').Process(target=serve))",
+    "thread_pool": "with futures.ThreadPoolExecutor() as pool: job = pool.submit(serve)",
+    "process_pool": "with futures.ProcessPoolExecutor(1) as pool: pool.submit(serve)",
+    "pool": "pool = multiprocessing.Pool(1); pool.apply_async(serve); pool.close(); pool.join()",
+    "asyncio": "asyncio.run(serve_async())",
+    "task": "async def main(): await asyncio.wait([asyncio.create_task(serve_async())])\n asyncio.run(main())",
+}
+ENDINGS = [
+    *[(shape, act, act != "pass") for shape in SHAPES for act in ("pass", "1 / 0")],
+    *[
+        (shape, act, act == "sys.exit(3)")
+        for shape in ("loop", "function", "spawn")
+        for act in ("sys.exit(3)", "sys.exit()")
+    ],
+    ("function", "raise KeyboardInterrupt", False),
+    ("with", "raise KeyboardInterrupt", False),
+]
+
+
+def is_successor_stopped(site: Site, patience_s: float) -> bool:
+    with tidegate.connect(site.cluster, site.key()) as client:
+        hoist, end = client.attach("hoist/0"), time.monotonic() + patience_s
+        while time.monotonic() < end:
+            with suppress(TimeoutError):
+                hoist.next(timeout_ms=50)
+            if client.inspect("crane/0")["stops"]:
+                return True
+    return False
+
+
+@pytest.mark.parametrize(("shape", "act", "is_crash"), ENDINGS)
+def test_only_a_crash_costs_a_resume(site: Site, shape: str, act: str, is_crash: bool) -> None:
+    (site.directory / "gateway.py").write_text(f"{SHAPES_HEAD} {SHAPES[shape]}")
+    command = [sys.executable, "gateway.py", act]
+    ended = subprocess.run(command, cwd=site.directory, capture_output=True, text=True, check=False)
+    assert ended.stdout == "obeying\n", ended.stderr
+    assert "Exception ignored" not in ended.stderr
+    assert is_successor_stopped(site, 20 if is_crash else 0.5) == is_crash
+
+
+@pytest.mark.parametrize("shape", ["loop", "function", "thread", "task"])
+def test_a_program_that_drops_its_endpoint_leaves_while_it_runs_on(site: Site, shape: str) -> None:
+    program = f"{SHAPES_HEAD} {SHAPES[shape]}\n time.sleep(100)"
+    with site.spawn(sys.executable, "-c", program, "pass") as gateway:
+        assert read_line(gateway) == "obeying\n"
+        assert has_left(site)
+        assert not is_successor_stopped(site, 0.5)
+
+
+def test_watch_counts_as_crashed_if_its_reader_has_gone(site: Site) -> None:
+    options = ["--as", "hoist/0", "--key", str(site.key())]
+    reader, writer = os.pipe()
+    os.close(reader)
+    subprocess.run([site.binary, "watch", *options], cwd=site.directory, stdout=writer, check=True)
+    os.close(writer)
+    assert is_successor_stopped(site, 20)

@@ -95,8 +95,9 @@ int main(int argc, char **argv) {
     brake("this gateway is ending");
     if (status != TIDEGATE_OK) {
         fprintf(stderr, "error: %s\n", tidegate_error());
+        return EXIT_FAILURE;
     }
     // A gateway that ends without this counts as crashed, and its machine then needs a resume.
     tidegate_close(client, PATIENCE_US);
-    return status == TIDEGATE_OK ? EXIT_SUCCESS : EXIT_FAILURE;
+    return EXIT_SUCCESS;
 }

@@ -1,10 +1,6 @@
 //! The Rust client's handles, addressed by name.
 
-use std::{
-    path::PathBuf,
-    sync::Arc,
-    sync::atomic::{AtomicBool, Ordering::Relaxed},
-};
+use std::{path::PathBuf, sync::Arc};
 
 use futures_lite::{FutureExt, future};
 use pyo3::prelude::*;
@@ -86,7 +82,7 @@ pub(crate) fn connect(cluster: PathBuf, key: PathBuf) -> PyResult<Wait> {
 }
 
 #[pyclass(frozen, module = "tidegate._native")]
-pub(crate) struct Connection(Arc<Shared>);
+pub(crate) struct Connection(pub(crate) Arc<Shared>);
 
 #[pymethods]
 impl Connection {
@@ -113,7 +109,11 @@ impl Connection {
         Ok(self.0.wait(|shared| async move {
             let attachment = shared.client.attach(endpoint).silence_after(quiet);
             attachment.attached().await.map_err(|why| shared.detached(why))?;
-            Ok(Endpoint { shared, attachment: Arc::new(attachment.into()) })
+            Ok(Endpoint {
+                shared,
+                set_failed: Box::new(attachment.failure_setter()),
+                attachment: Arc::new(attachment.into()),
+            })
         }))
     }
 
@@ -162,7 +162,7 @@ impl Connection {
         self.0.open.0.is_closed()
     }
 
-    fn abandon(&self) {
+    pub(crate) fn abandon(&self) {
         self.0.open.0.close();
         _ = self.0.left.set_blocking(Ok(()));
         std::mem::forget(self.0.clone());
@@ -328,19 +328,13 @@ impl Ticket {
 pub(crate) struct Endpoint {
     shared: Arc<Shared>,
     attachment: Arc<async_lock::Mutex<Attachment>>,
-}
-
-static HAS_CRASHED: AtomicBool = AtomicBool::new(false);
-
-/// The process is ending by an exception, so no gateway may pass for one that left in good order.
-#[pyfunction]
-pub(crate) fn note_crash() {
-    HAS_CRASHED.store(true, Relaxed);
+    set_failed: Box<dyn Fn(bool) + Send + Sync>,
 }
 
 impl Drop for Endpoint {
+    /// The interpreter drops everything as it ends, however it ends, so that must not leave.
     fn drop(&mut self) {
-        if HAS_CRASHED.load(Relaxed) {
+        if crate::ending::is_exiting() {
             std::mem::forget(self.attachment.clone());
         }
     }
@@ -355,6 +349,10 @@ enum Heard {
 
 #[pymethods]
 impl Endpoint {
+    fn set_failed(&self, has_failed: bool) {
+        (self.set_failed)(has_failed);
+    }
+
     fn next(&self) -> PyResult<Wait> {
         self.shared.check_open()?;
         let attachment = self.attachment.clone();

@@ -6,6 +6,7 @@
 
 mod client;
 mod encode;
+mod ending;
 mod history;
 mod values;
 mod wait;
@@ -31,8 +32,9 @@ fn value_error(why: impl ToString) -> PyErr {
 mod _native {
     #[pymodule_export]
     use crate::{
-        client::{Connection, Endpoint, Sender, Ticket, connect, note_crash},
+        client::{Connection, Endpoint, Sender, Ticket, connect},
         encode::encode,
+        ending::{OnDrop, begin_exit, finish_exit, is_orderly},
         history::History,
         values::{Command, Report, Terms},
         wait::{Bell, Wait},

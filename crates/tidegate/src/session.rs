@@ -171,6 +171,10 @@ impl<'a> Session<'a> {
         self.client.detach(self.now, endpoint.0);
     }
 
+    pub(crate) fn set_failed(&mut self, endpoint: Endpoint, has_failed: bool) {
+        self.client.set_failed(endpoint.0, has_failed);
+    }
+
     /// What is next for one endpoint or sender. Taking a command is what makes it `Delivered`.
     pub fn take_signal(&mut self, to: impl Into<Address>) -> Option<Signal> {
         self.client.take_signal(self.now, to.into()).map(Signal::from)

@@ -6,7 +6,7 @@ Found by an outside test of the fixes for clients and links (a model). So its ma
 
 Cause: the exit handler did not look at why the process was ending, and the interpreter drops an `Endpoint` as it ends, which leaves.
 
-Fix: after an uncaught exception, or a worker's status other than 0, sends are flushed and no endpoint is left. `close()` and `with` still leave, as dropping an `Attachment` does in Rust.
+Fix: after an uncaught exception, or a worker's status other than 0, sends are flushed and no endpoint is left. [callers-1](callers-1.md) has since replaced that, and covers `with` and Rust too.
 
 Test: `test_a_gateway_that_dies_of_an_exception_does_not_leave` in `python/tests/test_leaving.py`.
 

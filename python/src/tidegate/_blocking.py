@@ -3,10 +3,12 @@
 from __future__ import annotations
 
 import json
+import sys
 from datetime import datetime
 from typing import Any
 
 from . import _native
+from ._gateway import EndpointBase, Gateway, note_closed, note_closing
 from ._history import Event, HistoryBase
 from ._native import Command, Report, Terms
 from ._process import FilePath, connections, start_connecting
@@ -61,21 +63,22 @@ class Broadcast:
         return self._ticket.not_braked().block()
 
 
-class Endpoint:
+class Endpoint(EndpointBase):
     """An endpoint's commands, in order and at most once. Iterating calls `next` for ever.
 
-    Dropping it gives the endpoint up.
+    Dropping it gives the endpoint up. If an exception ends the code that serves it, that counts as a crash.
     """
-
-    def __init__(self, endpoint: _native.Endpoint) -> None:
-        self._endpoint = endpoint
 
     def next(self, *, timeout_ms: float | None = None) -> Command | Silence:
         """The next command that has not expired, or a call to brake. Only this makes a command `delivered`.
 
         Raises `Detached` or `TimeoutError`.
         """
-        return signal_of(self._endpoint.next().block(timeout_ms))
+        self._gateway.note_use()
+        self._gateway.is_waiting = True
+        heard = self._gateway.endpoint.next().block(timeout_ms)
+        self._gateway.is_waiting = False
+        return signal_of(heard)
 
     def __iter__(self) -> Endpoint:
         return self
@@ -133,7 +136,8 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
         Returns when every actor that may send to it sends here. Raises `Detached` or `TimeoutError`.
         """
-        return Endpoint(self._connection.attach(endpoint, silence_after_ms).block(timeout_ms))
+        attached = self._connection.attach(endpoint, silence_after_ms).block(timeout_ms)
+        return Endpoint(Gateway(self._connection, endpoint, attached))
 
     def history(
         self,
@@ -154,16 +158,19 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     def close(self) -> None:
         """Waits until every send is accepted or has an outcome. Then whatever still waits raises `Closed`."""
+        note_closing(self._connection, sys.exc_info()[1])
         try:
             self._connection.flush().block()
         finally:
             self._connection.close().block()
             connections.discard(self._connection)
+            note_closed(self._connection)
 
     def __enter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, _type: object, raised: BaseException | None, _traceback: object) -> None:
+        note_closing(self._connection, raised)
         self.close()
 
 

@@ -1,3 +1,4 @@
+from collections.abc import Callable
 from os import PathLike
 from types import GenericAlias
 from typing import Any, Generic, Literal, NoReturn, Self, TypeAlias, TypeVar, final
@@ -8,14 +9,17 @@ __all__ = [
     "Connection",
     "Endpoint",
     "History",
+    "OnDrop",
     "Report",
     "Sender",
     "Terms",
     "Ticket",
     "Wait",
+    "begin_exit",
     "connect",
     "encode",
-    "note_crash",
+    "finish_exit",
+    "is_orderly",
 ]
 
 _T = TypeVar("_T")
@@ -124,6 +128,11 @@ class Sender:
 @final
 class Endpoint:
     def next(self) -> Wait[Command | tuple[str, float | None, Command | None]]: ...
+    def set_failed(self, has_failed: bool) -> None: ...
+
+@final
+class OnDrop:
+    def __new__(cls, call: Callable[[BaseException | None], None]) -> OnDrop: ...
 
 @final
 class History:
@@ -146,6 +155,8 @@ class Connection:
     def is_closed(self) -> bool: ...
     def abandon(self) -> None: ...
 
-def note_crash() -> None: ...
+def is_orderly(status: int) -> bool: ...
+def begin_exit(connections: list[Connection]) -> None: ...
+def finish_exit(status: int) -> None: ...
 def connect(cluster: str | PathLike[str], key: str | PathLike[str]) -> Wait[Connection]: ...
 def encode(message: object) -> str: ...

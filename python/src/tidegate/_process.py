@@ -9,6 +9,7 @@ from typing import NoReturn, TypeAlias
 
 from . import _native
 from ._errors import Closed, ConnectError
+from ._gateway import note_closing
 
 FilePath: TypeAlias = str | os.PathLike[str]
 
@@ -33,12 +34,11 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
 
 
 @atexit.register
-def _close_all(status: int = 0) -> None:
+def _close_all() -> None:
     """Else a script that sends and ends would lose its messages, and a gateway would count as crashed."""
     uncaught = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
-    has_crashed = status != 0 or isinstance(uncaught, Exception)
-    if has_crashed:
-        _native.note_crash()
+    for connection in list(connections):
+        note_closing(connection, sys.exc_info()[1] or uncaught)
     report = threading.excepthook
     # A daemon thread that still waits was about to be ended in silence.
     threading.excepthook = lambda failure: None if isinstance(failure.exc_value, Closed) else report(failure)
@@ -46,8 +46,12 @@ def _close_all(status: int = 0) -> None:
         for connection in list(connections):
             connection.flush().block()
     finally:
-        for closing in [it.close() for it in list(connections) if it.is_closed() or not has_crashed]:
+        for closing in [it.close() for it in list(connections) if it.is_closed()]:
             closing.block()
+        _native.begin_exit(list(connections))
+        # After Ctrl-C the interpreter ends by that signal, with no status.
+        if isinstance(uncaught, KeyboardInterrupt):
+            _native.finish_exit(0)
 
 
 def _is_worker() -> bool:
@@ -65,7 +69,8 @@ def _is_worker() -> bool:
 def _close_and_exit(status: int) -> NoReturn:
     """A forked worker ends with `os._exit` even when all went well, and that runs no exit handler."""
     try:
-        _close_all(status)
+        _close_all()
+        _native.finish_exit(status)
     finally:
         _exit_at_once(status)
 

@@ -9,11 +9,14 @@ Sending is a plain call. Cancelling a wait neither cancels a message nor loses a
 
 from __future__ import annotations
 
+import asyncio
 import json
+import sys
 from datetime import datetime
 from typing import Any
 
 from . import _native
+from ._gateway import EndpointBase, Gateway, note_closed, note_closing
 from ._history import Event, HistoryBase
 from ._loop import finish
 from ._native import Command, Report, Terms
@@ -62,12 +65,13 @@ class Broadcast:
         return await finish(self._ticket.not_braked())
 
 
-class Endpoint:
-    def __init__(self, endpoint: _native.Endpoint) -> None:
-        self._endpoint = endpoint
-
+class Endpoint(EndpointBase):
     async def next(self) -> Command | Silence:
-        return signal_of(await finish(self._endpoint.next()))
+        self._gateway.note_use(asyncio.current_task())
+        self._gateway.is_waiting = True
+        heard = await finish(self._gateway.endpoint.next())
+        self._gateway.is_waiting = False
+        return signal_of(heard)
 
     def __aiter__(self) -> Endpoint:
         return self
@@ -106,7 +110,8 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         return Sender(self._connection)
 
     async def attach(self, endpoint: str, *, silence_after_ms: float | None = None) -> Endpoint:
-        return Endpoint(await finish(self._connection.attach(endpoint, silence_after_ms)))
+        attached = await finish(self._connection.attach(endpoint, silence_after_ms))
+        return Endpoint(Gateway(self._connection, endpoint, attached), asyncio.current_task())
 
     def history(
         self,
@@ -124,16 +129,19 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         return found
 
     async def close(self) -> None:
+        note_closing(self._connection, sys.exc_info()[1])
         try:
             await finish(self._connection.flush())
         finally:
             await finish(self._connection.close())
             connections.discard(self._connection)
+            note_closed(self._connection)
 
     async def __aenter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self
 
-    async def __aexit__(self, *_: object) -> None:
+    async def __aexit__(self, _type: object, raised: BaseException | None, _traceback: object) -> None:
+        note_closing(self._connection, raised)
         await self.close()
 
 

@@ -33,6 +33,8 @@ pub(super) struct Attempts {
     pub departure: Departure,
     /// The shard has yet to answer that they have ended.
     pub may_stand: bool,
+    /// One ended in a crash, which the shard may not know yet. It is told as an open trip.
+    pub has_crashed: bool,
 }
 
 #[derive(Debug)]
@@ -79,6 +81,7 @@ impl Bond {
             }
             Stage::Attached(_) => {
                 self.attempts.departure.welcomed = self.attempts.departure.attempt;
+                self.attempts.has_crashed = false;
                 (self.earlier, self.last_words) = Default::default();
             }
             Stage::Asking { .. } | Stage::Leaving { .. } => {}
@@ -126,6 +129,7 @@ impl Bond {
     /// What goes ahead of its word.
     pub(super) fn words_ahead(&self, is_tripped: bool) -> impl Iterator<Item = FromGateway> {
         let leaves = matches!(self.stage, Stage::Asking { .. }) && self.earlier.attempt > 0;
+        let is_tripped = is_tripped || self.attempts.has_crashed;
         let leave = leaves.then_some(FromGateway::Leave { departure: self.earlier, is_tripped });
         self.last_words.iter().cloned().chain(leave)
     }
@@ -142,6 +146,7 @@ impl Bond {
             },
             Stage::Leaving { tries } => {
                 *tries += 1;
+                let is_tripped = is_tripped || self.attempts.has_crashed;
                 FromGateway::Leave { departure: self.attempts.departure, is_tripped }
             }
         }

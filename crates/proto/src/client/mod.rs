@@ -192,6 +192,11 @@ impl Client {
         self.endpoints.detach(now, endpoint);
     }
 
+    /// Says whether the program that serves an attachment has failed. If it ends so, its successor owes a default stop.
+    pub fn set_failed(&mut self, endpoint: EndpointId, has_failed: bool) {
+        self.endpoints.set_failed(endpoint, has_failed);
+    }
+
     pub fn detach_all(&mut self, now: Instant) {
         self.endpoints.detach_all(now);
     }

@@ -29,6 +29,7 @@ pub(super) struct Post {
     attached: AtomicBool,
     detached: AtomicBool,
     ended: AtomicBool,
+    failed: AtomicBool,
     bell: event_listener::Event,
 }
 
@@ -58,7 +59,7 @@ impl Post {
 }
 
 /// The receiving end of an endpoint. A command is `Delivered` when [`next`](Self::next) returns it.
-/// Dropping it gives the endpoint up.
+/// Dropping it gives the endpoint up. If a panic drops it, the gateway has crashed, and its machine needs a resume.
 ///
 /// ```no_run
 /// # #[derive(serde::Serialize, serde::Deserialize)] struct Hoist;
@@ -91,7 +92,7 @@ impl Attachment {
                 return post.end();
             }
             if let Some(earlier) = hub.endpoints.insert(endpoint, post.clone()) {
-                post.attached.store(earlier.attached.load(SeqCst), SeqCst);
+                post.attached.store(earlier.attached.load(SeqCst) && !earlier.failed.load(SeqCst), SeqCst);
                 earlier.detach();
             }
             session.attach(endpoint);
@@ -150,6 +151,21 @@ impl Attachment {
         }
     }
 
+    /// For bindings: gives a function that says whether the code that serves this attachment has failed. While it has,
+    /// any end of the attachment counts as a crash.
+    #[doc(hidden)]
+    pub fn failure_setter(&self) -> impl Fn(bool) + Send + Sync + use<> {
+        let (connection, endpoint, post) = (self.connection.clone(), self.endpoint, self.post.clone());
+        move |has_failed| {
+            connection.release(Lane::Lazy, |hub, session| {
+                if hub.endpoints.get(&endpoint).is_some_and(|current| Arc::ptr_eq(current, &post)) {
+                    post.failed.store(has_failed, SeqCst);
+                    session.set_failed(endpoint, has_failed);
+                }
+            })
+        }
+    }
+
     /// Blocks for [`attached`](Self::attached).
     pub fn blocking_attached(&self) -> Result<(), Detached> {
         block_on(self.attached())
@@ -163,6 +179,9 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
+        if std::thread::panicking() {
+            self.failure_setter()(true);
+        }
         self.connection.release(Lane::Prompt, |hub, session| {
             if hub.endpoints.get(&self.endpoint).is_some_and(|post| Arc::ptr_eq(post, &self.post)) {
                 hub.endpoints.remove(&self.endpoint);

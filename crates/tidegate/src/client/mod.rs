@@ -233,7 +233,13 @@ impl Client {
     ///
     /// A message with no outcome yet may still run, so it is reported `Unconfirmed` at its deadline, for
     /// good. Other waits end now: endpoints are [`Detached`]. Later sends are refused as `Disconnected`.
+    /// Gateways leave in good order, unless a thread calls this as it panics.
     pub fn disconnect(&self) -> Result<(), Error> {
+        if std::thread::panicking() {
+            self.connection().release(Lane::Lazy, |hub, session| {
+                hub.endpoints.keys().for_each(|&endpoint| session.set_failed(endpoint, true))
+            });
+        }
         Ok(self.connection().handle.stop()?)
     }
 

@@ -11,7 +11,7 @@ use miette::IntoDiagnostic;
 use serde::Serialize;
 
 use super::{Access, ClusterOption};
-use crate::{Client, Error, Signal, observe::printable_json, plain::PlainCommand};
+use crate::{Attachment, Client, Error, Signal, observe::printable_json, plain::PlainCommand};
 
 #[derive(Debug, clap::Args)]
 pub struct Watch {
@@ -51,31 +51,39 @@ impl Watch {
         leaver.set(Some(client.clone()));
         let attachment = client.attach(endpoint);
         attachment.blocking_attached().into_diagnostic()?;
-        let mut attachment = attachment.silence_after(self.silence_after.unwrap_or(Duration::MAX));
-
-        let (mut printed, mut commands) = (print(&Event::Attached), 0);
-        while printed.is_ok() && self.count != Some(commands) {
-            printed = match attachment.blocking_next().into_diagnostic()? {
-                Signal::Command(command) => {
-                    commands += 1;
-                    print(&Event::Command(PlainCommand::new(&command, &client).into_diagnostic()?))
-                }
-                Signal::Trip(trip) => {
-                    print(&Event::Trip { age_ms: trip.age.map(|age| age.as_secs_f64() * 1e3) })
-                }
-                Signal::GoSafe(go_safe) => {
-                    let stands_for = go_safe.stands_for().and_then(|it| PlainCommand::new(it, &client).ok());
-                    print(&Event::GoSafe { stands_for })
-                }
-                Signal::Silence => print(&Event::Silence),
-            };
-        }
-        match printed {
+        let mut attachment = match self.silence_after {
+            Some(quiet) => attachment.silence_after(quiet),
+            None => attachment,
+        };
+        let relayed = relay(&client, &mut attachment, self.count);
+        // The program that reads the signals is the real gateway, and may have died while it acted on one.
+        attachment.failure_setter()(!matches!(relayed, Ok(Ok(()))));
+        match relayed? {
             // As under `| head`.
             Err(why) if why.kind() == io::ErrorKind::BrokenPipe => Ok(()),
             printed => printed.into_diagnostic(),
         }
     }
+}
+
+/// Prints signals until `count` commands have come. The inner error is that of the output.
+fn relay(client: &Client, attachment: &mut Attachment, count: Option<u64>) -> miette::Result<io::Result<()>> {
+    let (mut printed, mut commands) = (print(&Event::Attached), 0);
+    while printed.is_ok() && count != Some(commands) {
+        printed = match attachment.blocking_next().into_diagnostic()? {
+            Signal::Command(command) => {
+                commands += 1;
+                print(&Event::Command(PlainCommand::new(&command, client).into_diagnostic()?))
+            }
+            Signal::Trip(trip) => print(&Event::Trip { age_ms: trip.age.map(|age| age.as_secs_f64() * 1e3) }),
+            Signal::GoSafe(go_safe) => {
+                let stands_for = go_safe.stands_for().and_then(|it| PlainCommand::new(it, client).ok());
+                print(&Event::GoSafe { stands_for })
+            }
+            Signal::Silence => print(&Event::Silence),
+        };
+    }
+    Ok(printed)
 }
 
 fn print(event: &Event<'_>) -> io::Result<()> {

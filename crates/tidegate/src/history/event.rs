@@ -187,7 +187,7 @@ impl Event {
                 text
             }
             Some(Happened::Left { endpoint: id, key, clean }) => {
-                let open = if clean { "" } else { ", with a trip open" };
+                let open = if clean { "" } else { ", crashed or with a trip open" };
                 let text = format!("the gateway with key {key} left {}{open}", endpoint(id));
                 (self.event, self.key) = ("left", Some(key.into()));
                 text

@@ -190,6 +190,31 @@ fn it_does_not_if_its_binding_has_no_time_left() {
 }
 
 #[test]
+fn a_gateway_that_panics_costs_a_resume_even_if_its_own_client_attaches_again() {
+    let crane = ActorDef::<Crane>::default().handles_safety::<Stop>().handles_safety::<GoOn>();
+    let (cluster, client) = Cluster::start_with(
+        &App::new().actor(crane).actor(ActorDef::<Planner>::default()).provide(Port("Keelhaven")),
+        "[[synchronizer]]\nname = 'brake'\nscope = ['crane']\ntrips = [{ message = 'stop', resume = 'go_on' }]",
+    );
+    let (successor, mut hoists) = (cluster.connect(Grant::everything()), Vec::new());
+    for (number, successor) in [(0, &successor), (1, &client)] {
+        let endpoint = client.directory().endpoint(&format!("hoist/{number}")).unwrap();
+        let mut hoist = client.attach(endpoint);
+        let gateway = std::thread::spawn(move || {
+            hoist.blocking_next().unwrap();
+            panic!("the controller does not answer");
+        });
+        assert!(gateway.join().is_err());
+        hoists.push(successor.attach(endpoint).silence_after(millis(50)));
+        let began = Instant::now();
+        while client.blocking_inspect(&format!("crane/{number}")).unwrap().stops.is_empty() {
+            assert!(began.elapsed() < secs(30), "crane/{number} was not stopped");
+            _ = block_on(poll_once(hoists[number].next()));
+        }
+    }
+}
+
+#[test]
 fn a_gateway_whose_key_the_nodes_no_longer_take_is_detached() {
     let (mut cluster, client) = Cluster::start();
     let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap()).silence_after(secs(60));
