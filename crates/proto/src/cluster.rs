@@ -342,4 +342,10 @@ pub enum Order {
         missing: [NodeId; 2],
         new: [NodeId; 2],
     },
+    /// Keep off this node, which the version of the layout after this one is to retire. If that version does not, the
+    /// drain ends.
+    Vacate {
+        node: NodeId,
+        version: u32,
+    },
 }

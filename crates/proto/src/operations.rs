@@ -16,7 +16,9 @@ impl Wishes {
     pub(crate) fn obey(&mut self, order: Order, cluster: &Cluster) {
         let place = |node| self.places.iter().position(|&place| place == node);
         match order {
-            Order::Drain(node) if !self.drained.contains(&node) => self.drained.push(node),
+            Order::Drain(node) | Order::Vacate { node, .. } if !self.drained.contains(&node) => {
+                self.drained.push(node)
+            }
             Order::Undrain(node) => self.drained.retain(|&drained| drained != node),
             Order::MoveTo(node) => match place(node) {
                 Some(at) => self.places.swap(0, at),
@@ -34,6 +36,7 @@ impl Wishes {
                 }
             }
             Order::Drain(_)
+            | Order::Vacate { .. }
             | Order::Report
             | Order::GoOnWithout { .. }
             | Order::GoOnAlone { .. }
@@ -56,6 +59,8 @@ pub struct Seating {
     pub home: NodeId,
     pub role: Role,
     pub wishes: Wishes,
+    /// The drains by [`Order::Vacate`], with their versions.
+    pub vacated: Vec<(NodeId, u32)>,
     /// From a leader: the members that are up to date, and have the wishes on disk.
     pub in_step: Vec<NodeId>,
     /// From a leader: the members whose programs may not run the shard.

@@ -44,6 +44,8 @@ mod seeing;
 mod terminal;
 #[path = "commands/upgrading.rs"]
 mod upgrading;
+#[path = "commands/vacating.rs"]
+mod vacating;
 
 use std::{
     env, fs,
@@ -78,6 +80,7 @@ use seeing::*;
 use terminal::{Crane, Note, Notes, Query, lift, locked};
 use tidegate::{Client, prelude::*};
 use upgrading::*;
+use vacating::*;
 
 const AS_BINARY: &str = "TIDEGATE_TEST_AS_BINARY";
 
@@ -176,6 +179,7 @@ fn main() -> ExitCode {
         a_dry_run_says_that_a_new_trip_can_stop_a_changing_set,
         a_key_that_one_node_has_shut_out_works_through_no_other,
         a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout,
+        the_drain_of_an_apply_that_falls_silent_ends_and_is_made_again_before_its_vote,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
         actors_that_are_appended_on_a_retired_node_start_without_it,

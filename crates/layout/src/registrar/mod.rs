@@ -82,6 +82,8 @@ pub struct Registrar {
     unanswered: Option<(Peer, u64)>,
     proposal: Option<(Proposal, Instant)>,
     propose_at: Instant,
+    /// A command has drained a node for the next version and fallen silent. Any version ends that drain.
+    is_abandoned: bool,
     handout: Handout,
     mail: Mail,
 }
@@ -117,6 +119,7 @@ impl Registrar {
             unanswered: None,
             proposal: None,
             propose_at: now,
+            is_abandoned: false,
             handout: Handout::new(now),
             mail: Mail::new(),
         };
@@ -139,6 +142,7 @@ impl Registrar {
         let was_held = self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
         self.stored.drop_agreed_revocations();
+        self.is_abandoned = false;
         self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
         (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
         self.changes += 1;
@@ -181,6 +185,9 @@ impl Registrar {
 
     pub fn take_news(&mut self, now: Instant, news: LayoutNews) {
         match news {
+            LayoutNews::Abandoned(number) => {
+                self.is_abandoned |= self.agreed().is_some_and(|id| id.number == number)
+            }
             LayoutNews::Newer(_) if self.news.is_some() => {}
             LayoutNews::Newer(node) => self.mail.push((Peer::Node(node), Word::tell(self.agreed()))),
             LayoutNews::Word { from, rights, bytes } => {
@@ -379,10 +386,13 @@ impl Registrar {
             return Some((version.clone(), if is_edit { Motion::Edit } else { Motion::Plain }));
         }
         let edit = self.edit.as_ref().map(|edit| (edit.version.clone(), Motion::Edit));
-        let step =
-            self.stored.agreed.as_ref().and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
-        // Either may be unable to pass, and must not shut the other out.
-        if edit.is_some() && step.is_some() && self.random.bool() { step } else { edit.or(step) }
+        let agreed = self.stored.agreed.as_ref();
+        let step = agreed.and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
+        let same = agreed.filter(|_| self.is_abandoned).map(|it| (it.after(it), Motion::Plain));
+        // Any may be unable to pass, and must not shut the others out.
+        let mut motions = Vec::from_iter([edit, step, same].into_iter().flatten());
+        self.random.shuffle(&mut motions);
+        motions.pop()
     }
 
     fn propose(&mut self, now: Instant) {
@@ -403,7 +413,8 @@ impl Registrar {
     }
 
     pub fn next_wake(&self) -> Instant {
-        let has_motion = self.edit.is_some() || self.stored.accepted.is_some() || self.is_halfway();
+        let has_motion =
+            self.edit.is_some() || self.stored.accepted.is_some() || self.is_halfway() || self.is_abandoned;
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads

@@ -37,6 +37,8 @@ pub enum LayoutNews {
         rights: Rights,
         bytes: Blob,
     },
+    /// The command that drained a node for the version after this one has fallen silent.
+    Abandoned(u32),
 }
 
 #[derive(Default)]
@@ -145,7 +147,7 @@ impl Net {
         }
     }
 
-    fn add_news(&mut self, news: LayoutNews) {
+    pub(crate) fn add_news(&mut self, news: LayoutNews) {
         if self.editions.news.len() < NEWS_MAX {
             self.editions.news.push_back(news);
         }

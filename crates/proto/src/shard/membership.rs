@@ -47,6 +47,8 @@ pub(super) struct Membership {
     told_at: Instant,
     afar: Afar,
     drains_told_at: Instant,
+    /// When a command last gave [`Order::Vacate`](crate::Order::Vacate).
+    pub vacate_ordered_at: Instant,
     /// When each member was last heard while it had room for the shard, by rank.
     heard: [Instant; 3],
     /// The commit at the last review, or the last order's entry. A follower that has synced it is up to date.
@@ -92,6 +94,7 @@ impl Membership {
             told_at: Instant::LONG_AGO,
             afar: Afar::new(now),
             drains_told_at: now,
+            vacate_ordered_at: now,
             heard: [now; 3],
             committed: 0,
             willing: Vec::new(),
@@ -192,6 +195,7 @@ impl Shard {
                 .for_each(|node| host.net.doubt(node));
             self.tell_zone(host);
             self.membership.afar.tell(&mut host.net, self.id, self.replica.members());
+            self.review_vacated(host);
             self.tell_drains(host);
             self.look_for_absence(host);
             self.review_learner(now, REVIEW_EVERY);
@@ -436,7 +440,8 @@ impl Shard {
         }
         self.membership.drains_told_at = now;
         let mut drained = self.wishes().drained;
-        drained.retain(|node| !cluster.retired.contains(node));
+        drained
+            .retain(|node| !cluster.retired.contains(node) && !self.state.added.vacated.contains_key(node));
         if drained.is_empty() {
             return;
         }

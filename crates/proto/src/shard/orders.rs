@@ -45,6 +45,7 @@ impl Shard {
                     home: self.home(),
                     role: self.replica.role(),
                     wishes: self.wishes(),
+                    vacated: self.vacated(),
                     in_step: self.in_step(host),
                     barred: self.barred(host),
                     wait,
@@ -120,7 +121,9 @@ impl Shard {
         // A roll call would not find the shard anywhere else.
         let is_near = |node| host.net.cluster.nodes_near(self.id).contains(&node);
         match order {
-            Order::Drain(node) if node.0 as usize >= host.net.cluster.nodes.len() => {}
+            Order::Drain(node) | Order::Vacate { node, .. }
+                if node.0 as usize >= host.net.cluster.nodes.len() => {}
+            Order::Vacate { node, .. } if host.net.cluster.retired.contains(&node) => {}
             Order::Release(name) => {
                 if self.lead(host).is_some_and(|(router, ref mut cx)| router.release_rule(cx, name)) {
                     self.record(host, record);
@@ -152,6 +155,7 @@ impl Shard {
                 }
             }
             _ => {
+                self.note_purpose(host, order);
                 let mut wishes = self.wishes();
                 wishes.obey(order, &host.net.cluster);
                 if wishes != self.wishes() {

@@ -75,5 +75,6 @@ mod successors;
 mod takeover;
 mod time;
 mod uneven;
+mod vacating;
 mod wide_groups;
 mod witnesses;

@@ -40,6 +40,10 @@ impl<'a> Amender<'a> {
         Self { client, began: Instant::now(), patience, awaits_rules: false }
     }
 
+    pub(super) fn extend_patience(&mut self, by: Duration) {
+        self.patience += by;
+    }
+
     fn is_late(&self) -> bool {
         self.began.elapsed() >= self.patience
     }

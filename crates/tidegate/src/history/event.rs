@@ -268,7 +268,7 @@ fn order_in_words(names: &Directory, order: Order) -> String {
     match order {
         Order::Report => "report".into(),
         Order::Release(_) => "release a shared rule or machines that were in doubt".into(),
-        Order::Drain(node) => format!("drain {}", name(node)),
+        Order::Drain(node) | Order::Vacate { node, .. } => format!("drain {}", name(node)),
         Order::Undrain(node) => format!("undrain {}", name(node)),
         Order::MoveTo(node) => format!("move to {}", name(node)),
         Order::Replace { old, new } => format!("replace {} with {}", name(old), name(new)),

@@ -1,11 +1,11 @@
 //! `apply`: makes the cluster file the next version of the layout.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{collections::BTreeMap, path::PathBuf, time::Instant};
 
 use futures_lite::future::block_on;
 use miette::{bail, ensure};
 use tidegate_node::layout::{Change, Seen, Stance, Version, can_agree, in_brief};
-use tidegate_proto::{NodeId, ShardId};
+use tidegate_proto::{NodeId, Order, Seating, ShardId};
 
 use super::operator::{Operator, OperatorOptions};
 use crate::commands::{
@@ -13,7 +13,7 @@ use crate::commands::{
     say,
     seen::SeenFile,
 };
-use crate::{Client, ClusterFile, Error};
+use crate::{ClusterFile, Error};
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -63,7 +63,7 @@ impl Apply {
             }
             note_files();
             // An earlier run may have ended before every node had it.
-            return carry_out(&mut operator, parent, &[]);
+            return carry_out(&mut operator, parent, &[], &[]);
         }
         say!("Compared with version {number} of the layout, these files would:");
         changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
@@ -104,8 +104,7 @@ impl Apply {
             return Ok(());
         }
         note_files();
-        operator.drain(&drains, &leaving)?;
-        carry_out(&mut operator, parent, &steps)
+        carry_out(&mut operator, parent, &steps, &drains)
     }
 }
 
@@ -133,11 +132,16 @@ fn check_base(parent: &Version, files: &Version, base: Option<u32>, seen: &Seen)
 }
 
 /// Each step waits until every node that answers has the one before in force. Others take only the newest, later.
-fn carry_out(operator: &mut Operator, mut version: Version, steps: &[Version]) -> miette::Result<()> {
+fn carry_out(
+    operator: &mut Operator,
+    mut version: Version,
+    steps: &[Version],
+    drains: &[ShardId],
+) -> miette::Result<()> {
     let (client, patience, first) = (&operator.client.clone(), operator.patience, version.clone());
     let mut amender = Amender::new(client, patience);
     amender.awaits_rules = steps.last().is_none_or(|last| last.head().rules != version.head().rules);
-    let settle = |version: &Version| {
+    let settle = |amender: &Amender<'_>, version: &Version| {
         let lacking = amender.amend(version, version, |&node| client.hears(node))?.unwrap_or_default();
         let slow = Vec::from_iter(lacking.iter().copied().filter(|&node| client.hears(node)));
         ensure!(
@@ -150,20 +154,20 @@ fn carry_out(operator: &mut Operator, mut version: Version, steps: &[Version]) -
         Ok(lacking)
     };
     for step in steps {
-        let take_step = || {
+        let mut take_step = || {
             // Going back to the old rules must not wait for a node that cannot take the new ones.
             if amender.awaits_rules && !version.head().rules.starts_with(&step.head().rules) {
-                settle(&version)?;
+                settle(&amender, &version)?;
             }
             if version.head().rules.len() > step.head().rules.len() {
                 say!("Under version {}, the old rules and the new both hold.", version.id().number);
             }
-            agree(client, &amender, version.clone(), step)
+            agree(operator, drains, &mut amender, version.clone(), step)
         };
         version = take_step()
             .map_err(|why| if version.id() == first.id() { why } else { half_done(&version, &why) })?;
     }
-    let lacking = settle(&version)?;
+    let lacking = settle(&amender, &version)?;
     if amender.awaits_rules || version.head().settings != first.head().settings {
         let shards = operator.shards_left_to(&lacking)?;
         ensure!(
@@ -197,19 +201,45 @@ fn half_done(first_step: &Version, why: &miette::Report) -> miette::Report {
     )
 }
 
+/// Moves these shards off the nodes that the files retire, until the version after `parent` is agreed.
+fn vacate(
+    operator: &mut Operator,
+    shards: &[ShardId],
+    parent: &Version,
+    files: &Version,
+) -> miette::Result<()> {
+    let leaving = Vec::from_iter(parent.head().changes_to(files.head()).iter().filter_map(|it| it.retires));
+    if leaving.is_empty() {
+        return Ok(());
+    }
+    let version = parent.id().number;
+    let orders = |_| leaving.iter().map(|&node| Order::Vacate { node, version }).collect();
+    let have_left = |_, seating: &Seating| {
+        leaving.iter().all(|&node| super::has_left(seating, node))
+            && seating.vacated.iter().all(|(node, until)| *until >= version || !leaving.contains(node))
+    };
+    operator.insist(shards, orders, have_left).map_err(|why| {
+        let help = "the shards go back by themselves. Give a longer `--timeout`";
+        miette::miette!(help = help, "the layout was not changed, since the drain was {why}")
+    })
+}
+
 /// Gives the agreed version that says what these files do.
 fn agree(
-    client: &Client,
-    amender: &Amender<'_>,
+    operator: &mut Operator,
+    drains: &[ShardId],
+    amender: &mut Amender<'_>,
     mut parent: Version,
     files: &Version,
 ) -> miette::Result<Version> {
     let planned = parent.head().content();
     loop {
-        let version = files.applied_to(&parent);
+        let (version, began) = (files.applied_to(&parent), Instant::now());
+        vacate(operator, drains, &parent, files)?;
+        amender.extend_patience(began.elapsed());
         // No other node will tell one that it is retired.
         let is_leaving =
-            |&node: &NodeId| files.head().nodes[node.0 as usize].is_retired && client.hears(node);
+            |&node: &NodeId| files.head().nodes[node.0 as usize].is_retired && operator.client.hears(node);
         if amender.amend(&parent, &version, is_leaving)?.is_some() {
             return Ok(version);
         }

@@ -238,7 +238,12 @@ impl Operator {
         let (began, mut open) = (Instant::now(), BTreeSet::from_iter(shards.iter().copied()));
         let mut first = BTreeMap::new();
         while !open.is_empty() && began.elapsed() < self.patience {
-            open.iter().for_each(|&shard| self.client.order(shard, &orders(shard)));
+            for &shard in shards {
+                let mut orders = orders(shard);
+                // A shard that is done must go on hearing that the command is alive.
+                orders.retain(|order| open.contains(&shard) || matches!(order, Order::Vacate { .. }));
+                self.client.order(shard, &orders);
+            }
             for (node, seating) in self.listen()? {
                 let before = *first.entry(seating.shard).or_insert((seating.members, seating.home));
                 if seating.role == Role::Leader
