@@ -26,13 +26,14 @@ pub enum Purpose {
 pub struct Manifest {
     /// Equal for programs that can stand in for each other.
     digest: u64,
+    former_digest: u64,
     current: Vec<Form>,
     migrated: Vec<Form>,
 }
 
 impl Manifest {
     /// For a program that promises nothing about its bytes.
-    pub const NONE: &Self = &Self { digest: 0, current: Vec::new(), migrated: Vec::new() };
+    pub const NONE: &Self = &Self { digest: 0, former_digest: 0, current: Vec::new(), migrated: Vec::new() };
 
     /// `current` has the states that it saves and the messages that it takes, and `migrated` the other states
     /// that it can read. `handlers` names each actor type with each message that it takes, and the part that takes it.
@@ -50,7 +51,15 @@ impl Manifest {
         spawnable.sort_unstable();
         let bytes = codec::exactly(&(&current, &migrated, &handlers, &spawnable));
         let mix = |hash: u64, &byte: &u8| (hash ^ u64::from(byte)).wrapping_mul(0x0100_0000_01b3);
-        Self { digest: bytes.iter().fold(0xcbf2_9ce4_8422_2325, mix), current, migrated }
+        let names = Vec::from_iter(handlers.iter().map(|&(actor, kind, _)| (actor, kind)));
+        let [digest, former_digest] = [bytes, codec::exactly(&(&current, &migrated, &names))]
+            .map(|bytes| bytes.iter().fold(0xcbf2_9ce4_8422_2325, mix));
+        Self { digest, former_digest, current, migrated }
+    }
+
+    /// What releases up to 0.6.0 recorded for this program.
+    pub fn former_digest(&self) -> u64 {
+        self.former_digest
     }
 
     pub fn digest(&self) -> u64 {

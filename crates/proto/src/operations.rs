@@ -70,6 +70,8 @@ pub struct Seating {
     pub waiting_for: Vec<NodeId>,
     /// From a leader: the shared rules that it keeps closed, since a turn may have been lost.
     pub rules_in_doubt: Vec<String>,
+    /// All the shards that keep each of those, if its file still has it.
+    pub keepers: Vec<(String, Vec<ShardId>)>,
     /// The sender's key is not an operator's, so the order was ignored.
     pub forbidden: bool,
 }

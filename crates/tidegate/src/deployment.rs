@@ -238,23 +238,37 @@ impl Deployment {
 
     /// What a node that has kept this is to start with: the agreed version, and any edit that these files make of it.
     pub(crate) fn brought_up_to(&self, stored: &Stored) -> Result<Self, Error> {
-        let (LayoutSource::Files(_), Some(agreed)) = (&self.source, &stored.agreed) else {
-            return Ok(self.clone());
-        };
-        let files = self.version();
+        let LayoutSource::Files(_) = self.source else { return Ok(self.clone()) };
+        let merged = Self::merged(&self.layout, &self.app, self.version(), stored)?;
+        Ok(merged.map_or_else(|| self.clone(), |own| Self { layouts: self.layouts.clone(), ..own }))
+    }
+
+    /// `None` if the files say all that the node is to run.
+    fn merged(layout: &Layout, app: &App, files: Version, stored: &Stored) -> Result<Option<Self>, Error> {
+        let Some(agreed) = &stored.agreed else { return Ok(None) };
         let version = stored.edit(&files).unwrap_or_else(|| agreed.clone());
         if version.head().content() == files.head().content() {
-            return Ok(self.clone());
+            return Ok(None);
         }
         let (cluster, texts) = version.cluster().zip(version.texts()).ok_or_else(Error::unreadable_layout)?;
-        let own =
-            Self::of_texts(self.layout.following(version.head(), cluster), &self.app, texts.clone(), &[])?;
-        Ok(Self {
-            source: LayoutSource::Merged { files, texts },
-            told_retired: self.told_retired.clone(),
-            layouts: self.layouts.clone(),
-            ..own
-        })
+        let own = Self::of_texts(layout.following(version.head(), cluster), app, texts.clone(), &[])?;
+        let told_retired = layout.cluster().retired.clone();
+        Ok(Some(Self { source: LayoutSource::Merged { files, texts }, told_retired, ..own }))
+    }
+
+    /// Like [`from_file`](Self::from_file), but rules that the node's `stored` layout has replaced need not fit the app.
+    #[cfg(feature = "cli")]
+    pub(crate) fn from_own_file(
+        file: &ClusterFile,
+        app: &App,
+        stored: impl FnOnce(&Version) -> Option<Stored>,
+    ) -> Result<Self, Error> {
+        let merge = || {
+            let files = file.layout.draft(&file.parsed_texts().ok()?);
+            let stored = stored(&files)?;
+            Self::merged(&file.layout, app, files, &stored).ok()?
+        };
+        Self::from_file(file, app).or_else(|why| merge().ok_or(why))
     }
 
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
@@ -276,8 +290,11 @@ impl Deployment {
             || record::check_keepers(&directory, &cluster, &rules).is_err()
                 && agreed.as_ref().is_some_and(|known| self.has_agreed_keepers(known, &setup.keys));
         let (mut starting, records) = Starting::new(setup, |disk| {
-            let read =
-                |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
+            let read = |name, since| {
+                disk.record(name, since)
+                    .map(|it| record::with_present_digest(it, self.program.manifest()))
+                    .map_err(|why| tidegate_node::Error::Open(why.into()))
+            };
             Records::check(
                 read,
                 &directory,

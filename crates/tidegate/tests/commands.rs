@@ -30,6 +30,8 @@ mod proposing;
 mod reaching;
 #[path = "api/releases.rs"]
 mod releases;
+#[path = "commands/releasing.rs"]
+mod releasing;
 #[path = "commands/reloading.rs"]
 mod reloading;
 #[path = "commands/restoring.rs"]
@@ -72,6 +74,7 @@ use old_layouts::*;
 use outlasting::*;
 use proposing::*;
 use reaching::*;
+use releasing::*;
 use reloading::*;
 use restoring::*;
 use retiring::*;
@@ -194,6 +197,8 @@ fn main() -> ExitCode {
         a_follower_that_is_killed_three_times_has_every_event_once_and_in_order,
         a_service_manager_hears_of_readiness_only_once_the_node_can_serve,
         nodes_go_by_host_names_and_clients_by_a_few_addresses,
+        release_fails_while_a_shard_that_may_be_in_doubt_is_silent,
+        a_replaced_rules_file_need_not_fit_the_next_release,
         rules_are_replaced_while_running,
         a_separation_that_is_split_keeps_its_waits,
         a_node_that_missed_a_shared_rules_removal_and_return_starts_from_seeds_or_files,

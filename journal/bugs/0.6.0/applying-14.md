@@ -15,3 +15,5 @@ Test: `check_and_layout_know_what_a_restored_node_knows`. `own_files::a_rule_tha
 Runs: The finder's script and its control each passed once on real processes.
 
 Cost: `check` fails on some old files on which a node does start.
+
+Also weighed: taking any rules file whose text was never in force for new work, so that its synchronizers come into force. A file that is put back from version control has the old text, so that case would stay. And every edit of an old file would bring back rules that `apply` had removed, which is [applying-8](applying-8.md) again.

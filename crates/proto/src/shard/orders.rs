@@ -38,6 +38,8 @@ impl Shard {
                     self.obey(host, order, record);
                 }
                 let (wait, waiting_for) = self.waiting_for(host);
+                let rules_in_doubt =
+                    Vec::from_iter(self.leader.iter().flat_map(|it| it.router.rules_in_doubt(&self.state)));
                 let seating = Seating {
                     shard: self.id,
                     members: self.replica.members(),
@@ -50,11 +52,8 @@ impl Shard {
                     barred: self.barred(host),
                     wait,
                     waiting_for,
-                    rules_in_doubt: self
-                        .leader
-                        .iter()
-                        .flat_map(|it| it.router.rules_in_doubt(&self.state))
-                        .collect(),
+                    keepers: keepers_of(host, &rules_in_doubt),
+                    rules_in_doubt,
                     forbidden: !operator,
                 };
                 host.net.send_route(from, self.id);
@@ -170,6 +169,14 @@ impl Shard {
             }
         }
     }
+}
+
+fn keepers_of(host: &Host, rules: &[String]) -> Vec<(String, Vec<crate::ShardId>)> {
+    let named = host.rules().keepers().filter(|(name, _)| rules.iter().any(|rule| rule == name));
+    let shards = |actors: &[crate::ActorId]| {
+        actors.chunk_by(|a, b| a.shard == b.shard).map(|it| it[0].shard).collect()
+    };
+    named.map(|(name, actors)| (name.into(), shards(actors))).collect()
 }
 
 fn is_silent(host: &Host, node: NodeId) -> bool {

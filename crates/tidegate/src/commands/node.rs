@@ -77,12 +77,15 @@ impl Node {
         let (all_data, keys) = file.clone().map_or((DATA.into(), KEYS.into()), |file| (file.data, file.keys));
         let (data, key_file) =
             (self.data.unwrap_or(all_data.join(&self.name)), self.keys.unwrap_or(keys.clone()));
-        let from_file = file.as_ref().map(|file| Deployment::from_file(file, app)).transpose()?;
         let mut revocations = Revocations::read(&data)?;
         let mark = revocations.load_keys(&key_file)?.current()?.mark();
         let layouts = self.layouts.unwrap_or_else(|| default_layouts(&key_file, &keys));
-        let deployment = match from_file {
-            Some(deployment) => deployment,
+        let deployment = match &file {
+            Some(file) => Deployment::from_own_file(file, app, |files| {
+                OutsideFiles::new(&layouts, file.layout.name(), &mark, &self.name)
+                    .read_layout(&data, files.head())
+                    .ok()
+            })?,
             None => {
                 let is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
                 let seeds = seeds.unwrap_or_default();

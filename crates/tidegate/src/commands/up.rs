@@ -43,7 +43,12 @@ impl Up {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
         // Whatever would stop every node is better said once.
         let file = self.cluster.load()?;
-        Deployment::from_file(&file, app)?;
+        Deployment::from_own_file(&file, app, |_| {
+            let directories = file.layout.cluster().nodes.iter().map(|node| file.data.join(&node.name));
+            directories
+                .filter_map(|data| tidegate_node::read_stored_layout(&data).ok())
+                .reduce(|one, other| one.or_newer(other))
+        })?;
         NodeKeys::load(&file.keys).map_err(Error::from)?;
 
         let (report, events) = mpsc::channel();

@@ -10,7 +10,7 @@ use std::{
 
 use rustc_hash::FxHashSet;
 use tidegate_node::{Record, layout::Version};
-use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, ShardStatus, rules::Rules};
+use tidegate_proto::{ActorId, Cluster, Manifest, Misfit, NodeId, ShardId, ShardStatus, rules::Rules};
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
@@ -295,6 +295,14 @@ fn keep_shapes(record: &Record, directory: &Path, app: &Catalogue) -> Result<Str
         Some(shape) => Err(RecordError::Unreadable { directory: directory.into(), shape: shape.into() }),
         None => Ok(record.text.clone()),
     }
+}
+
+/// The record, with this program under its present digest if an earlier release has named it there.
+pub(crate) fn with_present_digest(mut record: Record, program: &Manifest) -> Record {
+    let [former, present] =
+        [program.former_digest(), program.digest()].map(|it| format!("{PROGRAM}{it:016x}"));
+    record.text = record.text.replace(&former, &present);
+    record
 }
 
 fn has_last_run(shapes: &Record, program: u64) -> bool {

@@ -149,6 +149,11 @@ fn app(role: Role) -> App {
     App::new().actor(ledger()).provide(role)
 }
 
+/// Since 0.5.0 a directory opens only under the key that wrote it.
+fn keys_of_archives() -> NodeKeys {
+    toml::from_str(&format!("secrets = ['{}']\nrevoked = []", "5a".repeat(32))).unwrap()
+}
+
 impl Cluster {
     fn start(data: &Path, role: Role) -> Self {
         Self::start_on(data, app(role), ENTRIES, RULES)
@@ -156,9 +161,7 @@ impl Cluster {
 
     fn start_on(data: &Path, app: App, entries: &str, rules: &str) -> Self {
         let (text, _ports) = crate::client::nodes_on_free_ports();
-        // Since 0.5.0 a directory opens only under the key that wrote it.
-        let keys: NodeKeys =
-            toml::from_str(&format!("secrets = ['{}']\nrevoked = []", "5a".repeat(32))).unwrap();
+        let keys = keys_of_archives();
         let layout = ClusterFile::parse("cluster.toml", &(text + entries)).unwrap().layout;
         let deployment = Deployment::new(layout.clone(), &app, rules).unwrap();
         let start = |n| deployment.start_node(NodeId(n), keys.clone(), data.join(format!("n{n}"))).unwrap();
@@ -324,6 +327,27 @@ fn an_upgrade_is_refused_if_its_rules_would_open_a_stored_interlock() {
     assert!(refusal.contains("WouldOpen"), "{refusal}");
     start(0, RULES).unwrap();
     start(1, &format!("forget = 'stored/interlock'{renamed}")).unwrap();
+}
+
+#[test]
+fn a_program_that_does_not_fit_its_data_is_upgraded_if_it_was_the_last_to_run() {
+    let data = tempfile::tempdir().unwrap();
+    let archive = File::open(archives().join("0.6.0.tar.gz")).unwrap();
+    tar::Archive::new(GzDecoder::new(archive)).unpack(data.path()).unwrap();
+    let ((text, _ports), own) = (crate::client::nodes_on_free_ports(), data.path().join("n0"));
+    let layout = ClusterFile::parse("cluster.toml", &(text + ENTRIES)).unwrap().layout;
+    // It has no handler for the timer that is set.
+    let lacking = ActorDef::<Ledger>::default().handles::<Permit>().handles::<Spend>().handles::<Drive>();
+    let lacking = App::new().actor(lacking.handles_safety::<Halt>().handles::<Resume>());
+    let [whole, lacking] =
+        [app(Role("reader")), lacking].map(|app| Deployment::new(layout.clone(), &app, RULES).unwrap());
+    let line = |it: &Deployment| format!("last program: {:016x}\n", it.program().manifest().former_digest());
+    assert!(tidegate_node::Record::peek(&own, "shapes.txt").unwrap().text.contains(&line(&whole)));
+
+    let start = || lacking.start_node(NodeId(0), keys_of_archives(), &own).map(drop);
+    assert!(start().unwrap_err().to_string().contains("does not fit the data"));
+    tidegate_node::Record::new("shapes.txt", line(&lacking)).rewrite(&own).unwrap();
+    start().unwrap();
 }
 
 /// Joins the yard as it starts, and notes whether it had been halted by then.

@@ -210,6 +210,9 @@ impl Release {
         operator.survey(&shards)?;
         let in_doubt = |shard| operator.seating(shard).into_iter().flat_map(|it| &it.rules_in_doubt);
         let all = BTreeSet::from_iter(shards.iter().flat_map(|&shard| in_doubt(shard)).map(String::as_str));
+        if !all.contains(&**rule) {
+            operator.require_leaders(&shards)?;
+        }
         ensure!(
             all.contains(&**rule),
             help = match all.is_empty() {
@@ -218,7 +221,16 @@ impl Release {
             },
             "{rule} is not in doubt"
         );
-        shards.retain(|&shard| in_doubt(shard).any(|it| it == rule));
+        // A shard that has not answered may be in doubt too, unless it is known to keep none of the rule.
+        let named = shards.iter().filter_map(|&shard| operator.seating(shard)).flat_map(|it| &it.keepers);
+        let keepers =
+            BTreeSet::from_iter(named.filter(|(name, _)| name == rule).flat_map(|(_, it)| it.clone()));
+        let is_unled =
+            |shard| operator.seating(shard).is_none_or(|it| it.role != tidegate_proto::Role::Leader);
+        shards.retain(|&shard| {
+            in_doubt(shard).any(|it| it == rule)
+                || is_unled(shard) && (keepers.is_empty() || keepers.contains(&shard))
+        });
         let done =
             |_, seating: &Seating| !seating.rules_in_doubt.contains(rule) && seating.in_step.len() >= 2;
         operator.insist(&shards, |_| vec![Order::Release(name_hash(rule))], done)?;
