@@ -9,9 +9,9 @@ use serde_json::Value;
 use tidegate::prelude::*;
 
 use super::{
-    Site,
+    Site, append_node,
     applying::{read, retiring},
-    eventually, four_nodes, note,
+    eventually, note, ports,
     proposing::write,
 };
 
@@ -22,9 +22,14 @@ fn is_seated(site: &Site) -> Option<bool> {
 }
 
 pub(crate) fn the_drain_of_an_apply_that_falls_silent_ends_and_is_made_again_before_its_vote(site: &Site) {
-    site.append_fourth_node();
-    let _nodes = four_nodes(site);
-    write(site, "new.toml", retiring(0)(read(site, "cluster.toml")));
+    // With one shard the first move ends the drain, and that shard halts if both nodes are retired in their seats.
+    let file = read(site, "cluster.toml").replace("[[actors]]\ntype = \"planner\"\ncount = 2\n", "");
+    write(site, "cluster.toml", file.replace("count = 3", "count = 1"));
+    let (port, _ports) = ports::reserve(6);
+    (0..2).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, ""));
+    let mut nodes = [0, 1, 2, 3, 4].map(|number| site.node(number));
+    nodes.iter_mut().for_each(|node| node.says("is ready"));
+    write(site, "new.toml", retiring(1)(retiring(0)(read(site, "cluster.toml"))));
     let (output, input) = UnixStream::pair().unwrap();
     output.set_read_timeout(Some(secs(60))).unwrap();
     let stdout = OwnedFd::from(input.try_clone().unwrap());
