@@ -207,8 +207,7 @@ impl Executor {
                 compiler.add_redo(cx, &mut batch.actors[redo.batch_actor], redo, &batch.effects, unit)
             })
         {
-            let actor_type = batch.actors[turns[0].batch_actor].actor_type;
-            costs.observe_bytes(actor_type, turns, unit.bytes());
+            costs.observe_bytes(&batch.actors[turns[0].batch_actor], turns, unit.bytes());
             if let TurnEnd::Ran { started, .. } = turns[0].end
                 && cx.host.net.now() - started > LONG_TURN
                 && unit.bytes() <= UNIT_BYTES_MAX
@@ -322,7 +321,7 @@ pub(in crate::leader) fn review_turn(
     let batch_actor = &returned.batch.actors[turn.batch_actor];
     let kind = turn.cause.kind().unwrap_or(Costs::OTHER);
     if let TurnEnd::Ran { .. } | TurnEnd::Overran { .. } = turn.end
-        && let Some(budget) = costs.observe(batch_actor.actor_type, kind, turn.end.took() + turn.shedding)
+        && let Some(budget) = costs.observe(batch_actor, kind, turn.end.took() + turn.shedding)
     {
         cx.host.handlers.observe(cx.host.net.now(), budget, turn.end.took());
     }

@@ -1,4 +1,7 @@
 //! What each handler declares, and what it has really been taking.
+//!
+//! An ordinary handler has one estimate for all actors of its type. A safety handler has one for each actor, since a
+//! zone's stops come together, and one slow machine must not get those of its neighbours refused.
 
 use rustc_hash::FxHashMap;
 
@@ -6,6 +9,7 @@ use crate::{
     ActorType, BYTE_BUDGET_DEFAULT, Kind, Part, Program, Span,
     job::{BatchActor, LARGE_STATE_BYTES, PlannedTurn},
     leader::context::View,
+    state::shrink,
 };
 
 /// The runtime's own share of a turn on the worker.
@@ -46,9 +50,17 @@ struct Handler {
     seen: bool,
 }
 
+impl Handler {
+    fn is_over_budget(&self) -> bool {
+        self.measured.time > self.budget.time || self.measured.bytes > self.budget.bytes
+    }
+}
+
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Costs {
     handlers: FxHashMap<(ActorType, Kind), Handler>,
+    /// By slot, the safety handlers that have lately been over their budgets.
+    slow_stops: FxHashMap<(u32, Kind), Handler>,
     /// Some handler has been logging several times more than it declares.
     watches_bytes: bool,
     /// What saving a kibibyte takes. It does not fade, since an idle worker takes a turn whatever this is.
@@ -69,8 +81,11 @@ impl Costs {
     pub(in crate::leader) fn plan(&mut self, view: View, slot: u32, kind: Kind) -> (Option<Part>, Cost) {
         let actor_type = view.state.actor_type(slot);
         let known = self.handlers.get(&(actor_type, kind)).copied();
-        let Handler { part, budget, measured, .. } =
+        let Handler { part, budget, mut measured, .. } =
             known.unwrap_or_else(|| self.meet(&**view.host.program, actor_type, kind));
+        if part == Some(Part::Latch) {
+            measured = self.slow_stops.get(&(slot, kind)).map_or(budget, |own| own.measured);
+        }
         let body = view.state.actors.get(&slot).filter(|_| part != Some(Part::Latch));
         let saving = self.saving(actor_type, body.map_or(0, |it| it.saved[Part::Body as usize].len()));
         let (time, bytes) = (budget.time.max(measured.time) + OVERHEAD, budget.bytes.max(measured.bytes));
@@ -107,18 +122,37 @@ impl Costs {
         handler
     }
 
+    /// Changes the estimate that this actor's turns of this kind are planned with.
+    #[inline]
+    fn revise(
+        &mut self,
+        actor: &BatchActor,
+        kind: Kind,
+        change: impl FnOnce(&mut Handler),
+    ) -> Option<Handler> {
+        let shared = self.handlers.get_mut(&(actor.actor_type, kind))?;
+        if shared.part != Some(Part::Latch) {
+            change(shared);
+            return Some(*shared);
+        }
+        let key = (actor.actor.slot, kind);
+        let mut own = self.slow_stops.remove(&key).unwrap_or(*shared);
+        change(&mut own);
+        if own.is_over_budget() {
+            self.slow_stops.insert(key, own);
+        }
+        Some(own)
+    }
+
     /// A thread that was preempted looks like a slow handler, so no one turn moves the estimate far.
     /// Gives the budget, if one was declared.
-    pub(in crate::leader) fn observe(
-        &mut self,
-        actor_type: ActorType,
-        kind: Kind,
-        took: Span,
-    ) -> Option<Span> {
-        let Handler { part, budget, measured, seen } = self.handlers.get_mut(&(actor_type, kind))?;
-        let limit = measured.time.max(budget.time) * 4 + Span::micros(5);
-        measured.time += (took.min(limit) - measured.time) / 8;
-        *seen = true;
+    pub(in crate::leader) fn observe(&mut self, actor: &BatchActor, kind: Kind, took: Span) -> Option<Span> {
+        let Handler { part, budget, .. } =
+            self.revise(actor, kind, |Handler { budget, measured, seen, .. }| {
+                let limit = measured.time.max(budget.time) * 4 + Span::micros(5);
+                measured.time += (took.min(limit) - measured.time) / 8;
+                *seen = true;
+            })?;
         part.map(|_| budget.time)
     }
 
@@ -126,7 +160,7 @@ impl Costs {
     #[inline]
     pub(in crate::leader) fn observe_bytes(
         &mut self,
-        actor_type: ActorType,
+        actor: &BatchActor,
         turns: &[PlannedTurn],
         bytes: usize,
     ) {
@@ -135,24 +169,28 @@ impl Costs {
         }
         for turn in turns {
             let kind = turn.cause.kind().unwrap_or(Self::OTHER);
-            let Some(Handler { budget, measured, .. }) = self.handlers.get_mut(&(actor_type, kind)) else {
-                continue;
-            };
-            let before = measured.bytes.max(budget.bytes) as usize;
-            measured.bytes =
-                ((before * 7 + (bytes / turns.len()).min(before * 64 + BYTE_BUDGET_DEFAULT)) / 8) as u32;
-            self.watches_bytes |= measured.bytes / 4 > budget.bytes;
+            let revised = self.revise(actor, kind, |Handler { budget, measured, .. }| {
+                let before = measured.bytes.max(budget.bytes) as usize;
+                measured.bytes =
+                    ((before * 7 + (bytes / turns.len()).min(before * 64 + BYTE_BUDGET_DEFAULT)) / 8) as u32;
+            });
+            self.watches_bytes |= revised.is_some_and(|it| it.measured.bytes / 4 > it.budget.bytes);
         }
     }
 
     /// An estimate so high that everything is refused would never be measured again.
     pub(in crate::leader) fn fade(&mut self) {
-        for Handler { budget, measured, seen, .. } in self.handlers.values_mut() {
+        for Handler { budget, measured, seen, .. } in
+            self.handlers.values_mut().chain(self.slow_stops.values_mut())
+        {
             if !std::mem::take(seen) {
                 (measured.time, measured.bytes) =
                     (budget.time.max(measured.time * 3 / 4), measured.bytes / 4 * 3);
             }
         }
-        self.watches_bytes = self.handlers.values().any(|it| it.measured.bytes / 4 > it.budget.bytes);
+        self.slow_stops.retain(|_, own| own.is_over_budget());
+        shrink(&mut self.slow_stops);
+        let mut all = self.handlers.values().chain(self.slow_stops.values());
+        self.watches_bytes = all.any(|it| it.measured.bytes / 4 > it.budget.bytes);
     }
 }
