@@ -74,7 +74,7 @@ impl Router {
         rules::sweep_guards(cx);
         self.owed.sweep(cx, |slot| self.executor.has_open_turn(slot));
         self.route(cx);
-        self.rules.forget_ended(&self.schedule);
+        self.rules.gated.forget_ended(&self.schedule);
         self.admission.count_afresh();
         self.intake.forget_silent(now - settle_within, |stream| cx.state().inbox.contains_key(stream));
         self.schedule.tidy(cx.now.upper);
@@ -84,7 +84,7 @@ impl Router {
 
     pub(super) fn tend_sets(&mut self, cx: &mut Context) {
         for slot in self.call(cx, |it, cx| it.sets.advance(cx)) {
-            self.rules.wake_gated(cx, &mut self.schedule, slot, 0..=u64::MAX);
+            self.rules.gated.wake_for_sets(cx, &mut self.schedule, slot);
             self.executor.unpark(cx, &mut self.schedule, slot);
         }
     }

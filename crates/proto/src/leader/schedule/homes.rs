@@ -29,7 +29,7 @@ const MOVED_BACK_MAX: u32 = 32;
 #[derive(Debug)]
 pub(super) struct Home {
     pub worker: WorkerId,
-    items: u32,
+    pub items: u32,
     long_turns: u32,
     pub guests: u32,
 }

@@ -1,4 +1,4 @@
-//! Items that wait for one actor or worker.
+//! Items that wait for one actor, worker or rule.
 //!
 //! Waking thousands of them whenever it is free, only to set all but a few aside again, would fill the node's
 //! own thread. So a line lets its most urgent item go, and the next when that one has been looked at.
@@ -7,7 +7,7 @@ use std::{cmp::Reverse, collections::BinaryHeap};
 
 use rustc_hash::FxHashMap;
 
-use crate::UpperTime;
+use crate::{UpperTime, state::shrink};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(in crate::leader) enum Awaited {
@@ -15,6 +15,8 @@ pub(in crate::leader) enum Awaited {
     Actor(u32),
     /// A rigid booking or a guest that a long turn may not pass.
     Rigid,
+    /// One verdict of a rule, by its hash.
+    Rule(u64),
 }
 
 #[derive(Debug, Default)]
@@ -30,6 +32,10 @@ pub(super) struct Lines(FxHashMap<Awaited, Line>);
 impl Lines {
     pub(super) fn is_empty(&self) -> bool {
         self.0.is_empty()
+    }
+
+    pub(super) fn has(&self, awaited: Awaited) -> bool {
+        self.0.contains_key(&awaited)
     }
 
     /// Shuts the line too.
@@ -54,5 +60,7 @@ impl Lines {
 
     pub(super) fn retain(&mut self, waits: impl Fn(u64) -> bool) {
         self.0.values_mut().for_each(|line| line.items.retain(|item| waits(item.0.1)));
+        self.0.retain(|awaited, line| !(matches!(awaited, Awaited::Rule(_)) && line.items.is_empty()));
+        shrink(&mut self.0);
     }
 }

@@ -72,7 +72,7 @@ impl Behind {
         let cleared = rigidity.map_or(now, |it| it.opens.max(now))
             + if item.is_member() { group_wait } else { Span::ZERO };
         self.cleared = self.cleared.max(Some(cleared));
-        if item.booking.is_some() {
+        if item.booking.is_some() || item.is_suspended {
             self.ahead += item.place.takes;
             self.rigid_ahead += rigidity.map_or(Span::ZERO, |_| item.place.takes);
         }
@@ -89,7 +89,7 @@ impl Schedule {
         claim: &TimeClaim,
     ) -> Result<WorkerPlace, Unfit> {
         let (lent, early, rides, ref claim) = self.as_booked(now, claim);
-        if lent > LENT_MAX {
+        if lent > LENT_MAX || self.is_behind_too_many(now, claim) {
             return Err(Unfit::Overloaded);
         }
         let (takes, is_safety) = (self.speed.takes(claim.cost), claim.priority == Priority::Safety);
@@ -124,6 +124,7 @@ impl Schedule {
             && self.last_of(claim.queue).is_none_or(|last| {
                 last.place.rigidity.is_none()
                     && last.held_by.is_none()
+                    && !last.is_suspended
                     && self.length(claim.queue) <= QUEUED_AHEAD_MAX
             })
             && fits_behind_all(

@@ -81,9 +81,10 @@ impl Schedule {
         self.get(number).filter(|item| (item.stage, item.due, item.place.worker) == (Stage::Ready, due, id))
     }
 
-    /// Takes a worker's most urgent ready item, which is blocked until it is started or woken again.
+    /// Takes a worker's most urgent ready item, which is blocked until it is started or woken again. Unless the batch
+    /// `wants_more` of a rule's line, that lets no other item go until [`end_batch`](Self::end_batch).
     #[inline]
-    pub(in crate::leader) fn take(&mut self, id: WorkerId) -> Option<u64> {
+    pub(in crate::leader) fn take(&mut self, id: WorkerId, wants_more: bool) -> Option<u64> {
         while let Some(Reverse((due, number))) = self.workers[id.at()].ready.pop() {
             let is_current =
                 |item: &&mut Item| (item.stage, item.due, item.place.worker) == (Stage::Ready, due, id);
@@ -93,11 +94,23 @@ impl Schedule {
                 return Some(number);
             };
             // It may stand in the line twice, and must not be let go again.
-            self.advance_line(line);
+            if matches!(line, Awaited::Rule(_)) && !wants_more {
+                self.paused_lines.push(line);
+            } else {
+                self.advance_line(line);
+            }
             self.items.get_mut(number)?.stage = Stage::Blocked;
             return Some(number);
         }
         None
+    }
+
+    /// No more items are taken for a batch.
+    #[inline]
+    pub(in crate::leader) fn end_batch(&mut self) {
+        while let Some(line) = self.paused_lines.pop() {
+            self.advance_line(line);
+        }
     }
 
     /// Ends its booking. Its successor may join it in the same batch.

@@ -55,7 +55,8 @@ impl Schedule {
         let carrier = self.carriers.0.get(&key)?;
         let takes = self.speed.takes(cost.riding());
         let has_room = carrier.riders < RIDERS_MAX && takes <= carrier.left.min(LONG_TURN);
-        self.get(carrier.number).filter(|it| has_room && it.is_waiting() && !it.is_held_by_rule())
+        self.get(carrier.number)
+            .filter(|it| has_room && it.is_waiting() && !it.is_held_by_rule() && !it.is_suspended)
     }
 
     /// Whether a message rides, and how early it is booked. That is late by the save, which follows its handler.

@@ -25,7 +25,6 @@ fn beside_held_bulk() -> (Lab, Flooder) {
 }
 
 #[test]
-#[should_panic(expected = "strain-1")]
 fn bulk_that_waits_for_a_rule_leaves_an_idle_shard_open_to_control() {
     let (mut lab, urgent) = beside_held_bulk();
     for _ in 0..56 {
@@ -37,7 +36,6 @@ fn bulk_that_waits_for_a_rule_leaves_an_idle_shard_open_to_control() {
 }
 
 #[test]
-#[should_panic(expected = "strain-2")]
 fn bulk_that_a_rule_frees_late_takes_no_time_from_accepted_control() {
     let (mut lab, urgent) = beside_held_bulk();
     lab.run_for(ms(100));

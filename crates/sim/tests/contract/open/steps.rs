@@ -19,7 +19,6 @@ fn expect_short_steps(lab: &mut Lab, lasts: Span, bug: &str) {
 }
 
 #[test]
-#[should_panic(expected = "strain-3")]
 fn a_permit_for_one_message_does_not_wake_all_that_wait() {
     let mut lab = under("requires = { message = 'leave', after = 'enter', once = true }", Span::micros(20));
     let (flooder, permitter) = (Flooder::new(&mut lab), Flooder::new(&mut lab));

@@ -1,0 +1,222 @@
+//! Takes messages that cannot run off their worker's plan, and books them again once they can.
+//!
+//! The plan assumes that a booking can run from its release. One that waits for a rule or a hung handler would fill
+//! the time before its deadline while the worker is idle. Freed late, it would take the time that others were promised.
+//!
+//! So such a message, and all behind it in its queue, are *suspended*: they keep their order and their deadlines, but
+//! have no booking. None starts before it has been *resumed*. It is then due at the first time from its own on at which
+//! it passes admission's test. If that is after its deadline, it runs only in time that nothing else needs.
+//!
+//! The suspended messages of a queue are always its last ones. A queue is suspended from its back and resumed from its
+//! front, both in slices.
+
+use std::collections::VecDeque;
+
+use super::{
+    ActorKey, Queue, Schedule, Stage,
+    lines::Awaited,
+    placing::{TimeClaim, first_fit},
+    plan::Need,
+};
+use crate::{Part, Reason, Span, UpperTime};
+
+/// The messages that one step suspends.
+const SUSPENDED_MAX: usize = 1024;
+/// Those that one tick resumes ahead of their turns. Their queue may well be held again before the next.
+const RESUMED_MAX: usize = 512;
+
+/// Of one queue.
+#[derive(Debug, Default)]
+pub(super) struct Suspension {
+    /// Its first suspended message, and what they all take.
+    pub first: Option<u64>,
+    pub takes: Span,
+    /// Otherwise they are being resumed.
+    is_held: bool,
+    /// Whether the queue is in each list of [`Suspensions`].
+    is_suspending: bool,
+    is_resuming: bool,
+    /// The rule that last held it.
+    rule: Option<Box<Reason>>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Suspensions {
+    /// How many queues have a [`Suspension`].
+    pub queues: usize,
+    suspending: VecDeque<Queue>,
+    resuming: VecDeque<Queue>,
+    /// Actors whose queues are all to be suspended, each with the last item that has been looked at.
+    actors: Vec<(u32, Option<ActorKey>)>,
+}
+
+impl Schedule {
+    fn suspension(&mut self, queue: Queue) -> Option<&mut Suspension> {
+        self.queues.get_mut(&queue)?.suspension.as_deref_mut()
+    }
+
+    /// An ordinary message is up for its turn, and cannot run for some time.
+    pub(in crate::leader) fn suspend(&mut self, number: u64) {
+        let item = self.items.get(number).filter(|item| item.part == Part::Body && item.message().is_some());
+        let Some((item, queue)) = item.and_then(|item| Some((item, item.queue()?))) else { return };
+        let ends = self.queues.get_mut(&queue).expect("a message is in its queue");
+        self.suspensions.queues += usize::from(ends.suspension.is_none());
+        let suspension = ends.suspension.get_or_insert_default();
+        suspension.is_held = true;
+        if item.is_held_by_rule() && suspension.rule != item.held_by {
+            suspension.rule.clone_from(&item.held_by);
+        }
+        if !std::mem::replace(&mut suspension.is_suspending, true) {
+            self.suspensions.suspending.push_back(queue);
+        }
+    }
+
+    /// None of this actor's ordinary messages can.
+    pub(in crate::leader) fn suspend_actor(&mut self, slot: u32) {
+        self.suspensions.actors.push((slot, None));
+    }
+
+    /// Call it once in each step. True if another should follow at once.
+    #[inline]
+    pub(in crate::leader) fn tend_suspensions(&mut self, now: UpperTime, on_tick: bool) -> bool {
+        let has_more = |it: &Suspensions| !it.suspending.is_empty() || !it.actors.is_empty();
+        if has_more(&self.suspensions) {
+            self.suspend_slice();
+        }
+        if on_tick && !self.suspensions.resuming.is_empty() {
+            self.resume_slice(now);
+        }
+        has_more(&self.suspensions)
+    }
+
+    fn suspend_slice(&mut self) {
+        for _ in 0..SUSPENDED_MAX {
+            if let Some(&queue) = self.suspensions.suspending.front() {
+                if self.suspend_next(queue).is_none() {
+                    self.suspensions.suspending.pop_front();
+                    self.suspension(queue).into_iter().for_each(|it| it.is_suspending = false);
+                }
+            } else if let Some((slot, after)) = self.suspensions.actors.pop() {
+                let Some(key @ (.., number)) = self.of_actor(slot, after).next() else { continue };
+                self.suspensions.actors.push((slot, Some(key)));
+                self.suspend(number);
+            } else {
+                return;
+            }
+        }
+    }
+
+    /// Suspends the last message of a held queue that still has a booking.
+    fn suspend_next(&mut self, queue: Queue) -> Option<()> {
+        let ends = self.queues.get_mut(&queue)?;
+        let suspension = ends.suspension.as_deref_mut().filter(|it| it.is_held)?;
+        let number = suspension.first.map_or(Some(ends.last), |first| self.items.get(first)?.previous)?;
+        let item = self.items.get_mut(number).filter(|item| item.is_waiting())?;
+        let worker = &mut self.workers[item.place.worker.at()];
+        let was_awaited = worker.cancel(number, item) && worker.is_awaited(item);
+        (suspension.first, suspension.takes) = (Some(number), suspension.takes + item.place.takes);
+        item.is_suspended = true;
+        if item.place.guest_until.is_some() {
+            self.send_home(number);
+            if let Some(item) = self.items.get_mut(number).filter(|item| item.stage == Stage::Ready) {
+                self.workers[item.place.worker.at()].list(number, item);
+            }
+        }
+        if was_awaited {
+            self.open_line(Awaited::Rigid);
+        }
+        Some(())
+    }
+
+    /// A message that was just taken could join a batch that takes `ahead` so far. True if it has to wait for others
+    /// first, and is ready again.
+    #[inline]
+    pub(in crate::leader) fn resume(&mut self, now: UpperTime, number: u64, ahead: Span) -> bool {
+        self.suspensions.queues > 0 && self.resume_queue(now, number, ahead).is_some()
+    }
+
+    #[inline(never)]
+    fn resume_queue(&mut self, now: UpperTime, number: u64, ahead: Span) -> Option<()> {
+        let item = self.get(number)?;
+        let (queue, due, is_suspended) = (item.queue()?, item.due, item.is_suspended);
+        self.suspension(queue)?.is_held = false;
+        if is_suspended {
+            self.resume_next(now, queue, ahead);
+        }
+        self.resume_rest_later(queue);
+        let item = self.items.get_mut(number).filter(|item| item.due > due)?;
+        self.workers[item.place.worker.at()].list(number, item);
+        Some(())
+    }
+
+    fn resume_slice(&mut self, now: UpperTime) {
+        for _ in 0..RESUMED_MAX {
+            let Some(queue) = self.suspensions.resuming.pop_front() else { return };
+            self.suspension(queue).into_iter().for_each(|it| it.is_resuming = false);
+            self.resume_next(now, queue, Span::ZERO);
+            self.resume_rest_later(queue);
+        }
+    }
+
+    /// Lists a queue that is no longer held, or ends its suspension if all its messages have their bookings.
+    fn resume_rest_later(&mut self, queue: Queue) {
+        let Some(ends) = self.queues.get_mut(&queue) else { return };
+        let Some(suspension) = ends.suspension.as_deref_mut().filter(|it| !it.is_held) else { return };
+        if suspension.first.is_none() {
+            ends.suspension = None;
+            self.suspensions.queues -= 1;
+        } else if !std::mem::replace(&mut suspension.is_resuming, true) {
+            self.suspensions.resuming.push_back(queue);
+        }
+    }
+
+    /// Books the first suspended message of a queue that is no longer held.
+    fn resume_next(&mut self, now: UpperTime, queue: Queue, ahead: Span) -> Option<()> {
+        let suspension = self.queues.get_mut(&queue)?.suspension.as_deref_mut().filter(|it| !it.is_held)?;
+        let number = suspension.first?;
+        let previous = self.items.get(number)?.previous.and_then(|previous| self.items.get(previous));
+        let earliest = previous.filter(|it| it.is_waiting()).map_or(UpperTime::LONG_AGO, |it| it.due);
+        let item = self.items.get_mut(number)?;
+        let (worker, takes) = (&mut self.workers[item.place.worker.at()], item.place.takes);
+        let (rank, wanted) = (item.message()?.1.priority, item.due.max(earliest));
+        let opens =
+            item.place.rigidity.as_ref().map(|it| it.surely_starts(wanted - worker.plan.stretched(takes)));
+        let need = Need { rank, due: wanted, takes, ahead, rigid: opens.zip(Some(Span::ZERO)) };
+        let due = first_fit(worker, now, need).unwrap_or(wanted);
+        (suspension.first, suspension.takes) = (item.next, suspension.takes - takes);
+        item.is_suspended = false;
+        if std::mem::replace(&mut item.due, due) < due {
+            item.held_behind = suspension.rule.clone().or(item.held_behind.take());
+            if item.stage == Stage::Ready {
+                worker.list(number, item);
+            }
+        }
+        worker.book(now, number, item);
+        Some(())
+    }
+
+    /// Whether a new message would miss behind the suspended ones of its queue, even if they could all run at once.
+    #[inline]
+    pub(super) fn is_behind_too_many(&self, now: UpperTime, claim: &TimeClaim) -> bool {
+        let suspension = || self.queues.get(&claim.queue)?.suspension.as_deref();
+        let pad = || self.worker_of(claim.queue.slot()).plan.shares.pad(claim.priority);
+        self.suspensions.queues > 0
+            && suspension().is_some_and(|it| now + pad().of(it.takes) > claim.due.max(now))
+    }
+
+    pub(super) fn check_suspensions(&self) {
+        let mut queues = 0;
+        for (&queue, ends) in &self.queues {
+            let (mut first, mut takes) = (None, Span::ZERO);
+            for (number, item) in self.forwards(queue).skip_while(|(_, item)| !item.is_suspended) {
+                let is_off_the_plan = item.is_suspended && item.booking.is_none() && item.is_waiting();
+                assert!(is_off_the_plan, "item {number} follows a suspended one");
+                (first, takes) = (first.or(Some(number)), takes + item.place.takes);
+            }
+            let kept = ends.suspension.as_ref().map_or((None, Span::ZERO), |it| (it.first, it.takes));
+            assert_eq!(kept, (first, takes), "a queue has miscounted its suspended messages");
+            queues += usize::from(ends.suspension.is_some());
+        }
+        assert_eq!(self.suspensions.queues, queues);
+    }
+}
