@@ -3,6 +3,8 @@
 //! A message that waits for long is set *aside* once it has arrived or expired, so that it does not keep the
 //! settled ones behind it in memory. It is never sent again, only asked about.
 
+mod overdue;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, BinaryHeap, VecDeque},
@@ -12,7 +14,7 @@ use std::{
 use rustc_hash::FxHashMap;
 
 use super::{
-    Epoch, INLINE_BYTES_MAX, Message, MessageId, Party, Room, Share, Sieve, Status, StreamKey, Track,
+    Epoch, INLINE_BYTES_MAX, Message, MessageId, Party, Room, Share, Sieve, StreamKey, Track,
     throttle::Throttle,
 };
 use crate::{
@@ -125,6 +127,8 @@ pub(super) struct Outflow {
     /// Of `flights`.
     bytes: usize,
     stragglers: Option<Box<Stragglers>>,
+    /// Only while it has many messages.
+    blocks: Option<Box<overdue::Blocks>>,
     /// What the receiver may forget, and what it was last told of that.
     pub floor: u64,
     pub floor_said: u64,
@@ -184,6 +188,7 @@ impl Outflow {
             flights: VecDeque::new(),
             bytes: 0,
             stragglers: None,
+            blocks: None,
             floor: 0,
             floor_said: 0,
             began_at: base,
@@ -266,11 +271,8 @@ impl Outflow {
     }
 
     pub(super) fn iter(&self) -> impl Iterator<Item = (u64, &Flight)> {
-        self.aside().chain((self.base..).zip(&self.flights))
-    }
-
-    fn aside(&self) -> impl Iterator<Item = (u64, &Flight)> {
-        self.stragglers().aside.iter().map(|(&seq, flight)| (seq, flight))
+        let aside = self.stragglers().aside.iter().map(|(&seq, flight)| (seq, flight));
+        aside.chain((self.base..).zip(&self.flights))
     }
 
     pub(super) fn aside_from(&self, from: u64) -> impl Iterator<Item = u64> {
@@ -370,6 +372,7 @@ impl Outflow {
         self.bytes += flight.message.bytes();
         self.flights.push_back(flight);
         if self.flights.len() as u64 > UNINDEXED_MAX {
+            self.note_last_block();
             self.index_until(self.end() - UNINDEXED_MAX);
         }
     }
@@ -498,6 +501,9 @@ impl Outflow {
             rewind(&mut self.flights);
             self.review_at = LowerTime::NEVER;
             shrink(&mut self.latest);
+            if !self.has_aside() {
+                self.blocks = None;
+            }
         }
         if !self.has_aside() {
             self.unsieved = 0;
@@ -603,75 +609,6 @@ impl Outflow {
             self.unanswered += 1;
         }
         self.sent = self.sent.max(self.unanswered);
-    }
-
-    /// Reports what can wait no longer, or the first `most` of that. True if some outcome should be asked for.
-    pub(super) fn review(
-        &mut self,
-        now: LowerTime,
-        settings: &Settings,
-        most: usize,
-        tell: &mut impl FnMut(u64, &Flight, &Status),
-    ) -> bool {
-        let (mut given_up, mut give_up_at) = (Vec::new(), LowerTime::NEVER);
-        let mut look = |flights: &mut dyn Iterator<Item = (u64, &Flight)>| {
-            let mut next = LowerTime::NEVER;
-            for (seq, flight) in meter::walk(flights).filter(|(_, flight)| flight.told == Told::Nothing) {
-                let expired = flight.message.expired();
-                if expired + settings.ask_after() > now {
-                    next = next.min(expired + settings.ask_after());
-                } else if expired + settings.give_up_after() > now {
-                    give_up_at = give_up_at.min(expired + settings.give_up_after());
-                    next = next.min(give_up_at);
-                } else if given_up.len() == most {
-                    give_up_at = expired + settings.give_up_after();
-                    return give_up_at;
-                } else {
-                    given_up.push(seq);
-                }
-            }
-            next
-        };
-        let kept = if now < self.give_up_at { self.give_up_at } else { LowerTime::NEVER };
-        if self.stragglers().review_aside_at <= now {
-            let next = look(&mut self.aside());
-            self.stragglers_mut().review_aside_at = next;
-        }
-        if self.review_at <= now {
-            let open = self.flights.range((self.closed - self.base) as usize..);
-            self.review_at = look(&mut (self.closed..).zip(open));
-        }
-        let is_overdue = give_up_at != LowerTime::NEVER;
-        self.give_up_at = give_up_at.min(kept);
-        let left = most - given_up.len();
-        for seq in given_up {
-            tell(seq, self.mark(seq, Told::Unconfirmed, settings), &Status::Unconfirmed { last: false });
-        }
-        for _ in 0..left {
-            let Some(&Reverse((_, seq))) =
-                self.stragglers().last_words.peek().filter(|first| first.0.0 <= now)
-            else {
-                break;
-            };
-            self.stragglers_mut().last_words.pop();
-            if self.flight(seq).is_some_and(|flight| flight.told == Told::Unconfirmed) {
-                tell(seq, self.mark(seq, Told::Final, settings), &Status::Unconfirmed { last: true });
-            }
-        }
-        is_overdue || self.has_unconfirmed()
-    }
-
-    /// The first messages below `end` that have left, have no outcome, and are `wanted`.
-    pub(super) fn asks(&self, end: u64, wanted: impl Fn(&Flight) -> bool) -> Vec<Range<u64>> {
-        let mut asks: Vec<Range<u64>> = Vec::new();
-        let left = self.iter().take_while(|(seq, _)| *seq < end.min(self.published));
-        for (seq, _) in left.filter(|(_, it)| it.told != Told::Final && wanted(it)).take(ASKED_MAX) {
-            match asks.last_mut() {
-                Some(last) if last.end == seq => last.end += 1,
-                _ => asks.push(seq..seq + 1),
-            }
-        }
-        asks
     }
 }
 

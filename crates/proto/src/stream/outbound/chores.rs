@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use super::Outbound;
 use crate::{
-    Span,
+    LowerTime, Span,
     net::{Net, frame::Path},
     stream::{Sieve, StreamKey, outflow::Outflow},
 };
@@ -36,7 +36,7 @@ impl Outbound {
             flow.has_chores = false;
             let mut asks = Vec::new();
             if flow.asks_aside && flow.published >= flow.base {
-                (asks, flow.asks_aside) = (flow.asks(flow.base, |_| true), false);
+                (asks, flow.asks_aside) = (flow.asks(flow.base, LowerTime::NEVER), false);
             }
             let speaks = !asks.is_empty() || flow.owes_floor(stream.track);
             if flow.needs_sieve() {

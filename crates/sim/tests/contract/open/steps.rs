@@ -42,7 +42,6 @@ fn a_permit_for_one_message_does_not_wake_all_that_wait() {
 }
 
 #[test]
-#[should_panic(expected = "strain-7")]
 fn an_unread_reply_expires_without_a_look_at_all_the_others() {
     let mut lab = Lab::new(1, |setup| setup.checks_invariants = false);
     let flooder = Flooder::new(&mut lab);
