@@ -12,7 +12,10 @@ use std::{collections::VecDeque, sync::Arc};
 
 use super::{
     LogWriter,
-    admission::claims::{DELAY_USUAL, STAGING_TAKES},
+    admission::{
+        LOG_SHARE,
+        claims::{DELAY_USUAL, STAGING_TAKES},
+    },
     context::Context,
     schedule::{Awaited, Schedule},
 };
@@ -27,6 +30,8 @@ pub(super) const PIECE_BYTES: usize = 24 << 10;
 const PIECES_PER_STEP: usize = 8;
 /// Pieces share a socket with all that is urgent at each follower, and this much may queue there.
 const IN_FLIGHT_BYTES: usize = 768 << 10;
+/// By [`Pool`](crate::Pool), this many may be uncommitted beside any other work. Large turns are planned at that pace.
+const RESERVED_PIECES: [usize; 2] = [3, 11];
 /// Most large turns are whole within a step or two. To undo one sooner would free nothing, and cost its time again.
 const SMALL_TURNS_LOGGED_IN: Span = Span::millis(1);
 /// For this long after a piece, a follower that lags is taken to lag by pieces.
@@ -62,6 +67,8 @@ pub(super) struct Staging {
     put_off: Vec<(u32, u64)>,
     /// When the last piece was logged, and how many bytes could be in flight then.
     last_piece: Option<(Instant, usize)>,
+    /// The entries of the pieces that may be uncommitted.
+    in_flight: Vec<u64>,
 }
 
 /// A change whose last piece has been logged. It counts only if the log is told to assemble it.
@@ -172,8 +179,10 @@ impl Staging {
         cx.log.seal_by(net.step.at_once(Lane::Prompt));
         let widths = cx.log.replica().others().filter_map(|node| net.width(Peer::Node(node)));
         let window = widened(IN_FLIGHT_BYTES, widths.min());
+        self.in_flight.retain(|&index| index > cx.log.replica().committed());
         for _ in 0..PIECES_PER_STEP {
-            if cx.log.uncommitted_share() >= 50 || cx.log.uncommitted_bytes() >= window {
+            let has_room = cx.log.uncommitted_share() < 50 && cx.log.uncommitted_bytes() < window;
+            if !has_room && !self.may_use_reserve(cx, queue) {
                 return None;
             }
             self.last_piece = Some((net.now(), window));
@@ -187,10 +196,23 @@ impl Staging {
                 return self.take_first(queue);
             };
             cx.log.record(piece);
+            self.in_flight.push(cx.log.last_change());
             cx.log.seal_by(net.step.at_once(Lane::Prompt));
         }
         cx.urgency.again();
         None
+    }
+
+    /// Whether the next piece may join a log that other work keeps over half full. A turn has been promised its time,
+    /// whatever its priority.
+    fn may_use_reserve(&self, cx: &Context<'_>, queue: FragmentQueue) -> bool {
+        let priority = if queue == FragmentQueue::Arrival {
+            self.arrivals[0].holds.1.priority
+        } else {
+            Priority::Control
+        };
+        self.in_flight.len() < RESERVED_PIECES[cx.pool as usize]
+            && (priority <= Priority::Control || cx.log.uncommitted_share() < LOG_SHARE[priority as usize])
     }
 
     fn take_first(&mut self, queue: FragmentQueue) -> Option<Whole> {

@@ -46,7 +46,6 @@ fn bulk_that_a_rule_frees_late_takes_no_time_from_accepted_control() {
 }
 
 #[test]
-#[should_panic(expected = "strain-5")]
 fn large_control_messages_pass_a_flood_of_bulk() {
     let delivered_beside = |per_ms: usize| {
         let mut lab = Lab::new(1, |setup| setup.hardware.sync_latency = ms(8));
@@ -79,7 +78,6 @@ fn send_group(lab: &mut Lab, by: &Flooder, partner: ActorId, terms: Terms) {
 }
 
 #[test]
-#[should_panic(expected = "strain-6")]
 fn bulk_groups_that_are_booked_far_ahead_leave_room_for_control_groups() {
     let mut lab = Lab::new(1, |_| {});
     let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));

@@ -14,8 +14,8 @@ use crate::{
 
 /// An offer names no more busy times than this, of bookings and of messages each.
 const BUSY_MAX: usize = 16;
-/// Each change to an actor's calendar reads all of it.
-const GROUPS_MAX: usize = 1024;
+/// Each change to an actor's calendar reads all of it. By priority, so that none can shut out a higher one.
+const GROUPS_MAX: [usize; 4] = [1536, 1536, 1280, 1024];
 
 impl Room {
     fn all(now: UpperTime) -> Self {
@@ -38,7 +38,8 @@ impl Participant {
             let mut room = Room::all(now);
             calendar.narrow(&mut room, u64::MAX, Some(new.sender), now);
             let start = room.from.max(opens + standoff(new.priority, slack));
-            start + room.lag(new.priority) > opens + slack || calendar.len() >= GROUPS_MAX
+            start + room.lag(new.priority) > opens + slack
+                || calendar.len() >= GROUPS_MAX[new.priority as usize]
         });
         let lack = if slack < Span::ZERO {
             Some(Lack::Time(Span::ZERO - slack))
