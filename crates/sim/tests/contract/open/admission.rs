@@ -2,96 +2,12 @@
 
 use tidegate_proto::*;
 
-use super::{has_expired, is_delivered, is_overloaded};
+use super::has_expired;
 use crate::{
     lab::*,
-    puppet::{BUSY, QUIET},
     ruled_backlogs::{send, under},
-    slices::{Flooder, held},
+    slices::Flooder,
 };
-
-/// A rule holds 1 s of bulk, which is due in 3 s, at carrier 0. Gives a second client, 100 ms into that time.
-fn beside_held_bulk() -> (Lab, Flooder) {
-    let mut lab = under("requires = { message = 'work', after = 'enter' }", Span::micros(20));
-    let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
-    send(&mut lab, &flooder, carrier(0, 1), "enter", control(100));
-    for at in 0..10_000 {
-        send(&mut lab, &flooder, carrier(0, 0), "work", terms(Priority::Bulk, 3_000 - at / 100));
-        if at % 100 == 99 {
-            lab.run_for(ms(1));
-        }
-    }
-    (lab, urgent)
-}
-
-#[test]
-fn bulk_that_waits_for_a_rule_leaves_an_idle_shard_open_to_control() {
-    let (mut lab, urgent) = beside_held_bulk();
-    for _ in 0..56 {
-        send(&mut lab, &urgent, carrier(0, 1), "leave", control(100));
-        lab.run_for(ms(50));
-    }
-    assert!(urgent.count(&lab, is_delivered) >= 20, "control did not pass at first");
-    assert_eq!(urgent.count(&lab, is_overloaded), 0, "strain-1");
-}
-
-#[test]
-fn bulk_that_a_rule_frees_late_takes_no_time_from_accepted_control() {
-    let (mut lab, urgent) = beside_held_bulk();
-    lab.run_for(ms(100));
-    send(&mut lab, &urgent, carrier(0, 0), "enter", window(2_200, 2_700));
-    (0..2_000).for_each(|_| _ = send(&mut lab, &urgent, carrier(0, 1), "work", window(2_300, 2_850)));
-    lab.run_for(Span::secs(3));
-    assert_eq!(urgent.count(&lab, has_expired), 0, "strain-2");
-}
-
-#[test]
-fn large_control_messages_pass_a_flood_of_bulk() {
-    let delivered_beside = |per_ms: usize| {
-        let mut lab = Lab::new(1, |setup| setup.hardware.sync_latency = ms(8));
-        let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
-        let bulk = lab.letter(Address::Actor(carrier(0, 0)), QUIET, 1_000);
-        let large = lab.letter(Address::Actor(carrier(0, 1)), QUIET, 60_000);
-        for round in 0..1_500 {
-            flooder.send(
-                &mut lab,
-                0,
-                vec![bulk.clone(); per_ms],
-                Together::Independent,
-                terms(Priority::Bulk, 2_000),
-            );
-            if (200..1_200).contains(&round) && round % 100 == 0 {
-                urgent.send(&mut lab, 0, vec![large.clone()], Together::Independent, control(300));
-            }
-            lab.run_for(ms(1));
-        }
-        assert!(flooder.count(&lab, is_delivered) > 500, "the log stood still");
-        urgent.count(&lab, is_delivered)
-    };
-    assert_eq!(delivered_beside(2), 10);
-    assert_eq!(delivered_beside(40), 10, "strain-5");
-}
-
-fn send_group(lab: &mut Lab, by: &Flooder, partner: ActorId, terms: Terms) {
-    let members = [carrier(0, 0), partner].map(|to| lab.letter(Address::Actor(to), BUSY, 4));
-    by.send(lab, 0, members.into(), Together::Atomic, terms);
-}
-
-#[test]
-fn bulk_groups_that_are_booked_far_ahead_leave_room_for_control_groups() {
-    let mut lab = Lab::new(1, |_| {});
-    let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
-    for _ in 0..1_200 {
-        send_group(&mut lab, &flooder, planner(2, 0), held(Span::secs(3_000)));
-        lab.run_for(ms(2));
-    }
-    lab.run_for(ms(500));
-    for _ in 0..5 {
-        send_group(&mut lab, &urgent, carrier(1, 0), control(500));
-        lab.run_for(ms(100));
-    }
-    assert_eq!(urgent.count(&lab, is_overloaded), 0, "strain-6");
-}
 
 #[test]
 #[should_panic(expected = "strain-8")]

@@ -9,14 +9,14 @@ mod waits;
 
 use tidegate_proto::*;
 
-fn is_delivered(report: &Report) -> bool {
+pub(crate) fn is_delivered(report: &Report) -> bool {
     matches!(report.outcome, Outcome::Delivered(_))
 }
 
-fn is_overloaded(report: &Report) -> bool {
+pub(crate) fn is_overloaded(report: &Report) -> bool {
     matches!(report.outcome, Outcome::Refused(Reason::Overloaded { .. }))
 }
 
-fn has_expired(report: &Report) -> bool {
+pub(crate) fn has_expired(report: &Report) -> bool {
     report.outcome == Outcome::Missed(Reason::Expired)
 }

@@ -5,7 +5,7 @@ use tidegate_sim::Processors;
 
 use crate::{
     lab::*,
-    puppet::{QUIET, TINY},
+    puppet::TINY,
     ruled_backlogs::{compiled, send, under},
     slices::Flooder,
 };
@@ -16,47 +16,6 @@ fn expect_short_steps(lab: &mut Lab, lasts: Span, bug: &str) {
     lab.run_for(lasts);
     let largest = lab.take_largest_step();
     assert!(largest <= 30_000, "{bug}: {largest} units of work in one step");
-}
-
-#[test]
-fn a_permit_for_one_message_does_not_wake_all_that_wait() {
-    let mut lab = under("requires = { message = 'leave', after = 'enter', once = true }", Span::micros(20));
-    let (flooder, permitter) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
-    let waits = lab.letter(Address::Actor(carrier(0, 0)), Kind(name_hash("leave")), 4);
-    for sender in 0..45_000 {
-        flooder.send(
-            &mut lab,
-            sender,
-            vec![waits.clone()],
-            Together::Independent,
-            terms(Priority::Bulk, 60_000),
-        );
-        if sender % 200 == 199 {
-            lab.run_for(ms(10));
-        }
-    }
-    lab.run_for(ms(500));
-    expect_short_steps(&mut lab, ms(100), "with no permit");
-    send(&mut lab, &permitter, carrier(0, 0), "enter", control(100));
-    expect_short_steps(&mut lab, ms(100), "strain-3");
-}
-
-#[test]
-fn an_unread_reply_expires_without_a_look_at_all_the_others() {
-    let mut lab = Lab::new(1, |setup| setup.checks_invariants = false);
-    let flooder = Flooder::new(&mut lab);
-    lab.journal(flooder.0).holds_commands = true;
-    let reply = lab.letter(Address::Client { client: flooder.0, sender: 0 }, QUIET, 4);
-    let question = lab.note(carrier(0, 0));
-    lab.script(&question, move |turn, _| {
-        turn.send(vec![reply.clone(); 200], Together::Independent, terms(Priority::Normal, 3_000));
-    });
-    for _ in 0..250 {
-        flooder.send(&mut lab, 0, vec![question.clone()], Together::Independent, control(500));
-        lab.run_for(ms(10));
-    }
-    expect_short_steps(&mut lab, ms(200), "before any has expired");
-    expect_short_steps(&mut lab, ms(500), "strain-7");
 }
 
 #[test]

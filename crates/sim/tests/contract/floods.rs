@@ -1,0 +1,78 @@
+//! What a flood of bulk leaves to more urgent work.
+
+use tidegate_proto::*;
+
+use crate::{
+    lab::*,
+    open::{is_delivered, is_overloaded},
+    puppet::{BUSY, QUIET},
+    slices::{Flooder, held},
+    step_work::expect_steps_within,
+};
+
+#[test]
+fn large_control_messages_pass_a_flood_of_bulk() {
+    let delivered_beside = |per_ms: usize, priority: Priority| {
+        let mut lab = Lab::new(1, |setup| setup.hardware.sync_latency = ms(8));
+        let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+        let bulk = lab.letter(Address::Actor(carrier(0, 0)), QUIET, 1_000);
+        let large = lab.letter(Address::Actor(carrier(0, 1)), QUIET, 60_000);
+        for round in 0..1_500 {
+            flooder.send(
+                &mut lab,
+                0,
+                vec![bulk.clone(); per_ms],
+                Together::Independent,
+                terms(priority, 2_000),
+            );
+            if (200..1_200).contains(&round) && round % 100 == 0 {
+                urgent.send(&mut lab, 0, vec![large.clone()], Together::Independent, control(300));
+            }
+            lab.run_for(ms(1));
+        }
+        assert!(flooder.count(&lab, is_delivered) > 500, "the log stood still");
+        urgent.count(&lab, is_delivered)
+    };
+    assert_eq!(delivered_beside(2, Priority::Bulk), 10);
+    assert_eq!(delivered_beside(40, Priority::Bulk), 10);
+    assert_eq!(delivered_beside(40, Priority::Normal), 10);
+}
+
+fn send_group(lab: &mut Lab, by: &Flooder, partner: ActorId, terms: Terms) {
+    let members = [carrier(0, 0), partner].map(|to| lab.letter(Address::Actor(to), BUSY, 4));
+    by.send(lab, 0, members.into(), Together::Atomic, terms);
+}
+
+#[test]
+fn bulk_groups_that_are_booked_far_ahead_leave_room_for_control_groups() {
+    let mut lab = Lab::new(1, |_| {});
+    let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    for _ in 0..1_200 {
+        send_group(&mut lab, &flooder, planner(2, 0), held(Span::secs(3_000)));
+        lab.run_for(ms(2));
+    }
+    lab.run_for(ms(500));
+    for _ in 0..5 {
+        send_group(&mut lab, &urgent, carrier(1, 0), control(500));
+        lab.run_for(ms(100));
+    }
+    assert_eq!(urgent.count(&lab, is_overloaded), 0);
+}
+
+#[test]
+fn an_unread_reply_expires_without_a_look_at_all_the_others() {
+    let mut lab = Lab::new(1, |setup| setup.checks_invariants = false);
+    let flooder = Flooder::new(&mut lab);
+    lab.journal(flooder.0).holds_commands = true;
+    let reply = lab.letter(Address::Client { client: flooder.0, sender: 0 }, QUIET, 4);
+    let question = lab.note(carrier(0, 0));
+    lab.script(&question, move |turn, _| {
+        turn.send(vec![reply.clone(); 200], Together::Independent, terms(Priority::Normal, 3_000));
+    });
+    for _ in 0..250 {
+        flooder.send(&mut lab, 0, vec![question.clone()], Together::Independent, control(500));
+        lab.run_for(ms(10));
+    }
+    expect_steps_within(&mut lab, ms(200), 30_000);
+    expect_steps_within(&mut lab, ms(500), 30_000);
+}

@@ -1,0 +1,182 @@
+//! A backlog that cannot run takes neither its neighbours' time nor its leader's.
+
+use tidegate_proto::*;
+use tidegate_sim::Rng;
+
+use crate::{
+    lab::*,
+    open::{has_expired, is_delivered, is_overloaded},
+    puppet::BUSY,
+    ruled_backlogs::{send, under},
+    slices::Flooder,
+    step_work::expect_steps_within,
+};
+
+/// A rule holds 1 s of bulk, which is due in 3 s, at carrier 0. Gives a second client, 100 ms into that time.
+fn beside_held_bulk() -> (Lab, Flooder) {
+    let mut lab = under("requires = { message = 'work', after = 'enter' }", Span::micros(20));
+    let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    send(&mut lab, &flooder, carrier(0, 1), "enter", control(100));
+    for at in 0..10_000 {
+        send(&mut lab, &flooder, carrier(0, 0), "work", terms(Priority::Bulk, 3_000 - at / 100));
+        if at % 100 == 99 {
+            lab.run_for(ms(1));
+        }
+    }
+    (lab, urgent)
+}
+
+#[test]
+fn bulk_that_waits_for_a_rule_leaves_an_idle_shard_open_to_control() {
+    let (mut lab, urgent) = beside_held_bulk();
+    for _ in 0..56 {
+        send(&mut lab, &urgent, carrier(0, 1), "leave", control(100));
+        lab.run_for(ms(50));
+    }
+    assert!(urgent.count(&lab, is_delivered) >= 20, "control did not pass at first");
+    assert_eq!(urgent.count(&lab, is_overloaded), 0);
+}
+
+#[test]
+fn bulk_that_a_rule_frees_late_takes_no_time_from_accepted_control() {
+    let (mut lab, urgent) = beside_held_bulk();
+    lab.run_for(ms(100));
+    send(&mut lab, &urgent, carrier(0, 0), "enter", window(2_200, 2_700));
+    (0..2_000).for_each(|_| _ = send(&mut lab, &urgent, carrier(0, 1), "work", window(2_300, 2_850)));
+    lab.run_for(Span::secs(3));
+    assert_eq!(urgent.count(&lab, has_expired), 0);
+}
+
+#[test]
+fn a_permit_for_one_message_does_not_wake_all_that_wait() {
+    let mut lab = under("requires = { message = 'leave', after = 'enter', once = true }", Span::micros(20));
+    let (flooder, permitter) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    let waits = lab.letter(Address::Actor(carrier(0, 0)), Kind(name_hash("leave")), 4);
+    for sender in 0..45_000 {
+        flooder.send(
+            &mut lab,
+            sender,
+            vec![waits.clone()],
+            Together::Independent,
+            terms(Priority::Bulk, 60_000),
+        );
+        if sender % 200 == 199 {
+            lab.run_for(ms(10));
+        }
+    }
+    lab.run_for(ms(500));
+    expect_steps_within(&mut lab, ms(100), 30_000);
+    send(&mut lab, &permitter, carrier(0, 0), "enter", control(100));
+    expect_steps_within(&mut lab, ms(100), 30_000);
+}
+
+#[test]
+fn bulk_behind_a_hung_handler_leaves_an_idle_shard_open_to_control() {
+    let mut lab = Lab::new(1, |_| {});
+    let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    let hung = lab.work(carrier(0, 0), Span::micros(20), Span::secs(36_000));
+    flooder.send(&mut lab, 0, vec![hung], Together::Independent, control(4_000));
+    lab.run_for(ms(50));
+    let bulk = lab.letter(Address::Actor(carrier(0, 0)), BUSY, 4);
+    for sender in 1..400 {
+        flooder.send(
+            &mut lab,
+            sender,
+            vec![bulk.clone(); 40],
+            Together::Independent,
+            terms(Priority::Bulk, 3_000),
+        );
+    }
+    for _ in 0..60 {
+        let letter = lab.note(carrier(0, 1));
+        urgent.send(&mut lab, 0, vec![letter], Together::Independent, control(100));
+        lab.run_for(ms(50));
+    }
+    lab.run_for(ms(100));
+    assert_eq!(urgent.count(&lab, is_delivered), 60);
+}
+
+/// Sends carrier 0 one `leave` from each of this many senders. The later ones are due sooner.
+fn crowd(lab: &mut Lab, by: &Flooder, count: u32) -> Vec<Ticket> {
+    let leave = lab.letter(Address::Actor(carrier(0, 0)), Kind(name_hash("leave")), 4);
+    let within = |sender| terms(Priority::Bulk, 200_000 - 20 * i64::from(sender));
+    let tickets = (0..count)
+        .map(|it| by.send(lab, it, vec![leave.clone()], Together::Independent, within(it)))
+        .collect();
+    lab.run_for(ms(200));
+    tickets
+}
+
+#[test]
+fn each_permit_goes_to_the_waiter_that_is_due_first() {
+    let mut lab = under("requires = { message = 'leave', after = 'enter', once = true }", Span::micros(20));
+    let (flooder, permitter) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    for (served, &ticket) in crowd(&mut lab, &flooder, 150).iter().rev().enumerate() {
+        send(&mut lab, &permitter, carrier(0, 0), "enter", control(40));
+        lab.run_for(ms(600));
+        assert_eq!((flooder.delivered(&lab, ticket), flooder.count(&lab, is_delivered)), (1, served + 1));
+    }
+}
+
+#[test]
+fn time_alone_lets_a_whole_crowd_through() {
+    for rule in [
+        "separation = { message = 'leave', after = 'leave', at_least = '2ms' }",
+        "requires = { message = 'leave', after = 'enter', at_least = '1s' }",
+    ] {
+        let mut lab = under(rule, Span::micros(20));
+        let (flooder, permitter) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+        crowd(&mut lab, &flooder, 1_000);
+        send(&mut lab, &permitter, carrier(0, 0), "enter", control(40));
+        lab.run_for(Span::secs(5));
+        assert_eq!(flooder.count(&lab, is_delivered), 1_000, "{rule}");
+    }
+}
+
+/// A rule holds a random backlog at carrier 0 until a random time, beside steady and held control for carrier 1.
+fn hold_and_free(seed: u64) {
+    let mut dice = Rng::with_seed(seed);
+    let mut below = |end: i64| dice.i64(0..end);
+    let more = ["", ", shared = true", ", at_least = '50ms'", ", within = '300ms'"][seed as usize % 4];
+    let elsewhere = "requires = { message = 'retire', after = 'leave' }";
+    let own = "[[synchronizer]]\nname = 'own'\nscope = 'Equipment-0-0'";
+    let rules = format!("{elsewhere}\n{own}\nrequires = {{ message = 'work', after = 'enter'{more} }}");
+    let mut lab = under(&rules, Span::micros(20));
+    let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    let (work, senders) = (
+        lab.letter(Address::Actor(carrier(0, 0)), Kind(name_hash("work")), 4),
+        [1, 30, 1_500][below(3) as usize],
+    );
+    let (priority, freed, released) =
+        ([Priority::Normal, Priority::Bulk][below(2) as usize], 20 + below(80), 300 + below(300));
+    for round in 0..110 {
+        for at in (0..400).filter(|_| round < 10) {
+            let within = terms(priority, 1_100 - 10 * round);
+            flooder.send(
+                &mut lab,
+                ((round * 400 + at) % senders) as u32,
+                vec![work.clone()],
+                Together::Independent,
+                within,
+            );
+        }
+        for _ in (0..200).filter(|_| (10..15).contains(&round)) {
+            let letter = lab.letter(Address::Actor(carrier(0, 2)), work.kind, 4);
+            urgent.send(&mut lab, 1, vec![letter], Together::Independent, window(released, 1_020));
+        }
+        if round == freed {
+            send(&mut lab, &urgent, carrier(0, 0), "enter", control(200));
+        }
+        send(&mut lab, &urgent, carrier(0, 1), "work", control(100));
+        lab.run_for(ms(10));
+    }
+    lab.run_for(Span::secs(1));
+    assert_eq!((urgent.count(&lab, is_overloaded), urgent.count(&lab, has_expired)), (0, 0), "seed {seed}");
+    assert!(urgent.count(&lab, is_delivered) >= 1_110, "seed {seed}");
+}
+
+#[test]
+fn control_is_neither_refused_nor_missed_wherever_a_backlog_is_freed() {
+    let end = std::env::var("HELD_SEEDS").map_or(4, |count| count.parse().unwrap());
+    (0..end).for_each(hold_and_free);
+}
