@@ -136,9 +136,10 @@ impl Costs {
             return Some(*shared);
         }
         let key = (actor.actor.slot, kind);
-        let mut own = self.slow_stops.remove(&key).unwrap_or(*shared);
+        let known = self.slow_stops.get(&key).copied();
+        let mut own = known.unwrap_or(*shared);
         change(&mut own);
-        if own.is_over_budget() {
+        if known.is_some() || own.is_over_budget() {
             self.slow_stops.insert(key, own);
         }
         Some(own)
