@@ -16,7 +16,7 @@ WITHIN = 600_000
 
 
 def test():
-    cluster = Cluster(rigs(2), RULE)
+    cluster = Cluster(rigs(2, 'node = "n0"'), RULE)
     holder, other = Button(cluster), Button(cluster)
     other.until_delivered("rig/0", "enter" if CONTROL else "plain", {}, "control", 2000)
     holder.until_delivered("rig/0", "plain", {}, "control", 2000)
