@@ -10,6 +10,8 @@ Fix: a request names the earlier ones for its debt, and a default stop's turn lo
 
 A first fix looked only at the commands that awaited a word. So another default stop ran once the shard had given up on the command, or once that had merged with later ones that were late too.
 
-Test: `open_trips::a_gateway_that_cannot_hear_that_its_default_stop_has_counted_causes_no_other`, `a_gateway_that_is_deaf_until_its_default_stop_is_given_up_on_causes_no_other` and the one after it, in `crates/sim/tests/contract`.
+Test: `open_trips::a_gateway_that_cannot_hear_that_its_default_stop_has_counted_causes_no_other`, `a_gateway_that_is_deaf_until_its_default_stop_is_given_up_on_causes_no_other` and the one after it, in `crates/sim/tests/contract`. Also `testing/bugs/turns/default-stop-runs-once.py` in CI.
+
+Runs: the new simulated tests failed without the fix. On real processes the outside script and its control passed, once each.
 
 Cost: a repeated request carries up to 64 names, and each logs a small record.

@@ -12,4 +12,6 @@ A first fix kept the names in the leader's memory, so a takeover lost them. It a
 
 Test: `open_trips::a_client_s_stop_that_counts_while_a_gateway_attaches_is_not_run_again` and the two after it, in `crates/sim/tests/contract`.
 
+Runs: the new simulated tests failed without the fix. On real processes the outside script and its control passed, once each.
+
 Cost: four bytes in each trip, a small record for each stop of a machine that has no gateway, and a new stored table with up to 16 names for each endpoint.

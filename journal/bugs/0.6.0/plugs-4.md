@@ -10,4 +10,6 @@ Fix: a default stop also closes the cell that every key looks at, in the name of
 
 Test: `default_stops::a_default_stop_closes_every_key_until_the_next_resume` in `crates/tidegate/tests/turns`, and `testing/bugs/turns/default-stop-bars-every-move.py` in CI.
 
+Runs: the new simulated tests failed without the fix. On real processes the outside script, `--sender` and its control passed, once each.
+
 Cost: other keys wait for the resume too, and their permits must be sent again. An `until` of such a rule looks at one more cell.

@@ -10,4 +10,6 @@ Fix: one function, `gateways::brake`, now logs such a "go safe" as a safety turn
 
 Test: `default_stops::no_older_move_follows_the_call_to_go_safe_of_a_superseded_alarm` in `crates/tidegate/tests/turns`.
 
+Runs: the new simulated tests failed without the fix. On real processes the outside script and its control passed, once each.
+
 Cost: none.

@@ -12,4 +12,6 @@ Fix: an actor with a trip is held too, if it takes any other declared stop, or a
 
 Test: `going_back::so_is_one_that_has_a_trip_for_only_one_of_its_stops` and the one after it, in `crates/tidegate/tests/turns`, and `testing/bugs/turns/default-stop-bars-every-move.py` in CI.
 
+Runs: the new simulated tests failed without the fix. On real processes the outside script, its control and `--restart` passed, once each.
+
 Cost: no further step, since the trip's resume ends the hold. One more look-up for each safety turn.

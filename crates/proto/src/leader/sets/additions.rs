@@ -150,7 +150,7 @@ fn may_have_other_stop(view: View, slot: u32) -> bool {
         Some(_) => trips.tripped_by(actor, kind).next().is_some(),
         None => kind == STOP,
     };
-    view.state.stop_dates(slot).iter().any(|it| !is_paired(it.kind))
+    view.state.stop_dates(slot).iter().any(|it| it.kind != holds::HOLD && !is_paired(it.kind))
         || fact(view, Fact::Held(actor)).is_some()
         || view.state.added.alarms.values().any(|it| it.alarm.is_default_stop && it.alarm.from == actor)
 }

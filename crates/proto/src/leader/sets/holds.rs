@@ -1,23 +1,31 @@
 //! Only a trip has a default stop. So a machine that may lack any other stop, after a [restore](super::restored) or as
 //! a [new member](super::additions) of a set, is *held* instead. Its gateways are told to go safe, and its commands are
 //! refused until it is resumed or an operator releases it. Only those of a stop's turn pass.
+//!
+//! Another actor may command the machine on its behalf, so a hold also covers the endpoints that it may stand for.
 
 use super::warden::{fact, note_fact};
 use crate::{
-    Address, Kind, Pool, Reason,
+    ActorId, Address, Cluster, EndpointId, EndpointSpec, FIRST_SPAWNED_SLOT, Kind, Pool, Reason, ShardId,
+    Span,
+    brake::Line,
     history::{RESUME, STOP},
     leader::{
         context::{Context, View},
         gateways, owed,
         schedule::{Item, Work},
     },
+    name_hash,
     observe::Trouble,
-    state::{Fact, Op, PendingReport, SafetyCommand, SetChange, State},
+    state::{Fact, GuardChange, Op, PendingReport, SafetyCommand, SetChange, State, StopSort},
     stream::Status,
 };
 
 /// The name under which an operator releases all held actors. A rule's name has a slash, so it is never this.
 pub(in crate::leader) const HELD_MACHINES: &str = "machines";
+
+/// The kind of stop as which a hold is dated.
+pub(super) const HOLD: Kind = Kind(name_hash("tidegate/hold"));
 
 const MACHINE_HELD: Trouble = Trouble::condition(
     "machine_held",
@@ -32,8 +40,25 @@ pub(super) fn hold_machines(cx: &mut Context) {
             view.state.actors.iter().map(|(&slot, _)| slot).filter(|&it| needs_hold(view, it)),
         );
         held.sort_unstable();
-        held.into_iter().for_each(|slot| hold(cx, slot));
+        held.iter().for_each(|&slot| hold(cx, slot));
+        // With no machine of its own, this shard never hears of a resume.
+        if held.is_empty() && !is_equipment(cx.view(), cx.shard) {
+            for (endpoint, spec) in unowned_endpoints(&cx.host.net.cluster.clone(), cx.shard) {
+                if spec.shards.iter().any(|&shard| is_equipment(cx.view(), shard)) {
+                    note_hold(cx, Fact::HeldEndpoint(endpoint));
+                }
+            }
+        }
     }
+}
+
+fn unowned_endpoints(cluster: &Cluster, shard: ShardId) -> impl Iterator<Item = (EndpointId, &EndpointSpec)> {
+    let all = (0..).map(EndpointId).zip(&cluster.endpoints);
+    all.filter(move |(_, spec)| spec.actor.is_none() && spec.shards.contains(&shard))
+}
+
+fn is_equipment(view: View, shard: ShardId) -> bool {
+    view.host.net.cluster.shard(shard).is_some_and(|it| it.pool == Pool::Equipment)
 }
 
 pub(super) fn has_endpoints(view: View) -> bool {
@@ -46,19 +71,35 @@ pub(super) fn needs_hold(view: View, slot: u32) -> bool {
     let handles = |kind| view.host.program.handler(view.state.actor_type(slot), kind).is_some();
     let mut stops = rules.named_stops().chain([STOP]);
     if rules.trips().of(actor).next().is_none() {
-        let shard = view.host.net.cluster.shard(view.shard);
-        return shard.is_some_and(|it| it.pool == Pool::Equipment) || stops.any(handles);
+        return is_equipment(view, view.shard) || stops.any(handles);
     }
     let is_of_no_trip = |kind: &Kind| rules.trips().of(actor).all(|it| ![it.stop, it.resume].contains(kind));
     stops.chain(rules.closers()).filter(is_of_no_trip).any(handles)
 }
 
+fn note_hold(cx: &mut Context, hold: Fact) {
+    if fact(cx.view(), Fact::HasHeld).is_none() {
+        note_fact(cx, Fact::HasHeld, Some(cx.now));
+    }
+    note_fact(cx, hold, Some(cx.now));
+}
+
 pub(super) fn hold(cx: &mut Context, slot: u32) {
-    note_fact(cx, Fact::Held(cx.view().actor(slot)), Some(cx.now));
+    note_hold(cx, Fact::Held(cx.view().actor(slot)));
+    // The stop that it may lack would have superseded every resume that was decided before now.
+    let (shard, ended, stop) = (cx.shard, cx.now, Box::new((HOLD, StopSort::Whole)));
+    cx.log.record(Op::Guard(GuardChange::DateStop {
+        shard,
+        slot,
+        ended,
+        lasted: Span::ZERO,
+        pair: None,
+        stop,
+    }));
     gateways::brake_attached(cx, slot);
 }
 
-/// Refuses the safety commands in `ops` from `first` on, if their actor is held and their `cause` is no stop. One may be
+/// Refuses the safety commands in `ops` from `first` on, if they are held and their `cause` is no stop. One may be
 /// a brake all the same, so "go safe" takes its place.
 pub(in crate::leader) fn bar_safety_commands(
     cx: &mut Context,
@@ -66,22 +107,23 @@ pub(in crate::leader) fn bar_safety_commands(
     ops: &mut Vec<Op>,
     first: usize,
 ) {
-    let (actor, Err(reason)) = (cx.view().actor(slot), check_hold(cx.view(), slot)) else { return };
-    let ends_hold = |op: &Op| matches!(op, Op::Set(SetChange::Fact { fact: Fact::Held(_), at: None }));
-    if cause.is_some_and(|kind| kind == STOP || cx.host.rules.stops(actor, kind)) || ops.iter().any(ends_hold)
+    if fact(cx.view(), Fact::HasHeld).is_none()
+        || cause.is_some_and(|kind| kind == STOP || cx.host.rules.stops(cx.view().actor(slot), kind))
     {
         return;
     }
-    let mut refusals = Vec::new();
+    let (mut refusals, is_resumed) = (Vec::new(), ends_hold(ops));
     for (line, command) in ops[first..].iter_mut().filter_map(gateways::issued) {
         let instead = SafetyCommand::go_safe(line, command.ended);
-        if command.outgoing.message.kind != instead.outgoing.message.kind {
+        if command.outgoing.message.kind != instead.outgoing.message.kind
+            && is_held(cx.view(), line, is_resumed)
+        {
             let refused = std::mem::replace(command, instead).outgoing;
             let notice = PendingReport {
                 ticket: refused.ticket,
                 to: Address::Endpoint(line.endpoint),
                 kind: refused.message.kind,
-                status: Status::refused(reason.clone()),
+                status: Status::refused(refusal()),
                 payload: refused.message.payload,
                 logged: None,
             };
@@ -92,14 +134,44 @@ pub(in crate::leader) fn bar_safety_commands(
     ops.extend(refusals);
 }
 
-/// Whether this actor may send a command.
-pub(in crate::leader) fn check_hold(view: View, slot: u32) -> Result<(), Reason> {
-    match fact(view, Fact::Held(view.actor(slot))) {
-        Some(_) => Err(Reason::Constraint {
-            rule: HELD_MACHINES.into(),
-            waited_for: "a resume or `tidegate release machines`, since a stop may have been lost".into(),
-        }),
-        None => Ok(()),
+/// Whether a command may go on this line, behind these changes of its actor.
+pub(in crate::leader) fn check_hold(view: View, line: Line, ops: &[Op]) -> Result<(), Reason> {
+    match fact(view, Fact::HasHeld).is_some() && is_held(view, line, ends_hold(ops)) {
+        true => Err(refusal()),
+        false => Ok(()),
+    }
+}
+
+fn ends_hold(ops: &[Op]) -> bool {
+    ops.iter().any(|op| matches!(op, Op::Set(SetChange::Fact { fact: Fact::Held(_), at: None })))
+}
+
+/// With `is_resumed`, the sender's own hold is about to end.
+fn is_held(view: View, Line { endpoint, slot }: Line, is_resumed: bool) -> bool {
+    let sender = view.actor(slot);
+    let stands = |actor: ActorId| {
+        fact(view, Fact::Held(actor)).is_some()
+            && view.state.actors.contains_key(&actor.slot)
+            && !(is_resumed && actor == sender)
+    };
+    // An actor that was not there to be held, or takes no stop, may act for any of the listed machines.
+    let acts_for_one = || {
+        let is_machine = needs_hold(view, slot) || view.host.rules.trips().of(sender).next().is_some();
+        (slot >= FIRST_SPAWNED_SLOT || !is_machine)
+            && holds(view.state)
+                .any(|it| matches!(it, Fact::Held(it) if it.slot < FIRST_SPAWNED_SLOT && stands(it)))
+    };
+    stands(sender)
+        || match view.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor) {
+            Some(owner) => stands(owner),
+            None => fact(view, Fact::HeldEndpoint(endpoint)).is_some() || acts_for_one(),
+        }
+}
+
+fn refusal() -> Reason {
+    Reason::Constraint {
+        rule: HELD_MACHINES.into(),
+        waited_for: "a resume or `tidegate release machines`, since a stop may have been lost".into(),
     }
 }
 
@@ -108,7 +180,7 @@ pub(in crate::leader) fn report_hold(cx: &mut Context) {
     cx.host.report_trouble(MACHINE_HELD, detail);
 }
 
-/// The change that ends a hold, if this safety turn is a resume that was sent since. A timer or an alarm from the
+/// The change that ends a hold, if this turn is a resume that was sent since. A timer or an alarm from the
 /// backup knows nothing of the lost stop, so only one counts that has followed a default stop.
 pub(in crate::leader) fn end_of_hold(view: View, item: &Item) -> Option<Op> {
     let actor = view.actor(item.slot);
@@ -118,7 +190,9 @@ pub(in crate::leader) fn end_of_hold(view: View, item: &Item) -> Option<Op> {
         _ => item.work.seen()?.1.kind,
     };
     let message = item.message().filter(|_| owed::stand_in_of(view.state, &item.work).is_none());
-    let is_sent_since = message.is_some_and(|(_, it)| it.message.sent.upper >= held_at.upper);
+    // A group's changes may count only after the next restore.
+    let is_sent_since =
+        message.is_some_and(|(_, it)| it.message.group.is_none() && it.message.sent.upper >= held_at.upper);
     // A trip's resume runs only if it was decided after the actor's latest stop.
     let follows_stop = view.host.rules.trips().is_resume(actor, kind)
         && view.state.added.stopped.get(&item.slot).is_some_and(|it| it.upper >= held_at.upper);
@@ -134,5 +208,5 @@ pub(super) fn release_machines(cx: &mut Context) -> bool {
 }
 
 pub(super) fn holds(state: &State) -> impl Iterator<Item = Fact> {
-    state.added.set_facts.keys().copied().filter(|fact| matches!(fact, Fact::Held(_)))
+    state.added.set_facts.keys().copied().filter(|fact| matches!(fact, Fact::Held(_) | Fact::HeldEndpoint(_)))
 }

@@ -1,0 +1,179 @@
+//! After a restore nothing moves a held machine, whoever sends the command, until it is resumed or released.
+
+use serde::{Deserialize, Serialize};
+use tidegate::{Grant, NodeId, prelude::*, testing::Simulation};
+use tidegate_proto::{Order, name_hash};
+
+const ENTRIES: &str = "
+    actors = [{ type = 'crane', count = 1, equipment = true }, { type = 'clerk', count = 1 }]
+    endpoint = [{ name = 'motor', each = 'crane' }, { name = 'belt', from = ['crane', 'clerk'] },
+                { name = 'screen', from = ['clerk'] }]";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Crane;
+#[derive(Default, Serialize, Deserialize)]
+struct Clerk;
+/// Has this endpoint sent a command.
+#[derive(Serialize, Deserialize)]
+struct Drive(String);
+/// The same, by an actor that is spawned for it.
+#[derive(Serialize, Deserialize)]
+struct Delegate(String);
+/// With a time, its handler sets a timer for the resume.
+#[derive(Serialize, Deserialize)]
+struct Stop(Option<u64>);
+#[derive(Serialize, Deserialize)]
+struct Resume;
+messages!(Drive = "drive", Delegate = "delegate", Stop = "stop", Resume = "resume");
+
+fn terms() -> Terms {
+    Terms::control(secs(1))
+}
+
+impl Actor for Crane {
+    const NAME: &str = "crane";
+    type Latch = bool;
+}
+
+impl Actor for Clerk {
+    const NAME: &str = "clerk";
+    type Latch = ();
+}
+
+impl Handle<Drive> for Crane {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, drive: Drive, cx: &mut Context<Self>) -> Handled {
+        cx.send(cx.directory().endpoint(&drive.0)?, &drive, terms());
+        Ok(())
+    }
+}
+
+impl Handle<Delegate> for Crane {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, Delegate(to): Delegate, cx: &mut Context<Self>) -> Handled {
+        let job = cx.spawn(&Self)?;
+        cx.send(job, &Drive(to), terms());
+        Ok(())
+    }
+}
+
+impl HandleSafety<Stop> for Crane {
+    const BUDGET: Duration = micros(30);
+    fn handle(is_stopped: &mut bool, Stop(pause): Stop, cx: &mut SafetyContext) -> Handled {
+        if let Some(pause) = pause {
+            cx.set_safety_timer::<Self, _>(Timer::after(secs(pause)), &Resume);
+        }
+        *is_stopped = true;
+        Ok(())
+    }
+}
+
+impl HandleSafety<Resume> for Crane {
+    const BUDGET: Duration = micros(30);
+    fn handle(is_stopped: &mut bool, _: Resume, _: &mut SafetyContext) -> Handled {
+        *is_stopped = false;
+        Ok(())
+    }
+}
+
+impl Handle<Drive> for Clerk {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, drive: Drive, cx: &mut Context<Self>) -> Handled {
+        cx.send(cx.directory().endpoint(&drive.0)?, &drive, terms());
+        Ok(())
+    }
+}
+
+impl Handle<Stop> for Clerk {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: Stop, _: &mut Context<Self>) -> Handled {
+        Ok(())
+    }
+}
+
+impl Handle<Resume> for Clerk {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: Resume, cx: &mut Context<Self>) -> Handled {
+        cx.send(cx.directory().endpoint("belt")?, &Resume, terms());
+        Ok(())
+    }
+}
+
+fn start(clerk: ActorDef<Clerk>) -> (Simulation, Addr<Crane>, Addr<Clerk>) {
+    let crane = ActorDef::<Crane>::default().handles::<Drive>().handles::<Delegate>().spawnable();
+    let app = App::new().actor(crane.handles_safety::<Stop>().handles_safety::<Resume>());
+    let mut sim = Simulation::new(&app.actor(clerk.handles::<Drive>()), ENTRIES, "").unwrap();
+    sim.run_for(secs(1));
+    let (crane, clerk) = (sim.find("crane/0"), sim.find("clerk/0"));
+    (sim, crane, clerk)
+}
+
+fn restore(sim: &mut Simulation) {
+    let world = sim.world();
+    for node in (0..3).map(NodeId) {
+        world.cut_power(node);
+        let copy = world.copy_disk(node).restored();
+        world.replace_disk(node, copy);
+    }
+    (0..3).for_each(|node| world.restart(NodeId(node)));
+    sim.run_for(secs(3));
+}
+
+fn is_commanded(sim: &mut Simulation, endpoint: &str) -> bool {
+    sim.run_for(secs(1));
+    !sim.commands(endpoint).is_empty()
+}
+
+#[test]
+fn a_resume_that_was_set_before_the_restore_does_not_run() {
+    for is_restored in [false, true] {
+        let (mut sim, crane, _) = start(ActorDef::default());
+        assert!(sim.deliver(crane, &Stop(Some(6)), Terms::safety(secs(1))).is_delivered());
+        if is_restored {
+            restore(&mut sim);
+        }
+        sim.run_for(secs(8));
+        assert_eq!(sim.latch(crane), is_restored);
+    }
+}
+
+#[test]
+fn an_actor_that_a_held_machine_spawns_commands_nothing_until_that_is_resumed() {
+    for endpoint in ["motor/0", "belt"] {
+        let (mut sim, crane, _) = start(ActorDef::default());
+        restore(&mut sim);
+        for is_resumed in [false, true] {
+            assert!(sim.deliver(crane, &Delegate(endpoint.into()), terms()).is_delivered());
+            assert_eq!(is_commanded(&mut sim, endpoint), is_resumed, "{endpoint}");
+            assert!(sim.deliver(crane, &Resume, Terms::safety(secs(1))).is_delivered());
+        }
+    }
+}
+
+#[test]
+fn an_actor_that_takes_no_stop_commands_no_machine_until_it_is_released() {
+    let (mut sim, _, clerk) = start(ActorDef::default());
+    restore(&mut sim);
+    let drives = |sim: &mut Simulation, endpoint: &str| {
+        assert!(sim.deliver(clerk, &Drive(endpoint.into()), terms()).is_delivered());
+        is_commanded(sim, endpoint)
+    };
+    assert!(drives(&mut sim, "screen") && !drives(&mut sim, "belt"));
+    let (operator, release) =
+        (sim.world().add_client(Grant::everything()), Order::Release(name_hash("machines")));
+    sim.run_for(secs(1));
+    sim.world().with_client(operator, |it, now| it.order(now, clerk.id().shard, release));
+    sim.run_for(secs(1));
+    assert!(drives(&mut sim, "belt"));
+}
+
+#[test]
+fn an_ordinary_resume_ends_a_hold_and_its_own_command_passes() {
+    let (mut sim, _, clerk) = start(ActorDef::default().handles::<Stop>().handles::<Resume>());
+    restore(&mut sim);
+    for is_resumed in [false, true] {
+        assert!(sim.deliver(clerk, &Drive("screen".into()), terms()).is_delivered());
+        assert_eq!(is_commanded(&mut sim, "screen"), is_resumed);
+        assert!(sim.deliver(clerk, &Resume, terms()).is_delivered() && is_commanded(&mut sim, "belt"));
+    }
+}
