@@ -93,8 +93,8 @@ def curve(options: argparse.Namespace) -> Iterator[str]:
         shares = {"braked": share(report, "zone-stop", "braked")} | {
             it: share(report, names[it]) for it in names
         }
-        misses = excused["miss_by_stall"] + broken["broken_admission"]
-        late = excused["report_by_stall"] + broken["late_report"]
+        misses = excused["miss_by_stall"] + excused["miss_by_load"] + broken["broken_admission"]
+        late = excused["report_by_stall"] + excused["report_by_load"] + broken["late_report"]
         print(f"| {load:g} | {rate:,.0f} |", " | ".join(f"{it:.1f}" for it in shares.values()), end=" ")
         print(
             f"| {takeovers} | {misses:,} | {late:,} | {broken['lost_brake']} | {report['cores']:.1f} |",

@@ -42,9 +42,24 @@ An independent reader (a model) found them.
 | `answers_pass_the_replies_that_nobody_reads` bore any number of refusals. | It bears none. It sends 25 at a time, and `a_burst_that_fits_its_deadline_is_not_refused` has the whole burst in the simulator. A deadline of an hour did not help: the burst was still refused once on two busy cores. |
 | No test was left of the memory guard blaming nobody while plenty is free. | `no_turn_is_blamed_for_memory_while_plenty_is_free` shows it on real nodes. |
 
+## Stalls of the drill's own making
+
+One run of `peak-equipment` excused 7,557 accepted misses and 1,281 late reports as stalls, and said that no promise was broken. Its threads had only queued behind each other.
+
+| Option | |
+|---|---|
+| Call every such miss a violation | It would be false too. The promise assumes a processor for each busy thread, and 200 nodes on one host lack that. |
+| Judge by the cores that were idle | A burst fills all cores for 20 ms and leaves the mean low. |
+| Trace the scheduler | It needs root, and costs more than the drill can spare. |
+| **Ask who ran for longer in each 200 ms, the drill or other programs** | Chosen. The probe already reads both figures. |
+
+Each stall now records whether it came from outside. What only the others explain is counted as `_by_load`, and the verdict is then "incomplete". A late pulse between hosts and a slow start count as the drill's own, since nothing shows otherwise. So does a simulated stall, unless there is a busy loop for each core. The test is `a_stall_that_the_drill_may_have_caused_settles_nothing`.
+
+The cost: a drill that fills its machine can now exit with 2 where it gave 0.
+
 ## What is left
 
-- The checker cannot tell whose threads a thread queued behind. A drill that fills its machine has stalls, and they excuse. They are counted.
+- The audit still lets any wait for a core excuse.
 - It takes any of a shard's three nodes for its leader, and takes an eighth of a window as enough even where the worker had far more to spare.
 - A new leader still says `Expired` of a message that a rule held, so `expect_withheld` in `crates/tidegate/tests/api/stored.rs` still tries again after a takeover.
 

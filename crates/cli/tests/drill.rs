@@ -100,9 +100,12 @@ impl Yard {
     fn report_of(&self, arguments: &str) -> Value {
         let output = self.command(&format!("{arguments} --json report.json")).output().unwrap();
         let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
-        assert!(output.status.success(), "{said}");
         let report: Value =
-            serde_json::from_slice(&fs::read(self.0.path().join("report.json")).unwrap()).unwrap();
+            serde_json::from_slice(&fs::read(self.0.path().join("report.json")).expect(&said)).unwrap();
+        let is_unsettled =
+            ["miss", "report", "brake"].iter().any(|it| report["excused"][format!("{it}_by_load")] != 0);
+        assert_eq!(output.status.code(), Some(if is_unsettled { 2 } else { 0 }), "{said}");
+        assert!(report["unanswered_actors"] == 0 && report["losses_unchecked"] == false, "{said}");
         let violations = report["violations"].as_object().unwrap();
         assert!(violations.len() == 12 && violations.values().all(|count| count == 0), "{said}");
         assert_eq!(report["crashes"].as_array().unwrap().len(), 0, "{said}");

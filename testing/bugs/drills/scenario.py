@@ -24,9 +24,11 @@ def shows(seed):
         path = Path(folder, "report.json")
         command = ["target/release/tidegate", "drill", options.file, "--json", path, *seed, *rest]
         code = subprocess.run(command, check=False).returncode
-        if code not in (0, 1):
+        if not path.exists():
             sys.exit(2)
         report = json.loads(path.read_text())
+    if code != 1 and (report["unanswered_actors"] or report["losses_unchecked"]):
+        sys.exit(2)
     takeovers = report["counters"]["takeovers"]
     # A quarter of all lifts are made to miss their rule. Any other miss of one is excused, or a violation.
     others = [traffic for traffic in report["traffic"].values() if traffic["kind"] != "lift"]

@@ -56,7 +56,11 @@ fn cost_of_the_load(plan: &Plan) -> Result<(), Box<dyn Error>> {
     let dir = tempfile::tempdir()?;
     let (sink, mut chain, started) = (FileSink::create(dir.path())?, Chain::default(), Instant::now());
     (0..MESSAGES).for_each(|at| {
-        sink.append(chain.append(Author::Client(0), at as i64, Event::Stall { since: 0, lost: 0 }))
+        sink.append(chain.append(
+            Author::Client(0),
+            at as i64,
+            Event::Stall { since: 0, lost: 0, is_outside: true },
+        ))
     });
     println!("writing a record: {:?}", started.elapsed() / MESSAGES as u32);
     Ok(())

@@ -158,7 +158,7 @@ impl Admission<'_> {
         let spare =
             (window / if traffic.priority == Priority::Safety { SPARE_FOR_SAFETY } else { SPARE }).max(1);
         // Every machine has short stalls, so they would excuse any miss in a short window.
-        let enough = |cause| if cause == Cause::Stall { spare.max(STALL.min(window / 2)) } else { spare };
+        let enough = |cause| if cause >= Cause::Stall { spare.max(STALL.min(window / 2)) } else { spare };
         let span = miss.sent..life.end;
         let was_dark_by = |end| {
             miss.homes.iter().any(|&home| self.delays.of_quorum(home, Cause::Fault, &(miss.sent..end)) > 0)
@@ -188,6 +188,7 @@ impl Admission<'_> {
         Cause::ALL.into_iter().find(suffices).map(|cause| match cause {
             Cause::Fault => Excused::MissByFault,
             Cause::Stall => Excused::MissByStall,
+            Cause::Load => Excused::MissByLoad,
         })
     }
 

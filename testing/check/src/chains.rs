@@ -9,6 +9,7 @@ use tidegate_scenario::Kind;
 use crate::{
     Author, Chain, Event, MessageId, Nanos, Packed, Part, Passed, Plan, Record, Run, STALL, Signal,
     Violation,
+    delays::Stall,
     equipment::{Heard, Traces, Turn},
     losses::Loss,
     tally::Findings,
@@ -43,7 +44,7 @@ pub(crate) struct Evidence {
     /// By actor, its [`Dossier::holds`] with the group of each.
     pub(crate) holds: FxHashMap<u32, Vec<(Range<Nanos>, MessageId)>>,
     pub(crate) long_turns: FxHashMap<u32, Vec<Range<Nanos>>>,
-    pub(crate) stalls: Vec<(Author, Loss)>,
+    pub(crate) stalls: Vec<Stall>,
     pub(crate) traces: Traces,
     pub(crate) findings: Findings,
     pub(crate) unanswered_actors: u64,
@@ -63,7 +64,7 @@ struct Sorted {
     turns: Vec<Nanos>,
     confirmations: Vec<(MessageId, Range<Nanos>)>,
     long_turns: Vec<(u32, Range<Nanos>)>,
-    stalls: Vec<(Author, Loss)>,
+    stalls: Vec<Stall>,
     traces: Traces,
     findings: Findings,
 }
@@ -223,10 +224,12 @@ impl Sorted {
     fn without_stalls(&mut self, pieces: Vec<Vec<Packed>>) -> Vec<Packed> {
         let mut records = pieces.concat();
         records.retain(|packed| {
-            let Some(Record { author, at, event: Event::Stall { since, lost }, .. }) = packed.unpack() else {
+            let Some(Record { author, at, event: Event::Stall { since, lost, is_outside }, .. }) =
+                packed.unpack()
+            else {
                 return true;
             };
-            self.stalls.push((author, Loss { during: since..at, lost }));
+            self.stalls.push(Stall { author, loss: Loss { during: since..at, lost }, is_outside });
             false
         });
         records

@@ -39,11 +39,29 @@ const REPLACE_AFTER: Nanos = 30_000 * MILLISECOND;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Cause {
     Fault,
+    /// By other programs, or by a virtual machine's host.
     Stall,
+    /// A stall that the drill's own load may have caused. It proves nothing either way.
+    Load,
 }
 
 impl Cause {
-    pub(crate) const ALL: [Self; 2] = [Self::Fault, Self::Stall];
+    pub(crate) const ALL: [Self; 3] = [Self::Fault, Self::Stall, Self::Load];
+}
+
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub(crate) struct Stall {
+    pub author: Author,
+    pub loss: Loss,
+    pub is_outside: bool,
+}
+
+fn by_author(stalls: &[Stall], cause: Cause) -> FxHashMap<Author, Losses> {
+    let mut all = FxHashMap::<_, Vec<_>>::default();
+    for stall in stalls.iter().filter(|it| cause >= if it.is_outside { Cause::Stall } else { Cause::Load }) {
+        all.entry(stall.author).or_default().push(stall.loss.clone());
+    }
+    all.into_iter().map(|(author, losses)| (author, Losses::from_iter(losses))).collect()
 }
 
 /// What faults did to one node.
@@ -67,21 +85,23 @@ struct Harms {
 pub(crate) struct Delays<'a> {
     plan: &'a Plan,
     /// By cause, since stalls prolong faults.
-    harms: [Harms; 2],
+    harms: [Harms; 3],
     /// By zone: from when its shards can have other nodes than at first, and which.
     moves: Vec<(Nanos, Vec<u32>)>,
-    stalls: FxHashMap<Author, Losses>,
+    /// By cause.
+    stalls: [FxHashMap<Author, Losses>; 3],
 }
 
 impl<'a> Delays<'a> {
-    pub(crate) fn new(plan: &'a Plan, run: &Run, stalls: &[(Author, Loss)]) -> Self {
-        let mut by_author = FxHashMap::<_, Vec<_>>::default();
-        stalls.iter().for_each(|(author, loss)| by_author.entry(*author).or_default().push(loss.clone()));
-        let stalls = by_author.into_iter().map(|(author, all)| (author, Losses::from_iter(all))).collect();
-        let faults = run.faults.iter().map(|fault| prolonged(plan, fault, &stalls)).collect();
+    pub(crate) fn new(plan: &'a Plan, run: &Run, stalls: &[Stall]) -> Self {
+        let stalls = Cause::ALL.map(|cause| by_author(stalls, cause));
+        let harms = |stalls| {
+            let faults = run.faults.iter().map(|fault| prolonged(plan, fault, stalls)).collect();
+            Harms::new(plan, &Run { epoch: run.epoch, faults })
+        };
         Self {
             plan,
-            harms: [run, &Run { epoch: run.epoch, faults }].map(|run| Harms::new(plan, run)),
+            harms: stalls.each_ref().map(harms),
             moves: (0..plan.scenario.terminal.zones).map(|zone| moves(plan, run, zone)).collect(),
             stalls,
         }
@@ -89,7 +109,7 @@ impl<'a> Delays<'a> {
 
     /// What the machine took from a node, a client or a gateway.
     pub(crate) fn stalled(&self, author: Author, cause: Cause, span: &Range<Nanos>) -> Nanos {
-        self.stalls.get(&author).filter(|_| cause >= Cause::Stall).map_or(0, |stalls| stalls.within(span))
+        self.stalls[cause as usize].get(&author).map_or(0, |stalls| stalls.within(span))
     }
 
     /// From the shards of this home. Any of their nodes may have been the leader.

@@ -87,20 +87,24 @@ impl<'a> Excuses<'a> {
             Some((zone, _)) => self.delays.stalled(Author::Client(zone), cause, span),
             None => self.delays.of_shard(self.plan.roster.home(sender), cause, span),
         };
-        let is_dead = |death: &Range<Nanos>| {
-            sent <= death.end && is_put_off(times, death.start, |span| lost(Cause::Stall, span))
+        let excuse = |cause| {
+            let is_dead = |death: &Range<Nanos>| {
+                sent <= death.end && is_put_off(times, death.start, |span| lost(cause, span))
+            };
+            if self.deaths_of(sender).iter().any(is_dead) {
+                Some(Excused::ReportByFault)
+            } else if is_put_off(times, at, |span| lost(cause, span)) {
+                Some(Excused::ReportByStall)
+            } else {
+                let turns = self.long_turns.get(&sender)?;
+                is_put_off(times, at, |span| lost(cause, span) + turns.within(span))
+                    .then_some(Excused::ReportByOwnTurn)
+            }
         };
-        if self.deaths_of(sender).iter().any(is_dead)
-            || is_put_off(times, at, |span| lost(Cause::Fault, span))
-        {
-            Some(Excused::ReportByFault)
-        } else if is_put_off(times, at, |span| lost(Cause::Stall, span)) {
-            Some(Excused::ReportByStall)
-        } else {
-            let turns = self.long_turns.get(&sender)?;
-            is_put_off(times, at, |span| lost(Cause::Stall, span) + turns.within(span))
-                .then_some(Excused::ReportByOwnTurn)
+        if is_put_off(times, at, |span| lost(Cause::Fault, span)) {
+            return Some(Excused::ReportByFault);
         }
+        excuse(Cause::Stall).or_else(|| excuse(Cause::Load).and(Some(Excused::ReportByLoad)))
     }
 
     /// Which run of a client this moment belongs to.

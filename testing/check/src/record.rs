@@ -102,7 +102,8 @@ pub enum Event {
     /// From an actor's answer at the end: one of its [`Moves`].
     Moved { actor: u32, part: Part, chain: Chain },
     /// The machine took up to `lost` from a node, a client or a gateway, between `since` and [`Record::at`].
-    Stall { since: Nanos, lost: Nanos },
+    /// Unless it `is_outside`, the drill's own load may have caused it.
+    Stall { since: Nanos, lost: Nanos, is_outside: bool },
     /// A gateway was handed this, at most `doubt_us` before [`Record::at`].
     Signal { signal: Signal, doubt_us: u32 },
     /// Trips of this stop will go by this name.
@@ -221,7 +222,7 @@ impl Record {
             Event::Head { actor, body, latch, intact } => {
                 (7, intact.into(), actor, body.bits(), latch.bits())
             }
-            Event::Stall { since, lost } => (8, 0, 0, since as u64, lost as u64),
+            Event::Stall { since, lost, is_outside } => (8, is_outside.into(), 0, since as u64, lost as u64),
             Event::Moved { actor, part, chain } => (9, part as u8, actor, chain.bits(), 0),
             Event::Signal { signal, doubt_us } => {
                 let words = |it: Passed| (it.message.0, pair(it.turn, it.stamp));
@@ -312,7 +313,7 @@ impl Packed {
                 let (body, latch) = (Chain::from_bits(first), Chain::from_bits(second));
                 Event::Head { actor: index, body, latch, intact: flags != 0 }
             }
-            8 => Event::Stall { since: first as Nanos, lost: second as Nanos },
+            8 => Event::Stall { since: first as Nanos, lost: second as Nanos, is_outside: flags != 0 },
             9 => {
                 let part = if flags == 0 { Part::Body } else { Part::Latch };
                 Event::Moved { actor: index, part, chain: Chain::from_bits(first) }

@@ -157,13 +157,14 @@ impl Tally {
         let reports = [
             Excused::ReportByFault,
             Excused::ReportByStall,
+            Excused::ReportByLoad,
             Excused::ReportByOwnTurn,
             Excused::ReportUnknown,
         ];
         Verdict {
             excused: Excused::iter().map(|kind| (kind, excused(kind))).collect(),
             excused_reports: reports.into_iter().map(excused).sum(),
-            misses_in_stalls: excused(Excused::MissByStall),
+            misses_in_stalls: excused(Excused::MissByStall) + excused(Excused::MissByLoad),
             on_time_messages_per_s: self.on_time_messages as f64 / plan.scenario.duration.as_secs_f64(),
             offered_messages: self.offered_messages,
             violations: Violation::iter().map(|violation| (violation, count(violation))).collect(),

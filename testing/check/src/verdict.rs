@@ -52,8 +52,10 @@ pub enum Violation {
 pub enum Excused {
     /// An accepted operation missed, and a fault took enough time on its way.
     MissByFault,
-    /// The same, but only with the time that the machine took.
+    /// The same, but only with the time that other programs or the machine's host took.
     MissByStall,
+    /// The same, but only with stalls that the drill's own load may have caused. See [`Verdict::unsettled`].
+    MissByLoad,
     /// A rule held it, or an earlier message of its sender.
     MissByRule,
     /// A stop superseded it.
@@ -61,6 +63,7 @@ pub enum Excused {
     /// A report came after its bound, or not at all.
     ReportByFault,
     ReportByStall,
+    ReportByLoad,
     /// Its actor was in a long turn.
     ReportByOwnTurn,
     /// The sender or the target did not say at the end what had counted.
@@ -68,6 +71,7 @@ pub enum Excused {
     /// A gateway was told of a safety command after its bound.
     BrakeByFault,
     BrakeByStall,
+    BrakeByLoad,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -85,7 +89,7 @@ pub struct Verdict {
     pub excused: BTreeMap<Excused, u64>,
     /// The reports among them.
     pub excused_reports: u64,
-    /// Those of [`Excused::MissByStall`].
+    /// Those of [`Excused::MissByStall`] and [`Excused::MissByLoad`].
     pub misses_in_stalls: u64,
     /// Actors that did not say at the end which of their turns counted.
     pub unanswered_actors: u64,
@@ -94,6 +98,12 @@ pub struct Verdict {
 }
 
 impl Verdict {
+    /// How many things were late for which the runtime itself may be to blame.
+    pub fn unsettled(&self) -> u64 {
+        let kinds = [Excused::MissByLoad, Excused::ReportByLoad, Excused::BrakeByLoad];
+        kinds.iter().filter_map(|kind| self.excused.get(kind)).sum()
+    }
+
     pub fn promises_kept(&self) -> bool {
         self.violations.values().all(|&count| count == 0)
     }

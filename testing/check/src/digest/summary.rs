@@ -8,14 +8,14 @@ use serde::{Deserialize, Serialize};
 use tidegate_scenario::Kind;
 
 use crate::{
-    Author, ClockStep, MessageId, Nanos, Packed, Plan, Run, Violation,
+    ClockStep, MessageId, Nanos, Packed, Plan, Run, Violation,
     admission::{Admission, Miss, Misses},
     chains::{Dossier, Evidence},
     delays::Delays,
+    delays::Stall,
     equipment::Traces,
     excuses::{Excuses, report_bound},
     ledger::{Entry, Ledger, Message, Turn},
-    losses::Loss,
     nanos,
     tally::{Count, Findings, TrafficTally},
 };
@@ -71,7 +71,7 @@ pub(super) struct Summary {
     pub(super) overdue: Vec<Overdue>,
     /// Those that nothing on this host accounts for. Only the merge knows every host's stalls.
     pub(super) misses: Vec<Miss>,
-    pub(super) stalls: Vec<(Author, Loss)>,
+    pub(super) stalls: Vec<Stall>,
     /// Suspicions for which there was no room.
     pub(super) dropped: u64,
     pub(super) stops: Vec<SeenStop>,

@@ -38,6 +38,7 @@ impl<'a> Deafness<'a> {
         Cause::ALL.into_iter().find(suffices).map(|cause| match cause {
             Cause::Fault => Excused::BrakeByFault,
             Cause::Stall => Excused::BrakeByStall,
+            Cause::Load => Excused::BrakeByLoad,
         })
     }
 }

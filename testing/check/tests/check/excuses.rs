@@ -173,6 +173,30 @@ fn only_a_group_needs_its_sender_after_it_is_accepted() {
 }
 
 #[test]
+fn a_stall_that_the_drill_may_have_caused_settles_nothing() {
+    let (miss, home) = order();
+    let mut late = wide();
+    let (id, due) = violations::quiet_position(&late);
+    late.fail(id, Outcome::Refused(Why::Overloaded), due + 250 * MS);
+    let sender = Author::Node(late.plan.roster.home(late.plan.sender(id).unwrap()));
+    late.stall(sender, due + 165 * MS..due + 250 * MS, 60 * MS);
+    for (mut drill, kind) in
+        [(miss().stall(home, 0, 100, 12).drill, Excused::MissByLoad), (late, Excused::ReportByLoad)]
+    {
+        assert_eq!(drill.verdict().unsettled(), 0);
+        for draft in &mut drill.drafts {
+            if let Event::Stall { is_outside, .. } = &mut draft.event {
+                *is_outside = false;
+            }
+        }
+        let verdict = drill.verdict();
+        assert_eq!((verdict.unsettled(), verdict.excused[&kind]), (1, 1));
+        let by_load = |verdict: tidegate_check::Verdict| verdict.excused[&Excused::MissByLoad];
+        assert_eq!(by_load(hosts::merged(&drill)), by_load(verdict));
+    }
+}
+
+#[test]
 fn a_late_report_beside_a_short_stall_or_one_off_its_path_is_caught() {
     // It is taken 250 ms after its message was due. It is promised by 150 ms, and expected by 170.
     let late_with = |on_path: bool, from: Nanos, until: Nanos, lost: Nanos| {

@@ -121,7 +121,7 @@ impl Drill {
 
     /// The watch has a chain of its own.
     fn stall(&mut self, author: Author, during: Range<Nanos>, lost: Nanos) {
-        let event = Event::Stall { since: during.start, lost };
+        let event = Event::Stall { since: during.start, lost, is_outside: true };
         self.drafts.push(Draft { author, at: during.end, event, counts: false });
     }
 

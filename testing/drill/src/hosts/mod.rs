@@ -174,7 +174,7 @@ fn pulses(stage: &Stage, parties: &[Party], to: Option<SocketAddr>) -> Result<Pu
     let (sink, mut chain) = (FileSink::create(&stage.records)?, Chain::default());
     let authors: Vec<_> = parties.iter().flat_map(|&party| authors_in(&stage.scenario, party)).collect();
     let note_stall = Box::new(move |stall: Range<i64>| {
-        let event = Event::Stall { since: stall.start, lost: stall.end - stall.start };
+        let event = Event::Stall { since: stall.start, lost: stall.end - stall.start, is_outside: false };
         authors.iter().for_each(|&author| sink.append(chain.append(author, stall.end, event)));
     });
     Ok(Pulses { to, note_stall })

@@ -1,6 +1,7 @@
 //! A drill on one machine, with each node and client a process of its own.
 
 pub(crate) mod conductor;
+mod cores;
 mod disks;
 pub(crate) mod fleet;
 mod loopback;

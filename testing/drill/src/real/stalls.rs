@@ -8,6 +8,7 @@ use std::{
     collections::BTreeMap,
     fs::{self, File},
     io,
+    ops::Range,
     os::unix::fs::{FileExt, MetadataExt},
     path::{Path, PathBuf},
     sync::{
@@ -22,15 +23,13 @@ use tidegate_check::{Author, Chain, Event, FileSink, MILLISECOND, Nanos, Sink};
 use tidegate_proto::Span;
 use tidegate_scenario::{Party, Scenario};
 
-use super::host_now;
+use super::{cores::Cores, host_now};
 
 const PERIOD: Nanos = 20 * MILLISECOND;
 /// Less than this in a period is not written down. It is well under what any excuse needs.
 pub(super) const LEAST: Nanos = MILLISECOND;
 /// The host's statistics are far dearer to read than the threads'.
-const PERIODS_PER_THEFT: u32 = 10;
-/// They count in hundredths of a second.
-const JIFFY: Nanos = 10 * MILLISECOND;
+const PERIODS_PER_SPELL: u32 = 10;
 const OWN: &str = "drill-";
 /// No message waits for threads whose names start so, and their queueing excuses nothing. Reading theirs too would
 /// double the cost of watching, which a full machine cannot afford.
@@ -115,7 +114,7 @@ fn watch(inbox: &Receiver<Notice>, sink: &FileSink) {
     let (mut all, mut true_offset, mut chain) = (BTreeMap::new(), 0, Chain::default());
     let own = File::open("/proc/thread-self/schedstat").ok();
     let awake = || own.as_ref().and_then(ran_and_waited).map_or(0, |[ran, waited]| ran + waited);
-    let (mut woke, mut thefts) = (host_now(), (host_now(), stolen()));
+    let (mut woke, mut spell) = (host_now(), Spell::begin());
     for round in 1_u32.. {
         // Only its sleep is timed. Its work can block on its own records, which holds up no other process.
         let (before, was_awake, asleep_at) = (woke, awake(), host_now());
@@ -126,31 +125,72 @@ fn watch(inbox: &Receiver<Notice>, sink: &FileSink) {
         // and from some time during its sleep.
         let overslept = woke - asleep_at - rest - (awake() - was_awake);
         let frozen = overslept + overslept.min(PERIOD);
-        let theft = (round % PERIODS_PER_THEFT == 0).then(|| {
-            let (since, earlier) = std::mem::replace(&mut thefts, (woke, stolen()));
-            let most = thefts.1.iter().zip(earlier).map(|(now, earlier)| now - earlier).max();
-            (since, most.unwrap_or(0) - JIFFY)
-        });
-        loop {
+        let has_ended = loop {
             match inbox.try_recv() {
                 Ok(Notice::Started(party, watched)) => drop(all.insert(party, (watched, before))),
                 Ok(Notice::TrueOffset(offset)) => true_offset = offset,
-                Ok(Notice::End) | Err(TryRecvError::Disconnected) => return,
-                Err(TryRecvError::Empty) => break,
+                Ok(Notice::End) | Err(TryRecvError::Disconnected) => break true,
+                Err(TryRecvError::Empty) => break false,
             }
-        }
+        };
         for (Watched { authors, queueing, slowest_call }, read_at) in all.values_mut() {
             let last_read = std::mem::replace(read_at, host_now());
             let wait = queueing.longest().max(slowest_call.swap(0, Relaxed));
-            let now = host_now() + true_offset;
+            spell.ran += std::mem::take(&mut queueing.ran);
             // A wait is counted when it ends, so it may have begun that much earlier.
-            let own = (last_read - wait, wait.max(frozen));
-            let stalls = [Some(own), theft.map(|(since, theft)| (since - theft, theft))];
-            for (since, lost) in stalls.into_iter().flatten().filter(|&(_, lost)| lost >= LEAST) {
-                for &author in authors.iter() {
-                    sink.append(chain.append(author, now, Event::Stall { since: since + true_offset, lost }));
-                }
+            spell.note(authors, last_read - wait, wait.max(frozen), frozen >= wait);
+        }
+        if has_ended || round % PERIODS_PER_SPELL == 0 {
+            let next = Spell::begin();
+            let theft = next.cores.stolen_since(&spell.cores);
+            all.values().for_each(|(it, _)| spell.note(&it.authors, spell.began - theft, theft, true));
+            let is_crowded_out = next.cores.went_to_others(&spell.cores, spell.ran);
+            for Stall { author, during, lost, is_outside } in std::mem::replace(&mut spell, next).stalls {
+                let (since, is_outside) = (during.start + true_offset, is_outside || is_crowded_out);
+                sink.append(chain.append(
+                    author,
+                    during.end + true_offset,
+                    Event::Stall { since, lost, is_outside },
+                ));
             }
+        }
+        if has_ended {
+            return;
+        }
+    }
+}
+
+/// The time between two readings of the cores. Only its end shows whose threads its stalls waited behind.
+struct Spell {
+    began: Nanos,
+    cores: Cores,
+    /// For how long the watched threads have run in it.
+    ran: Nanos,
+    stalls: Vec<Stall>,
+}
+
+struct Stall {
+    author: Author,
+    during: Range<Nanos>,
+    lost: Nanos,
+    /// No load of the drill's can have caused it.
+    is_outside: bool,
+}
+
+impl Spell {
+    fn begin() -> Self {
+        Self { began: host_now(), cores: Cores::read(), ran: 0, stalls: Vec::new() }
+    }
+
+    fn note(&mut self, authors: &[Author], since: Nanos, lost: Nanos, is_outside: bool) {
+        if lost >= LEAST {
+            let now = host_now();
+            self.stalls.extend(authors.iter().map(|&author| Stall {
+                author,
+                during: since..now,
+                lost,
+                is_outside,
+            }));
         }
     }
 }
@@ -160,23 +200,18 @@ pub(super) fn spawn_bystander(name: &str, work: impl FnOnce() + Send + 'static) 
     thread::Builder::new().name(format!("{OWN}{name}")).spawn(work).map(drop)
 }
 
-/// How long the host of this virtual machine has kept each of its processors, in all.
-fn stolen() -> Vec<Nanos> {
-    let statistics = fs::read_to_string("/proc/stat").unwrap_or_default();
-    let processors = statistics.lines().skip(1).take_while(|line| line.starts_with("cpu"));
-    processors.filter_map(|line| Some(line.split(' ').nth(8)?.parse::<Nanos>().ok()? * JIFFY)).collect()
-}
-
-/// Each thread's statistics, and how long it had waited for a processor in all when they were last read. They stay
+/// Each thread's statistics, and how long it had run and waited for a processor when they were last read. They stay
 /// open, since finding and opening them costs several times as much as reading.
 struct Queueing {
     tasks: PathBuf,
-    threads: BTreeMap<PathBuf, Option<(File, Nanos)>>,
+    threads: BTreeMap<PathBuf, Option<(File, [Nanos; 2])>>,
+    /// What all have run since this was last taken.
+    ran: Nanos,
 }
 
 impl Queueing {
     fn of(pid: u32) -> Self {
-        Self { tasks: format!("/proc/{pid}/task").into(), threads: BTreeMap::new() }
+        Self { tasks: format!("/proc/{pid}/task").into(), threads: BTreeMap::new(), ran: 0 }
     }
 
     /// The most that any one thread has waited since the last call.
@@ -191,7 +226,7 @@ impl Queueing {
             let name = fs::read_to_string(thread.path().join("comm")).unwrap_or_default();
             if let Ok(statistics) = File::open(thread.path().join("schedstat")) {
                 let matters = name != LOGGER && !BYSTANDERS.iter().any(|start| name.starts_with(start));
-                self.threads.entry(thread.path()).or_insert(matters.then_some((statistics, 0)));
+                self.threads.entry(thread.path()).or_insert(matters.then_some((statistics, [0; 2])));
             }
         }
         known.max(self.read())
@@ -202,8 +237,10 @@ impl Queueing {
         let mut longest = 0;
         self.threads.retain(|_, watched| {
             let Some((statistics, before)) = watched else { return true };
-            let Some([_, waited]) = ran_and_waited(statistics) else { return false };
-            longest = longest.max(waited - std::mem::replace(before, waited));
+            let Some([ran, waited]) = ran_and_waited(statistics) else { return false };
+            self.ran += ran - before[0];
+            longest = longest.max(waited - before[1]);
+            *before = [ran, waited];
             true
         });
         longest

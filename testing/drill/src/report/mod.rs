@@ -195,7 +195,10 @@ impl Report {
     pub fn conclusion(&self) -> Conclusion {
         if !self.verdict.promises_kept() {
             Conclusion::PromiseBroken
-        } else if self.verdict.unanswered_actors > 0 || self.verdict.losses_unchecked {
+        } else if self.verdict.unanswered_actors > 0
+            || self.verdict.losses_unchecked
+            || self.verdict.unsettled() > 0
+        {
             Conclusion::Incomplete
         } else {
             Conclusion::PromisesKept

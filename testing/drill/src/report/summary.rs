@@ -226,6 +226,13 @@ impl Report {
         )?;
         let [fault, stall] = [BrakeByFault, BrakeByStall].map(count);
         writeln!(f, "Excused late brakes: {fault} by faults, {stall} by stalls.")?;
+        if self.verdict.unsettled() > 0 {
+            let [misses, reports, brakes] = [MissByLoad, ReportByLoad, BrakeByLoad].map(count);
+            writeln!(
+                f,
+                "Cannot tell: {misses} misses, {reports} late reports and {brakes} late brakes came with stalls that the drill's own load may have caused."
+            )?;
+        }
         if !self.hosts_without_records.is_empty() {
             writeln!(f, "Note: records are missing from hosts {}.", node_list(&self.hosts_without_records))?;
         }

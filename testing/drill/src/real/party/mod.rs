@@ -79,7 +79,11 @@ pub fn serve() -> Result<()> {
     // The machine took this long to load the program, and the runtime has not started yet.
     let (mut chain, loaded) = (Chain::default(), true_clock());
     for author in stalls::authors_in(&stage.scenario, party) {
-        sink.append(chain.append(author, loaded, Event::Stall { since: launched, lost: loaded - launched }));
+        sink.append(chain.append(
+            author,
+            loaded,
+            Event::Stall { since: launched, lost: loaded - launched, is_outside: false },
+        ));
     }
     let mut player: Box<dyn Player> = match party {
         Party::Node(id) => Box::new(node::start(&stage, &terminal, id, &directions, faults.clone())?),
