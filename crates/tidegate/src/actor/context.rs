@@ -280,7 +280,7 @@ impl<'a> Turn<'a> {
     /// Hands `message` to this actor's safety handler later. `A` is this actor's type. Such a timer fires as soon as
     /// it is due, and no rule, group or ordinary turn holds it up. It is otherwise like [`Context::set_timer`]'s.
     pub fn set_safety_timer<A: HandleSafety<M>, M: Message>(&self, timer: Timer, message: &M) {
-        self.start_timer(timer, message);
+        self.start_timer(timer, message, proto::SAFETY_BYTES_MAX);
     }
 
     /// Cancels the safety timer for `M` with this key, if there is one.
@@ -288,9 +288,14 @@ impl<'a> Turn<'a> {
         self.cancel_timers::<M>(key);
     }
 
-    fn start_timer<M: Message>(&self, timer: Timer, message: &M) {
-        // Nobody waits for a timer, so one that cannot be read back must fail now.
-        let readable = |payload: Blob| payload::decode::<M>(&payload).map(|_| payload);
+    fn start_timer<M: Message>(&self, timer: Timer, message: &M, bytes_max: usize) {
+        // Nobody waits for a timer, so one that is too large or cannot be read back must fail now.
+        let readable = |payload: Blob| match payload.len() {
+            bytes if bytes > bytes_max => Err(CodecError::new(format!(
+                "a timer's payload has {bytes} bytes, past the limit of {bytes_max}"
+            ))),
+            _ => payload::decode::<M>(&payload).map(|_| payload),
+        };
         match payload::encode(message, Format::Postcard, None).and_then(readable) {
             Ok(payload) => self.raw.borrow_mut().set_timer(message.kind(), timer, payload),
             Err(why) => self.failure.set(Some(why)),
@@ -349,7 +354,7 @@ impl<'a, A: Actor> Context<'a, A> {
     where
         A: Handle<M>,
     {
-        self.start_timer(timer, message);
+        self.start_timer(timer, message, proto::BYTES_MAX);
     }
 
     /// Cancels the timer for `M` with this key, if there is one, under each of its names.

@@ -19,5 +19,6 @@ mod simulated;
 mod spawning;
 mod stored;
 mod terminal;
+mod timer_sizes;
 mod unreadable;
 mod upgrades;

@@ -366,3 +366,18 @@ fn a_spawn_that_cannot_work_fails_its_turn() {
         assert!(report.failure().unwrap().to_string().contains(why), "{report:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "ledger-5")]
+fn retiring_ends_a_shared_demand_that_only_that_actor_could_meet() {
+    let rules =
+        RULES.replace(r#""300ms","#, r#""300ms", shared = true, key = "@target", kept_by = "gate/0","#);
+    let mut sim = Simulation::new(&app_with(ActorDef::spawned()), ENTRIES, &rules).unwrap();
+    let [first, gate]: [Addr<Gate>; 2] = [0, 1].map(|index| sim.directory().nth(index).unwrap());
+    let visit = spawn(&mut sim, gate);
+    sim.send(visit, &Pay, soon());
+    assert!(sim.deliver(visit, &Pass, soon()).is_delivered());
+    assert!(sim.deliver(visit, &Depart, soon()).is_delivered());
+    sim.run_for(secs(1));
+    assert_eq!(sim.state(first).alarms, 0, "ledger-5");
+}
