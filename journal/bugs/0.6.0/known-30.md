@@ -4,4 +4,15 @@ Status: open
 
 Found by an outside reading of the manual and the journal (a model). At 20% loss, 2 of 60 seeds did. With large payloads on a narrow link, 5 of 80 had a late stop. [The journal](../../plain-stream-sending.md) has the runs. Neither was traced.
 
-No fix was tried. There is no test, since a search that is sure to find one takes hundreds of drills.
+`stops-alone`, for 3 s with no warm-up, leaves a stop unbraked on 2 of 20 seeds.
+
+Our guess for the large payloads was that a stop's entry waits behind slices for other nodes. It was wrong, or not enough. These are seeds of 60 with a late stop. The last three rows have the fix that was tried for [mends-5](../mends-5.md).
+
+| | |
+|---|---|
+| as it is | 7 |
+| with that fix alone | 5 |
+| the slices ahead of a stop's entry go first | 6 |
+| and they pass the window too | 13 |
+
+Test, expected to fail: `a_stop_passes_large_payloads_on_any_seed` in `testing/drill/tests/tuning.rs`.

@@ -103,17 +103,27 @@ fn under_loss_on_starved_nodes_a_report_is_late_by_no_more_than_its_node_lost() 
     assert!(excused < 300 && share_on_time(&reports, "near") > 0.15, "{excused}: {}", reports[0]);
 }
 
+const LARGE_PAYLOADS: &str = r#"
+    network = { delay = "250us", jitter = "250us", mbit_per_s = 40 }
+    traffic = [
+        { name = "stop", kind = "stop", from = "client", to = "equipment", rate = 50, priority = "safety", deadline = "20ms" },
+        { name = "large", kind = "message", from = "planner", to = "planner", rate = 40, priority = "normal", deadline = "2s", bytes = 100000 },
+    ]"#;
+
+/// About one seed in ten shows this open bug, and the search ends at the first.
+#[test]
+#[should_panic(expected = "known-30")]
+fn a_stop_passes_large_payloads_on_any_seed() {
+    let scenario = Scenario::parse("test", &format!("{TERMINAL}{LARGE_PAYLOADS}")).unwrap();
+    for seed in 1..=200 {
+        let report = simulated::run(&Scenario { seed, ..scenario.clone() }, None).unwrap();
+        assert_eq!(share_on_time(&[report], "stop"), 1.0, "known-30, seed {seed}");
+    }
+}
+
 #[test]
 fn a_stop_passes_large_payloads_on_a_narrow_link() {
-    let reports = drills(
-        2,
-        r#"
-        network = { delay = "250us", jitter = "250us", mbit_per_s = 40 }
-        traffic = [
-            { name = "stop", kind = "stop", from = "client", to = "equipment", rate = 50, priority = "safety", deadline = "20ms" },
-            { name = "large", kind = "message", from = "planner", to = "planner", rate = 40, priority = "normal", deadline = "2s", bytes = 100000 },
-        ]"#,
-    );
+    let reports = drills(2, LARGE_PAYLOADS);
     assert!(
         share_on_time(&reports, "stop") == 1.0 && share_on_time(&reports, "large") > 0.3,
         "{}",
