@@ -10,3 +10,18 @@ Found by the project's own simulated drills, while [queues on links](../link-que
 - At 20% loss with the first follower dead, a brake's p99 is 17 ms, where 0.5.0 had 2.4.
 
 Test, expected to fail: `links_with_half_of_the_calm_need_break_no_promise` in `testing/drill/tests/narrow.rs`. [A cure for most of it](../shared-links.md) is built, and not merged.
+
+## Two stops close together
+
+`stops_that_queue_on_narrow_links_depose_no_leader` began to fail when other fixes shifted its packets. A scratch build printed every envelope. Two stops came 10 ms apart, and the second one's trips waited 11 ms behind the first one's remains. Of 28 packets on that link, about 18 each passed on one gateway's answer. Seven before them were spare trips, sent because the log's word was itself in a queue.
+
+These are 120 seeds of `stops-alone`, for 3 s with no warm-up, with 3,618 stops:
+
+| | not braked in time | not confirmed in time |
+|---|---|---|
+| 0.6.0 | 20 | 124 |
+| before | 25 | 124 |
+| word of an answer waits up to 3 ms for the stop's other gateways | 17 | 104 |
+| **and a spare trip looks at the queue when it falls due** | 12 | 77 |
+
+The last row also has that day's fixes of admission. The last answer sends all the words at once, so a whole stop is confirmed no later. One machine's `braked` can come up to 3 ms later, and a spare trip on a link that queues up to 6 ms. 11 of those seeds still leave a stop unbraked, so that test still depends on its seed.

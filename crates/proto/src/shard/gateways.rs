@@ -9,7 +9,7 @@ use crate::{
         relay::Logged,
     },
     host::Host,
-    net::frame::Frame,
+    net::{SendBy, frame::Frame},
     state::State,
 };
 
@@ -64,12 +64,13 @@ impl Shard {
                 }
                 // The entry that says that it has left can overtake its last word.
                 let last = known.map(|(_, it)| it.epoch - u64::from(it.client.is_none()));
+                let mut at = now;
                 if epoch.is_none() {
                     self.witness_trips(now, endpoint, handed);
                 } else if last <= epoch {
                     let commanded =
                         |&id: &_| logged(&self.state, self.replica.committed(), id) == Logged::Commanded;
-                    self.relay.handle_tripped(
+                    at = self.relay.handle_tripped(
                         &mut host.net,
                         endpoint,
                         [handed, spent],
@@ -80,7 +81,13 @@ impl Shard {
                     router.note_trips(cx, endpoint, handed);
                 }
                 // The leader tells the stop's sender too, in case this word is lost.
-                self.leader.is_none() && !said.is_repeat
+                if let Some(leader) =
+                    self.replica.leader().filter(|&it| it != host.id() && is_direct && !said.is_repeat)
+                {
+                    let send_by = SendBy { lane: Lane::Prompt, at };
+                    host.net.send(Peer::Node(leader), send_by, Frame::FromGateway(Box::new(said)));
+                }
+                return;
             }
             FromGateway::Received { slot, epoch, last, ref outcomes } => {
                 let line = Line { endpoint, slot };
