@@ -16,4 +16,6 @@ Fix: no safety message supersedes a declared stop, whether that waits for its ac
 
 Test: the first three of `standing_stops::ordinary` in `crates/tidegate/tests/turns`. `testing/bugs/stops/ordinary-stops.py` runs in CI.
 
+Runs: its script and the control passed on real nodes, once each.
+
 Cost: such a stop is an exception to send order. If it was held or still on its way, it also runs after its sender's resume, and the machine stays stopped.

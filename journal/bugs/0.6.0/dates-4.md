@@ -14,4 +14,6 @@ An ordinary stop that closes a rule leaves a resume to that resume's own rules. 
 
 Test: the last four of `standing_stops::ordinary` in `crates/tidegate/tests/turns`. `testing/bugs/stops/ordinary-stops.py` runs in CI.
 
+Runs: its script and the control passed on real nodes, once each.
+
 Cost: ordinary resumes are not batched. A timer that was set before its kind was judged has no time, so any earlier stop supersedes it. Its actor is told.

@@ -12,4 +12,6 @@ To look for the rule's date when the resume comes would not do: an interlock als
 
 Test: `standing_stops::nor_one_whose_interlock_was_forgotten_and_put_back` in `crates/tidegate/tests/turns`. The stories in that file now forget interlocks too.
 
+Runs: its script and the control passed on real nodes, once each.
+
 Cost: a resume that is pending through `forget` is superseded by a later stop of any key.

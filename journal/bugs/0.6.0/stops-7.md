@@ -11,3 +11,7 @@ Fix: a stop whose trip is gone passes on with a time no earlier than any resume 
 Test: `edited_sets::another_trip_s_resume_from_before_an_edit_does_not_end_the_stop` in `crates/tidegate/tests/turns`. Its first version passed on the old code, since that file's edits lose the clocks, and a resume then counts as older than any stop.
 
 Cost: none.
+
+That fix left an edit that moves only some actors to the other resume, so that the stop's own trip stays. The warden now notes when the takers of a stop or their resumes last changed, and no resume from before then ends it for another trip.
+
+Test: `edited_sets::trips::another_trips_resume_from_before_an_edit_does_not_end_a_sets_stop`. Cost: if such an edit, or the upgrade from 0.6.0, comes while only one of a set's trips is resumed, that one may need its resume again.

@@ -10,4 +10,6 @@ Fix: the upgrade [counts as a stop](../../dates-of-stops.md#stops-from-before-an
 
 Test: the tester's script, on real nodes of both releases.
 
+Runs: that script and its control passed on real nodes, once each.
+
 Cost: a resume that is pending during that upgrade is superseded, and reported.

@@ -10,4 +10,6 @@ Fix: the upgrade counts as a closing of every key that is held, whether that has
 
 Test: `rules::dates::tests::a_closing_of_an_earlier_release_is_as_late_as_the_upgrade` in `crates/proto`.
 
+Runs: its script and the control passed on real nodes, once each.
+
 Cost: an `until` that waits through that upgrade does not even undo its own sender's `after`. It is reported.

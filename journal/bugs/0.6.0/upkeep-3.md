@@ -12,4 +12,4 @@ Found by an outside test of upgrades and upkeep (a model).
 
 **Tests.** In `crates/tidegate/tests/api/handlers.rs`, `nodes_agree_on_a_file_whichever_handlers_their_programs_have` (five forms, four programs) and `a_shared_permit_outlasts_a_release_that_adds_or_removes_a_handler` failed without the fix. A third tests the carrying over. On real processes: `testing/bugs/turns/release-adds-a-handler.py`.
 
-Cost: an edit that widens a shared permit's scope by actors that take no trigger now drops its permits. A permit whose pass is out at the upgrade from 0.6.0 is dropped. A group may be gathered in the shard of a named actor that takes none of its kinds.
+Cost: an edit that widens a shared permit's scope by actors that take no trigger now drops its permits. A group may be gathered in the shard of a named actor that takes none of its kinds.

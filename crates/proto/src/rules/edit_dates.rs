@@ -21,7 +21,7 @@ impl CellKey {
     }
 }
 
-/// The cell by which a revocable rule takes all of its keys to have been revoked then.
+/// The cell by which a `requires` takes all of its keys to have been revoked then.
 pub(crate) fn date_start(rule: RuleId, last: ClosingTurn) -> (CellKey, Option<Cell>) {
     (CellKey::start(last.shard, rule), Some(closed(last)))
 }
@@ -38,13 +38,26 @@ pub(super) fn date_places(key: &CellKey, cell: &Cell, edit: ClosingTurn) -> Vec<
 }
 
 /// Leaves out the openings of a pass that was `lent` before an edit dated their places. Nothing else changes a date while
-/// a pass is out.
+/// a pass is out. Likewise the permits of a turn that began before their rule's start, as one in a backup did.
 pub(super) fn without_overtaken_openings(cells: &Cells, touches: &[Touch], lent: UpperTime) -> Vec<Touch> {
     let is_overtaken = |touch: &Touch| {
         let date = cells.get(&touch.cell.date(&touch.holder)).and_then(Cell::date);
         matches!(date, Some(Date::Closed { last, .. }) if last.ended.upper > lent)
     };
-    touches.iter().filter(|touch| touch.role != Role::Ends || !is_overtaken(touch)).cloned().collect()
+    let is_heeded = |touch: &&Touch| match touch.role {
+        Role::Ends => !is_overtaken(touch),
+        Role::Starts => !touch.precedes_start(cells, lent),
+        _ => true,
+    };
+    touches.iter().filter(is_heeded).cloned().collect()
+}
+
+impl Touch {
+    /// Whether it grants a permit in a turn that began before its rule last dropped all of them.
+    pub(crate) fn precedes_start(&self, cells: &Cells, began: UpperTime) -> bool {
+        let start = || date_of_start(cells, self.cell.shard, self.cell.rule);
+        self.role == Role::Starts && start().is_some_and(|start| began < start.ended.upper)
+    }
 }
 
 fn closed(last: ClosingTurn) -> Cell {

@@ -148,6 +148,28 @@ fn permits_that_were_stored_under_an_id_that_followed_the_handlers_are_kept() {
 }
 
 #[test]
+fn so_is_what_a_turn_does_whose_pass_is_out_meanwhile() {
+    let stored = PERMIT
+        .replace("'locked'", "{ kind = 'locked', to = 'crane' }")
+        .replace("'unlock'", "{ kind = 'unlock', to = 'crane' }");
+    for (name, after) in (0..8000).step_by(400).flat_map(|after| [("lift", after), ("unlock", after)]) {
+        let app = with(taking("park"));
+        let mut sim = start(&app, &stored);
+        let step = |name: &str| Step { name: name.into() };
+        let [first, second] = ["crane/0", "crane/1"].map(|name| sim.find::<Crane>(name));
+        assert!(passes(&mut sim, "locked"));
+        if name == "unlock" {
+            sim.send(second, &step("locked"), Terms::control(secs(9)).release(secs(3)));
+        }
+        sim.run_for(millis(100));
+        sim.send(first, &step(name), Terms::control(secs(9)).unbatched());
+        sim.run_for(micros(after));
+        restart(&mut sim, &[0, 1, 2], &app);
+        assert_eq!(passes(&mut sim, "lift"), name == "lift", "{name} after {after} us");
+    }
+}
+
+#[test]
 fn one_node_only_follows_if_its_handler_has_changed_sides_or_its_type_can_be_spawned() {
     let ordinary = || taking("park halt");
     let safety = || taking("park").handles_safety_as::<Step>("halt", micros(10));

@@ -51,7 +51,6 @@ impl Calendar {
 
     /// The next that has rung, and has yet to be [sorted](Self::sort) by its slack.
     pub(super) fn unsorted(&self, now: LowerTime) -> Option<TimerId> {
-        self.first.filter(|&first| first <= now)?;
         self.coming.first().filter(|(rings, _)| *rings <= now).map(|&(_, id)| id)
     }
 

@@ -28,8 +28,9 @@ use crate::{
     net::frame::Leadership,
     observe::Trouble,
     rules::{
-        Form, Role, Rule, RuleId, Target, Touch,
+        ClosingTurn, Form, Role, Rule, RuleId, Target, Touch,
         across::{Action, Recount, RuleMessage, Serial},
+        date_start,
     },
     state::{Counterpart, Counting, Op, RecountChange, State, Trust},
 };
@@ -308,7 +309,15 @@ impl RuleGate {
     }
 }
 
+/// It counts as a revocation of every key, since a lost turn may have been one.
 fn drop_permits(cx: &mut Context, is_doubted: impl Fn(RuleId) -> bool) {
+    let is_here = |rule: &Rule| !rule.is_shared() || rule.is_kept_in(cx.shard);
+    let rules = cx.state().added.rulebook.pages().values().map(|page| &page.rule);
+    let rules = rules.filter(|it| matches!(it.form, Form::Requires(_)) && is_here(it) && is_doubted(it.id));
+    for id in BTreeSet::from_iter(rules.map(|rule| rule.id)) {
+        let (key, cell) = date_start(id, ClosingTurn::by(cx.shard, cx.now));
+        cx.log.record(Op::Cell { key, cell });
+    }
     let cells = cx.state().cells.iter().filter(|(key, cell)| is_doubted(key.rule) && cell.has_permits());
     let keys = Vec::from_iter(cells.map(|(key, _)| key.clone()));
     keys.into_iter().for_each(|key| cx.log.record(Op::Cell { key, cell: None }));
@@ -324,11 +333,16 @@ pub(super) fn count_return(state: &State, pass: Serial, from: ShardId) -> Option
     Some(Op::Recount(Box::new(RecountChange::Used(pass, Counterpart::Claimant(from), rules))))
 }
 
-/// A rule goes on under a new id, so a turn that was lost under the old one must still show.
+/// A rule goes on under a new id, so a turn that was lost under the old one must still show. Its passes must
+/// come back under the new one.
 pub(super) fn copy_sums(cx: &mut Context, old: RuleId, new: RuleId) {
     let own = cx.state().added.pass_sums.iter().filter(|((rule, _), _)| *rule == old);
     for (with, sum) in BTreeSet::from_iter(own.map(|(&(_, with), &sum)| (with, sum))) {
         record(cx, RecountChange::Sum(new, with, sum));
+    }
+    let lent = cx.state().loans.iter().filter(|(_, loan)| loan.cells().any(|cell| cell.rule == old));
+    for (pass, loan) in Vec::from_iter(lent.map(|(&pass, loan)| (pass, loan.renamed(old, new)))) {
+        cx.log.append_together(vec![Op::Loan { pass, loan: Some(Box::new(loan)) }], 0);
     }
 }
 

@@ -61,7 +61,11 @@ impl RuleGate {
         let actor = view.actor(slot);
         let is_other =
             |kind| handles(view, slot, kind) && self.stops(actor, kind) && !self.is_trip(actor, kind);
-        let was_left_out = || self.trips().of(actor).next().is_some() && self.named_stops().any(is_other);
+        // Nor did 0.6.0 date an ordinary stop that came by a timer.
+        let handler = |kind| view.host.program.handler(view.state.actor_type(slot), kind);
+        let is_ordinary = |kind| handler(kind).is_some_and(|it| it.part == Part::Body);
+        let may_lack_date = |kind| self.trips().of(actor).next().is_some() || is_ordinary(kind);
+        let was_left_out = || self.named_stops().any(|kind| is_other(kind) && may_lack_date(kind));
         let upgrade = view.state.added.dates_every_stop.get(&()).copied().flatten();
         upgrade.filter(|_| was_left_out()).or(view.state.dates(None).1.undated)
     }

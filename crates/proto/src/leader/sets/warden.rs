@@ -152,11 +152,17 @@ pub(super) fn latest_stop(view: View, set: SetId, actor: ActorId) -> Moment {
     times.max_by_key(|it| it.lower).unwrap_or(view.now)
 }
 
-/// Notes when an edit has changed who has each stop, since any of them may have been moved to another trip.
+/// Notes when an edit has changed who has each stop or with which resume, since any of them may have been moved to another trip.
 pub(super) fn note_takers(cx: &mut Context, set: SetId, has_run: bool) {
     let view = cx.view();
     let stops: BTreeSet<_> = pairs_of(view, set).map(|pair| pair.0).collect();
-    let takers = |stop| Vec::from_iter(candidates(view, set).iter().filter(|&&it| has_stop(view, it, stop)));
+    let takers = |stop| {
+        let resumes = |&actor| {
+            let own = view.host.rules.trips().pairs_in(set, actor).filter(|pair| pair.0 == stop);
+            has_stop(view, actor, stop).then(|| (actor, BTreeSet::from_iter(own.map(|pair| pair.1))))
+        };
+        Vec::from_iter(candidates(view, set).iter().filter_map(resumes))
+    };
     let facts = Vec::from_iter(stops.into_iter().map(|stop| Fact::Takers(set, stop, digest(&takers(stop)))));
     let known =
         view.state.added.set_facts.keys().filter(|it| matches!(it, Fact::Takers(of, ..) if *of == set));
@@ -167,11 +173,17 @@ pub(super) fn note_takers(cx: &mut Context, set: SetId, has_run: bool) {
     facts.iter().filter(|it| !known.contains(it)).for_each(|&it| note_fact(cx, it, Some(since)));
 }
 
-/// Whether a candidate may have had this stop when it was sent, and have that `other` pair in its place now.
-fn may_have_moved(view: View, set: SetId, (stop, sent): (Kind, Moment), other: (Kind, Kind)) -> bool {
-    let is_edited = view.state.added.set_facts.iter().any(|(fact, &since)| {
+/// When the last such edit was, if it may have come after this stop was sent.
+fn edited_since(view: View, set: SetId, (stop, sent): (Kind, Moment)) -> Option<Moment> {
+    let edit = view.state.added.set_facts.iter().find(|&(fact, &since)| {
         matches!(*fact, Fact::Takers(of, its, _) if (of, its) == (set, stop)) && may_precede(sent, since)
     });
+    edit.map(|(_, &since)| since)
+}
+
+/// Whether a candidate may have had this stop when it was sent, and have that `other` pair in its place now.
+fn may_have_moved(view: View, set: SetId, (stop, sent): (Kind, Moment), other: (Kind, Kind)) -> bool {
+    let is_edited = edited_since(view, set, (stop, sent)).is_some();
     let has_other = |actor| view.host.rules.trips().pairs_in(set, actor).any(|own| own == other);
     is_edited && candidates(view, set).iter().any(|&it| has_other(it) && !has_stop(view, it, stop))
 }
@@ -200,12 +212,15 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
     for (old, stop, resume, at) in standing.into_iter().filter(|_| !pairs.is_empty()) {
         let is_declared = resume.is_some_and(|resume| pairs.contains(&(stop, resume)));
         let is_akin = |pair: &(Kind, Kind)| pair.0 == stop;
+        // A resume from before an edit was not that of the actors whom the edit has moved to it.
+        let since = edited_since(cx.view(), set, (stop, at)).unwrap_or(at);
         let inherits = |pair: &&(Kind, Kind)| match is_declared {
             // A pair that is not open, and has not had its resume since, is new.
             true => {
-                (pair.0 == stop || may_have_moved(cx.view(), set, (stop, at), **pair))
-                    && resumed(cx.view(), set, pair.1).is_none_or(|it| may_precede(it, at))
-                    && fact(cx.view(), Fact::Unheard(set, pair.1)).is_none_or(|it| may_precede(it, at))
+                (pair.0, Some(pair.1)) != (stop, resume)
+                    && (pair.0 == stop || may_have_moved(cx.view(), set, (stop, at), **pair))
+                    && resumed(cx.view(), set, pair.1).is_none_or(|it| may_precede(it, since))
+                    && fact(cx.view(), Fact::Unheard(set, pair.1)).is_none_or(|it| may_precede(it, since))
             }
             // Nothing says which trip has taken the place of one that is gone.
             false => resume.is_some() || is_akin(pair) || !pairs.iter().any(is_akin),
@@ -214,7 +229,7 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
         for &pair in heirs {
             // Any resume that is on record was heard before the edit, when it did not end this stop.
             let heard = [resumed(cx.view(), set, pair.1), fact(cx.view(), Fact::Unheard(set, pair.1))];
-            let heard = heard.into_iter().flatten().filter(|_| resume.is_some() && !is_declared);
+            let heard = heard.into_iter().flatten().filter(|_| resume.is_some());
             let later = |at: Moment, it: Moment| Moment {
                 upper: at.upper.max(it.upper),
                 lower: at.lower.max(it.lower),

@@ -10,8 +10,8 @@ use super::{
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
     rules::{
-        CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Role, Rule, Rules, Timing, Touch,
-        date_opening, edit_dates::without_overtaken_openings, openings::FormerCells,
+        CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Role, Rule, RuleId, Rules, Timing,
+        Touch, date_opening, edit_dates::without_overtaken_openings, openings::FormerCells,
     },
 };
 
@@ -60,6 +60,7 @@ pub(crate) struct Keeper {
     stirred: BTreeMap<CellKey, u64>,
     /// Until then, a claim that an earlier leader knew may still be on its way.
     has_heard_all: LowerTime,
+    has_served: bool,
     former: FormerCells,
 }
 
@@ -96,6 +97,14 @@ impl Loan {
 
     pub(crate) fn cells(&self) -> impl Iterator<Item = &CellKey> {
         cells_of(&self.touches)
+    }
+
+    /// The same loan once one of its rules has a new id.
+    pub(crate) fn renamed(&self, old: RuleId, new: RuleId) -> Self {
+        let mut loan = self.clone();
+        loan.touches.iter_mut().filter(|it| it.cell.rule == old).for_each(|it| it.cell.rule = new);
+        loan.touches.sort();
+        loan
     }
 
     fn offer(&self, pass: Serial) -> Action {
@@ -149,13 +158,14 @@ impl Keeper {
             borrowers: FxHashSet::default(),
             stirred: BTreeMap::new(),
             has_heard_all: LowerTime::LONG_AGO,
+            has_served: false,
             former: FormerCells::default(),
         }
     }
 
     pub(crate) fn resume(&mut self, loans: &Loans, now: LowerTime) {
         self.has_heard_all = now + RENEWALS_WITHIN;
-        loans.values().for_each(|loan| self.note(loan));
+        self.borrowers.extend(loans.values().map(|loan| loan.claim));
     }
 
     /// The rules have changed, so any queue may be able to move.
@@ -282,6 +292,10 @@ impl Keeper {
 
     /// Moves the queues that can move, each by a slice. Every earlier action must have been applied to `cells`.
     pub(crate) fn serve(&mut self, kept: Kept<'_>, bar: &Bar<'_>, now: Moment, out: &mut Vec<Action>) {
+        if !std::mem::replace(&mut self.has_served, true) {
+            // Only now do the inherited loans have the ids of this leader's rules.
+            self.lent.extend(kept.loans.values().flat_map(|loan| loan.cells()).cloned());
+        }
         let mut stirred: Vec<_> = std::mem::take(&mut self.stirred).into_iter().collect();
         // A claim that has waited for several cells goes before a newcomer to one of them.
         stirred.sort_by_key(|&(_, from)| from);

@@ -49,3 +49,46 @@ fn a_gathered_timer_keeps_its_permit_through_a_takeover_before_its_verdict() {
     assert_eq!((site.state(1).count("permit"), site.state(1).reports), (1, vec![]));
     assert!(site.passes(1, &Drive::default()));
 }
+
+/// Stops the keeper's zone, then the other, and starts both on copies of their disks.
+fn restore(site: &mut Site) {
+    for zone in [0..3, 3..6] {
+        zone.for_each(|number| site.sim.world().kill(node(number)));
+        site.sim.run_for(millis(600));
+    }
+    for id in (0..6).map(NodeId) {
+        let copy = site.sim.world().copy_disk(id).restored();
+        site.sim.world().replace_disk(id, copy);
+        site.sim.world().restart(id);
+    }
+    site.sim.run_for(secs(10));
+}
+
+#[test]
+fn nothing_that_was_under_way_at_a_backup_grants_a_permit_after_its_restore() {
+    let shared = ", shared = true, kept_by = 'machine/0'";
+    let (revocable, once) = ("revoked_by = 'park'", "once = true");
+    for (limit, place, is_timer) in
+        [(revocable, "", true), (revocable, shared, true), (revocable, shared, false), (once, shared, false)]
+    {
+        let rule = format!("requires = [{{ message = 'drive', after = 'permit', {limit}{place} }}]");
+        let mut site = Site::apart(&synchronizer("site", "machine", &rule));
+        match is_timer {
+            true => site.run(1, &[later("permit", 5000, 500, &[])]),
+            false => {
+                _ = site.sim.send(
+                    site.at[1],
+                    &Permit { steps: vec![Step::Spend(300)] },
+                    control(900).unbatched(),
+                )
+            }
+        }
+        site.sim.run_for(millis(200));
+        restore(&mut site);
+        // A client that has run on through a restore has its first message refused.
+        assert!((0..3).any(|_| site.passes(1, &Chat::default())));
+        assert!(!site.passes(1, &Drive::default()), "{rule} {is_timer}");
+        assert_eq!(site.state(1).count("permit"), 1, "{rule} {is_timer}");
+        assert!(site.passes(1, &Permit::default()) && site.passes(1, &Drive::default()));
+    }
+}

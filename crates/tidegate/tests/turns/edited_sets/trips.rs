@@ -1,0 +1,25 @@
+//! A set's stop is ended only by a resume that was its own when it was sent.
+
+use crate::yard::*;
+
+fn trips(rigs: &str, resume: &str) -> String {
+    let both = format!(
+        "{{ message = 'stop', resume = '{resume}' }}, {{ message = 'brake', resume = 'proceed', default = {{ on = true }} }}"
+    );
+    synchronizer(rigs, &format!("trips = [{both}]"))
+}
+
+#[test]
+fn another_trips_resume_from_before_an_edit_does_not_end_a_sets_stop() {
+    let only_brake = trips("'rig'", "resume").replace("{ message = 'stop', resume = 'resume' }, ", "");
+    let split = trips("'rig/0', 'rig/3'", "resume") + &trips("'rig/1', 'rig/2'", "proceed");
+    for edited in [trips("'rig'", "proceed"), only_brake, split] {
+        let mut port = Port::new(EMPTY_YARD, &trips("'rig'", "resume"));
+        port.broadcast("yard", &Stop::default(), urgent());
+        port.broadcast("yard", &Proceed, urgent());
+        port.edit_rules(EMPTY_YARD, &edited);
+        assert!(!port.enter(1).is_empty(), "{edited}");
+        port.broadcast("yard", &Proceed, urgent());
+        assert!(port.enter(2).is_empty(), "{edited}");
+    }
+}
