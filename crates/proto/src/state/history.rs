@@ -41,7 +41,13 @@ pub(crate) struct Row<'a> {
     pub order: u64,
     pub at: WallTime,
     pub slot: Option<u32>,
+    #[serde(serialize_with = "write_whole")]
     pub what: &'a [u8],
+}
+
+/// Serde would write the same bytes one at a time, and each replica writes several rows for each stop.
+fn write_whole<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_bytes(bytes)
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
