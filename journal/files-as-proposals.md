@@ -36,3 +36,13 @@ Files that follow those in force are still a deliberate edit, whole. So an older
 ## Figures
 
 `LAYOUT_SEEDS=3000` passed both `own_files::nodes_serve_only_agreed_rules` and `layouts::no_two_versions`. Without the hold the first fails at seed 1, and with a merge of whole files at seed 0. It mixes commands, reloads, restarts, partitions and files of every age, but restores no disk.
+
+At 42df966c, three swarms each passed the 3,000 fresh seeds from 810000. Fixes were taken out shortly before, on the default seeds.
+
+| Swarm | Fails without |
+|---|---|
+| `own_files::nodes_serve_only_agreed_rules` | The hold, or the merge by parts |
+| `layouts::no_two_versions` | Not tried again |
+| `keys::a_key_does_only_what_is_allowed_now` | The bar on declared resumes, the spreading of revocations, or the room for each key |
+
+The last still passes if a leader takes a follower's word for a revoked key, since every node has heard of a revocation by the time it asks. It rotates no secret, retires no node and opens no real session; the tests of `crates/link` and of commands do.

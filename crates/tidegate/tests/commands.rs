@@ -176,6 +176,7 @@ fn main() -> ExitCode {
         every_file_that_was_in_force_or_is_put_back_starts_a_node,
         older_files_undo_nothing_that_was_applied_before_the_upgrade,
         a_second_upgrade_goes_on_from_what_was_agreed_after_going_back,
+        a_second_upgrade_retires_no_node_that_has_run_since_going_back,
         check_and_layout_know_what_a_restored_node_knows,
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,

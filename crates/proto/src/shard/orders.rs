@@ -123,6 +123,8 @@ impl Shard {
             Order::Drain(node) | Order::Vacate { node, .. }
                 if node.0 as usize >= host.net.cluster.nodes.len() => {}
             Order::Vacate { node, .. } if host.net.cluster.retired.contains(&node) => {}
+            // The node may yet be retired, so these are repeated until that is decided.
+            Order::Drain(node) | Order::Undrain(node) if self.state.added.vacated.contains_key(&node) => {}
             Order::Release(name) => {
                 if self.lead(host).is_some_and(|(router, ref mut cx)| router.release_rule(cx, name)) {
                     self.record(host, record);

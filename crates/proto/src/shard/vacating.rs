@@ -20,14 +20,13 @@ impl Shard {
 
     /// Call it before the wishes take an order. A drain that an operator has ordered for its own sake never ends.
     pub(super) fn note_purpose(&mut self, host: &mut Host, order: Order) {
-        let (Order::Vacate { node, .. } | Order::Drain(node) | Order::Undrain(node)) = order else { return };
-        let (before, mut after) = (self.state.added.vacated.get(&node).copied(), None);
-        if let Order::Vacate { version, .. } = order
-            && (before.is_some() || !self.wishes().drained.contains(&node))
-        {
-            self.membership.vacate_ordered_at = host.net.now();
-            after = before.max(Some(version.max(host.net.edition().number)));
+        let Order::Vacate { node, version } = order else { return };
+        let before = self.state.added.vacated.get(&node).copied();
+        if before.is_none() && self.wishes().drained.contains(&node) {
+            return;
         }
+        self.membership.vacate_ordered_at = host.net.now();
+        let after = before.max(Some(version.max(host.net.edition().number)));
         if after != before {
             self.record(host, Op::Vacated { node, version: after });
         }

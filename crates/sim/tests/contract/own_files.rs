@@ -285,3 +285,14 @@ fn a_rule_that_a_command_took_out_comes_back_with_files_that_never_lost_it() {
     world.run_for(Span::secs(10));
     assert_eq!(running(world, 0).head().content(), first.content(), "applying-14: the rule is not back");
 }
+
+#[test]
+#[should_panic(expected = "mounts-4")]
+fn a_cluster_that_went_back_and_changed_nothing_keeps_its_nodes_in_the_next_upgrade() {
+    let mut files = Files::new(4);
+    let (mut in_data, mut copy) = <(tidegate_layout::Stored, tidegate_layout::Stored)>::default();
+    let first = in_data.agreed.insert(files.version());
+    files.cluster.retired = [NodeId(0)].into();
+    copy.agreed = Some(files.version().applied_to(first));
+    assert_eq!(in_data.or_newer(copy).agreed.unwrap().head().in_service().count(), 4, "mounts-4");
+}

@@ -24,7 +24,8 @@ fn drained_by(orders: &[Order]) -> Lab {
     await_version(&mut lab, 0..NODES, 1);
     lab.await_settled(Span::secs(10));
     for &order in orders {
-        (0..10).for_each(|_| _ = lab.order_as(lab.client, SHARD, order));
+        // A drain by hand is repeated until any other has ended.
+        (0..if order == VACATE { 10 } else { 200 }).for_each(|_| _ = lab.order_as(lab.client, SHARD, order));
     }
     lab.run_for(ms(1_500));
     assert!(!is_seated(&lab));
@@ -66,6 +67,16 @@ fn a_drain_stays_if_its_node_is_retired_or_an_operator_has_ordered_it_too() {
         lab.run_for(Span::secs(8));
         let answers = lab.order_as(lab.client, SHARD, Order::Report);
         assert_eq!(answers[0].1.wishes.drained, [NodeId(0)]);
-        assert_eq!(running(lab, 1).id().number, 1 + u32::from(retires));
+        assert_eq!(running(lab, 1).id().number, 1 + u32::from(orders[0] == VACATE));
+    }
+}
+
+#[test]
+fn no_order_ends_the_drain_while_its_node_can_still_be_retired() {
+    let lab = &mut drained_by(&[VACATE]);
+    for order in [Order::Undrain, Order::Drain, Order::Undrain] {
+        let answers = lab.order_as(lab.client, SHARD, order(NodeId(0)));
+        let (_, seating) = answers.iter().find(|(_, seating)| seating.role == Role::Leader).unwrap();
+        assert_eq!(seating.wishes.drained, [NodeId(0)]);
     }
 }

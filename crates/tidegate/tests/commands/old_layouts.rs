@@ -146,3 +146,28 @@ pub(crate) fn a_zone_that_is_not_on_record_cannot_lose_a_node_that_holds_a_shard
     let _nodes = four_nodes(site);
     assert_eq!(super::note(&site.client("operator").unwrap(), 2), [1, 2]);
 }
+
+pub(crate) fn a_second_upgrade_retires_no_node_that_has_run_since_going_back(site: &Site) {
+    site.append_fourth_node();
+    let mut nodes = four_nodes(site);
+    site.run("apply").unwrap();
+    let first = fs::read(stored_path(site, 1)).unwrap();
+    apply(site, retiring(0)).unwrap();
+    stop(&mut nodes);
+    fs::write(stored_path(site, 1), first).unwrap();
+    fs::remove_file(site.path("data/node-1/token.txt")).unwrap();
+    let later = fs::metadata(copy_path(site, 1)).unwrap().modified().unwrap() + secs(1);
+    write(
+        site,
+        "data/node-1/created.txt",
+        later.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos().to_string(),
+    );
+    let mut upgraded = site.node(1);
+    eventually(|| upgraded.child.try_wait().unwrap().is_some());
+    site.fails("node node-1", "since node-0 was retired");
+
+    // A backup from before the first upgrade is only a restore.
+    write(site, "data/node-1/created.txt", "1");
+    let _restored = site.node(1);
+    eventually(|| site.run("layout").is_ok_and(|file| file.contains("retired = true")));
+}

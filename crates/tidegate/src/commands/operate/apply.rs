@@ -215,7 +215,7 @@ fn vacate(
     let version = parent.id().number;
     let orders = |_| leaving.iter().map(|&node| Order::Vacate { node, version }).collect();
     let have_left = |_, seating: &Seating| {
-        leaving.iter().all(|&node| super::has_left(seating, node))
+        leaving.iter().all(|&node| super::has_left_for_now(seating, node))
             && seating.vacated.iter().all(|(node, until)| *until >= version || !leaving.contains(node))
     };
     operator.insist(shards, orders, have_left).map_err(|why| {

@@ -92,6 +92,11 @@ impl Operate {
 
 /// Whether a leader's answer shows that the shard has left this node and will stay off it.
 fn has_left(seating: &Seating, node: NodeId) -> bool {
+    has_left_for_now(seating, node) && seating.vacated.iter().all(|&(other, _)| other != node)
+}
+
+/// The drain may be one that ends by itself.
+fn has_left_for_now(seating: &Seating, node: NodeId) -> bool {
     seating.wishes.drained.contains(&node) && !seating.members.contains(&node) && seating.in_step.len() == 3
 }
 
