@@ -8,7 +8,7 @@ A default stop or a hold stands in for a stop that was lost, or that a machine w
 |---|---|
 | Every machine | One whose stops are all trips has lost nothing, and its heartbeats would be refused. |
 | Each that takes a stop or a closing with no trip | Chosen. |
-| The same, until each stop has had its own resume | Nothing pairs a stop that has no rule with its resume. Any resume is already the word that the yard has been checked. |
+| The same, until each stop has had its own resume | Nothing pairs a stop that has no rule with its resume. The machine's [main resume](bugs/0.6.0/latches-1.md) is already the word that the yard has been checked. |
 
 Safety commands used to pass a hold, since one may be a brake. But one may as well be a move, and "go safe" brakes too. An open trip already treats them so.
 

@@ -6,7 +6,7 @@ Found by an outside check of records under restores (a model), in 5 of 5 runs. A
 
 Cause: a hold went only by a command's sender.
 
-Fix: it also goes by the endpoint. One that has an owner is held with that owner. On any other, a spawned actor, or one that takes no stop, is refused while a listed actor of its shard is held. A restored shard with no machines holds the endpoints that it shares with equipment, until a release.
+Fix: it also goes by the endpoint. One that has an owner is held with that owner. On any other, a spawned actor, or one that takes no stop, is refused while a listed actor of its shard is held. A restored planning shard holds the endpoints that it shares with equipment, until a release.
 
 Passing the hold on to each child was not built, since the parent's resume would not end it. Nor was refusing all that a held actor sends, which would also silence its reports. So a shard that has lost nothing holds nothing, even if a held actor asks it for a command.
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A new machine with no trip is appended to the cluster file, in a fixed set that is stopped. It must not drive.
 
-With --control the set has been resumed, and it must drive.
+With --control the set has been resumed, and it must drive. With --two-edits its endpoint comes later.
 """
 
 from rig import *
@@ -14,9 +14,11 @@ def test():
     for kind in ["stop", "resume"][: 1 + CONTROL]:
         button.until_delivered("yard", kind, how="broadcast", within=1000)
     button.proc.kill()
-    cluster.down()
-    cluster.write("cluster.toml", members + '[[endpoint]]\nname = "winch"\nfrom = ["rig/1"]\n', "a")
-    cluster.up()
+    winch = '[[endpoint]]\nname = "winch"\nfrom = ["rig/1"]\n'
+    for edit in [members, winch] if "--two-edits" in sys.argv else [members + winch]:
+        cluster.down()
+        cluster.write("cluster.toml", edit, "a")
+        cluster.up()
     button, gateway = Button(cluster), Gateway(cluster, "winch")
 
     def drives():

@@ -43,6 +43,14 @@ impl Rules {
         self.closers.iter().copied()
     }
 
+    /// Whether this kind is the `until` of an interlock that a stop closes.
+    pub(crate) fn opens_after_a_stop(&self, kind: Kind) -> bool {
+        self.rules.iter().filter(|rule| rule.is_interlock()).any(|rule| {
+            let kinds = |role| rule.patterns.iter().filter(move |it| it.0 == role).map(|it| it.1.kind);
+            kinds(Role::Ends).any(|it| it == kind) && kinds(Role::Starts).any(|it| self.is_stop(it))
+        })
+    }
+
     /// The rules on its actor that a stop closes, and that [judge](Self::judges_openings) what may undo it.
     pub(crate) fn judges_closed_by<'a>(&'a self, stop: &Subject<'a>) -> impl Iterator<Item = RuleId> {
         // A rule that is coming or going may not record the closing.

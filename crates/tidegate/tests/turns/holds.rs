@@ -13,15 +13,20 @@ const ENTRIES: &str = "
 struct Crane;
 #[derive(Default, Serialize, Deserialize)]
 struct Clerk;
+/// What a clerk spawns. It takes a stop, so it is held.
+#[derive(Serialize, Deserialize)]
+struct Job;
 /// Has this endpoint sent a command.
 #[derive(Serialize, Deserialize)]
 struct Drive(String);
 /// The same, by an actor that is spawned for it.
 #[derive(Serialize, Deserialize)]
 struct Delegate(String);
-/// With a time, its handler sets a timer for the resume.
+/// Its handler sets a timer for the resume, in so many seconds.
 #[derive(Serialize, Deserialize)]
-struct Stop(Option<u64>);
+struct Stop {
+    pause: u64,
+}
 #[derive(Serialize, Deserialize)]
 struct Resume;
 messages!(Drive = "drive", Delegate = "delegate", Stop = "stop", Resume = "resume");
@@ -59,10 +64,8 @@ impl Handle<Delegate> for Crane {
 
 impl HandleSafety<Stop> for Crane {
     const BUDGET: Duration = micros(30);
-    fn handle(is_stopped: &mut bool, Stop(pause): Stop, cx: &mut SafetyContext) -> Handled {
-        if let Some(pause) = pause {
-            cx.set_safety_timer::<Self, _>(Timer::after(secs(pause)), &Resume);
-        }
+    fn handle(is_stopped: &mut bool, Stop { pause }: Stop, cx: &mut SafetyContext) -> Handled {
+        cx.set_safety_timer::<Self, _>(Timer::after(secs(pause)), &Resume);
         *is_stopped = true;
         Ok(())
     }
@@ -84,6 +87,26 @@ impl Handle<Drive> for Clerk {
     }
 }
 
+impl Handle<Delegate> for Clerk {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: Delegate, cx: &mut Context<Self>) -> Handled {
+        cx.spawn(&Job)?;
+        Ok(())
+    }
+}
+
+impl Actor for Job {
+    const NAME: &str = "job";
+    type Latch = ();
+}
+
+impl Handle<Stop> for Job {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: Stop, _: &mut Context<Self>) -> Handled {
+        Ok(())
+    }
+}
+
 impl Handle<Stop> for Clerk {
     const BUDGET: Duration = micros(30);
     fn handle(&mut self, _: Stop, _: &mut Context<Self>) -> Handled {
@@ -100,9 +123,15 @@ impl Handle<Resume> for Clerk {
 }
 
 fn start(clerk: ActorDef<Clerk>) -> (Simulation, Addr<Crane>, Addr<Clerk>) {
+    start_under(clerk, "")
+}
+
+fn start_under(clerk: ActorDef<Clerk>, rules: &str) -> (Simulation, Addr<Crane>, Addr<Clerk>) {
     let crane = ActorDef::<Crane>::default().handles::<Drive>().handles::<Delegate>().spawnable();
     let app = App::new().actor(crane.handles_safety::<Stop>().handles_safety::<Resume>());
-    let mut sim = Simulation::new(&app.actor(clerk.handles::<Drive>()), ENTRIES, "").unwrap();
+    let app = app.actor(ActorDef::<Job>::spawned().handles::<Stop>());
+    let mut sim =
+        Simulation::new(&app.actor(clerk.handles::<Drive>().handles::<Delegate>()), ENTRIES, rules).unwrap();
     sim.run_for(secs(1));
     let (crane, clerk) = (sim.find("crane/0"), sim.find("clerk/0"));
     (sim, crane, clerk)
@@ -128,7 +157,7 @@ fn is_commanded(sim: &mut Simulation, endpoint: &str) -> bool {
 fn a_resume_that_was_set_before_the_restore_does_not_run() {
     for is_restored in [false, true] {
         let (mut sim, crane, _) = start(ActorDef::default());
-        assert!(sim.deliver(crane, &Stop(Some(6)), Terms::safety(secs(1))).is_delivered());
+        assert!(sim.deliver(crane, &Stop { pause: 6 }, Terms::safety(secs(1))).is_delivered());
         if is_restored {
             restore(&mut sim);
         }
@@ -153,6 +182,7 @@ fn an_actor_that_a_held_machine_spawns_commands_nothing_until_that_is_resumed() 
 #[test]
 fn an_actor_that_takes_no_stop_commands_no_machine_until_it_is_released() {
     let (mut sim, _, clerk) = start(ActorDef::default());
+    assert!(sim.deliver(clerk, &Delegate(String::new()), terms()).is_delivered());
     restore(&mut sim);
     let drives = |sim: &mut Simulation, endpoint: &str| {
         assert!(sim.deliver(clerk, &Drive(endpoint.into()), terms()).is_delivered());
@@ -176,4 +206,33 @@ fn an_ordinary_resume_ends_a_hold_and_its_own_command_passes() {
         assert_eq!(is_commanded(&mut sim, "screen"), is_resumed);
         assert!(sim.deliver(clerk, &Resume, terms()).is_delivered() && is_commanded(&mut sim, "belt"));
     }
+}
+
+fn drives(sim: &mut Simulation, crane: Addr<Crane>) -> bool {
+    assert!(sim.deliver(crane, &Drive("motor/0".into()), terms()).is_delivered());
+    is_commanded(sim, "motor/0")
+}
+
+#[test]
+fn neither_a_routine_move_nor_the_end_of_a_pause_ends_a_hold() {
+    let pause = "stops = ['delegate']\n[[synchronizer]]\nname = 'pause'\nscope = ['crane/0']
+        trips = [{ message = 'stop', default = { pause = 1 }, resume = 'resume' }]";
+    for rules in ["resumes = ['drive']", pause] {
+        let (mut sim, crane, _) = start_under(ActorDef::default(), rules);
+        restore(&mut sim);
+        assert!(!drives(&mut sim, crane) && !drives(&mut sim, crane) && !sim.latch(crane), "{rules}");
+        assert!(sim.deliver(crane, &Resume, Terms::safety(secs(1))).is_delivered());
+        assert!(drives(&mut sim, crane), "{rules}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "latches-6")]
+fn a_resume_by_a_timer_that_an_operator_has_asked_for_ends_a_hold() {
+    let (mut sim, crane, _) = start(ActorDef::default());
+    restore(&mut sim);
+    assert!(sim.deliver(crane, &Stop { pause: 1 }, Terms::safety(secs(1))).is_delivered());
+    sim.run_for(secs(2));
+    assert!(!sim.latch(crane));
+    assert!(drives(&mut sim, crane), "latches-6");
 }

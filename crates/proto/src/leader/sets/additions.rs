@@ -57,9 +57,10 @@ impl Additions {
                     && (holds::needs_hold(cx.view(), slot) || needs_default_stops(cx.view(), set, slot))
             };
             let (new, old): (Vec<_>, Vec<_>) =
-                own.into_iter().partition(|&slot| has_endpoints && is_new(slot) && is_machine(slot));
+                own.into_iter().partition(|&slot| is_new(slot) && is_machine(slot));
             note_list(cx, set, (is_edit || new.is_empty()).then_some(&old));
-            if !new.is_empty() {
+            // Without an endpoint they move nothing, and stay new until an edit brings one.
+            if has_endpoints && !new.is_empty() {
                 let unheard = shards(all).take(if is_edit { usize::MAX } else { 1 }).collect();
                 self.open.insert(set, Question { machines: new.into_iter().collect(), unheard, is_edit });
             }

@@ -13,7 +13,7 @@ use crate::{
     leader::{
         context::{Context, View},
         gateways, owed,
-        schedule::{Item, Work},
+        schedule::Item,
     },
     name_hash,
     observe::Trouble,
@@ -41,8 +41,8 @@ pub(super) fn hold_machines(cx: &mut Context) {
         );
         held.sort_unstable();
         held.iter().for_each(|&slot| hold(cx, slot));
-        // With no machine of its own, this shard never hears of a resume.
-        if held.is_empty() && !is_equipment(cx.view(), cx.shard) {
+        // This shard never hears of the resumes of those machines.
+        if !is_equipment(cx.view(), cx.shard) {
             for (endpoint, spec) in unowned_endpoints(&cx.host.net.cluster.clone(), cx.shard) {
                 if spec.shards.iter().any(|&shard| is_equipment(cx.view(), shard)) {
                     note_hold(cx, Fact::HeldEndpoint(endpoint));
@@ -158,13 +158,14 @@ fn is_held(view: View, Line { endpoint, slot }: Line, is_resumed: bool) -> bool 
     let acts_for_one = || {
         let is_machine = needs_hold(view, slot) || view.host.rules.trips().of(sender).next().is_some();
         (slot >= FIRST_SPAWNED_SLOT || !is_machine)
-            && holds(view.state)
-                .any(|it| matches!(it, Fact::Held(it) if it.slot < FIRST_SPAWNED_SLOT && stands(it)))
+            && (fact(view, Fact::HeldEndpoint(endpoint)).is_some()
+                || holds(view.state)
+                    .any(|it| matches!(it, Fact::Held(it) if it.slot < FIRST_SPAWNED_SLOT && stands(it))))
     };
     stands(sender)
         || match view.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor) {
             Some(owner) => stands(owner),
-            None => fact(view, Fact::HeldEndpoint(endpoint)).is_some() || acts_for_one(),
+            None => acts_for_one(),
         }
 }
 
@@ -180,24 +181,30 @@ pub(in crate::leader) fn report_hold(cx: &mut Context) {
     cx.host.report_trouble(MACHINE_HELD, detail);
 }
 
-/// The change that ends a hold, if this turn is a resume that was sent since. A timer or an alarm from the
-/// backup knows nothing of the lost stop, so only one counts that has followed a default stop.
+/// The change that ends a hold, if this turn is a resume that somebody else has sent since. The actor's own timers and
+/// messages, and alarms, know nothing of the lost stop, and may only end a pause.
 pub(in crate::leader) fn end_of_hold(view: View, item: &Item) -> Option<Op> {
     let actor = view.actor(item.slot);
     let held_at = fact(view, Fact::Held(actor))?;
-    let kind = match item.work {
-        Work::Timer { key, .. } => view.state.timers.get(&(item.slot, key))?.kind,
-        _ => item.work.seen()?.1.kind,
-    };
-    let message = item.message().filter(|_| owed::stand_in_of(view.state, &item.work).is_none());
+    let (id, inbound) = item.message().filter(|_| owed::stand_in_of(view.state, &item.work).is_none())?;
+    let message = &inbound.message;
+    let is_own = id.stream.party.address(message.sender) == Address::Actor(actor);
     // A group's changes may count only after the next restore.
-    let is_sent_since =
-        message.is_some_and(|(_, it)| it.message.group.is_none() && it.message.sent.upper >= held_at.upper);
-    // A trip's resume runs only if it was decided after the actor's latest stop.
-    let follows_stop = view.host.rules.trips().is_resume(actor, kind)
-        && view.state.added.stopped.get(&item.slot).is_some_and(|it| it.upper >= held_at.upper);
-    (is_sent_since && (kind == RESUME || view.host.rules.resumes(actor, kind)) || follows_stop)
+    let is_news = !is_own && message.group.is_none() && message.sent.upper >= held_at.upper;
+    (is_news && resumes_machine(view, actor, message.kind))
         .then(|| Op::Set(SetChange::Fact { fact: Fact::Held(actor), at: None }))
+}
+
+/// Rules call all that may move a machine a resume, such as a heartbeat that grants a permit. This leaves those out.
+fn resumes_machine(view: View, actor: ActorId, kind: Kind) -> bool {
+    let rules = view.host.rules;
+    let handles = |kind| view.host.program.handler(view.state.actor_type(actor.slot), kind).is_some();
+    if handles(RESUME) || rules.trips().of(actor).next().is_some() {
+        return kind == RESUME || rules.trips().is_resume(actor, kind);
+    }
+    let is_until = |&it: &Kind| handles(it) && rules.resumes(actor, it) && rules.opens_after_a_stop(it);
+    let untils = || rules.named_resumes().filter(is_until);
+    untils().next().is_some() && untils().all(|it| it == kind)
 }
 
 /// Takes an operator's word that the machines may move. True if any was held.
