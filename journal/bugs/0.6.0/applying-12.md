@@ -14,4 +14,6 @@ Rejected: a version that marks the node as leaving, for the nodes to finish. Eve
 
 Tests: `the_drain_of_an_apply_that_falls_silent_ends_and_is_made_again_before_its_vote`, on real processes, holds the command between its drain and its vote by filling its output. `vacating.rs` in `crates/sim/tests/contract` adds a power cut, and drains by hand, which stay. Both fail if the drain never ends.
 
+Runs: the finder's script and its control each passed once on real processes.
+
 Cost: an abandoned `apply` uses up a version's number. A drain that outlasts `--timeout` is now undone, so a large shard needs a longer one.

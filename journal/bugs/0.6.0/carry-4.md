@@ -10,4 +10,6 @@ Fix: it also orders, and waits for, every shard of which no leader has answered.
 
 Test: `release_fails_while_a_shard_that_may_be_in_doubt_is_silent`, on real processes, which fails without the fix.
 
+Runs: the finder's script and its control each passed once on real processes.
+
 Cost: beside a shard that stays down, `release machines` frees the others at once, but takes its `--timeout` and exits 1.

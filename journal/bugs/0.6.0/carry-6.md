@@ -12,4 +12,6 @@ The same test read a second way in which an upgrade refused a node that had run.
 
 Tests: `a_replaced_rules_file_need_not_fit_the_next_release`, on real processes, and `stored::a_program_that_does_not_fit_its_data_is_upgraded_if_it_was_the_last_to_run`, on the archive of 0.6.0. Each fails without its fix.
 
+Runs: the finder's script and its control each passed once on real processes.
+
 Cost: none.

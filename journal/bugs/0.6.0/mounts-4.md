@@ -12,4 +12,6 @@ What is left: that upgrade needs an operator's step. The check compares two time
 
 Tests: `a_second_upgrade_retires_no_node_that_has_run_since_going_back`, on real processes. `own_files::a_cluster_that_went_back_and_changed_nothing_keeps_its_nodes_in_the_next_upgrade` is expected to fail.
 
+Runs, one each, with the real 0.6.0: the finder's script still fails, now because the upgraded cluster does not serve. With the steps that the error names, the stop and the turn survived.
+
 Cost: that refusal.

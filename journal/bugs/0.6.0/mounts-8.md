@@ -10,4 +10,6 @@ Fix: a shard takes neither `undrain` nor `drain` for such a node until the next 
 
 Test: `vacating::no_order_ends_the_drain_while_its_node_can_still_be_retired` in `crates/sim/tests/contract`.
 
+Runs: the finder's script and its control each passed once on real processes.
+
 Cost: after a killed `apply`, those commands wait for a few seconds, and for as long as no version can be agreed.
