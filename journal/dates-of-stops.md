@@ -39,6 +39,9 @@ This was read in the code, and not run with a real earlier release.
 among 27 files. The latch records which stops each resume knew of. Before the fix it failed at its first seed. Afterwards it twice
 showed a mistake of its own: a new `requires` counts as a revocation, and a stop that a fresh resume has undone cannot be undone again. It then passed 3,040 seeds.
 
+With `forget` among its edits, 3 of 932 fresh seeds failed. That was a third mistake of its own: a keyed `requires` goes on beside the interlock that recasts it, so a resume for
+another key may run. Seeds 9300000 to 9302999 then passed, with 9,019 resumes that ran and 5,305 that were superseded. A mutant that ignores the actor's dates fails the first seed.
+
 ## The price
 
 - Two tables and two changes in the log. An actor has one row, with an entry for each kind.

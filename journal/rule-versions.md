@@ -38,6 +38,8 @@ Both steps of an edit in place now had the same list of rules, and so the same d
 
 Fresh seeds then showed two more cases, in 4 of 3,000. If `at_most` came or went together with an `until`, that `until` freed all places where its own file frees one, and the other file none. Such an edit now counts as a split. A first try did so even where `after` had changed too, and an older test showed that those keys then never opened. And a shared `requires` was loosened at its keeper before its claimant had the rule on one actor that took over. The next 3,000 had one failure: an interlock was widened beside another that began to count, and the new `until` freed all of its places. A third 3,000 also had one: in step 1, a new `after` of a `requires` was not compared with the old rule's revocations. Each is mended, and a fourth 3,000 passed. At that rate, rarer cases may be left.
 
+A fifth 3,000, from seed 9100000, had two failures: [dates-9](bugs/0.6.0/dates-9.md). A mutant that takes no edit for a split fails 7 of the first 400 seeds, and none of the 40 that CI runs.
+
 After a full stop, an earlier version compared its sums with every shard of the cluster, so a zone that was down held a rule that did not name it. It now asks only the shards under it.
 
 Actors that had left a shared demand could still meet it in its earlier version, and so hold back another's alarm. An outside script of random edits on real nodes found that in 1 of 720 edits. They now can only while the file has them under a like demand.

@@ -8,6 +8,6 @@ Cause: by reading, a new leader judges the member again and finds no date, which
 
 Fix: the turn's own changes take its timer out of the log, and with it the time at which that was set. A new leader now notes that time when it takes the member over.
 
-Test: `decided::openings::a_gathered_timer_keeps_its_permit_through_a_takeover_before_its_verdict` in `crates/tidegate/tests/turns`.
+Test: `decided::openings::a_gathered_timer_keeps_its_permit_through_a_takeover_before_its_verdict` in `crates/tidegate/tests/turns`, at 60 moments. Its first version tried one, and passed without the fix.
 
 Cost: none.

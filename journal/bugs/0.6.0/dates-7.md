@@ -6,7 +6,7 @@ Found by an outside test of the fixes for stops (a model). A resume that was pen
 
 Cause: `may_undo` in `rules/resumes.rs` finds the same rule as judge then and now, but the rule has lost its dates.
 
-Fix: before a leader forgets an interlock, it dates each stop of a kind that closes it as a stop of the whole actor. That takes no new format.
+Fix: before a leader forgets an interlock, it dates each stop of a kind that closes it as a stop of the whole actor. That takes no new format. So it does when an edit gives the interlock another `until`, which can drop a date too.
 
 To look for the rule's date when the resume comes would not do: an interlock also drops it when a fresh resume opens it. Nor would the time of the forgetting, since a later stop of another key replaces the actor's date.
 

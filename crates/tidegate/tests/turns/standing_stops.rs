@@ -127,6 +127,17 @@ fn nor_one_whose_interlock_was_forgotten_and_put_back() {
 }
 
 #[test]
+fn nor_one_whose_interlock_had_another_until_for_a_while() {
+    let has_run = resumes_after(&file(KEYED[0]), |quay| {
+        quay.stop("stop", 0);
+        quay.edit(&file(RULES[6]));
+        assert!(quay.sim.deliver(quay.cranes[0], &Clear { zone: 0 }, control(500)).is_delivered());
+        quay.edit(&file(KEYED[0]));
+    });
+    assert!(!has_run);
+}
+
+#[test]
 fn nor_one_that_only_the_earlier_or_the_later_file_calls_a_stop() {
     let declared = file("");
     for (before, after, runs) in [("", "", true), ("", &*declared, false), (&*declared, "", false)] {
@@ -170,18 +181,22 @@ fn story(seed: u64) -> [usize; 2] {
     let (mut quay, mut planned, mut keyed) = (Quay::under(&present), Vec::new(), Vec::new());
     // A new `requires` counts as a revocation, which may end the resumes that were planned before it.
     let mut revoked = 0;
+    // The `requires` with keys goes on beside an interlock that has taken its place.
+    let mut has_requires = present.contains(KEYED[1]);
     for _ in 0..12 {
         match rng.u8(..10) {
             0..4 => planned.push(quay.plan_resume(rng.u32(..2), rng.u64(1..1500))),
             4 | 5 => {
                 let kind = rng.choice(["stop", "halt"]).unwrap();
                 quay.stop(kind, rng.u32(..2));
-                keyed.push(kind == "stop" && present.contains("key"));
+                keyed.push(kind == "stop" && (present.contains("key") || has_requires));
             }
             6 => _ = quay.sim.deliver(quay.cranes[0], &Clear { zone: rng.u32(..2) }, control(2000)),
             7 => quay.black_out(millis(rng.u64(..2000))),
             _ => {
                 present = draw(rng);
+                let is_recast = present.contains("interlock") && !present.contains(RULES[2]);
+                has_requires = present.contains(KEYED[1]) || has_requires && is_recast;
                 let forgets = !present.contains("interlock") && rng.bool();
                 quay.edit(&format!("{}{present}", if forgets { FORGET } else { "" }));
                 if present.contains("revoked_by") {

@@ -6,6 +6,8 @@
 //! compared with all of those dates, and shares its batch with no other safety turn of its actor. It skips a date only
 //! if the rules of the stop's time and the present ones both allow that, so no edit can hide a stop.
 
+use std::collections::BTreeSet;
+
 use super::{
     RuleGate,
     stops::{decided, pair},
@@ -17,7 +19,7 @@ use crate::{
         schedule::Item,
     },
     program::Effect,
-    rules::{ClosingTurn, Role, Subject},
+    rules::{ClosingTurn, Role, Rule, Subject},
     state::{GuardChange, Op, StopDate, StopSort},
 };
 
@@ -114,12 +116,18 @@ fn handles(view: View, slot: u32, kind: Kind) -> bool {
     view.host.program.handler(view.state.actor_type(slot), kind).is_some()
 }
 
-/// An interlock that the file forgets loses its dates, and may come back. So each stop that may have been left to it
-/// becomes one of the whole actor. Call it before the cells are dropped.
+/// An interlock loses its dates if the file forgets it or a new `until` opens it, and may then come back as it was. So each
+/// stop that may have been left to it becomes one of the whole actor. Call it before the cells are dropped.
 pub(super) fn date_forgotten_stops(cx: &mut Context) {
     let (state, shard) = (cx.state(), cx.shard);
     let rules = state.added.rulebook.pages().values().map(|page| &page.rule);
-    let forgotten = rules.filter(|rule| rule.is_interlock() && cx.host.rules.forgets(rule));
+    let untils = |rule: &Rule| {
+        BTreeSet::from_iter(rule.patterns.iter().filter(|it| it.0 == Role::Ends).map(|it| it.1.kind))
+    };
+    let has_new_until =
+        |old: &Rule| cx.host.rules.rule(old.id).is_some_and(|new| !untils(new).is_subset(&untils(old)));
+    let forgotten =
+        rules.filter(|rule| rule.is_interlock() && (cx.host.rules.forgets(rule) || has_new_until(rule)));
     let closers = forgotten.flat_map(|rule| &rule.patterns).filter(|(role, _)| *role == Role::Starts);
     let mut ops = Vec::new();
     for kind in closers.map(|(_, pattern)| pattern.kind) {

@@ -152,31 +152,50 @@ pub(super) fn latest_stop(view: View, set: SetId, actor: ActorId) -> Moment {
     times.max_by_key(|it| it.lower).unwrap_or(view.now)
 }
 
-/// Notes when an edit has changed who has each stop or with which resume, since any of them may have been moved to another trip.
+/// Notes when an edit has changed who has each stop or resume, since any of them may have been moved to another trip.
 pub(super) fn note_takers(cx: &mut Context, set: SetId, has_run: bool) {
     let view = cx.view();
     let stops: BTreeSet<_> = pairs_of(view, set).map(|pair| pair.0).collect();
-    let takers = |stop| {
-        let resumes = |&actor| {
-            let own = view.host.rules.trips().pairs_in(set, actor).filter(|pair| pair.0 == stop);
-            has_stop(view, actor, stop).then(|| (actor, BTreeSet::from_iter(own.map(|pair| pair.1))))
-        };
-        Vec::from_iter(candidates(view, set).iter().filter_map(resumes))
-    };
+    let takers = |stop| Vec::from_iter(candidates(view, set).iter().filter(|&&it| has_stop(view, it, stop)));
     let facts = Vec::from_iter(stops.into_iter().map(|stop| Fact::Takers(set, stop, digest(&takers(stop)))));
     let known =
         view.state.added.set_facts.keys().filter(|it| matches!(it, Fact::Takers(of, ..) if *of == set));
     let known: Vec<_> = known.copied().collect();
     let since =
         if has_run { cx.now } else { Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO } };
-    known.iter().filter(|it| !facts.contains(it)).for_each(|&it| note_fact(cx, it, None));
-    facts.iter().filter(|it| !known.contains(it)).for_each(|&it| note_fact(cx, it, Some(since)));
+    let facts =
+        Vec::from_iter(facts.into_iter().map(|it| (it, since)).chain(resume_takers(view, set, &known)));
+    known.iter().filter(|&&old| facts.iter().all(|it| it.0 != old)).for_each(|&it| note_fact(cx, it, None));
+    facts.iter().filter(|it| !known.contains(&it.0)).for_each(|&(it, since)| note_fact(cx, it, Some(since)));
 }
 
-/// When the last such edit was, if it may have come after this stop was sent.
-fn edited_since(view: View, set: SetId, (stop, sent): (Kind, Moment)) -> Option<Moment> {
+/// For each resume, who has it and since when. Only an edit of the rules can move an actor to it, so half of the digest
+/// is that of the rules files, and its time is new only if both halves are.
+fn resume_takers(view: View, set: SetId, known: &[Fact]) -> Vec<(Fact, Moment)> {
+    let halves = |whole: u64| (whole >> 32, whole as u32);
+    let takers = |resume| {
+        let pairs = |&actor| view.host.rules.trips().pairs_in(set, actor).map(move |pair| (actor, pair));
+        let all =
+            BTreeSet::from_iter(candidates(view, set).iter().flat_map(pairs).filter(|it| it.1.1 == resume));
+        let new = digest(&all) << 32 | digest(&view.host.rules.files().0) >> 32;
+        let old = known.iter().find_map(|&it| match it {
+            Fact::Takers(_, kind, old) if kind == resume => Some((halves(old), fact(view, it)?)),
+            _ => None,
+        });
+        let since = match old {
+            Some((old, since)) if old.0 == halves(new).0 || old.1 == halves(new).1 => since,
+            _ if known.is_empty() => Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO },
+            _ => view.now,
+        };
+        (Fact::Takers(set, resume, new), since)
+    };
+    BTreeSet::from_iter(pairs_of(view, set).map(|pair| pair.1)).into_iter().map(takers).collect()
+}
+
+/// When the last edit of a kind's takers was, if it may have come after a stop was `sent`.
+fn edited_since(view: View, set: SetId, (kind, sent): (Kind, Moment)) -> Option<Moment> {
     let edit = view.state.added.set_facts.iter().find(|&(fact, &since)| {
-        matches!(*fact, Fact::Takers(of, its, _) if (of, its) == (set, stop)) && may_precede(sent, since)
+        matches!(*fact, Fact::Takers(of, its, _) if (of, its) == (set, kind)) && may_precede(sent, since)
     });
     edit.map(|(_, &since)| since)
 }
@@ -213,14 +232,15 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
         let is_declared = resume.is_some_and(|resume| pairs.contains(&(stop, resume)));
         let is_akin = |pair: &(Kind, Kind)| pair.0 == stop;
         // A resume from before an edit was not that of the actors whom the edit has moved to it.
-        let since = edited_since(cx.view(), set, (stop, at)).unwrap_or(at);
+        let since = |resume| edited_since(cx.view(), set, (resume, at)).unwrap_or(at);
         let inherits = |pair: &&(Kind, Kind)| match is_declared {
             // A pair that is not open, and has not had its resume since, is new.
             true => {
                 (pair.0, Some(pair.1)) != (stop, resume)
                     && (pair.0 == stop || may_have_moved(cx.view(), set, (stop, at), **pair))
-                    && resumed(cx.view(), set, pair.1).is_none_or(|it| may_precede(it, since))
-                    && fact(cx.view(), Fact::Unheard(set, pair.1)).is_none_or(|it| may_precede(it, since))
+                    && resumed(cx.view(), set, pair.1).is_none_or(|it| may_precede(it, since(pair.1)))
+                    && fact(cx.view(), Fact::Unheard(set, pair.1))
+                        .is_none_or(|it| may_precede(it, since(pair.1)))
             }
             // Nothing says which trip has taken the place of one that is gone.
             false => resume.is_some() || is_akin(pair) || !pairs.iter().any(is_akin),

@@ -34,20 +34,26 @@ fn a_gathered_timer_keeps_its_permit_through_a_takeover_before_its_verdict() {
     let rules = "requires = [{ message = 'drive', after = 'permit', revoked_by = 'park' }]
         atomic = [{ members = [{ kind = 'permit', to = 'machine/1' }, { kind = 'tick', to = 'machine/0' }], \
                     within = '5s' }]";
-    let mut site = Site::apart(&synchronizer("site", "machine", rules));
-    assert!(site.passes(1, &Park::default()));
-    site.run(1, &[later("permit", 100, 5000, &[])]);
-    site.sim.run_for(millis(500));
-    site.sim.send(site.at[0], &Tick { steps: vec![Step::Spend(390)] }, control(9000));
-    site.sim.run_for(millis(200));
-    let NodeId(leader) = site.sim.world().leaders(site.at[1].id().shard)[0];
-    (3..6).for_each(|number| site.sim.world().pause(node(number)));
-    site.sim.run_for(millis(400));
-    site.sim.world().kill(node(leader));
-    (3..6).filter(|&it| it != leader).for_each(|number| site.sim.world().resume(node(number)));
-    site.sim.run_for(secs(5));
-    assert_eq!((site.state(1).count("permit"), site.state(1).reports), (1, vec![]));
-    assert!(site.passes(1, &Drive::default()));
+    let mut counted = 0;
+    for after in (0..30_000).step_by(500) {
+        let mut site = Site::apart(&synchronizer("site", "machine", &rules.replace("5s", "200ms")));
+        assert!(site.passes(1, &Park::default()));
+        site.run(1, &[later("permit", 100, 1000, &[])]);
+        site.sim.run_for(millis(500));
+        site.sim.send(site.at[0], &Tick::default(), control(900).unbatched());
+        site.sim.run_for(micros(after));
+        let NodeId(leader) = site.sim.world().leaders(site.at[1].id().shard)[0];
+        site.sim.world().kill(node(leader));
+        site.sim.run_for(secs(2));
+        if site.state(1).count("permit") == 1 {
+            counted += 1;
+            assert!(
+                site.state(1).reports.is_empty() && site.passes(1, &Drive::default()),
+                "after {after} us"
+            );
+        }
+    }
+    assert!(counted > 0);
 }
 
 /// Stops the keeper's zone, then the other, and starts both on copies of their disks.

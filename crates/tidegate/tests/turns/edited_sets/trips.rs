@@ -23,3 +23,15 @@ fn another_trips_resume_from_before_an_edit_does_not_end_a_sets_stop() {
         assert!(port.enter(2).is_empty(), "{edited}");
     }
 }
+
+#[test]
+fn a_new_candidate_undoes_no_resume() {
+    let split = trips("'rig/0', 'rig/3'", "resume") + &trips("'rig/1', 'rig/2'", "proceed");
+    let fewer = EMPTY_YARD.replace("['rig']", "['rig/0', 'rig/1']");
+    assert_ne!(fewer, EMPTY_YARD);
+    let mut port = Port::new(&fewer, &split);
+    port.broadcast("yard", &Stop::default(), urgent());
+    port.broadcast("yard", &Proceed, urgent());
+    port.edit_rules(EMPTY_YARD, &split);
+    assert!(port.enter(1).is_empty());
+}
