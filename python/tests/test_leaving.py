@@ -84,6 +84,23 @@ async def serve_async():
     hoist = await (await tidegate.aio.connect(*FILES)).attach("hoist/0")
     await hoist.next()
     obey()
+def relay(client):
+    hoist = client.attach("hoist/0")
+    yield from hoist
+def connect_and_relay():
+    with connect() as client:
+        yield from client.attach("hoist/0")
+async def relay_to_driver():
+    async def read():
+        hoist = await (await tidegate.aio.connect(*FILES)).attach("hoist/0")
+        async for signal in hoist:
+            signals.put_nowait(signal)
+    signals, reader = asyncio.Queue(), asyncio.create_task(read())
+    await signals.get()
+    reader.cancel()
+    del reader
+    await asyncio.sleep(0.1)
+    obey()
 def run(worker):
     worker.start()
     worker.join()
@@ -96,6 +113,10 @@ SHAPES = {
     "with": "with connect() as client: hoist = client.attach('hoist/0'); take(hoist)",
     "finally": "client = connect(); hoist = client.attach('hoist/0')\n try: take(hoist)\n finally: client.close()",
     "caught": "status = 0\n try: serve()\n except Exception as error: status = 1\n sys.exit(status)",
+    "generator": "for _ in relay(connect()): obey(); break",
+    "connecting_generator": "for _ in connect_and_relay(): obey(); break",
+    "cancelled_reader": "asyncio.run(relay_to_driver())",
+    "exit_handler": "import atexit; it = connect(); atexit.register(it.close); take(it.attach('hoist/0'))",
     "thread": "run(threading.Thread(target=serve))",
     "lent": "with connect() as it: hoist = it.attach('hoist/0'); run(threading.Thread(target=take, args=[hoist]))",
     "fork": "run(multiprocessing.get_context('fork').Process(target=serve))",
@@ -154,4 +175,13 @@ def test_watch_counts_as_crashed_if_its_reader_has_gone(site: Site) -> None:
     os.close(reader)
     subprocess.run([site.binary, "watch", *options], cwd=site.directory, stdout=writer, check=True)
     os.close(writer)
+    assert is_successor_stopped(site, 20)
+
+
+def test_so_it_does_if_a_signal_comes_before_its_next_line(site: Site) -> None:
+    with site.spawn(site.binary, "watch", "--as", "hoist/0", "--key", site.key()) as watch:
+        assert "attached" in read_line(watch)
+        assert "go_safe" in read_line(watch)
+        assert watch.stdout is not None
+        watch.stdout.close()
     assert is_successor_stopped(site, 20)

@@ -158,6 +158,12 @@ impl Connection {
         )
     }
 
+    /// Ends a connection that was abandoned in this process.
+    fn disconnect_later(&self) -> PyResult<()> {
+        let shared = self.0.clone();
+        Ok(std::thread::Builder::new().spawn(move || shared.disconnect()).map(drop)?)
+    }
+
     fn is_closed(&self) -> bool {
         self.0.open.0.is_closed()
     }

@@ -8,7 +8,7 @@ from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, Gateway, note_closed, note_closing
+from ._gateway import EndpointBase, Gateway, defer_leaving, note_closed, note_closing
 from ._history import Event, HistoryBase
 from ._native import Command, Report, Terms
 from ._process import FilePath, connections, start_connecting
@@ -158,13 +158,15 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     def close(self) -> None:
         """Waits until every send is accepted or has an outcome. Then whatever still waits raises `Closed`."""
-        note_closing(self._connection, sys.exc_info()[1])
+        cause = sys.exc_info()[1]
+        note_closing(self._connection, cause)
         try:
             self._connection.flush().block()
         finally:
-            self._connection.close().block()
-            connections.discard(self._connection)
-            note_closed(self._connection)
+            if not defer_leaving(self._connection, cause):
+                self._connection.close().block()
+                connections.discard(self._connection)
+                note_closed(self._connection)
 
     def __enter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self

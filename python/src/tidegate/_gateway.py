@@ -8,6 +8,7 @@ from __future__ import annotations
 import asyncio
 import concurrent.futures
 import dis
+import inspect
 import sys
 import threading
 import traceback
@@ -27,9 +28,13 @@ _NO_FAILURES = (
     StopAsyncIteration,
     Closed,
 )
+# Other code ends a generator or a task with these, whether that has failed or not.
+_INTERRUPTIONS = (GeneratorExit, asyncio.CancelledError)
 _PROCESS_POOLS = ("multiprocessing.pool", "concurrent.futures.process")
 
 _gateways: set[Gateway] = set()
+# The program has closed these, but their gateways stay attached until the exit status is known.
+_undecided: set[_native.Connection] = set()
 _watched_jobs: weakref.WeakSet[_Job] = weakref.WeakSet()
 _thread_hook: object = None
 
@@ -42,8 +47,17 @@ class Gateway:
         self.has_failed = False
         # It has asked for a further signal, so it has dealt with the last.
         self.is_waiting = False
+        # A generator or a cancelled task had it last, so its drop does not show how the machine's driver ended.
+        self.is_relayed = False
         self.users: weakref.WeakSet[threading.Thread | _Job] = weakref.WeakSet()
-        _gateways.difference_update([it for it in _of(connection) if it.name == name])
+        for earlier in connection, *_undecided:
+            for replaced in [it for it in _of(earlier) if it.name == name]:
+                # It is still attached only if it is another cluster's.
+                replaced.set_failed(True)
+                _gateways.discard(replaced)
+            if earlier is not connection and not _of(earlier):
+                _undecided.discard(earlier)
+                earlier.disconnect_later()
         _gateways.add(self)
 
     def set_failed(self, has_failed: bool) -> None:
@@ -54,6 +68,7 @@ class Gateway:
     def note_use(self, task: _Job | None = None) -> None:
         """It fails if this thread, task or pool's job does, unless another then goes on with it."""
         self.set_failed(False)
+        self.is_relayed = _is_called_by_generator()
         if (thread := threading.current_thread()) not in self.users:
             self.users.add(thread)
             _watch_threads()
@@ -74,6 +89,7 @@ class Gateway:
             self.set_failed(True)
         # Nothing says which exception that was. So `close()` or the exit status decides.
         is_in_doubt = _is_process_ending(dropper) or (_is_ending_handler(dropper) and not self.is_waiting)
+        is_in_doubt |= self.is_relayed or isinstance(raised, _INTERRUPTIONS)
         if self.has_failed or not is_in_doubt:
             _gateways.discard(self)
 
@@ -90,6 +106,16 @@ def note_closing(connection: _native.Connection, cause: BaseException | None) ->
     for gateway in _of(connection):
         if _is_failure(cause):
             gateway.set_failed(True)
+
+
+def defer_leaving(connection: _native.Connection, cause: BaseException | None) -> bool:
+    """If only the exit status can tell how its gateways have ended, ends just its waits, and says so."""
+    main = threading.main_thread()
+    is_exiting = threading.current_thread() is main and not main.is_alive()
+    if (is_exiting or isinstance(cause, _INTERRUPTIONS)) and any(not it.has_failed for it in _of(connection)):
+        _undecided.add(connection)
+        connection.abandon()
+    return connection in _undecided
 
 
 def note_closed(connection: _native.Connection) -> None:
@@ -120,6 +146,15 @@ def _note_end(user: threading.Thread | _Job | None, raised: BaseException | None
 def _handle_done(job: _Job) -> None:
     # Calling `exception()` would keep asyncio from logging one that the program never looks at.
     _note_end(job, getattr(job, "_exception", None))
+    for gateway in _gateways.copy() if job.cancelled() else ():
+        gateway.is_relayed |= job in gateway.users
+
+
+def _is_called_by_generator() -> bool:
+    frame = sys._getframe()
+    while frame.f_back is not None and frame.f_globals.get("__name__", "").startswith("tidegate."):
+        frame = frame.f_back
+    return bool(frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR))
 
 
 def _watch_threads() -> None:

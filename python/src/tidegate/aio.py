@@ -16,7 +16,7 @@ from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, Gateway, note_closed, note_closing
+from ._gateway import EndpointBase, Gateway, defer_leaving, note_closed, note_closing
 from ._history import Event, HistoryBase
 from ._loop import finish
 from ._native import Command, Report, Terms
@@ -129,13 +129,15 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         return found
 
     async def close(self) -> None:
-        note_closing(self._connection, sys.exc_info()[1])
+        cause = sys.exc_info()[1]
+        note_closing(self._connection, cause)
         try:
             await finish(self._connection.flush())
         finally:
-            await finish(self._connection.close())
-            connections.discard(self._connection)
-            note_closed(self._connection)
+            if not defer_leaving(self._connection, cause):
+                await finish(self._connection.close())
+                connections.discard(self._connection)
+                note_closed(self._connection)
 
     async def __aenter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self

@@ -236,11 +236,16 @@ impl Client {
     /// Gateways leave in good order, unless a thread calls this as it panics.
     pub fn disconnect(&self) -> Result<(), Error> {
         if std::thread::panicking() {
-            self.connection().release(Lane::Lazy, |hub, session| {
-                hub.endpoints.keys().for_each(|&endpoint| session.set_failed(endpoint, true))
-            });
+            self.fail_gateways();
         }
         Ok(self.connection().handle.stop()?)
+    }
+
+    /// However its attachments end, they now count as crashed.
+    pub(crate) fn fail_gateways(&self) {
+        self.connection().release(Lane::Lazy, |hub, session| {
+            hub.endpoints.keys().for_each(|&endpoint| session.set_failed(endpoint, true))
+        });
     }
 
     /// For bindings: [`disconnect`](Self::disconnect), but a gateway waits at most this long to be heard leaving.

@@ -6,6 +6,7 @@ use std::{
     thread,
 };
 
+use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
@@ -35,12 +36,22 @@ impl Drop for Leaver {
     }
 }
 
+/// The program that reads the output is the real gateway, and may have died since the last line.
+fn has_reader_gone() -> bool {
+    let output = io::stdout();
+    // With nothing asked for, only an error or a hang-up is reported.
+    poll(&mut [PollFd::new(&output, PollFlags::empty())], Some(&Timespec::default())) != Ok(0)
+}
+
 pub(super) fn obey_signals() -> io::Result<Leaver> {
     let (mut signals, leaver) = (Signals::new([SIGINT, SIGTERM])?, Arc::<Mutex<Option<Client>>>::default());
     let shared = leaver.clone();
     thread::Builder::new().spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
         let client = shared.lock().expect("nobody panics with this lock");
+        if has_reader_gone() {
+            client.iter().for_each(Client::fail_gateways);
+        }
         client.iter().for_each(|client| _ = client.disconnect());
         if !is_first_process() {
             _ = emulate_default_handler(signal);
