@@ -130,7 +130,7 @@ impl Sender {
         if !self.resuming.contains(&party) {
             return;
         }
-        let rest = Track::all().map(|track| StreamKey { party, track }).filter_map(|stream| {
+        let rest = Track::usual().map(|track| StreamKey { party, track }).filter_map(|stream| {
             Some(log.state().outbox.get(&stream)?.range(outbound.end(stream)..u64::MAX))
         });
         let wanted: fn(Track) -> bool = if rest.flatten().nth(OUT_OF_TURN).is_none() {
@@ -152,7 +152,7 @@ impl Sender {
         mut left: usize,
     ) -> usize {
         let state = log.state();
-        let streams = Track::all().filter(|&track| wanted(track)).map(|track| StreamKey { party, track });
+        let streams = Track::usual().filter(|&track| wanted(track)).map(|track| StreamKey { party, track });
         let busy: Vec<_> =
             streams.filter_map(|it| Some((it, state.outbox.get(&it).filter(|it| !it.is_empty())?))).collect();
         let mut rests: Vec<_> = busy
@@ -179,7 +179,7 @@ impl Sender {
             if self.withdrawn.remove(&id) {
                 outbound.withdraw(id);
             }
-            if let Some(unsettled) = unsettled.as_ref().filter(|_| !Track::all().all(wanted)) {
+            if let Some(unsettled) = unsettled.as_ref().filter(|_| !Track::usual().all(wanted)) {
                 outbound.follow(id, last_before(state, party, unsettled.order));
             }
             if unsettled.as_ref().is_none_or(|unsettled| unsettled.unconfirmed) {
@@ -354,7 +354,7 @@ fn reopen(log: &mut LogWriter<'_>, outbound: &mut Outbound, stream: StreamKey) {
 
 /// On each ordinary stream to a party, the last message that was sent before this place in the order.
 fn last_before(state: &State, party: Party, order: u64) -> impl Iterator<Item = (Track, u64)> {
-    Track::all().filter(|track| !track.is_safety()).filter_map(move |track| {
+    Track::usual().filter(|track| !track.is_safety()).filter_map(move |track| {
         // Those set aside have arrived or expired.
         let outbox = state.outbox.get(&StreamKey { party, track })?;
         let (mut low, mut high) = (outbox.base, outbox.end());

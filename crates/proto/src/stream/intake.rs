@@ -306,7 +306,7 @@ impl Intake {
     }
 
     fn awaiting(&self, stream: StreamKey) -> impl Iterator<Item = (Track, &Inflow)> {
-        let others = Track::all().filter(move |&track| track != stream.track);
+        let others = Track::used_by(stream.party).filter(move |&track| track != stream.track);
         let flows =
             others.filter_map(move |track| Some((track, self.flows.get(&StreamKey { track, ..stream })?)));
         flows.filter(move |(_, flow)| flow.missing.as_ref().is_some_and(|(track, ..)| *track == stream.track))

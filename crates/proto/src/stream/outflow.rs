@@ -406,13 +406,12 @@ impl Outflow {
         self.flight(self.sent).filter(|_| self.is_shut(track, from)).map(|first| first.message.sent.lower)
     }
 
-    /// Whether a new message of this sender would wait long behind another's: for the window, or for a large payload.
-    pub(super) fn is_blocked_for(&self, sender: u32) -> bool {
+    /// Whether a new message would wait long: for the window, or for a large payload.
+    pub(super) fn is_slow(&self) -> bool {
         self.flight(self.unanswered).is_some_and(|Flight { message, .. }| {
-            message.sender != sender
-                && (self.backed_up.is_some()
-                    || self.end() - self.sent > JAM_MESSAGES
-                    || message.payload.len() > INLINE_BYTES_MAX)
+            self.backed_up.is_some()
+                || self.end() - self.sent > JAM_MESSAGES
+                || message.payload.len() > INLINE_BYTES_MAX
         })
     }
 

@@ -30,7 +30,7 @@ impl Poster<'_> {
     pub(crate) fn letter(&mut self, letter: &Letter, terms: &Terms) -> Result<Posting, Reason> {
         let message = self.message(letter, terms)?;
         let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
-        let stream = self.outbound.clear_stream(stream, message.sender);
+        let stream = self.outbound.clear_stream(stream, &message);
         self.outbound.make_room(stream, &message, self.at.upper, &self.cluster.settings)?;
         self.outbound.book_report(stream, &message, &self.cluster.settings)?;
         if terms.unbatched && !stream.track.is_safety() {

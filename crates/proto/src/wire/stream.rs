@@ -56,18 +56,29 @@ pub(crate) fn local_part(address: Address) -> u32 {
     }
 }
 
-/// Which of the streams between two parties: a priority, and three bits that part its messages further.
+/// Which of the streams between two parties: a priority, and four bits that part its messages further.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Track(u8);
 
 impl Track {
     /// A stream is taken strictly in order, so what is slow to take, or in no hurry, goes beside the rest.
     pub(crate) const ASIDE: u8 = 8;
-    /// A client's sender takes it while another has a backlog on the usual track.
+    /// A client's sender takes one of three detours while another has a backlog on the usual track. They are this far apart.
     const DETOUR: u8 = 16;
+    const END: u8 = 4 * Self::DETOUR;
 
     pub(crate) fn all() -> impl Iterator<Item = Self> {
-        (0..32).map(Self).filter(|track| track.exists())
+        (0..Self::END).map(Self).filter(|track| track.exists())
+    }
+
+    /// Those on which a shard sends.
+    pub(crate) fn usual() -> impl Iterator<Item = Self> {
+        (0..Self::DETOUR).map(Self).filter(|track| track.exists())
+    }
+
+    pub(crate) fn used_by(sender: Party) -> impl Iterator<Item = Self> {
+        let end = if let Party::Shard(_) = sender { Self::DETOUR } else { Self::END };
+        (0..end).map(Self).filter(|track| track.exists())
     }
 
     pub(crate) fn for_letter(letter: &Letter, terms: &Terms) -> Self {
@@ -81,8 +92,8 @@ impl Track {
         Self((priority as u8) << 1 | u8::from(deadline > SHORT_DEADLINE_MAX))
     }
 
-    pub(crate) fn detour(self) -> Option<Self> {
-        Some(Self(self.0 | Self::DETOUR)).filter(|track| track.exists())
+    pub(crate) fn with_detours(self) -> [Self; 4] {
+        [0, 1, 2, 3].map(|detour| Self(self.0 + detour * Self::DETOUR))
     }
 
     pub(crate) fn priority(self) -> Priority {
@@ -94,7 +105,7 @@ impl Track {
     }
 
     pub(crate) fn exists(self) -> bool {
-        self.0 < Self::ASIDE || self.0 < 32 && !self.is_safety()
+        self.0 < Self::ASIDE || self.0 < Self::END && !self.is_safety()
     }
 
     pub(crate) fn is_long(self) -> bool {
@@ -118,7 +129,7 @@ impl Track {
     }
 
     /// Those whose [bits](Self::bit) are set.
-    pub(crate) fn among(mut bits: u32) -> impl Iterator<Item = Self> {
+    pub(crate) fn among(mut bits: u64) -> impl Iterator<Item = Self> {
         std::iter::from_fn(move || {
             let lowest = (bits != 0).then(|| Self(bits.trailing_zeros() as u8))?;
             bits ^= lowest.bit();
@@ -126,8 +137,8 @@ impl Track {
         })
     }
 
-    pub(crate) fn bit(self) -> u32 {
-        1 << (self.0 & 31)
+    pub(crate) fn bit(self) -> u64 {
+        1 << (self.0 % Self::END)
     }
 }
 

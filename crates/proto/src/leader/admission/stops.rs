@@ -137,7 +137,7 @@ pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, betwe
 /// Those on which [`fence_earlier`] may need a fence.
 pub(in crate::leader) fn ordinary_streams(state: &State, party: Party) -> impl Iterator<Item = StreamKey> {
     let streams =
-        Track::all().filter(|track| !track.is_safety()).map(move |track| StreamKey { party, track });
+        Track::used_by(party).filter(|track| !track.is_safety()).map(move |track| StreamKey { party, track });
     streams.filter(|stream| state.inbox.get(stream).is_some_and(|inbox| !inbox.is_empty()))
 }
 
