@@ -5,14 +5,14 @@
 
 use std::{
     cmp::Reverse,
-    collections::{BTreeMap, BTreeSet, BinaryHeap, VecDeque},
+    collections::{BTreeMap, BTreeSet, BinaryHeap},
     ops::{Range, RangeBounds},
     sync::Arc,
 };
 
 use rustc_hash::FxHashMap;
 
-use super::{confirmations::Confirmations, endpoints::Endpoints, tallies::Tallies};
+use super::{confirmations::Confirmations, endpoints::Endpoints, queue::Queue, tallies::Tallies};
 use crate::{
     Address, Blob, ClientId, Command, EndpointId, Instant, Lane, Moment, Reason, ShardId, Span, Timeline,
     brake::{Addressed, FromGateway, LineMark, gate::Passage},
@@ -41,8 +41,7 @@ pub(super) struct Commands {
     intake: Intake,
     inbox: FxHashMap<StreamKey, Window<Slot>>,
     epochs: FxHashMap<StreamKey, Epochs>,
-    /// By target, in order of arrival.
-    waiting: BTreeMap<Address, VecDeque<(MessageId, Arc<Inbound>)>>,
+    waiting: BTreeMap<Address, Queue>,
     /// Below this, a channel's messages were overtaken by a safety message.
     fences: FxHashMap<Channel, u64>,
     unreported: Vec<(StreamKey, Range<u64>)>,
@@ -154,28 +153,40 @@ impl Commands {
                 .map_or(Passage::Never, |(mark, ..)| endpoints.passage(to, from, mark, [message.sent, now])),
             _ => Passage::Now,
         };
-        if let Address::Endpoint(_) = to {
+        if self.waiting.get_mut(&to)?.take_sweep(net.now(), net.step.tick)
+            && matches!(to, Address::Endpoint(_))
+        {
             self.drop_waiting(net, to..=to, Reason::Superseded, |id, it| passage(id, it) == Passage::Never);
             self.drop_waiting(net, to..=to, Reason::NotAttached, |id, it| {
                 passage(id, it) == Passage::Elsewhere
             });
         }
-        let mut held = Vec::new();
-        let ready = |(id, inbound): &(MessageId, Arc<Inbound>)| {
-            let (message, sender) = (&inbound.message, (id.stream.party, inbound.message.sender));
-            let waits = || {
-                message.opens() > now.lower
-                    || passage(*id, message) == Passage::Later
-                    || self.in_doubt(net, message, now).next().is_some()
-                    || !is_wanted(&message.payload)
+        let mut queue = std::mem::take(self.waiting.get_mut(&to)?);
+        let next = loop {
+            let first = queue.take(|(id, inbound)| {
+                let message = &inbound.message;
+                message.expires() > now.upper
+                    && match passage(*id, message) {
+                        Passage::Never | Passage::Elsewhere => false,
+                        Passage::Later => true,
+                        Passage::Now => {
+                            message.opens() > now.lower
+                                || self.in_doubt(net, message, now).next().is_some()
+                                || !is_wanted(&message.payload)
+                        }
+                    }
+            });
+            let Some((id, inbound)) = &first else { break None };
+            let reason = match passage(*id, &inbound.message) {
+                Passage::Never => Reason::Superseded,
+                Passage::Elsewhere => Reason::NotAttached,
+                _ if inbound.message.expires() <= now.upper => Reason::Expired,
+                _ => break first,
             };
-            if message.expires() > now.upper && !held.contains(&sender) && waits() {
-                held.push(sender);
-            }
-            message.expires() > now.upper && !held.contains(&sender)
+            self.decide(net, *id, Status::missed(reason), Span::ZERO);
         };
-        let place = self.waiting.get(&to)?.iter().position(ready)?;
-        let (id, inbound) = self.waiting.get_mut(&to)?.remove(place)?;
+        self.waiting.insert(to, queue);
+        let (id, inbound) = next?;
         let message = &inbound.message;
         self.decide(
             net,
@@ -268,7 +279,8 @@ impl Commands {
     /// It asks ahead of need, so that neither a release nor a program that only looks now and then has to wait.
     fn ask_what_stands(&mut self, net: &mut Net, now: Moment) {
         let (Party::Client(client), soon) = (self.me, now + ASK_EVERY * 2) else { return };
-        let released = self.waiting.values().flatten().filter(|(_, it)| it.message.opens() <= soon.lower);
+        let released =
+            self.waiting.values().flat_map(Queue::iter).filter(|(_, it)| it.message.opens() <= soon.lower);
         let doubts = released.flat_map(|(_, it)| self.in_doubt(net, &it.message, soon));
         for (endpoint, shard) in doubts.collect::<BTreeSet<_>>() {
             let (stamp, word) = (Stamp { at: net.now(), moment: now }, FromGateway::Waiting);
@@ -341,7 +353,7 @@ impl Commands {
         if now.lower < inbound.message.opens() {
             self.releases.push(Reverse(self.timeline.when_lower(inbound.message.opens())));
         }
-        self.waiting.entry(self.me.address(target)).or_default().push_back((id, inbound));
+        self.waiting.entry(self.me.address(target)).or_default().push((id, inbound));
         // It is usually taken at once, and then one receipt does.
         self.unreported.push((id.stream, id.seq..id.seq + 1));
         self.send_by = self.send_by.sooner(net.step.within(Span::ZERO));

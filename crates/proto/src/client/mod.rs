@@ -10,6 +10,7 @@ mod contacts;
 mod endpoints;
 mod events;
 mod failed_stops;
+mod queue;
 mod sets;
 mod tallies;
 mod touch;

@@ -183,3 +183,34 @@ fn a_gateway_that_was_forgotten_while_away_gets_each_later_command_once() {
         }
     });
 }
+
+#[test]
+fn taking_a_command_does_not_pass_over_all_that_wait() {
+    const COUNT: usize = 2_000;
+    crate::brakes::at_quay(1, false, |quay| {
+        quay.hold(true);
+        let (lab, gateway) = (&mut *quay.lab, quay.gateway);
+        for _ in 0..COUNT / 50 {
+            let (trigger, commands) =
+                (lab.note(crate::brakes::MACHINE), Vec::from_iter((0..50).map(|_| lab.command())));
+            lab.script(&trigger, move |turn, _| {
+                _ = turn.send(commands.clone(), Together::Independent, window(1_000, 5_000))
+            });
+            lab.send(&trigger, control(100));
+            lab.run_for(ms(10));
+        }
+        let take_all = |client: &mut Client, now| {
+            take_work();
+            let taken =
+                (0..COUNT).filter_map(|_| client.take_signal(now, Address::Endpoint(GATEWAY))).count();
+            (taken, take_work() as usize)
+        };
+        // First all are held, and then all are released.
+        for expected in [0, COUNT] {
+            let (taken, work) = lab.with_client(gateway, take_all);
+            assert_eq!(taken, expected);
+            assert!((COUNT..100 * COUNT).contains(&work), "{work}");
+            lab.run_for(ms(1_500));
+        }
+    });
+}
