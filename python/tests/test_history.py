@@ -1,4 +1,6 @@
 import asyncio
+import json
+import time
 from datetime import datetime, timedelta
 
 import pytest
@@ -46,3 +48,32 @@ def test_reading_fails_clearly(site: Site, client: tidegate.Client) -> None:
     site.run("key", "issue", "planner", "--any-target").check_returncode()
     with tidegate.connect(site.cluster, site.key("planner")) as planner, pytest.raises(tidegate.Forbidden):
         planner.history().next()
+
+
+def test_a_follower_saves_its_place_past_what_its_filter_leaves_out(
+    site: Site, client: tidegate.Client
+) -> None:
+    options = ["history", "--actor", "crane/0", "--append", "events", "--cursor", "cursor"]
+    assert client.send("crane/0", "stop", None, SAFETY).settled().delivered
+    site.run(*options).check_returncode()
+    events, cursor = site.directory / "events", site.directory / "cursor"
+    written, saved = events.read_text(), cursor.read_text()
+    with site.spawn(site.binary, *options, "--follow"):
+        for number in range(6):
+            assert client.send(f"carrier/{number}", "stop", None, SAFETY).settled().delivered
+        end = time.monotonic() + 30
+        while cursor.read_text() == saved:
+            assert time.monotonic() < end
+            time.sleep(0.05)
+    assert events.read_text() == written
+
+
+def test_a_key_for_a_changing_set_sees_the_failures_at_its_members_alone(idle_site: Site) -> None:
+    with idle_site.cluster.open("a") as file:
+        file.write('[[set]]\nname = "yard"\nmembers = ["crane/0"]\nmay_join = ["crane"]\n')
+    idle_site.run("key", "issue", "planner", "--target", "yard", "--priority", "control").check_returncode()
+    with idle_site.up(), tidegate.connect(idle_site.cluster, idle_site.key()) as client:
+        for crane in "crane/0", "crane/1":
+            assert client.send(crane, "dance", None, PATIENT).settled().outcome == "refused"
+        seen = json.loads(idle_site.run("explain", "--json", "--key", "keys/planner.key").stdout)
+        assert [it["to"] for it in seen["failures"]] == ["crane/0"]

@@ -103,7 +103,7 @@ pub struct Link {
     long_hellos: LongHellos,
     outboxes: [Outbox; 3],
     counters: Counters,
-    refusal: Option<Refusal>,
+    refusal: Option<(NodeId, Refusal)>,
     /// The nodes that have refused this end for a reason that lasts, since they were last taken.
     refusers: Vec<NodeId>,
     narrow_path: Option<NarrowPath>,
@@ -232,9 +232,9 @@ impl Link {
         self.counters.unauthentic_datagrams + self.counters.malformed_datagrams
     }
 
-    /// Why a node last turned this end away.
+    /// Why a node last turned this end away, unless it has let it in since.
     pub fn refusal(&self) -> Option<Refusal> {
-        self.refusal
+        self.refusal.map(|(_, refusal)| refusal)
     }
 
     /// The nodes that have turned this end away since the last call, and will until it or they are changed.
@@ -474,6 +474,7 @@ impl Link {
     fn on_reply(&mut self, now: Instant, id: SessionId, reply: &[u8]) -> Result<Received<'static>, Dropped> {
         let attempt = self.peers.attempt(id).ok_or(Dropped::NoSession)?;
         let (mut agreed, addresses) = (attempt.finish(id, reply)?, self.addresses(attempt.to));
+        self.refusal.take_if(|(node, _)| *node == attempt.to);
         // A node learns a client's ports from what arrives on each lane.
         let lanes = if self.keys.is_some() { &[Lane::Prompt][..] } else { &LANES };
         for &lane in lanes {
@@ -485,7 +486,7 @@ impl Link {
 
     fn on_refusal(&mut self, now: Instant, id: SessionId, datagram: &[u8]) -> Result<(), Dropped> {
         let node = self.peers.attempt(id).ok_or(Dropped::NoSession)?.to;
-        let refusal = *self.refusal.insert(Refusal::decode(datagram)?);
+        let refusal = self.refusal.insert((node, Refusal::decode(datagram)?)).1;
         if refusal != Refusal::Full && !self.refusers.contains(&node) {
             self.refusers.push(node);
         }

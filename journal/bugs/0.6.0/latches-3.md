@@ -10,4 +10,6 @@ Fix: none of the three is evidence. An endpoint that a generator or a cancelled 
 
 Test: four more shapes in `test_only_a_crash_costs_a_resume` in `python/tests/test_leaving.py`.
 
+Runs: the outside script, which failed 3 times of 3, passes.
+
 Cost: if the program runs on, such a gateway does not leave, and another client that takes its place costs a resume.

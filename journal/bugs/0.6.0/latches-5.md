@@ -10,4 +10,6 @@ Fix: at a signal it polls its output for an error or a hang-up.
 
 Test: `test_so_it_does_if_a_signal_comes_before_its_next_line` in `python/tests/test_leaving.py`.
 
+Runs: the outside script, which failed 3 times of 3, passes.
+
 Cost: a signal to a whole pipeline costs a resume if the reader ends first.

@@ -8,7 +8,7 @@ mod page;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::page::{Filter, Found, Gap, Page, RingMark, Told};
+pub use self::page::{Filter, Found, Gap, Page, RingMark, Seam, Told};
 use crate::{ActorId, Blob, EndpointId, Kind, Order, Priority, Reason, Span};
 
 /// What stops and resumes an actor that has no trips.
@@ -89,6 +89,8 @@ pub enum Happened {
         /// It has an earlier record, as `Unconfirmed`.
         settles: bool,
     },
+    /// The shard goes on from a copy, or after a loss that an operator has accepted.
+    Restored,
 }
 
 /// What the turn that sent a safety command was for.

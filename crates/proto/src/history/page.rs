@@ -12,6 +12,17 @@ pub struct RingMark {
     pub next: u64,
     /// Of the record before. It tells that one from another with its number, in a history that was lost and rewritten.
     pub at: WallTime,
+    /// The last that lies before that record.
+    pub seam: Option<Seam>,
+}
+
+/// Where a ring went on after a restore or an accepted loss. A reader may have had other records from there on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Seam {
+    /// The number of the first new record.
+    pub next: u64,
+    /// It tells two restores of one backup apart.
+    pub at: WallTime,
 }
 
 /// Which records to give. `None` allows all.

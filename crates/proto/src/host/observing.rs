@@ -77,7 +77,7 @@ impl Host {
                 Answer::Status(Box::new((status, observation)))
             }
             Question::Failures(filter) => {
-                Answer::Failures(self.observer.failures.latest(now, &filter, permit))
+                Answer::Failures(self.observer.failures.latest(now, &filter, permit, &self.net.cluster))
             }
             Question::StopFailed(actor) => {
                 let cluster = self.net.cluster.clone();

@@ -102,6 +102,11 @@ pub(crate) fn of_shard(host: &Services, what: &Happened) -> Op {
     note(host, Ring::Safety, None, what, None)
 }
 
+/// The first record after the shard may have lost some.
+pub(crate) fn of_restore(host: &Services) -> Op {
+    note(host, Ring::Safety, None, &Happened::Restored, Some(Latching::Seam))
+}
+
 impl Recorder {
     /// A gateway has said that its program has taken these trips.
     pub(crate) fn note_trips(&mut self, endpoint: EndpointId, handed: &[MessageId], now: LowerTime) {

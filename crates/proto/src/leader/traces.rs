@@ -20,12 +20,14 @@ use crate::{
     net::{Net, frame::Submit},
     observe::{Failure, Fate, Hold, Observer, Route, Trace},
     rules::Rules,
+    sets::as_written,
     stream::{Message, MessageId, Party, Slot, Status, StreamKey},
     wire::line::DEFAULT_STOP_SENDER,
 };
 
 /// Beyond this many uncommitted failures, a further one is only counted with the last of its sort.
 const UNCOMMITTED_MAX: usize = 32;
+const RUN_NOTED_MAX: u32 = 16;
 const MARKS_MAX: usize = 2048;
 const COUNTED_MAX: usize = 4096;
 
@@ -230,14 +232,26 @@ impl Traces {
         self.note_at_sender(log, failure, self.route(log, from, to, kind, Span::ZERO, Span::ZERO));
     }
 
-    /// Call it before logging that these sends are unconfirmed.
-    pub(super) fn note_unconfirmed(&mut self, log: &LogWriter, first: MessageId, count: u32) {
-        let Some(Some(unsettled)) = log.state().outbox.item(first.stream, first.seq) else { return };
-        let Message { sender, target, kind, deadline, release, .. } = unsettled.outgoing.message;
-        let (from, to) = (Party::Shard(self.shard).address(sender), first.stream.party.address(target));
-        let failure =
-            Failure { count: count.into(), ..self.bare(first.stream.track.priority(), Fate::Unconfirmed) };
-        self.note_at_sender(log, failure, self.route(log, from, to, kind, deadline, release));
+    /// Call it before logging this outcome of some sends. It notes the failures that no other shard does.
+    pub(super) fn note_settled(&mut self, log: &LogWriter, first: MessageId, count: u32, status: &Status) {
+        let priority = first.stream.track.priority();
+        let failure = match (status, first.stream.party) {
+            (Status::Unconfirmed { last: false }, _) => self.bare(priority, Fate::Unconfirmed),
+            (Status::Refused(_) | Status::Missed(_), Party::Client(_)) => {
+                Failure { is_at_client: true, ..self.failure(priority, status) }
+            }
+            _ => return,
+        };
+        // Only the last few would be kept, so the first of those stands for all before it.
+        let mut noted = first.seq;
+        for seq in first.seq + u64::from(count.saturating_sub(RUN_NOTED_MAX))..first.seq + u64::from(count) {
+            let Some(Some(unsettled)) = log.state().outbox.item(first.stream, seq) else { continue };
+            let message @ &Message { sender, target, deadline, release, .. } = &unsettled.outgoing.message;
+            let (from, to) = (Party::Shard(self.shard).address(sender), first.stream.party.address(target));
+            let failure =
+                Failure { count: seq + 1 - std::mem::replace(&mut noted, seq + 1), ..failure.clone() };
+            self.note_at_sender(log, failure, self.route(log, from, to, kind_of(message), deadline, release));
+        }
     }
 
     /// A safety command did not reach a gateway in time, or none has said so.
@@ -247,7 +261,7 @@ impl Traces {
             _ => self.failure(Priority::Safety, status),
         };
         let (from, to) = (Party::Shard(self.shard).address(line.slot), Address::Endpoint(line.endpoint));
-        let route = Some(self.route(log, from, to, command.kind, command.deadline, Span::ZERO));
+        let route = Some(self.route(log, from, to, kind_of(command), command.deadline, Span::ZERO));
         // It is folded with no other, since each has its own turn.
         let (failure, turn) = (Failure { route, ..failure }, Some([(command.sent.upper, line.slot); 2]));
         self.failures.push(Pending { index: log.index(), sent: log.now().upper, failure, turn });
@@ -261,6 +275,12 @@ impl Traces {
             }
             self.counted.extend(turn.into_iter().flatten());
             failure.trace.iter_mut().for_each(|trace| trace.committed = now - sent);
+            if let Some(Route { to: Address::Actor(to), actor_type: Some(_), .. }) = failure.route {
+                let times = Some((log.now() + (sent - now), log.now()));
+                let sets = log.state().places.get(&to.slot).into_iter().flatten().map(|place| place.set);
+                failure.memberships =
+                    sets.map(|set| (set, log.state().is_member(to, set, None, times))).collect();
+            }
             observer.failures.record(local, failure);
         };
         self.failures.extract_if(.., |pending| pending.index <= committed).for_each(&mut publish);
@@ -305,6 +325,8 @@ impl Traces {
             route,
             trace,
             is_stale_resume: false,
+            is_at_client: false,
+            memberships: Vec::new(),
             count: 1,
             ago,
         }
@@ -322,7 +344,7 @@ impl Traces {
     fn inbound_route(&self, log: &LogWriter, id: MessageId, message: &Message) -> Route {
         let (from, to) =
             (id.stream.party.address(message.sender), Party::Shard(self.shard).address(message.target));
-        self.route(log, from, to, message.kind, message.deadline, message.release)
+        self.route(log, from, to, kind_of(message), message.deadline, message.release)
     }
 
     fn route(
@@ -382,6 +404,10 @@ fn hold(log: &LogWriter, is_busy: bool, item: &Item, message: &Message, reason: 
 /// A gateway sends one for a stop whose command it has missed, so that stop has been counted.
 fn is_default_stop(failure: &Failure) -> bool {
     matches!(failure.route, Some(Route { from: Address::Client { sender: DEFAULT_STOP_SENDER, .. }, .. }))
+}
+
+fn kind_of(message: &Message) -> Kind {
+    as_written(message.kind, &message.payload, false).0
 }
 
 fn pending(log: &LogWriter, sent: UpperTime, failure: Failure) -> Pending {

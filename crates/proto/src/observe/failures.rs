@@ -4,7 +4,10 @@ use std::{borrow::Cow, cmp::Reverse, collections::VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorType, Address, Instant, Kind, Priority, Reason, ShardId, Span, codec, permits::Permit};
+use crate::{
+    ActorType, Address, Cluster, Instant, Kind, Priority, Reason, SetId, ShardId, Span, codec,
+    permits::Permit,
+};
 
 /// For each priority, fate and reason, so that a flood of one sort pushes out no other.
 const KEPT_MAX: usize = 16;
@@ -38,6 +41,11 @@ pub struct Failure {
     pub trace: Option<Trace>,
     /// A resume that was not surely sent after the latest stop. It was right to miss it, and no stop has failed.
     pub is_stale_resume: bool,
+    /// It was a command or a reply, and the client that it was for decided it.
+    pub is_at_client: bool,
+    /// Whether its target was in each set that it had ever joined or left. Only the node needs it.
+    #[serde(skip)]
+    pub memberships: Vec<(SetId, bool)>,
     /// How many of its sort it stands for, itself included.
     pub count: u64,
     /// How long before the answer that was.
@@ -150,10 +158,14 @@ impl Failure {
     }
 
     /// A reason can quote a message's key or a handler's error.
-    fn is_open_to(&self, permit: &Permit) -> bool {
+    fn is_open_to(&self, permit: &Permit, cluster: &Cluster) -> bool {
+        let was_in = |to, set| match self.memberships.iter().find(|(of, _)| *of == set) {
+            Some(&(_, was_in)) => was_in,
+            None => cluster.changing_sets.get(&set).is_some_and(|spec| spec.is_founder(to)),
+        };
         permit.grant.operator
             || matches!(self.route, Some(Route { to: Address::Actor(to), actor_type: Some(actor_type), kind, .. })
-                if permit.may_send(self.priority, kind, to, actor_type, |_| false))
+                if permit.may_send(self.priority, kind, to, actor_type, |set| was_in(to, set)))
     }
 
     /// An aborted group's reason is that of the member which failed, and the key may have no right to that one.
@@ -200,9 +212,14 @@ pub(crate) struct Failures {
 impl Failures {
     pub(crate) fn record(&mut self, now: Instant, failure: Failure) {
         let sort = failure.sort();
+        // A safety turn's reply that nobody takes is no failed stop, and alerts go by the counts of that priority.
+        let is_counted = !(failure.is_at_client && failure.priority == Priority::Safety);
         if failure.is_stale_resume {
             self.stale_resumes += failure.count;
-        } else if failure.priority == Priority::Safety && failure.reason != Some(Reason::NotAMember) {
+        } else if is_counted
+            && failure.priority == Priority::Safety
+            && failure.reason != Some(Reason::NotAMember)
+        {
             self.failed_stop = Some(sort);
         }
         let at = self.tallies.iter().position(|tally| tally.sort == sort).unwrap_or_else(|| {
@@ -210,7 +227,7 @@ impl Failures {
             self.tallies.len() - 1
         });
         let tally = &mut self.tallies[at];
-        tally.count += failure.count;
+        tally.count += if is_counted { failure.count } else { 0 };
         if tally.kept.len() == KEPT_MAX {
             tally.kept.pop_front();
         }
@@ -232,9 +249,16 @@ impl Failures {
     }
 
     /// If not all fit, each sort gives its newest in turn.
-    pub(crate) fn latest(&self, now: Instant, filter: &Filter, permit: &Permit) -> Vec<Failure> {
-        let wanted =
-            |(_, failure): &&(Instant, Failure)| failure.passes(filter) && failure.is_open_to(permit);
+    pub(crate) fn latest(
+        &self,
+        now: Instant,
+        filter: &Filter,
+        permit: &Permit,
+        cluster: &Cluster,
+    ) -> Vec<Failure> {
+        let wanted = |(_, failure): &&(Instant, Failure)| {
+            failure.passes(filter) && failure.is_open_to(permit, cluster)
+        };
         let mut found: Vec<_> = self
             .tallies
             .iter()

@@ -2,8 +2,8 @@
 
 use crate::{
     Program, Shown,
-    history::{Filter, Found, Gap, Happened, Page, Ring, RingMark, Told, WallTime},
-    state::{History, Records},
+    history::{Filter, Found, Gap, Happened, Page, Ring, RingMark, Seam, Told, WallTime},
+    state::{History, Position, Records, Seams},
 };
 
 /// Keeps a reply to a few hundred kilobytes.
@@ -19,7 +19,7 @@ pub(crate) fn stops(history: &History, program: &dyn Program, of: Option<u32>) -
 
 /// `history` holds only what is committed, and with `is_current` all of that.
 pub(crate) fn turn_page(
-    history: &History,
+    (history, seams): (&History, &Seams),
     program: &dyn Program,
     is_current: bool,
     from: [RingMark; 2],
@@ -28,15 +28,23 @@ pub(crate) fn turn_page(
     let mut page = Page { end: from, ..Page::default() };
     for (ring, mark) in Ring::ALL.into_iter().zip(&mut page.end) {
         let records = history.ring(ring);
-        if is_rewritten(records, *mark, is_current) {
-            let had = *mark;
-            let known = records.rows_from(0).take_while(|(_, row)| row.at <= mark.at).last();
-            *mark = known.map_or(records.start(), |(number, row)| RingMark { next: number + 1, at: row.at });
+        let is_as_far = is_current || mark.next <= records.end().next;
+        let unknown = unknown_seam(&seams.0[ring as usize], *mark).filter(|_| is_as_far);
+        if unknown.is_some() || is_rewritten(records, *mark, is_current) {
+            // Only the times can tell where a rollback began that no node has noticed.
+            let was_read = |number, at| unknown.map_or(at <= mark.at, |next| number < next);
+            let known = records.rows_from(0).take_while(|(number, row)| was_read(*number, row.at)).last();
+            let start =
+                Position { next: records.start().next.min(unknown.unwrap_or(u64::MAX)), ..records.start() };
+            let kept = known.map_or(start, |(number, row)| Position { next: number + 1, at: row.at });
+            let had = std::mem::replace(mark, seams.mark(ring, kept));
             page.found.push((ring, *mark, Found::Gap(Gap::Rewritten(had))));
-        } else if mark.next < records.start().next {
-            let dropped = records.start().next - std::mem::replace(mark, records.start()).next;
-            if filter.since.is_none_or(|since| since <= mark.at) {
-                page.found.push((ring, *mark, Found::Gap(Gap::Dropped(dropped))));
+        }
+        if mark.next < records.start().next {
+            let first = std::mem::replace(mark, seams.mark(ring, records.start())).next;
+            let is_spared = filter.slot.is_some_and(|slot| records.has_all_of(slot, first));
+            if !is_spared && filter.since.is_none_or(|since| since <= mark.at) {
+                page.found.push((ring, *mark, Found::Gap(Gap::Dropped(mark.next - first))));
             }
         }
         page.is_behind |= mark.next > records.end().next;
@@ -52,7 +60,7 @@ pub(crate) fn turn_page(
             break;
         }
         let (number, row) = rows.next().expect("it was just seen");
-        let mark = RingMark { next: number + 1, at: row.at };
+        let mark = seams.mark(ring, Position { next: number + 1, at: row.at });
         page.end[ring as usize] = mark;
         if filter.allows_time(row.at) && filter.slot.is_none_or(|slot| row.slot == Some(slot)) {
             let told = Told::new(program, row.at, row.slot, row.what);
@@ -62,11 +70,26 @@ pub(crate) fn turn_page(
     page
 }
 
+/// The number from which the reader's records are not the ring's, if a seam lies between the two.
+fn unknown_seam(seams: &[Seam], mark: RingMark) -> Option<u64> {
+    let next = match mark.seam {
+        None => seams.first()?.next,
+        Some(own) if let Some(known) = seams.iter().position(|seam| *seam == own) => {
+            seams.get(known + 1)?.next
+        }
+        // The same backup has been restored again.
+        Some(own) if seams.iter().any(|seam| seam.next == own.next) => own.next,
+        // Nothing says which of the earlier seams the reader has passed, and a repeat is better than a loss.
+        Some(own) => seams.first().map_or(own.next, |first| first.next.min(own.next)),
+    };
+    (next < mark.next).then_some(next)
+}
+
 /// A replica that is merely behind has fewer records than the reader, but never other ones.
 pub(crate) fn is_rewritten(records: &Records, mark: RingMark, is_current: bool) -> bool {
     match mark.next {
         next if next > records.end().next => is_current,
-        next if next <= records.start().next => next == records.start().next && mark != records.start(),
+        next if next <= records.start().next => next == records.start().next && mark.at != records.start().at,
         next => records.rows_from(next - 1).next().is_some_and(|(_, row)| row.at != mark.at),
     }
 }

@@ -12,7 +12,7 @@ use crate::{
     job::{Task, guarded},
     net::frame::Frame,
     operations::Operation,
-    state::{History, Op},
+    state::{History, Op, State},
 };
 
 type Reading = Box<dyn FnOnce() -> Finding + Send>;
@@ -52,7 +52,7 @@ impl Shard {
     fn read(&mut self, host: &mut Host, case: Case, topic: Topic, is_current: bool) {
         match topic {
             // Those who follow the history mostly find nothing new.
-            Topic::History { from, .. } if from == ends(&self.state.added.history) => {
+            Topic::History { from, .. } if from == ends(&self.state, &self.state.added.history) => {
                 let nothing = Finding::History(Page { end: from, ..Page::default() });
                 self.handle_reply(host, case, codec::exactly(&nothing));
             }
@@ -88,23 +88,27 @@ impl Shard {
         match topic {
             Topic::History { from, filter } => {
                 let history = history();
+                let seams = self.state.seams(&history);
                 Box::new(move || {
-                    Finding::History(history::turn_page(&history, &*program, is_current, from, filter))
+                    Finding::History(history::turn_page(
+                        (&history, &seams),
+                        &*program,
+                        is_current,
+                        from,
+                        filter,
+                    ))
                 })
             }
             Topic::Stops => {
                 let (history, rules, cluster) = (history(), host.rules().clone(), host.net.cluster.clone());
+                let end = ends(&self.state, &history);
                 Box::new(move || {
                     let mut actors = (0..).zip(cluster.shard(shard).map_or(&[][..], |spec| &spec.actors));
                     let are_declared = actors.any(|(slot, it)| {
                         rules.trips().of(ActorId { shard, slot }).next().is_some()
                             || program.handler(it.actor_type, STOP).is_some()
                     });
-                    Finding::Stops {
-                        stops: history::stops(&history, &*program, None),
-                        end: ends(&history),
-                        are_declared,
-                    }
+                    Finding::Stops { stops: history::stops(&history, &*program, None), end, are_declared }
                 })
             }
             Topic::Held => {
@@ -147,6 +151,7 @@ impl Shard {
     }
 }
 
-fn ends(history: &History) -> [RingMark; 2] {
-    Ring::ALL.map(|ring| history.ring(ring).end())
+fn ends(state: &State, history: &History) -> [RingMark; 2] {
+    let seams = state.seams(history);
+    Ring::ALL.map(|ring| seams.mark(ring, history.ring(ring).end()))
 }

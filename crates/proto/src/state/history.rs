@@ -2,13 +2,16 @@
 //!
 //! A ring is a queue of small chunks, which a copy for a snapshot shares. The oldest chunk goes when the ring is full.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Blob, Kind, codec,
-    history::{Ring, RingMark, WallTime},
+    history::{Ring, RingMark, Seam, WallTime},
     tables::journal::{Journal, Journaled, Table},
 };
 
@@ -25,13 +28,40 @@ pub(crate) struct Note {
     pub latch: Option<Latching>,
 }
 
-/// Each names the resume.
+/// What a record changes beside its ring. Each kind names the resume.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Latching {
     Stop(Kind),
     /// Only in logs from before 0.5.0.
     Resume(Kind),
     Resumes(Vec<Kind>),
+    /// Both rings have a [`Seam`] ahead of this record.
+    Seam,
+}
+
+/// The number of a ring's next record, and the time of the one before.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub next: u64,
+    pub at: WallTime,
+}
+
+/// Those of each ring, the oldest first.
+pub(crate) struct Seams(pub [Vec<Seam>; 2]);
+
+impl Seams {
+    pub(crate) fn mark(&self, ring: Ring, Position { next, at }: Position) -> RingMark {
+        RingMark { next, at, seam: self.0[ring as usize].iter().copied().rfind(|seam| seam.next < next) }
+    }
+}
+
+/// Whose records a ring has dropped since this replica loaded it.
+#[derive(Clone, Debug)]
+struct Drops {
+    /// Nothing is known of the records below this number.
+    known_from: u64,
+    /// The number of each actor's latest. Spawned actors share one entry.
+    latest: BTreeMap<u32, u64>,
 }
 
 /// One record, as a ring has it.
@@ -54,15 +84,17 @@ fn write_whole<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::O
 struct Chunk {
     rows: Vec<u8>,
     /// After its last row.
-    end: RingMark,
+    end: Position,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Records {
     /// After the last row that was dropped.
-    start: RingMark,
+    start: Position,
     chunks: VecDeque<Arc<Chunk>>,
     bytes: usize,
+    #[serde(skip)]
+    drops: Option<Arc<Drops>>,
 }
 
 #[derive(Clone, Debug)]
@@ -70,11 +102,11 @@ enum Undo {
     /// The last chunk was this long, or with 0 not there.
     Push {
         bytes: usize,
-        end: RingMark,
+        end: Position,
     },
     Drop {
         chunk: Arc<Chunk>,
-        start: RingMark,
+        start: Position,
     },
 }
 
@@ -87,12 +119,43 @@ pub(crate) struct History {
     journal: Journal<(Ring, Undo)>,
 }
 
+impl Chunk {
+    fn rows(&self) -> impl Iterator<Item = Row<'_>> {
+        let mut rest = &self.rows[..];
+        std::iter::from_fn(move || {
+            let row;
+            (row, rest) = postcard::take_from_bytes(rest).ok()?;
+            Some(row)
+        })
+    }
+}
+
 impl Records {
-    pub(crate) fn start(&self) -> RingMark {
+    /// Whether it surely still has all of an actor's records from this number on.
+    pub(crate) fn has_all_of(&self, slot: u32, from: u64) -> bool {
+        self.drops.as_ref().is_some_and(|drops| {
+            let latest = drops.latest.get(&slot.min(crate::FIRST_SPAWNED_SLOT));
+            drops.known_from <= from && latest.is_none_or(|&latest| latest < from)
+        })
+    }
+
+    /// This is never undone, since it can only cost a reader a needless gap.
+    fn note_dropping(&mut self, first: &Chunk) {
+        let known_from = self.start.next;
+        let drops = self.drops.get_or_insert_with(|| Drops { known_from, latest: BTreeMap::new() }.into());
+        let drops = Arc::make_mut(drops);
+        for (number, slot) in
+            (known_from..).zip(first.rows()).filter_map(|(number, row)| Some((number, row.slot?)))
+        {
+            drops.latest.insert(slot.min(crate::FIRST_SPAWNED_SLOT), number);
+        }
+    }
+
+    pub(crate) fn start(&self) -> Position {
         self.start
     }
 
-    pub(crate) fn end(&self) -> RingMark {
+    pub(crate) fn end(&self) -> Position {
         self.chunks.back().map_or(self.start, |chunk| chunk.end)
     }
 
@@ -100,14 +163,7 @@ impl Records {
     pub(crate) fn rows_from(&self, number: u64) -> impl Iterator<Item = (u64, Row<'_>)> {
         let skipped = self.chunks.partition_point(|chunk| chunk.end.next <= number);
         let first = skipped.checked_sub(1).map_or(self.start, |before| self.chunks[before].end).next;
-        let rows = self.chunks.range(skipped..).flat_map(|chunk| {
-            let mut rest = &chunk.rows[..];
-            std::iter::from_fn(move || {
-                let row;
-                (row, rest) = postcard::take_from_bytes(rest).ok()?;
-                Some(row)
-            })
-        });
+        let rows = self.chunks.range(skipped..).flat_map(|chunk| chunk.rows());
         (first..).zip(rows).skip_while(move |(own, _)| *own < number)
     }
 }
@@ -167,12 +223,13 @@ impl History {
         if chunk.rows.len() >= CHUNK_BYTES {
             chunk.rows.shrink_to_fit();
         }
-        chunk.end = RingMark { next: end.next.saturating_add(1), at };
+        chunk.end = Position { next: end.next.saturating_add(1), at };
         records.bytes = records.bytes.saturating_add(chunk.rows.len() - bytes);
         self.journal.note(index, || (ring, Undo::Push { bytes, end }));
         while records.bytes > ring.bytes_max()
             && let Some(chunk) = records.chunks.pop_front()
         {
+            records.note_dropping(&chunk);
             let start = std::mem::replace(&mut records.start, chunk.end);
             records.bytes = records.bytes.saturating_sub(chunk.rows.len());
             self.journal.note(index, || (ring, Undo::Drop { chunk, start }));
@@ -181,6 +238,18 @@ impl History {
 }
 
 impl super::State {
+    /// Those of `history`, which may lack this state's latest entries.
+    pub(crate) fn seams(&self, history: &History) -> Seams {
+        let end = history.ring(Ring::Safety).end().next;
+        let logged: BTreeMap<_, _> =
+            self.added.seams.iter().filter(|(ends, _)| ends[Ring::Safety as usize] < end).collect();
+        Seams(
+            Ring::ALL.map(|ring| {
+                logged.iter().map(|(ends, &&at)| Seam { next: ends[ring as usize], at }).collect()
+            }),
+        )
+    }
+
     pub(super) fn apply_note(&mut self, index: u64, note: &Note) {
         if let (Some(slot), Some(Latching::Stop(resume))) = (note.slot, &note.latch)
             && slot < crate::FIRST_SPAWNED_SLOT
@@ -193,6 +262,9 @@ impl super::State {
         {
             // A resume's command must not pass for that of a stop in the same entry.
             self.added.stop_entries.set(index, slot, Some(index + 1));
+        } else if let Some(Latching::Seam) = note.latch {
+            let ends = Ring::ALL.map(|ring| self.added.history.ring(ring).end().next);
+            self.added.seams.set(index, ends, Some(note.at));
         }
         self.added.history.push(index, note);
     }

@@ -9,13 +9,18 @@ use tidegate_proto::{
     *,
 };
 
-use crate::{lab::*, puppet::*};
+use crate::{
+    lab::*,
+    puppet::*,
+    restore::{back_up, restore},
+};
 
 const MACHINE: ActorId = ActorId { shard: ShardId(0), slot: 0 };
 
 struct Reader {
     client: ClientId,
     place: [RingMark; 2],
+    filter: Filter,
     happened: Vec<Happened>,
     gaps: Vec<Gap>,
 }
@@ -23,12 +28,18 @@ struct Reader {
 impl Reader {
     fn new(lab: &mut Lab) -> Self {
         let client = lab.add_client(Grant { operator: false, reads: true, ..Grant::everything() });
-        Self { client, place: Default::default(), happened: Vec::new(), gaps: Vec::new() }
+        Self {
+            client,
+            place: Default::default(),
+            filter: Filter::default(),
+            happened: Vec::new(),
+            gaps: Vec::new(),
+        }
     }
 
     /// Gives who answered.
     fn read_on(&mut self, lab: &mut Lab, freshness: Freshness) -> Freshness {
-        let topic = Topic::History { from: self.place, filter: Filter::default() };
+        let topic = Topic::History { from: self.place, filter: self.filter };
         lab.with_client(self.client, |client, _| client.inquire(MACHINE.shard, topic, freshness));
         let reply = loop {
             lab.run_for(ms(5));
@@ -167,9 +178,11 @@ fn a_reader_is_told_if_what_it_has_read_is_gone() {
             lab.expect_delivered(&stop);
         }
         reader.read_on(lab, Freshness::Current);
-        let RingMark { next, at } = reader.place[0];
+        let RingMark { next, at, seam } = reader.place[0];
         // One had read further than the shard now goes, and one another record of that number.
-        for (place, again) in [(RingMark { next: next + 5, at }, 0), (RingMark { next, at: at - 1 }, 1)] {
+        for (place, again) in
+            [(RingMark { next: next + 5, at, seam }, 0), (RingMark { next, at: at - 1, seam }, 1)]
+        {
             let mut misled = Reader { place: [place, RingMark::default()], ..Reader::new(lab) };
             misled.read_on(lab, Freshness::Current);
             assert_eq!(
@@ -216,4 +229,62 @@ fn the_time_that_a_message_took_has_no_jump_of_a_clock_that_lost_the_time() {
         _ => None,
     });
     assert!((Span::secs(2)..Span::secs(9)).contains(&took.unwrap()), "{:?}", reader.happened);
+}
+
+/// The simulated wall clocks differ between nodes and between runs, so no time tells old records from new.
+#[test]
+fn a_reader_gets_each_stop_once_however_often_the_shard_is_restored() {
+    let stop = |lab: &mut Lab, count| {
+        for _ in 0..count {
+            // The lab cannot tell the reports of its successive clients apart, so the actor is asked.
+            let stop = lab.send_stop([MACHINE]);
+            lab.run_for(ms(50));
+            assert_eq!(stops_that_count(lab).last(), Some(&note_of(&stop.letters[0].payload)));
+        }
+    };
+    (1..=3).for_each(|seed| {
+        let lab = &mut Lab::new(seed, |_| {});
+        let (mut reader, mut expected) = (Reader::new(lab), Vec::new());
+        stop(lab, 2);
+        let mut backup = back_up(lab, 0..3);
+        // It misses the third restore, and the first two are from one backup.
+        for (stops, reads, backs_up) in
+            [(3, true, false), (5, true, false), (4, true, true), (1, false, true), (1, true, false)]
+        {
+            if backs_up {
+                stop(lab, 1);
+                backup = back_up(lab, 0..3);
+            }
+            stop(lab, stops);
+            if reads {
+                reader.client = Reader::new(lab).client;
+                reader.read_on(lab, Freshness::Current);
+                let news: Vec<_> =
+                    stops_that_count(lab).into_iter().filter(|it| !expected.contains(it)).collect();
+                expected.extend(news);
+                assert_eq!(reader.delivered(), expected);
+            }
+            (0..3).for_each(|number| lab.cut_power(NodeId(number)));
+            restore(lab, &Vec::from_iter(backup.iter().map(|(node, copy)| (*node, copy.clone().restored()))));
+        }
+        assert_eq!(reader.gaps.len(), 3, "{:?}", reader.gaps);
+    });
+}
+
+#[test]
+fn a_reader_of_one_actor_has_a_gap_only_if_that_actor_has_lost_a_record() {
+    Lab::new(1, |setup| setup.rules = Arc::new(Rules::default().recording(vec![QUIET]))).run(|lab| {
+        let (busy, flooder) = (carrier(0, 1), crate::slices::Flooder::new(lab));
+        for _ in 0..10 {
+            let letters = (0..100).map(|_| lab.letter(Address::Actor(busy), QUIET, 200)).collect();
+            flooder.send(lab, 1, letters, Together::Independent, control(500));
+            lab.run_for(ms(100));
+        }
+        for (actor, gaps) in [(MACHINE, 0), (busy, 1)] {
+            let filter = Filter { slot: Some(actor.slot), ..Filter::default() };
+            let mut reader = Reader { filter, ..Reader::new(lab) };
+            reader.read_on(lab, Freshness::Current);
+            assert_eq!(reader.gaps.len(), gaps);
+        }
+    });
 }

@@ -280,3 +280,20 @@ fn a_safety_command_that_brakes_nothing_is_one_failed_stop() {
         assert_eq!(stop_and_count(lab), [refused, unconfirmed]);
     });
 }
+
+#[test]
+fn a_command_that_fails_at_its_gateway_is_listed_under_its_own_kind() {
+    crate::brakes::at_quay(1, false, |quay| {
+        let kind = quay.lab.command().kind;
+        quay.hold(true);
+        quay.drive(100);
+        quay.lab.run_for(ms(300));
+        let gateway = quay.gateway_peer();
+        quay.lab.kill(gateway);
+        quay.drive(100);
+        quay.lab.run_for(ms(300));
+        let seen = failures(quay.lab, quay.lab.client);
+        let seen: Vec<_> = seen.iter().map(|it| (it.fate, it.route.unwrap().kind)).collect();
+        assert_eq!(seen, [(Fate::Unconfirmed, kind), (Fate::Missed, kind)]);
+    });
+}

@@ -9,14 +9,14 @@ use crate::{lab::*, puppet::*};
 
 const SENDER: ActorId = ActorId { shard: ShardId(0), slot: 0 };
 
-fn back_up(lab: &mut Lab, nodes: Range<u32>) -> Vec<(NodeId, DiskImage)> {
+pub(crate) fn back_up(lab: &mut Lab, nodes: Range<u32>) -> Vec<(NodeId, DiskImage)> {
     nodes.clone().for_each(|number| lab.kill(node(number)));
     let copies: Vec<_> = nodes.map(NodeId).map(|node| (node, lab.copy_disk(node))).collect();
     restore(lab, &copies);
     copies
 }
 
-fn restore(lab: &mut Lab, copies: &[(NodeId, DiskImage)]) {
+pub(crate) fn restore(lab: &mut Lab, copies: &[(NodeId, DiskImage)]) {
     copies.iter().for_each(|(node, copy)| lab.replace_disk(*node, copy.clone()));
     copies.iter().for_each(|(node, _)| lab.restart(*node));
     // The answers to the lab's old client have lost their numbers too.

@@ -19,7 +19,7 @@ pub enum ReadError {
     #[error("this key may not read states or the history")]
     #[diagnostic(help("use an operator's key, or one from `key issue NAME --read`"))]
     Forbidden,
-    /// None of its replicas answered for three seconds.
+    /// None of its replicas answered for three seconds, or only one that cannot know whether the actor lives.
     #[error("no replica of shard {0} answered")]
     #[diagnostic(help("`status` says what the shard is waiting for"))]
     Silent(u32),

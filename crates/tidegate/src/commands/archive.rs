@@ -53,6 +53,7 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
     ensure!(file.metadata().into_diagnostic()?.is_file(), "it is not a plain file; use --json and --cursor");
     ensure!(file.try_lock().is_ok(), "another `history` is writing to it");
     let (mut reader, mut line, mut whole) = (BufReader::new(&file), Vec::new(), 0);
+    let mut saved = cursor.clone();
     for number in 1.. {
         line.clear();
         reader.read_until(b'\n', &mut line).into_diagnostic()?;
@@ -64,7 +65,7 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
             continue;
         }
         let read = serde_json::from_slice(&line).ok().filter(|_| line.ends_with(b"\n"));
-        let passed = read.and_then(|Line { id }| cursor.pass(id).ok());
+        let passed = read.and_then(|Line { id }| cursor.pass_towards(id, &mut saved).ok());
         ensure!(passed.is_some(), "line {number} is not an event that `history` wrote");
         whole += line.len() as u64;
     }

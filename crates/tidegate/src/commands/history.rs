@@ -17,12 +17,12 @@ use super::{Access, archive::Archive, remark, say};
 use crate::{
     Client, Error, ReadError,
     history::{self, Cursor, Event, Filter},
+    millis,
     observe::printable_json,
-    secs,
 };
 
-/// While it follows, it says this often which shards it cannot reach, if that has changed.
-const WARN_EVERY: Duration = secs(1);
+/// While it follows, it looks this often whether its place has changed, or the shards that it cannot reach.
+const LOOK_EVERY: Duration = millis(250);
 /// A long backlog is written and its cursor saved after this many events.
 const SAVE_EVERY: usize = 10_000;
 
@@ -165,9 +165,12 @@ impl History {
     ) -> miette::Result<()> {
         let mut out = Vec::new();
         let (mut latest, mut unsaved, mut warned) = (VecDeque::new(), 0, Vec::new());
+        // The archive may have been ahead of the saved cursor, and may be rotated before the next event.
+        let mut saved = history.cursor().clone();
+        self.cursor.iter().try_for_each(|path| save_cursor(path, &saved))?;
         loop {
             let quiet = async {
-                async_io::Timer::after(WARN_EVERY).await;
+                async_io::Timer::after(LOOK_EVERY).await;
                 None
             };
             let next = block_on(async { Some(history.next().await) }.or(quiet)).transpose()?;
@@ -188,8 +191,12 @@ impl History {
                     None => io::stdout().write_all(&out).map_err(write_error)?,
                 }
                 out.clear();
-                self.cursor.iter().try_for_each(|path| save_cursor(path, history.cursor()))?;
                 unsaved = 0;
+            }
+            // It also moves past what the filter leaves out.
+            if unsaved == 0 && self.cursor.is_some() && *history.cursor() != saved {
+                saved = history.cursor().clone();
+                self.cursor.iter().try_for_each(|path| save_cursor(path, &saved))?;
             }
             if has_ended {
                 return Ok(());

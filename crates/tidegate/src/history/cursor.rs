@@ -4,14 +4,14 @@ use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use tidegate_proto::{
     ShardId,
-    history::{Ring, RingMark},
+    history::{Ring, RingMark, Seam},
 };
 
 use crate::ReadError;
 
 const PREFIX: &str = "tidegate-1";
 
-/// How far a reader has come. As text it is one line, with up to 60 bytes for each shard. The default, like an
+/// How far a reader has come. As text it is one line, with up to 60 bytes for each shard, and 110 after a restore. The default, like an
 /// empty text, is before everything.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Cursor {
@@ -29,11 +29,34 @@ impl Cursor {
                 return None;
             };
             let place = (ShardId(shard.parse().ok()?), *Ring::ALL.get(ring.parse::<usize>().ok()?)?);
-            Some((place, RingMark { next: next.parse().ok()?, at: at.parse().ok()? }))
+            let seam = match id.split('~').find_map(|part| part.strip_prefix('@')) {
+                Some(seam) => {
+                    let (next, at) = seam.split_once('.')?;
+                    Some(Seam { next: next.parse().ok()?, at: at.parse().ok()? })
+                }
+                None => None,
+            };
+            Some((place, RingMark { next: next.parse().ok()?, at: at.parse().ok()?, seam }))
         };
         let (place, mark) =
             read().ok_or_else(|| ReadError::Cursor(format!("{id:.60?} is not an event's id")))?;
         self.marks.insert(place, mark);
+        Ok(())
+    }
+
+    /// Like [`pass`](Self::pass), for the ids of a file in their order. Where `saved` lies further on, past events that
+    /// a filter left out, it goes there. A `rewritten` gap takes from `saved` a place that may have been lost.
+    pub(crate) fn pass_towards(&mut self, id: &str, saved: &mut Self) -> Result<(), ReadError> {
+        let mut passed = Self::default();
+        passed.pass(id)?;
+        let had = id.split('~').skip(1).find_map(|part| part.split_once('.')?.0.parse::<u64>().ok());
+        for (place, mark) in passed.marks {
+            if saved.marks.get(&place).is_some_and(|saved| Some(saved.next) <= had) {
+                saved.marks.remove(&place);
+            }
+            self.marks
+                .insert(place, *saved.marks.get(&place).filter(|it| it.next > mark.next).unwrap_or(&mark));
+        }
         Ok(())
     }
 
@@ -60,7 +83,8 @@ impl Cursor {
 }
 
 pub(super) fn id(shard: ShardId, ring: Ring, mark: RingMark) -> String {
-    format!("{}.{}.{}.{}", shard.0, ring as usize, mark.next, mark.at)
+    let seam = mark.seam.map(|Seam { next, at }| format!("~@{next}.{at}")).unwrap_or_default();
+    format!("{}.{}.{}.{}{seam}", shard.0, ring as usize, mark.next, mark.at)
 }
 
 /// It ends in a word, so that one which is cut short cannot be read.
@@ -94,6 +118,19 @@ impl FromStr for Cursor {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_moves_a_saved_cursor_back_only_after_a_restore() {
+        let after = |ids: &[&str]| {
+            let mut saved: Cursor = "tidegate-1,,0.0.9.90~@2.20,end".parse().unwrap();
+            let mut cursor = saved.clone();
+            ids.iter().for_each(|id| cursor.pass_towards(id, &mut saved).unwrap());
+            id(ShardId(0), Ring::Safety, cursor.marks(ShardId(0))[0])
+        };
+        assert_eq!(after(&["0.0.5.50~@2.20"]), "0.0.9.90~@2.20");
+        assert_eq!(after(&["0.0.10.99~@2.20"]), "0.0.10.99~@2.20");
+        assert_eq!(after(&["0.0.5.50~@2.20", "0.0.3.30~@2.20~9.90", "0.0.5.7~@3.6"]), "0.0.5.7~@3.6");
+    }
 
     #[test]
     fn a_cursor_reads_back_whole_or_not_at_all() {

@@ -108,7 +108,7 @@ impl Event {
 
     /// Of a stop that stands, which has no place in the history.
     pub(crate) fn of_stop(names: &Directory, shard: ShardId, stop: Told) -> Self {
-        let mark = RingMark { next: 0, at: stop.at };
+        let mark = RingMark { next: 0, at: stop.at, seam: None };
         Self {
             id: String::new(),
             ..Self::new(names, shard, (Ring::Safety, mark, Found::Record(stop.into())))
@@ -201,6 +201,10 @@ impl Event {
                 self.event = "program";
                 format!("program {digest:016x} runs its turns from now on")
             }
+            Some(Happened::Restored) => {
+                self.event = "restored";
+                "the shard goes on from a copy or after a loss, and may have lost later events".into()
+            }
             Some(Happened::Failures { over, counts }) => {
                 (self.event, self.count) = ("failures", Some(counts.iter().map(|(.., count)| count).sum()));
                 let counts =
@@ -285,9 +289,9 @@ mod tests {
 
     #[test]
     fn a_gap_after_a_restore_has_an_id_of_its_own_and_the_place_of_the_last_event_kept() {
-        let (names, kept) = (Directory::new(Default::default()), RingMark { next: 3, at: 30 });
+        let (names, kept) = (Directory::new(Default::default()), RingMark { next: 3, at: 30, seam: None });
         let id = |found| Event::new(&names, ShardId(0), (Ring::Safety, kept, found)).id;
-        let gap = |next, at| id(Found::Gap(Gap::Rewritten(RingMark { next, at })));
+        let gap = |next, at| id(Found::Gap(Gap::Rewritten(RingMark { next, at, seam: None })));
         let record = Told { at: kept.at, slot: None, what: None, shown: None };
         let ids = [id(Found::Record(record.into())), gap(5, 50), gap(5, 90)];
         assert_eq!(std::collections::BTreeSet::from_iter(&ids).len(), 3);

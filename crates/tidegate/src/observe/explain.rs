@@ -131,12 +131,16 @@ fn why(layout: &Layout, failure: &Failure) -> String {
             Fate::Late => {
                 "it ran in time, but its leader learnt only after the deadline that two nodes had it"
             }
+            _ if failure.route.is_some_and(|route| !matches!(route.to, Address::Actor(_))) => {
+                "its sender had no outcome in time: the gateway or client was down, stalled or out of reach"
+            }
             _ => "its sender had no outcome in time: the target's shard was down, stalled or out of reach",
         }
         .into();
     };
     let (Some(route), Some(trace)) = (failure.route, failure.trace) else {
         return match (failure.route, reason) {
+            _ if failure.is_at_client => format!("the gateway or client did not hand it over: {reason}"),
             (None, _) => "it had not reached the shard's leader when its sender gave up".into(),
             (_, Reason::Overloaded { .. }) => {
                 "its sender held it back: it was short of processor time, bandwidth or memory, or the target had been refusing"

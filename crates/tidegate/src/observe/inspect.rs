@@ -145,8 +145,12 @@ impl Client {
         let (names, inquiries) = (self.directory(), Inquiries::new(self));
         let id = names.any_actor(actor)?;
         inquiries.ask(id.shard, Topic::Actor(id.slot), Freshness::Current);
-        let Reply { from, freshness, finding: Finding::Actor(Some(mut found)) } = inquiries.next().await.1?
-        else {
+        let Reply { from, freshness, finding } = inquiries.next().await.1?;
+        let Finding::Actor(Some(mut found)) = finding else {
+            // A replica that is behind has not seen the latest spawns.
+            if freshness != Freshness::Current {
+                return Err(ReadError::Silent(id.shard.0));
+            }
             return Err(Unknown::new("living actor", actor).into());
         };
         let mut kept = BTreeMap::<ShardId, Vec<RuleId>>::new();

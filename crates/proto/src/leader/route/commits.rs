@@ -83,9 +83,7 @@ impl Router {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
                 cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
-            }
-            if status == (Status::Unconfirmed { last: false }) {
-                cx.traces.note_unconfirmed(&cx.log, first, count);
+                cx.traces.note_settled(&cx.log, first, count, &status);
             }
             if let Status::Unconfirmed { .. } = status {
                 // Little of the bound is left for the turn that gets the report.

@@ -18,11 +18,16 @@ use super::{
     warden::{fact, note_fact},
 };
 use crate::{
-    leader::context::Context,
+    leader::{context::Context, recorder},
     state::{Fact, Life, Op},
 };
 
 pub(in crate::leader) fn note_restore(cx: &mut Context) {
+    cx.log.record(recorder::of_restore(&cx.host));
+    note_going_back(cx);
+}
+
+fn note_going_back(cx: &mut Context) {
     note_fact(cx, Fact::Restored, Some(cx.now));
     let earlier = cx.state().added.set_facts.keys().copied().find(|it| matches!(it, Fact::WentBack(_)));
     earlier.into_iter().for_each(|earlier| note_fact(cx, earlier, None));
@@ -32,7 +37,7 @@ pub(in crate::leader) fn note_restore(cx: &mut Context) {
 /// Turns are lost only between two epochs, so a further witness must not undo the resumes that followed the first.
 pub(in crate::leader) fn note_witness(cx: &mut Context) {
     if !has_gone_back(cx) {
-        note_restore(cx);
+        note_going_back(cx);
     }
 }
 

@@ -130,7 +130,7 @@ impl Send {
         read?;
         let (sends, failed) = printed.into_diagnostic().wrap_err("cannot write the outcomes")?;
         replied.into_diagnostic().wrap_err("cannot write the replies")?;
-        ensure!(failed == 0, "not delivered: {failed} of {sends}");
+        ensure!(failed == 0, "not delivered, answered or braked as asked: {failed} of {sends}");
         Ok(())
     }
 

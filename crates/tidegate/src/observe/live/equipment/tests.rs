@@ -63,6 +63,7 @@ fn after(pause: Duration, found: Vec<Found>) -> Value {
     give(&mut equipment, began, standing(Vec::new()));
     let mark = |found: &Found| RingMark {
         next: 1,
+        seam: None,
         at: if let Found::Record(told) = found { told.at } else { i64::MAX / 2000 },
     };
     let found = found.into_iter().map(|found| (Ring::Safety, mark(&found), found)).collect();
