@@ -54,7 +54,11 @@ impl State {
         let Some(slot) = posts.first().map(|(_, outgoing)| outgoing.message.sender) else { return Ok(()) };
         let to = |(stream, outgoing): &(StreamKey, Outgoing)| stream.party.address(outgoing.message.target);
         self.note_latch_sends(index, slot, author, posts.iter().map(to))?;
-        let all_overtaken = whole && posts.iter().any(|post| self.is_overtaken(slot, author, to(post)));
+        let (turn, stops) = match author {
+            Author::GroupStopper { saw, stops } => (Author::Body { saw }, stops as usize),
+            _ => (author, 0),
+        };
+        let all_overtaken = whole && posts.iter().skip(stops).any(|it| self.is_overtaken(slot, turn, to(it)));
         for (stream, outgoing) in posts {
             self.post(index, author, all_overtaken, stream, outgoing, events);
         }

@@ -187,7 +187,6 @@ fn a_resume_does_not_pass_its_senders_waiting_stop() {
 }
 
 #[test]
-#[should_panic(expected = "false 1")]
 fn a_safety_turn_ends_a_group_only_for_a_member_that_is_no_stop() {
     for (drives, beaten, parks) in [(false, 1, true), (false, 2, true), (true, 1, true), (true, 2, false)] {
         let (mut sim, [from, parked, other]) = carts(DECLARED);
