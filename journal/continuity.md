@@ -64,6 +64,15 @@ What lies under a mount point is old data that nobody has chosen to restore ([to
 
 A gateway's receipt for a command that the log lacks shows a restore. So does another shard's receipt beyond the outbox. Either comes only once the shard has sent something, so a move can precede it. A witness stops machines and doubts rules, but does not mark changing sets as stopped.
 
+## The two properties
+
+| Property | Search | Fresh seeds | With a fix taken out |
+|---|---|---|---|
+| A shard that cannot prove its history whole stops its machines. | `going_back::no_loss_of_disks_lets_a_stopped_machine_drive` | 3,000 from 70,000 pass. | Where a copy counts as proof, a machine drives in seed 11. |
+| Two healthy nodes of three serve stops. | `standstills::after_any_restarts_a_shard_has_a_leader_and_two_of_its_three_deliver_a_stop` | 3,000 from 70,000 pass. | Where no vote breaks a tie, seed 5054 halts. That mutant is rare, so a scripted test holds it too. |
+
+Both mutants are in `crates/sim/mutants.toml`. The first search leaves out [whole machines that go back](bugs/0.6.0/rollbacks-1.md). The second leaves out a death [in a pair](bugs/0.6.0/admitted-19.md) or [during a change of seats](bugs/chores-3.md). Those break the properties, and stay open.
+
 ## Not checked
 
 The tests of the first tokens, of holds and of witnesses were not run against the code without their fixes. The failures of 0.6.0 are the finders' counts.

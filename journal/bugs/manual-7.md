@@ -26,6 +26,12 @@ Cost: up to 31 bytes in a shard's meta, and a few more in each claim. A blackout
 - Anything with two bad disks among the members. If the witness is silent, the member that missed the restore is empty too, and it was not one of the first three, then nothing is left that names the witness. Likewise a newcomer and one more member, both with disks of one abandoned history that had the same members, look like two intact ones.
 - A disk that is heard before the restored shard's first commit: see [operator-5](operator-5.md).
 
-One case is decidable and left, read but not tried. Seats that `go-on-without` gave away carry no entry of their own until the next commit. If a restore abandons them before that, and such a disk turns up, the order takes effect late.
+## An order that a restore abandoned
 
-That case is open, and has no test.
+Seats that `go-on-without` gave away carry no entry of their own until the next commit. If a restore abandoned them before that, and such a disk turned up, the order took effect late. That had only been read. In the simulator it unseated the only intact disk with a delivered stop, and the stop was lost.
+
+That is open. A fix was built: seats that are an order ahead, and whose proof lacks an election that a replica has proven, are of another history. An order first takes the latest proof that its members have. Without that, one that a replica with an old disk obeyed halted the shard.
+
+A wrong guess: that only a replica which holds its seat by its own log should object. The bad disk's replica gave way, took the order back from a spare, and then passed it on with the newer proof.
+
+That fix passed both tests of `crates/sim/tests/contract/late_orders.rs` and the model check. It is held back, since it puts the proof into each answer to a probe, and that moved a seed of a swarm onto [swarm-8](0.6.0/swarm-8.md). The first of those tests is expected to fail.

@@ -59,7 +59,7 @@ impl WallClock {
 }
 
 /// A directory's device and inode, if it holds anything.
-fn identify(path: &Path) -> io::Result<Option<(u64, u64)>> {
+pub(crate) fn identify(path: &Path) -> io::Result<Option<(u64, u64)>> {
     let found = fs::metadata(path).and_then(|it| Ok((it, fs::read_dir(path)?.next().is_some())));
     match found {
         Ok((metadata, is_filled)) => Ok(is_filled.then(|| (metadata.dev(), metadata.ino()))),
@@ -74,10 +74,13 @@ fn identify(path: &Path) -> io::Result<Option<(u64, u64)>> {
 /// would go on succeeding, and be gone at the next start. Dropping the result ends the watch.
 pub(crate) fn watch_directory(
     data_dir: &Path,
+    identity: Option<(u64, u64)>,
     stop: impl FnOnce(Error) + Send + 'static,
 ) -> Result<mpsc::Sender<()>, Error> {
-    let paths = [data_dir.into(), data_dir.join("equipment"), data_dir.join("planning")];
-    let known: Vec<_> = paths.into_iter().filter_map(|path| Some((identify(&path).ok()??, path))).collect();
+    let paths = [data_dir.join("equipment"), data_dir.join("planning")];
+    let mut known: Vec<_> =
+        paths.into_iter().filter_map(|path| Some((identify(&path).ok()??, path))).collect();
+    known.splice(..0, identity.map(|identity| (identity, data_dir.into())));
     let (keeper, kept) = mpsc::channel();
     spawn("tidegate-dirs", Rank::Background, move || {
         while kept.recv_timeout(LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {

@@ -142,7 +142,7 @@ impl Starting {
         let set_aside =
             |unread: Unread| Some(Reading { restorer: node.set_aside(unread.outline().shard)?, unread });
         let readings = unread.into_iter().filter_map(set_aside).collect();
-        if predates_tokens && !has_log {
+        if !has_log && (predates_tokens || outside.has_run_under_another_key(address.port())) {
             node.doubt_first_start();
         }
         node.set_layout(cluster, keeping.edition());
@@ -185,11 +185,13 @@ impl Starting {
             }
             disk_inbox.post(lane, notice);
         };
+        // Before the store opens, since that makes sure that this is the directory which it has read.
+        let known = host::identify(&data_dir).ok().flatten();
         let mut store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
         damaged.into_iter().for_each(|shard| store.forget(shard));
         readings.into_iter().try_for_each(|reading| reading.start(inbox.clone()))?;
         let stopper = inbox.clone();
-        let watch = host::watch_directory(&data_dir, move |error| {
+        let watch = host::watch_directory(&data_dir, known, move |error| {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
         })?;
         let (thread, layouts) = keeping.start(inbox.clone())?;

@@ -84,6 +84,18 @@ impl OutsideFiles {
         if stored.agreed.is_some() { self.file(COPY).provide(&stored.copy().encode()) } else { Ok(()) }
     }
 
+    /// Whether a node of this name and port has run in a cluster of this name, before its key was made anew.
+    pub(crate) fn has_run_under_another_key(&self, port: u16) -> bool {
+        let clusters = fs::read_dir(&self.layouts).into_iter().flatten().flatten().map(|entry| entry.path());
+        let others =
+            clusters.filter(|it| *it != self.directory && it.file_stem() == self.directory.file_stem());
+        let mut copies =
+            others.filter_map(|directory| read(&LayoutFile { directory, ..self.file(COPY) }).ok()?.agreed);
+        copies.any(|copy| {
+            copy.head().nodes.iter().any(|it| it.spec.name == self.node && it.address.port() == port)
+        })
+    }
+
     /// Whether the copy could be written.
     pub(crate) fn probe(&self) -> Result<(), String> {
         self.file(COPY).probe().map_err(|why| {

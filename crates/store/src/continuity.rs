@@ -8,7 +8,11 @@
 //! Nobody has chosen to go back to that, so the shards that the other has held since count as damaged in it. To
 //! tell the two apart, each directory has a random name, and a copy gets a new one.
 
-use std::{fs, path::Path, time::UNIX_EPOCH};
+use std::{
+    fs,
+    path::Path,
+    time::{SystemTime, UNIX_EPOCH},
+};
 
 use crate::{
     DiskError, LayoutFile, OpenError,
@@ -27,14 +31,14 @@ const CREATED_FILE: &str = "created.txt";
 #[derive(Clone, Debug)]
 pub struct Anchor {
     pub token: LayoutFile,
-    /// How many shards the cluster has at this start. That is noted with the token.
+    /// How many shards the cluster has at this start.
     pub shards: usize,
 }
 
 /// What a start has found out about its directory's past.
 pub(crate) struct Continuity {
     /// With what the file outside is to say until its token is renewed, and the directory's name.
-    anchor: Option<(LayoutFile, Outside, u64)>,
+    anchor: Option<(Anchor, Outside, u64)>,
     pub(crate) doubt: Option<Doubt>,
 }
 
@@ -69,7 +73,13 @@ impl Continuity {
         };
         let (inside, outside) = (Inside::read(directory)?, Outside::decode(bytes.as_deref(), shards));
         let (name, is_matched) = (inside.name.filter(|_| !is_copy), inside.tokens.contains(&outside.token));
-        let is_stray = !is_matched && name.zip(outside.home).is_some_and(|(name, home)| name != home);
+        // One that 0.6.0 left has no name. Its node has gone back to that release, unless it is older than the token.
+        let [started, anchored] =
+            [path.join(STARTED_FILE), file.directory.join(&file.name)].map(|it| created(&it));
+        let is_older =
+            !is_copy && started.zip(anchored).is_some_and(|(started, anchored)| started < anchored);
+        let is_stray =
+            !is_matched && outside.home.is_some_and(|home| name.map_or(is_older, |name| name != home));
         let doubt = |shards, why: &str| {
             tracing::warn!("{}: {why}", path.display());
             Some(Doubt { shards, superseded: if is_stray { outside.held } else { ShardBits::default() } })
@@ -92,7 +102,11 @@ impl Continuity {
         } else {
             None
         };
-        Ok(Self { anchor: Some((file, Outside { shards, ..outside }, name.unwrap_or_else(random))), doubt })
+        let anchor = Anchor { token: file, shards };
+        // A shard that is new at this start has not run yet.
+        let shards =
+            if is_empty && bytes.is_none() { 0 } else { doubt.map_or(outside.shards, |it| it.shards) };
+        Ok(Self { anchor: Some((anchor, Outside { shards, ..outside }, name.unwrap_or_else(random))), doubt })
     }
 
     /// Makes this the directory that the node last ran on. Call it once the shards have any doubt on disk.
@@ -104,14 +118,17 @@ impl Continuity {
         directory.replace(STARTED_FILE, &[], &[])?;
         directory.replace(CREATED_FILE, creation_time(path).as_bytes(), &[])?;
         self.anchor
-            .map(|(file, outside, name)| Renewal::start(directory, path, name, file, outside))
+            .map(|(anchor, outside, name)| Renewal::start(directory, path, name, anchor, outside))
             .transpose()
     }
 }
 
+fn created(path: &Path) -> Option<SystemTime> {
+    fs::metadata(path).and_then(|it| it.created()).ok()
+}
+
 /// In nanoseconds since 1970. Empty where the file system keeps no such time.
 fn creation_time(path: &Path) -> String {
-    let created = fs::metadata(path.join(STARTED_FILE)).and_then(|it| it.created());
-    let since = created.ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
+    let since = created(&path.join(STARTED_FILE)).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
     since.map_or_else(String::new, |since| format!("{}\n", since.as_nanos()))
 }

@@ -39,6 +39,7 @@ mod log;
 mod next_snapshots;
 mod opening;
 mod pace;
+mod pinned;
 mod queue;
 mod records;
 mod recovery;

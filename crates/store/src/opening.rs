@@ -12,11 +12,13 @@ use crate::{
     Event, Identity, OpenError, Record, Store, Unread,
     checkpoint::STRETCH_BYTES_MAX,
     continuity::{Anchor, Continuity},
-    disk::{Directories, Directory, Disk, RealDisk},
+    disk::{Directories, Directory, Disk},
+    error::Context,
     files::Save,
     identity::{self, Vintage},
     lock::DirectoryLock,
     log::Log,
+    pinned::PinnedDisk,
     recovery::{self, Recovered},
     segments::SEGMENT_BYTES,
     store::{POOLS, create_directory, name_of},
@@ -30,6 +32,7 @@ const READ_AT_ONCE_BYTES_MAX: u64 = 4 << 20;
 pub struct Opening {
     path: PathBuf,
     disk: Arc<dyn Disk>,
+    pinned: Arc<PinnedDisk>,
     lock: DirectoryLock,
     identity: Identity,
     vintage: Vintage,
@@ -46,8 +49,9 @@ impl Opening {
         anchor: Option<Anchor>,
         disk: Option<Arc<dyn Disk>>,
     ) -> Result<Self, OpenError> {
-        let disk = disk.unwrap_or_else(|| Arc::new(RealDisk));
         create_directory(path)?;
+        let pinned = Arc::new(PinnedDisk::new(path).cannot("open", path)?);
+        let disk = disk.unwrap_or_else(|| pinned.clone());
         let (lock, directories) = (DirectoryLock::take(path)?, Directories::inside(disk.clone(), path));
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
@@ -68,7 +72,17 @@ impl Opening {
             found.add_register(is_in_doubt || vintage.is_current() || was_used || !found.damage.is_empty());
         }
         let identity = identity.clone();
-        Ok(Self { path: path.into(), disk, lock, identity, vintage, continuity, lacks_register, found })
+        Ok(Self {
+            path: path.into(),
+            disk,
+            pinned,
+            lock,
+            identity,
+            vintage,
+            continuity,
+            lacks_register,
+            found,
+        })
     }
 
     /// How many shards may have run, if this may not be the directory that its node last ran on.
@@ -112,6 +126,7 @@ impl Opening {
         report: impl Fn(Event) + Send + Sync + 'static,
     ) -> Result<Store, OpenError> {
         let (directory, path) = (self.directory(), &self.path);
+        self.pinned.check_path().cannot("use", path)?;
         directory.spares.provide_for_records();
         for record in records {
             if self.read_record(record.name)?.as_ref() != Some(record) {
@@ -130,12 +145,13 @@ impl Opening {
 
         recovery::make_durable(&directories, &mut self.found)?;
         // After the shards, which have taken over the word that they are copies.
-        let renewal = self.continuity.renew(&directory, path)?;
+        let renewal = self.continuity.renew(&directory, &self.pinned.pin(path))?;
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());
         }
         let log = Log::open(&directories, SEGMENT_BYTES, &self.found)?;
         directory.replenish_spares();
+        self.pinned.check_path().cannot("use", path)?;
         let homes = self.found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
         let lock = Arc::new(self.lock);
         let writer = Writer::start(log, &directories, lock.clone(), Box::new(report));

@@ -44,7 +44,8 @@ pub enum Event {
     Failed(DiskError),
 }
 
-/// A node's disk. Requests gather in memory until [`Store::submit`]; no method waits for the disk.
+/// A node's disk. Requests gather in memory until [`Store::submit`]; only the first write of a shard that is new to
+/// the cluster waits for the disk.
 ///
 /// Dropping it waits until all that was submitted is on disk, or waits for room.
 pub struct Store {
@@ -84,7 +85,7 @@ impl Store {
     /// Serves [`Output::Write`](tidegate_proto::Output::Write).
     pub fn write(&mut self, shard: ShardId, pool: Pool, number: u64, lane: Lane, write: Write) {
         self.homes.entry(shard).or_insert(pool);
-        self.renewal.iter().for_each(|renewal| renewal.note(shard, lane, &write));
+        self.renewal.iter_mut().for_each(|renewal| renewal.note(shard, lane, &write));
         self.gather(shard, Request::Write { number, lane, write });
     }
 

@@ -10,20 +10,22 @@
 
 use std::{
     fs::File,
+    ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
         mpsc::{self, Receiver, RecvTimeoutError, Sender},
     },
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
 
+use parking_lot::Mutex;
 use tidegate_proto::{Lane, ShardId, Write};
 
-use crate::{DiskError, LayoutFile, checkpoint::random, disk::Directory, error::Context};
+use crate::{Anchor, DiskError, LayoutFile, checkpoint::random, disk::Directory, error::Context};
 
 const INSIDE_FILE: &str = "token.txt";
 const RENEW_EVERY: Duration = Duration::from_secs(1);
@@ -47,7 +49,7 @@ pub(crate) struct Outside {
     pub(crate) home: Option<u64>,
     /// The shards that it has taken entries of.
     pub(crate) held: ShardBits,
-    /// How many the cluster had when the node last started.
+    /// No shard with this number or a higher one has run, as far as the node knows.
     pub(crate) shards: usize,
 }
 
@@ -120,6 +122,8 @@ fn decode<const N: usize>(bytes: Option<&[u8]>) -> [Option<u64>; N] {
 struct Written {
     /// The [`ShardBits`] of this run's entries.
     shards: AtomicU64,
+    /// One more than the highest shard that the register says has run.
+    registered: AtomicUsize,
     /// Since the token was last renewed.
     safety_entry: AtomicBool,
 }
@@ -127,6 +131,9 @@ struct Written {
 /// Renews the token on a thread of its own, and for the last time when it is dropped.
 pub(crate) struct Renewal {
     written: Arc<Written>,
+    files: Arc<Mutex<Files>>,
+    /// The shards that the file outside may still call new.
+    new_shards: Range<usize>,
     thread: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
@@ -135,7 +142,7 @@ impl Renewal {
         directory: &Directory,
         path: &Path,
         name: u64,
-        outside_file: LayoutFile,
+        Anchor { token: outside_file, shards }: Anchor,
         outside: Outside,
     ) -> Result<Self, DiskError> {
         let (next, inside_path) = (random(), path.join(INSIDE_FILE));
@@ -148,13 +155,30 @@ impl Renewal {
             files.give_up_proof(&why)?;
         }
         let (written, (keeper, kept)) = (Arc::<Written>::default(), mpsc::channel());
-        let seen = written.clone();
+        let files = Arc::new(Mutex::new(files));
+        let (own, seen) = (files.clone(), written.clone());
         let thread =
-            thread::Builder::new().name("token".into()).spawn(move || files.keep_renewing(&seen, &kept));
-        Ok(Self { written, thread: Some((keeper, thread.cannot("start a thread for", path)?)) })
+            thread::Builder::new().name("token".into()).spawn(move || keep_renewing(&own, &seen, &kept));
+        Ok(Self {
+            written,
+            files,
+            new_shards: outside.shards..shards,
+            thread: Some((keeper, thread.cannot("start a thread for", path)?)),
+        })
     }
 
-    pub(crate) fn note(&self, shard: ShardId, lane: Lane, write: &Write) {
+    pub(crate) fn note(&mut self, shard: ShardId, lane: Lane, write: &Write) {
+        if self.new_shards.contains(&(shard.0 as usize)) {
+            // This one waits for the disk, once, or a shard could run and still pass for new after a crash.
+            let mut files = self.files.lock();
+            files.outside.shards = std::mem::take(&mut self.new_shards).end;
+            // The thread tries again, and deals with failures.
+            _ = files.renew();
+        }
+        if let (ShardId::REGISTER, Write::Meta(bits)) = (shard, write) {
+            let count = bits.last().map_or(0, |last| 8 * bits.len() - last.leading_zeros() as usize);
+            self.written.registered.fetch_max(count, Relaxed);
+        }
         if !matches!(write, Write::Meta(_)) {
             self.written.shards.fetch_or(ShardBits::bit(shard), Relaxed);
             if lane == Lane::Safety {
@@ -185,24 +209,31 @@ struct Files {
     next: u64,
 }
 
-impl Files {
-    fn keep_renewing(&mut self, written: &Written, kept: &Receiver<()>) {
-        let (mut renewed_at, mut failures, mut is_running) = (Instant::now(), 0, true);
-        while is_running {
-            is_running = kept.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout);
-            let has_moved = self.outside.note_entries(self.name, ShardBits(written.shards.load(Relaxed)));
-            let is_urgent = (written.safety_entry.swap(false, Relaxed) || has_moved) && failures == 0;
-            if is_running && !is_urgent && renewed_at.elapsed() < RENEW_EVERY {
-                continue;
-            }
-            renewed_at = Instant::now();
-            let renewed = self.write_inside().and_then(|()| self.write_outside());
-            failures = if renewed.is_ok() { 0 } else { failures + 1 };
-            if let (Err(why), FAILURES_MAX) = (renewed, failures) {
-                // If the directory's own disk has failed, the store finds that out.
-                _ = self.give_up_proof(&why);
-            }
+fn keep_renewing(files: &Mutex<Files>, written: &Written, kept: &Receiver<()>) {
+    let (mut renewed_at, mut failures, mut is_running) = (Instant::now(), 0, true);
+    let name = files.lock().name;
+    while is_running {
+        is_running = kept.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout);
+        let mut files = files.lock();
+        files.outside.shards = files.outside.shards.max(written.registered.load(Relaxed));
+        let has_moved = files.outside.note_entries(name, ShardBits(written.shards.load(Relaxed)));
+        let is_urgent = (written.safety_entry.swap(false, Relaxed) || has_moved) && failures == 0;
+        if is_running && !is_urgent && renewed_at.elapsed() < RENEW_EVERY {
+            continue;
         }
+        renewed_at = Instant::now();
+        let renewed = files.renew();
+        failures = if renewed.is_ok() { 0 } else { failures + 1 };
+        if let (Err(why), FAILURES_MAX) = (renewed, failures) {
+            // If the directory's own disk has failed, the store finds that out.
+            _ = files.give_up_proof(&why);
+        }
+    }
+}
+
+impl Files {
+    fn renew(&mut self) -> Result<(), DiskError> {
+        self.write_inside().and_then(|()| self.write_outside())
     }
 
     fn write_inside(&self) -> Result<(), DiskError> {

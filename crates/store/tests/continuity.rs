@@ -45,8 +45,13 @@ impl Machine {
         (opening.open(&[], |_| {}).unwrap(), doubt)
     }
 
+    /// The node hears that every shard has run.
     fn run(&self) -> Option<usize> {
-        self.open(SHARDS).1
+        let (mut store, doubt) = self.open(SHARDS);
+        let bits = Write::Meta(vec![(1 << SHARDS) - 1].into());
+        store.write(ShardId::REGISTER, Pool::Planning, 1, Lane::Lazy, bits);
+        store.submit();
+        doubt
     }
 
     /// Runs, and leaves these shards sound and with an entry.
@@ -259,4 +264,57 @@ fn a_new_node_that_cannot_write_outside_is_refused_and_later_doubts_no_shard() {
     assert!(matches!(machine.try_read(SHARDS), Err(OpenError::Unanchored(..))));
     machine.shell("rm outside");
     assert_eq!(machine.run(), None);
+}
+
+#[test]
+fn a_start_alone_does_not_say_that_new_shards_have_run() {
+    let machine = Machine::new();
+    for known in [0, SHARDS] {
+        machine.open(SHARDS + 1);
+        machine.shell("rm -r node");
+        assert_eq!(machine.open(SHARDS + 1).1, Some(known));
+        machine.run();
+    }
+}
+
+#[test]
+fn a_directory_of_an_earlier_release_is_damaged_if_its_node_has_been_upgraded_on_another() {
+    let machine = Machine::new();
+    machine.hold(&[0]);
+    machine.shell("rm -r outside node/token.txt && mv node hidden && sleep 0.02");
+    machine.hold(&[0]);
+    machine.shell("rm -r node && mv hidden node");
+    assert_eq!(machine.blank_shards(), [0]);
+}
+
+#[test]
+#[should_panic(expected = "mounts-1")]
+fn such_a_directory_is_in_doubt_at_the_upgrade_itself() {
+    let machine = Machine::new();
+    for place in ["hidden", "volume"] {
+        machine.hold(&[0]);
+        machine.shell(&format!("rm -r outside node/token.txt && mv node {place}"));
+    }
+    machine.shell("mv hidden node");
+    assert!(machine.run().is_some(), "mounts-1");
+}
+
+#[test]
+fn a_volume_that_comes_while_its_node_starts_or_runs_is_not_written_to() {
+    for is_running in [false, true] {
+        let machine = Machine::new();
+        machine.hold(&[0]);
+        machine.shell("mv node volume && cp -a volume before");
+        let (opening, mount) = (machine.read(SHARDS), "mv node hidden && mv volume node");
+        if is_running {
+            let mut store = opening.open(&[], |_| {}).unwrap();
+            machine.shell(mount);
+            store.write(ShardId(0), Pool::Equipment, 1, Lane::Prompt, Write::Meta(vec![1].into()));
+            store.submit();
+        } else {
+            machine.shell(mount);
+            assert!(opening.open(&[], |_| {}).is_err());
+        }
+        machine.shell("diff -r before node");
+    }
 }

@@ -8,6 +8,6 @@ Cause: a rule that has left the file is known only to nodes that the zone cannot
 
 Why it is open: the zone has the files and packets of the first zone of a new port, so it cannot know which messages to hold. Holding all would make the order useless. Its machines start stopped or held.
 
-Test: none in the project.
+Test, expected to fail: `rule_edits::a_new_zone_that_is_ordered_to_start_alone_obeys_it_at_once` in `crates/tidegate/tests/api`.
 
 Cost: none.

@@ -6,4 +6,6 @@ Found by models during [the refused work](../../refused-work.md). In swarm seed 
 
 The first was an older fault by that journal, so 0.6.0 has it. In 60e17934 a replica makes no bid within two round trips of a probe. The second was not traced, and whether 0.6.0 has it is not known.
 
-There is no test, since those seeds hold only for that code. No fix was tried.
+Those seeds hold only for that code, so a search was written for this one: the last test in `crates/sim/tests/contract/standstills.rs`. It has up to five blackouts within tens of milliseconds, with and without a survivor, on uneven links and disks. In 3,000 seeds every shard had a leader within 4 s. It has no narrow links.
+
+The pause after a probe was not taken, since no test fails without it. Nor does reading bear out its reason: a bid changes no term until a healthy replica votes.

@@ -8,6 +8,6 @@ Cause: 0.6.0 wrote no token, so an empty mount point looks like a new node.
 
 Fix: the cluster's key says whether it is [older than tokens](../../continuity.md#a-cluster-from-before-tokens). Under such a key, a node with no log takes part in a first start only if it, a node of its zone or an informant knows of some shard that has run. Otherwise every shard waits for its data.
 
-Test: the third case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes. It failed with the fix taken out.
+Test: a case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes. It failed with the fix taken out.
 
 Cost: a cluster that starts afresh under a key of 0.6.0 or earlier needs `go-on-without` once, or new keys.

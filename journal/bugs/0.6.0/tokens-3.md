@@ -8,6 +8,6 @@ Cause: two old directories look like a restore, which needs no order. Machines d
 
 Fix: each directory has a name, and the file outside says which one last took entries, and of which shards. In [any other that is no copy](../../continuity.md#directories-that-a-node-has-left), those shards count as damaged. Two such replicas wait.
 
-Tests: the second case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes, which failed with the fix taken out. `a_directory_that_its_node_has_left_is_damaged_in_the_shards_that_were_held_elsewhere` and the test after it in `crates/store/tests/continuity.rs`.
+Tests: a case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes, which failed with the fix taken out. `a_directory_that_its_node_has_left_is_damaged_in_the_shards_that_were_held_elsewhere` and the test after it in `crates/store/tests/continuity.rs`.
 
 Cost: a restore needs an order if it puts back the very directories or volumes that the nodes had left, and not copies of their files. The manual's mark avoids that.

@@ -6,7 +6,7 @@ Found by an outside test of the fixes for restores (a model). The shard takes th
 
 Cause: `is_partly_restored` wants two copies, and does not count an empty directory. By reading, a pair never has two either.
 
-Fix: the shard waits if one member is a copy, another is a copy or has lost its data, and both lack a commit of the third. A newcomer's disk [says that it is one](admitted-20.md). The member that is out of a pair counts too, once it has been heard. While it is silent, a copy beside a later log is one bad disk, which a pair must survive.
+Fix: the shard waits if one member is a copy, another is a copy or has lost its data, and both lack a commit of the third. A newcomer's disk [says that it is one](admitted-20.md). The member that is out of a pair counts too, once it has been heard. While it is silent, a copy beside a later log is one bad disk, which a pair must survive: see [mounts-7](mounts-7.md).
 
 An order that names an earlier log no longer sets that log aside. That would have left two blank members, and a second wait.
 

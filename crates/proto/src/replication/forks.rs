@@ -7,7 +7,7 @@
 //! one side counts with it, as it would had that side's first entry reached it. Otherwise either may hold what the other
 //! lacks, and the shard waits for an operator. No election begins while any disagree.
 //!
-//! It also waits if one member is a copy, another is a copy or empty, and the third has commits that both lack. That may be
+//! It also waits if one member is a copy, another is a copy or empty, and the third has entries that both lack. That may be
 //! the only disk with confirmed turns. Or it was left out of a restore, and would bring back turns that other shards have
 //! given up.
 //!
@@ -51,12 +51,13 @@ impl Replica {
         false
     }
 
-    /// The member that still has a commit which both others have gone back on, unless an operator has chosen.
+    /// The member that still has an entry which both others have gone back on, unless an operator has chosen. A disk seldom
+    /// notes its commit, so any entry may have counted.
     fn left_out_of_restore(&self, all: &[(NodeId, usize, ProbeAnswer)]) -> Option<NodeId> {
         let (node, _, later) = all.iter().find(|(.., it)| it.is_sound() && !it.is_copy)?;
         // Whether it is a copy, if it has gone back.
         let judge = |is_copy: bool, is_lost: bool, last: Position| {
-            ((is_copy || is_lost) && last.index < later.committed).then_some(is_copy)
+            ((is_copy || is_lost) && last.index < later.log.last.index).then_some(is_copy)
         };
         let seated = all.iter().filter(|(other, ..)| other != node);
         let seated =

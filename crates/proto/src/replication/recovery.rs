@@ -34,7 +34,7 @@ pub struct ProbeAnswer {
     pub(super) is_copy: bool,
     past: Since8,
     /// How far it knows its log to be committed.
-    pub(super) committed: u64,
+    committed: u64,
     tenure: Option<Seats>,
     /// It knows that an entry has been committed.
     has_run: bool,
@@ -538,6 +538,18 @@ mod tests {
             astray.waive(first[2]);
             assert_eq!(astray.seats(), Seats::first(first));
         }
+    }
+
+    #[test]
+    fn a_healthy_replica_forgets_what_it_waited_for_once_a_member_has_another_history() {
+        let (first, spare) = ([0, 1, 2].map(NodeId), NodeId(4));
+        let [mut healthy, mut astray] =
+            [0, 1].map(|at| Replica::new(first[at], first, &StoredShard::default()));
+        healthy.learn_seats(Seats::first(first).vacate(first[2]).unwrap());
+        astray.learn_seats(Seats::first(first).swap(first[2], spare).unwrap());
+        (healthy.health, healthy.impasse.unanswered) = (Health::Healthy, vec![spare]);
+        healthy.hear_claim(first[1], &astray.claim());
+        assert_eq!(healthy.waiting_for(), (Wait::History, first[..2].to_vec()));
     }
 
     #[test]

@@ -119,6 +119,10 @@ impl Replica {
     pub(super) fn hear_rival(&mut self, from: NodeId, claim: &SeatsClaim) {
         self.rivals.written_off.remove(&from);
         self.rivals.claims.insert(from, claim.clone());
+        if self.rank(from).is_some() {
+            // What that member last answered holds no longer, and a healthy replica does not ask again by itself.
+            self.impasse.clear();
+        }
         if claim.backing == Backing::Service
             && claim.weight() > self.claim().weight()
             && !self.is_ahead_of(claim)

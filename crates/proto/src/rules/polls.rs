@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use super::{RuleId, Succession};
+use super::{Page, RuleId, Rules, Succession};
 use crate::{ShardId, Term};
 
 /// A shard that will not answer for minutes is asked all that time, so only so many are asked at once.
@@ -29,10 +29,23 @@ pub(crate) enum Question {
     AddsNothing(RuleId),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Poll {
     Ask(Question),
     Yes(Question, Term),
+    /// From a keeper that may have lost its page of this rule.
+    WantsPage(RuleId),
+    /// The answer, with the page if the keeper is to take it up.
+    Page(RuleId, Option<Box<Page>>),
+}
+
+impl Page {
+    /// Whether it is of a shared interlock that has left the file, and that only its keepers can end.
+    pub(crate) fn outlives(&self, file: &Rules) -> bool {
+        let rule = &self.rule;
+        let has_left = !file.has(rule.id) && file.heir_of(rule).is_none();
+        rule.is_shared() && rule.is_interlock() && has_left && !file.edit.forgets(rule)
+    }
 }
 
 /// For each question of one leadership, the shards that have yet to answer.

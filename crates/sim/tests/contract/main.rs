@@ -27,6 +27,7 @@ mod histories;
 mod history;
 mod keys;
 mod lab;
+mod late_orders;
 mod layouts;
 mod links;
 mod lossy;

@@ -48,7 +48,7 @@ fn an_end_that_never_counted_gives_way_to_the_election_that_went_on_without_it()
     assert!(!ties.contains(&0), "{ties:?}");
 }
 
-fn one_shard(seed: u64, nodes: usize) -> Lab {
+pub(crate) fn one_shard(seed: u64, nodes: usize) -> Lab {
     Lab::new(seed, |setup| {
         make_one_zone(setup);
         let cluster = Arc::make_mut(&mut setup.cluster);

@@ -34,6 +34,7 @@ pub(crate) fn nodes_that_start_before_their_volumes_wait_and_overrule_nothing(si
     note(&site.client("operator").unwrap(), 1);
     drop(nodes);
     mount_all_late(site);
+    mount_all_late(&after_the_key_was_made_anew());
     mount_all_late(&after_two_late_mounts());
     mount_all_late(&after_a_release_without_tokens());
 }
@@ -65,6 +66,23 @@ fn after_a_release_without_tokens() -> Site {
     drop(nodes);
     fs::remove_dir_all(site.path("keys/layouts")).unwrap();
     (0..3).for_each(|number| fs::remove_file(site.path(&format!("data/node-{number}/token.txt"))).unwrap());
+    site
+}
+
+fn after_the_key_was_made_anew() -> Site {
+    let site = Site::new();
+    let nodes = site.nodes();
+    note(&site.client("operator").unwrap(), 1);
+    let own = fs::read_dir(site.path("keys/layouts")).unwrap().next().unwrap().unwrap().path();
+    eventually(|| own.join("node-0.version").exists());
+    drop(nodes);
+    let keys = NodeKeys::generate();
+    keys.save(&site.path("keys/cluster.key")).unwrap();
+    keys.issue("operator", Grant::everything()).unwrap().save(&site.path("keys/operator.key")).unwrap();
+    for path in (0..3).map(|number| site.path(&format!("data/node-{number}/identity.toml"))) {
+        let text = fs::read_to_string(&path).unwrap();
+        fs::write(path, &text[..text.find("keys =").unwrap()]).unwrap();
+    }
     site
 }
 

@@ -312,6 +312,36 @@ fn a_node_that_is_left_out_of_a_restore_makes_its_shard_wait_for_a_choice() {
 }
 
 #[test]
+fn so_it_does_if_the_copies_are_snapshots_of_running_nodes() {
+    let mut quay = Quay::new(0, "");
+    let copies = [0, 1].map(|node| quay.sim.world().copy_disk(NodeId(node)).restored());
+    quay.stop();
+    quay.sim.run_for(secs(1));
+    quay.restore(&copies);
+    assert_eq!(quay.waits().first().map(|it| it.0), Some(Wait::History));
+}
+
+#[test]
+#[should_panic(expected = "mounts-7")]
+fn so_it_does_in_a_pair_whose_third_member_starts_late() {
+    let mut quay = Quay::new(0, "");
+    quay.order(Order::Drain(NodeId(2)));
+    quay.sim.run_for(secs(3));
+    let mut copies = quay.back_up();
+    copies[3] = DiskImage::default().restored();
+    quay.stop();
+    quay.sim.world().cut_power(NodeId(1));
+    quay.sim.run_for(secs(3));
+    quay.cut_power();
+    (0..).zip(copies).skip(1).for_each(|(node, copy)| quay.sim.world().replace_disk(NodeId(node), copy));
+    for nodes in [&[0, 2, 3][..], &[1]] {
+        quay.start(nodes.iter().copied());
+        quay.sim.run_for(secs(3));
+    }
+    assert_eq!(quay.waits().first().map(|it| it.0), Some(Wait::History), "mounts-7");
+}
+
+#[test]
 fn a_follower_does_not_name_a_leader_that_has_restarted() {
     let mut quay = Quay::new(0, "");
     [0, 1].into_iter().for_each(|node| quay.sim.world().cut_power(NodeId(node)));

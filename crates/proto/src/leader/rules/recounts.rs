@@ -297,7 +297,7 @@ impl RuleGate {
         BTreeSet::from_iter(kept.map(|rule| rule.id)).into_iter().for_each(|id| self.doubt(cx, id));
     }
 
-    fn doubt(&mut self, cx: &mut Context, id: RuleId) {
+    pub(super) fn doubt(&mut self, cx: &mut Context, id: RuleId) {
         match kept_rule(cx.state(), id).map(|rule| matches!(rule.form, Form::Requires(_))) {
             Some(true) => drop_permits(cx, |rule| rule == id),
             Some(false) => {

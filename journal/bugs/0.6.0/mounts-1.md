@@ -1,0 +1,15 @@
+# mounts-1: what 0.6.0 left under the mount points overwrites the real data
+
+Status: partly fixed
+
+Found by an outside test of late mounts and restores (a model). Two nodes had once run 0.6.0 on their bare mount points. After one start of 0.7.0 with late mounts, a confirmed turn was gone, in 3 of 3 runs.
+
+Cause: such a directory has no name, so the fix of [tokens-3](tokens-3.md) passed it over.
+
+Fix: a directory with no name also counts as left behind if it is no copy, and was last started before the file outside was made. One that was started since is of a cluster that has gone back to 0.6.0.
+
+Left: the first start after the upgrade. Nothing outside the data then says which directory ran last, and the hidden ones are whole directories of 0.6.0. **A stopped machine can drive.** Only an order at every upgrade would end that, so its steps say to mount first. The fix also needs file systems that keep creation times.
+
+Tests in `crates/store/tests/continuity.rs`: `a_directory_of_an_earlier_release_is_damaged_if_its_node_has_been_upgraded_on_another`, and the one after it, which is expected to fail.
+
+Cost: a volume that is rolled back to before the upgrade needs the manual's mark, or an order.
