@@ -22,7 +22,7 @@ The same checks found changed tests weaker than those they replaced:
 
 - Four tests of clients and links. They were replaced again.
 - The swarm's check of send order let any ordinary turn's stop be passed. It now allows that only to a safety turn that began before the ordinary one is known to have counted.
-- `the_fence_holds_in_longer_stories` merges states, so its search is no longer exhaustive. That is still to be mended.
+- `the_fence_holds_in_longer_stories` merges states, so its search is no longer exhaustive. On the three short stories, which are also searched exactly, merging skips 4% to 6% of the merged states. That is still to be mended.
 - `gateway_swarm` releases machines even on seeds with no restore, so a needless hold would pass. So is that.
 - The test of a node that cannot write to `layouts/` no longer makes a first start so. That case is [tokens-6](bugs/0.6.0/tokens-6.md), and belongs back in the test once that is fixed.
 

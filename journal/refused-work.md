@@ -39,7 +39,5 @@ None was tried on this tree. Those for links rest on one another.
 | Most of queues-2 | `floods-and-jams.md`, `jammed-links.md` | `links_that_carry_less_than_the_calm_need_still_brake_and_carry_most_control`, `heavy_jitter_refuses_nothing` |
 | storms-1, half of bids-1, and the stop at 20% loss | `storms-of-doubt.md` | Only seeds and whole runs |
 | mends-5 | `bugs/mends-5.md` | `so_they_do_if_it_was_open_and_idle` |
-| known-31, checks-2 and part of drill-6 | `late-groups.md` | `nothing_that_is_accepted_misses`, with nine more workloads |
 | Half of known-35 | `bugs/steps-3.md` | `a_report_says_how_long_it_waited_for_its_actor_to_enter_a_set`, `a_message_is_promised_nothing_while_its_actor_enters_a_set` |
-| Part of overload-8 | `bugs/overload-8.md` | `a_run_of_quick_saves_does_not_hide_that_the_next_burst_begins_with_slow_ones` |
 | steps-1 | `steps-within-a-term.md` | `held_messages_that_were_accepted_do_not_miss_while_a_change_is_applied` |

@@ -19,6 +19,8 @@ pub struct Attempt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Booking {
     pub start: Span,
+    /// Groups get their actors in the order of this. It is the start, unless that is a squeezed one.
+    pub rank: Span,
     /// From the word to go until the verdict has come.
     pub length: Span,
     /// The part of that which allows for holds having lately been longer than worked out.
@@ -83,6 +85,8 @@ pub struct Offer {
     pub from: Span,
     pub until: Span,
     pub busy: Vec<Busy>,
+    /// Of the booking that they have lost, or later if their sender's earlier groups have moved past that.
+    pub rank: Option<Span>,
     /// Their turns, and the wait for a worker.
     pub work: Span,
     pub speeds: Speeds,

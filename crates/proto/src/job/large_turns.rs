@@ -21,6 +21,12 @@ pub(crate) struct PiecePace {
 }
 
 impl PiecePace {
+    /// Refuses nothing of a turn that is logged within this long.
+    pub(crate) fn bearing(self, wait: Span) -> Self {
+        let logged = (wait.0 / self.per_kib.0.max(1)) as usize * 1024;
+        Self { unit_bytes: self.unit_bytes.max(logged.saturating_sub(self.queued_bytes)), ..self }
+    }
+
     fn takes(self, bytes: usize) -> Span {
         if bytes > self.unit_bytes {
             self.per_kib * ((self.queued_bytes + bytes) / 1024) as i64

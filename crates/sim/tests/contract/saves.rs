@@ -69,3 +69,20 @@ fn a_turn_need_not_leave_time_for_its_own_save() {
         assert_eq!(tally(lab, client), (1, 0, 0));
     });
 }
+
+#[test]
+fn a_run_of_quick_saves_does_not_hide_that_the_next_burst_begins_with_slow_ones() {
+    in_lab(|lab| {
+        let client = with_states(lab, 200_000, Span::micros(50));
+        lab.slow_states(Span::micros(5));
+        for at in 0..60 {
+            send_quiet(lab, client, at % SLOTS, control(1_000));
+            lab.run_for(ms(15));
+        }
+        lab.slow_states(Span::micros(50));
+        (0..SLOTS).for_each(|slot| send_quiet(lab, client, slot, control(50)));
+        lab.run_for(ms(1_500));
+        let (delivered, refused, missed) = tally(lab, client);
+        assert!(delivered > 60 && refused > 0 && missed == 0, "{delivered}, {refused}, {missed}");
+    });
+}

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use crate::{Address, Span, UpperTime, group::GroupId, meter};
+use crate::{Address, Span, UpperTime, group::GroupId, leader::schedule::LONG_TURN, meter};
 
 /// So little work goes ahead of a group without making it late.
 pub(crate) const CHEAP: Span = Span::micros(500);
@@ -35,12 +35,24 @@ impl Promise {
 
     /// It could be running, and was admitted so as to leave the booked holds their time.
     pub(super) fn is_backlog(&self, now: UpperTime) -> bool {
-        self.opens <= now && (self.own > CHEAP || self.work > BACKLOG)
+        self.opens <= now && self.is_crowded()
+    }
+
+    /// It is short of time because of other work, and can go ahead of that when its actor is freed.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.own > CHEAP || self.work > BACKLOG
     }
 
     /// As [`free_by`](Self::free_by), if it went ahead of its worker's backlog.
     pub(super) fn last_moment(&self) -> UpperTime {
         self.expires - self.own.min(BACKLOG).max(self.cost)
+    }
+
+    /// From when a long turn needs its actor in one piece: at its last chance, or on a full worker whenever that is free.
+    pub(super) fn unbroken_from(&self, now: UpperTime) -> Option<UpperTime> {
+        let (takes, slack) = (self.cost * 9 / 8, self.free_by() - self.opens.max(now));
+        let early = (slack + self.work / 8).min(self.work - takes).max(Span::ZERO);
+        (self.cost > LONG_TURN).then(|| (self.expires - takes - early).max(self.opens))
     }
 
     /// It runs before any hold that has not begun.
@@ -71,6 +83,7 @@ pub(super) struct GroupClaim {
     pub standing: Readiness,
     /// The booking, if it has one.
     pub start: UpperTime,
+    pub rank: UpperTime,
     pub length: Span,
     pub spare: Span,
     pub standoff: Span,
@@ -86,6 +99,7 @@ impl GroupClaim {
     pub(super) const NEW: Self = Self {
         standing: Readiness::Queued,
         start: UpperTime::NEVER,
+        rank: UpperTime::NEVER,
         length: Span::ZERO,
         spare: Span::ZERO,
         standoff: Span::ZERO,
@@ -99,9 +113,9 @@ impl GroupClaim {
         self.start + self.length
     }
 
-    /// From then on it gives up its booking to any group that waits.
-    pub(super) fn lapses(&self) -> UpperTime {
-        self.end() + self.spare * 2
+    /// From then on it gives up its booking to any group that waits, if its actors could be had from `free`.
+    pub(super) fn lapses(&self, free: UpperTime) -> UpperTime {
+        self.start.max(free) + self.length + self.spare * 2
     }
 
     fn is_begun(&self) -> bool {
@@ -146,6 +160,8 @@ pub(super) struct Room {
     /// It must lie between its sender's other groups.
     pub from: UpperTime,
     pub until: UpperTime,
+    /// The last rank of those before it.
+    pub rank: UpperTime,
     /// How far the actor has fallen behind its bookings, and behind the times that low priorities would have had.
     pub lag: [Span; 2],
     pub booked: Vec<(UpperTime, UpperTime)>,
@@ -157,6 +173,8 @@ pub(super) struct Calendar {
     entries: Vec<Entry>,
     /// Each group adds a share of [`COUNTED_OVER`] to this.
     busy_until: Option<UpperTime>,
+    /// When its last hold should be over, with any bookings that waited for that and then lapsed.
+    free_from: Option<UpperTime>,
 }
 
 impl Calendar {
@@ -209,9 +227,25 @@ impl Calendar {
     }
 
     pub(super) fn set(&mut self, member: u64, claim: GroupClaim) {
-        if let Ok(at) = self.position(member) {
-            self.entries[at].claim = claim;
+        let Ok(at) = self.position(member) else { return };
+        let old = std::mem::replace(&mut self.entries[at].claim, claim);
+        if let Readiness::Begun { ends, .. } = claim.standing {
+            self.free_from = Some(ends);
+        } else if old.is_booked() && !claim.is_booked() {
+            self.free_from =
+                self.free_from.map(|free| if old.start < free { free + old.length } else { free });
         }
+    }
+
+    /// When the groups before a booking should be over. One that only waits its turn behind late holds is not stuck.
+    pub(super) fn free_for(&self, claim: &GroupClaim) -> UpperTime {
+        let before = self.entries.iter().filter(|it| it.claim.is_booked() && it.claim.rank < claim.rank);
+        self.free_from
+            .map_or(UpperTime::LONG_AGO, |free| before.fold(free, |free, it| free + it.claim.length))
+    }
+
+    fn has_lapsed(&self, claim: &GroupClaim, now: UpperTime) -> bool {
+        claim.lapses(claim.start) <= now && claim.lapses(self.free_for(claim)) <= now
     }
 
     fn before(&self, entry: &Entry) -> Option<GroupClaim> {
@@ -275,11 +309,11 @@ impl Calendar {
             matches!(it.claim.standing, Readiness::Ready | Readiness::Granted)
                 && self.before(it).is_none_or(|before| before.is_ending())
         };
-        let first = self.entries.iter().filter(is_ready).min_by_key(|it| (it.claim.start, it.group))?;
+        let first = self.entries.iter().filter(is_ready).min_by_key(|it| (it.claim.rank, it.group))?;
         let is_behind =
             |it: &Entry| it.sender.is_some() && it.sender == first.sender && it.member > first.member;
         let passed = self.entries.iter().filter(|it| it.claim.is_booked() && !is_behind(it));
-        let next = passed.map(|it| it.claim.start).filter(|&start| start < first.claim.start).min();
+        let next = passed.filter(|it| it.claim.rank < first.claim.rank).map(|it| it.claim.start).min();
         let until = next.map_or(UpperTime::NEVER, |start| start - first.claim.length - first.claim.spare / 2);
         (now < until).then_some((first.member, until))
     }
@@ -291,7 +325,7 @@ impl Calendar {
             Readiness::Queued if self.follows_a_booking(it) => true,
             Readiness::Granted | Readiness::Begun { .. } => true,
             _ if it.claim.is_booked() && !it.claim.is_firm && it.after.is_some() => true,
-            _ => Some(it.member) == first || it.claim.lapses() <= now,
+            _ => Some(it.member) == first || self.has_lapsed(&it.claim, now),
         };
         self.entries.iter().filter(is_concerned).map(|it| it.group).collect()
     }
@@ -306,13 +340,15 @@ impl Calendar {
                 continue;
             }
             match (sender.is_some() && *from == sender, *other < member) {
-                (true, true) => room.from = room.from.max(claim.end()),
+                (true, true) => {
+                    (room.from, room.rank) = (room.from.max(claim.end()), room.rank.max(claim.rank))
+                }
                 (true, false) if !claim.is_firm => continue,
                 (true, false) => room.until = room.until.min(claim.start),
                 (false, _) => {}
             }
             room.booked.push((claim.start, claim.end()));
-            if claim.standing != Readiness::Away && now < claim.lapses() {
+            if claim.standing != Readiness::Away && !self.has_lapsed(claim, now) {
                 room.lag[0] = room.lag[0].max(now - claim.end());
                 room.lag[1] = room.lag[1].max(now + claim.standoff - claim.end());
             }

@@ -106,6 +106,7 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
                     + margin;
             Booking {
                 start,
+                rank: start,
                 length,
                 overrun: speeds.overrun,
                 spare,
@@ -139,12 +140,16 @@ impl<'a, Offers: Iterator<Item = &'a Offer> + Clone> Request<'a, Offers> {
             .map(|(at, length, is_slow)| book(at, length, is_slow))
             .find(fits);
         let is_granted = offers().all(|it| it.grants >= Some(length));
-        let at_once = Booking { start: opens, standoff: Span::ZERO, ..book(opens, length, false) };
+        let at_once =
+            Booking { start: opens, rank: opens, standoff: Span::ZERO, ..book(opens, length, false) };
         let booking = if is_granted { at_once } else { wished.unwrap_or_else(|| book(opens, length, false)) };
-        let squeezed = Booking { start: opens.max(from), is_squeezed: true, ..at_once };
+        // With a new rank it would follow its sender's later groups, which cannot run before it.
+        let (start, rank) = (opens.max(from), offers().filter_map(|it| it.rank).max());
+        let squeezed =
+            Booking { start, rank: rank.unwrap_or(start).min(start), is_squeezed: true, ..at_once };
         let is_squeezed = self.may_squeeze
             && !fits(&booking)
-            && squeezed.start < booking.start
+            && squeezed.start <= booking.start
             && squeezed.start + length <= self.deadline;
         let booking = if is_squeezed && !is_granted { squeezed } else { booking };
         let short_by = opens + length + spare - self.deadline;

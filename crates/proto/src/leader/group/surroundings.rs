@@ -140,14 +140,15 @@ impl Around<'_> {
         )
     }
 
-    /// The work that hurrying this turn would take along, unless that is a backlog. Predecessors that have begun, or
-    /// have been hurried already, add nothing.
+    /// The work that hurrying this turn would take along, unless that is a backlog, or includes a member, which would
+    /// then pass the very turns that should go first. Predecessors that have begun, or have been hurried, add nothing.
     pub(in crate::leader) fn taken_along(&self, number: u64) -> Option<Span> {
         let (schedule, now) = (self.schedule, self.at.now.upper);
         let before = std::iter::successors(schedule.get(number), |it| schedule.get(it.previous?)).skip(1);
-        let taken_along = before.take_while(|it| it.due > now && it.is_waiting());
+        let taken_along = before.take_while(|it| (it.due > now || it.is_member()) && it.is_waiting());
         taken_along.enumerate().try_fold(Span::ZERO, |work, (count, earlier)| {
-            Some(work + earlier.cost).filter(|&work| work <= BACKLOG && count < LOOKED_AT_MAX)
+            Some(work + earlier.cost)
+                .filter(|&work| work <= BACKLOG && count < LOOKED_AT_MAX && !earlier.is_member())
         })
     }
 
@@ -198,7 +199,18 @@ impl Around<'_> {
             .or_else(|| {
                 item.is_long().then(|| participant.in_the_way_on_worker(shares_worker, item.cost, now))?
             })?;
-        (over + self.schedule.work_due_by(item.slot, item.due).max(item.cost) <= item.due).then_some(over)
+        if item.is_long() && item.next.is_none() && item.message().is_some_and(|(_, it)| !it.is_promised()) {
+            return Some(over);
+        }
+        let schedule = self.schedule;
+        let mut latest = item.due - schedule.work_due_by(item.slot, item.due).max(item.cost);
+        if item.is_long() {
+            // A timer that names no deadline cannot miss, and the group can.
+            let grace = if item.work.seen().is_none() { VERDICT_WAIT } else { Span::ZERO };
+            // Its worker may stand idle meanwhile, at the cost of the turns that are due after it.
+            latest = (latest + grace).min(schedule.latest_start_for_later(item));
+        }
+        (over <= latest).then_some(over)
     }
 }
 
@@ -258,6 +270,9 @@ impl Surroundings for Around<'_> {
             has_large_turn: self.staging.wants_actor(item.slot),
             can_be_passed: self.is_redoable(item),
             promises: self.promises(item.slot, Some(member)).map(|(_, promise)| promise).collect(),
+            timers: item
+                .message()
+                .map_or(Span::ZERO, |(_, it)| schedule.long_timers_take(item.slot, it.message.expires())),
         }
     }
 }

@@ -263,7 +263,11 @@ impl Router {
                 Action::Record(group, decision) => self.record(cx, Op::Decision { group, decision }),
                 Action::RecordNothing => self.record(cx, Op::Nothing),
                 Action::Reserve { member, from, until } => {
-                    cx.urgency.hurry_if(self.schedule.get(member).is_some_and(|it| it.previous.is_some()));
+                    let previous = self.schedule.get(member).and_then(|it| it.previous);
+                    cx.urgency.hurry_if(previous.is_some());
+                    // Its actor is granted only once its sender's earlier messages have run.
+                    let is_message = |&it: &u64| self.schedule.get(it).is_some_and(|it| !it.is_member());
+                    self.schedule.lend(now, previous.filter(is_message), from);
                     self.schedule.postpone(now, member, until);
                     self.schedule.pin(now, member, from, until);
                 }
@@ -271,6 +275,7 @@ impl Router {
                 Action::Run(member) => {
                     let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
                     self.let_pass(cx, slot);
+                    self.schedule.visit(now, member);
                     self.schedule.postpone(now, member, now + cost);
                     self.schedule.pin(
                         now,
@@ -335,6 +340,7 @@ impl Router {
         for number in promised.chain(parked.filter(is_cheap)).collect::<Vec<_>>() {
             if let Some(along) = self.around(cx).taken_along(number).filter(|&along| along <= spare) {
                 spare = spare - along;
+                self.schedule.visit(now, number);
                 self.schedule.lend(now, Some(number), now);
             }
         }
@@ -353,11 +359,14 @@ impl Router {
         if let Some(turn) = cx.state().provisionals.get(&id).filter(|_| counts) {
             self.executor.late_sends.note(cx.now, slot, turn.started.upper, &turn.ops);
         }
-        self.let_pass(cx, slot);
-        self.log_deliveries(cx, vec![Op::Resolve { id, counts }], counts.then_some(number).as_slice());
-        if !counts {
+        if counts {
+            self.let_pass(cx, slot);
+            self.log_deliveries(cx, vec![Op::Resolve { id, counts }], &[number]);
+        } else {
+            self.log_deliveries(cx, vec![Op::Resolve { id, counts }], &[]);
             self.schedule.put_back(cx.now.upper, number);
             self.schedule.set_alarm(number, expires, false);
+            self.let_pass(cx, slot);
         }
         self.executor.set_holder(slot, None, None);
         self.executor.unpark(cx, &mut self.schedule, slot);

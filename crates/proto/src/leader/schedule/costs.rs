@@ -18,6 +18,8 @@ const OVERHEAD: Span = Span(400);
 const DEFAULT_BUDGET: Span = Span::micros(2);
 /// Saving a kibibyte of a type's state takes this long until it has been timed.
 const KIB_SAVED_GUESS: Span = Span::micros(3);
+/// The worst recent estimate of a save is forgotten in about this many fades.
+const WORST_SAVE_FADES: i64 = 32;
 
 /// What one turn is planned with.
 #[derive(Clone, Copy, Debug, Default)]
@@ -56,6 +58,15 @@ impl Handler {
     }
 }
 
+/// What saving a kibibyte of one type's state takes.
+#[derive(Clone, Copy, Debug)]
+struct KibSaved {
+    /// It does not fade, since an idle worker takes a turn whatever this is.
+    lately: Span,
+    /// Turns are planned with this. A burst ends with warm caches, and the next begins with cold ones.
+    worst: Span,
+}
+
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Costs {
     handlers: FxHashMap<(ActorType, Kind), Handler>,
@@ -63,8 +74,7 @@ pub(in crate::leader) struct Costs {
     slow_stops: FxHashMap<(u32, Kind), Handler>,
     /// Some handler has been logging several times more than it declares.
     watches_bytes: bool,
-    /// What saving a kibibyte takes. It does not fade, since an idle worker takes a turn whatever this is.
-    kib_saved: FxHashMap<ActorType, Span>,
+    kib_saved: FxHashMap<ActorType, KibSaved>,
 }
 
 /// What it takes at best to serialize a state of this size, compare it with the last and keep it.
@@ -97,15 +107,19 @@ impl Costs {
         if bytes <= LARGE_STATE_BYTES {
             return Span::ZERO;
         }
-        *self.kib_saved.get(&actor_type).unwrap_or(&KIB_SAVED_GUESS) * bytes as i64 / 1024
+        self.kib_saved.get(&actor_type).map_or(KIB_SAVED_GUESS, |it| it.worst) * bytes as i64 / 1024
     }
 
     /// The estimate lies above most saves, and no one of them moves it far.
     #[inline]
     pub(in crate::leader) fn observe_save(&mut self, batch_actor: &BatchActor) {
         let Some(took) = batch_actor.kib_saved.map(|took| took.max(least_saving(1024))) else { return };
-        let estimate = self.kib_saved.entry(batch_actor.actor_type).or_insert(took.min(KIB_SAVED_GUESS * 4));
-        *estimate += (took.min(*estimate * 3) - *estimate) / if took > *estimate { 2 } else { 16 };
+        // The first is mostly of a state that has just been written, and so is in the cache.
+        let lately = took.min(KIB_SAVED_GUESS * 4);
+        let first = KibSaved { lately, worst: KIB_SAVED_GUESS * 2 };
+        let KibSaved { lately, worst } = self.kib_saved.entry(batch_actor.actor_type).or_insert(first);
+        *lately += (took.min(*lately * 3) - *lately) / if took > *lately { 2 } else { 16 };
+        *worst = (*lately).max(*worst);
     }
 
     #[cold]
@@ -193,5 +207,6 @@ impl Costs {
         shrink(&mut self.slow_stops);
         let mut all = self.handlers.values().chain(self.slow_stops.values());
         self.watches_bytes = all.any(|it| it.measured.bytes / 4 > it.budget.bytes);
+        self.kib_saved.values_mut().for_each(|it| it.worst += (it.lately - it.worst) / WORST_SAVE_FADES);
     }
 }

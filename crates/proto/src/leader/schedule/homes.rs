@@ -187,6 +187,24 @@ impl Schedule {
         }
     }
 
+    /// Makes a short turn a guest, if it is wanted now and its actor has since moved behind another's long turn.
+    pub(in crate::leader) fn visit(&mut self, now: UpperTime, number: u64) {
+        let may_visit = |it: &&Item| {
+            it.is_waiting() && !it.is_long() && it.previous.is_none() && it.place.guest_until.is_none()
+        };
+        let Some((slot, home)) = self.get(number).filter(may_visit).map(|it| (it.slot, it.place.worker))
+        else {
+            return;
+        };
+        let Worker { busy_until, long_turn_of, is_for_long_turns, .. } = self.workers[home.at()];
+        if is_for_long_turns && busy_until > now && long_turn_of.is_some_and(|other| other != slot) {
+            self.shift(now, number, self.pool(now, false)[0].0);
+            self.items.get_mut(number).expect("it was just there").place.guest_until = Some(busy_until);
+            self.homes.get_mut(&slot).expect("every item has a home").guests += 1;
+            self.workers[home.at()].expect_guest(busy_until);
+        }
+    }
+
     /// A guest's turn will not count where it was booked, so it is tried at home. It must have no booking.
     pub(super) fn send_home(&mut self, number: u64) {
         let Some(item) = self.items.get_mut(number) else { return };

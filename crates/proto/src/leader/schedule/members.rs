@@ -1,9 +1,9 @@
 //! A group's member needs its worker within its booking, and no long turn may begin just before that.
 
 use super::{
-    Schedule,
+    BATCH_MIN, INTERNAL, START_UP, Schedule,
     item::{Item, Rigidity, Stage, WorkerPlace},
-    placing::{TimeClaim, first_fit},
+    placing::TimeClaim,
     plan::Need,
     shares::OWED,
 };
@@ -11,6 +11,8 @@ use crate::{Span, UpperTime};
 
 /// Each try is twice as much later as the last.
 const TRIES_MAX: u32 = 16;
+/// Of a member's predecessors, only this many are looked at one by one.
+const COUNTED_MAX: usize = 64;
 
 impl Schedule {
     /// About the first time from `from` on, within `width` of which a member's turn makes nothing late.
@@ -23,6 +25,12 @@ impl Schedule {
     ) -> UpperTime {
         let Some(item) = self.get(number) else { return from };
         let (worker, takes) = (&self.workers[item.place.worker.at()], item.place.takes);
+        let is_cleared = |&start: &UpperTime| {
+            let ahead = self.ahead_of(item, start);
+            ahead == Span::ZERO
+                || worker
+                    .fits(now, &Need { rank: OWED, due: start, takes: ahead, ahead: Span::ZERO, rigid: None })
+        };
         let fits = |&start: &UpperTime| {
             let due = start + width.max(worker.plan.stretched(takes));
             // It is booked already, and counts again only where it would move ahead.
@@ -31,8 +39,17 @@ impl Schedule {
             let rigid = self.uses_homes.then(|| (due - worker.plan.stretched(item.place.takes), Span::ZERO));
             item.due <= due || worker.fits(now, &Need { rank: OWED, due, takes, ahead: Span::ZERO, rigid })
         };
-        let mut starts = (0..TRIES_MAX).map(|tries| from + Span::millis((1 << tries) - 1));
-        starts.find(fits).map_or(from, |start| start.min(item.due - width).max(from))
+        let starts = (0..TRIES_MAX).map(|tries| from + Span::millis((1 << tries) - 1));
+        starts.filter(is_cleared).find(fits).map_or(from, |start| start.min(item.due - width).max(from))
+    }
+
+    /// No less than the work before an item in its queue that is due after this time.
+    fn ahead_of(&self, item: &Item, time: UpperTime) -> Span {
+        let before = std::iter::successors(Some(item), |it| self.get(it.previous?)).skip(1);
+        let mut later = before.take_while(|it| it.due > time && it.booking.is_some() && !it.is_member());
+        let ahead = later.by_ref().take(COUNTED_MAX).fold(Span::ZERO, |sum, it| sum + it.place.takes);
+        let plan = &self.workers[item.place.worker.at()].plan;
+        later.next().map_or(ahead, |next| ahead + (plan.due_by(next.due) - plan.due_by(time)))
     }
 
     /// Whether this much work of a member's group could go ahead of all that is due before that member.
@@ -44,13 +61,22 @@ impl Schedule {
             <= worker.plan.latest_start_before((item.due, 0))
     }
 
-    /// By when a member that has been told to go can be due, from `wanted` on. A long one passes only what can wait.
+    /// By when a member that has been told to go can be due, from `wanted` on. It passes only what can wait.
     pub(in crate::leader) fn soonest(&self, now: UpperTime, number: u64, wanted: UpperTime) -> UpperTime {
-        let is_in_the_way =
-            |item: &&Item| item.is_long() && !self.can_go_first(now, number, item.place.takes);
+        let is_in_the_way = |item: &&Item| !self.can_go_first(now, number, item.place.takes);
         let Some(item) = self.get(number).filter(is_in_the_way) else { return wanted };
-        let need = Need { rank: OWED, due: wanted, takes: item.place.takes, ahead: Span::ZERO, rigid: None };
-        first_fit(&self.workers[item.place.worker.at()], now, need).unwrap_or(item.due)
+        let (worker, takes) = (&self.workers[item.place.worker.at()], item.place.takes);
+        // Its group holds actors meanwhile, so it may use the margin that arrivals must leave.
+        let free = now.max(worker.busy_until);
+        let first = wanted.max(free + worker.plan.stretched(takes));
+        let dues = (0..TRIES_MAX).map(|tries| first + takes.max(START_UP) * ((1 << tries) - 1));
+        let need = |due| Need { rank: OWED, due, takes, ahead: Span::ZERO, rigid: None };
+        // In a plan that is late anyway, nothing bounds its wait, and a brief turn adds little.
+        let is_late = || !worker.plan.fits(free, &Need { takes: Span::ZERO, ..need(item.due) });
+        let last = || if takes <= BATCH_MIN && is_late() { wanted } else { item.due };
+        dues.take_while(|&due| due < item.due)
+            .find(|&due| worker.plan.fits(free, &need(due)))
+            .unwrap_or_else(last)
     }
 
     /// Books a message earlier by the time that its actor's holds may take, so that later arrivals leave it that.
@@ -99,6 +125,12 @@ impl Schedule {
         self.lend(now, Some(number), until);
     }
 
+    /// When an item's worker must begin for all that is due after that item to end in time.
+    pub(in crate::leader) fn latest_start_for_later(&self, item: &Item) -> UpperTime {
+        let plan = &self.workers[item.place.worker.at()].plan;
+        plan.latest_start(item.due + Span(1)) - plan.due_by(item.due)
+    }
+
     /// When this actor's worker must begin its held messages and long turns.
     pub(in crate::leader) fn rigid_must_start(&self, slot: u32) -> UpperTime {
         self.worker_of(slot).plan.rigid_must_start()
@@ -108,6 +140,17 @@ impl Schedule {
     pub(in crate::leader) fn long_turn_until(&self, number: u64) -> UpperTime {
         let worker = self.get(number).map(|item| &self.workers[item.place.worker.at()]);
         worker.filter(|it| it.long_turn_of.is_some()).map_or(UpperTime::LONG_AGO, |it| it.busy_until)
+    }
+
+    /// What those of an actor's long timers take that must begin before then.
+    pub(in crate::leader) fn long_timers_take(&self, slot: u32, before: UpperTime) -> Span {
+        if !self.uses_homes {
+            return Span::ZERO;
+        }
+        let owed = self.of_actor(slot, Some((slot, UpperTime::NEVER, INTERNAL))).take(COUNTED_MAX);
+        let long = owed.filter_map(|it| self.get(it.2)).filter(|it| it.is_long() && it.is_waiting());
+        let takes = long.filter_map(|it| Some(self.allowance(it)).filter(|&takes| it.due - takes < before));
+        takes.fold(Span::ZERO, |sum, it| sum + it)
     }
 
     pub(in crate::leader) fn share_a_worker(&self, numbers: [u64; 2]) -> bool {

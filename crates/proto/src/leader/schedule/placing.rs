@@ -17,7 +17,7 @@ use crate::{Part, Priority, Span, UpperTime, net::Step};
 const POSTPONEMENTS_MAX: u32 = 24;
 /// A sender leaves one part in this many of its own backlog free, so that it is refused before a modest one is.
 const GREED_ONE_IN: i64 = 16;
-/// A long turn tries this many times to be due by.
+/// A rigid turn tries this many times to be due by.
 const GAPS_TRIED: i64 = 8;
 /// With more work ready than this, the next batch has little room, and deadlines must decide who gets it.
 const BOOKED_BESIDE_MAX: Span = Span::millis(1);
@@ -193,7 +193,7 @@ impl Schedule {
                 && !(is_long && is_barred(&worker.narrowest, now, rank, takes))
                 && worker.fits(now, need)
         };
-        let early = if is_long { self.earlier_gap(claim, opens, &need, admits) } else { Span::ZERO };
+        let mut early = if is_long { self.earlier_gap(claim, opens, &need, admits) } else { Span::ZERO };
         let (due, need) = (due - early, Need { due: due - early, ..need });
         let choices = match is_safety {
             true => smallvec::smallvec![(WorkerId::SAFETY, None)],
@@ -201,9 +201,26 @@ impl Schedule {
             false => self
                 .choices(now, slot, (is_long, !behind.is_at_home && !rides), |worker| admits(worker, &need)),
         };
-        let chosen = choices.iter().copied().find(|&(id, until)| {
-            admits(&self.workers[id.at()], &Need { due: until.map_or(due, |until| until.min(due)), ..need })
-        });
+        let choose = |need: Need| {
+            let due = |until: Option<UpperTime>| until.map_or(need.due, |until| until.min(need.due));
+            choices
+                .iter()
+                .copied()
+                .find(|&(id, until)| admits(&self.workers[id.at()], &Need { due: due(until), ..need }))
+        };
+        let mut chosen = choose(need);
+        if chosen.is_none() && rigidity.is_some() && !is_long {
+            let mut gaps = self.gaps(claim.queue, opens, due).filter(|&early| early >= takes);
+            let found = gaps.find_map(|early| Some((early, choose(Need { due: due - early, ..need })?)));
+            (early, chosen) = found.map_or((early, None), |(early, choice)| (early, Some(choice)));
+        }
+        // It lacks no resource if it only waits too long for its own sender's held message.
+        let is_held_up = chosen.is_none() && behind.rigidity.is_some_and(|it| it.opens > claim.opens);
+        if is_held_up
+            && choose(Need { rigid: need.rigid.map(|(_, ahead)| (claim.opens, ahead)), ..need }).is_some()
+        {
+            return Err(Unfit::Hurried);
+        }
         let asked = chosen.as_ref().map_or(&choices[..], std::slice::from_ref);
         for &(id, _) in asked.iter().filter(|_| claim.is_promised) {
             // Short turns get round the long ones of other actors, as guests.
@@ -247,10 +264,14 @@ impl Schedule {
                 None => self.workers.iter().filter(|it| it.is_for_long_turns).any(admits),
             }
         };
-        // It lends nothing to its queue.
-        let from = self.backwards(claim.queue).next().map_or(opens, |(_, last)| last.due.max(opens));
-        let most = (need.due - from).max(Span::ZERO);
-        (0..GAPS_TRIED).map(|at| most * at / GAPS_TRIED).find(fits).unwrap_or_default()
+        self.gaps(claim.queue, opens, need.due).find(fits).unwrap_or_default()
+    }
+
+    /// By how much a rigid turn may try to be due earlier. It lends nothing to its queue.
+    fn gaps(&self, queue: Queue, opens: UpperTime, due: UpperTime) -> impl Iterator<Item = Span> {
+        let from = self.backwards(queue).next().map_or(opens, |(_, last)| last.due.max(opens));
+        let most = (due - from).max(Span::ZERO);
+        (0..GAPS_TRIED).map(move |at| most * at / GAPS_TRIED)
     }
 
     fn is_barred_by_actor(&mut self, now: UpperTime, claim: &TimeClaim, takes: Span) -> bool {

@@ -3,12 +3,12 @@
 use std::cmp::Reverse;
 
 use super::{
-    BATCH_MIN, LONG_TURN, START_UP, Schedule,
+    BATCH_MIN, LONG_TURN, START_UP, Schedule, WAKE_UP,
     item::{Item, Stage},
     lines::Awaited,
     plan::Plan,
     shares::OWED,
-    worker::{Shift, WorkerId},
+    worker::{Shift, UNDONE_MAX, WorkerId},
 };
 use crate::{
     Instant, Moment, Part, Priority, Span, Timeline, UpperTime, job::large_turns::PiecePace, wire::GroupId,
@@ -264,12 +264,14 @@ impl Schedule {
                 |it: &Item| !it.is_held_by_rule() && it.message().is_none_or(|(_, it)| it.is_promised());
             passed > PASSED_MAX || self.get(other).is_some_and(|it| is_promised(it) && !waits_for_it(it))
         };
-        let ends = now + START_UP + worker.plan.shares.pad(OWED).of(item.place.takes);
+        let ends = now + START_UP + UNDONE_MAX + worker.plan.shares.pad(OWED).of(item.place.takes);
         let until =
             if self.home_of(item.slot).is_some_and(|home| home.guests > 0) && now < worker.guests_until {
                 worker.guests_until
             } else if worker.would_delay(key, ends, &mut is_in_the_way) {
-                worker.plan.latest_start(item.due)
+                // A member is due as soon as it could end, and can still wait for one short batch.
+                let own = if item.is_member() { item.due - item.place.takes + WAKE_UP } else { now };
+                worker.plan.latest_start(item.due).max(own)
             } else {
                 return false;
             };
@@ -298,17 +300,24 @@ impl Schedule {
             |it: &&Item| is_waitlisted(it) && !holds_up(it) || it.is_member() && it.is_long() && has_time(it);
         let item = self.get(number).filter(|it| it.place.rigidity.is_some() && starts < it.due);
         let Some(item) = item.filter(may_wait) else { return false };
-        let (due, mut passed) = (item.due, 0);
+        let (due, plan, mut passed) = (item.due, &self.workers[item.place.worker.at()].plan, 0);
+        let (is_member, mut pushed) = (item.is_member(), number);
         let mut is_in_the_way = |other| {
-            passed += 1;
+            (passed, pushed) = (passed + 1, other);
             let is_accepted = |it: &Item| {
                 !(it.is_member() && item.is_member()) && it.message().is_some_and(|(_, it)| it.is_promised())
             };
-            passed > PASSED_MAX || self.get(other).is_some_and(|it| is_accepted(it) && !it.is_held_by_rule())
+            // The bookings that it pushes may all be members', which one with time to spare cannot help by going first.
+            let is_pushed = |it: &Item| !item.is_member() || starts + plan.due_by(it.due) > it.due;
+            passed > PASSED_MAX
+                || self.get(other).is_some_and(|it| is_accepted(it) && !it.is_held_by_rule() && is_pushed(it))
         };
-        let plan = &self.workers[item.place.worker.at()].plan;
         let is_too_late = plan.would_push((due, number), starts + item.place.takes, &mut is_in_the_way);
         if is_too_late {
+            if let Some(pushed) = self.get(pushed).filter(|_| is_member) {
+                // A long turn would else wait for this one in its turn.
+                self.postpone(starts, number, pushed.due + self.allowance(item));
+            }
             self.set_alarm(number, timeline.when_upper(due), true);
             self.wait_in_line(Awaited::Rigid, number);
         }

@@ -106,8 +106,11 @@ impl Participant {
                 };
                 if is_begun && attempt == part.attempt {
                     part.has_news |= part.members.iter().any(|it| it.turn == Turn::Committed);
-                } else if may_begin && part.places().all(is_free) {
+                } else if may_begin
+                    && (part.claim.standing == Readiness::Granted || part.places().all(is_free))
+                {
                     (part.attempt, part.booking, part.was_booked) = (attempt, Some(booking), true);
+                    part.rank = Some(booking.rank);
                     (part.stage, part.repeats) =
                         (Stage::Begun { since: at.now.upper, is_inherited: false }, 0);
                     part.repeat_at = UpperTime::NEVER;
@@ -251,6 +254,7 @@ mod tests {
         let (zero, attempt) = (Span::ZERO, Attempt { term: Term(1), number: 1 });
         let booking = Booking {
             start: zero,
+            rank: zero,
             length,
             overrun: zero,
             spare: zero,

@@ -104,7 +104,16 @@ impl<S: Surroundings> Reviewing<'_, S> {
     fn has_lapsed(&mut self) -> bool {
         self.part.booking.is_some()
             && self.has_rival()
-            && self.is_due(self.part.claim_as(Readiness::Away).lapses(), false)
+            && self.is_due(self.lapses(&self.part.claim_as(Readiness::Away)), false)
+    }
+
+    fn lapses(&self, claim: &GroupClaim) -> UpperTime {
+        let free = self.part.places().map(|(actor, ..)| self.calendars[&actor].free_for(claim));
+        claim.lapses(if claim.start < self.at.now.upper {
+            free.fold(claim.start, UpperTime::max)
+        } else {
+            claim.start
+        })
     }
 
     fn queue(&mut self) -> Readiness {
@@ -156,9 +165,9 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let (part, speeds) = (&*self.part, self.speeds);
         let dearest = part.members.iter().map(|it| it.cost).max().unwrap_or_default();
         speeds.hold(if part.membership.ordered {
-            (dearest + speeds.hop) * part.membership.size.into()
+            (dearest * 9 / 8 + speeds.hop) * part.membership.size.into()
         } else {
-            part.work()
+            part.work() * 9 / 8
         })
     }
 
@@ -231,8 +240,14 @@ impl<S: Surroundings> Reviewing<'_, S> {
         {
             return UpperTime::LONG_AGO;
         }
-        // However a backlog has fallen behind, this time is not its own.
-        let is_booked_now = claim.start - claim.spare <= now && now <= claim.lapses();
+        // However a backlog has fallen behind, this time is not its own. What the hold would surely cost its turn still
+        // has half of the spare time.
+        let is_booked_now = claim.start - claim.spare <= now && now <= self.lapses(claim);
+        let must_wait = |it: &Promise| match it.opens <= now {
+            _ if !is_booked_now || !it.is_crowded() => false,
+            true => now + claim.length < it.last_moment() || claim.start + claim.spare / 2 <= now,
+            false => now + claim.length + claim.spare + LONG_TURN < it.expires - it.own,
+        };
         // A hold that could be over before its booking begins takes no chances, since the next may follow at once.
         let is_early = claim.start != UpperTime::NEVER && now + claim.length + claim.spare < claim.start;
         let takes = claim.length + claim.spare + if is_early { claim.length } else { Span::ZERO };
@@ -241,10 +256,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
             if outlook.is_blocked || is_early && outlook.has_large_turn {
                 return UpperTime::LONG_AGO;
             }
-            let waiting = outlook
-                .promises
-                .iter()
-                .filter(|it| !(it.goes_first(now) || is_booked_now && it.is_backlog(now)));
+            let waiting = outlook.promises.iter().filter(|it| !(it.goes_first(now) || must_wait(it)));
             waiting.map(|it| it.free_by() - takes).min().unwrap_or(UpperTime::NEVER)
         };
         self.part.members.iter().map(of_member).min().unwrap_or(UpperTime::NEVER)
@@ -263,7 +275,10 @@ impl<S: Surroundings> Reviewing<'_, S> {
         let promises = held.flat_map(|it| self.around.outlook(it.number).promises).filter(|it| !it.can_pass);
         // The actor's worker may have just begun another batch when it is freed.
         let last_call = |promise: Promise| match promise.free_by() - LONG_TURN {
-            free_by if promise.is_backlog(now) => {
+            free_by
+                if promise.is_backlog(now)
+                    || promise.is_crowded() && ends < promise.expires - promise.own =>
+            {
                 let last_moment = promise.last_moment() - LONG_TURN - spare;
                 last_moment.clamp(ends, ends + spare * 2).max(free_by - spare)
             }
@@ -377,6 +392,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
             self.part.serial += 1;
             self.actions.push_back(Action::Say(self.part.vote(self.me, self.ballot(), post, is_patient)));
             self.part.was_booked |= self.part.booking.is_some();
+            self.part.rank = self.part.booking.map(|it| it.rank).or(self.part.rank);
             (self.part.has_news, self.part.repeats, self.part.said_at) = (false, repeats, now);
             self.part.repeat_at = self.answer_due(is_patient);
         } else if part.repeat_at == UpperTime::NEVER && matches!(part.stage, Stage::Begun { .. }) {

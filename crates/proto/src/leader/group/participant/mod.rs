@@ -72,6 +72,8 @@ pub struct Outlook {
     pub can_be_passed: bool,
     /// Its actor's, by deadline, apart from those that must follow it.
     pub promises: Vec<Promise>,
+    /// For how long its actor's timers may keep it from its booking, since they cannot be refused.
+    pub timers: Span,
 }
 
 pub trait Surroundings {
@@ -146,6 +148,8 @@ struct Part {
     stage: Stage,
     booking: Option<Booking>,
     booked_at: UpperTime,
+    /// Of its last booking that the decider has heard of.
+    rank: Option<Span>,
     /// The decider may have been told of the booking.
     is_firm: bool,
     /// Its offer is also a grant, for a hold of this length with this spare.
@@ -512,6 +516,7 @@ impl Part {
             stage: Stage::Queued,
             booking: None,
             booked_at: UpperTime::LONG_AGO,
+            rank: None,
             is_firm: false,
             unbooked_grant: None,
             proposed: None,
@@ -581,13 +586,15 @@ impl Part {
     }
 
     fn claim_as(&self, standing: Readiness) -> GroupClaim {
-        let Some(Booking { start, length, spare, standoff, is_slow, is_squeezed, .. }) = self.booking else {
+        let Some(Booking { start, rank, length, spare, standoff, is_slow, is_squeezed, .. }) = self.booking
+        else {
             let (length, spare) = self.unbooked_grant.unwrap_or_default();
             return GroupClaim { standing, length, spare, ..GroupClaim::NEW };
         };
         GroupClaim {
             standing,
             start: self.origin + start,
+            rank: self.origin + rank,
             length,
             spare,
             standoff,

@@ -20,7 +20,7 @@ const GROUPS_MAX: [usize; 4] = [1536, 1536, 1280, 1024];
 impl Room {
     fn all(now: UpperTime) -> Self {
         let (from, until) = (UpperTime::LONG_AGO, UpperTime::NEVER);
-        Self { free: now, from, until, lag: [Span::ZERO; 2], booked: Vec::new() }
+        Self { free: now, from, until, rank: from, lag: [Span::ZERO; 2], booked: Vec::new() }
     }
 
     fn lag(&self, priority: Priority) -> Span {
@@ -88,10 +88,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
             room.booked.iter().map(|&(from, until)| taken(from, until, Span::ZERO)).collect();
         let (mut from, mut start_up, mut can_be_passed) =
             (room.free.max(part.not_before), Span::ZERO, self.may_dawdle);
+        let mut timers = Span::ZERO;
         for member in &part.members {
             let outlook = self.around.outlook(member.number);
             (from, start_up) = (from.max(now + outlook.wait), start_up.max(outlook.start_up));
             can_be_passed &= outlook.can_be_passed;
+            timers = timers.max(outlook.timers);
             for promise in outlook.promises.iter().filter(|it| !it.goes_first(now)) {
                 let delay =
                     self.calendars[&member.actor].delay(promise, Some(member.number), now, self.at.tick);
@@ -104,8 +106,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
                 } else {
                     Span::ZERO
                 });
+                busy.extend(
+                    promise.unbroken_from(now).map(|from| taken(from - spare, promise.expires, Span::ZERO)),
+                );
                 if bears < part.membership.deadline {
-                    busy.push(taken(promise.opens.max(now) - spare, promise.expires, bears));
+                    // The grants may come late, and so may the verdict.
+                    busy.push(taken(promise.opens.max(now) - spare * 2, promise.expires, bears));
                 }
             }
         }
@@ -115,9 +121,12 @@ impl<S: Surroundings> Reviewing<'_, S> {
         Offer {
             opens: part.offset(self.at.upper(part.opens)),
             from: part.offset(from),
-            until: part.offset(room.until.min(part.expires - room.lag(part.priority))),
+            until: part.offset(room.until.min(part.expires - room.lag(part.priority) - timers)),
             busy,
-            work: part.work() + start_up * start_ups,
+            rank: part
+                .rank
+                .map(|rank| if room.rank < part.origin + rank { rank } else { part.offset(room.from) }),
+            work: part.work() * 9 / 8 + start_up * start_ups,
             speeds: self.speeds,
             doubt: part.doubt,
             priority: part.priority,
@@ -149,8 +158,9 @@ impl<S: Surroundings> Reviewing<'_, S> {
             offer.from += self.speeds.hop * 2;
         }
         if !self.part.members.iter().all(|it| it.is_committed) {
-            // Its grant waits for that commit.
-            offer.from = offer.from.max(self.part.offset(self.at.now.upper) + self.speeds.commit);
+            // Its grant waits for that commit, which is hurried only when the booking has come.
+            let wait = self.speeds.hop * 3 + self.speeds.commit;
+            offer.from = offer.from.max(self.part.offset(self.at.now.upper) + wait);
         }
         let from = room.from.max(self.part.origin + offer.from.max(offer.opens));
         offer.from = self.part.offset(self.first_chance(from, self.own_length()));
