@@ -1,9 +1,17 @@
 # strain-11: beside a flood of bulk groups, control groups are refused while new bulk is accepted
 
-Status: open
+Status: partly fixed
 
 Found by an outside test under stress (a model), on real processes. 2,000 bulk groups a second named one crane. In four runs 6 to 24 of 100 control groups were refused, while about 1,100 bulk groups of the same seconds were delivered.
 
-Cause, read in part: bulk leaves the first half of its slack free when it is booked, but earlier bulk has filled that half by then. No fix was tried.
+Cause: bulk leaves the first half of its slack free when it is booked, but it was booked back to back. As time moved on, every moment of the actor's calendar was taken.
 
-There is no test. Ten forms of that load in the simulator refused no control group. They had 500 to 4,000 bulk groups a second, syncs of 0.25 to 2 ms, and control deadlines of 50 to 200 ms. So the cause may also need the runtime's own processor time.
+Fix: where its actors have 16 bookings or more, a new normal or bulk group leaves a gap of three holds beside each run of six. To shut bulk out after each refusal of a control group was not tried, since the room that this makes lies seconds ahead.
+
+Test: `floods::a_flood_of_bulk_groups_leaves_gaps_for_control_groups` in `crates/sim/tests/contract`. Without the fix all five control groups are refused. Ten earlier forms of the load had refused none in the simulator. This one gives the bulk a release, so that it cannot run ahead of its bookings.
+
+Runs: the case that found it, with one core for each node. 0.6.0 refused 23 of 200 control groups in one run. With the fix, none was refused in three. That build also had the two attempts at [strain-9](strain-9.md).
+
+Cost: those runs delivered 1,348 to 1,541 bulk groups, where 0.6.0 delivered 2,162. A control group that is longer than a gap can still be refused beside such a flood.
+
+That rest is open. Test, expected to fail: `open::admission::a_flood_of_bulk_groups_leaves_room_for_a_long_control_group`.

@@ -4,6 +4,16 @@ Status: open
 
 Found by an outside test under stress (a model), on real processes. Bursts of 30,000 tiny messages beside stops gave one or two takeovers a second, though no node waited long for a core. It is a cause of [drill-10](../drill-10.md).
 
-Cause: each step admits its slice of bulk first, and takes 1.3 to 2.3 ms. A stop waits for one such step at each of three stages, and the sum passes `takeover_delay`. No fix was tried.
+Cause: each step admits its slice of bulk first, and takes 1.3 to 2.3 ms. A stop waits for one such step at each of three stages, and the sum passes `takeover_delay`.
+
+Two fixes were tried, and neither has been kept:
+
+| change | takeovers in the test | on real processes |
+|---|---|---|
+| none | about 10 | 3 and 4, under 0.6.0 |
+| a step admits only 48 messages for 4 ms after a stop has come | 12 | 2 |
+| that, and each 128 bytes of payload count as one more message | 8 | 2 |
+
+The real runs had one core for each node, shared with the clients, so they show little. By reading, what is left is the 0.7 ms for which each cycle reads the other lanes after it has read a stop. Cut that short next, in `crates/node/src/wire.rs` and in the simulator's model of it.
 
 Test, expected to fail: `open::steps::a_burst_of_bulk_deposes_no_live_leader` in `crates/sim/tests/contract`. Eight bursts give about ten takeovers. The simulator charges little for admission, so the test needs messages of 500 bytes and a runtime that is 16 times slower.

@@ -76,3 +76,32 @@ fn an_unread_reply_expires_without_a_look_at_all_the_others() {
     expect_steps_within(&mut lab, ms(200), 30_000);
     expect_steps_within(&mut lab, ms(500), 30_000);
 }
+
+/// The bulk groups have a release, so that none can run ahead of its booking, as on a node that is kept busy.
+pub(crate) fn beside_booked_bulk() -> (Lab, Flooder) {
+    let mut lab = Lab::new(1, |_| {});
+    let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    for round in 0..400 {
+        let bulk = Terms { release: ms(3_000 - 2 * round), ..terms(Priority::Bulk, 6_000 - 2 * round) };
+        send_group(&mut lab, &flooder, planner(2, 0), bulk);
+        lab.run_for(ms(2));
+    }
+    lab.run_for(ms(1_200));
+    (lab, urgent)
+}
+
+#[test]
+fn a_flood_of_bulk_groups_leaves_gaps_for_control_groups() {
+    let (mut lab, urgent) = beside_booked_bulk();
+    for at in 0..5 {
+        send_group(&mut lab, &urgent, carrier(1, 0), window(2_700 + 100 * at, 3_000 + 100 * at));
+    }
+    lab.run_for(Span::secs(5));
+    assert_eq!(
+        (
+            urgent.count(&lab, is_delivered),
+            urgent.count(&lab, |it| matches!(it.outcome, Outcome::Refused(_)))
+        ),
+        (10, 0)
+    );
+}

@@ -4,6 +4,7 @@ use tidegate_proto::*;
 
 use super::has_expired;
 use crate::{
+    floods::beside_booked_bulk,
     lab::*,
     ruled_backlogs::{send, under},
     slices::Flooder,
@@ -62,4 +63,18 @@ fn a_pause_for_hangs_makes_no_accepted_message_miss() {
     }
     let outcome = lab.outcome(&accepted);
     assert!(matches!(outcome, Outcome::Delivered(_)), "turns-9: {outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "strain-11")]
+fn a_flood_of_bulk_groups_leaves_room_for_a_long_control_group() {
+    let (mut lab, urgent) = beside_booked_bulk();
+    let mut send_to = |first| {
+        let members = [first, carrier(1, 0)].map(|to| lab.work(to, ms(40), ms(40)));
+        urgent.send(&mut lab, 0, members.into(), Together::Atomic, window(2_700, 3_400))
+    };
+    let tickets = [send_to(carrier(2, 0)), send_to(carrier(0, 0))];
+    lab.run_for(Span::secs(5));
+    assert_eq!(urgent.delivered(&lab, tickets[0]), 2);
+    assert_eq!(urgent.delivered(&lab, tickets[1]), 2, "strain-11");
 }
