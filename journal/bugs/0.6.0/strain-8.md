@@ -1,9 +1,15 @@
 # strain-8: a shortage of processors refuses an actor's replies to another actor
 
-Status: open
+Status: partly fixed
 
 Found by an outside test under stress (a model), on real processes. Over 720 of 800 replies to an actor were refused as `overloaded`, and none of 800 to a client. The manual says that replies never are.
 
-Cause, by reading: the exception goes by the sort of the target, and not by whether the message is a reply. No fix was tried.
+Cause: the exception went by the sort of the target, and not by whether the message is a reply.
 
-Test, expected to fail: `open::admission::a_node_that_is_short_of_time_refuses_no_reply_to_an_actor` in `crates/sim/tests/contract`. 324 are refused.
+Fix: what a turn sends to the sender of its message counts as a reply, unless that is the actor itself. The replying node no longer sheds it.
+
+Test: `floods::a_node_that_is_short_of_time_sends_every_reply_to_an_actor` in `crates/sim/tests/contract`. Without the fix 324 are refused.
+
+Cost: two actors that keep answering each other are no longer slowed at the sender.
+
+The rest is open. The node of the actor that asked still refuses normal and bulk replies when it is short, like all that arrives. No message says that it is a reply, so that needs a mark in the log and on the wire. By reading, a short link's limit on logged bytes refuses replies too. Test, expected to fail: `open::admission::a_node_that_is_short_of_time_takes_every_reply_to_its_actors`.

@@ -28,10 +28,26 @@ pub(crate) struct Poster<'a> {
 
 impl Poster<'_> {
     pub(crate) fn letter(&mut self, letter: &Letter, terms: &Terms) -> Result<Posting, Reason> {
+        self.letter_in_turn(letter, terms, None)
+    }
+
+    /// Likewise in a turn that may handle a message of an `asker`.
+    pub(crate) fn letter_in_turn(
+        &mut self,
+        letter: &Letter,
+        terms: &Terms,
+        asker: Option<Address>,
+    ) -> Result<Posting, Reason> {
         let message = self.message(letter, terms)?;
         let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
         let stream = self.outbound.clear_stream(stream, &message);
-        self.outbound.make_room(stream, &message, self.at.upper, &self.cluster.settings)?;
+        self.outbound.make_room(
+            stream,
+            &message,
+            asker == Some(letter.to),
+            self.at.upper,
+            &self.cluster.settings,
+        )?;
         self.outbound.book_report(stream, &message, &self.cluster.settings)?;
         if terms.unbatched && !stream.track.is_safety() {
             self.outbound.urge(stream);

@@ -30,24 +30,31 @@ impl SendBudget {
         &mut self,
         effect: &Effect,
         started: UpperTime,
+        asker: Option<Address>,
         tried: &mut Vec<StreamKey>,
     ) -> bool {
         let Effect::Send { letter, terms, .. } = effect else { return false };
         let expires = || started + (terms.deadline - terms.backdate.max(Span::ZERO));
-        self.has_no_room(letter, terms, tried)
+        self.has_no_room(letter, terms, asker, tried)
             || matches!(letter.to, Address::Actor(to) if to.shard.0 < self.shards)
                 && check_terms(letter, terms, Span::ZERO).is_ok()
                 && !self.reports.book(self.report_bound, terms.priority, terms.deadline, expires())
     }
 
-    fn has_no_room(&mut self, letter: &Letter, terms: &Terms, tried: &mut Vec<StreamKey>) -> bool {
+    fn has_no_room(
+        &mut self,
+        letter: &Letter,
+        terms: &Terms,
+        asker: Option<Address>,
+        tried: &mut Vec<StreamKey>,
+    ) -> bool {
         let Address::Actor(to) = letter.to else { return false };
         let checked = check_terms(letter, terms, Span::ZERO);
         // A sender that has fallen behind sends much that is overdue already.
         let is_sound = matches!(checked, Ok(()) | Err(Reason::DeadlineTooShort { .. }));
         if to.shard.0 >= self.shards || !is_sound {
             return false;
-        } else if self.embargo.refuses(terms.priority, letter.kind) {
+        } else if self.embargo.refuses(terms.priority, letter.kind) && asker != Some(letter.to) {
             return true;
         } else if terms.priority == Priority::Safety {
             return false;

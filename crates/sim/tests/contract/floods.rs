@@ -105,3 +105,26 @@ fn a_flood_of_bulk_groups_leaves_gaps_for_control_groups() {
         (10, 0)
     );
 }
+
+/// A planner of node 0 replies to one of node 3, while this node is short of processor time.
+pub(crate) fn refused_replies(short: NodeId) -> usize {
+    let mut lab = Lab::new(1, |_| {});
+    let (flooder, asker, asked) = (Flooder::new(&mut lab), planner(3, 0), planner(0, 0));
+    let (order, question, reply) = (lab.note(asker), lab.note(asked), lab.note(asker));
+    lab.relay(&order, &question, control(200));
+    lab.relay(&question, &reply, terms(Priority::Normal, 200));
+    for _ in 0..100 {
+        lab.deny_rest(short, 2);
+        flooder.send(&mut lab, 0, vec![order.clone(); 12], Together::Independent, control(200));
+        lab.run_for(ms(10));
+    }
+    lab.run_for(Span::secs(5));
+    let reports = lab.reports_to(asked);
+    let refused = reports.iter().filter(|it| matches!(it.2, Outcome::Refused(Reason::Overloaded { .. })));
+    refused.count()
+}
+
+#[test]
+fn a_node_that_is_short_of_time_sends_every_reply_to_an_actor() {
+    assert_eq!(refused_replies(NodeId(0)), 0);
+}

@@ -4,30 +4,11 @@ use tidegate_proto::*;
 
 use super::has_expired;
 use crate::{
-    floods::beside_booked_bulk,
+    floods::{beside_booked_bulk, refused_replies},
     lab::*,
     ruled_backlogs::{send, under},
     slices::Flooder,
 };
-
-#[test]
-#[should_panic(expected = "strain-8")]
-fn a_node_that_is_short_of_time_refuses_no_reply_to_an_actor() {
-    let mut lab = Lab::new(1, |_| {});
-    let (flooder, asker, asked) = (Flooder::new(&mut lab), planner(3, 0), planner(0, 0));
-    let (order, question, reply) = (lab.note(asker), lab.note(asked), lab.note(asker));
-    lab.relay(&order, &question, control(200));
-    lab.relay(&question, &reply, terms(Priority::Normal, 200));
-    for _ in 0..100 {
-        lab.deny_rest(NodeId(0), 2);
-        flooder.send(&mut lab, 0, vec![order.clone(); 12], Together::Independent, control(200));
-        lab.run_for(ms(10));
-    }
-    lab.run_for(Span::secs(5));
-    let reports = lab.reports_to(asked);
-    let refused = reports.iter().filter(|it| matches!(it.2, Outcome::Refused(Reason::Overloaded { .. })));
-    assert_eq!(refused.count(), 0, "strain-8");
-}
 
 #[test]
 #[should_panic(expected = "streams-2")]
@@ -77,4 +58,10 @@ fn a_flood_of_bulk_groups_leaves_room_for_a_long_control_group() {
     lab.run_for(Span::secs(5));
     assert_eq!(urgent.delivered(&lab, tickets[0]), 2);
     assert_eq!(urgent.delivered(&lab, tickets[1]), 2, "strain-11");
+}
+
+#[test]
+#[should_panic(expected = "strain-8")]
+fn a_node_that_is_short_of_time_takes_every_reply_to_its_actors() {
+    assert_eq!(refused_replies(NodeId(3)), 0, "strain-8");
 }
