@@ -28,3 +28,5 @@ To wake 50,000 waiters in slices would bound the step, but ten permits a second 
 ## What is left
 
 An actor that a group holds past its booking keeps its messages' bookings. So do short queues that wait for a keeper which is down. Both take a fault, and neither was measured.
+
+A group can also wait with no fault ([waiters-4](bugs/0.6.0/waiters-4.md)). And the first version booked a queue again only when its worker came to it, which was too late ([waiters-1](bugs/0.6.0/waiters-1.md)). The property above missed that, since it judges only the neighbours of the freed work.

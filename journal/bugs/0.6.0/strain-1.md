@@ -13,3 +13,5 @@ Tests: in `held_backlogs` in `crates/sim/tests/contract`. Without the fix, `bulk
 Runs: the case that found it, once each with one core for each node. 0.6.0 refused 259 of 600. Now none is refused, and all 3,000 bulk messages run. With the hung handler none is refused either.
 
 Cost: others can take the time of a message while it waits.
+
+Still open of this kind: [waiters-4](waiters-4.md) and [waiters-5](waiters-5.md).

@@ -13,3 +13,5 @@ Tests: in `held_backlogs` in `crates/sim/tests/contract`. Without the fix, `bulk
 Runs: the case that found it, once each with one core for each node. Under 0.6.0, 976 of 1,200 control messages expired. Now none does.
 
 Cost: in those runs 1,094 bulk messages were delivered, where 1,469 had been.
+
+Still open of this kind: [waiters-4](waiters-4.md).

@@ -13,3 +13,5 @@ Test: `slow_stops` in `crates/tidegate/tests/turns`.
 Runs: the case that found it, once each with one core for each node. It showed under 0.6.0. Now no stop of its three zone stops is refused.
 
 Cost: if every actor's stop handler is over its budget, a zone's first stops are accepted and some miss, where they might have been refused.
+
+Still open of this kind: [waiters-6](waiters-6.md).

@@ -15,3 +15,5 @@ Test: `floods::large_control_messages_pass_a_flood_of_bulk` in `crates/sim/tests
 Runs: the case that found it, once each with one core for each node. Under 0.6.0, none of 15 payloads and 4 of 10 turns were confirmed in time. Now all are, in at most 27 ms. Both runs delivered about 81,000 bulk messages.
 
 Cost: beside a flood, a stop can wait for 72 KiB more to commit.
+
+Still open of this kind: [waiters-7](waiters-7.md).

@@ -8,7 +8,7 @@ Cause: the exception went by the sort of the target, and not by whether the mess
 
 Fix: what a turn sends to the sender of its message counts as a reply, unless that is the actor itself. The replying node no longer sheds it.
 
-Test: `floods::a_node_that_is_short_of_time_sends_every_reply_to_an_actor` in `crates/sim/tests/contract`. Without the fix 324 are refused.
+Test: `floods::a_node_that_is_short_of_time_sends_every_reply_to_an_actor` in `crates/sim/tests/contract`. Without the fix 324 are refused. In one run each of the case that found it, 0.6.0 refused 747 of 800, and now none is.
 
 Cost: two actors that keep answering each other are no longer slowed at the sender.
 

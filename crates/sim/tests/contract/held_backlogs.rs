@@ -180,3 +180,72 @@ fn control_is_neither_refused_nor_missed_wherever_a_backlog_is_freed() {
     let end = std::env::var("HELD_SEEDS").map_or(4, |count| count.parse().unwrap());
     (0..end).for_each(hold_and_free);
 }
+
+/// Offers carrier 1 more bulk than its worker can run, for this many hundredths of a second.
+fn flood(lab: &mut Lab, kind: Kind, rounds: usize) {
+    let (flooder, work) = (Flooder::new(lab), lab.letter(Address::Actor(carrier(0, 1)), kind, 4));
+    for _ in 0..rounds {
+        flooder.send(lab, 0, vec![work.clone(); 150], Together::Independent, terms(Priority::Bulk, 300));
+        lab.run_for(ms(10));
+    }
+}
+
+/// Gives a client whose `work` a rule holds at carrier 0, and another.
+fn with_carrier_0_closed() -> (Lab, Flooder, Flooder) {
+    let mut lab = under("requires = { message = 'work', after = 'enter' }", Span::micros(20));
+    let (holder, permitter) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    send(&mut lab, &permitter, carrier(0, 1), "enter", control(100));
+    (lab, holder, permitter)
+}
+
+#[test]
+fn freed_control_has_its_time_back_before_later_bulk_can_take_it() {
+    for senders in [1, 5_000] {
+        let (mut lab, holder, permitter) = with_carrier_0_closed();
+        let work = lab.letter(Address::Actor(carrier(0, 0)), Kind(name_hash("work")), 4);
+        for at in 0..5_000 {
+            holder.send(&mut lab, at % senders, vec![work.clone()], Together::Independent, control(3_000));
+        }
+        send(&mut lab, &permitter, carrier(0, 0), "enter", window(800, 900));
+        flood(&mut lab, work.kind, 320);
+        assert_eq!(holder.count(&lab, is_delivered), 5_000, "{senders} senders");
+    }
+}
+
+#[test]
+fn freed_bulk_keeps_the_deadline_that_control_has_lent_it() {
+    let (mut lab, holder, permitter) = with_carrier_0_closed();
+    let work = lab.letter(Address::Actor(carrier(0, 0)), Kind(name_hash("work")), 4);
+    for _ in 0..200 {
+        holder.send(
+            &mut lab,
+            0,
+            vec![work.clone(); 100],
+            Together::Independent,
+            terms(Priority::Bulk, 60_000),
+        );
+        lab.run_for(ms(2));
+    }
+    lab.run_for(ms(1_000));
+    let urgent = send(&mut lab, &holder, carrier(0, 0), "leave", control(3_000));
+    send(&mut lab, &permitter, carrier(0, 0), "enter", window(60, 100));
+    lab.run_for(ms(600));
+    flood(&mut lab, work.kind, 260);
+    assert_eq!(holder.delivered(&lab, urgent), 1);
+}
+
+#[test]
+fn a_slow_turn_leaves_messages_with_a_later_release_their_time() {
+    let mut lab = Lab::new(1, |_| {});
+    let (holder, other) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    let work = lab.letter(Address::Actor(carrier(0, 0)), BUSY, 4);
+    holder.send(&mut lab, 0, vec![work; 2_500], Together::Independent, window(2_000, 2_340));
+    let slow = lab.work(carrier(0, 0), Span::micros(20), ms(300));
+    other.send(&mut lab, 0, vec![slow], Together::Independent, control(1_000));
+    lab.run_for(ms(600));
+    let later = lab.letter(Address::Actor(carrier(0, 1)), BUSY, 4);
+    let bulk = Terms { release: ms(1_400), ..terms(Priority::Bulk, 1_730) };
+    other.send(&mut lab, 0, vec![later; 2_500], Together::Independent, bulk);
+    lab.run_for(Span::secs(2));
+    assert_eq!(holder.count(&lab, is_delivered), 2_500);
+}

@@ -98,7 +98,7 @@ impl Schedule {
             }
         }
         (loan.rest.ahead, loan.rest.rigid_ahead) = (ahead - slice.ahead, rigid_ahead - slice.rigid_ahead);
-        self.lend(now, last, loan.due);
+        self.lend_as(test.map_or(OWED, |(_, claim)| claim.priority), now, last, loan.due);
         // A slice is its step's own allowance.
         self.effort = 0;
         if loan.first.is_some() { Poll::Pending } else { Poll::Ready(Ok(())) }

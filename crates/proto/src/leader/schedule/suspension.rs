@@ -8,12 +8,13 @@
 //! it passes admission's test. If that is after its deadline, it runs only in time that nothing else needs.
 //!
 //! The suspended messages of a queue are always its last ones. A queue is suspended from its back and resumed from its
-//! front, both in slices.
+//! front, both in slices. That begins as soon as its first message is woken, since a busy worker may not come to it for
+//! a long time. If it is still held then, none of its booked time has passed yet.
 
 use std::collections::VecDeque;
 
 use super::{
-    ActorKey, Queue, Schedule, Stage,
+    ActorKey, Item, Queue, Schedule, Stage,
     lines::Awaited,
     placing::{TimeClaim, first_fit},
     plan::Need,
@@ -46,6 +47,8 @@ pub(super) struct Suspensions {
     pub queues: usize,
     suspending: VecDeque<Queue>,
     resuming: VecDeque<Queue>,
+    /// Lines that have been opened, and may have suspended messages far back.
+    pub lines: VecDeque<Awaited>,
     /// Actors whose queues are all to be suspended, each with the last item that has been looked at.
     actors: Vec<(u32, Option<ActorKey>)>,
 }
@@ -81,7 +84,10 @@ impl Schedule {
     pub(in crate::leader) fn tend_suspensions(&mut self, now: UpperTime, on_tick: bool) -> bool {
         let has_more = |it: &Suspensions| !it.suspending.is_empty() || !it.actors.is_empty();
         if has_more(&self.suspensions) {
-            self.suspend_slice();
+            self.suspend_slice(now);
+        }
+        if on_tick && !self.suspensions.lines.is_empty() {
+            self.wake_from_lines();
         }
         if on_tick && !self.suspensions.resuming.is_empty() {
             self.resume_slice(now);
@@ -89,7 +95,7 @@ impl Schedule {
         has_more(&self.suspensions)
     }
 
-    fn suspend_slice(&mut self) {
+    fn suspend_slice(&mut self, now: UpperTime) {
         for _ in 0..SUSPENDED_MAX {
             if let Some(&queue) = self.suspensions.suspending.front() {
                 if self.suspend_next(queue).is_none() {
@@ -99,7 +105,10 @@ impl Schedule {
             } else if let Some((slot, after)) = self.suspensions.actors.pop() {
                 let Some(key @ (.., number)) = self.of_actor(slot, after).next() else { continue };
                 self.suspensions.actors.push((slot, Some(key)));
-                self.suspend(number);
+                // One that waits for its release loses nothing yet, and nothing would wake it before then.
+                if self.get(number).is_some_and(|item| self.is_next(item) && item.opens() <= now) {
+                    self.suspend(number);
+                }
             } else {
                 return;
             }
@@ -126,6 +135,41 @@ impl Schedule {
             self.open_line(Awaited::Rigid);
         }
         Some(())
+    }
+
+    fn is_next(&self, item: &Item) -> bool {
+        item.is_waiting()
+            && !item.previous.and_then(|previous| self.get(previous)).is_some_and(Item::is_waiting)
+    }
+
+    /// An item has been woken, so what held its queue may have let go.
+    #[inline]
+    pub(super) fn note_woken(&mut self, number: u64) {
+        if self.suspensions.queues > 0 {
+            self.begin_resuming(number);
+        }
+    }
+
+    #[inline(never)]
+    fn begin_resuming(&mut self, number: u64) {
+        let Some(queue) = self.get(number).filter(|item| self.is_next(item)).and_then(Item::queue) else {
+            return;
+        };
+        self.suspension(queue).into_iter().for_each(|it| it.is_held = false);
+        self.resume_rest_later(queue);
+    }
+
+    /// A line would otherwise let each go only when the worker comes to the one before.
+    fn wake_from_lines(&mut self) {
+        let mut left = RESUMED_MAX / 2;
+        while left > 0
+            && let Some(line) = self.suspensions.lines.pop_front()
+        {
+            if self.advance_line(line) {
+                self.suspensions.lines.push_back(line);
+                left -= 1;
+            }
+        }
     }
 
     /// A message that was just taken could join a batch that takes `ahead` so far. True if it has to wait for others
@@ -175,10 +219,16 @@ impl Schedule {
         let suspension = self.queues.get_mut(&queue)?.suspension.as_deref_mut().filter(|it| !it.is_held)?;
         let number = suspension.first?;
         let previous = self.items.get(number)?.previous.and_then(|previous| self.items.get(previous));
-        let earliest = previous.filter(|it| it.is_waiting()).map_or(UpperTime::LONG_AGO, |it| it.due);
+        let rank = self.items.get(number)?.rank();
+        // A less urgent predecessor may have been put off beyond its deadline, but is gone by then.
+        let gone_by = |it: &Item| match it.message().filter(|_| it.rank() > rank) {
+            Some((_, inbound)) => it.due.min(inbound.message.expires()),
+            None => it.due,
+        };
+        let earliest = previous.filter(|it| it.is_waiting()).map_or(UpperTime::LONG_AGO, gone_by);
         let item = self.items.get_mut(number)?;
         let (worker, takes) = (&mut self.workers[item.place.worker.at()], item.place.takes);
-        let (rank, wanted) = (item.message()?.1.priority, item.due.max(earliest));
+        let wanted = item.due.max(earliest);
         let opens =
             item.place.rigidity.as_ref().map(|it| it.surely_starts(wanted - worker.plan.stretched(takes)));
         let need = Need { rank, due: wanted, takes, ahead, rigid: opens.zip(Some(Span::ZERO)) };
