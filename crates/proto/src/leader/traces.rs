@@ -308,7 +308,11 @@ impl Traces {
     fn is_folded(&mut self, log: &LogWriter, failure: &Failure) -> bool {
         let (index, sort, failures) = (log.last_change(), failure.sort(), &mut self.failures);
         let is_full = failures.len() >= UNCOMMITTED_MAX;
-        let is_alike = |it: &Failure| it.sort() == sort && it.is_stale_resume == failure.is_stale_resume;
+        let is_alike = |it: &Failure| {
+            it.sort() == sort
+                && it.is_stale_resume == failure.is_stale_resume
+                && it.is_at_client == failure.is_at_client
+        };
         let alike = failures.iter_mut().rev().take_while(|_| is_full).find(|last| is_alike(&last.failure));
         alike
             .map(|last| (last.index, last.failure.count) = (index, last.failure.count + failure.count))

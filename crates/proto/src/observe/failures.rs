@@ -9,7 +9,7 @@ use crate::{
     permits::Permit,
 };
 
-/// For each priority, fate and reason, so that a flood of one sort pushes out no other.
+/// For each priority, fate and reason, and again for commands and replies, so that a flood pushes out no other sort.
 const KEPT_MAX: usize = 16;
 /// An answer ends with the failure that passes this size.
 const ANSWER_BYTES: usize = 6 << 10;
@@ -228,8 +228,10 @@ impl Failures {
         });
         let tally = &mut self.tallies[at];
         tally.count += if is_counted { failure.count } else { 0 };
-        if tally.kept.len() == KEPT_MAX {
-            tally.kept.pop_front();
+        let mut alike =
+            tally.kept.iter().enumerate().filter(|(_, (_, it))| it.is_at_client == failure.is_at_client);
+        if let Some((oldest, _)) = alike.nth_back(KEPT_MAX - 1) {
+            tally.kept.remove(oldest);
         }
         tally.kept.push_back((now, failure));
     }
@@ -274,5 +276,33 @@ impl Failures {
         let mut answer: Vec<_> = fitting.collect();
         answer.sort_by_key(|failure| failure.ago);
         answer
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn missed_replies_push_out_no_failed_stop() {
+        let mut failures = Failures::default();
+        for number in 0..KEPT_MAX * 3 {
+            let failure = Failure {
+                shard: ShardId(0),
+                priority: Priority::Safety,
+                fate: Fate::Missed,
+                reason: Some(Reason::Expired),
+                route: None,
+                trace: None,
+                is_stale_resume: false,
+                is_at_client: number > 0,
+                memberships: Vec::new(),
+                count: 1,
+                ago: Span::ZERO,
+            };
+            failures.record(Instant(0), failure);
+        }
+        let kept = &failures.tallies[0].kept;
+        assert_eq!((kept[0].1.is_at_client, kept.len()), (false, KEPT_MAX + 1));
     }
 }
