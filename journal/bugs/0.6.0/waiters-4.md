@@ -6,4 +6,6 @@ Found by an outside test of the fixes for load (a model), on real processes. A b
 
 Cause: a member that waits for its group suspends nothing.
 
-No fix was tried, and it has no test.
+No fix was tried.
+
+Test, expected to fail: `held_backlogs::bulk_behind_a_group_that_a_rule_holds_leaves_an_idle_shard_open_to_control` in `crates/sim/tests/contract`.

@@ -6,4 +6,6 @@ Found by an outside test of the fixes for load (a model), on real processes. One
 
 Cause: that crane is booked first, with its own true time, which the fix of [strain-4](strain-4.md) left. A stop that is over its budget should be booked after the others.
 
-No fix was tried, and it has no test.
+No fix was tried.
+
+Test, expected to fail: `nor_does_one_that_takes_most_of_the_deadline_cost_its_neighbours` in `crates/tidegate/tests/turns/slow_stops.rs`.

@@ -207,7 +207,8 @@ impl Staging {
     /// whatever its priority.
     fn may_use_reserve(&self, cx: &Context<'_>, queue: FragmentQueue) -> bool {
         let priority = if queue == FragmentQueue::Arrival {
-            self.arrivals[0].holds.1.priority
+            // Arrivals are in order of priority, but for one that has been begun, which holds up the rest.
+            self.arrivals.iter().take(2).fold(Priority::Bulk, |most, it| most.min(it.holds.1.priority))
         } else {
             Priority::Control
         };

@@ -128,3 +128,28 @@ pub(crate) fn refused_replies(short: NodeId) -> usize {
 fn a_node_that_is_short_of_time_sends_every_reply_to_an_actor() {
     assert_eq!(refused_replies(NodeId(0)), 0);
 }
+
+#[test]
+fn a_large_bulk_message_that_a_flood_starves_holds_up_no_large_control() {
+    let mut lab = Lab::new(1, |setup| setup.hardware.sync_latency = ms(2));
+    let [flooder, heavy, urgent] = [(); 3].map(|()| Flooder::new(&mut lab));
+    let [small, huge, large] = [(0, 12_000), (2, 1_000_000), (1, 60_000)]
+        .map(|(slot, bytes)| lab.letter(Address::Actor(carrier(0, slot)), QUIET, bytes));
+    for round in 0..2_200 {
+        flooder.send(
+            &mut lab,
+            0,
+            vec![small.clone(); 8],
+            Together::Independent,
+            terms(Priority::Normal, 2_000),
+        );
+        if round % 500 == 0 {
+            heavy.send(&mut lab, 0, vec![huge.clone()], Together::Independent, terms(Priority::Bulk, 5_000));
+        }
+        if (200..1_200).contains(&round) && round % 100 == 0 {
+            urgent.send(&mut lab, 0, vec![large.clone()], Together::Independent, control(900));
+        }
+        lab.run_for(ms(1));
+    }
+    assert_eq!(urgent.count(&lab, is_delivered), 10, "waiters-7");
+}

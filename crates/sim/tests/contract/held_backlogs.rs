@@ -249,3 +249,41 @@ fn a_slow_turn_leaves_messages_with_a_later_release_their_time() {
     lab.run_for(Span::secs(2));
     assert_eq!(holder.count(&lab, is_delivered), 2_500);
 }
+
+/// Sends 3 s of bulk for carrier 0, and counts the control messages for carrier 1 that are then refused.
+fn refused_beside_backlog(lab: &mut Lab, flooder: &Flooder, kind: Kind) -> usize {
+    let urgent = Flooder::new(lab);
+    let [bulk, letter] = [0, 1].map(|slot| lab.letter(Address::Actor(carrier(0, slot)), kind, 4));
+    for _ in 0..100 {
+        flooder.send(lab, 0, vec![bulk.clone(); 160], Together::Independent, terms(Priority::Bulk, 3_000));
+        lab.run_for(ms(1));
+    }
+    for _ in 0..56 {
+        urgent.send(lab, 0, vec![letter.clone()], Together::Independent, control(100));
+        lab.run_for(ms(50));
+    }
+    urgent.count(lab, is_overloaded)
+}
+
+#[test]
+#[should_panic(expected = "waiters-4")]
+fn bulk_behind_a_group_that_a_rule_holds_leaves_an_idle_shard_open_to_control() {
+    let mut lab = under("requires = { message = 'leave', after = 'enter' }", Span::micros(20));
+    let (flooder, [work, leave]) = (Flooder::new(&mut lab), ["work", "leave"].map(|it| Kind(name_hash(it))));
+    let members =
+        [(0, work), (2, leave)].map(|(slot, kind)| lab.letter(Address::Actor(carrier(0, slot)), kind, 4));
+    flooder.send(&mut lab, 0, members.into(), Together::Atomic, terms(Priority::Bulk, 4_000));
+    lab.run_for(ms(300));
+    assert_eq!(refused_beside_backlog(&mut lab, &flooder, work), 0, "waiters-4");
+}
+
+#[test]
+#[should_panic(expected = "waiters-5")]
+fn bulk_behind_its_own_senders_hung_turn_leaves_an_idle_shard_open_to_control() {
+    let mut lab = Lab::new(1, |_| {});
+    let flooder = Flooder::new(&mut lab);
+    let hung = lab.work(carrier(0, 0), Span::micros(20), Span::secs(36_000));
+    flooder.send(&mut lab, 0, vec![hung], Together::Independent, control(4_000));
+    lab.run_for(ms(300));
+    assert_eq!(refused_beside_backlog(&mut lab, &flooder, BUSY), 0, "waiters-5");
+}
