@@ -13,6 +13,12 @@ Each test was written and run by a model that had not written the code. It had t
 | files | The fixes for files, `apply` and edits | 3 | One upgrade with six edits of shared rules. |
 | dates | The fixes for stops | 7 | 2,886 rounds in 150 s, with 87 faults. |
 | recheck | The check of records again, after the last fixes | 1 | 11 rounds with 325,851 turns. The five with no restore, loss or edit had no complaint. |
+| ledger | The core, by the record, with restores, losses, revocations and edits | 6 | 25 rounds with 647,574 turns. Its checker noticed 60 of 60 corruptions. On a crowded host it widened its excuses for measured starvation. |
+| callers | Clients and connectors | 6 | 84,958 sends through 153 faults, and the 64 Python tests of 0.6.0. |
+| carry | The upgrade from a real 0.6.0, and the operator's tools | 6 | Four whole upgrades, and 9,083 deliveries through 38 faults and orders. |
+| mounts | The second fixes for disks and layouts | 9 | 135 random steps with 5,006 turns, and 24 killed or paused retirements. |
+| latches | The second fixes for stops, sets and holds | 8 | 2,817 rounds through 77 faults. |
+| waiters | The fixes for admission and clients | 8 | 6,300 waiting messages under seven sets of rules, and 99,911 deliveries in order. |
 
 ## What they teach
 
@@ -23,15 +29,24 @@ The same checks found changed tests weaker than those they replaced:
 - Four tests of clients and links. They were replaced again.
 - The swarm's check of send order let any ordinary turn's stop be passed. It now allows that only to a safety turn that began before the ordinary one is known to have counted.
 - `the_fence_holds_in_longer_stories` merges states, so its search is no longer exhaustive. On the three short stories, which are also searched exactly, merging skips 4% to 6% of the merged states. That is still to be mended.
-- `gateway_swarm` releases machines even on seeds with no restore, so a needless hold would pass. So is that.
-- The test of a node that cannot write to `layouts/` no longer makes a first start so. That case is [tokens-6](bugs/0.6.0/tokens-6.md), and belongs back in the test once that is fixed.
+- `gateway_swarm` released machines even on seeds with no restore, and the test of an unwritable `layouts/` made no first start. Both are mended.
+- Seven later changes were less strict, and three of those had not been declared. Most are mended. What is left:
+  - The test of a timer through a blackout and a takeover no longer needs the takeover in its first case.
+  - The judge of `standing_stops` lets a stop be undone twice while a keyed `requires` outlives its file.
+  - A start from files after a shared rule's return is tried again if it is refused.
+  - `backlog-beside-holds` must be clean on 64 seeds, where a share of 200 had to be.
 
 ## Leads
 
-- In two runs, none of 8 shared permits that 0.6.0 had granted permitted anything after the upgrade. There was no control.
 - Seed 700493 of the swarm of `apply` failed once, on an unfinished build, with a timer that ran 2 s late.
 - By reading, a restore that mixes copies from before and after an edit of a shared rule goes unnoticed.
 - The library's default `layouts/` is beside the data directory, and so on its volume unless that directory is the mount point. The library is given no other path. `Deployment::with_layouts` now names one; without it such a node is as in [rollbacks-1](bugs/0.6.0/rollbacks-1.md).
-- By reading, a machine that is held after a restore still gets its safety moves.
-- With no quorum, an unconfirmed stop that is sent just before a first gateway starts leaves no default stop.
-- By reading, a heartbeat can still drop a declared stop that is sent inside a group.
+- Two accepted messages missed with no fault near, in one round of `ledger` whose record was not kept.
+- After `--accept-loss`, actors use their tickets again. A gateway might take a new trip for a repeat.
+- By reading, a restore that only a witness finds can use spawned addresses again.
+- By reading, the resume that a trip needs after a restore also ends the hold for another stop.
+- By reading, a planner whose shard lost nothing can command a shared endpoint for a held machine.
+- `history --append` wrote two events twice after an older backup was restored.
+- `a_node_that_missed_both_steps_of_the_rules_catches_up` failed in 1 of 15 runs on crowded cores.
+
+No outside test has yet tried the fixes for the finds of mounts, latches and waiters, or those of [late groups](late-groups.md).

@@ -52,7 +52,9 @@ def check_readme():
     errors += [f"{it} is fixed or missing, but the README's known issues list it" for it in listed - unfixed]
     for bug in BUGS:
         name = bug["names"][0]
-        is_open = any(it.stem == name for it in unfixed)
+        # CI keeps the script of the part that is fixed.
+        passing = {it for it in unfixed if bug.get("ci") and "\nStatus: partly fixed" in it.read_text()}
+        is_open = any(it.stem == name for it in unfixed - passing)
         if is_open != bug.get("open", False):
             errors.append(f"by the journal, {name} needs `open = {str(is_open).lower()}` in bugs.toml")
     if errors:

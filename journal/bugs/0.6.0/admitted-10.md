@@ -1,6 +1,6 @@
 # admitted-10: one node that is left out of a restore undoes it for its shard
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside test of admitted bugs (a model). A group was then half done, in 4 of 4 runs.
 
@@ -13,3 +13,5 @@ Test: `going_back::a_node_that_is_left_out_of_a_restore_makes_its_shard_wait_for
 Runs: the case and its control passed, once each.
 
 Cost: one order.
+
+The test that is expected to fail is that of [mounts-7](mounts-7.md).

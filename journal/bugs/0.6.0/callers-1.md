@@ -1,6 +1,6 @@
 # callers-1: a gateway that died of an exception or a panic still left in good order
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside test of clients and connectors (a model). The successor got no default stop, and the machine drove on, for five shapes of Python program. [routes-1](routes-1.md) had covered only an `Endpoint` that lived until the exit.
 

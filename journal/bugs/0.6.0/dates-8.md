@@ -1,6 +1,6 @@
 # dates-8: a heartbeat ends a declared stop that was sent in a group
 
-Status: fixed
+Status: partly fixed
 
 Suspected by an outside test of the fixes for stops (a model), and then shown in the simulator. It is [history-1](history-1.md) for a group.
 

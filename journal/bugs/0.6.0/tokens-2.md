@@ -1,6 +1,6 @@
 # tokens-2: the first start after the upgrade begins anew if the volumes are not mounted
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside test of the fixes for restores (a model). It is all of admitted-3, for that one start: **stopped machines drive, and the real data is then overwritten.**
 
@@ -11,3 +11,5 @@ Fix: the cluster's key says whether it is [older than tokens](../../continuity.m
 Test: a case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes. It failed with the fix taken out.
 
 Cost: a cluster that starts afresh under a key of 0.6.0 or earlier needs `go-on-without` once, or new keys.
+
+The test that is expected to fail is that of [mounts-1](mounts-1.md).

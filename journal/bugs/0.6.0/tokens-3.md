@@ -1,6 +1,6 @@
 # tokens-3: what late mounts left under the mount points passes for a backup
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside test of tokens (a model). Two nodes had each once started before their mount, and caught up into the bare mount point. When all three started so, the shard served from those directories, and the real disks later gave way. A confirmed turn was lost in 2 of 2 runs.
 
@@ -11,3 +11,5 @@ Fix: each directory has a name, and the file outside says which one last took en
 Tests: a case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing` in `crates/tidegate/tests/commands`, on real processes, which failed with the fix taken out. `a_directory_that_its_node_has_left_is_damaged_in_the_shards_that_were_held_elsewhere` and the test after it in `crates/store/tests/continuity.rs`.
 
 Cost: a restore needs an order if it puts back the very directories or volumes that the nodes had left, and not copies of their files. The manual's mark avoids that.
+
+The test that is expected to fail is that of [mounts-1](mounts-1.md).

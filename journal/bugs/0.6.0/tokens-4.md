@@ -1,6 +1,6 @@
 # tokens-4: a node that is left out of a restore undoes it, if one of its peers starts empty
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside test of the fixes for restores (a model). The shard takes the later log, so **a group can be half done** while `status` is healthy. It is the rest of admitted-10.
 
@@ -13,3 +13,5 @@ An order that names an earlier log no longer sets that log aside. That would hav
 Test: `going_back::a_node_that_is_left_out_of_a_restore_makes_its_shard_wait_for_a_choice` in `crates/tidegate/tests/turns`, now with either peer empty, and with a pair. It failed with the fix taken out.
 
 Cost: a byte in each claim. One copied and one empty disk beside an intact one now halt a shard until an order, where they used to cost only a resume.
+
+The test that is expected to fail is that of [mounts-7](mounts-7.md).

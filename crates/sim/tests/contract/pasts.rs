@@ -300,6 +300,6 @@ fn copies_that_were_made_one_by_one_keep_all_from_before_the_first() {
 
 #[test]
 fn copies_that_were_made_one_by_one_start_by_themselves() {
-    let waits = Vec::from_iter((1..=SEEDS).filter(|&seed| restore_copies_made_one_by_one(seed, true)));
+    let waits = Vec::from_iter((1..=10 * SEEDS).filter(|&seed| restore_copies_made_one_by_one(seed, true)));
     assert!(waits.is_empty(), "a restored shard waits for an operator in seeds {waits:?}");
 }

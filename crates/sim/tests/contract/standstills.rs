@@ -13,7 +13,7 @@ use crate::{lab::*, seats::*};
 #[test]
 fn an_end_that_never_counted_gives_way_to_the_election_that_went_on_without_it() {
     let mut ties = [0; 2];
-    for (seed, restarts) in (1..=20).zip([false, true].into_iter().cycle()) {
+    for (seed, restarts) in (1..=20).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut lab = Lab::new(seed, |_| {});
         let short = lab.copy_disk(NodeId(0));
         lab.stop_crane();

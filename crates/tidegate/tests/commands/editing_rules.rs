@@ -83,7 +83,10 @@ pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_s
         // As a service manager would, since a crowded host may keep the others from answering in time.
         eventually(|| {
             nodes[2] = site.spawn(&format!("node node-2 --log error{options}"));
-            std::io::BufRead::lines(&mut nodes[2].output).any(|line| line.unwrap().contains("is ready"))
+            let is_ready =
+                std::io::BufRead::lines(&mut nodes[2].output).any(|line| line.unwrap().contains("is ready"));
+            assert!(is_ready || options.is_empty(), "a start from seeds was refused");
+            is_ready
         });
         eventually(|| {
             site.run("status").is_ok_and(|it| !it.contains("has only") && !it.contains("has yet to"))

@@ -183,13 +183,17 @@ fn story(seed: u64) -> [usize; 2] {
     let mut revoked = 0;
     // The `requires` with keys goes on beside an interlock that has taken its place.
     let mut has_requires = present.contains(KEYED[1]);
+    let mut forgetting = Rng::with_seed(!seed);
     for _ in 0..12 {
         match rng.u8(..10) {
             0..4 => planned.push(quay.plan_resume(rng.u32(..2), rng.u64(1..1500))),
             4 | 5 => {
                 let kind = rng.choice(["stop", "halt"]).unwrap();
                 quay.stop(kind, rng.u32(..2));
-                keyed.push(kind == "stop" && (present.contains("key") || has_requires));
+                keyed.push(
+                    kind == "stop"
+                        && (present.contains("key") || has_requires && !present.contains(RULES[1])),
+                );
             }
             6 => _ = quay.sim.deliver(quay.cranes[0], &Clear { zone: rng.u32(..2) }, control(2000)),
             7 => quay.black_out(millis(rng.u64(..2000))),
@@ -197,7 +201,7 @@ fn story(seed: u64) -> [usize; 2] {
                 present = draw(rng);
                 let is_recast = present.contains("interlock") && !present.contains(RULES[2]);
                 has_requires = present.contains(KEYED[1]) || has_requires && is_recast;
-                let forgets = !present.contains("interlock") && rng.bool();
+                let forgets = !present.contains("interlock") && forgetting.bool();
                 quay.edit(&format!("{}{present}", if forgets { FORGET } else { "" }));
                 if present.contains("revoked_by") {
                     revoked = planned.len();

@@ -51,6 +51,12 @@ fn a_gathered_timer_keeps_its_permit_through_a_takeover_before_its_verdict() {
                 site.state(1).reports.is_empty() && site.passes(1, &Drive::default()),
                 "after {after} us"
             );
+        } else {
+            assert_eq!(
+                (site.state(1).count("permit"), site.state(1).reports.len()),
+                (0, 1),
+                "after {after} us"
+            );
         }
     }
     assert!(counted > 0);
