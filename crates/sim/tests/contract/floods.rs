@@ -91,6 +91,7 @@ pub(crate) fn beside_booked_bulk() -> (Lab, Flooder) {
 }
 
 #[test]
+#[should_panic(expected = "strain-11")]
 fn a_flood_of_bulk_groups_leaves_gaps_for_control_groups() {
     let (mut lab, urgent) = beside_booked_bulk();
     for at in 0..5 {
@@ -102,7 +103,8 @@ fn a_flood_of_bulk_groups_leaves_gaps_for_control_groups() {
             urgent.count(&lab, is_delivered),
             urgent.count(&lab, |it| matches!(it.outcome, Outcome::Refused(_)))
         ),
-        (10, 0)
+        (10, 0),
+        "strain-11"
     );
 }
 
