@@ -10,3 +10,18 @@ Method: plain release builds of 0.6.0 (3de4c3d9) and of the newer code run `tide
 | | 27ca62f5 | 382,428, 393,694, 396,288 | 4, 0, 0 |
 
 Processor time rose by 0.7% at the median, which is inside the noise.
+
+## At f335a426
+
+The host was noisy, and grew worse. The three pairs of runs waited about 18, 52 and 118 s for its cores.
+
+| Scenario | Code | Messages on time a second | Cores | Stops not confirmed in time, of 6,084 | Verdicts |
+|---|---|---|---|---|---|
+| `peak` | 3de4c3d9 | 321,490, 331,458, 270,358 | 26.6, 26.0, 25.8 | 35, 69, 208 | kept, kept, broken |
+| | f335a426 | 351,878, 296,538, 316,223 | 26.6, 26.5, 26.3 | 5, 11, 110 | all incomplete |
+| `two-zones-equipment` | 3de4c3d9 | 44,919, 44,374, 42,726 | 6.6, 6.5, 7.6 | 60, 125, 293 | all broken |
+| | f335a426 | 44,265, 44,102, 39,832 | 6.9, 7.2, 8.6 | 115, 166, 754 | all incomplete |
+
+**With gateways the newer code was worse in every pair:** it took 5% to 13% more cores, and confirmed fewer stops. That was not traced. One suspect is that each gateway now also keeps its prompt lane open, with a datagram to each replica every second. The counts of braked stops cannot be compared, since the newer summary counts struck gateways too.
+
+The verdicts are incomplete because of [stalls that the drill may have caused](bugs/checks-1.md#stalls-of-the-drills-own-making). `peak` had 571 to 869 such misses and 54 to 6,297 late reports, and `two-zones-equipment` 262 to 693 late reports.

@@ -19,6 +19,7 @@ Each test was written and run by a model that had not written the code. It had t
 | mounts | The second fixes for disks and layouts | 9 | 135 random steps with 5,006 turns, and 24 killed or paused retirements. |
 | latches | The second fixes for stops, sets and holds | 8 | 2,817 rounds through 77 faults. |
 | waiters | The fixes for admission and clients | 8 | 6,300 waiting messages under seven sets of rules, and 99,911 deliveries in order. |
+| closing | The check of records again, at f335a426 | 1 | 26 rounds with 685,225 turns lost no confirmed data. Two more were halted by its find. The check still exits with 1, on two mistakes of the checker, which also missed one planted loss. |
 
 ## What they teach
 
