@@ -1,0 +1,86 @@
+//! How a running node takes up another version of the layout, and its rules.
+
+use std::sync::Arc;
+
+use super::Node;
+use crate::{
+    Blob, Cluster, Edition, Instant, LayoutNews, Peer, StartError, founding::Founding, rules::Rules,
+};
+
+impl Node {
+    /// Takes a cluster that differs at most by further or retired nodes, and by [live settings](crate::Settings::with_live).
+    pub fn set_layout(&mut self, cluster: Arc<Cluster>, edition: Edition) {
+        self.host.net.set_edition(edition);
+        let old = std::mem::replace(&mut self.host.net.cluster, cluster.clone());
+        if (old.nodes.len(), &old.retired) != (cluster.nodes.len(), &cluster.retired) {
+            self.founding =
+                Founding::new(self.host.id(), &cluster, std::mem::take(&mut self.founding.appended));
+            self.shards.iter_mut().for_each(|shard| shard.join(&mut self.host));
+        }
+    }
+
+    /// While it is held, a node takes only the layout's words from other nodes. So it can neither lead nor follow.
+    pub fn hold(&mut self, is_held: bool) {
+        self.is_held = is_held;
+    }
+
+    /// Each shard that it leads is handed over, so that a new term takes these rules up. If they have no file in common
+    /// with the last, its leaders step down at once, as at a restart. After an error the node must not go on.
+    pub fn set_rules(&mut self, now: Instant, rules: Arc<Rules>) -> Result<(), StartError> {
+        self.shards.iter().try_for_each(|shard| shard.check_rules(&rules))?;
+        self.host.net.set_now(now);
+        let (files, shared) = (rules.files(), rules.files().shared_with(self.host.net.announced_rules()));
+        if let Some(window) = self.host.rules().window_shortened_by(&rules) {
+            self.old_groups =
+                Some((self.old_groups.map_or(window, |(older, _)| older.max(window)), Instant::NEVER));
+        }
+        self.host.set_rules(rules);
+        if shared.is_none() {
+            self.shards.iter_mut().for_each(|shard| shard.step_down(&mut self.host));
+        }
+        self.host.net.announce_rules(shared.unwrap_or(files));
+        Ok(())
+    }
+
+    /// Whether no turn can run here under other rules than the [last](Self::set_rules), the node tells its peers so, and
+    /// the shared ones that its shards keep have started. Until then, a new interlock drops what it hears.
+    pub fn has_taken_rules(&self) -> bool {
+        let rules = self.host.rules();
+        self.host.net.announced_rules() == rules.files()
+            && !self.leads_under_old_rules()
+            && self.old_groups.is_none()
+            && self.shards.iter().all(|shard| shard.has_started_rules(rules))
+    }
+
+    pub(super) fn tend_rules(&mut self) {
+        let (now, files) = (self.host.net.now(), self.host.rules().files());
+        if self.host.net.announced_rules() == files && self.old_groups.is_none()
+            || self.leads_under_old_rules()
+        {
+            return;
+        }
+        self.host.net.announce_rules(files);
+        self.old_groups.take_if(|(window, end)| {
+            // An eighth covers any drift.
+            *end = (*end).min(now + *window + *window / 8);
+            *end <= now
+        });
+    }
+
+    fn leads_under_old_rules(&self) -> bool {
+        self.shards.iter().any(|shard| shard.has_old_rules(&self.host))
+    }
+
+    /// For operators: how this node or its files differ from the agreed layout. Any key may read it.
+    pub fn remark_on_layout(&mut self, remark: Option<String>) {
+        self.host.observer.layout_remark = remark;
+    }
+
+    pub fn poll_layout_news(&mut self) -> Option<LayoutNews> {
+        self.host.net.poll_layout_news()
+    }
+
+    pub fn send_layout_word(&mut self, now: Instant, to: Peer, bytes: Blob) {
+        self.host.net.send_layout_word(now, to, bytes);
+    }
+}
