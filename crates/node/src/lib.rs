@@ -50,6 +50,6 @@ pub use outside::{OutsideFiles, read_stored_layout};
 pub use sys::refuse_unasked_huge_pages;
 pub use tidegate_layout as layout;
 pub use tidegate_link as link;
-pub use tidegate_store::{Identity, LayoutFile, Opening, Record};
+pub use tidegate_store::{FileLock, Identity, LayoutFile, Opening, Record};
 pub use trimming::{OwnHeap, use_own_heap};
 pub use wire::IoCounters;

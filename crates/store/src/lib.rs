@@ -64,6 +64,7 @@ pub use error::{DiskError, OpenError};
 pub use files::Unread;
 pub use identity::{FORMAT_VERSION, Identity};
 pub use layout_file::LayoutFile;
+pub use lock::FileLock;
 pub use opening::Opening;
 pub use records::Record;
 pub use store::{BACKLOG_BYTES_MAX, Event, Store};

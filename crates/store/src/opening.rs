@@ -16,7 +16,7 @@ use crate::{
     error::Context,
     files::Save,
     identity::{self, Vintage},
-    lock::DirectoryLock,
+    lock::FileLock,
     log::Log,
     pinned::PinnedDisk,
     recovery::{self, Recovered},
@@ -33,7 +33,7 @@ pub struct Opening {
     path: PathBuf,
     disk: Arc<dyn Disk>,
     pinned: Arc<PinnedDisk>,
-    lock: DirectoryLock,
+    lock: FileLock,
     identity: Identity,
     vintage: Vintage,
     continuity: Continuity,
@@ -52,7 +52,7 @@ impl Opening {
         create_directory(path)?;
         let pinned = Arc::new(PinnedDisk::new(path).cannot("open", path)?);
         let disk = disk.unwrap_or_else(|| pinned.clone());
-        let (lock, directories) = (DirectoryLock::take(path)?, Directories::inside(disk.clone(), path));
+        let (lock, directories) = (FileLock::of_directory(path)?, Directories::inside(disk.clone(), path));
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;

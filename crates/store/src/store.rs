@@ -8,7 +8,7 @@ use crate::{
     DiskError, Identity, OpenError, Opening,
     disk::{Disk, RealDisk},
     error::Context,
-    lock::DirectoryLock,
+    lock::FileLock,
     queue::Request,
     tokens::Renewal,
     writer::{BriefWrite, Requests, Writer},
@@ -56,7 +56,7 @@ pub struct Store {
     /// It is dropped after the writer, so the last token follows the last write.
     renewal: Option<Renewal>,
     /// No other start may come before that token.
-    _lock: Arc<DirectoryLock>,
+    _lock: Arc<FileLock>,
 }
 
 impl Store {
@@ -77,7 +77,7 @@ impl Store {
         homes: BTreeMap<ShardId, Pool>,
         writer: Writer,
         renewal: Option<Renewal>,
-        lock: Arc<DirectoryLock>,
+        lock: Arc<FileLock>,
     ) -> Self {
         Self { homes, gathered: Vec::new(), writer, renewal, _lock: lock }
     }

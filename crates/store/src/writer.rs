@@ -22,7 +22,7 @@ use crate::{
     chore::{Chore, Done},
     credit::{self, CREDIT_BYTES_MAX},
     disk::Directories,
-    lock::DirectoryLock,
+    lock::FileLock,
     log::{Log, SHARED_BYTES_MAX},
     pace::{Pace, Turn},
     queue::{Request, Synced},
@@ -70,7 +70,7 @@ struct Shared {
     failed: AtomicBool,
     stopping: AtomicBool,
     /// Of the directory. It is released once no thread can write any more.
-    _lock: Arc<DirectoryLock>,
+    _lock: Arc<FileLock>,
 }
 
 /// The chore threads are apart, so that a large snapshot leaves no pool without prepared segments.
@@ -123,7 +123,7 @@ impl Writer {
     pub(crate) fn start(
         log: Log,
         directories: &Directories,
-        lock: Arc<DirectoryLock>,
+        lock: Arc<FileLock>,
         report: Box<dyn Fn(Event) + Send + Sync>,
     ) -> Self {
         let [(equipment, for_equipment), (planning, for_planning)] = POOLS.map(|_| mpsc::channel());

@@ -221,7 +221,7 @@ struct Site {
     /// Which of its programs this binary is there.
     program: &'static str,
     port: u16,
-    _ports: fs::File,
+    _ports: tidegate_node::FileLock,
 }
 
 impl Site {

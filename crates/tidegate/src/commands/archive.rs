@@ -7,19 +7,20 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use miette::{IntoDiagnostic, ensure};
+use miette::{IntoDiagnostic, ensure, miette};
+use tidegate_node::FileLock;
 
 use crate::history::Cursor;
 
 pub(super) struct Archive {
     path: PathBuf,
-    file: File,
+    lock: FileLock,
 }
 
 impl Archive {
     /// Moves the cursor past the file's events.
     pub(super) fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<Self> {
-        Ok(Self { path: path.into(), file: open(path, cursor)? })
+        Ok(Self { path: path.into(), lock: open(path, cursor)? })
     }
 
     /// Returns once the lines are on disk, in the file that the path then names. A file that is rotated during the
@@ -27,9 +28,10 @@ impl Archive {
     pub(super) fn append(&mut self, lines: &[u8]) -> miette::Result<()> {
         loop {
             if self.is_rotated() {
-                self.file = open(&self.path, &mut Cursor::default())?;
+                self.lock = open(&self.path, &mut Cursor::default())?;
             }
-            self.file.write_all(lines).and_then(|()| self.file.sync_data()).into_diagnostic()?;
+            let mut file = self.lock.file();
+            file.write_all(lines).and_then(|()| file.sync_data()).into_diagnostic()?;
             if !self.is_rotated() {
                 return Ok(());
             }
@@ -38,12 +40,12 @@ impl Archive {
 
     fn is_rotated(&self) -> bool {
         let identity = |file: fs::Metadata| (file.dev(), file.ino());
-        fs::metadata(&self.path).ok().map(identity) != self.file.metadata().ok().map(identity)
+        fs::metadata(&self.path).ok().map(identity) != self.lock.file().metadata().ok().map(identity)
     }
 }
 
 /// Cuts off a last line that was written in part.
-fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
+fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<FileLock> {
     const START: &[u8] = br#"{"id":""#;
     #[derive(serde::Deserialize)]
     struct Line<'a> {
@@ -51,8 +53,9 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
     }
     let file = File::options().read(true).append(true).create(true).open(path).into_diagnostic()?;
     ensure!(file.metadata().into_diagnostic()?.is_file(), "it is not a plain file; use --json and --cursor");
-    ensure!(file.try_lock().is_ok(), "another `history` is writing to it");
-    let (mut reader, mut line, mut whole) = (BufReader::new(&file), Vec::new(), 0);
+    let lock = FileLock::try_take(file).map_err(|_| miette!("another `history` is writing to it"))?;
+    let file = lock.file();
+    let (mut reader, mut line, mut whole) = (BufReader::new(file), Vec::new(), 0);
     let mut saved = cursor.clone();
     for number in 1.. {
         line.clear();
@@ -73,5 +76,21 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<File> {
     // A new file's name must be on disk before a cursor is saved past its events.
     let folder = std::path::absolute(path).into_diagnostic()?.with_file_name(".");
     File::open(folder).and_then(|folder| folder.sync_all()).into_diagnostic()?;
-    Ok(file)
+    Ok(lock)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_archive_opens_again_while_a_starting_program_shares_its_descriptor() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Archive::open(&folder.path().join("events"), &mut Cursor::default());
+        let first = open().unwrap();
+        let _shared = first.lock.file().try_clone().unwrap();
+        assert!(open().is_err());
+        drop(first);
+        open().unwrap();
+    }
 }

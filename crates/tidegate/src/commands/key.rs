@@ -4,7 +4,10 @@ use std::{fs::File, path::PathBuf};
 
 use futures_lite::future::block_on;
 use miette::{IntoDiagnostic, WrapErr, ensure, miette};
-use tidegate_node::link::{NodeKeys, Secret};
+use tidegate_node::{
+    FileLock,
+    link::{NodeKeys, Secret},
+};
 use tidegate_proto::{Grant, Kinds, Priority, name_hash};
 
 use super::{
@@ -116,8 +119,7 @@ fn change_keys<T>(
 ) -> miette::Result<(ClusterFile, T)> {
     let file = cluster.load()?;
     // Of two changes at once, one would be lost.
-    let lock = File::open(&cluster.path).into_diagnostic()?;
-    lock.lock().into_diagnostic()?;
+    let _lock = File::open(&cluster.path).and_then(FileLock::take).into_diagnostic()?;
     let mut keys = NodeKeys::load(&file.keys).map_err(Error::from)?;
     let result = change(&mut keys)?;
     keys.save(&file.keys).map_err(Error::from)?;

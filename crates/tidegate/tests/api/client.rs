@@ -1,7 +1,6 @@
 //! The client, against nodes on real sockets and files. Deadlines are long, so a slow machine passes.
 
 use std::{
-    fs::File,
     pin::pin,
     sync::Arc,
     task::{self, Wake, Waker},
@@ -17,7 +16,7 @@ use tidegate::{
 use crate::terminal::*;
 
 /// Three node entries, and a lock that keeps other tests off their ports.
-pub(crate) fn nodes_on_free_ports() -> (String, File) {
+pub(crate) fn nodes_on_free_ports() -> (String, tidegate_node::FileLock) {
     let (first, lock) = crate::ports::reserve(9);
     let entry = |n: u16| format!("[[node]]\nname = 'n{n}'\naddress = '127.0.0.1:{}'\n", first + 3 * n);
     ((0..3).map(entry).collect(), lock)
@@ -28,7 +27,7 @@ struct Cluster {
     layout: Layout,
     keys: NodeKeys,
     _data: tempfile::TempDir,
-    _ports: File,
+    _ports: tidegate_node::FileLock,
 }
 
 impl Cluster {

@@ -2,12 +2,14 @@
 
 use std::{fs::File, net::UdpSocket};
 
+use tidegate_node::FileLock;
+
 /// The first of `count` free ports, below the range that the kernel hands out. They are this test's for
-/// as long as it keeps the file.
-pub(crate) fn reserve(count: u16) -> (u16, File) {
+/// as long as it keeps the lock.
+pub(crate) fn reserve(count: u16) -> (u16, FileLock) {
     let claim = |first: u16| {
         let lock = File::create(std::env::temp_dir().join(format!("tidegate-test-port-{first}"))).ok()?;
-        lock.try_lock().ok()?;
+        let lock = FileLock::try_take(lock).ok()?;
         (first..first + count)
             .all(|port| UdpSocket::bind(("127.0.0.1", port)).is_ok())
             .then_some((first, lock))

@@ -136,7 +136,7 @@ struct Cluster {
     client: Client,
     ledger: Addr<Ledger>,
     nodes: Vec<NodeHandle>,
-    _ports: File,
+    _ports: tidegate_node::FileLock,
 }
 
 fn ledger() -> ActorDef<Ledger> {

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use tempfile::TempDir;
 use tidegate_check::Packed;
+use tidegate_node::FileLock;
 use tidegate_scenario::Scenario;
 
 const PREFIX: &str = "tidegate-scratch-";
@@ -26,7 +27,7 @@ const GRACE: Duration = Duration::from_secs(10);
 /// Removed when dropped. If its drill is killed, the next drill removes it.
 pub(crate) struct Scratch {
     dir: TempDir,
-    _in_use: File,
+    _in_use: FileLock,
 }
 
 impl Scratch {
@@ -35,8 +36,7 @@ impl Scratch {
             fs::create_dir_all(parent)?;
             remove_abandoned(parent)?;
             let dir = tempfile::Builder::new().prefix(PREFIX).tempdir_in(parent)?;
-            let in_use = File::open(dir.path())?;
-            in_use.lock()?;
+            let in_use = FileLock::take(File::open(dir.path())?)?;
             Ok(Self { dir, _in_use: in_use })
         };
         create().with_context(|| format!("cannot make a directory in {}", parent.display()))
@@ -52,7 +52,7 @@ fn remove_abandoned(parent: &Path) -> std::io::Result<()> {
         let is_old = || entry.metadata().ok()?.modified().ok()?.elapsed().ok().map(|age| age > GRACE);
         if entry.file_name().to_string_lossy().starts_with(PREFIX)
             && is_old() == Some(true)
-            && File::open(entry.path()).is_ok_and(|dir| dir.try_lock().is_ok())
+            && File::open(entry.path()).is_ok_and(|dir| FileLock::try_take(dir).is_ok())
         {
             // Another user's is not ours to remove.
             let _ = fs::remove_dir_all(entry.path());
