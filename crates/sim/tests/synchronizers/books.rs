@@ -175,6 +175,12 @@ impl<'a> Books<'a> {
         stop.is(STOP) && latch.is_safety && !ordinary.is_safety && had_counted_by.all(|at| latch.started < at)
     }
 
+    /// A safety message does not wait for what was sent at an ordinary priority and has not arrived, and it ends no stop.
+    fn may_pass_on_the_way(&self, later: &Run, stop: &Run) -> bool {
+        let is_sent_as_safety = |run: &Run| self.record.posts[run.note as usize].is_safety;
+        self.record.has_second_stop && stop.is(RESUME) && !is_sent_as_safety(stop) && is_sent_as_safety(later)
+    }
+
     fn check_order(&self, tally: &mut Tally) {
         let mut pairs = BTreeMap::<_, Vec<&Run>>::new();
         for run in self.turns {
@@ -184,7 +190,10 @@ impl<'a> Books<'a> {
             let sender = self.author(post).map(|author| author.actor).ok_or(post.origin);
             let earlier = pairs.entry((sender, run.actor)).or_default();
             let ahead = earlier.iter().find(|it| {
-                it.precedes(run) && self.was_sent_before(run.note, it.note) && !self.may_pass(it, run)
+                it.precedes(run)
+                    && self.was_sent_before(run.note, it.note)
+                    && !self.may_pass(it, run)
+                    && !self.may_pass_on_the_way(it, run)
             });
             let posts = || ahead.map(|it| (post, self.record.post(it.note)));
             check!(tally, "send order holds", ahead.is_none(), "{run:?} is behind {ahead:?}: {:?}", posts());

@@ -118,6 +118,8 @@ pub(crate) struct Record {
     pub(crate) handed: Vec<Handed>,
     /// When each command first left a node, and which.
     pub(crate) left: BTreeMap<u32, (Span, NodeId)>,
+    /// Whether some rules file of the trial makes a stop of the kind that is usually the resume.
+    pub(crate) has_second_stop: bool,
     /// From the start to the end of each fault.
     pub(crate) upsets: Vec<Range<Span>>,
     /// The last runs of each actor's body and latch that count, as its state had them at the end.

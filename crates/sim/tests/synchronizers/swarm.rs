@@ -151,8 +151,10 @@ fn trial_with(seed: u64, is_applied: bool, tally: &mut Tally) {
     let edits = (is_edited || is_applied).then(|| draw_edits(rng, &specs, roaming));
     let next: Vec<_> = edits.iter().flat_map(|(edits, _)| edits).filter_map(Edit::next).collect();
     let _context = Context(format!("{mix:?}\n{}# The next file:\n{}", spec::text(&specs), spec::text(&next)));
+    let has_second_stop = spec::has_second_stop(&specs) || spec::has_second_stop(&next);
     let (rules, all) = (spec::compile(&specs).unwrap(), [specs.clone(), next].concat());
     let mut trial = Trial::with(seed, rules.clone(), &all, mix);
+    trial.cast.backstage().record.has_second_stop = has_second_stop;
     trial.traffic(&all, STORM, true);
     if has_outage {
         let lasts = Span::secs(2) + up_to(rng, Span::secs(13));

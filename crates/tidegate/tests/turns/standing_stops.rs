@@ -2,6 +2,7 @@
 //! and rules there are or were.
 
 mod ordinary;
+mod raised;
 
 use tidegate::prelude::*;
 use tidegate_sim::Rng;
