@@ -52,6 +52,16 @@ What lies under a mount point is old data that nobody has chosen to restore ([to
 | Distrust all but the last directory that took an entry | Written first. Where one shard catches up on a bare mount point, the node's other shards would count as damaged on their real volume. |
 | The same for each shard | Chosen. Shards that are 64 apart share a bit, which can only cost a wait. |
 
+## A volume that returns
+
+A start on the bare mount point drew a new token, so the real volume then counted as a copy. Two such made a restore ([closing-1](bugs/0.6.0/closing-1.md)).
+
+| Option | Verdict |
+|---|---|
+| Wait only for the entries that a leader which ran on has committed | Not built. It ends the halt, but machines are still held, and a blackout of all three halts as before. A true restore would also take in an entry from after its backup. |
+| Draw no token on an empty directory until it takes an entry | Not built. In a larger zone the node catches up with some shards there, and its others would be copies again. |
+| Remember the token of each directory that was left, and the shards of which no entry has been taken since | Chosen. It records the fact that was missing. |
+
 ## Machines with no trip
 
 | Option | Verdict |

@@ -128,7 +128,7 @@ impl Starting {
 
         let name = cluster.nodes[id.0 as usize].name.clone();
         let identity = Identity { cluster: cluster_name, node: name, keys: marks };
-        let anchor = Anchor { token: outside.file("token"), shards: cluster.shards.len() };
+        let anchor = Anchor { token: outside.file("token"), shards: cluster.shards.len(), predates_tokens };
         let mut opening = Opening::read(&data_dir, &identity, Some(anchor), disk_faults)
             .map_err(|error| Error::Open(error.into()))?;
         let (checked, old_shards) = check(&opening)?;

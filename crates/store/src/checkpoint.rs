@@ -100,6 +100,10 @@ impl Checkpoint {
         self.lineage = random();
     }
 
+    pub(crate) fn has_log(&self) -> bool {
+        self.filed_index() > 0 || !self.entries.is_empty()
+    }
+
     pub(crate) fn snapshot_index(&self) -> u64 {
         self.snapshot.map_or(0, |snapshot| snapshot.position.index)
     }

@@ -7,6 +7,9 @@
 //! no copy, but a directory that the node once ran on and has since left for another, like one that a mount had hidden.
 //! Nobody has chosen to go back to that, so the shards that the other has held since count as damaged in it. To
 //! tell the two apart, each directory has a random name, and a copy gets a new one.
+//!
+//! A directory that is just as the node left it, like a volume that is mounted late, lacks only what the node has taken
+//! elsewhere since. Its other shards are in no doubt.
 
 use std::{
     fs,
@@ -18,7 +21,8 @@ use crate::{
     DiskError, LayoutFile, OpenError,
     checkpoint::random,
     disk::Directory,
-    tokens::{Inside, Outside, Renewal, ShardBits},
+    token_files::{Inside, Outside, ShardBits},
+    tokens::Renewal,
 };
 
 /// An empty file that each start makes anew.
@@ -33,6 +37,8 @@ pub struct Anchor {
     pub token: LayoutFile,
     /// How many shards the cluster has at this start.
     pub shards: usize,
+    /// The cluster is older than tokens, so a node that has none may have data all the same.
+    pub predates_tokens: bool,
 }
 
 /// What a start has found out about its directory's past.
@@ -49,6 +55,8 @@ pub(crate) struct Doubt {
     pub(crate) shards: usize,
     /// The node has since held these in another directory.
     pub(crate) superseded: ShardBits,
+    /// It is known to lack no entry of these.
+    pub(crate) whole: ShardBits,
 }
 
 impl Continuity {
@@ -58,11 +66,12 @@ impl Continuity {
         path: &Path,
         anchor: Option<Anchor>,
         is_empty: bool,
+        logged: ShardBits,
     ) -> Result<Self, OpenError> {
         let stale_note = directory.read(CREATED_FILE)?.filter(|it| it != creation_time(path).as_bytes());
         let is_copy = stale_note.is_some();
         let is_marked = stale_note.is_some_and(|it| !it.trim_ascii().iter().all(u8::is_ascii_digit));
-        let Some(Anchor { token: file, shards }) = anchor else {
+        let Some(Anchor { token: file, shards, predates_tokens }) = anchor else {
             return Ok(Self { anchor: None, doubt: is_copy.then(Doubt::default) });
         };
         let bytes = file.read()?;
@@ -71,7 +80,7 @@ impl Continuity {
             Err(why) if is_empty && bytes.is_none() => return Err(OpenError::Unanchored(path.into(), why)),
             trial => trial,
         };
-        let (inside, outside) = (Inside::read(directory)?, Outside::decode(bytes.as_deref(), shards));
+        let (inside, mut outside) = (Inside::read(directory)?, Outside::decode(bytes.as_deref(), shards));
         let (name, is_matched) = (inside.name.filter(|_| !is_copy), inside.tokens.contains(&outside.token));
         // One that 0.6.0 left has no name. Its node has gone back to that release, unless it is older than the token.
         let [started, anchored] =
@@ -80,9 +89,24 @@ impl Continuity {
             !is_copy && started.zip(anchored).is_some_and(|(started, anchored)| started < anchored);
         let is_stray =
             !is_matched && outside.home.is_some_and(|home| name.map_or(is_older, |name| name != home));
+        let may_await_volume = predates_tokens && is_empty && bytes.is_none();
+        if may_await_volume {
+            outside.logged = ShardBits::ALL;
+        }
+        let tokens = if is_empty { &[][..] } else { &inside.tokens };
+        let whole = (!is_matched || may_await_volume).then(|| outside.change_directory(tokens));
+        let whole = whole.filter(|_| !is_copy && trial.is_ok()).unwrap_or_default();
+        if is_marked {
+            // The file outside may have gone back too.
+            outside.left.clear();
+        }
         let doubt = |shards, why: &str| {
             tracing::warn!("{}: {why}", path.display());
-            Some(Doubt { shards, superseded: if is_stray { outside.held } else { ShardBits::default() } })
+            Some(Doubt {
+                shards,
+                whole,
+                superseded: if is_stray { outside.held } else { ShardBits::default() },
+            })
         };
         let doubt = if let Err(why) = trial {
             // Earlier starts may have failed to write there too, so neither a match nor a lack means anything.
@@ -95,6 +119,8 @@ impl Continuity {
             let why =
                 "this directory is out of date, as its node has since run on another, or without its volume";
             doubt(outside.shards, why)
+        } else if whole != ShardBits::default() && !is_empty {
+            doubt(outside.shards, "its node has since run without this directory")
         } else if !is_matched {
             doubt(outside.shards, "this directory is a copy or is empty, though its node has run")
         } else if is_copy {
@@ -102,11 +128,14 @@ impl Continuity {
         } else {
             None
         };
-        let anchor = Anchor { token: file, shards };
+        let anchor = Anchor { token: file, shards, predates_tokens };
         // A shard that is new at this start has not run yet.
         let shards =
             if is_empty && bytes.is_none() { 0 } else { doubt.map_or(outside.shards, |it| it.shards) };
-        Ok(Self { anchor: Some((anchor, Outside { shards, ..outside }, name.unwrap_or_else(random))), doubt })
+        Ok(Self {
+            anchor: Some((anchor, Outside { shards, logged, ..outside }, name.unwrap_or_else(random))),
+            doubt,
+        })
     }
 
     /// Makes this the directory that the node last ran on. Call it once the shards have any doubt on disk.

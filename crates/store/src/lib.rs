@@ -55,6 +55,7 @@ mod store;
 mod tampering;
 #[cfg(test)]
 mod tests;
+mod token_files;
 mod tokens;
 mod writer;
 

@@ -57,11 +57,16 @@ impl Opening {
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
         let is_empty = vintage == Vintage::Unused;
-        let continuity =
-            Continuity::read(&Directory::new(disk.clone(), path.into()), path, anchor, is_empty)?;
+        let continuity = Continuity::read(
+            &Directory::new(disk.clone(), path.into()),
+            path,
+            anchor,
+            is_empty,
+            found.logged(),
+        )?;
         let is_in_doubt = continuity.doubt.is_some();
         if let Some(doubt) = continuity.doubt {
-            found.mark_copy(doubt.superseded);
+            found.mark_copy(doubt);
         }
         found
             .read_shards(|pool, unread| pool == Pool::Planning && unread.bytes() > READ_AT_ONCE_BYTES_MAX)?;

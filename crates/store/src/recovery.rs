@@ -10,13 +10,14 @@ use tidegate_proto::{Pool, ShardId, StoredShard, replication::mark_copy};
 use crate::{
     DiskError,
     checkpoint::Checkpoint,
+    continuity::Doubt,
     disk::Directories,
     files::{self, Save, Unread},
     frame::{self, Change},
     roster::{self, Listed, Roster},
     segments::{FIRST_SEGMENTS, SegmentId},
     store::{POOLS, name_of},
-    tokens::ShardBits,
+    token_files::ShardBits,
 };
 
 pub(crate) struct FoundShard {
@@ -103,20 +104,27 @@ impl Recovered {
         self.shards.push(FoundShard { pool: Pool::Planning, checkpoint, files: Vec::new() });
     }
 
-    /// Says in each shard's meta that the directory is a copy, and in the register that it may lack shards. Call it
-    /// before any is read. The `superseded` shards count as damaged too.
-    pub(crate) fn mark_copy(&mut self, superseded: ShardBits) {
+    /// Says in the meta of each shard that may lack entries that it is a copy, and in the register that it may lack
+    /// shards. Call it before any is read. The `superseded` shards count as damaged too.
+    pub(crate) fn mark_copy(&mut self, Doubt { superseded, whole, .. }: Doubt) {
         let to_save = self.shards.iter_mut().map(|found| &mut found.checkpoint);
         let all = to_save.chain(self.unread.iter_mut().map(|unread| &mut unread.checkpoint));
         for checkpoint in all {
             match checkpoint.shard {
                 ShardId::REGISTER => checkpoint.mark_damaged(),
+                shard if whole.may_have(shard) => continue,
                 _ => checkpoint.meta = mark_copy(&checkpoint.meta),
             }
             if superseded.may_have(checkpoint.shard) {
                 checkpoint.mark_damaged();
             }
         }
+    }
+
+    /// The shards that have an entry or a snapshot here.
+    pub(crate) fn logged(&self) -> ShardBits {
+        let checkpoints = self.shards.iter().map(|found| &found.checkpoint);
+        checkpoints.filter(|it| it.has_log()).map(|it| it.shard).collect()
     }
 
     pub(crate) fn register(&self) -> Option<&Checkpoint> {

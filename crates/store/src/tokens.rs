@@ -25,97 +25,19 @@ use std::{
 use parking_lot::Mutex;
 use tidegate_proto::{Lane, ShardId, Write};
 
-use crate::{Anchor, DiskError, LayoutFile, checkpoint::random, disk::Directory, error::Context};
+use crate::{
+    Anchor, DiskError, LayoutFile,
+    checkpoint::random,
+    disk::Directory,
+    error::Context,
+    token_files::{INSIDE_FILE, Inside, Outside, ShardBits},
+};
 
-const INSIDE_FILE: &str = "token.txt";
 const RENEW_EVERY: Duration = Duration::from_secs(1);
 /// A safety entry is followed by a new token within this.
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// After so many failures in a row the directory gives up its proof. Fewer may be a host that is going down.
 const FAILURES_MAX: u32 = 5;
-
-/// What the directory's file says, one number on each line.
-pub(crate) struct Inside {
-    /// The file outside has one of these. `None` stands for a node that had no token yet.
-    pub(crate) tokens: [Option<u64>; 2],
-    pub(crate) name: Option<u64>,
-}
-
-/// What the file outside says, likewise.
-#[derive(Clone, Copy)]
-pub(crate) struct Outside {
-    pub(crate) token: Option<u64>,
-    /// The name of the last directory that took an entry.
-    pub(crate) home: Option<u64>,
-    /// The shards that it has taken entries of.
-    pub(crate) held: ShardBits,
-    /// No shard with this number or a higher one has run, as far as the node knows.
-    pub(crate) shards: usize,
-}
-
-/// A set of shards, in which those that are 64 apart share a bit.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(crate) struct ShardBits(u64);
-
-impl ShardBits {
-    fn bit(shard: ShardId) -> u64 {
-        1 << (shard.0 % u64::BITS)
-    }
-
-    pub(crate) fn may_have(self, shard: ShardId) -> bool {
-        self.0 & Self::bit(shard) != 0
-    }
-}
-
-impl Inside {
-    pub(crate) fn read(directory: &Directory) -> Result<Self, DiskError> {
-        let [new, old, name] = decode(directory.read(INSIDE_FILE)?.as_deref());
-        Ok(Self { tokens: [new, old], name })
-    }
-
-    fn encode(&self) -> Vec<u8> {
-        encode([self.tokens[0], self.tokens[1], self.name])
-    }
-}
-
-impl Outside {
-    /// The cluster has `shards` now.
-    pub(crate) fn decode(bytes: Option<&[u8]>, shards: usize) -> Self {
-        let [token, then, home, held] = decode(bytes);
-        let shards = then.map_or(shards, |then| shards.min(then as usize));
-        Self { token, shards, home, held: ShardBits(held.unwrap_or(0)) }
-    }
-
-    /// The directory of this name has taken entries of these shards. True if that is news.
-    fn note_entries(&mut self, name: u64, ShardBits(taken): ShardBits) -> bool {
-        let known = if self.home == Some(name) { self.held.0 } else { 0 };
-        let is_news = taken & !known != 0;
-        if is_news {
-            (self.home, self.held) = (Some(name), ShardBits(known | taken));
-        }
-        is_news
-    }
-
-    fn encode(&self) -> Vec<u8> {
-        encode([self.token, Some(self.shards as u64), self.home, Some(self.held.0)])
-    }
-}
-
-const NONE: &str = "----------------";
-
-fn encode<const N: usize>(numbers: [Option<u64>; N]) -> Vec<u8> {
-    numbers.map(|it| it.map_or_else(|| format!("{NONE}\n"), |it| format!("{it:016x}\n"))).concat().into()
-}
-
-/// A damaged file matches no other, and names no directory.
-fn decode<const N: usize>(bytes: Option<&[u8]>) -> [Option<u64>; N] {
-    let Some(bytes) = bytes else { return [None; N] };
-    let number = |line| if line == NONE { Some(None) } else { u64::from_str_radix(line, 16).ok().map(Some) };
-    let text = String::from_utf8_lossy(bytes);
-    let numbers: Option<Vec<_>> = text.lines().map(number).collect();
-    let damaged = || std::array::from_fn(|line| (line < 2).then(random));
-    numbers.and_then(|it| it.try_into().ok()).unwrap_or_else(damaged)
-}
 
 /// What the store has been given to write.
 #[derive(Default)]
@@ -134,6 +56,8 @@ pub(crate) struct Renewal {
     files: Arc<Mutex<Files>>,
     /// The shards that the file outside may still call new.
     new_shards: Range<usize>,
+    /// The shards of which it says that another directory lacks no entry.
+    whole_elsewhere: ShardBits,
     thread: Option<(Sender<()>, JoinHandle<()>)>,
 }
 
@@ -142,13 +66,14 @@ impl Renewal {
         directory: &Directory,
         path: &Path,
         name: u64,
-        Anchor { token: outside_file, shards }: Anchor,
+        Anchor { token: outside_file, shards, .. }: Anchor,
         outside: Outside,
     ) -> Result<Self, DiskError> {
         let (next, inside_path) = (random(), path.join(INSIDE_FILE));
         let inside = Inside { tokens: [Some(next), outside.token], name: Some(name) };
         directory.replace(INSIDE_FILE, &inside.encode(), &[])?;
         let inside_file = File::options().write(true).open(&inside_path).cannot("open", &inside_path)?;
+        let (new_shards, whole_elsewhere) = (outside.shards..shards, outside.whole_elsewhere());
         let mut files = Files { inside_file, inside_path, name, outside_file, outside, next };
         // A node that cannot write there still serves.
         if let Err(why) = files.write_outside() {
@@ -162,7 +87,8 @@ impl Renewal {
         Ok(Self {
             written,
             files,
-            new_shards: outside.shards..shards,
+            new_shards,
+            whole_elsewhere,
             thread: Some((keeper, thread.cannot("start a thread for", path)?)),
         })
     }
@@ -180,6 +106,13 @@ impl Renewal {
             self.written.registered.fetch_max(count, Relaxed);
         }
         if !matches!(write, Write::Meta(_)) {
+            if self.whole_elsewhere.may_have(shard) {
+                // This waits too, once for each shard, or the other directory could pass for whole after a crash.
+                let mut files = self.files.lock();
+                files.outside.outdate_elsewhere(shard);
+                self.whole_elsewhere = files.outside.whole_elsewhere();
+                _ = files.outside_file.overwrite(&files.outside.encode());
+            }
             self.written.shards.fetch_or(ShardBits::bit(shard), Relaxed);
             if lane == Lane::Safety {
                 self.written.safety_entry.store(true, Relaxed);
@@ -243,7 +176,7 @@ impl Files {
     }
 
     fn write_outside(&mut self) -> Result<(), DiskError> {
-        let renewed = Outside { token: Some(self.next), ..self.outside };
+        let renewed = Outside { token: Some(self.next), ..self.outside.clone() };
         self.outside_file.overwrite(&renewed.encode())?;
         (self.outside, self.next) = (renewed, random());
         Ok(())

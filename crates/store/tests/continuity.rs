@@ -10,11 +10,12 @@ use std::{
 use tempfile::TempDir;
 use tidegate_proto::{
     Entry, Lane, NodeId, Pool, Position, ShardId, StoredShard, Write,
-    replication::{Action, Replica},
+    replication::{Action, Replica, mark_copy},
 };
 use tidegate_store::{Anchor, Identity, LayoutFile, OpenError, Opening, Store};
 
 const SHARDS: usize = 4;
+const SWAP: &str = "mv node other && mv volume node && mv other volume";
 
 struct Machine(TempDir);
 
@@ -34,7 +35,8 @@ impl Machine {
     fn try_read(&self, shards: usize) -> Result<Opening, OpenError> {
         let identity = Identity { cluster: "port".into(), node: "a".into(), keys: Vec::new() };
         let token = LayoutFile { directory: self.0.path().join("outside"), name: "a.token".into() };
-        let anchor = Some(Anchor { token, shards });
+        let anchor =
+            Some(Anchor { token, shards, predates_tokens: self.0.path().join("older-key").exists() });
         Opening::read(&self.0.path().join("node"), &identity, anchor, None)
     }
 
@@ -74,6 +76,14 @@ impl Machine {
         let stored = self.read(SHARDS).take_stored();
         let blank = stored.iter().filter(|it| it.shard != ShardId::REGISTER && replica(it).is_blank());
         blank.map(|it| it.shard.0).collect()
+    }
+
+    /// Those that the next start would take for copies.
+    fn copied_shards(&self) -> Vec<u32> {
+        let stored = self.read(SHARDS).take_stored();
+        let copies =
+            stored.iter().filter(|it| it.shard != ShardId::REGISTER && mark_copy(&it.meta) == it.meta);
+        copies.map(|it| it.shard.0).collect()
     }
 
     fn text(&self, path: &str) -> String {
@@ -231,19 +241,18 @@ fn a_directory_that_its_node_has_left_is_damaged_in_the_shards_that_were_held_el
     machine.hold(&[0, 1, 2]);
     machine.shell("mv node volume");
     machine.run();
-    let swap = "mv node other && mv volume node && mv other volume";
-    machine.shell(swap);
+    machine.shell(SWAP);
     assert_eq!(machine.blank_shards(), [0; 0], "the bare mount point took no entry");
-    machine.shell(swap);
+    machine.shell(SWAP);
     machine.hold(&[0]);
     machine.hold(&[1]);
-    machine.shell(swap);
+    machine.shell(SWAP);
     assert_eq!(machine.blank_shards(), [0, 1]);
     machine.hold(&[0, 1, 2]);
-    machine.shell(swap);
+    machine.shell(SWAP);
     machine.run();
     assert_eq!(machine.blank_shards(), [0, 1]);
-    machine.shell(swap);
+    machine.shell(SWAP);
     assert_eq!(machine.blank_shards(), [0; 0], "nor did it the second time");
 }
 
@@ -316,5 +325,80 @@ fn a_volume_that_comes_while_its_node_starts_or_runs_is_not_written_to() {
             assert!(opening.open(&[], |_| {}).is_err());
         }
         machine.shell("diff -r before node");
+    }
+}
+
+#[test]
+fn a_volume_that_comes_late_is_a_copy_only_in_the_shards_that_were_held_elsewhere() {
+    for (elsewhere, is_wiped) in [(&[][..], false), (&[], true), (&[1], false), (&[1], true)] {
+        let machine = Machine::new();
+        machine.hold(&[0, 1, 2]);
+        // A run that takes no entry leaves the shards as whole as they were.
+        machine.run();
+        machine.shell("mv node volume");
+        machine.hold(elsewhere);
+        for _ in 0..6 {
+            machine.shell(if is_wiped { "rm -r node" } else { ":" });
+            machine.run();
+        }
+        machine.shell(SWAP);
+        assert_eq!(machine.copied_shards(), elsewhere);
+        assert_eq!(machine.run(), Some(SHARDS), "it may have heard of other shards meanwhile");
+    }
+}
+
+#[test]
+fn so_it_is_at_the_first_start_after_a_release_without_tokens() {
+    let machine = Machine::new();
+    machine.hold(&[0, 1]);
+    machine.shell("rm -r outside node/token.txt && mv node volume && touch older-key");
+    machine.hold(&[1]);
+    machine.shell(SWAP);
+    assert_eq!(machine.copied_shards(), [1]);
+}
+
+#[test]
+fn the_file_outside_knows_of_an_entry_elsewhere_before_that_is_written() {
+    let machine = Machine::new();
+    machine.hold(&[0, 1]);
+    machine.shell("mv node volume");
+    let (mut store, _) = machine.open(SHARDS);
+    let entry = Entry { position: Position { index: 1, ..Position::default() }, bytes: Default::default() };
+    store.write(ShardId(1), Pool::Equipment, 1, Lane::Prompt, Write::Entry(entry));
+    machine.shell("cp outside/a.token at-the-crash");
+    drop(store);
+    machine.shell(&format!("cp at-the-crash outside/a.token && {SWAP}"));
+    assert_eq!(machine.copied_shards(), [1]);
+}
+
+#[test]
+fn a_late_mount_makes_no_older_state_of_the_volume_pass() {
+    for is_taken_while_away in [false, true] {
+        let machine = Machine::new();
+        machine.hold(&[0]);
+        machine.shell("cp node/token.txt old-token");
+        if !is_taken_while_away {
+            machine.hold(&[0]);
+        }
+        machine.shell("mv node volume");
+        machine.run();
+        machine.shell(SWAP);
+        if is_taken_while_away {
+            machine.hold(&[0]);
+        }
+        machine.shell("cp old-token node/token.txt");
+        assert_eq!(machine.copied_shards(), [0]);
+    }
+}
+
+#[test]
+fn nor_a_volume_that_is_marked_or_copied() {
+    for change in ["echo restored > node/created.txt", "sleep 0.02 && mv node old && cp -a old node"] {
+        let machine = Machine::new();
+        machine.hold(&[0]);
+        machine.shell("mv node volume");
+        machine.run();
+        machine.shell(&format!("{SWAP} && {change}"));
+        assert_eq!(machine.copied_shards(), [0], "{change}");
     }
 }

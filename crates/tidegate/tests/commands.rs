@@ -143,6 +143,7 @@ fn main() -> ExitCode {
         a_node_is_added_with_no_restart_of_any_node_or_client,
         a_shard_goes_on_without_a_lost_node_only_when_told_what_that_risks,
         nodes_that_start_before_their_volumes_wait_and_overrule_nothing,
+        two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_them,
         two_empty_directories_wait_for_their_data_or_for_an_operator,
         a_drain_sees_the_shards_that_another_zone_has_moved_to_the_node,
         a_gateway_that_missed_the_replacement_of_all_nodes_reads_its_file_again,

@@ -1,9 +1,13 @@
 # closing-1: two late mounts halt a busy shard
 
-Status: open
+Status: fixed
 
-Found by an outside check of clients' records (a model), and shown on real nodes in 4 of 4 runs. Both followers start on bare mount points, and then again on their intact volumes. The leader runs on, and gets one message meanwhile. With all three up, stops stay unconfirmed until `go-on-without FOLLOWER --accept-loss`.
+Found by an outside check of clients' records (a model), and shown on real nodes in 4 of 4 runs. Both followers start on bare mount points, and then again on their intact volumes. The leader runs on, and gets one message meanwhile. With all three up, stops stayed unconfirmed until `go-on-without FOLLOWER --accept-loss`.
 
-Cause, by reading: since the fix of [mounts-3](mounts-3.md), `left_out_of_restore` waits even for an entry that never counted. That fix stays, since its bug left a group half done.
+Cause: after a bare start the real volume counted as a copy, though it lacked nothing. Two copies are a restore, and since the fix of [mounts-3](mounts-3.md) that waits if the third member has any later entry. Shards that did start held their machines for the same reason.
 
-No fix was tried, and there is no test.
+Fix: the file outside [remembers the directories that its node has left](../../continuity.md#a-volume-that-returns). One that returns as it was left is a copy only in the shards of which the node has taken an entry elsewhere. The rule of mounts-3 is unchanged.
+
+Tests: `two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_them` in `crates/tidegate/tests/commands`, on real processes. `a_volume_that_comes_late_is_a_copy_only_in_the_shards_that_were_held_elsewhere` and the four after it in `crates/store/tests/continuity.rs` add repeated bare starts, the upgrade, a crash, and volumes that must not pass.
+
+Cost: after a node has changed directories, its first entry of each shard waits for one sync in `layouts/`.

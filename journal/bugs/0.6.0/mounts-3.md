@@ -10,4 +10,4 @@ Fix: it waits for any entry that both others lack. Noting the commit at SIGTERM 
 
 Test: `going_back::so_it_does_if_the_copies_are_snapshots_of_running_nodes` in `crates/tidegate/tests/turns`.
 
-Cost: two members that are moved or mounted late together need an order if the third has an entry that never counted. Naming one of the two loses nothing.
+Cost: two members that are moved together need an order if the third has an entry that never counted. Naming one of the two loses nothing. Late mounts did too, until the fix of [closing-1](closing-1.md).

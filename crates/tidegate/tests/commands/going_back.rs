@@ -3,9 +3,9 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tidegate::{Grant, NodeKeys};
+use tidegate::{Grant, NodeKeys, prelude::*};
 
-use super::{Site, eventually, note};
+use super::{Crane, Note, Site, eventually, note};
 
 fn status(site: &Site) -> String {
     String::from_utf8(site.command("status").output().unwrap().stdout).unwrap()
@@ -37,6 +37,29 @@ pub(crate) fn nodes_that_start_before_their_volumes_wait_and_overrule_nothing(si
     mount_all_late(&after_the_key_was_made_anew());
     mount_all_late(&after_two_late_mounts());
     mount_all_late(&after_a_release_without_tokens());
+}
+
+pub(crate) fn two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_them(site: &Site) {
+    let [_first, others @ ..] = site.nodes();
+    let client = site.client("operator").unwrap();
+    note(&client, 1);
+    others.iter().for_each(|node| node.pause());
+    // The first node alone logs this.
+    let crane = client.directory().nth::<Crane>(0).unwrap();
+    assert!(
+        !client.send(crane, &Note(2), Terms::control(millis(500))).unwrap().blocking_outcome().is_delivered()
+    );
+    drop(others);
+    let restart = |number| {
+        switch_mount(site, number);
+        site.node(number)
+    };
+    let bare = [1, 2].map(restart);
+    eventually(|| status(site).contains("its data is missing on"));
+    drop(bare);
+    let _mounted = [1, 2].map(restart);
+    let notes = note(&site.client("operator").unwrap(), 3);
+    assert!(notes == [1, 3] || notes == [1, 2, 3], "{notes:?}");
 }
 
 fn after_two_late_mounts() -> Site {
