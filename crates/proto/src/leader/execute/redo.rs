@@ -27,15 +27,10 @@ impl Executor {
         let (Some(era), Some((id, inbound))) = (actor.redoable_in, member) else { return false };
         // A report that waits says for how long its actor has stood still.
         let has_reports = || schedule.length(Queue::PendingReports { slot: item.slot }) > 0;
-        // A resume that ran again after a stop would undo it.
-        let (rules, to) = (view.host.rules, view.actor(item.slot));
-        let would_be_undone = rules.resumes(to, inbound.message.kind)
-            && item.work.seen().is_some_and(|(_, message)| rules.stops(to, message.kind));
         (view.host.net.is_in_era(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
             && view.now.upper + view.host.net.step.tick / 2 < inbound.message.expires()
             && group_of_item(item).is_none()
             && !item.is_long()
-            && !would_be_undone
             && actor.suspect_turns[Part::Body as usize] == 0
             && !stops::is_fenced(view.state, id, &inbound.message)
     }

@@ -69,11 +69,13 @@ pub(in crate::leader) struct Around<'a> {
 
 impl Around<'_> {
     /// Whether this member's turn can be run again at no great cost. Rules, and the next member of an ordered
-    /// group, rest on when it ran.
+    /// group, rest on when it ran. So does a resume, which would undo any stop that has run meanwhile.
     pub(in crate::leader) fn is_redoable(&self, member: &Item) -> bool {
         let saved = self.state.actors.get(&member.slot).map(|actor| actor.saved[Part::Body as usize].len());
         group_of_item(member).is_some_and(|(_, membership)| membership.is_wide() && !membership.ordered)
-            && member.message().is_some_and(|(_, inbound)| !self.rules.watches(inbound.message.kind))
+            && member.message().is_some_and(|(_, it)| {
+                !self.rules.watches(it.message.kind) && !self.rules.may_resume(it.message.kind)
+            })
             && member.cost <= Job::BRIEF
             && saved.is_some_and(|bytes| bytes <= REDONE_BYTES_MAX)
     }
