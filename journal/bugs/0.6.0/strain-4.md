@@ -1,6 +1,6 @@
 # strain-4: one crane's slow stop handler gets its neighbours' stops refused
 
-Status: partly fixed
+Status: fixed
 
 Found by an outside test of overload (a model). 45 to 48 of 64 stops were refused as overloaded.
 
@@ -14,6 +14,4 @@ Runs: the case that found it, once each with one core for each node. It showed u
 
 Cost: if every actor's stop handler is over its budget, a zone's first stops are accepted and some miss, where they might have been refused.
 
-Still open of this kind: [waiters-6](waiters-6.md).
-
-The test that is expected to fail is that of [waiters-6](waiters-6.md).
+What this left was [waiters-6](waiters-6.md).

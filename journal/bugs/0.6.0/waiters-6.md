@@ -1,11 +1,19 @@
 # waiters-6: one very slow stop handler still gets its neighbours' stops refused
 
-Status: open
+Status: fixed
 
 Found by an outside test of the fixes for load (a model), on real processes. One crane's stop had been taking 14 to 17 ms. Up to all 63 other stops of a zone stop of 20 ms were refused.
 
-Cause: that crane is booked first, with its own true time, which the fix of [strain-4](strain-4.md) left. A stop that is over its budget should be booked after the others.
+Cause: that crane is booked first, with its own true time, which the fix of [strain-4](strain-4.md) left.
 
-No fix was tried.
+Fix: a safety handler that has been over its budget by more than 0.1 ms is *slow*. Its stop reserves only its budget, has a job to itself, and is due a whole window late, the slowest last. So it follows the sound stops that arrive while it waits. If it is over by more than 2 ms it also takes no worker, so later stops do not wait for it. A shard starts four such jobs at once.
 
-Test, expected to fail: `nor_does_one_that_takes_most_of_the_deadline_cost_its_neighbours` in `crates/tidegate/tests/turns/slow_stops.rs`.
+| other option | why not |
+|---|---|
+| Only change the order within a broadcast | A stop that arrives during the slow turn is still refused. |
+| Put every stop that is over its budget last | One preempted turn lifts an estimate a little, and that stop would then wait for any backlog of safety messages. |
+| A thread for each slow stop | A whole zone of them would take the cores from the node's own thread. |
+
+Tests: `slow_stops` in `crates/tidegate/tests/turns`, with one slow handler, with 3 to 40 whose times add up, and with stops that arrive meanwhile. All three fail without the fix.
+
+Cost: a stop whose handler has been taking longer than its deadline is now tried, and may miss, where it was refused at once. A handler that *declares* most of the deadline still reserves that.

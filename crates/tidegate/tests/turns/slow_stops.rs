@@ -24,31 +24,60 @@ impl HandleSafety<Stop> for Crane {
     }
 }
 
-/// How many cranes take a zone's stop, after the first has had so many turns of this many microseconds.
-fn stopped_after(turns: u32, work: u64) -> usize {
+/// A zone of 64 cranes, of which the first `slow` have each had so many turns of this many microseconds.
+fn zone_after(slow: usize, turns: u32, work: u64) -> Simulation {
     let entries = "actors = [{ type = 'crane', count = 64, equipment = true, node = 'node-0' }]
                    set = [{ name = 'quay', members = ['crane'] }]";
     let app = App::new().actor(ActorDef::<Crane>::default().handles_safety::<Stop>());
     let mut sim = Simulation::new(&app, entries, "").unwrap();
     for _ in 0..turns {
-        assert!(
-            sim.deliver(sim.find::<Crane>("crane/0"), &Stop(work), Terms::safety(millis(200))).is_delivered()
-        );
+        for at in 0..slow {
+            let crane = sim.find::<Crane>(&format!("crane/{at}"));
+            assert!(sim.deliver(crane, &Stop(work), Terms::safety(millis(200))).is_delivered());
+        }
         sim.run_for(millis(100));
     }
+    sim
+}
+
+/// How many of the cranes from `first` on take a zone's stop.
+fn stopped(sim: &mut Simulation, first: usize) -> usize {
+    let cranes = Vec::from_iter((first..64).map(|at| sim.find::<Crane>(&format!("crane/{at}")).into()));
     let reports = sim.broadcast(sim.set("quay"), &Stop(0), Terms::safety(millis(20)));
-    reports.iter().filter(|it| it.is_delivered()).count()
+    reports.iter().filter(|it| it.is_delivered() && cranes.contains(&it.to)).count()
 }
 
 #[test]
 fn one_cranes_slow_handler_gets_no_stop_of_its_zone_refused() {
-    assert_eq!(stopped_after(20, 900), 64);
+    assert_eq!(stopped(&mut zone_after(1, 20, 900), 0), 64);
 }
 
 #[test]
-#[should_panic(expected = "waiters-6")]
 fn nor_does_one_that_takes_most_of_the_deadline_cost_its_neighbours() {
     for work in (12_000..22_000).step_by(500) {
-        assert!(stopped_after(70, work) >= 63, "waiters-6: at {work} µs");
+        assert_eq!(stopped(&mut zone_after(1, 70, work), 1), 63, "at {work} µs");
+    }
+}
+
+#[test]
+fn nor_do_several_whose_times_add_up() {
+    for (slow, work) in [(3, 5_500), (9, 1_900), (40, 700)] {
+        assert_eq!(stopped(&mut zone_after(slow, 40, work), slow), 64 - slow, "{slow} of {work} µs");
+    }
+}
+
+#[test]
+fn a_stop_that_comes_while_slow_ones_run_does_not_wait_for_them() {
+    for (slow, work) in [(1, 16_000), (3, 5_500), (8, 15_000), (40, 700)] {
+        let mut sim = zone_after(slow, 50, work);
+        for at in 0..slow {
+            sim.send(sim.find::<Crane>(&format!("crane/{at}")), &Stop(work), Terms::safety(millis(20)));
+        }
+        sim.run_for(millis(1));
+        let sound = sim.find::<Crane>("crane/63");
+        for within in [10, 20] {
+            let report = sim.deliver(sound, &Stop(0), Terms::safety(millis(within)));
+            assert!(report.is_delivered(), "beside {slow} of {work} µs: {report:?}");
+        }
     }
 }

@@ -1,7 +1,8 @@
 //! What each handler declares, and what it has really been taking.
 //!
 //! An ordinary handler has one estimate for all actors of its type. A safety handler has one for each actor, since a
-//! zone's stops come together, and one slow machine must not get those of its neighbours refused.
+//! zone's stops come together, and one slow machine must not get those of its neighbours refused. One that has been
+//! far over its budget is *slow*: it reserves only its budget, and gives way to the stops that keep to theirs.
 
 use rustc_hash::FxHashMap;
 
@@ -20,6 +21,8 @@ const DEFAULT_BUDGET: Span = Span::micros(2);
 const KIB_SAVED_GUESS: Span = Span::micros(3);
 /// The worst recent estimate of a save is forgotten in about this many fades.
 const WORST_SAVE_FADES: i64 = 32;
+/// A safety handler is slow if it has been over its budget by more than this, which cold caches do not explain.
+const SLOW_FROM: Span = Span::micros(100);
 
 /// What one turn is planned with.
 #[derive(Clone, Copy, Debug, Default)]
@@ -29,9 +32,15 @@ pub(in crate::leader) struct Cost {
     pub bytes: u32,
     /// To serialize its actor's state, if that is large, compare it with the last and keep it.
     pub saving: Span,
+    /// For a slow safety handler, the part of `time` that is over its budget.
+    pub excess_micros: u32,
 }
 
 impl Cost {
+    pub(super) fn excess(self) -> Span {
+        Span::micros(self.excess_micros.into())
+    }
+
     /// For a turn that shares another's save.
     pub(super) fn riding(self) -> Self {
         Self { saving: Span::ZERO, ..self }
@@ -93,13 +102,17 @@ impl Costs {
         let known = self.handlers.get(&(actor_type, kind)).copied();
         let Handler { part, budget, mut measured, .. } =
             known.unwrap_or_else(|| self.meet(&**view.host.program, actor_type, kind));
+        let mut excess_micros = 0;
         if part == Some(Part::Latch) {
             measured = self.slow_stops.get(&(slot, kind)).map_or(budget, |own| own.measured);
+            if measured.time > budget.time + SLOW_FROM {
+                excess_micros = u32::try_from((measured.time - budget.time).0 / 1_000).unwrap_or(u32::MAX);
+            }
         }
         let body = view.state.actors.get(&slot).filter(|_| part != Some(Part::Latch));
         let saving = self.saving(actor_type, body.map_or(0, |it| it.saved[Part::Body as usize].len()));
         let (time, bytes) = (budget.time.max(measured.time) + OVERHEAD, budget.bytes.max(measured.bytes));
-        (part, Cost { time, bytes, saving })
+        (part, Cost { time, bytes, saving, excess_micros })
     }
 
     #[inline]
@@ -126,8 +139,7 @@ impl Costs {
     fn meet(&mut self, program: &dyn Program, actor_type: ActorType, kind: Kind) -> Handler {
         let spec = program.handler(actor_type, kind);
         let bytes = u32::try_from(program.byte_budget(actor_type, kind)).unwrap_or(u32::MAX);
-        let budget =
-            Cost { time: spec.map_or(DEFAULT_BUDGET, |spec| spec.budget), bytes, saving: Span::ZERO };
+        let budget = Cost { time: spec.map_or(DEFAULT_BUDGET, |spec| spec.budget), bytes, ..Cost::default() };
         let handler = Handler { part: spec.map(|spec| spec.part), budget, measured: budget, seen: false };
         // Unknown kinds come from senders, who must not be able to fill this table.
         if spec.is_some() || kind == Self::OTHER {

@@ -146,6 +146,9 @@ impl Schedule {
     /// How many a message would lend to, how early it is booked, whether it shares a save, and its claim then.
     #[inline(always)]
     fn as_booked(&mut self, now: UpperTime, claim: &TimeClaim) -> (usize, Span, bool, TimeClaim) {
+        if claim.cost.excess_micros > 0 {
+            return as_slow_stop(claim);
+        }
         let is_large = claim.cost.saving > Span::ZERO;
         let (rides, shift) = if is_large { self.share_save(now, claim) } else { (false, Span::ZERO) };
         let cost = if rides { claim.cost.riding() } else { claim.cost };
@@ -315,7 +318,7 @@ impl Schedule {
         let (_, early, rides, ref claim) = self.as_booked(now, claim);
         let takes = self.speed.takes(claim.cost);
         if claim.priority == Priority::Safety {
-            return WorkerPlace { worker: WorkerId::SAFETY, takes, ..WorkerPlace::default() };
+            return WorkerPlace { worker: WorkerId::SAFETY, takes, early, ..WorkerPlace::default() };
         }
         let (is_long, behind) = (takes > LONG_TURN, self.behind_last(now, claim.queue));
         let rigidity = rigidity(now, step, claim, is_long, &behind).map(Box::new);
@@ -389,6 +392,15 @@ impl Schedule {
             }
         }
     }
+}
+
+/// A slow safety handler is booked with its budget, and a whole window late. So it follows the stops with such a window
+/// that arrive while it waits, and the slowest runs last.
+#[cold]
+fn as_slow_stop(claim: &TimeClaim) -> (usize, Span, bool, TimeClaim) {
+    let excess = claim.cost.excess();
+    let (late, cost) = (claim.window + excess, Cost { time: claim.cost.time - excess, ..claim.cost });
+    (0, Span::ZERO - late, false, TimeClaim { cost, ..*claim })
 }
 
 /// Whether a message may join, and would end in time behind all that is booked if it took this long.
