@@ -21,6 +21,19 @@ Every message under a shared rule waits a round trip for its pass. That suspends
 
 To wake 50,000 waiters in slices would bound the step, but ten permits a second would still ask the rules 500,000 times a second. A verdict depends only on one cell, a role and a holder. So the messages that one verdict holds stand in one line, and when one is held again, so are the rest. A line has an alarm of its own, since the message that was last asked may expire first.
 
+## Behind a group
+
+A member's shard cannot tell why its group waits, or for how long ([waiters-4](bugs/0.6.0/waiters-4.md)). Only the last option was built.
+
+| option | verdict |
+|---|---|
+| The decider tells all shards that a rule holds a member | It needs a new word, and misses a partner that hangs, is down or is only busy. |
+| Suspend after a fixed wait | Bulk groups are booked seconds ahead, so accepted messages would lose time that they can still use. |
+| Suspend only waitlisted messages | One accepted message at the end of the queue needs all that are ahead of it. |
+| Suspend when the wait has used up the slack | Chosen. Until then the plan still holds, so being freed harms nobody. |
+
+The slack is used up when the worker has nothing more urgent to run, and either its plan is about to be late, or the work due by then passes normal's share. The first version let go whenever the member ran, and a partner that hung for round after round then had one control message of 56 refused.
+
 ## Evidence
 
 `held_backlogs::control_is_neither_refused_nor_missed_wherever_a_backlog_is_freed` frees a random backlog at a random time, under four forms of rule. `HELD_SEEDS` sets the number of seeds, and 3,000 passed. So did 300 fresh seeds of the swarm, and 150 random workloads.
@@ -29,4 +42,4 @@ To wake 50,000 waiters in slices would bound the step, but ten permits a second 
 
 An actor that a group holds past its booking keeps its messages' bookings. So do short queues that wait for a keeper which is down. Both take a fault, and neither was measured.
 
-A group can also wait with no fault ([waiters-4](bugs/0.6.0/waiters-4.md)). And the first version booked a queue again only when its worker came to it, which was too late ([waiters-1](bugs/0.6.0/waiters-1.md)). The property above missed that, since it judges only the neighbours of the freed work.
+The first version booked a queue again only when its worker came to it, which was too late ([waiters-1](bugs/0.6.0/waiters-1.md)). The property above missed that, since it judges only the neighbours of the freed work.

@@ -1,6 +1,6 @@
 # strain-1: bulk that waits for a rule makes an idle shard refuse all control
 
-Status: partly fixed
+Status: fixed
 
 Found by an outside test under stress (a model), on real processes. 3,000 bulk messages with 10 s waited at one crane. For their last 5 s every control message to the shard was refused as `overloaded`, also the one that would have met the rule. A hung handler does the same.
 
@@ -14,6 +14,4 @@ Runs: the case that found it, once each with one core for each node. 0.6.0 refus
 
 Cost: others can take the time of a message while it waits.
 
-Still open of this kind: [waiters-4](waiters-4.md) and [waiters-5](waiters-5.md).
-
-The test that is expected to fail is that of [waiters-5](waiters-5.md).
+What this left was [waiters-4](waiters-4.md) and [waiters-5](waiters-5.md).

@@ -1,6 +1,6 @@
 # strain-2: bulk that a rule frees late makes accepted control miss
 
-Status: partly fixed
+Status: fixed
 
 Found by an outside test under stress (a model), on real processes. A rule freed 1,800 bulk messages 2 s before their deadline. About 1,000 of 1,200 accepted control messages to another crane expired.
 
@@ -14,6 +14,4 @@ Runs: the case that found it, once each with one core for each node. Under 0.6.0
 
 Cost: in those runs 1,094 bulk messages were delivered, where 1,469 had been.
 
-Still open of this kind: [waiters-4](waiters-4.md).
-
-The test that is expected to fail is that of [waiters-4](waiters-4.md).
+What this left was [waiters-4](waiters-4.md).

@@ -265,25 +265,62 @@ fn refused_beside_backlog(lab: &mut Lab, flooder: &Flooder, kind: Kind) -> usize
     urgent.count(lab, is_overloaded)
 }
 
-#[test]
-#[should_panic(expected = "waiters-4")]
-fn bulk_behind_a_group_that_a_rule_holds_leaves_an_idle_shard_open_to_control() {
+/// Gives a client whose group for carrier 0 waits for a rule at `partner`, and the kind of its member there.
+fn behind_held_group(partner: ActorId, together: Together, within: i64) -> (Lab, Flooder, Kind) {
     let mut lab = under("requires = { message = 'leave', after = 'enter' }", Span::micros(20));
     let (flooder, [work, leave]) = (Flooder::new(&mut lab), ["work", "leave"].map(|it| Kind(name_hash(it))));
     let members =
-        [(0, work), (2, leave)].map(|(slot, kind)| lab.letter(Address::Actor(carrier(0, slot)), kind, 4));
-    flooder.send(&mut lab, 0, members.into(), Together::Atomic, terms(Priority::Bulk, 4_000));
-    lab.run_for(ms(300));
-    assert_eq!(refused_beside_backlog(&mut lab, &flooder, work), 0, "waiters-4");
+        [(carrier(0, 0), work), (partner, leave)].map(|(to, kind)| lab.letter(Address::Actor(to), kind, 4));
+    flooder.send(&mut lab, 0, members.into(), together, terms(Priority::Bulk, within));
+    (lab, flooder, work)
 }
 
 #[test]
-#[should_panic(expected = "waiters-5")]
+fn bulk_behind_a_group_that_a_rule_holds_leaves_an_idle_shard_open_to_control() {
+    for (partner, together, gap) in
+        [(carrier(0, 2), Together::Atomic, 300), (carrier(1, 0), Together::Ordered, 0)]
+    {
+        let (mut lab, flooder, work) = behind_held_group(partner, together, 4_000);
+        lab.run_for(ms(gap));
+        assert_eq!(refused_beside_backlog(&mut lab, &flooder, work), 0, "{together:?}");
+    }
+}
+
+#[test]
+fn bulk_behind_a_group_whose_partner_hangs_leaves_an_idle_shard_open_to_control() {
+    let mut lab = Lab::new(1, |_| {});
+    let flooder = Flooder::new(&mut lab);
+    let hung = lab.work(carrier(1, 0), Span::micros(20), Span::secs(36_000));
+    flooder.send(&mut lab, 1, vec![hung], Together::Independent, control(5_000));
+    lab.run_for(ms(50));
+    let members = [0, 1].map(|zone| lab.letter(Address::Actor(carrier(zone, 0)), BUSY, 4));
+    flooder.send(&mut lab, 0, members.into(), Together::Atomic, terms(Priority::Bulk, 4_000));
+    assert_eq!(refused_beside_backlog(&mut lab, &flooder, BUSY), 0);
+}
+
+/// The bulk is waitlisted if the group outlasts it, and accepted otherwise.
+#[test]
+fn bulk_that_a_group_frees_late_takes_no_time_from_accepted_control() {
+    for (within, freed) in [(2_000, 300), (2_000, 850), (2_000, 1_100), (1_000, 900)] {
+        let (mut lab, flooder, work) = behind_held_group(carrier(1, 0), Together::Atomic, within);
+        let urgent = Flooder::new(&mut lab);
+        let [bulk, letter] = [0, 1].map(|slot| lab.letter(Address::Actor(carrier(0, slot)), work, 4));
+        flooder.send(&mut lab, 0, vec![bulk; 3_600], Together::Independent, terms(Priority::Bulk, 1_500));
+        lab.run_for(ms(100));
+        urgent.send(&mut lab, 0, vec![letter; 4_000], Together::Independent, window(800, 1_450));
+        send(&mut lab, &urgent, carrier(1, 0), "enter", window(freed - 100, freed));
+        lab.run_for(Span::secs(2));
+        assert_eq!(urgent.count(&lab, is_delivered), 4_001, "freed at {freed} of {within} ms");
+        assert!(freed > 300 || flooder.count(&lab, is_delivered) == 3_602, "bulk missed in spare time");
+    }
+}
+
+#[test]
 fn bulk_behind_its_own_senders_hung_turn_leaves_an_idle_shard_open_to_control() {
     let mut lab = Lab::new(1, |_| {});
     let flooder = Flooder::new(&mut lab);
     let hung = lab.work(carrier(0, 0), Span::micros(20), Span::secs(36_000));
     flooder.send(&mut lab, 0, vec![hung], Together::Independent, control(4_000));
     lab.run_for(ms(300));
-    assert_eq!(refused_beside_backlog(&mut lab, &flooder, BUSY), 0, "waiters-5");
+    assert_eq!(refused_beside_backlog(&mut lab, &flooder, BUSY), 0);
 }

@@ -174,7 +174,8 @@ impl Router {
     }
 
     /// The round in which this member may run now. Otherwise it is woken when it may.
-    pub(super) fn clear_member(&mut self, number: u64) -> Option<u32> {
+    pub(super) fn clear_member(&mut self, now: UpperTime, number: u64) -> Option<u32> {
+        self.schedule.watch_member(now, number);
         let item = self.schedule.get_mut(number)?;
         item.held_by = Some(Box::new(votes_missing()));
         self.participant.clearance(group_of_item(item)?.0, number)

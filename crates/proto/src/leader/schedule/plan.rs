@@ -215,6 +215,20 @@ impl Plan {
             .fold(self.rigid.around(key, OWED)[0].latest_start, UpperTime::min)
     }
 
+    /// Whether what is due by some time between these two takes more of the worker than normal messages may fill.
+    pub(super) fn is_tight(&self, now: UpperTime, from: UpperTime, until: UpperTime) -> bool {
+        let (rank, (mut work, buckets)) = (Priority::Normal, self.demand.split(from));
+        let is_tight_at = |(due, more)| {
+            work += more;
+            let loose = self.shares.pad(rank).of(self.at_once + work);
+            now + loose + self.rigid.around((due, u64::MAX), rank)[0].cost > due
+        };
+        let between = buckets.iter().copied().take_while(|&(bucket, _)| bucket <= until);
+        let mut dues = [(from, Span::ZERO)].into_iter().chain(between).chain([(until, Span::ZERO)]);
+        let rigid = [self.rigid.around((from, 0), rank)[1], self.rigid.around((until, u64::MAX), rank)[0]];
+        rigid.iter().all(|it| it.latest_start < now) || dues.any(is_tight_at)
+    }
+
     /// When it must begin for all to end in time. What is booked at once has no deadline here, so it allows no wait.
     pub(super) fn all_must_start(&self) -> UpperTime {
         if self.at_once > Span::ZERO { UpperTime::LONG_AGO } else { self.latest_start(UpperTime::LONG_AGO) }

@@ -10,8 +10,11 @@
 //! The suspended messages of a queue are always its last ones. A queue is suspended from its back and resumed from its
 //! front, both in slices. That begins as soon as its first message is woken, since a busy worker may not come to it for
 //! a long time. If it is still held then, none of its booked time has passed yet.
+//!
+//! A member that waits for its group holds up its queue too, and its shard cannot tell for how long. What follows it
+//! keeps its bookings until the wait has used up their slack, and is then suspended until the member has run.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use super::{
     ActorKey, Item, Queue, Schedule, Stage,
@@ -19,12 +22,18 @@ use super::{
     placing::{TimeClaim, first_fit},
     plan::Need,
 };
-use crate::{Part, Reason, Span, UpperTime};
+use crate::{Part, Reason, Span, UpperTime, net::Step};
 
 /// The messages that one step suspends.
 const SUSPENDED_MAX: usize = 1024;
 /// Those that one tick resumes ahead of their turns. Their queue may well be held again before the next.
 const RESUMED_MAX: usize = 512;
+/// The members whose queues one tick looks at.
+const WATCHED_MAX: usize = 128;
+/// Of the members that follow such a one, only this many are looked through.
+const FOLLOWERS_MAX: usize = 32;
+/// Admission allows for this much of a wait for a group.
+const USUAL_WAIT: Span = Span::millis(40);
 
 /// Of one queue.
 #[derive(Debug, Default)]
@@ -39,6 +48,8 @@ pub(super) struct Suspension {
     is_resuming: bool,
     /// The rule that last held it.
     rule: Option<Box<Reason>>,
+    /// The member whose group holds it. That one keeps its booking, and only its end frees the queue.
+    member: Option<u64>,
 }
 
 #[derive(Debug, Default)]
@@ -51,6 +62,10 @@ pub(super) struct Suspensions {
     pub lines: VecDeque<Awaited>,
     /// Actors whose queues are all to be suspended, each with the last item that has been looked at.
     actors: Vec<(u32, Option<ActorKey>)>,
+    /// Members that have been up for their turns, and since when.
+    pub members: BTreeMap<u64, UpperTime>,
+    /// The first that the next tick looks at.
+    next_member: u64,
 }
 
 impl Schedule {
@@ -60,12 +75,16 @@ impl Schedule {
 
     /// An ordinary message is up for its turn, and cannot run for some time.
     pub(in crate::leader) fn suspend(&mut self, number: u64) {
+        self.hold_queue(number, None);
+    }
+
+    fn hold_queue(&mut self, number: u64, member: Option<u64>) {
         let item = self.items.get(number).filter(|item| item.part == Part::Body && item.message().is_some());
         let Some((item, queue)) = item.and_then(|item| Some((item, item.queue()?))) else { return };
         let ends = self.queues.get_mut(&queue).expect("a message is in its queue");
         self.suspensions.queues += usize::from(ends.suspension.is_none());
         let suspension = ends.suspension.get_or_insert_default();
-        suspension.is_held = true;
+        (suspension.is_held, suspension.member) = (true, member);
         if item.is_held_by_rule() && suspension.rule != item.held_by {
             suspension.rule.clone_from(&item.held_by);
         }
@@ -79,10 +98,51 @@ impl Schedule {
         self.suspensions.actors.push((slot, None));
     }
 
+    /// A member is up for its turn, and has only its group to wait for.
+    pub(in crate::leader) fn watch_member(&mut self, now: UpperTime, number: u64) {
+        self.suspensions.members.entry(number).or_insert(now);
+    }
+
+    fn look_behind_members(&mut self, now: UpperTime, tick: Span) {
+        let Suspensions { members, next_member, .. } = &mut self.suspensions;
+        let mut rest = members.range(*next_member..).map(|(&number, &since)| (number, since));
+        let slice = Vec::from_iter(rest.by_ref().take(WATCHED_MAX));
+        *next_member = rest.next().map_or(0, |(number, _)| number);
+        for (number, since) in slice {
+            if now - since > USUAL_WAIT && self.has_used_up_slack(now, tick, number) == Some(true) {
+                self.hold_queue(number, Some(number));
+            }
+        }
+    }
+
+    /// Whether the bookings behind a member would soon cost others their time, or get urgent arrivals refused.
+    fn has_used_up_slack(&self, now: UpperTime, tick: Span, number: u64) -> Option<bool> {
+        let member = self.get(number).filter(|it| !it.is_suspended)?;
+        let last = self.last_of(member.queue()?).filter(|it| !it.is_suspended)?;
+        // Further members have bookings of their own, and are in nobody's way before those are over.
+        let is_kept_waiting = |it: &&Item| !it.is_member() || it.due < now;
+        let followers = std::iter::successors(self.get(member.next?), |it| self.get(it.next?));
+        let first = followers.take(FOLLOWERS_MAX).chain([last]).find(is_kept_waiting)?;
+        let worker = &self.workers[first.place.worker.at()];
+        let (plan, due) = (&worker.plan, first.due);
+        // A worker that has more urgent turns to run loses nothing by the wait.
+        let would_run = first.opens() <= now && worker.ready.peek().is_none_or(|next| next.0.0 >= due);
+        let must_start = plan.latest_start(due).min(due) - plan.due_by(due);
+        let is_late = must_start < now + tick.min(plan.due_by(last.due));
+        Some(would_run && (is_late || plan.is_tight(now, due, last.due)))
+    }
+
     /// Call it once in each step. True if another should follow at once.
     #[inline]
-    pub(in crate::leader) fn tend_suspensions(&mut self, now: UpperTime, on_tick: bool) -> bool {
+    pub(in crate::leader) fn tend_suspensions(
+        &mut self,
+        now: UpperTime,
+        Step { on_tick, tick, .. }: Step,
+    ) -> bool {
         let has_more = |it: &Suspensions| !it.suspending.is_empty() || !it.actors.is_empty();
+        if on_tick && !self.suspensions.members.is_empty() {
+            self.look_behind_members(now, tick);
+        }
         if has_more(&self.suspensions) {
             self.suspend_slice(now);
         }
@@ -120,7 +180,10 @@ impl Schedule {
         let ends = self.queues.get_mut(&queue)?;
         let suspension = ends.suspension.as_deref_mut().filter(|it| it.is_held)?;
         let number = suspension.first.map_or(Some(ends.last), |first| self.items.get(first)?.previous)?;
-        let item = self.items.get_mut(number).filter(|item| item.is_waiting())?;
+        let item = self
+            .items
+            .get_mut(number)
+            .filter(|item| item.is_waiting() && suspension.member != Some(number))?;
         let worker = &mut self.workers[item.place.worker.at()];
         let was_awaited = worker.cancel(number, item) && worker.is_awaited(item);
         (suspension.first, suspension.takes) = (Some(number), suspension.takes + item.place.takes);
@@ -142,6 +205,13 @@ impl Schedule {
             && !item.previous.and_then(|previous| self.get(previous)).is_some_and(Item::is_waiting)
     }
 
+    /// Has dispatch look at an item, unless another waits ahead of it.
+    pub(in crate::leader) fn wake_if_next(&mut self, number: u64) {
+        if self.get(number).is_some_and(|item| self.is_next(item)) {
+            self.wake(number);
+        }
+    }
+
     /// An item has been woken, so what held its queue may have let go.
     #[inline]
     pub(super) fn note_woken(&mut self, number: u64) {
@@ -155,8 +225,15 @@ impl Schedule {
         let Some(queue) = self.get(number).filter(|item| self.is_next(item)).and_then(Item::queue) else {
             return;
         };
-        self.suspension(queue).into_iter().for_each(|it| it.is_held = false);
+        self.let_go(queue);
         self.resume_rest_later(queue);
+    }
+
+    /// False if the queue still waits for a member.
+    fn let_go(&mut self, queue: Queue) -> Option<bool> {
+        let suspension = self.queues.get_mut(&queue)?.suspension.as_deref_mut()?;
+        suspension.is_held &= suspension.member.is_some_and(|member| self.items.contains(member));
+        Some(!suspension.is_held)
     }
 
     /// A line would otherwise let each go only when the worker comes to the one before.
@@ -173,7 +250,7 @@ impl Schedule {
     }
 
     /// A message that was just taken could join a batch that takes `ahead` so far. True if it has to wait for others
-    /// first, and is ready again.
+    /// first. It is then ready again, or will be woken when the member before it has ended.
     #[inline]
     pub(in crate::leader) fn resume(&mut self, now: UpperTime, number: u64, ahead: Span) -> bool {
         self.suspensions.queues > 0 && self.resume_queue(now, number, ahead).is_some()
@@ -183,8 +260,9 @@ impl Schedule {
     fn resume_queue(&mut self, now: UpperTime, number: u64, ahead: Span) -> Option<()> {
         let item = self.get(number)?;
         let (queue, due, is_suspended) = (item.queue()?, item.due, item.is_suspended);
-        self.suspension(queue)?.is_held = false;
-        if is_suspended {
+        if !self.let_go(queue)? {
+            return is_suspended.then_some(());
+        } else if is_suspended {
             self.resume_next(now, queue, ahead);
         }
         self.resume_rest_later(queue);
@@ -268,5 +346,9 @@ impl Schedule {
             queues += usize::from(ends.suspension.is_some());
         }
         assert_eq!(self.suspensions.queues, queues);
+        assert!(
+            self.suspensions.members.keys().all(|&it| self.items.contains(it)),
+            "a watched member has gone"
+        );
     }
 }
