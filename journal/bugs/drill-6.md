@@ -103,3 +103,15 @@ With all these fixes, at 10e1b3b2, three of 1,500 fresh workloads from 200180000
 2001200494 was the judge's mistake. It counted as needless the waitlisting of messages behind their own sender's group, which the manual describes.
 
 Of 1,000 fresh workloads that an outside test (a model) ran on 0.6.0, 2009300349 failed.
+
+## Late turns that push accepted ones
+
+Each workload is in `testing/drill/tests/workloads/`, and failed before these fixes.
+
+| Workload | Cause | Fix |
+|---|---|---|
+| `long-timers-beside-sequences` | A group held a timer of 19 ms past its booking. It was then due first, and ran through a held message's window. | A dear timer that would push an accepted message is booked again, at the first time that fits. |
+| `dear-timers-undone-by-stops` | Two stops undid timers of 1.8 ms, with the same result. | The same. |
+| `accepted-behind-a-yielding-turn` | A waitlisted long turn gave way to a group for 80 ms. An accepted message then joined its queue, and nothing woke it. | A successor wakes it. |
+| `long-turn-ahead-of-a-member` | A booking hurried the turn of 55 ms ahead of its member, and tested that as if it could be cut into pieces. | It must fit between the held messages. |
+| `late-turn-before-a-dear-one` | A waitlisted turn ended microseconds late, which undid its actor's accepted ones. The batch went on with another actor's 1.9 ms. | A turn that ends too late ends its batch. |

@@ -1,19 +1,19 @@
 # strain-11: beside a flood of bulk groups, control groups are refused while new bulk is accepted
 
-Status: open
+Status: partly fixed
 
 Found by an outside test under stress (a model), on real processes. 2,000 bulk groups a second named one crane. In four runs 6 to 24 of 100 control groups were refused, while about 1,100 bulk groups of the same seconds were delivered.
 
 Cause: bulk leaves the first half of its slack free when it is booked, but it was booked back to back. As time moved on, every moment of the actor's calendar was taken.
 
-A fix was tried, and undone: where its actors have 16 bookings or more, a new normal or bulk group leaves a gap of three holds beside each run of six. To shut bulk out after each refusal of a control group was not tried, since the room that this makes lies seconds ahead.
+Fix: where its actors have 16 bookings or more, a new normal or bulk group leaves a gap of three holds beside each run of six. To shut bulk out after each refusal of a control group was not tried, since the room that this makes lies seconds ahead.
 
-Test, expected to fail: `floods::a_flood_of_bulk_groups_leaves_gaps_for_control_groups` in `crates/sim/tests/contract`. Without the fix all five control groups are refused. Ten earlier forms of the load had refused none in the simulator. This one gives the bulk a release, so that it cannot run ahead of its bookings.
+Test: `floods::a_flood_of_bulk_groups_leaves_gaps_for_control_groups` in `crates/sim/tests/contract`. Without the fix all five control groups are refused. Ten earlier forms of the load had refused none in the simulator. This one gives the bulk a release, so that it cannot run ahead of its bookings.
 
 Runs: the case that found it, with one core for each node. 0.6.0 refused 23 of 200 control groups in one run. With the fix, none was refused in three. That build also had the two attempts at [strain-9](strain-9.md).
 
 Cost: those runs delivered 1,348 to 1,541 bulk groups, where 0.6.0 delivered 2,162. A control group that is longer than a gap can still be refused beside such a flood.
 
-The test of that, also expected to fail, is `open::admission::a_flood_of_bulk_groups_leaves_room_for_a_long_control_group`.
+The test of that, expected to fail, is `open::admission::a_flood_of_bulk_groups_leaves_room_for_a_long_control_group`.
 
-Why it was undone: together with the fixes of [late groups](../../late-groups.md), it made an accepted sequence miss in `long-timers-beside-sequences`, on the seed that CI runs. That miss was not traced, and may be [drill-6](../drill-6.md) on another path. Of seeds 1 to 40, none fails with this fix, 2 fail without it, and 8 fail on 0.6.0. Trace the miss, and then take the fix again from 869fead0.
+The fix was undone for a while, because an accepted message then missed in `long-timers-beside-sequences`. A trace showed that it had only moved that seed onto another bug, an overdue timer ([drill-6](../drill-6.md#late-turns-that-push-accepted-ones)).

@@ -91,7 +91,6 @@ pub(crate) fn beside_booked_bulk() -> (Lab, Flooder) {
 }
 
 #[test]
-#[should_panic(expected = "strain-11")]
 fn a_flood_of_bulk_groups_leaves_gaps_for_control_groups() {
     let (mut lab, urgent) = beside_booked_bulk();
     for at in 0..5 {

@@ -25,11 +25,13 @@ impl Schedule {
     ) -> UpperTime {
         let Some(item) = self.get(number) else { return from };
         let (worker, takes) = (&self.workers[item.place.worker.at()], item.place.takes);
+        // A long turn ahead of it must also fit between the held messages.
+        let before = item.previous.and_then(|it| self.get(it)?.place.rigidity.as_deref());
+        let rigid = before.filter(|it| it.has_long).map(|it| (it.opens.max(now), Span::ZERO));
         let is_cleared = |&start: &UpperTime| {
             let ahead = self.ahead_of(item, start);
             ahead == Span::ZERO
-                || worker
-                    .fits(now, &Need { rank: OWED, due: start, takes: ahead, ahead: Span::ZERO, rigid: None })
+                || worker.fits(now, &Need { rank: OWED, due: start, takes: ahead, ahead: Span::ZERO, rigid })
         };
         let fits = |&start: &UpperTime| {
             let due = start + width.max(worker.plan.stretched(takes));

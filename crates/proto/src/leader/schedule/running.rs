@@ -4,9 +4,10 @@ use std::cmp::Reverse;
 
 use super::{
     BATCH_MIN, LONG_TURN, START_UP, Schedule, WAKE_UP,
-    item::{Item, Stage},
+    item::{Item, Stage, Work},
     lines::Awaited,
-    plan::Plan,
+    placing::first_fit,
+    plan::{Need, Plan},
     shares::OWED,
     worker::{Shift, UNDONE_MAX, WorkerId},
 };
@@ -280,6 +281,34 @@ impl Schedule {
             self.wait_in_line(Awaited::Rigid, number);
         }
         now < until
+    }
+
+    /// Books a dear timer that was just taken for later, if starting it so late would make an accepted message miss.
+    /// A group or a stop can keep it from its own time, and it names no deadline. True if it is ready again.
+    pub(in crate::leader) fn puts_off_timer(&mut self, starts: UpperTime, number: u64) -> bool {
+        let is_timer =
+            |it: &&Item| matches!(it.work, Work::Timer { carried: None, .. }) && !self.speed.is_failing();
+        let Some(item) = self.get(number).filter(is_timer) else { return false };
+        let (worker, due, takes) = (&self.workers[item.place.worker.at()], item.due, item.place.takes);
+        let mut passed = 0;
+        let mut is_pushed = |other| {
+            passed += 1;
+            let is_accepted = |it: &Item| it.message().is_some_and(|(_, it)| it.is_promised());
+            let is_late = |it: &Item| due < it.due && it.due < starts + worker.plan.due_by(it.due);
+            passed > PASSED_MAX
+                || self.get(other).is_some_and(|it| is_accepted(it) && !it.is_member() && is_late(it))
+        };
+        if !worker.plan.would_push((due, number), starts + self.allowance(item), &mut is_pushed) {
+            return false;
+        }
+        let rigid = item.place.rigidity.as_ref().map(|_| (starts, Span::ZERO));
+        let need = Need { rank: OWED, due, takes, ahead: Span::ZERO, rigid };
+        self.postpone(starts, number, first_fit(worker, starts, need).unwrap_or(due));
+        let has_moved = self.get(number).is_some_and(|it| it.due > due);
+        if has_moved {
+            self.wake(number);
+        }
+        has_moved
     }
 
     /// Leaves a waitlisted message that was just taken waiting, if starting it so late would make an accepted one late.

@@ -16,11 +16,31 @@ use crate::{
 const BUSY_MAX: usize = 16;
 /// Each change to an actor's calendar reads all of it. By priority, so that none can shut out a higher one.
 const GROUPS_MAX: [usize; 4] = [1536, 1536, 1280, 1024];
+/// From this many bookings on, low priorities leave gaps of this many holds. That is about a third of the time.
+const CROWDED_FROM: usize = 16;
+const GAP_HOLDS: i64 = 3;
 
 impl Room {
     fn all(now: UpperTime) -> Self {
         let (from, until) = (UpperTime::LONG_AGO, UpperTime::NEVER);
         Self { free: now, from, until, rank: from, lag: [Span::ZERO; 2], booked: Vec::new() }
+    }
+
+    /// For a group of low priority that needs a hold of this length. In a crowded calendar it leaves a gap beside each
+    /// long run of bookings. Otherwise a flood would fill every moment in which a more urgent group could be booked.
+    fn leave_gaps(&mut self, length: Span) {
+        if self.booked.len() < CROWDED_FROM {
+            return;
+        }
+        let (gap, mut runs) = (length * GAP_HOLDS, self.booked.clone());
+        runs.sort_unstable();
+        runs.dedup_by(|next, run| {
+            let joins = next.0 < run.1 + gap * 3 / 4;
+            run.1 = if joins { run.1.max(next.1) } else { run.1 };
+            joins
+        });
+        let long = runs.into_iter().filter(|&(from, until)| until - from >= gap * 2);
+        self.booked.extend(long.map(|(from, until)| (from - gap, until + gap)));
     }
 
     fn lag(&self, priority: Priority) -> Span {
@@ -151,7 +171,10 @@ impl<S: Surroundings> Reviewing<'_, S> {
     }
 
     pub(super) fn offer(&self) -> Box<Offer> {
-        let room = self.room();
+        let mut room = self.room();
+        if self.part.priority > Priority::Control && !self.part.was_booked {
+            room.leave_gaps(self.own_length());
+        }
         let mut offer = self.full_offer(&room);
         if offer.from > self.part.offset(self.at.now.upper) {
             // Another group may be granted an actor while this is on its way.
