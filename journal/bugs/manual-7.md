@@ -1,6 +1,6 @@
 # manual-7: one disk from before a restore overruled a new stop, if the member that was out knew that it was
 
-Status: partly fixed
+Status: fixed
 
 Found by an independent test of the operator's manual (a model). A backup was made while node-0 was out. After the restore the pair delivered a stop. In a blackout node-1 had its disk from before the restore, and node-2 booted late. Nodes 0 and 1 started the abandoned history, and the crane lifted. See `testing/bugs/manual/old-disk-and-member-that-knew-it-was-out.py`, also with `replaced`.
 
@@ -30,8 +30,10 @@ Cost: up to 31 bytes in a shard's meta, and a few more in each claim. A blackout
 
 Seats that `go-on-without` gave away carry no entry of their own until the next commit. If a restore abandoned them before that, and such a disk turned up, the order took effect late. That had only been read. In the simulator it unseated the only intact disk with a delivered stop, and the stop was lost.
 
-That is open. A fix was built: seats that are an order ahead, and whose proof lacks an election that a replica has proven, are of another history. An order first takes the latest proof that its members have. Without that, one that a replica with an old disk obeyed halted the shard.
+Fix: seats that are an order ahead, and whose proof lacks an election that a replica has proven, are of another history. An order first takes the latest proof that its members have. Without that, one that a replica with an old disk obeyed halted the shard.
 
 A wrong guess: that only a replica which holds its seat by its own log should object. The bad disk's replica gave way, took the order back from a spare, and then passed it on with the newer proof.
 
-That fix passed both tests of `crates/sim/tests/contract/late_orders.rs` and the model check. It is held back, since it puts the proof into each answer to a probe, and that moved a seed of a swarm onto [swarm-8](0.6.0/swarm-8.md). The first of those tests is expected to fail.
+Tests: `crates/sim/tests/contract/late_orders.rs`. Each of the two failed with its half of the fix taken out.
+
+Cost: an answer to a probe carries the proof, about ten bytes for each earlier election of all members.

@@ -8,6 +8,9 @@
 //!
 //! A claim that does not is a *rival*. It is from another history, unless the log has entries that never counted. A
 //! [rival](super::rivals) changes nothing by itself, and does not count in a [roll call](super::roll).
+//!
+//! Seats that an order gave away have no entry of their own, so a restore can abandon them and keep their proof. An order
+//! therefore takes the latest proof that its members have. A replica that has proven a later election knows better.
 
 use serde::{Deserialize, Serialize};
 
@@ -111,8 +114,8 @@ impl Replica {
         {
             if claim.proven == Ancestry::made_up() {
                 self.history.proven = self.proof_for_earlier(claim);
-            } else if claim.proven.covers(&self.history.proven) {
-                self.history.proven = claim.proven.clone();
+            } else {
+                self.take_proof(&claim.proven);
             }
             self.learn_seats(claim.seats);
             return true;
@@ -123,11 +126,20 @@ impl Replica {
         false
     }
 
+    /// Unless its own is as late, or of another history.
+    pub(super) fn take_proof(&mut self, proven: &Ancestry) {
+        if proven.covers(&self.history.proven) {
+            self.history.proven = proven.clone();
+        }
+    }
+
     fn agrees_with(&self, claim: &SeatsClaim) -> bool {
         let (own, other) = (self.proven_seats(), claim.proven_seats());
         claim.proven.agrees_with(&self.history.proven)
             && !is_left_behind(own, other)
             && !is_left_behind(other, own)
+            && !is_abandoned_order(other, own)
+            && !is_abandoned_order(own, other)
     }
 
     /// Whether the claim's seats are earlier ones of its own history.
@@ -184,6 +196,11 @@ impl Replica {
         }
         is_news
     }
+}
+
+/// Whether the first seats come from an order that knew nothing of an election whose commit the second have proven.
+fn is_abandoned_order((ordered, known): (Seats, &Ancestry), (seats, proven): (Seats, &Ancestry)) -> bool {
+    ordered.version() >= seats.version_after_order() && known.last.index > 0 && !known.has_stem_of(proven)
 }
 
 #[cfg(test)]

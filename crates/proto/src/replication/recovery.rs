@@ -33,11 +33,9 @@ pub struct ProbeAnswer {
     outdated: bool,
     pub(super) is_copy: bool,
     past: Since8,
-    /// How far it knows its log to be committed.
-    committed: u64,
     tenure: Option<Seats>,
-    /// It knows that an entry has been committed.
-    has_run: bool,
+    /// Of an entry that it knows to have been committed.
+    pub(super) proven: Ancestry,
     /// Its node's register says so, whatever became of its log. Members are left out of the roll call.
     is_registered: bool,
     /// It can vote in its term's epoch only once its disk is done.
@@ -242,7 +240,6 @@ impl Replica {
     }
 
     pub(super) fn standing(&self) -> ProbeAnswer {
-        let proven = self.history.proven.last;
         ProbeAnswer {
             term: self.term,
             log: self.log.ancestry(),
@@ -251,9 +248,8 @@ impl Replica {
             outdated: self.history.outdated,
             is_copy: self.is_copy,
             past: self.past,
-            committed: self.committed.max(if self.log.holds(proven) { proven.index } else { 0 }),
             tenure: self.tenure,
-            has_run: self.history.proven.last.index > 0,
+            proven: self.history.proven.clone(),
             is_registered: self.roll.has_run(),
             is_syncing: self.term.epoch() > self.synced_epoch,
             waives_data: self.impasse.waives_data.filter(|_| self.health != Health::Healthy),
@@ -355,7 +351,7 @@ impl Replica {
             .iter()
             .max_by_key(|(_, rank, it)| (it.log.last, !it.blank, Reverse(*rank)))
             .map(|(node, _, it)| (*node, it.log.last))?;
-        let founds = last.index == 0 && !all.iter().any(|(.., it)| it.has_run);
+        let founds = last.index == 0 && !all.iter().any(|(.., it)| it.proven.last.index > 0);
         self.roll.is_first_start = founds;
         let blanks = if founds && !self.roll.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
         let waived = self.impasse.waives_data.or_else(|| all.iter().find_map(|(.., it)| it.waives_data));
@@ -395,7 +391,10 @@ impl Replica {
                 let interregnum =
                     Interregnum { was_full_stop: healthy == 0, was_restored, is_whole: excused };
                 match recalled {
-                    Some((holder, blank)) => self.recall(holder, blank),
+                    Some((holder, blank)) => {
+                        all.iter().for_each(|(.., it)| self.take_proof(&it.proven));
+                        self.recall(holder, blank)
+                    }
                     None => self.bid_in_full(term.next_for(own_rank), founds, interregnum),
                 }
             } else {

@@ -119,10 +119,14 @@ impl Seats {
         Some(self)
     }
 
+    /// The log may hold a change that only the missing node saw committed, and its log must count as outdated.
+    pub(super) fn version_after_order(&self) -> u32 {
+        self.version().saturating_add(2 + OUT_AND_IN)
+    }
+
     /// `joining` may be the member that is out. Then `missing` is out instead.
     fn without(mut self, missing: NodeId, joining: NodeId) -> Option<Self> {
-        // The log may hold a change that only the missing node saw committed, and its log must count as outdated.
-        let version = self.version() + 2 + OUT_AND_IN;
+        let version = self.version_after_order();
         let rank = self.rank(missing).filter(|_| self.rank(joining).is_none())?;
         self.since[rank] = version;
         match self.place(joining) {
@@ -288,6 +292,7 @@ impl Replica {
     pub fn go_on_without(&mut self, missing: NodeId, joining: NodeId) -> bool {
         let is_awaited = self.unheard() == [missing] || self.is_seated() && self.others().eq([missing]);
         let Some(seats) = self.seats.without(missing, joining).filter(|_| is_awaited) else { return false };
+        self.heard.clone().iter().flatten().for_each(|it| self.take_proof(&it.proven));
         self.step_down();
         self.adopt_and_tell(seats);
         true

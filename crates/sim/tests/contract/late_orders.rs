@@ -6,9 +6,7 @@ use crate::{lab::*, seats::*, standstills::one_shard};
 
 const ORDER: Order = Order::GoOnWithout { missing: NodeId(2), new: NodeId(3) };
 
-/// The open bug manual-7.
 #[test]
-#[should_panic(expected = "the stop is forgotten")]
 fn an_order_that_a_restore_has_abandoned_takes_no_seat_and_undoes_no_stop() {
     for restarted in [0..1, 0..2, 0..4] {
         let mut lab = one_shard(1, 4);
