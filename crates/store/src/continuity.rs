@@ -11,11 +11,7 @@
 //! A directory that is just as the node left it, like a volume that is mounted late, lacks only what the node has taken
 //! elsewhere since. Its other shards are in no doubt.
 
-use std::{
-    fs,
-    path::Path,
-    time::{SystemTime, UNIX_EPOCH},
-};
+use std::{fs, path::Path, time::UNIX_EPOCH};
 
 use crate::{
     DiskError, LayoutFile, OpenError,
@@ -89,6 +85,12 @@ impl Continuity {
             !is_copy && started.zip(anchored).is_some_and(|(started, anchored)| started < anchored);
         let is_stray =
             !is_matched && outside.home.is_some_and(|home| name.map_or(is_older, |name| name != home));
+        if is_stray && name.is_none() && outside.upgraded.is_some_and(|upgraded| Some(upgraded) < started) {
+            // The cluster may have gone on from old data. As a damaged replica, this one would take that over its own.
+            return Err(OpenError::PassedOver(path.into()));
+        } else if bytes.is_none() && inside.name.is_none() && !is_copy {
+            outside.upgraded = started;
+        }
         let may_await_volume = predates_tokens && is_empty && bytes.is_none();
         if may_await_volume {
             outside.logged = ShardBits::ALL;
@@ -152,12 +154,12 @@ impl Continuity {
     }
 }
 
-fn created(path: &Path) -> Option<SystemTime> {
-    fs::metadata(path).and_then(|it| it.created()).ok()
+/// In nanoseconds since 1970, if the file system keeps such a time.
+fn created(path: &Path) -> Option<u64> {
+    let time = fs::metadata(path).and_then(|it| it.created()).ok()?;
+    time.duration_since(UNIX_EPOCH).ok()?.as_nanos().try_into().ok()
 }
 
-/// In nanoseconds since 1970. Empty where the file system keeps no such time.
 fn creation_time(path: &Path) -> String {
-    let since = created(&path.join(STARTED_FILE)).and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-    since.map_or_else(String::new, |since| format!("{}\n", since.as_nanos()))
+    created(&path.join(STARTED_FILE)).map_or_else(String::new, |since| format!("{since}\n"))
 }

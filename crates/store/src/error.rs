@@ -70,6 +70,14 @@ pub enum OpenError {
         .0.display(), .1
     )]
     Unanchored(PathBuf, DiskError),
+    #[error(
+        "{path} is where this node last ran before its upgrade, but it was upgraded on an older directory, such as one \
+         under a mount point. So the cluster may lack turns that are here. To go back to those, stop every node, mount \
+         its volume, mark that as in `echo restored > {path}/created.txt`, and start them. To give them up, or if the \
+         other nodes were upgraded on their volumes, move this directory aside",
+        path = .0.display()
+    )]
+    PassedOver(PathBuf),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }

@@ -7,7 +7,7 @@ use crate::{DiskError, checkpoint::random, disk::Directory};
 pub(crate) const INSIDE_FILE: &str = "token.txt";
 /// The file outside remembers so many directories that its node has left. An earlier one counts as a copy.
 const LEFT_MAX: usize = 4;
-const OUTSIDE_LINES: usize = 5 + 2 * LEFT_MAX;
+const OUTSIDE_LINES: usize = 6 + 2 * LEFT_MAX;
 const NONE: &str = "----------------";
 
 /// The directory's file.
@@ -29,6 +29,8 @@ pub(crate) struct Outside {
     pub(crate) shards: usize,
     /// The shards that have a log in the directory with the token.
     pub(crate) logged: ShardBits,
+    /// When 0.6.0 had last started on the directory that took the first token, in nanoseconds since 1970.
+    pub(crate) upgraded: Option<u64>,
     /// The latest comes first.
     pub(crate) left: Vec<Left>,
 }
@@ -78,7 +80,7 @@ impl Inside {
 impl Outside {
     /// The cluster has `shards` now.
     pub(crate) fn decode(bytes: Option<&[u8]>, shards: usize) -> Self {
-        let [token, then, home, held, logged, left @ ..] = decode::<OUTSIDE_LINES>(bytes);
+        let [token, then, home, held, logged, upgraded, left @ ..] = decode::<OUTSIDE_LINES>(bytes);
         let bits = |line: Option<u64>| ShardBits(line.unwrap_or(0));
         let left = left.chunks(2).map(|lines| Left { token: lines[0], whole: bits(lines[1]) });
         Self {
@@ -87,6 +89,7 @@ impl Outside {
             home,
             held: bits(held),
             logged: bits(logged),
+            upgraded,
             left: left.filter(|it| it.whole.0 != 0).collect(),
         }
     }
@@ -124,7 +127,14 @@ impl Outside {
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        let own = [self.token, Some(self.shards as u64), self.home, Some(self.held.0), Some(self.logged.0)];
+        let own = [
+            self.token,
+            Some(self.shards as u64),
+            self.home,
+            Some(self.held.0),
+            Some(self.logged.0),
+            self.upgraded,
+        ];
         let mut lines = own.into_iter().chain(self.left.iter().flat_map(|it| [it.token, Some(it.whole.0)]));
         encode::<OUTSIDE_LINES>(std::array::from_fn(|_| lines.next().flatten()))
     }

@@ -297,6 +297,25 @@ fn a_directory_of_an_earlier_release_is_damaged_if_its_node_has_been_upgraded_on
 }
 
 #[test]
+fn a_volume_that_the_upgrade_passed_over_for_older_data_is_not_opened_unless_it_is_marked() {
+    let machine = Machine::new();
+    for place in ["hidden", "volume"] {
+        machine.hold(&[0]);
+        machine.shell(&format!("rm -r outside node/token.txt && mv node {place} && sleep 0.02"));
+    }
+    machine.shell("mv hidden node && cp -a volume before");
+    machine.run();
+    machine.shell(SWAP);
+    assert_eq!(machine.blank_shards(), [0; 0], "the older data has taken no entry");
+    machine.shell(SWAP);
+    machine.hold(&[0]);
+    machine.shell(SWAP);
+    assert!(matches!(machine.try_read(SHARDS), Err(OpenError::PassedOver(_))));
+    machine.shell("diff -r before node && echo restored > node/created.txt");
+    assert_eq!((machine.blank_shards(), machine.copied_shards()), (vec![], vec![0]));
+}
+
+#[test]
 #[should_panic(expected = "mounts-1")]
 fn such_a_directory_is_in_doubt_at_the_upgrade_itself() {
     let machine = Machine::new();
