@@ -29,7 +29,7 @@ The same checks found changed tests weaker than those they replaced:
 
 - Four tests of clients and links. They were replaced again.
 - The swarm's check of send order let any ordinary turn's stop be passed. It now allows that only to a safety turn that began before the ordinary one is known to have counted.
-- `the_fence_holds_in_longer_stories` merges states, so its search is no longer exhaustive. On the three short stories, which are also searched exactly, merging skips 4% to 6% of the merged states. That is still to be mended.
+- `the_fence_holds_in_longer_stories` merged states, which on the three short stories skipped 4% to 6% of the merged ones. It tells all apart again, and searches on every core. Its 40.3 million states took 41 minutes of processor time on a crowded machine, and none broke a check.
 - `gateway_swarm` released machines even on seeds with no restore, and the test of an unwritable `layouts/` made no first start. Both are mended.
 - Seven later changes were less strict, and three of those had not been declared. Most are mended. What is left:
   - The test of a timer through a blackout and a takeover no longer needs the takeover in its first case.

@@ -37,7 +37,7 @@ pub(super) struct Progress {
     /// The highest number among those, and a time by which their turns had ended.
     warned: Option<(u64, Moment)>,
     /// One replica has synced the commands below this number.
-    pub voucher: Option<(Term, NodeId, u64)>,
+    voucher: Option<(Term, NodeId, u64)>,
 }
 
 impl Progress {

@@ -3,9 +3,12 @@
 //! The shard is restated as its committed line. Any word that was ever sent may arrive at any time, or never.
 
 use std::{
-    collections::HashSet,
     hash::{DefaultHasher, Hash, Hasher},
+    sync::Mutex,
 };
+
+use rayon::prelude::*;
+use rustc_hash::FxHashSet;
 
 use super::{
     gate::{DEFAULT_STOP_DEADLINE, Gate, Handed, Passage},
@@ -294,57 +297,58 @@ fn ensure(holds: bool, otherwise: &'static str) -> Result<(), &'static str> {
     holds.then_some(()).ok_or(otherwise)
 }
 
-/// Tells states apart.
-type Digest = fn(&World, &mut DefaultHasher);
+/// The hashes of the states that have been reached, in parts so that threads seldom wait for each other.
+struct Seen([Mutex<FxHashSet<u64>>; 256]);
 
-/// For stories whose exact states would be too many.
-fn coarsely(world: &World, hasher: &mut DefaultHasher) {
-    let World { gate, left, now, presses, asked, line, takeover, obeyed, is_braked } = world;
-    gate.hash_coarsely(hasher);
-    (left, now, presses, asked, line, takeover, obeyed, is_braked).hash(hasher);
-}
-
-fn explore(world: &World, digest: Digest, seen: &mut HashSet<u64>, story: &mut Vec<Step>) {
-    for step in world.steps() {
-        let mut next = world.clone();
-        story.push(step);
-        next.step(step).unwrap_or_else(|broken| panic!("{broken}: {story:?}"));
+impl Seen {
+    /// True if the state is new.
+    fn insert(&self, world: &World) -> bool {
         let mut hasher = DefaultHasher::new();
-        digest(&next, &mut hasher);
-        if seen.insert(hasher.finish()) {
-            next.check().unwrap_or_else(|broken| panic!("{broken}: {story:?}"));
-            explore(&next, digest, seen, story);
-        }
-        story.pop();
+        world.hash(&mut hasher);
+        let hash = hasher.finish();
+        self.0[usize::from(hash as u8)].lock().unwrap().insert(hash)
     }
 }
 
-fn check_all(stops: u8, resumes: u8, waits: u8, takeovers: u8, digest: Digest) {
-    let (bounds, mut seen) = (Bounds { stops, resumes, waits, takeovers }, HashSet::new());
-    explore(&World::new(bounds), digest, &mut seen, &mut Vec::new());
-    println!("{bounds:?}: {} states", seen.len());
+fn explore(world: &World, seen: &Seen, story: &[Step]) {
+    let reach = |step| {
+        let mut next = world.clone();
+        next.step(step).unwrap_or_else(|broken| panic!("{broken}: {story:?}, {step:?}"));
+        seen.insert(&next).then(|| (next, [story, &[step]].concat()))
+    };
+    Vec::from_iter(world.steps().into_iter().filter_map(reach)).into_par_iter().for_each(|(next, story)| {
+        next.check().unwrap_or_else(|broken| panic!("{broken}: {story:?}"));
+        explore(&next, seen, &story);
+    });
+}
+
+fn check_all(stops: u8, resumes: u8, waits: u8, takeovers: u8) {
+    let (bounds, seen) =
+        (Bounds { stops, resumes, waits, takeovers }, Seen(std::array::from_fn(|_| Mutex::default())));
+    // A thread that waits for a branch explores others on the same stack.
+    let threads = rayon::ThreadPoolBuilder::new().stack_size(256 << 20).build().unwrap();
+    threads.install(|| explore(&World::new(bounds), &seen, &[]));
+    println!("{bounds:?}: {} states", seen.0.iter().map(|part| part.lock().unwrap().len()).sum::<usize>());
 }
 
 #[test]
 fn the_fence_holds_when_a_resume_crosses_two_stops() {
-    check_all(2, 1, 1, 0, World::hash);
+    check_all(2, 1, 1, 0);
 }
 
 #[test]
 fn the_fence_holds_through_lost_default_stops() {
-    check_all(1, 2, 2, 0, World::hash);
+    check_all(1, 2, 2, 0);
 }
 
 #[test]
 fn the_fence_holds_through_a_takeover() {
-    check_all(1, 1, 1, 1, World::hash);
+    check_all(1, 1, 1, 1);
 }
 
 #[test]
 #[ignore = "takes minutes, so .ci/run asks for it by name"]
 fn the_fence_holds_in_longer_stories() {
-    std::thread::scope(|scope| {
-        scope.spawn(|| check_all(2, 1, 2, 0, coarsely));
-        check_all(2, 1, 1, 1, coarsely);
-    });
+    check_all(2, 1, 2, 0);
+    check_all(2, 1, 1, 1);
 }
