@@ -30,7 +30,7 @@ const BEHIND_MAX: Span = Span::secs(15);
 const PINNED: [usize; 2] = [8 << 20, 128 << 20];
 const PINNED_IN_ALL: usize = 160 << 20;
 
-/// A store holds the space of a shard's next snapshot, up to this size.
+/// A store holds the space of a shard's next snapshot up to this size, and for equipment beyond it if the disk is ample.
 pub fn held_snapshot_bytes(pool: Pool) -> usize {
     if pool == Pool::Equipment { 16 << 20 } else { SMALL_SNAPSHOT_BYTES }
 }

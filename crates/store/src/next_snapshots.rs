@@ -5,7 +5,8 @@
 //! the first that comes back was written before the disk filled, and has no room to grow.
 //!
 //! They are never given back to ordinary work, since a disk that something else fills looks like one that the node
-//! fills. So only a small state's may take the room that such work needs.
+//! fills. So only a small state's may take the room that such work needs. A large state's are made only on a disk that
+//! has room for them and for all that the node's states can come to need before they are outgrown.
 //!
 //! # Why it is safe
 //!
@@ -22,6 +23,8 @@ use crate::{disk::Disk, files};
 const PREFIX: &str = "next-";
 /// The last snapshot of a small state, which may be padded.
 const SMALL_BYTES: u64 = 2 * SMALL_SNAPSHOT_BYTES as u64;
+/// A large state's files need this many times their size to spare: for both of them, two snapshots and a log.
+const AMPLE_FACTOR: u64 = 5;
 
 pub(crate) struct NextSnapshots {
     disk: Arc<dyn Disk>,
@@ -48,14 +51,17 @@ impl NextSnapshots {
     }
 
     /// No snapshot is larger than the files and entries that it replaces. This leaves it room to grow on a full disk.
-    fn size_for(&self, stored: impl IntoIterator<Item = u64>) -> u64 {
+    fn size_for(&self, stored: u64) -> u64 {
         let most = held_snapshot_bytes(self.pool) as u64;
-        let (mut sum, step) = (0, most / 16);
-        _ = stored.into_iter().any(|bytes| {
-            sum += bytes;
-            sum >= most
-        });
-        sum.min(most).next_multiple_of(step / 4) + step
+        let step = most / 16;
+        stored.min(most).next_multiple_of(step / 4) + step
+    }
+
+    /// The size of the shard's larger file.
+    fn held_for(&self, shard: ShardId) -> u64 {
+        let [first, second] =
+            names(shard).map(|name| self.disk.held(&self.directory.join(name)).unwrap_or(0));
+        first.max(second)
     }
 
     /// The size of the snapshot among a shard's files.
@@ -75,15 +81,29 @@ impl NextSnapshots {
         let stock = &mut *self.stock.lock();
         let saved: BTreeMap<_, _> =
             shards.iter().map(|(shard, files, _)| (*shard, self.saved_bytes(files))).collect();
-        let is_too_large = |shard| saved[&shard] > self.size_for([u64::MAX]);
-        let wanted = shards.iter().map(|(shard, files, unfiled)| {
+        let is_too_large = |shard| saved[&shard] > self.size_for(u64::MAX);
+        let stored = Vec::from_iter(shards.iter().map(|(_, files, unfiled)| {
+            let filed = files.iter().map(|name| self.disk.size(&self.directory.join(name)).unwrap_or(0));
+            filed.sum::<u64>() + *unfiled as u64
+        }));
+        let (usual_max, step) = (self.size_for(u64::MAX), self.size_for(0));
+        let is_ample =
+            || leaves_room(AMPLE_FACTOR * stored.iter().map(|bytes| bytes + 2 * step).sum::<u64>());
+        let wanted = shards.iter().zip(&stored).map(|((shard, ..), &stored)| {
+            if self.pool == Pool::Equipment {
+                let had = stock.wanted.get(shard).copied().unwrap_or_else(|| self.held_for(*shard));
+                let needed = stored - stored % (step / 4) + step;
+                if needed > usual_max.max(had) && is_ample() {
+                    return (*shard, needed);
+                } else if had > usual_max && had >= saved[shard] {
+                    return (*shard, had);
+                }
+            }
             if is_too_large(*shard) {
                 // Only a small snapshot that replaces its log could use them.
-                return (*shard, self.size_for([SMALL_SNAPSHOT_BYTES as u64]));
+                return (*shard, self.size_for(SMALL_SNAPSHOT_BYTES as u64));
             }
-            let filed = files.iter().map(|name| self.disk.size(&self.directory.join(name)).unwrap_or(0));
-            let bytes = self.size_for(filed.chain([*unfiled as u64]));
-            (*shard, bytes.max(stock.wanted.get(shard).copied().unwrap_or(0)))
+            (*shard, self.size_for(stored).max(stock.wanted.get(shard).copied().unwrap_or(0)))
         });
         let wanted: BTreeMap<_, _> = wanted.collect();
         if stock.is_whole && wanted == stock.wanted {
@@ -98,7 +118,7 @@ impl NextSnapshots {
         }
         let mut is_whole = true;
         for (&shard, &wanted) in &stock.wanted {
-            let least = wanted.min(self.size_for([saved[&shard]]));
+            let least = wanted.min(self.size_for(saved[&shard]));
             for path in names(shard).map(|name| self.directory.join(name)) {
                 let held = self.disk.held(&path).unwrap_or(0);
                 let may_become = |&bytes: &u64| match bytes.saturating_sub(held) {
@@ -146,7 +166,9 @@ impl NextSnapshots {
     pub(crate) fn adopt(&self, shard: ShardId, name: &str) -> io::Result<bool> {
         let (mut stock, path) = (self.stock.lock(), self.directory.join(name));
         let mut paths = names(shard).map(|name| self.directory.join(name)).into_iter();
-        let is_of_use = self.disk.size(&path).is_ok_and(|bytes| bytes <= self.size_for([u64::MAX]));
+        let usual_max = self.size_for(u64::MAX);
+        let has_large = stock.wanted.get(&shard).copied().unwrap_or_else(|| self.held_for(shard)) > usual_max;
+        let is_of_use = self.disk.size(&path).is_ok_and(|bytes| bytes <= usual_max || has_large);
         let Some(vacant) = paths.find(|path| is_of_use && self.disk.size(path).is_err()) else {
             return Ok(false);
         };

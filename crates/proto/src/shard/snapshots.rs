@@ -13,7 +13,7 @@ use rustc_hash::FxBuildHasher;
 
 use super::{Shard, transfer::Transfers};
 use crate::{
-    Instant, Job, Lane, Output, Priority, Snapshot, Span, Write,
+    Instant, Job, Lane, Output, Pool, Priority, Snapshot, Span, Write,
     host::Host,
     job::Task,
     room::{MIB, held_snapshot_bytes, lowest_within},
@@ -222,7 +222,8 @@ impl Shard {
         let log_bytes =
             || snapshots.sizes.log_bytes.max(self.replica.log().bytes_after(snapshots.sizes.index));
         let is_pressing = host.room.is_exhausted()
-            && snapshots.sizes.state_bytes <= held_snapshot_bytes(self.pool)
+            && (self.pool == Pool::Equipment
+                || snapshots.sizes.state_bytes <= held_snapshot_bytes(self.pool))
             && snapshots.is_due_when_full(now, log_bytes());
         let for_disk = snapshots.saving.is_none()
             && committed > snapshots.sizes.index

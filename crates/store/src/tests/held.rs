@@ -68,3 +68,14 @@ fn a_state_that_has_outgrown_them_gets_their_space_back() {
     provide(&log, &disk, &directories);
     assert!(disk.free_bytes("node".as_ref()).unwrap() >= 90 * MIB as u64);
 }
+
+#[test]
+fn a_large_state_has_them_only_on_an_ample_disk_and_keeps_them_when_that_fills() {
+    let (log, disk) = shards_of(20 * MIB);
+    disk.leave_free(300 * MIB);
+    assert_eq!(provide(&log, &disk, &directories(&disk)), [2 * MIB; 2 * SHARDS]);
+    disk.leave_free(500 * MIB);
+    assert_eq!(provide(&log, &disk, &directories(&disk)), [21 * MIB; 2 * SHARDS]);
+    disk.leave_free(0);
+    assert_eq!(provide(&log, &disk, &directories(&disk)), [21 * MIB; 2 * SHARDS]);
+}
