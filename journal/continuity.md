@@ -35,7 +35,9 @@ That leaves 40 random bits to tell clusters apart, and the 192 that a rotation d
 | Option | Verdict |
 |---|---|
 | A new token at a clean stop only | Too little. A rollback often follows a crash. |
-| Note each stop outside before it is acknowledged | Not built. It is the only one that leaves nothing of [tokens-1](bugs/0.6.0/tokens-1.md). But the note must follow the entry's sync, or a power cut between them would look like a rollback. Every stop would then wait for the root disk too. |
+| Note each stop outside before it is acknowledged | Not built. It is the only one that leaves nothing of [tokens-1](bugs/0.6.0/tokens-1.md). But the note must follow the entry's sync, or a power cut between them would look like a rollback. Every stop would then wait for the root disk too. On a busy build machine, 1,000 such syncs took 0.4 ms at the median, 4.8 ms at the 90th percentile and 13 ms at most, and a stop may need two. |
+| Wait for that note for at most 2 ms | Not built. It would slow every stop, and still prove nothing on a slow root disk. |
+| Write that note at once, with no sync and no wait | Added later. It outlasts a kill, and costs a stop one wake-up. |
 | Renew on a thread of its own | Chosen. |
 
 If that fails for five seconds, the directory gives up its proof until it works again. One failure must not do that, since a host that goes down may lose its root disk first.

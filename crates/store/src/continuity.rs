@@ -17,6 +17,8 @@ use crate::{
     DiskError, LayoutFile, OpenError,
     checkpoint::random,
     disk::Directory,
+    last_stop::LastStop,
+    recovery::Recovered,
     token_files::{Inside, Outside, ShardBits},
     tokens::Renewal,
 };
@@ -62,7 +64,7 @@ impl Continuity {
         path: &Path,
         anchor: Option<Anchor>,
         is_empty: bool,
-        logged: ShardBits,
+        found: &Recovered,
     ) -> Result<Self, OpenError> {
         let stale_note = directory.read(CREATED_FILE)?.filter(|it| it != creation_time(path).as_bytes());
         let is_copy = stale_note.is_some();
@@ -127,6 +129,11 @@ impl Continuity {
             doubt(outside.shards, "this directory is a copy or is empty, though its node has run")
         } else if is_copy {
             doubt(outside.shards, "this directory is a copy")
+        } else if LastStop::read(&file).is_some_and(|stop| found.falls_short_of(stop)) {
+            doubt(
+                outside.shards,
+                "this directory lacks a stop that its node had written, so it counts as a copy",
+            )
         } else {
             None
         };
@@ -135,9 +142,17 @@ impl Continuity {
         let shards =
             if is_empty && bytes.is_none() { 0 } else { doubt.map_or(outside.shards, |it| it.shards) };
         Ok(Self {
-            anchor: Some((anchor, Outside { shards, logged, ..outside }, name.unwrap_or_else(random))),
+            anchor: Some((
+                anchor,
+                Outside { shards, logged: found.logged(), ..outside },
+                name.unwrap_or_else(random),
+            )),
             doubt,
         })
+    }
+
+    pub(crate) fn token_file(&self) -> Option<LayoutFile> {
+        self.anchor.as_ref().map(|(anchor, ..)| anchor.token.clone())
     }
 
     /// Makes this the directory that the node last ran on. Call it once the shards have any doubt on disk.

@@ -33,6 +33,7 @@ mod error;
 mod files;
 mod frame;
 mod identity;
+mod last_stop;
 mod layout_file;
 mod lock;
 mod log;

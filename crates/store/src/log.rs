@@ -8,14 +8,14 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{Pool, ShardId, cache::read_through};
+use tidegate_proto::{Lane, Pool, ShardId, cache::read_through};
 
 use crate::{
     DiskError,
     chore::{Chore, Done},
     credit::Debt,
     disk::Directories,
-    frame::{self, Record},
+    frame::{self, Reach, Record},
     queue::{Batch, Queue, Request, Synced},
     recovery::Recovered,
     segments::{Pen, Segments},
@@ -44,6 +44,12 @@ pub(crate) struct Written(Frame);
 impl Frame {
     pub(crate) fn bytes(&self) -> usize {
         self.batch.synced.bytes
+    }
+
+    /// If it has a safety write: the last record of its first shard. Shards with a stop come first.
+    pub(crate) fn stop(&self) -> Option<Reach> {
+        let first = self.batch.records.first().filter(|_| self.batch.synced.lane == Some(Lane::Safety))?;
+        self.batch.records.iter().rfind(|it| it.lineage == first.lineage).map(|it| (it.lineage, it.serial))
     }
 
     /// Waits for the disk, and needs nothing of the log.

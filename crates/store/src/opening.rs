@@ -16,6 +16,7 @@ use crate::{
     error::Context,
     files::Save,
     identity::{self, Vintage},
+    last_stop::LastStop,
     lock::FileLock,
     log::Log,
     pinned::PinnedDisk,
@@ -57,13 +58,8 @@ impl Opening {
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
         let is_empty = vintage == Vintage::Unused;
-        let continuity = Continuity::read(
-            &Directory::new(disk.clone(), path.into()),
-            path,
-            anchor,
-            is_empty,
-            found.logged(),
-        )?;
+        let continuity =
+            Continuity::read(&Directory::new(disk.clone(), path.into()), path, anchor, is_empty, &found)?;
         let is_in_doubt = continuity.doubt.is_some();
         if let Some(doubt) = continuity.doubt {
             found.mark_copy(doubt);
@@ -149,8 +145,11 @@ impl Opening {
         identity::claim(&directory, &self.identity)?;
 
         recovery::make_durable(&directories, &mut self.found)?;
+        let token = self.continuity.token_file();
         // After the shards, which have taken over the word that they are copies.
         let renewal = self.continuity.renew(&directory, &self.pinned.pin(path))?;
+        // A node that cannot write outside still serves, and has been warned.
+        let last_stop = token.and_then(|token| LastStop::start(&token).ok());
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());
         }
@@ -159,7 +158,7 @@ impl Opening {
         self.pinned.check_path().cannot("use", path)?;
         let homes = self.found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
         let lock = Arc::new(self.lock);
-        let writer = Writer::start(log, &directories, lock.clone(), Box::new(report));
+        let writer = Writer::start(log, &directories, lock.clone(), last_stop, Box::new(report));
         Ok(Store::new(homes, writer, renewal, lock))
     }
 

@@ -13,7 +13,7 @@ use crate::{
     continuity::Doubt,
     disk::Directories,
     files::{self, Save, Unread},
-    frame::{self, Change},
+    frame::{self, Change, Reach},
     roster::{self, Listed, Roster},
     segments::{FIRST_SEGMENTS, SegmentId},
     store::{POOLS, name_of},
@@ -125,6 +125,11 @@ impl Recovered {
     pub(crate) fn logged(&self) -> ShardBits {
         let checkpoints = self.shards.iter().map(|found| &found.checkpoint);
         checkpoints.filter(|it| it.has_log()).map(|it| it.shard).collect()
+    }
+
+    /// Whether some shard has this lineage, and ends before this serial.
+    pub(crate) fn falls_short_of(&self, (lineage, serial): Reach) -> bool {
+        self.shards.iter().any(|it| it.checkpoint.lineage == lineage && it.checkpoint.serial < serial)
     }
 
     pub(crate) fn register(&self) -> Option<&Checkpoint> {

@@ -22,6 +22,7 @@ use crate::{
     chore::{Chore, Done},
     credit::{self, CREDIT_BYTES_MAX},
     disk::Directories,
+    last_stop::LastStop,
     lock::FileLock,
     log::{Log, SHARED_BYTES_MAX},
     pace::{Pace, Turn},
@@ -64,6 +65,7 @@ struct Shared {
     slowness: AtomicU32,
     pace: Arc<Pace>,
     gauge: Gauge,
+    last_stop: Option<LastStop>,
     /// By pool.
     inputs: [Sender<Input>; 2],
     report: Box<dyn Fn(Event) + Send + Sync>,
@@ -124,6 +126,7 @@ impl Writer {
         log: Log,
         directories: &Directories,
         lock: Arc<FileLock>,
+        last_stop: Option<LastStop>,
         report: Box<dyn Fn(Event) + Send + Sync>,
     ) -> Self {
         let [(equipment, for_equipment), (planning, for_planning)] = POOLS.map(|_| mpsc::channel());
@@ -161,6 +164,7 @@ impl Writer {
             slowness: SLOWNESS_MAX.into(),
             pace,
             gauge: Gauge::new(directories.of(Pool::Planning).clone()),
+            last_stop,
             inputs,
             report,
             failed: AtomicBool::new(false),
@@ -288,6 +292,7 @@ impl Shared {
         let turn = frame.as_ref().map(|_| awaited.flatten().unwrap_or_else(|| self.pace.go_ahead()));
         self.pass_on(desk);
         let Some((frame, turn)) = frame.zip(turn) else { return Ok(None) };
+        let stop = frame.stop();
         let (written, took) =
             MutexGuard::unlocked(&mut locked, || turn.sync(frame.bytes(), || frame.write()));
         let Some(desk) = locked.as_mut() else { return Ok(None) };
@@ -295,6 +300,9 @@ impl Shared {
         self.take_requests(desk);
         self.pass_on(desk);
         drop((locked, turn));
+        if let Some((last_stop, stop)) = self.last_stop.as_ref().zip(stop) {
+            last_stop.note(stop);
+        }
         let took = (synced.bytes <= SMALL_BYTES_MAX).then_some(took);
         if let Some(took) = took {
             let was = self.slowness.load(Ordering::Relaxed);

@@ -221,6 +221,25 @@ fn so_it_is_if_the_run_ends_in_a_crash() {
 }
 
 #[test]
+fn or_in_a_kill_between_a_stop_and_the_next_token() {
+    for goes_back in [false, true] {
+        let machine = Machine::new();
+        machine.hold(&[0]);
+        let (mut store, _) = machine.open(SHARDS);
+        machine.shell("mkdir backup && cp node/equipment/segment-* backup");
+        let stop =
+            Entry { position: Position { index: 2, ..Position::default() }, bytes: Default::default() };
+        store.write(ShardId(0), Pool::Equipment, 1, Lane::Safety, Write::Entry(stop));
+        store.submit();
+        eventually(|| fs::read(machine.0.path().join("outside/a.token-stop")).unwrap() != [0; 16]);
+        drop(store);
+        // The tokens still match, as they would had the node drawn none since the snapshot.
+        machine.shell(if goes_back { "cp backup/* node/equipment" } else { ":" });
+        assert_eq!([machine.run(), machine.run()], [goes_back.then_some(SHARDS), None]);
+    }
+}
+
+#[test]
 fn a_run_that_cannot_renew_its_token_gives_up_its_proof_until_it_can() {
     for is_mended_in_time in [false, true] {
         let machine = Machine::new();

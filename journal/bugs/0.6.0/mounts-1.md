@@ -1,4 +1,4 @@
-# mounts-1: what 0.6.0 left under the mount points overwrites the real data
+# mounts-1: what 0.6.0 left under the mount points serves in place of the real data
 
 Status: partly fixed
 
@@ -8,8 +8,10 @@ Cause: such a directory has no name, so the fix of [tokens-3](tokens-3.md) passe
 
 Fix: a directory with no name also counts as left behind if it is no copy, and was last started before the file outside was made. One that was started since is of a cluster that has gone back to 0.6.0.
 
+The file outside also notes when 0.6.0 had last started on the directory that was upgraded. If one turns up on which it started later, the node refuses that and changes nothing in it. The error says how to go back to it. A shard serves from hidden data only if two of its nodes have some, so two volumes are kept, and each confirmed turn is on one of them.
+
 Left: the first start after the upgrade. Nothing outside the data then says which directory ran last, and the hidden ones are whole directories of 0.6.0. **A stopped machine can drive.** Only an order at every upgrade would end that, so its steps say to mount first. The fix also needs file systems that keep creation times.
 
-Tests in `crates/store/tests/continuity.rs`: `a_directory_of_an_earlier_release_is_damaged_if_its_node_has_been_upgraded_on_another`, and the one after it, which is expected to fail.
+Tests in `crates/store/tests/continuity.rs`: `a_directory_of_an_earlier_release_is_damaged_if_its_node_has_been_upgraded_on_another`, and the two after it. The last is expected to fail.
 
-Cost: a volume that is rolled back to before the upgrade needs the manual's mark, or an order.
+Cost: a volume that is rolled back to before the upgrade needs the manual's mark, or an order. A single node that was upgraded on hidden data stays down on its volume until that is moved aside, since it cannot know that it was the only one.

@@ -8,8 +8,10 @@ Cause: a token is drawn only at a start, so every snapshot from the latest run m
 
 Fix: a node [renews its token](../../continuity.md#tokens-while-a-node-runs) each second, within 0.1 s of a safety entry, and when it stops.
 
-Left: a snapshot from the last second before a kill or a power cut still matches. A stop is lost so only if it came after that snapshot, and within about 0.1 s of the kill. The disks are then those of a power cut just before the stop, as in [rollbacks-1](rollbacks-1.md), whose test stands for both.
+Right after each frame with a safety entry, a thread also notes that frame outside, without a sync. A directory that lacks it is a copy. That covers a kill, unless it comes before that thread has woken.
 
-Tests: `a_volume_that_went_back_within_one_run_is_in_doubt`, which failed before, and the two after it in `crates/store/tests/continuity.rs`.
+Left: a snapshot from the last second before a power cut still matches. A stop is lost so only if it came after that snapshot, and within about 0.1 s of the cut. The disks are then those of a power cut just before the stop, as in [rollbacks-1](rollbacks-1.md), whose test stands for both.
 
-Cost: two syncs of one sector each second, and up to twenty while stops come. No entry waits for them.
+Tests: `a_volume_that_went_back_within_one_run_is_in_doubt`, which failed before, and the three after it in `crates/store/tests/continuity.rs`.
+
+Cost: two syncs of one sector each second, and up to twenty while stops come. One more thread, which wakes and writes 16 bytes for each frame with a safety entry. No entry waits for either.
