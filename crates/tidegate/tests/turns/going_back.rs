@@ -472,10 +472,16 @@ fn a_zone_that_has_had_a_lost_message_makes_its_sender_stop_the_machines() {
     (0..9).for_each(|_| assert!(port.sim.deliver(port.rig(2), &tell_the_east, patient()).is_delivered()));
     port.sim.run_for(secs(1));
     put_the_west_back(&mut port, images);
-    assert!(port.flags(2).is_empty());
+    assert!(port.flags(2).is_empty() && !says_that_shards_disagree(&mut port));
     assert!((0..3).any(|_| port.sim.deliver(port.rig(2), &tell_the_east, patient()).is_delivered()));
     port.sim.run_for(secs(1));
     assert_eq!(port.flags(2), [""]);
+    assert!(says_that_shards_disagree(&mut port));
+}
+
+fn says_that_shards_disagree(port: &mut Port) -> bool {
+    let seen = (0..3).filter_map(|node| port.sim.world().observation(NodeId(node)));
+    seen.flat_map(|it| it.troubles).any(|it| it.stands && it.name == "shards_disagree")
 }
 
 #[test]

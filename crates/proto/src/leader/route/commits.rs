@@ -61,8 +61,8 @@ impl Router {
             for next in ahead {
                 self.sender.skip_to(&mut cx.log, &mut self.outbound, next);
                 // Any key could say the same, and so stop machines that are none of its own.
-                if let crate::stream::Party::Shard(_) = next.stream.party {
-                    crate::leader::sets::note_witness(cx);
+                if let crate::stream::Party::Shard(other) = next.stream.party {
+                    crate::leader::sets::note_later_shard(cx, other);
                     self.answer_restore(cx);
                 }
             }

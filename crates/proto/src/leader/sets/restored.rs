@@ -18,7 +18,9 @@ use super::{
     warden::{fact, note_fact},
 };
 use crate::{
+    ShardId,
     leader::{context::Context, recorder},
+    observe::Trouble,
     state::{Fact, Life, Op},
 };
 
@@ -39,6 +41,20 @@ pub(in crate::leader) fn note_witness(cx: &mut Context) {
     if !has_gone_back(cx) {
         note_going_back(cx);
     }
+}
+
+const SHARDS_DISAGREE: Trouble = Trouble::event(
+    "shards_disagree",
+    "shards have gone back to different moments, so a group may be half done and a delivered message lost; restore \
+     copies that were made while every node was stopped, or check the actors' states",
+);
+
+/// The `other` shard has had messages from this one that its log lacks.
+pub(in crate::leader) fn note_later_shard(cx: &mut Context, other: ShardId) {
+    let detail =
+        format_args!("shard {} has had messages that shard {} has no record of", other.0, cx.shard.0);
+    cx.host.report_trouble(SHARDS_DISAGREE, detail);
+    note_witness(cx);
 }
 
 /// Whether the shard may have lost turns as its present epoch began.
