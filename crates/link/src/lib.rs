@@ -25,4 +25,4 @@ pub use keys::{ClientKey, KeyError, NodeKeys, Secret};
 pub use link::{ClientSession, Counters, Link, Misrouted, NarrowPath, NewSession, Received, SetupError};
 pub use network::{Digest, LANES, MTU_DEFAULT, MTU_RANGE, Network, NetworkError, lane_address};
 pub use outbox::{Burst, Outbox};
-pub use shares::SESSIONS_MAX;
+pub use shares::{SESSIONS_ASSURED, SESSIONS_MAX};

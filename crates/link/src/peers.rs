@@ -217,13 +217,14 @@ impl Peers {
     /// Drops stale handshakes and idle clients. Gives the peers that lost their last session.
     pub(crate) fn expire(&mut self, now: Instant) -> Vec<Peer> {
         // A program that connects again and again leaves sessions behind, which would shut out its key.
-        let mut excess = self.slots.len().saturating_sub(SESSIONS_MAX / 2).min(EARLY_ENDS_MAX);
+        let sessions = self.slots.len();
+        let mut excess = sessions.saturating_sub(SESSIONS_MAX / 2).min(EARLY_ENDS_MAX);
         self.shares.forget_unused();
         self.retain(
             |slot| match (&slot.offer, slot.peer) {
                 _ if excess > 0
                     && now - slot.heard > LOST_AFTER
-                    && slot.share.as_ref().is_some_and(Share::is_large) =>
+                    && slot.share.as_ref().is_some_and(|share| share.is_large(sessions)) =>
                 {
                     excess -= 1;
                     false

@@ -2,6 +2,7 @@
 //!
 //! Anyone may use the first [`SESSIONS_MAX`]. Of the room beyond them, a key gets more only while it holds fewer
 //! sessions than are free, so it always leaves at least half. The last of that room is for keys that stops depend on.
+//! Enough keys can still fill it, so each may have a few sessions whatever is free. Only the cluster's secret makes keys.
 
 use std::sync::Arc;
 
@@ -10,6 +11,8 @@ use tidegate_proto::{Grant, Priority};
 
 /// A node gives no key more than this many sessions.
 pub const SESSIONS_MAX: usize = 16_384;
+/// Each key gets this many, whatever the others hold.
+pub const SESSIONS_ASSURED: usize = 64;
 const ORDINARY_ROOM: usize = SESSIONS_MAX + 2_048;
 const URGENT_ROOM: usize = SESSIONS_MAX + 8_192;
 /// With more sessions than this, a key counts as the cause of a crowd.
@@ -30,8 +33,9 @@ impl Share {
         Arc::as_ptr(&self.0).addr()
     }
 
-    pub(crate) fn is_large(&self) -> bool {
-        self.sessions() > MANY
+    /// Whether its silent sessions should end early, at a node that has `sessions` in all.
+    pub(crate) fn is_large(&self, sessions: usize) -> bool {
+        self.sessions() > if sessions < SESSIONS_MAX { MANY } else { SESSIONS_ASSURED / 2 }
     }
 }
 
@@ -44,7 +48,8 @@ impl Shares {
     /// Whether this key may have a further session, at a node that has `sessions` in all.
     pub(crate) fn has_room(&self, sessions: usize, name: &str, grant: &Grant) -> bool {
         let room = if is_urgent(grant) { URGENT_ROOM } else { ORDINARY_ROOM };
-        sessions < SESSIONS_MAX || sessions + self.by_name.get(name).map_or(0, Share::sessions) < room
+        let own = self.by_name.get(name).map_or(0, Share::sessions);
+        sessions < SESSIONS_MAX || sessions + own < room || own < SESSIONS_ASSURED
     }
 
     pub(crate) fn take(&mut self, name: &str) -> Share {

@@ -1,6 +1,6 @@
 //! Keys that open more sessions, or begin more envelopes, than a node can hold.
 
-use tidegate_link::SESSIONS_MAX;
+use tidegate_link::{SESSIONS_ASSURED, SESSIONS_MAX};
 use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Lane, Priority, Span};
 
 use crate::net::*;
@@ -55,14 +55,25 @@ fn a_key_whose_envelopes_stay_incomplete_costs_no_other_sender_one() {
 #[test]
 fn no_number_of_ordinary_keys_shuts_out_buttons_gateways_or_operators() {
     let (mut net, normal) = (Net::new(), grant(Priority::Normal));
-    assert!((0..100).any(|key| fill(&mut net, &format!("greedy-{key}"), &normal) == 0));
-    assert!(connects(&mut net, "button", &grant(Priority::Safety)));
-    assert!(connects(
-        &mut net,
-        "gateway",
-        &Grant { endpoint_names: vec!["hoist/0".into()], ..normal.clone() }
-    ));
-    assert!(connects(&mut net, "operator", &Grant { operator: true, ..normal }));
+    assert!((0..100).any(|key| fill(&mut net, &format!("greedy-{key}"), &normal) <= SESSIONS_ASSURED));
+    for (name, grant) in [
+        ("button", grant(Priority::Safety)),
+        ("gateway", Grant { endpoint_names: vec!["hoist/0".into()], ..normal.clone() }),
+        ("operator", Grant { operator: true, ..normal }),
+    ] {
+        assert!((0..=SESSIONS_ASSURED).all(|_| connects(&mut net, name, &grant)), "{name}");
+    }
+}
+
+#[test]
+fn nor_does_any_number_of_safety_keys_shut_out_any_key() {
+    let (mut net, safety) = (Net::new(), grant(Priority::Safety));
+    (0..20).for_each(|key| _ = fill(&mut net, &format!("greedy-{key}"), &safety));
+    for (name, grant) in
+        [("button", safety), ("operator", Grant::everything()), ("planner", grant(Priority::Bulk))]
+    {
+        assert_eq!(fill(&mut net, name, &grant), SESSIONS_ASSURED, "{name}");
+    }
 }
 
 #[test]

@@ -13,12 +13,14 @@ use crate::{
     slices::Flooder,
 };
 
-/// Clients of one key send, and hear nothing, so the shard must keep all their outcomes.
-fn crowd(lab: &mut Lab, to: ActorId, priority: Priority, clients: usize, each: usize) {
+/// Clients of so many keys send, and hear nothing, so the shard must keep all their outcomes.
+fn crowd(lab: &mut Lab, to: ActorId, priority: Priority, keys: usize, clients: usize, each: usize) {
     let letter = lab.letter(Address::Actor(to), TINY, 4);
     let grant = Grant { operator: false, ..Grant::everything() };
-    let crowd =
-        Vec::from_iter((0..clients).map(|_| Flooder(lab.add_client_with_key("crowd", grant.clone()))));
+    let crowd = Vec::from_iter(
+        (0..clients)
+            .map(|at| Flooder(lab.add_client_with_key(&format!("crowd-{}", at % keys), grant.clone()))),
+    );
     lab.run_for(ms(300));
     let deaf = Ends::only(crowd.iter().map(|it| Peer::Client(it.0)));
     lab.impair(deaf.rest(), deaf, true, Conditions::CUT);
@@ -32,7 +34,7 @@ fn crowd(lab: &mut Lab, to: ActorId, priority: Priority, clients: usize, each: u
 fn clients_that_acknowledge_no_outcome_leave_room_for_another_key() {
     let mut lab = Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.shard_memory = 1 << 20);
     let (letter, other) = (lab.letter(Address::Actor(planner(0, 0)), TINY, 4), Flooder::new(&mut lab));
-    crowd(&mut lab, planner(0, 0), Priority::Control, 100, 500);
+    crowd(&mut lab, planner(0, 0), Priority::Control, 1, 100, 500);
     for priority in [Priority::Control, Priority::Normal, Priority::Bulk] {
         let ticket =
             other.send(&mut lab, 0, vec![letter.clone(); 10], Together::Independent, terms(priority, 200));
@@ -42,14 +44,27 @@ fn clients_that_acknowledge_no_outcome_leave_room_for_another_key() {
 }
 
 #[test]
-fn nor_do_their_stops_depose_a_leader_that_has_no_room_for_them() {
+fn nor_do_those_of_many_keys_shut_out_a_stop_or_anything_else() {
     let lab = &mut Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.shard_memory = 128 << 10);
-    let takeovers =
-        |lab: &Lab| lab.nodes().map(|node| lab.status(node).unwrap().counters.takeovers).sum::<u64>();
-    crowd(lab, MACHINE, Priority::Safety, 16, 400);
-    let before = takeovers(lab);
-    lab.run_for(Span::secs(3));
-    assert_eq!(takeovers(lab), before);
+    let other = Flooder::new(lab);
+    crowd(lab, MACHINE, Priority::Safety, 40, 40, 400);
+    for kind in [STOP, RESUME, kind_with_budget(Span::micros(20))] {
+        assert!(has_turn(lab, &other, kind), "{kind:?}");
+    }
+}
+
+#[test]
+fn nor_do_their_stops_depose_a_leader_that_has_no_room_for_them() {
+    for (keys, clients) in [(1, 16), (4, 24), (30, 30)] {
+        let lab =
+            &mut Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.shard_memory = 128 << 10);
+        let takeovers =
+            |lab: &Lab| lab.nodes().map(|node| lab.status(node).unwrap().counters.takeovers).sum::<u64>();
+        crowd(lab, MACHINE, Priority::Safety, keys, clients, 400);
+        let before = takeovers(lab);
+        lab.run_for(Span::secs(3));
+        assert_eq!(takeovers(lab), before, "{keys} keys");
+    }
 }
 
 fn rules(declare_resume: bool) -> Rules {
@@ -119,7 +134,7 @@ fn storm(seed: u64) {
         await_that(lab, |world| !world.leaders(MACHINE.shard).is_empty());
         lab.run_for(ms(1_500));
         if step == crowd_at {
-            crowd(lab, MACHINE, [Priority::Safety, Priority::Control][rng.usize(..2)], 16, 400);
+            crowd(lab, MACHINE, [Priority::Safety, Priority::Control][rng.usize(..2)], 1, 16, 400);
         }
         let ends = [Peer::Client(buttons[at].0), Peer::Node(lab.leaders(MACHINE.shard)[0])];
         let cut = rng

@@ -16,6 +16,8 @@ use crate::{
 const STREAM_OVERHEAD: u64 = 8;
 /// A stream with no more outcomes than this goes on when larger ones must wait.
 const MODEST_OUTCOMES: u64 = 1024;
+/// About this many are kept for each key's stops, unless the shard has very little memory.
+const ASSURED_OUTCOMES: u64 = 2 * MODEST_OUTCOMES;
 /// A fence stands for a message that a stop overtook on the way, so a correct client has few.
 const FENCES_MAX: u32 = 1 << 16;
 
@@ -81,13 +83,15 @@ impl Usage {
 
     /// What a key may take of the last share, which large streams cannot use. It gets more only while it holds less
     /// than is free. No one key counts against that share, though at a higher priority it may hold that much.
+    /// Enough keys can fill it, so each also has a little room of its own.
     #[cold]
     fn reserve_for(&mut self, view: View<'_>, party: Party, share: u64, all: u64) -> u64 {
         let by_key = self.by_key.get_or_insert_with(|| KeyUsage::count(view));
         let key = by_key.key_of(view, party);
         let fullest = by_key.held.iter().max().map_or(0, |&held| held.min(all));
         let free = (3 * share).saturating_sub(all - fullest.saturating_sub(2 * share));
-        free.saturating_sub(by_key.held[key]) / 2
+        let (held, assured) = (by_key.held[key], view.host.net.cluster.settings.outcomes_assured(share));
+        (free.saturating_sub(held) / 2).max(assured.saturating_sub(held))
     }
 
     /// Of all streams, as far as the present setting would have let them in.
@@ -101,6 +105,11 @@ impl Settings {
     /// A client has no memory for more unsettled messages than this.
     pub(crate) fn unsettled_max(&self) -> u64 {
         (self.shard_memory / MESSAGE_OVERHEAD) as u64
+    }
+
+    /// What each key may hold whatever the others do, at a priority that has this share.
+    pub(crate) fn outcomes_assured(&self, share: u64) -> u64 {
+        (share / (self.unsettled_max() / ASSURED_OUTCOMES).max(256)).max(8 * STREAM_OVERHEAD)
     }
 }
 

@@ -26,16 +26,21 @@ impl Hoarders {
         };
         let Some(key) = key_of(sender) else { return false };
         if self.counted_at.is_none_or(|at| view.now() - at >= COUNT_EVERY) {
-            let (inboxes, many) = (&view.state.inbox, view.net.cluster.settings.unsettled_max() as usize);
+            let (inboxes, settings) = (&view.state.inbox, &view.net.cluster.settings);
+            let (many, all) =
+                (settings.unsettled_max() as usize, inboxes.iter().map(|(_, inbox)| inbox.len()).sum());
+            // A leader lets a key hold as much as is free, or as is assured. It also counts the streams themselves.
+            let allowed =
+                (2 * many).saturating_sub(all).clamp(settings.outcomes_assured(many as u64) as usize, many);
             let mut held = FxHashMap::<_, usize>::default();
-            if inboxes.iter().map(|(_, inbox)| inbox.len()).sum::<usize>() > many {
+            if all > many {
                 inboxes.iter().for_each(|(stream, inbox)| {
                     *held.entry(key_of(stream.party)).or_default() += inbox.len()
                 });
             }
             self.keys = held
                 .into_iter()
-                .filter(|&(_, held)| held > many / 4)
+                .filter(|&(_, held)| held > allowed / 4)
                 .filter_map(|(key, _)| key.cloned())
                 .collect();
             self.counted_at = Some(view.now());
