@@ -440,8 +440,10 @@ impl Shard {
         }
         self.membership.drains_told_at = now;
         let mut drained = self.wishes().drained;
-        drained
-            .retain(|node| !cluster.retired.contains(node) && !self.state.added.vacated.contains_key(node));
+        drained.retain(|node| {
+            !cluster.retired.contains(node)
+                && self.state.added.vacated.get(node).is_none_or(|&(_, was_drained)| was_drained)
+        });
         if drained.is_empty() {
             return;
         }

@@ -67,16 +67,18 @@ fn a_drain_stays_if_its_node_is_retired_or_an_operator_has_ordered_it_too() {
         lab.run_for(Span::secs(8));
         let answers = lab.order_as(lab.client, SHARD, Order::Report);
         assert_eq!(answers[0].1.wishes.drained, [NodeId(0)]);
-        assert_eq!(running(lab, 1).id().number, 1 + u32::from(orders[0] == VACATE));
+        assert_eq!(running(lab, 1).id().number, 2);
     }
 }
 
 #[test]
 fn no_order_ends_the_drain_while_its_node_can_still_be_retired() {
-    let lab = &mut drained_by(&[VACATE]);
-    for order in [Order::Undrain, Order::Drain, Order::Undrain] {
-        let answers = lab.order_as(lab.client, SHARD, order(NodeId(0)));
-        let (_, seating) = answers.iter().find(|(_, seating)| seating.role == Role::Leader).unwrap();
-        assert_eq!(seating.wishes.drained, [NodeId(0)]);
+    for orders in [&[VACATE][..], &[Order::Drain(NodeId(0)), VACATE]] {
+        let lab = &mut drained_by(orders);
+        for order in [Order::Undrain, Order::Drain, Order::Undrain] {
+            let answers = lab.order_as(lab.client, SHARD, order(NodeId(0)));
+            let (_, seating) = answers.iter().find(|(_, seating)| seating.role == Role::Leader).unwrap();
+            assert_eq!(seating.wishes.drained, [NodeId(0)]);
+        }
     }
 }

@@ -212,11 +212,15 @@ fn vacate(
     if leaving.is_empty() {
         return Ok(());
     }
-    let version = parent.id().number;
+    let (version, client) = (parent.id().number, operator.client.clone());
     let orders = |_| leaving.iter().map(|&node| Order::Vacate { node, version }).collect();
     let have_left = |_, seating: &Seating| {
-        leaving.iter().all(|&node| super::has_left_for_now(seating, node))
-            && seating.vacated.iter().all(|(node, until)| *until >= version || !leaving.contains(node))
+        // A shard holds no drain for a node that another command has retired meanwhile.
+        let is_held = |node| {
+            seating.vacated.iter().any(|&(held, until)| held == node && until >= version)
+                || client.cluster().retired.contains(&node)
+        };
+        leaving.iter().all(|&node| super::has_left_for_now(seating, node) && is_held(node))
     };
     operator.insist(shards, orders, have_left).map_err(|why| {
         let help = "the shards go back by themselves. Give a longer `--timeout`";
