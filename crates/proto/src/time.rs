@@ -221,6 +221,11 @@ impl Timeline {
         }
     }
 
+    /// The local clock has stood still for this long. Only deadlines come nearer, so nothing is released early.
+    pub(crate) fn make_up(&mut self, lost: Span) {
+        self.at_anchor.upper += lost;
+    }
+
     /// A local time, just after the upper clock has reached `time`.
     pub fn when_upper(&self, time: UpperTime) -> Instant {
         self.local(time - self.at_anchor.upper, i64::from(self.drift_ppm))

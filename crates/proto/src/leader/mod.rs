@@ -82,6 +82,13 @@ impl Leader {
         }
     }
 
+    /// The node's clock has stood still for this long.
+    #[cold]
+    pub(crate) fn make_up_time(&mut self, lost: crate::Span) {
+        self.timeline.make_up(lost);
+        self.router.set_timeline(self.timeline);
+    }
+
     /// What one call works with.
     #[inline]
     pub(crate) fn enter<'a>(

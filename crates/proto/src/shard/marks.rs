@@ -128,6 +128,14 @@ impl Shard {
         });
     }
 
+    /// The node's clock has stood still for this long. A follower soon has its leader's time again anyway.
+    pub(crate) fn make_up_time(&mut self, lost: Span) {
+        if let Some(leader) = &mut self.leader {
+            leader.make_up_time(lost);
+            self.timeline = Some(leader.timeline);
+        }
+    }
+
     /// Call it when the timeline is good for the whole log. The mark shares its entry's sync.
     pub(super) fn mark_time(&mut self, host: &Host) {
         let entry = self.replica.log().last();

@@ -85,7 +85,7 @@ pub(crate) struct Inflow {
 pub(crate) struct Intake {
     me: Party,
     leader: Option<Leadership>,
-    timeline: Timeline,
+    pub timeline: Timeline,
     flows: DirectMap<StreamKey, Inflow>,
     listed: Vec<StreamKey>,
     /// The last few that were refused as overloaded. The latest goes last in its priority, or it would take all there is.

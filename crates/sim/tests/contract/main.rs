@@ -14,6 +14,7 @@ mod endpoints;
 mod finding;
 mod floods;
 mod founding;
+mod frozen_clocks;
 mod fuzz;
 mod gateway_swarm;
 mod gathering;
