@@ -16,10 +16,19 @@ Tests: the unit tests in `crates/node/src/scales.rs`, `crashes::a_turn_that_take
 
 Cost: a turn that takes between three fifths and three quarters of the free memory no longer gives it back by ending.
 
-Open: a raw `exit_group`. The next leader cannot tell it from any other loss of a node, and runs the turn again within milliseconds. Two fixes were weighed, and neither was tried. Counting deaths for each turn needs several of them, and would blame a sound turn for an operator's kills. A seccomp filter could trap the call, but would pass to every program that the node's threads start, and needs `no_new_privs`.
+Fix, for a raw `exit_group` and a `SIGKILL` that the process sends itself: the threads that run handlers have a seccomp filter, which turns those calls into a signal (`crates/node/src/sys/exits.rs`). They then count as `exit`. Counting deaths for each turn was not built: it needs several of them, and would blame a sound turn for an operator's kills.
 
-A filter was drafted later, but neither built nor tested. It would trap only calls from the program's own code and from the C library's `syscall`, at their addresses in this process, so that programs which inherit it go unharmed. It would need `no_new_privs`, which the documented unit sets. A handler that sends its own process `SIGKILL` would still look like any other loss of the node.
+| Risk of a filter | What is done |
+|---|---|
+| Programs that a handler starts inherit it. | It traps only calls from this process's own code. Without random addresses, such a program can still end by `SIGSYS` as it exits. |
+| The child of `posix_spawn` exits with its signals blocked. | The C library's own `exit_group` is let through. |
+| A unit's `SystemCallFilter` can end a process that calls `seccomp`. | Under another filter it uses `prctl`. |
+| Kernels before 5.16 slow filtered threads down. | It opts out of that. |
+
+It costs those threads `no_new_privs`, which the documented unit sets anyway, and the kernel's check at each system call, which was not measured. Only x86-64 was run. `crashes::so_it_is_if_the_handler_goes_round_the_c_library` fails without it. The script with `exit` had one restart and 342 of 342 stops delivered, in one run, as had its control.
 
 Standing in for the C library's `syscall`, as the node does for `_exit`, was built for x86-64 (eb1fa232) and removed. It worked: the script had one restart and 336 of 336 stops delivered, in one run. But an executable exports that symbol (`nm -D`). So it took over every futex of a user's program and every such call of its shared libraries, ahead of any preloaded library, and with no node running too. It was compiled code where the C library's is a stub that leaves the stack alone, on which a raw `clone` or `rt_sigreturn` relies. No failure was seen. But it caught one way to write a call that no handler makes by accident, and inline assembly, other processors and `SIGKILL` kept the bug open.
 
-Test, expected to fail: `testing/bugs/recovery/one-message-ends-all-nodes.py exit`.
+Open: a kill by another program that the handler starts, any other fatal signal, and a call from a library that was loaded after the node started. Each looks like any other loss of the node. The one run above in which memory ended a node is also unexplained.
+
+Test, expected to fail: `crashes::so_it_is_if_the_handler_has_another_program_kill_the_node`.

@@ -32,11 +32,10 @@ pub(crate) struct InlineTasks {
 }
 
 impl InlineTasks {
-    /// Gives back a job that needs a thread of its own. With no standby, that is all but those of stops.
+    /// Gives back a job that needs a thread of its own. With no standby, that is every job.
     pub(crate) fn offer(&mut self, now: Instant, job: Job, has_standby: bool) -> Option<Job> {
-        let is_wary =
-            (!has_standby || self.wary_until.is_some_and(|until| now < until)) && job.lane() != Lane::Safety;
-        if job.is_background() || job.cost() > INLINE_COST_MAX || is_wary {
+        let is_wary = self.wary_until.is_some_and(|until| now < until) && job.lane() != Lane::Safety;
+        if job.is_background() || job.cost() > INLINE_COST_MAX || is_wary || !has_standby {
             return Some(job);
         }
         self.jobs.push(job);

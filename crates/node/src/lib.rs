@@ -29,6 +29,7 @@ mod recall;
 mod restoring;
 mod scales;
 mod silent_hosts;
+mod spare_worker;
 mod standby;
 mod sys;
 mod threads;

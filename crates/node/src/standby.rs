@@ -106,17 +106,17 @@ impl<S> Post<S> {
 
 impl<S> Shared<S> {
     fn watch(&self, safety_socket: Weak<OwnedFd>, overruns: impl Fn(Pid) -> bool) -> Option<(S, Pid)> {
-        let mut stop_seen = None;
+        let is_readable = |socket: Arc<OwnedFd>| {
+            poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timespec(Span::ZERO))) == Ok(1)
+        };
+        let has_stop = || safety_socket.upgrade().is_some_and(is_readable);
+        let (mut stop_seen, mut look_at) = (None, None::<Instant>);
         let mut is_overdue = |since, thread, is_crowded: bool| {
-            let has_stop = |socket: Arc<OwnedFd>| {
-                poll(&mut [PollFd::new(&socket, PollFlags::IN)], Some(&timespec(Span::ZERO))) == Ok(1)
-            };
             let now = host_now();
             if now - since < PATIENCE {
                 return last_halt() >= since;
             }
-            let sees_stop = || safety_socket.upgrade().is_some_and(has_stop).then_some(now);
-            stop_seen = stop_seen.filter(|&at| at >= since).or_else(sees_stop);
+            stop_seen = stop_seen.filter(|&at| at >= since).or_else(|| has_stop().then_some(now));
             // The stop has only just got the thread a core.
             stop_seen.is_some_and(|at| !is_crowded || now - at >= PATIENCE)
                 || now - since >= PATIENCE_WITHOUT_STOP && (!is_crowded || is_asleep(thread))
@@ -124,9 +124,17 @@ impl<S> Shared<S> {
                 || overruns(thread)
         };
         loop {
-            // A signal only makes it look early.
-            let _ = rustix::io::read(&self.timer, &mut [0; 8]);
+            match look_at.take() {
+                Some(at) => std::thread::sleep((at - host_now()).max(Span::ZERO).to_duration()),
+                // A signal only makes it look early.
+                None => _ = rustix::io::read(&self.timer, &mut [0; 8]),
+            }
             let mut slot = self.slot.lock();
+            // A stop must not wait a whole period more for a job that is just too young.
+            if let Slot::Lent { since, .. } = *slot {
+                let age = host_now() - since;
+                look_at = (age < PATIENCE && has_stop()).then_some(since + PATIENCE);
+            }
             match std::mem::replace(&mut *slot, Slot::Empty) {
                 Slot::Closed => return None,
                 Slot::Lent { state, since, by, is_crowded } if is_overdue(since, by, is_crowded) => {
@@ -170,6 +178,29 @@ mod tests {
         for is_crowded in [false, true] {
             assert!(is_overtaken(is_crowded, |it| it.recv_timeout(Duration::from_secs(30)).unwrap()));
         }
+    }
+
+    /// How long a job that hangs keeps the state while a stop waits, if it begins this long after the arming.
+    fn wait_of_a_stop(after: Span) -> Span {
+        let (socket, sender) = std::os::unix::net::UnixDatagram::pair().unwrap();
+        sender.send(b"stop").unwrap();
+        let (socket, (state, taken_over)) = (Arc::new(OwnedFd::from(socket)), mpsc::channel());
+        let take_over = |state: mpsc::Sender<Instant>, _| _ = state.send(host_now());
+        let mut standby = Standby::start(Arc::downgrade(&socket), || (), |_| false, take_over).unwrap();
+        // A new thread takes a few milliseconds over its filter.
+        std::thread::sleep(Duration::from_millis(20));
+        let post = standby.arm();
+        std::thread::sleep(after.to_duration());
+        let began = host_now();
+        post.lend(state, false, || taken_over.recv_timeout(Duration::from_secs(30)).unwrap()).0 - began
+    }
+
+    #[test]
+    #[should_panic(expected = "standby-1")]
+    fn a_stop_waits_no_longer_for_a_job_that_hangs_than_for_a_brief_one() {
+        let mut waits = Vec::from_iter((0..50).map(|step| wait_of_a_stop(PERIOD / 50 * step)));
+        waits.sort();
+        assert!(waits[25] <= tidegate_proto::Job::BRIEF, "standby-1: {:?}", [25, 45].map(|at| waits[at]));
     }
 
     #[test]

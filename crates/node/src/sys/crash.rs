@@ -266,7 +266,8 @@ impl Process {
             at_quick_exit(on_exit);
             let abort_message = libc::dlsym(libc::RTLD_DEFAULT, c"__abort_msg".as_ptr()).expose_provenance();
             let allocator = libc::dlsym(libc::RTLD_DEFAULT, c"malloc".as_ptr()).addr();
-            let library = mapping_of(allocator).filter(|code| !code.contains(&action.sa_sigaction));
+            let library = mapped_code().into_iter().find(|code| code.contains(&allocator));
+            let library = library.filter(|code| !code.contains(&action.sa_sigaction));
             Self { id: libc::getpid(), before, library: library.unwrap_or_default(), abort_message }
         }
     }
@@ -282,23 +283,21 @@ impl Process {
     }
 }
 
-fn mapping_of(address: usize) -> Option<Range<usize>> {
+/// The mappings of this process that can be executed.
+pub(super) fn mapped_code() -> Vec<Range<usize>> {
     let range = |line: &str| {
-        let (start, end) = line.split(' ').next()?.split_once('-')?;
+        let (range, rights) = line.split_once(' ')?;
+        let (start, end) = range.split_once('-').filter(|_| rights.get(2..3) == Some("x"))?;
         Some(usize::from_str_radix(start, 16).ok()?..usize::from_str_radix(end, 16).ok()?)
     };
-    std::fs::read_to_string("/proc/self/maps")
-        .ok()?
-        .lines()
-        .filter_map(range)
-        .find(|it| it.contains(&address))
+    std::fs::read_to_string("/proc/self/maps").unwrap_or_default().lines().filter_map(range).collect()
 }
 
 unsafe extern "C" {
     fn at_quick_exit(hook: extern "C" fn()) -> c_int;
 }
 
-extern "C" fn on_exit() {
+pub(super) extern "C" fn on_exit() {
     match PROCESS.get().filter(|process| process.is_this_one()) {
         Some(_) if CONTAINED.get().is_some() => halt(Crash::Exit),
         Some(_) => linger(),
@@ -311,7 +310,7 @@ extern "C" fn exit_at_once(code: c_int) -> ! {
     on_exit();
     loop {
         // SAFETY: it touches no memory.
-        unsafe { libc::syscall(libc::SYS_exit_group, code) };
+        unsafe { libc::syscall(libc::SYS_exit_group, code, 0, 0, 0, 0, super::exits::PASS) };
     }
 }
 
@@ -481,7 +480,7 @@ fn is_handled_elsewhere(
 }
 
 /// The signal has its default effect once this handler returns, or at once.
-fn die(signal: c_int) {
+pub(super) fn die(signal: c_int) {
     // SAFETY: neither call touches memory.
     unsafe {
         libc::signal(signal, libc::SIG_DFL);

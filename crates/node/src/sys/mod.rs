@@ -2,6 +2,7 @@
 #![allow(unsafe_code)]
 
 mod crash;
+mod exits;
 mod heap;
 mod priority;
 mod socket;

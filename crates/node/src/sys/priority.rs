@@ -163,12 +163,17 @@ pub(crate) fn spawn(
     start(thread::Builder::new().name(name.into()), rank, body)
 }
 
-/// With the stack that handlers need.
+/// With the stack that handlers need, and a trap for their exits.
 pub(crate) fn spawn_for_jobs(
     name: &str,
     rank: Rank,
     body: impl FnOnce() + Send + 'static,
 ) -> Result<thread::JoinHandle<()>, Error> {
+    let trap_exits = super::exits::trap_in_next_thread();
+    let body = || {
+        trap_exits();
+        body()
+    };
     start(thread::Builder::new().name(name.into()).stack_size(super::crash::stack_bytes()), rank, body)
 }
 

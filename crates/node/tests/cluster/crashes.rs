@@ -4,7 +4,7 @@ use std::{ffi::c_int, hint::black_box, process::Command};
 
 use rustix::{
     param::page_size,
-    process::{Resource, Rlimit, getrlimit, setrlimit},
+    process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit},
 };
 use tidegate_node::{Error, NodeHandle};
 use tidegate_proto::{ActorId, Outcome, Pool, Reason, Span, Terms};
@@ -24,6 +24,13 @@ fn recurse(depth: u64, each: fn()) -> u64 {
 unsafe extern "C" {
     safe fn _exit(code: c_int) -> !;
     safe fn quick_exit(code: c_int) -> !;
+    safe fn raise(signal: c_int) -> c_int;
+}
+
+#[allow(unsafe_code)]
+fn exit_by_system_call() {
+    // SAFETY: it touches no memory.
+    unsafe { libc::syscall(libc::SYS_exit_group, 3) };
 }
 
 #[allow(unsafe_code)]
@@ -70,6 +77,17 @@ pub(crate) fn misbehave(how: &[u8]) {
         b"exit from a library" => exit_as_a_library_would(),
         b"exit on another thread" => _ = std::thread::spawn(|| std::process::exit(3)).join(),
         b"exit at once on another thread" => _ = std::thread::spawn(|| _exit(3)).join(),
+        b"exit by a system call" => exit_by_system_call(),
+        b"exit by a system call on another thread" => _ = std::thread::spawn(exit_by_system_call).join(),
+        b"exit by a kill" => kill_process(getpid(), Signal::KILL).unwrap(),
+        b"exit by a raised kill" => _ = raise(libc::SIGKILL),
+        b"exit by another program's kill" => {
+            _ = Command::new("sh").args(["-c", "kill -9 $PPID"]).status();
+        }
+        b"start programs" => {
+            assert_eq!(Command::new("sh").args(["-c", "exit 3"]).status().unwrap().code(), Some(3));
+            assert!(Command::new("/no/such/program").status().is_err());
+        }
         b"exit behind its back" => drop(std::thread::spawn(|| _exit(3))),
         b"abort behind its back" => drop(std::thread::spawn(|| std::process::abort())),
         #[allow(unsafe_code)]
@@ -181,6 +199,33 @@ fn after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops() {
         "exit at once on another thread",
     ];
     pass_in_children("after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops", &ways);
+}
+
+#[test]
+fn so_it_is_if_the_handler_goes_round_the_c_library() {
+    let ways = [
+        "exit by a system call",
+        "exit by a system call on another thread",
+        "exit by a kill",
+        "exit by a raised kill",
+    ];
+    pass_in_children("after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops", &ways);
+}
+
+/// This is what is left of recovery-6.
+#[test]
+#[should_panic(expected = "exit by another program's kill")]
+fn so_it_is_if_the_handler_has_another_program_kill_the_node() {
+    let ways = ["exit by another program's kill"];
+    pass_in_children("after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops", &ways);
+}
+
+#[test]
+fn programs_that_a_handler_starts_end_as_they_would_anywhere() {
+    let site = Site::new();
+    let (_nodes, client) = (site.start_all(), site.client());
+    let outcome = client.outcome(client.send_payload(1, CRASH, b"start programs"));
+    assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
 }
 
 /// Otherwise the next leader would run it again.
@@ -354,7 +399,6 @@ fn nodes_outlast_a_system_that_has_no_thread_for_them() {
 }
 
 #[test]
-#[should_panic(expected = "known-24")]
 fn a_node_that_has_no_thread_to_spare_outlasts_a_stop_that_hangs() {
     if std::env::var(AS_CHILD).is_ok() {
         _ = std::os::unix::fs::chown(std::env::temp_dir(), Some(61_398), None);
@@ -373,7 +417,7 @@ fn a_node_that_has_no_thread_to_spare_outlasts_a_stop_that_hangs() {
             _ = site.hangs.recv_timeout(std::time::Duration::from_millis(300));
         }
         let all_answer = (0..300).all(|_| heard.recv_timeout(std::time::Duration::from_secs(3)) == Ok(true));
-        println!("{}", if all_answer { PASSED } else { "known-24" });
+        println!("{}", if all_answer { PASSED } else { "a node hangs" });
         std::process::abort();
     }
     pass_in_children("a_node_that_has_no_thread_to_spare_outlasts_a_stop_that_hangs", &["hang"]);
