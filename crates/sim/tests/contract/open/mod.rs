@@ -3,6 +3,7 @@
 
 mod admission;
 mod brakes;
+mod hand_overs;
 mod steps;
 mod trust;
 mod waits;
