@@ -48,6 +48,5 @@ The same checks found changed tests weaker than those they replaced:
 - By reading, the resume that a trip needs after a restore also ends the hold for another stop.
 - By reading, a planner whose shard lost nothing can command a shared endpoint for a held machine.
 - `history --append` wrote two events twice after an older backup was restored.
-- `a_node_that_missed_both_steps_of_the_rules_catches_up` failed in 1 of 15 runs on crowded cores.
 
 No outside test has yet tried the fixes for the finds of mounts, latches and waiters, or those of [late groups](late-groups.md).

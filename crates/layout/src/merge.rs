@@ -76,7 +76,7 @@ impl Version {
     }
 
     /// This version's actors under another head, with the rules of `rules`. Its cluster file is rewritten to match.
-    fn saying(&self, head: Head, rules: &Self) -> Self {
+    pub(crate) fn saying(&self, head: Head, rules: &Self) -> Self {
         let [own, theirs] = [self, rules].map(|version| version.texts().unwrap_or_default());
         let paths = theirs.cluster.as_deref().filter(|_| theirs.meanings != own.meanings);
         let cluster = own.cluster.and_then(|text| rewrite(&text, self.head(), &head, paths));

@@ -18,6 +18,9 @@ pub struct Stored {
     pub(crate) accepted: Option<(Ballot, Version)>,
     /// Names of revoked keys that the agreed version lacks.
     pub(crate) revoked: BTreeSet<String>,
+    /// A newer version that the node left by going back to release 0.6.0, until it knows whether the cluster did too.
+    /// Only the copy on the disk has it, so that must stay as it is meanwhile.
+    pub abandoned: Option<Version>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +85,23 @@ impl Stored {
         newest
     }
 
+    /// Likewise for a node on which release 0.6.0 has run since the copy was written.
+    #[must_use]
+    pub fn having_left(self, copy: Self) -> Self {
+        let copied = copy.agreed.as_ref().map(Version::id);
+        let (own, newest) = (self.clone(), self.or_newer(copy));
+        let is_left = own.agreed.as_ref().is_some_and(|it| !it.head().is_upgraded())
+            && newest.agreed.as_ref().map(Version::id) == copied
+            && newest.agreed.as_ref().is_some_and(|it| it.head().is_upgraded());
+        if !is_left {
+            return newest;
+        }
+        let mut own =
+            Self { revoked: newest.all_revoked().cloned().collect(), abandoned: newest.agreed, ..own };
+        own.drop_agreed_revocations();
+        own
+    }
+
     pub(crate) fn all_revoked(&self) -> impl Iterator<Item = &String> {
         self.agreed.iter().flat_map(|version| &version.head().revoked).chain(&self.revoked)
     }
@@ -109,6 +129,6 @@ impl Stored {
             |parts: Parts| Version::from_parts(parts).filter(|it| it.parts().len() == Extent::Whole as usize);
         let agreed = agreed.map_or(Some(None), |parts| whole(parts).map(Some))?;
         let accepted = accepted.map_or(Some(None), |(ballot, parts)| Some(Some((ballot, whole(parts)?))))?;
-        Some(Self { agreed, files, promised, accepted, revoked })
+        Some(Self { agreed, files, promised, accepted, revoked, abandoned: None })
     }
 }

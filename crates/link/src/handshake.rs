@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidegate_proto::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
 
 use crate::{
-    ClientKey, Digest, Network, NodeKeys,
+    ClientKey, Digest, Network, NodeKeys, Secret,
     crypto::{Key, MAC_BYTES, Mac, Purpose, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
     keys::KeyClaim,
@@ -94,10 +94,13 @@ impl Caller {
     }
 
     fn possible_keys(&self, keys: &NodeKeys) -> impl Iterator<Item = Key> {
-        keys.secrets.iter().map(move |secret| match self {
-            Self::Node(_) => secret.node_key(),
-            Self::Client { claim, .. } => secret.client_key(claim),
-        })
+        let of_secret = move |secret: &Secret| match self {
+            Self::Node(_) => [Some(secret.node_key()), None],
+            Self::Client { claim, .. } => {
+                [Some(secret.client_key(claim)), claim.before_kinds().map(|old| secret.client_key(&old))]
+            }
+        };
+        keys.secrets.iter().flat_map(of_secret).flatten()
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::{Grant, Kinds};
+use tidegate_proto::{Grant, Kinds, Priority};
 
 use crate::crypto::{Key, Purpose};
 
@@ -79,7 +79,18 @@ pub(crate) struct KeyClaim {
     pub(crate) grant: Grant,
 }
 
+/// What a stop button's key from before grants had kinds may send.
+fn all_but_resumes() -> Kinds {
+    Kinds::AllBut(vec!["resume".into()])
+}
+
 impl KeyClaim {
+    /// The claim that such a key was derived from, if this may be one. That allows more, so nobody gains by it.
+    pub(crate) fn before_kinds(&self) -> Option<Self> {
+        let widened = || Grant { kinds: Kinds::All, ..self.grant.clone() };
+        (self.grant.kinds == all_but_resumes()).then(|| Self { name: self.name.clone(), grant: widened() })
+    }
+
     /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
     /// there only if it is not the default, so old keys stay valid, and no part can be put on or taken off.
     fn encode(&self) -> Vec<u8> {
@@ -128,7 +139,7 @@ impl NodeKeys {
     }
 
     pub fn load(path: &Path) -> Result<Self, KeyError> {
-        let keys: Self = load(path)?;
+        let keys: Self = decode(read(path)?, path)?;
         keys.current().map_err(|error| KeyError::Invalid { path: path.into(), why: error.to_string() })?;
         Ok(keys)
     }
@@ -137,6 +148,11 @@ impl NodeKeys {
     pub fn save(&self, path: &Path) -> Result<(), KeyError> {
         self.current()?;
         save(self, path)
+    }
+
+    /// Whether any of the secrets [does](Secret::predates_tokens).
+    pub fn predate_tokens(&self) -> bool {
+        self.secrets.iter().any(Secret::predates_tokens)
     }
 
     /// The secret that opens sessions and issues client keys.
@@ -163,8 +179,16 @@ impl ClientKey {
         &self.claim.grant
     }
 
+    /// A file from before grants had kinds is read as `key issue` would make it now: a stop button may not resume.
     pub fn load(path: &Path) -> Result<Self, KeyError> {
-        load(path)
+        let file = read(path)?;
+        let has_kinds = file.get("client").and_then(|it| it.get("grant")?.get("kinds")).is_some();
+        let mut key: Self = decode(file, path)?;
+        let grant = &mut key.claim.grant;
+        if !has_kinds && grant.priority == Priority::Safety && !grant.operator {
+            grant.kinds = all_but_resumes();
+        }
+        Ok(key)
     }
 
     /// Replaces the file in one step. Only its owner can read it.
@@ -173,7 +197,7 @@ impl ClientKey {
     }
 }
 
-fn load<T: DeserializeOwned>(path: &Path) -> Result<T, KeyError> {
+fn read(path: &Path) -> Result<toml::Table, KeyError> {
     let unreadable = |cause| KeyError::Io { path: path.into(), cause };
     let invalid = |why: &str| KeyError::Invalid { path: path.into(), why: why.trim().into() };
     let mut file = File::open(path).map_err(unreadable)?;
@@ -187,7 +211,12 @@ fn load<T: DeserializeOwned>(path: &Path) -> Result<T, KeyError> {
     if table.remove("version") != Some(FILE_VERSION.into()) {
         return Err(invalid(&format!("this program reads only version = {FILE_VERSION}")));
     }
-    table.try_into().map_err(|error: toml::de::Error| invalid(&without_quotations(error.message())))
+    Ok(table)
+}
+
+fn decode<T: DeserializeOwned>(file: toml::Table, path: &Path) -> Result<T, KeyError> {
+    T::deserialize(file)
+        .map_err(|error| KeyError::Invalid { path: path.into(), why: without_quotations(error.message()) })
 }
 
 /// A value of the wrong type is quoted in the message too.

@@ -88,8 +88,21 @@ pub(crate) struct Renewal {
     pub(crate) edition: Edition,
     /// If they differ.
     pub(crate) rules: Option<Arc<Rules>>,
-    pub(crate) is_held: bool,
+    pub(crate) restraint: Restraint,
     pub(crate) number: u64,
+}
+
+/// What a node must not do yet.
+pub(crate) struct Restraint {
+    is_held: bool,
+    withholds_reads: bool,
+}
+
+impl Restraint {
+    pub(crate) fn impose(&self, node: &mut Node) {
+        node.hold(self.is_held);
+        node.withhold_reads(self.withholds_reads);
+    }
 }
 
 pub(crate) struct LayoutKeeping {
@@ -106,7 +119,7 @@ pub(crate) struct LayoutKeeping {
     /// Of the rules that the I/O thread was last given.
     rules: Vec<Digest>,
     /// As the I/O thread was last told.
-    pub(crate) is_held: bool,
+    is_held: bool,
     renewals: u64,
     saver: Option<JoinHandle<()>>,
     unsaved: Option<Stored>,
@@ -168,6 +181,9 @@ impl LayoutKeeping {
         let stored = setup.outside.read_layout(&setup.data_dir, given.head())?;
         let mut registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, version, origin);
         registrar.revoke(host_now(), &setup.keys.revoked);
+        if setup.awaits_call {
+            registrar.await_call(host_now());
+        }
         let head = registrar.running().head();
         head.readdress(&setup.cluster.nodes, &mut setup.network);
         setup.cluster = head.renew(&setup.cluster);
@@ -189,6 +205,19 @@ impl LayoutKeeping {
             unsaved: None,
             save_at: Some(host_now()),
         })
+    }
+
+    /// Call it before the data directory is opened, which ends the trace that release 0.6.0 left there.
+    pub(crate) fn note_going_back(&self) -> Result<(), DiskError> {
+        let stored = self.registrar.stored();
+        if stored.abandoned.is_some() { self.outside.note_release(stored, true) } else { Ok(()) }
+    }
+
+    pub(crate) fn restraint(&self) -> Restraint {
+        Restraint {
+            is_held: self.is_held || self.registrar.awaits_call_before_first_start(),
+            withholds_reads: self.registrar.awaits_call(),
+        }
     }
 
     pub(crate) fn edition(&self) -> Edition {
@@ -300,9 +329,10 @@ impl LayoutKeeping {
             tracing::warn!(event = "not_ready", why, "waiting for the other nodes to agree on its files");
         }
         self.is_held = is_held;
+        let restraint = self.restraint();
         inbox.post(
             Lane::Prompt,
-            Notice::Layout(Renewal { head, before, cluster, edition, rules, is_held, number }.into()),
+            Notice::Layout(Renewal { head, before, cluster, edition, rules, restraint, number }.into()),
         );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
     }
@@ -338,8 +368,10 @@ impl LayoutKeeping {
         self.unsaved = news.or(self.unsaved.take());
         let (unsaved, stored) = (self.unsaved.clone(), self.registrar.stored().clone());
         let (file, outside, own) = (self.file.clone(), self.outside.clone(), own.clone());
+        let may_go_back = self.keys.predate_tokens();
         let save = move || {
-            let copied = outside.keep_layout(&stored);
+            let copied =
+                outside.keep_layout(&stored).and_then(|()| outside.note_release(&stored, may_go_back));
             _ = own.send(Input::Saved(unsaved.map(|stored| file.write(&stored.encode())), copied));
         };
         self.saver = spawn("tidegate-layout", Rank::Background, save).ok();

@@ -38,6 +38,8 @@ pub struct NodeSetup {
     pub outside: crate::OutsideFiles,
     /// The local address to listen on, if not the one that the others know the node by.
     pub listen: Option<IpAddr>,
+    /// Whether it first waits a moment to hear if it has been retired.
+    pub awaits_call: bool,
     pub keys: NodeKeys,
     pub rules: Arc<Rules>,
     /// Without one, the node keeps those rules for life.
@@ -111,7 +113,7 @@ impl Starting {
         static IS_WARM: AtomicBool = AtomicBool::new(false);
         crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
         let (marks, revoked) = (marks_of(&keys), keys.revoked.clone());
-        let predates_tokens = keys.secrets.iter().any(|secret| secret.predates_tokens());
+        let predates_tokens = keys.predate_tokens();
         let link = Link::node(id, network, keys).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
@@ -146,7 +148,7 @@ impl Starting {
             node.doubt_first_start();
         }
         node.set_layout(cluster, keeping.edition());
-        node.hold(keeping.is_held);
+        keeping.restraint().impose(&mut node);
         node.set_revoked(revoked);
         host::tell_boot(&mut node, &wire.clock)?;
         Ok((
@@ -187,6 +189,7 @@ impl Starting {
         };
         // Before the store opens, since that makes sure that this is the directory which it has read.
         let known = host::identify(&data_dir).ok().flatten();
+        keeping.note_going_back().map_err(|why| Error::Open(Arc::new(why.into())))?;
         let mut store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
         damaged.into_iter().for_each(|shard| store.forget(shard));
         readings.into_iter().try_for_each(|reading| reading.start(inbox.clone()))?;

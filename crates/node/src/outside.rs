@@ -2,11 +2,15 @@
 //!
 //! A shard's three former members, with old disks and files that list only themselves, would ask nobody else before they
 //! ran it again. So a node keeps a copy of the agreed layout here.
+//!
+//! Release 0.6.0 kept its copy under another name, and rewrites that file at each start if it is there. This release
+//! stamps it, so one without the stamp shows that the node went back.
 
 use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
+    time::UNIX_EPOCH,
 };
 
 use tidegate_layout::{Head, Stored, Version};
@@ -15,6 +19,8 @@ use tidegate_store::{DiskError, LayoutFile};
 use crate::Error;
 
 const COPY: &str = "version";
+/// Release 0.6.0 ignores what follows a layout.
+const STAMP: &[u8] = b"\nupgraded\n";
 
 /// One node's files in a directory `layouts`, which nodes and clusters may share.
 #[derive(Clone, Debug)]
@@ -58,10 +64,44 @@ impl OutsideFiles {
         if !copy.agreed.as_ref().is_none_or(fits) {
             return Err(Error::ForeignLayout(self.directory.clone()));
         }
-        // Release 0.6.0 named its copy by the node alone, and writes it again if the cluster goes back to that release.
-        let unowned = read(&LayoutFile { directory: self.layouts.clone(), ..self.file(COPY) })?;
-        let unowned = Some(unowned).filter(|it| it.agreed.as_ref().is_some_and(is_ours)).unwrap_or_default();
-        Ok(inside.or_newer(unowned).or_newer(copy))
+        let old = Some(read(&self.old_copy())?).filter(|it| it.agreed.as_ref().is_some_and(is_ours));
+        let is_rewritten =
+            old.is_some() && matches!(self.old_copy().read(), Ok(Some(it)) if !it.ends_with(STAMP));
+        let has_gone_back =
+            inside.agreed.is_some() && (is_rewritten || self.has_later_old_start(data_dir) == Some(true));
+        let own = inside.or_newer(old.unwrap_or_default());
+        Ok(if has_gone_back { own.having_left(copy) } else { own.or_newer(copy) })
+    }
+
+    /// Release 0.6.0 named its copy by the node alone, so it may be another cluster's.
+    fn old_copy(&self) -> LayoutFile {
+        LayoutFile { directory: self.layouts.clone(), ..self.file(COPY) }
+    }
+
+    /// Whether a release that keeps no token has started on this data since the copy was written. That is the only
+    /// trace of 0.6.0 if it had its `layouts` elsewhere.
+    fn has_later_old_start(&self, data_dir: &Path) -> Option<bool> {
+        let started: u128 = fs::read_to_string(data_dir.join("created.txt")).ok()?.trim().parse().ok()?;
+        let copied = fs::metadata(self.directory.join(self.file(COPY).name)).ok()?.modified().ok()?;
+        Some(
+            !data_dir.join("token.txt").exists()
+                && started > copied.duration_since(UNIX_EPOCH).ok()?.as_nanos(),
+        )
+    }
+
+    /// Makes the copy of 0.6.0 say whether the node has gone back, unless that file is another cluster's.
+    pub(crate) fn note_release(&self, stored: &Stored, may_go_back: bool) -> Result<(), DiskError> {
+        let (Some(own), file) = (&stored.agreed, self.old_copy()) else { return Ok(()) };
+        let blank = || may_go_back.then(|| Stored::default().encode().to_vec());
+        let Some(bytes) = file.read()?.or_else(blank) else { return Ok(()) };
+        let is_foreign = Stored::decode(&bytes).and_then(|it| it.agreed).is_some_and(|it| {
+            it.head().name != own.head().name || !it.head().shares_a_place_with(own.head())
+        });
+        match stored.abandoned {
+            _ if is_foreign => Ok(()),
+            Some(_) => file.provide(&stored.copy().encode()),
+            None => file.provide(&[bytes.strip_suffix(STAMP).unwrap_or(&bytes), STAMP].concat()),
+        }
     }
 
     /// The copy, whichever files it goes with.
@@ -81,7 +121,11 @@ impl OutsideFiles {
     }
 
     pub(crate) fn keep_layout(&self, stored: &Stored) -> Result<(), DiskError> {
-        if stored.agreed.is_some() { self.file(COPY).provide(&stored.copy().encode()) } else { Ok(()) }
+        if stored.agreed.is_some() && stored.abandoned.is_none() {
+            self.file(COPY).provide(&stored.copy().encode())
+        } else {
+            Ok(())
+        }
     }
 
     /// Whether a node of this name and port has run in a cluster of this name, before its key was made anew.

@@ -286,7 +286,6 @@ impl Deployment {
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
         let (id, program) = (setup.id, setup.program.manifest().digest());
         let (agreed, own) = (self.stored(&directory, &setup.outside)?.agreed, self.version());
-        crate::layout::going_back::check(&directory, &setup.outside, agreed.as_ref())?;
         let is_vetted = matches!(self.source, LayoutSource::Agreed(_))
             || record::check_keepers(&directory, &cluster, &rules).is_err()
                 && agreed.as_ref().is_some_and(|known| self.has_agreed_keepers(known, &setup.keys));
@@ -387,6 +386,7 @@ impl Deployment {
             data_dir,
             faults: None,
             listen: None,
+            awaits_call: false,
             cluster_name: self.layout.name().into(),
         }
     }

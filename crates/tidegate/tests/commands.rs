@@ -51,11 +51,12 @@ mod vacating;
 
 use std::{
     env, fs,
-    io::{BufRead, BufReader},
+    io::{BufRead, BufReader, PipeReader, PipeWriter, pipe},
     net::UdpSocket,
-    os::unix::fs::PermissionsExt,
+    os::unix::{fs::PermissionsExt, process::CommandExt},
     path::PathBuf,
     process::{Child, ChildStdout, Command, ExitCode, Stdio},
+    sync::LazyLock,
     thread,
     time::Instant,
 };
@@ -161,6 +162,7 @@ fn main() -> ExitCode {
         the_command_that_status_prints_ends_the_halt_of_a_pair,
         failure_domains_are_kept_by_a_move_and_shown_by_check_and_status,
         rules_are_applied_with_no_restart_and_outlast_one,
+        a_revocation_that_gets_no_vote_holds_and_does_not_say_otherwise,
         a_node_that_missed_both_steps_of_the_rules_catches_up,
         rules_whose_command_was_killed_can_be_finished_or_withdrawn,
         former_members_with_old_files_and_old_or_empty_disks_do_not_run_their_shard_again,
@@ -184,6 +186,7 @@ fn main() -> ExitCode {
         a_dry_run_says_that_a_new_trip_can_stop_a_changing_set,
         a_key_that_one_node_has_shut_out_works_through_no_other,
         a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout,
+        a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_lets_a_key_read,
         the_drain_of_an_apply_that_falls_silent_ends_and_is_made_again_before_its_vote,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,
@@ -263,7 +266,14 @@ impl Site {
     }
 
     fn spawn(&self, line: &str) -> Running {
-        let mut child = self.command(line).stdout(Stdio::piped()).spawn().unwrap();
+        let mut command = self.command(line);
+        if line.starts_with("node ") {
+            // The kernel wakes every paused process of a group whose shell ends. So a node gets a group of its own,
+            // and a pipe that ends it with this process.
+            static LIFELINE: LazyLock<(PipeReader, PipeWriter)> = LazyLock::new(|| pipe().unwrap());
+            command.process_group(0).arg("--until-stdin-closes").stdin(LIFELINE.0.try_clone().unwrap());
+        }
+        let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
         Running { output: BufReader::new(child.stdout.take().unwrap()), child }
     }
 

@@ -6,8 +6,15 @@ Found by an outside test of what the manual admitted (a model), in 4 of 4 runs. 
 
 Cause: a grant from before 0.4.0 has no kinds, which is read as all of them. One from before 0.5.0 holds its endpoints by number.
 
-A button's key from 0.3.0 and a key that 0.6.0 issued with `--any-kind` have the same bytes in their claims, so no node can tell them apart. The only fix refuses both, and every key with numbered endpoints, and makes users issue them anew. That was not tried. Until then, replace such keys.
+Fix: in part. A safety key whose file has no `kinds`, and that is no operator's, is now read as `key issue` would make it: it may send all but resumes. The client claims that narrower grant, and the node enforces it. A node takes the key of the wider grant as proof of the narrower, which gives nobody anything. Every file of 0.4.0 or later has the line, so those work as before.
 
-Test, expected to fail: `open::trust::a_stop_button_s_key_from_before_grants_had_kinds_cannot_resume` in `crates/sim/tests/contract`. It uses the grant that such a key is read as. Numbered endpoints have no test.
+What is left:
 
-Two narrower fixes were weighed. An old key's file lacks the line `kinds`, so its client could bar itself. But its holder can add the line, and a grant exists to bind the holder. A cluster that starts afresh could refuse endpoints by number. But `Grant::endpoints` is public, and programs that follow the docs issue such keys today.
+- The key's holder can add `kinds = "all"`. The file is then the one that 0.6.0 writes for `--any-kind`, and must work. Only `key revoke` or a rotation ends that.
+- Numbered endpoints. The numbers are right for every cluster that has run since the key was made, so refusing them would detach working gateways. A new cluster could refuse them, but nodes whose volumes are late at the upgrade look new too. A new cluster under such an old secret now waits for an order anyway, and the manual says to make new keys.
+
+Tests: `a_stop_button_cannot_resume_unless_its_key_says_so`, on real processes, fails without the fix. `open::trust::a_stop_button_s_key_from_before_grants_had_kinds_cannot_resume` has the grant of the edited file, and is expected to fail.
+
+Runs: the finder's script was not rerun.
+
+Cost: a key from before 0.4.0 that is meant to resume must be issued anew.

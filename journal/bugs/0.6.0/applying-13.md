@@ -6,12 +6,12 @@ Found by an outside test of changing a cluster (a model). It was known before as
 
 Cause: the three know only each other.
 
-Fix: in part, by the calls of [applying-5](applying-5.md). Once told, they stop hearing each other, and keep that on their disks.
+Fix: in part, by the calls of [applying-5](applying-5.md). Once told, they stop hearing each other, and keep that on their disks. A node of the `node` command that has no layout joins no shard for a second, so that the call comes first.
 
-What is left: until the call, or while they are cut off, they serve. Their files, disks and packets are exactly those of a new cluster's first start. Only an order for every first start could tell the two apart.
+What is left: while they are cut off, they serve. So do nodes that a program starts itself, until the call, since programs send at once after `start_node`. Their files, disks and packets are exactly those of a new cluster's first start. Only an order for every first start could tell the two apart.
 
-Test: `a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout`. `own_files::retired_nodes_that_have_lost_everything_start_no_cluster_while_they_are_cut_off` is expected to fail.
+Test: `a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout`, and `a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_lets_a_key_read`, which fails without the wait. `own_files::retired_nodes_that_have_lost_everything_start_no_cluster_while_they_are_cut_off` is expected to fail.
 
-Runs: The finder's script and its control each passed once on real processes.
+Runs: the finder's script and its control each passed once on real processes. On a sound network the three led their shard in 9 of 9 starts before the wait, and in 0 of 9 with it.
 
-Cost: as for applying-5.
+Cost: as for applying-5, and a cluster's first start takes a second longer.

@@ -17,3 +17,5 @@ Runs: The finder's script and its control each passed once on real processes.
 Cost: `check` fails on some old files on which a node does start.
 
 Also weighed: taking any rules file whose text was never in force for new work, so that its synchronizers come into force. A file that is put back from version control has the old text, so that case would stay. And every edit of an old file would bring back rules that `apply` had removed, which is [applying-8](applying-8.md) again.
+
+The finder's script was read again for a part that could be fixed. Its files are the old ones with a comment put in front, and it accepts a failure of `check`. To honour them, a node would have to take any new comment in an old file, such as the date that a deployment tool writes, for an order to bring back what `apply` removed.

@@ -8,7 +8,7 @@ Cause: 0.6.0 does not see `layouts/NAME.MARK/`, so the histories fork. `read_lay
 
 Fix: a head records the first number that 0.6.0 did not make. A version of 0.6.0's with that number or a higher one proves that most nodes went back and voted. It goes on under a number past the next thousand, so it also outranks the abandoned one at a node that missed it all. Revocations of both sides hold. The copy that 0.6.0 writes is now always read.
 
-Rejected: asking which release started last. One node that was started once with the old binary on its backup would then take the whole cluster's layout back. So if nothing was agreed in between, going back counts as a restore. That can lose data: see [mounts-4](mounts-4.md).
+Rejected: asking which release started last. One node that was started once with the old binary on its backup would then take the whole cluster's layout back. So if nothing was agreed in between, the nodes vote: see [mounts-4](mounts-4.md).
 
 Test: `a_second_upgrade_goes_on_from_what_was_agreed_after_going_back`, on real processes.
 

@@ -1,6 +1,8 @@
 //! One node's part: it keeps the newest version, votes on the next, and passes both on.
 
+mod awaiting;
 mod editing;
+mod going_back;
 mod revoking;
 
 use std::collections::BTreeSet;
@@ -8,7 +10,7 @@ use std::collections::BTreeSet;
 use tidegate_link::Digest;
 use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
 
-use self::editing::Edit;
+use self::{awaiting::AwaitedCall, editing::Edit};
 use crate::{
     Extent, Mail, Stance, Stored, Version, VersionId, Word,
     download::{self, Download},
@@ -83,7 +85,10 @@ pub struct Registrar {
     proposal: Option<(Proposal, Instant)>,
     propose_at: Instant,
     /// A command has drained a node for the next version and fallen silent. Any version ends that drain.
-    is_abandoned: bool,
+    is_drain_abandoned: bool,
+    /// The voters that did not go back to release 0.6.0 with this node.
+    stayers: BTreeSet<NodeId>,
+    call: Option<AwaitedCall>,
     handout: Handout,
     mail: Mail,
 }
@@ -119,7 +124,9 @@ impl Registrar {
             unanswered: None,
             proposal: None,
             propose_at: now,
-            is_abandoned: false,
+            is_drain_abandoned: false,
+            stayers: BTreeSet::new(),
+            call: None,
             handout: Handout::new(now),
             mail: Mail::new(),
         };
@@ -139,10 +146,16 @@ impl Registrar {
         if Some(version.id()) <= self.agreed() {
             return;
         }
-        let was_held = self.is_waiting() && self.is_held();
+        if self.has_left(&version) {
+            return self.set_aside(now, version);
+        }
+        let had_gone_back = self.stored.abandoned.take_if(|_| version.head().is_upgraded()).is_some();
+        let was_held = had_gone_back || self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
+        // The vote on going back changes nothing that an edit could be about.
+        let before = if had_gone_back { Some(version.clone()) } else { before };
         self.stored.drop_agreed_revocations();
-        self.is_abandoned = false;
+        self.is_drain_abandoned = false;
         self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
         (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
         self.changes += 1;
@@ -186,7 +199,7 @@ impl Registrar {
     pub fn take_news(&mut self, now: Instant, news: LayoutNews) {
         match news {
             LayoutNews::Abandoned(number) => {
-                self.is_abandoned |= self.agreed().is_some_and(|id| id.number == number)
+                self.is_drain_abandoned |= self.agreed().is_some_and(|id| id.number == number)
             }
             LayoutNews::Newer(_) if self.news.is_some() => {}
             LayoutNews::Newer(node) => self.mail.push((Peer::Node(node), Word::tell(self.agreed()))),
@@ -236,7 +249,9 @@ impl Registrar {
                 let offered = self.proposal.as_ref().and_then(|(proposal, _)| proposal.offered());
                 let versions = agreed.iter().chain(accepted.iter().map(|it| &it.1)).chain(offered);
                 let edit = self.edit.as_ref().map(|edit| &edit.version);
-                let allowed = if rights == Rights::Follow { Extent::Actors } else { Extent::Whole };
+                // Nodes that start from seeds ask with an operator's rights, and must not wait after a blackout.
+                let may_read = rights == Rights::Change || rights == Rights::Read && self.call.is_none();
+                let allowed = if may_read { Extent::Whole } else { Extent::Actors };
                 self.handout.hear(from, word, allowed, versions.chain([&self.running]).chain(edit));
             }
             _ => {}
@@ -277,7 +292,7 @@ impl Registrar {
     }
 
     fn learn(&mut self, now: Instant, from: Peer, agreed: Option<VersionId>) {
-        let Some(id) = agreed.filter(|_| agreed > self.agreed()) else { return };
+        let Some(id) = agreed.filter(|&id| agreed > self.agreed() && !self.has_set_aside(id)) else { return };
         if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
             self.adopt(now, version);
         } else if self.news.is_none() {
@@ -286,6 +301,8 @@ impl Registrar {
     }
 
     fn compare(&mut self, now: Instant, node: NodeId, stance: &Stance) {
+        self.tend_call(now, true);
+        self.hear_of_going_back(now, node, stance);
         self.learn(now, Peer::Node(node), stance.agreed);
         let is_level = stance.agreed == self.agreed();
         if is_level && self.is_waiting() && self.voters().contains(&node) {
@@ -325,6 +342,7 @@ impl Registrar {
                 .is_some_and(|it| self.taken_rules.as_ref() == Some(&it.head().rules)),
             edit: self.edit.as_ref().map(|edit| edit.intent),
             is_waiting: self.is_waiting(),
+            has_gone_back: self.has_gone_back(),
             revoked: self.digest_of_revoked(),
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
             is_sure: self.witnesses.is_none(),
@@ -334,6 +352,7 @@ impl Registrar {
 
     /// Does all that is due.
     pub fn advance(&mut self, now: Instant) {
+        self.tend_call(now, false);
         loop {
             self.finish_downloads(now);
             self.propose(now);
@@ -373,7 +392,10 @@ impl Registrar {
                 || parent.is_some_and(|it| {
                     it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
                 });
-            if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
+            if is_allowed
+                && !self.has_left(&version)
+                && version.head().parent == parent.map(|parent| parent.id().digest)
+            {
                 (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
             }
         }
@@ -381,14 +403,16 @@ impl Registrar {
 
     /// What it would propose. A version that it has accepted may be agreed already.
     fn motion(&mut self) -> Option<(Version, Motion)> {
-        if let Some((_, version)) = &self.stored.accepted {
+        if self.has_gone_back() {
+            return self.motion_to_go_back();
+        } else if let Some((_, version)) = &self.stored.accepted {
             let is_edit = self.edit.as_ref().is_some_and(|edit| edit.intent == version.head().intent());
             return Some((version.clone(), if is_edit { Motion::Edit } else { Motion::Plain }));
         }
         let edit = self.edit.as_ref().map(|edit| (edit.version.clone(), Motion::Edit));
         let agreed = self.stored.agreed.as_ref();
         let step = agreed.and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
-        let same = agreed.filter(|_| self.is_abandoned).map(|it| (it.after(it), Motion::Plain));
+        let same = agreed.filter(|_| self.is_drain_abandoned).map(|it| (it.after(it), Motion::Plain));
         // Any may be unable to pass, and must not shut the others out.
         let mut motions = Vec::from_iter([edit, step, same].into_iter().flatten());
         self.random.shuffle(&mut motions);
@@ -413,13 +437,17 @@ impl Registrar {
     }
 
     pub fn next_wake(&self) -> Instant {
-        let has_motion =
-            self.edit.is_some() || self.stored.accepted.is_some() || self.is_halfway() || self.is_abandoned;
+        let has_motion = self.edit.is_some()
+            || self.stored.accepted.is_some()
+            || self.is_halfway()
+            || self.is_drain_abandoned
+            || self.has_gone_back();
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads
             .chain(proposal.or(has_motion.then_some(self.propose_at)))
             .chain((!self.untold.is_empty()).then_some(self.tell_at))
+            .chain(self.call.map(|call| call.until))
             .fold(self.handout.next_wake(), Instant::min)
     }
 

@@ -170,6 +170,7 @@ impl Site {
             cluster: self.cluster.clone(),
             network: self.network.clone(),
             listen: None,
+            awaits_call: false,
             keys: self.keys.clone(),
             rules: Arc::default(),
             program: self.program.clone(),

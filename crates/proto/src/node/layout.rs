@@ -24,6 +24,11 @@ impl Node {
         self.is_held = is_held;
     }
 
+    /// Meanwhile it ignores clients that ask for its history or its actors' states. They ask again.
+    pub fn withhold_reads(&mut self, withholds_reads: bool) {
+        self.withholds_reads = withholds_reads;
+    }
+
     /// Each shard that it leads is handed over, so that a new term takes these rules up. If they have no file in common
     /// with the last, its leaders step down at once, as at a restart. After an error the node must not go on.
     pub fn set_rules(&mut self, now: Instant, rules: Arc<Rules>) -> Result<(), StartError> {

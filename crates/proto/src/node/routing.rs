@@ -57,6 +57,11 @@ impl Node {
             {
                 return self.host.answer_invitation(from, *shard, what);
             }
+            Frame::Operation { what, .. }
+                if self.withholds_reads && matches!(**what, Operation::Inquiry(_)) =>
+            {
+                return;
+            }
             Frame::WhenSent { stream, .. } => stream.from,
             Frame::SendTimes(answer) => answer.stream.to,
             Frame::Fetch { what: Download::Payload { stream, .. }, .. } => stream.from,

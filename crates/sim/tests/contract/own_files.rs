@@ -286,13 +286,77 @@ fn a_rule_that_a_command_took_out_comes_back_with_files_that_never_lost_it() {
     assert_eq!(running(world, 0).head().content(), first.content(), "applying-14: the rule is not back");
 }
 
+/// Nodes are added and retired and a rule changes. Then any of the first nodes go back, and all start in any order.
+fn go_back(seed: u64) {
+    let mut rng = Rng::with_seed(seed);
+    let (old, added) = (rng.u32(3..6), rng.u32(..4));
+    let (first, mut later) = (Files::new(old), Files::new(old + added));
+    let mut setup = Setup::new(seed, Arc::new(later.cluster.clone()), Arc::new(Puppets::default()));
+    setup.network.loss = [0.0, 0.05][rng.usize(..2)];
+    let world = &mut World::new(setup);
+    (old..old + added).for_each(|number| world.kill(node(number)));
+    (0..old).for_each(|number| first.restart(world, number));
+    await_version(world, 0..old, 1);
+    world.run_for(Span::secs(1));
+    let backups = Vec::from_iter((0..old).map(|number| world.copy_disk(NodeId(number))));
+    let parent = amend(world, &agreed(world, 0), &later.version());
+    (old..old + added).for_each(|number| later.restart(world, number));
+    await_version(world, 0..old + added, 2);
+    later.rules[1] = Some(1);
+    let steps = later.version().steps_from(&parent).unwrap();
+    let parent = steps.iter().fold(parent, |parent, step| amend(world, &parent, step));
+
+    let mut order = Vec::from_iter(0..old);
+    rng.shuffle(&mut order);
+    let gone_back = order[..rng.usize(1..=old as usize)].to_vec();
+    let are_most = gone_back.len() as u32 > old / 2;
+    // A few that went back can learn that only from nodes that hear them.
+    later.cluster.retired = (0..if are_most { rng.u32(..=added) } else { 0 }).map(NodeId).collect();
+    let parent = amend(world, &parent, &later.version());
+    amend(world, &parent, &parent.revoking("lost"));
+    world.run_for(Span::secs(1));
+    (0..old + added).for_each(|number| world.kill(node(number)));
+    gone_back.iter().for_each(|&number| world.go_back(NodeId(number), backups[number as usize].clone()));
+
+    let right = if are_most { first.version() } else { later.version() };
+    let is_right = |version: &Version| {
+        version.head().rules == right.head().rules
+            && version.head().in_service().eq(right.head().in_service())
+    };
+    let serves = |world: &World, number| world.registrar(NodeId(number)).is_some_and(|it| !it.is_held());
+    let check = |world: &World| {
+        for &number in gone_back.iter().filter(|&&number| serves(world, number)) {
+            assert!(is_right(&running(world, number)), "node {number} serves under the wrong layout");
+        }
+    };
+    order.extend((old..old + added).chain([rng.u32(..old), rng.u32(..old)]));
+    rng.shuffle(&mut order);
+    for number in order {
+        if number < old { &first } else { &later }.restart(world, number);
+        for _ in 0..[0, 3, 60][rng.usize(..3)] {
+            world.run_for(ms(50));
+            check(world);
+        }
+    }
+    if gone_back.iter().all(|&number| later.cluster.retired.contains(&NodeId(number))) {
+        // The others hear of these only by calling them, which simulated nodes do not.
+        await_that(world, |world| serves(world, gone_back[0]));
+        let newest = agreed(world, gone_back[0]);
+        propose(world, &newest, newest.clone());
+    }
+    await_that(world, |world| {
+        check(world);
+        (0..old).all(|number| serves(world, number) && is_right(&running(world, number)))
+    });
+    if gone_back.iter().any(|&number| !later.cluster.retired.contains(&NodeId(number))) {
+        await_that(world, |world| world.registrar(NodeId(0)).unwrap().revoked().eq(["lost"]));
+    }
+}
+
 #[test]
-#[should_panic(expected = "mounts-4")]
-fn a_cluster_that_went_back_and_changed_nothing_keeps_its_nodes_in_the_next_upgrade() {
-    let mut files = Files::new(4);
-    let (mut in_data, mut copy) = <(tidegate_layout::Stored, tidegate_layout::Stored)>::default();
-    let first = in_data.agreed.insert(files.version());
-    files.cluster.retired = [NodeId(0)].into();
-    copy.agreed = Some(files.version().applied_to(first));
-    assert_eq!(in_data.or_newer(copy).agreed.unwrap().head().in_service().count(), 4, "mounts-4");
+fn a_second_upgrade_keeps_the_older_layout_if_and_only_if_most_nodes_went_back() {
+    for seed in seeds(30) {
+        eprintln!("seed {seed}");
+        go_back(seed);
+    }
 }

@@ -170,3 +170,9 @@ pub(super) fn too_few(head: &Head, silent: &[NodeId]) -> miette::Report {
         names(head, silent)
     )
 }
+
+/// What an error says after "nothing was changed", for a command that has changed something.
+pub(super) fn reason_of(why: &miette::Report) -> String {
+    let why = why.to_string();
+    why.split_once(", since ").map_or(&*why, |(_, reason)| reason).into()
+}

@@ -12,7 +12,7 @@ use tidegate_proto::{Grant, Kinds, Priority, name_hash};
 
 use super::{
     Access, ClusterOption,
-    amending::{Amender, names},
+    amending::{Amender, names, reason_of},
     say,
 };
 use crate::{
@@ -170,7 +170,15 @@ impl Revoke {
             );
             let is_known = parent.head().revoked.contains(&self.name);
             let version = if is_known { parent.clone() } else { parent.revoking(&self.name) };
-            let Some(lacking) = amender.amend(&parent, &version, |_| true)? else { continue };
+            let amended = amender.amend(&parent, &version, |_| true).map_err(|why| {
+                miette!(
+                    help = "they pass that on to the others. Run the command again to see that",
+                    "the nodes that run were told to shut {} out, but no version says so yet: {}",
+                    self.name,
+                    reason_of(&why)
+                )
+            });
+            let Some(lacking) = amended? else { continue };
             ensure!(
                 lacking.is_empty(),
                 help = "each does as soon as it hears another. Run the command again to see that",

@@ -77,9 +77,9 @@ impl Node {
         let (all_data, keys) = file.clone().map_or((DATA.into(), KEYS.into()), |file| (file.data, file.keys));
         let (data, key_file) =
             (self.data.unwrap_or(all_data.join(&self.name)), self.keys.unwrap_or(keys.clone()));
-        let mut revocations = Revocations::read(&data)?;
-        let mark = revocations.load_keys(&key_file)?.current()?.mark();
         let layouts = self.layouts.unwrap_or_else(|| default_layouts(&key_file, &keys));
+        let mut revocations = Revocations::read(&data, &layouts, &self.name, &key_file)?;
+        let mark = revocations.load_keys(&key_file)?.current()?.mark();
         let deployment = match &file {
             Some(file) => Deployment::from_own_file(file, app, |files| {
                 OutsideFiles::new(&layouts, file.layout.name(), &mark, &self.name)
@@ -107,7 +107,12 @@ impl Node {
             // Tried first, so that a start that is refused for it has changed no file.
             std::net::TcpListener::bind(address).map_err(|cause| Error::Serve { address, cause })?;
         }
-        let node = Arc::new(deployment.start(NodeSetup { listen: self.listen, outside, ..setup })?);
+        let node = Arc::new(deployment.start(NodeSetup {
+            listen: self.listen,
+            outside,
+            awaits_call: true,
+            ..setup
+        })?);
         let serve = |address| serve_metrics(node.clone(), layout, address);
         let _metrics = match self.metrics {
             Some(address) => Some(serve(address)?),

@@ -13,6 +13,8 @@ use tidegate_node::link::{Digest, KeyError, NodeKeys, Secret};
 pub(super) struct Revocations {
     names: Kept<BTreeSet<String>>,
     rotations: Kept<Vec<Rotation>>,
+    /// The same in `layouts`, which outlives the data. The layout's own copy there has the names.
+    outside: Kept<Vec<Rotation>>,
 }
 
 /// Two secrets that one key file had together. A secret that is merely missing may be of a newer file, or the right one.
@@ -25,8 +27,18 @@ struct Rotation {
 }
 
 impl Revocations {
-    pub(super) fn read(data: &Path) -> Result<Self, KeyError> {
-        Ok(Self { names: Kept::read(data, "revoked.json")?, rotations: Kept::read(data, "rotations.json")? })
+    /// The key file says which cluster's files in `layouts` are this node's.
+    pub(super) fn read(data: &Path, layouts: &Path, node: &str, key_file: &Path) -> Result<Self, KeyError> {
+        let mark = NodeKeys::load(key_file)?.current()?.mark();
+        let outside: Kept<Vec<Rotation>> = Kept::read(layouts, &format!("{node}.{mark}.rotations.json"))?;
+        let mut rotations: Kept<Vec<Rotation>> = Kept::read(data, "rotations.json")?;
+        for rotation in &outside.value {
+            match rotations.value.iter_mut().find(|it| (it.old, it.new) == (rotation.old, rotation.new)) {
+                Some(known) => known.is_over |= rotation.is_over,
+                None => rotations.value.push(rotation.clone()),
+            }
+        }
+        Ok(Self { names: Kept::read(data, "revoked.json")?, rotations, outside })
     }
 
     /// The file's keys, with every name that was ever revoked, and no secret that was rotated out.
@@ -45,9 +57,10 @@ impl Revocations {
             tracing::warn!("the key file has a secret that was rotated out, which stays out");
         }
         if secrets.is_empty() {
-            let kept = self.rotations.path.display();
-            let why =
-                format!("its secret was rotated out; use the newest file, or delete {kept} and restart");
+            let [inside, outside] = [&self.rotations, &self.outside].map(|it| it.path.display());
+            let why = format!(
+                "its secret was rotated out; use the newest file, or delete {inside} and {outside} and restart"
+            );
             return Err(KeyError::Invalid { path: file.into(), why });
         }
         Ok(NodeKeys { secrets, revoked: self.names.value.clone() })
@@ -55,7 +68,8 @@ impl Revocations {
 
     /// Only once the node has taken the directory as its own.
     pub(super) fn save(&mut self) -> Result<(), KeyError> {
-        self.names.save().and(self.rotations.save())
+        self.outside.value.clone_from(&self.rotations.value);
+        self.names.save().and(self.rotations.save()).and(self.outside.save())
     }
 }
 
@@ -70,7 +84,7 @@ fn note_rotation(rotations: &mut Vec<Rotation>, secrets: &[Secret]) {
     rotations.iter_mut().for_each(|it| it.is_over |= secrets.contains(&it.new) && !secrets.contains(&it.old));
 }
 
-/// A value in a file of the data directory, which is there only once it has something.
+/// A value in a file, which is there only once it has something.
 struct Kept<T> {
     path: PathBuf,
     value: T,
@@ -85,7 +99,8 @@ impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Kept<T> {
                 path: path.clone(),
                 why: format!("{why}; copy it from another node"),
             })?,
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => T::default(),
+            // The node says by itself what is wrong with a directory that it cannot use.
+            Err(_) if !path.exists() => T::default(),
             Err(cause) => return Err(KeyError::Io { path, cause }),
         };
         Ok(Self { path, saved: value.clone(), value })

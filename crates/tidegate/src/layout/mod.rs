@@ -19,7 +19,6 @@
 mod address;
 mod build;
 mod file;
-pub(crate) mod going_back;
 mod placement;
 mod plan;
 pub(crate) mod record;

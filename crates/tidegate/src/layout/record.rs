@@ -54,19 +54,6 @@ pub enum RecordError {
         /// The other's.
         other: String,
     },
-    /// Release 0.6.0 has run on the data since a later one retired a node.
-    #[error("0.6.0 has run on the data in {} since {node} was retired, so {node} may have the newest data", directory.display())]
-    #[diagnostic(help(
-        "if the whole cluster went back, start it under 0.6.0 again and change its layout, as `key revoke nobody` \
-         does. Then upgrade, and delete the data of the nodes that 0.6.0 did not have. If only this node went back, \
-         empty its data directory"
-    ))]
-    WentBack {
-        /// The node's data.
-        directory: PathBuf,
-        /// The first node that was retired.
-        node: String,
-    },
     /// The program would misread or drop something in the data.
     #[error("this program does not fit the data in {}: {misfit}", directory.display())]
     #[diagnostic(help("no file has been changed, so the program that ran before can be started again"))]

@@ -2,7 +2,7 @@
 //!
 //! No node hears a retired one. One that returns with an old disk would therefore go on taking revoked keys, and three
 //! with empty disks would run their shard again. They may not know of any node that is now in service, so those call
-//! them as clients.
+//! them as clients. If the cluster went back to release 0.6.0 with them and without the caller, that learns it so.
 
 use std::{
     thread,
@@ -12,7 +12,7 @@ use std::{
 use futures_lite::future::block_on;
 use tidegate_node::{
     LayoutView, host_now,
-    layout::{Amendment, Extent, Lookup, Progress, Version, Wanted},
+    layout::{Amendment, Extent, Lookup, Progress, Stance, Version, Wanted},
     link::{ClientKey, NodeKeys},
 };
 use tidegate_proto::{Grant, NodeId};
@@ -20,7 +20,10 @@ use tidegate_proto::{Grant, NodeId};
 use super::{Layout, seeds};
 use crate::{Client, Error, client::run_errand, millis, secs};
 
-/// The nodes in service share the calls, so that there is one about this often.
+/// So many nodes call without a pause, since a starting node waits only a second for that.
+const STEADY_CALLERS: usize = 2;
+const STEADY_CALL_LASTS: Duration = secs(2);
+/// In case those are down, the others share further calls, so that there is one about this often.
 const CALL_EVERY: Duration = millis(400);
 const ANSWER_WITHIN: Duration = millis(250);
 const TELL_FOR: Duration = secs(2);
@@ -29,17 +32,22 @@ const TELL_FOR: Duration = secs(2);
 pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
     while let Some((agreed, keys)) = view.read() {
         let callers = Vec::from_iter(agreed.iter().flat_map(|it| it.head().in_service()));
+        let (is_steady, began) = (callers.iter().take(STEADY_CALLERS).any(|&it| it == me), Instant::now());
+        let lasts = if is_steady { STEADY_CALL_LASTS } else { ANSWER_WITHIN };
         if let Some(agreed) =
             agreed.filter(|it| callers.contains(&me) && callers.len() < it.head().nodes.len())
-            && let Err(why) = call(&agreed, &keys)
+            && let Err(why) = call(&agreed, me, &keys, lasts)
         {
             tracing::debug!(%why, "cannot call the retired nodes");
         }
-        thread::sleep(CALL_EVERY.mul_f64(callers.len().max(1) as f64 * (0.5 + fastrand::f64())));
+        thread::sleep(match is_steady {
+            true => CALL_EVERY.saturating_sub(began.elapsed()),
+            false => CALL_EVERY.mul_f64(callers.len().max(1) as f64 * (0.5 + fastrand::f64())),
+        });
     }
 }
 
-fn call(agreed: &Version, keys: &NodeKeys) -> Result<(), Error> {
+fn call(agreed: &Version, me: NodeId, keys: &NodeKeys, lasts: Duration) -> Result<(), Error> {
     let key = &keys.issue("a node in service", Grant::everything())?;
     let retired = agreed.head().entries().filter(|(_, entry)| entry.is_retired);
     let (nodes, places): (Vec<_>, Vec<_>) = retired.map(|(node, entry)| (node, entry.place())).unzip();
@@ -47,9 +55,15 @@ fn call(agreed: &Version, keys: &NodeKeys) -> Result<(), Error> {
     let asked = (0..nodes.len() as u32).map(NodeId).collect();
     let (mut lookup, began) = (Lookup::new(asked, Wanted::Nothing, Extent::Head, None), Instant::now());
     block_on(run_errand(&visitor, &mut lookup, |it| {
-        it.stances().len() == nodes.len() || began.elapsed() > ANSWER_WITHIN
+        it.stances().values().any(|stance| stance.agreed < Some(agreed.id())) || began.elapsed() > lasts
     }));
     drop(visitor);
+    let has_gone_back =
+        |stance: &Stance| stance.agreed.is_some_and(|id| id.number > agreed.head().end_of_history());
+    if let Some((at, _)) = lookup.stances().iter().find(|(_, stance)| has_gone_back(stance)) {
+        let (layout, _) = block_on(Layout::fetch_version(&[&places[at.0 as usize]], key, ANSWER_WITHIN))?;
+        return tell(&layout.fetch_agreed(keys)?, me, &agreed.head().nodes[me.0 as usize].place(), key);
+    }
     let behind = lookup.stances().iter().filter(|(_, stance)| stance.agreed < Some(agreed.id()));
     let told = behind.map(|(at, _)| tell(agreed, nodes[at.0 as usize], &places[at.0 as usize], key));
     // One that fails must not keep the others from being told.
@@ -59,8 +73,8 @@ fn call(agreed: &Version, keys: &NodeKeys) -> Result<(), Error> {
 fn tell(agreed: &Version, node: NodeId, place: &str, key: &ClientKey) -> Result<(), Error> {
     // Only a client that has a node's own actors may tell it anything.
     let (layout, _) = block_on(Layout::fetch_version(&[place], key, ANSWER_WITHIN))?;
-    let name = &agreed.head().nodes[node.0 as usize].spec.name;
-    if layout.name() == agreed.head().name && layout.node(name)? == node {
+    let Some(entry) = agreed.head().nodes.get(node.0 as usize) else { return Ok(()) };
+    if layout.name() == agreed.head().name && layout.node(&entry.spec.name)? == node {
         let (mut telling, began) = (Amendment::telling(host_now(), agreed.clone(), node), Instant::now());
         Client::start(&layout, key.clone())?.run_errand(&mut telling, |it| {
             it.progress() == Progress::Agreed(Vec::new()) || began.elapsed() > TELL_FOR

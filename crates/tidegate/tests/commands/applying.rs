@@ -405,3 +405,16 @@ pub(crate) fn files_that_were_in_force_bring_back_replaced_rules_by_an_edit(site
         assert_eq!(lifts(&client, 1, if version == 3 { secs(20) } else { millis(200) }), version == 3);
     }
 }
+
+pub(crate) fn a_revocation_that_gets_no_vote_holds_and_does_not_say_otherwise(site: &Site) {
+    let mut nodes = site.nodes();
+    site.run("key issue lost --target crane").unwrap();
+    site.run("apply").unwrap();
+    nodes[1..].iter_mut().for_each(|node| node.ends_well_on(Signal::TERM));
+    nodes[1] = site.node(1);
+    eventually(|| {
+        let why = site.run("key revoke lost --key keys/operator.key --timeout 3").unwrap_err();
+        assert!(!why.contains("nothing was changed"), "{why}");
+        why.contains("were told to shut lost out") && site.client("lost").is_err()
+    });
+}

@@ -122,6 +122,12 @@ pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
     fs::write(&path, &text[..text.find("[client.grant.kinds]").unwrap()]).unwrap();
     assert!(tidegate::Client::open(site.path("gates/cluster.toml"), path).is_err());
 
+    // Release 0.3.0 wrote the desk's key like this for a button.
+    let text = fs::read_to_string(site.path("gates/keys/desk.key")).unwrap();
+    fs::write(site.path("gates/keys/named.key"), &text[..text.find("kinds =").unwrap()]).unwrap();
+    assert!(matches!(send(site, "named", &Halt, terms), Outcome::Delivered(_)));
+    assert_eq!(send(site, "named", &Resume, terms), Outcome::Refused(Reason::Forbidden));
+
     // A trip says which.
     let cluster = fs::read_to_string(site.path("gates/cluster.toml")).unwrap();
     let endpoints = "[[endpoint]]\nname = 'boom'\neach = 'gate'\n";

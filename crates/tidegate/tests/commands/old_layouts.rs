@@ -8,8 +8,8 @@ use tidegate_node::{Record, layout::Head, link::Digest, read_stored_layout};
 
 use super::{
     Running, Site,
-    applying::{apply, await_version, read, retiring},
-    eventually, four_nodes,
+    applying::{apply, await_version, read, retiring, status, with_fourth_node},
+    eventually, four_nodes, note,
     proposing::{NO_RULES, OTHER_RULE, copy, lifts_unlocked, restart, write},
     terminal,
 };
@@ -25,8 +25,8 @@ fn stored_path(site: &Site, node: usize) -> PathBuf {
 }
 
 fn copy_path(site: &Site, node: usize) -> PathBuf {
-    let cluster = fs::read_dir(site.path("keys/layouts")).unwrap().next().unwrap().unwrap();
-    cluster.path().join(format!("node-{node}.version"))
+    let mut entries = fs::read_dir(site.path("keys/layouts")).unwrap().map(|it| it.unwrap().path());
+    entries.find(|it| it.is_dir()).unwrap().join(format!("node-{node}.version"))
 }
 
 /// All that 0.6.0 remembers of the rules in force once a command has replaced them.
@@ -128,7 +128,7 @@ pub(crate) fn a_zone_that_is_not_on_record_cannot_lose_a_node_that_holds_a_shard
     let (first, mut nodes) = (read(site, "cluster.toml"), four_nodes(site));
     site.run("apply").unwrap();
     site.run("move crane/0 --to node-3").unwrap();
-    super::note(&site.client("operator").unwrap(), 1);
+    note(&site.client("operator").unwrap(), 1);
     stop(&mut nodes);
     // Release 0.5.0 kept no version of the layout, and no zones.
     for node in 0..4 {
@@ -144,30 +144,67 @@ pub(crate) fn a_zone_that_is_not_on_record_cannot_lose_a_node_that_holds_a_shard
     site.fails("node node-3", "split a zone");
     write(site, "cluster.toml", first);
     let _nodes = four_nodes(site);
-    assert_eq!(super::note(&site.client("operator").unwrap(), 2), [1, 2]);
+    assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
+}
+
+/// Puts the three backups in place, with no token, as 0.6.0 would have made them.
+fn restore_old_backups(site: &Site) {
+    for node in 0..3 {
+        copy(site, &format!("backup/node-{node}"), &format!("data/node-{node}"));
+        fs::remove_file(site.path(&format!("data/node-{node}/token.txt"))).unwrap();
+    }
 }
 
 pub(crate) fn a_second_upgrade_retires_no_node_that_has_run_since_going_back(site: &Site) {
-    site.append_fourth_node();
-    let mut nodes = four_nodes(site);
+    let rewrite_copy = |site: &Site, node| {
+        fs::copy(stored_path(site, node), site.path(&format!("keys/layouts/node-{node}.version"))).unwrap();
+    };
+    let note_start = |site: &Site, node| {
+        let now = std::time::UNIX_EPOCH.elapsed().unwrap() + secs(1);
+        write(site, &format!("data/node-{node}/created.txt"), now.as_nanos().to_string());
+    };
+    go_back_and_upgrade(site, rewrite_copy);
+    go_back_and_upgrade(&Site::new(), note_start);
+}
+
+/// `leave_trace` does one of the things that a start of 0.6.0 would.
+fn go_back_and_upgrade(site: &Site, leave_trace: fn(&Site, usize)) {
+    let mut nodes = Vec::from(site.nodes());
     site.run("apply").unwrap();
-    let first = fs::read(stored_path(site, 1)).unwrap();
-    apply(site, retiring(0)).unwrap();
+    note(&site.client("operator").unwrap(), 1);
     stop(&mut nodes);
-    fs::write(stored_path(site, 1), first).unwrap();
-    fs::remove_file(site.path("data/node-1/token.txt")).unwrap();
-    let later = fs::metadata(copy_path(site, 1)).unwrap().modified().unwrap() + secs(1);
-    write(
-        site,
-        "data/node-1/created.txt",
-        later.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos().to_string(),
-    );
-    let mut upgraded = site.node(1);
-    eventually(|| upgraded.child.try_wait().unwrap().is_some());
-    site.fails("node node-1", "since node-0 was retired");
+    copy(site, "data", "backup");
+    for node in 0..3 {
+        copy(site, &format!("data/node-{node}/layout.version"), &format!("keys/layouts/node-{node}.version"));
+    }
+    let start_old = || Vec::from_iter((0..3).map(|node| site.node(node)));
+    let start_added = || site.spawn("node node-3 --log error -c new.toml");
+    nodes = site.nodes().into();
+    apply(site, with_fourth_node(site)).unwrap();
+    nodes.push(start_added());
+    await_version(site, 2);
+    apply(site, retiring(0)).unwrap();
+    await_version(site, 3);
+    note(&site.client("operator").unwrap(), 2);
+    stop(&mut nodes);
 
     // A backup from before the first upgrade is only a restore.
-    write(site, "data/node-1/created.txt", "1");
-    let _restored = site.node(1);
-    eventually(|| site.run("layout").is_ok_and(|file| file.contains("retired = true")));
+    restore_old_backups(site);
+    nodes = start_old();
+    let number_on = |node| {
+        read_stored_layout(&site.path(&format!("data/node-{node}"))).unwrap().agreed.unwrap().id().number
+    };
+    eventually(|| site.run("layout").is_ok_and(|file| file.contains("\"node-0\"\nretired = true")));
+    stop(&mut nodes);
+
+    restore_old_backups(site);
+    (0..3).for_each(|node| leave_trace(site, node));
+    let mut first = site.node(1);
+    eventually(|| status(site).contains("whether most nodes went back"));
+    first.ends_well_on(Signal::TERM);
+    let _nodes = (start_old(), start_added());
+    eventually(|| (0..4).all(|node| number_on(node) == 1002));
+    assert_eq!(note(&site.client("operator").unwrap(), 3), [1, 3]);
+    let file = site.run("layout").unwrap();
+    assert!(file.find("retired = true").unwrap() > file.find("node-3").unwrap(), "{file}");
 }

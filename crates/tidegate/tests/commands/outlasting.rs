@@ -100,6 +100,10 @@ pub(crate) fn an_older_key_file_undoes_no_rotation(site: &Site) {
     drop(nodes);
     fs::write(&path, &first).unwrap();
     site.fails("node node-0", "was rotated out");
+    fs::remove_dir_all(site.path("data/node-0")).unwrap();
+    let mut emptied = site.node(0);
+    eventually(|| emptied.child.try_wait().unwrap().is_some());
+    site.fails("node node-0", "was rotated out");
 }
 
 pub(crate) fn a_cluster_file_that_is_slow_to_read_holds_up_no_signal(site: &Site) {

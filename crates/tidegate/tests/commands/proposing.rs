@@ -246,3 +246,17 @@ pub(crate) fn a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_
         eventually(|| fetch(site, site.port, "lost").is_err_and(|why| why.to_string().contains("revoked")));
     }
 }
+
+pub(crate) fn a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_lets_a_key_read(site: &Site) {
+    site.run("key issue reader --read").unwrap();
+    let (began, nodes) = (std::time::Instant::now(), site.nodes());
+    assert!(began.elapsed() >= secs(1));
+    site.run("apply").unwrap();
+    drop(nodes);
+    for command in ["layout", "inspect crane/0"] {
+        let (began, _alone) = (std::time::Instant::now(), site.node(0));
+        let line = format!("{command} -c tidegate://127.0.0.1:{} --key keys/reader.key", site.port);
+        eventually(|| !site.command(&line).output().unwrap().stdout.is_empty());
+        assert!(began.elapsed() >= secs(1), "{command}");
+    }
+}

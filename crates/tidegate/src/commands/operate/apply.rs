@@ -9,7 +9,7 @@ use tidegate_proto::{NodeId, Order, Seating, ShardId};
 
 use super::operator::{Operator, OperatorOptions};
 use crate::commands::{
-    amending::{Amender, names, too_few},
+    amending::{Amender, names, reason_of, too_few},
     say,
     seen::SeenFile,
 };
@@ -191,13 +191,12 @@ fn carry_out(
 
 /// The error of a second step, which cannot say that nothing was changed.
 fn half_done(first_step: &Version, why: &miette::Report) -> miette::Report {
-    let why = why.to_string();
     miette::miette!(
         help = "unless another change has replaced it, the nodes take the second step once they can. `layout` says \
                 what is in force",
         "version {} was agreed, with all these changes and both rules files, but the old rules were not taken out: {}",
         first_step.id().number,
-        why.split_once(", since ").map_or(&*why, |(_, reason)| reason)
+        reason_of(why)
     )
 }
 
