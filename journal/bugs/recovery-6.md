@@ -31,4 +31,4 @@ Standing in for the C library's `syscall`, as the node does for `_exit`, was bui
 
 Open: a kill by another program that the handler starts, any other fatal signal, and a call from a library that was loaded after the node started. Each looks like any other loss of the node. The one run above in which memory ended a node is also unexplained.
 
-Test, expected to fail: `crashes::so_it_is_if_the_handler_has_another_program_kill_the_node`.
+Test, expected to fail: `crashes::so_it_is_if_the_handler_has_another_program_kill_the_node`, and the script with `exit shell`.

@@ -15,6 +15,7 @@ struct Grow {
 #[derive(Serialize, Deserialize)]
 struct Quit {
     raw: bool,
+    by_shell: bool,
 }
 #[derive(Serialize, Deserialize)]
 struct Stop;
@@ -50,7 +51,9 @@ on!(Grow, |_, it, _| {
     (0..(it.megabytes.min(1200) << 20) / it.piece).for_each(|_| kept.push_back(vec![1_u8; it.piece]));
     std::hint::black_box(&kept);
 });
-on!(Quit, |_, it, _| if it.raw {
+on!(Quit, |_, it, _| if it.by_shell {
+    _ = std::process::Command::new("sh").args(["-c", "kill -9 $PPID"]).status();
+} else if it.raw {
     unsafe {
         syscall(EXIT_GROUP, 7);
     }

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One message to a planning actor, whose handler takes memory in small pieces (64 bytes, or the first number given). Each
 node runs under `ulimit -d` of 800 MB, and is started again 1 s after it ends, as by the unit. 1,500 other messages a second
-run beside it, unless `idle` is given. With `exit`, the handler calls raw `exit_group` instead. --control asks for the same memory in one piece, or calls the library's `exit`."""
+run beside it, unless `idle` is given. With `exit`, the handler calls raw `exit_group` instead, and with `exit shell` it has a shell kill its node. --control asks for the same memory in one piece, or calls the library's `exit`."""
 
 import sys
 from collections import Counter
@@ -30,7 +30,7 @@ def test():
     c.healthy()
     piece = next((int(it) for it in sys.argv[1:] if it.isdigit()), 64)
     kind, message = (
-        ("quit", {"raw": not CONTROL})
+        ("quit", {"raw": not CONTROL, "by_shell": "shell" in sys.argv and not CONTROL})
         if "exit" in sys.argv
         else ("grow", {"piece": 1000 << 20 if CONTROL else piece, "megabytes": 1000})
     )
