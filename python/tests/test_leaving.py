@@ -1,5 +1,6 @@
 """A gateway that ends in good order must not count as crashed, which would cost its machine a resume."""
 
+import ctypes
 import os
 import signal
 import subprocess
@@ -68,7 +69,8 @@ def test_a_gateway_that_dies_of_an_exception_does_not_leave(idle_site: Site, pro
 
 
 SHAPES_HEAD = """
-import asyncio, concurrent.futures as futures, multiprocessing, os, sys, threading, time, tidegate, tidegate.aio
+import asyncio, concurrent.futures as futures, contextlib, multiprocessing, multiprocessing.pool, os, sys, threading, time
+import tidegate, tidegate.aio
 FILES = "cluster.toml", "keys/operator.key"
 connect = lambda: tidegate.connect(*FILES)
 def obey():
@@ -101,6 +103,50 @@ async def relay_to_driver():
     del reader
     await asyncio.sleep(0.1)
     obey()
+def poll(hoist, done):
+    while not done.is_set():
+        with contextlib.suppress(TimeoutError, tidegate.Closed): hoist.next(timeout_ms=1)
+def report_beside_reader():
+    with connect() as client:
+        threading.Thread(target=poll, args=[client.attach("hoist/0"), threading.Event()], daemon=True).start()
+        client.send("carrier/0", "where", {"pad": "x" * 500_000}, tidegate.Terms("bulk", within_ms=20_000))
+        obey()
+def end_reader_first():
+    def read():
+        with connect() as client:
+            hoist = client.attach("hoist/0")
+            ready.set()
+            poll(hoist, done)
+    ready, done, reader = threading.Event(), threading.Event(), threading.Thread(target=read)
+    reader.start()
+    try: ready.wait(); obey()
+    finally: done.set(); reader.join()
+async def close_in_another_task():
+    client = await tidegate.aio.connect(*FILES)
+    hoist = await client.attach("hoist/0")
+    with caught:
+        try: obey()
+        finally: await asyncio.shield(client.close())
+async def read_in_another_task():
+    async def drive(): await asyncio.shield(hoist.next()); obey()
+    async with await tidegate.aio.connect(*FILES) as client:
+        hoist = await client.attach("hoist/0")
+        await asyncio.gather(drive(), return_exceptions=True)
+def drive_by_generator():
+    for _ in connect_and_relay(): obey(); break
+def poll_in_pool():
+    with connect() as client, futures.ThreadPoolExecutor(1) as pool:
+        hoist = pool.submit(client.attach, "hoist/0").result()
+        pool.submit(take, hoist).exception()
+        assert pool.submit(hoist.next, timeout_ms=1).exception()
+def dismiss_other_reader():
+    with connect() as other:
+        drive, ready = other.attach("drive/1"), threading.Event()
+        reader = threading.Thread(target=lambda: [ready.set() for _ in drive])
+        reader.start()
+        ready.wait()
+    reader.join()
+caught = contextlib.suppress(ZeroDivisionError)
 def run(worker):
     worker.start()
     worker.join()
@@ -126,6 +172,17 @@ SHAPES = {
     "pool": "pool = multiprocessing.Pool(1); pool.apply_async(serve); pool.close(); pool.join()",
     "asyncio": "asyncio.run(serve_async())",
     "task": "async def main(): await asyncio.wait([asyncio.create_task(serve_async())])\n asyncio.run(main())",
+    "polling_reader": "with caught: report_beside_reader()",
+    "ended_reader": "end_reader_first()",
+    "ended_reader_of_thread": "run(threading.Thread(target=end_reader_first))",
+    "ended_reader_and_status": "try: end_reader_first()\n except Exception: raise SystemExit(2)",
+    "ended_reader_and_quick_exit": "try: end_reader_first()\n except Exception: os._exit(2)",
+    "shielded_close": "asyncio.run(close_in_another_task())",
+    "shielded_next": "asyncio.run(read_in_another_task())",
+    "generator_in_process_pool": "with futures.ProcessPoolExecutor(1) as pool: pool.submit(drive_by_generator)",
+    "generator_in_killed_pool": "with multiprocessing.Pool(1) as pool: pool.apply_async(drive_by_generator).wait()",
+    "older_thread_pool": "pool = multiprocessing.pool.ThreadPool(1); pool.apply_async(serve); pool.close(); pool.join()",
+    "later_job": "poll_in_pool()",
 }
 ENDINGS = [
     *[(shape, act, act != "pass") for shape in SHAPES for act in ("pass", "1 / 0")],
@@ -136,6 +193,11 @@ ENDINGS = [
     ],
     ("function", "raise KeyboardInterrupt", False),
     ("with", "raise KeyboardInterrupt", False),
+    ("ended_reader", "raise KeyboardInterrupt", False),
+    ("with", "dismiss_other_reader()", False),
+    ("with", "next(iter([]))", True),
+    ("with", "other = connect(); other.close(); other.next_reply()", True),
+    ("with", "client.close(); hoist.next()", False),
 ]
 
 
@@ -160,13 +222,52 @@ def test_only_a_crash_costs_a_resume(site: Site, shape: str, act: str, is_crash:
     assert is_successor_stopped(site, 20 if is_crash else 0.5) == is_crash
 
 
-@pytest.mark.parametrize("shape", ["loop", "function", "thread", "task"])
+@pytest.mark.parametrize(
+    "shape", ["loop", "function", "thread", "task", "connecting_generator", "cancelled_reader"]
+)
 def test_a_program_that_drops_its_endpoint_leaves_while_it_runs_on(site: Site, shape: str) -> None:
     program = f"{SHAPES_HEAD} {SHAPES[shape]}\n time.sleep(100)"
     with site.spawn(sys.executable, "-c", program, "pass") as gateway:
         assert read_line(gateway) == "obeying\n"
         assert has_left(site)
         assert not is_successor_stopped(site, 0.5)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="callers-1")
+def test_a_failed_exit_costs_a_resume_where_the_c_library_tells_no_status(site: Site) -> None:
+    # This runs after the package's own handler, and does what that does without glibc.
+    assume_success = "import atexit; atexit.register(lambda: tidegate._native.finish_exit(0))"
+    program = f"{assume_success}{SHAPES_HEAD} {SHAPES['caught']}"
+    subprocess.run([sys.executable, "-c", program, "1 / 0"], cwd=site.directory, check=False)
+    assert is_successor_stopped(site, 2)
+
+
+@pytest.mark.parametrize("first", ["serve()", "drive_by_generator()"])
+def test_a_new_client_after_a_caught_exception_costs_a_resume(site: Site, first: str) -> None:
+    again = "with connect() as client:\n  for _ in client.attach('hoist/0'): client.inspect('crane/0')['stops'] and exit()"
+    program = f"{SHAPES_HEAD} try: {first}\n except Exception: pass\n {again}"
+    subprocess.run([sys.executable, "-c", program, "1 / 0"], cwd=site.directory, check=True, timeout=30)
+
+
+@pytest.mark.parametrize("is_reader_first", [False, True])
+def test_ctrl_c_on_a_pipeline_costs_a_resume_only_if_the_reader_died_first(
+    site: Site, is_reader_first: bool
+) -> None:
+    with site.spawn(site.binary, "watch", "--as", "hoist/0", "--key", site.key()) as watch:
+        assert "attached" in read_line(watch)
+        assert "go_safe" in read_line(watch)
+        assert watch.stdout is not None
+        if is_reader_first:
+            watch.stdout.close()
+            time.sleep(2)
+        # A pause lets the reader end before `watch` can look, as it may on a busy machine.
+        watch.send_signal(signal.SIGSTOP)
+        os.waitpid(watch.pid, os.WUNTRACED)
+        ctypes.CDLL(None).tgkill(watch.pid, watch.pid, signal.SIGINT)
+        watch.stdout.close()
+        watch.send_signal(signal.SIGCONT)
+        assert watch.wait(20) == -signal.SIGINT
+    assert is_successor_stopped(site, 20 if is_reader_first else 0.5) == is_reader_first
 
 
 def test_watch_counts_as_crashed_if_its_reader_has_gone(site: Site) -> None:

@@ -179,7 +179,7 @@ pub unsafe extern "C" fn tidegate_attach(
         let (silence, connection) =
             (limit("silence_us", silence_us)?, handles::get::<Connection>(client.id)?);
         let bell = Bell(eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(failed)?);
-        let mut attachment = connection.attach(connection.directory().endpoint(name)?);
+        let mut attachment = connection.attach_explicitly(connection.directory().endpoint(name)?);
         timeout.wait(attachment.attached())??;
         if let Some(silence) = silence {
             attachment = attachment.silence_after(silence);

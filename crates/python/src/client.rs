@@ -4,10 +4,11 @@ use std::{path::PathBuf, sync::Arc};
 
 use futures_lite::{FutureExt, future};
 use pyo3::prelude::*;
-use tidegate::{Address, AskError, Attachment, Broadcast, Group, Json, Signal, plain};
+use tidegate::{Address, AskError, Attachment, Broadcast, Group, Json, Signal, crashes, plain};
 
 use crate::{
     encode::encode,
+    ending::Service,
     errors,
     history::{History, read_error},
     value_error,
@@ -34,7 +35,9 @@ impl Shared {
     }
 
     fn disconnect(&self) {
-        _ = self.left.set_blocking(self.client.disconnect().map_err(|why| why.to_string()));
+        let left = self.client.disconnect().map_err(|why| why.to_string());
+        future::block_on(crashes::retractions());
+        _ = self.left.set_blocking(left);
     }
 
     fn detached(&self, why: tidegate::Detached) -> PyErr {
@@ -107,11 +110,12 @@ impl Connection {
         let quiet = silence_after_ms.map(|ms| plain::from_ms("silence_after_ms", ms)).transpose();
         let quiet = quiet.map_err(value_error)?.unwrap_or(std::time::Duration::MAX);
         Ok(self.0.wait(|shared| async move {
+            crashes::retractions().await;
             let attachment = shared.client.attach(endpoint).silence_after(quiet);
             attachment.attached().await.map_err(|why| shared.detached(why))?;
             Ok(Endpoint {
                 shared,
-                set_failed: Box::new(attachment.failure_setter()),
+                service: attachment.service().clone(),
                 attachment: Arc::new(attachment.into()),
             })
         }))
@@ -156,12 +160,6 @@ impl Connection {
         Wait::new(
             async move { shared.left.wait().await.clone().map(|()| true).map_err(errors::Closed::new_err) },
         )
-    }
-
-    /// Ends a connection that was abandoned in this process.
-    fn disconnect_later(&self) -> PyResult<()> {
-        let shared = self.0.clone();
-        Ok(std::thread::Builder::new().spawn(move || shared.disconnect()).map(drop)?)
     }
 
     fn is_closed(&self) -> bool {
@@ -334,7 +332,7 @@ impl Ticket {
 pub(crate) struct Endpoint {
     shared: Arc<Shared>,
     attachment: Arc<async_lock::Mutex<Attachment>>,
-    set_failed: Box<dyn Fn(bool) + Send + Sync>,
+    service: Arc<crashes::Service>,
 }
 
 impl Drop for Endpoint {
@@ -355,8 +353,8 @@ enum Heard {
 
 #[pymethods]
 impl Endpoint {
-    fn set_failed(&self, has_failed: bool) {
-        (self.set_failed)(has_failed);
+    fn service(&self) -> Service {
+        Service(self.service.clone())
     }
 
     fn next(&self) -> PyResult<Wait> {

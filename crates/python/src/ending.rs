@@ -8,10 +8,11 @@ use std::{
 };
 
 use pyo3::prelude::*;
+use tidegate::crashes;
 
 use crate::{
     client::{Connection, Shared},
-    wait::lock,
+    wait::{Wait, lock},
 };
 
 static IS_EXITING: AtomicBool = AtomicBool::new(false);
@@ -51,10 +52,31 @@ impl Drop for OnDrop {
     }
 }
 
-/// Success, or the status by which a program says that it has obeyed SIGINT or SIGTERM.
+#[pyclass(frozen, module = "tidegate._native")]
+pub(crate) struct Service(pub(crate) Arc<crashes::Service>);
+
+#[pymethods]
+impl Service {
+    fn fail(&self) {
+        self.0.fail();
+    }
+
+    fn is_for_same(&self, other: &Self) -> bool {
+        self.0.is_for_same(&other.0)
+    }
+}
+
+#[pyfunction]
+pub(crate) fn retractions() -> Wait {
+    Wait::new(async {
+        crashes::retractions().await;
+        Ok(true)
+    })
+}
+
 #[pyfunction]
 pub(crate) fn is_orderly(status: i64) -> bool {
-    matches!(status, 0 | 130 | 143)
+    status.try_into().is_ok_and(crashes::is_orderly)
 }
 
 /// Ends these connections' waits. Their gateways stay attached until the exit status is known.
@@ -65,13 +87,17 @@ pub(crate) fn begin_exit(connections: Vec<PyRef<'_, Connection>>) {
         connection.abandon();
         lock(&LEFT_OPEN).push(connection.0.clone());
     }
-    await_status();
+    #[cfg(target_env = "gnu")]
+    crashes::on_exit_status(finish_exit);
+    // Only glibc tells the status. Elsewhere a gateway has failed only if that has been recorded.
+    #[cfg(not(target_env = "gnu"))]
+    finish_exit(0);
 }
 
 /// With an orderly status, the gateways that are still attached leave, all at once.
 #[pyfunction]
 pub(crate) fn finish_exit(status: c_int) {
-    if is_orderly(status.into()) {
+    if is_exiting() && crashes::is_orderly(status) {
         let open = std::mem::take(&mut *lock(&LEFT_OPEN));
         thread::scope(|scope| {
             for shared in &open {
@@ -79,24 +105,5 @@ pub(crate) fn finish_exit(status: c_int) {
             }
         });
     }
-}
-
-#[cfg(target_env = "gnu")]
-#[allow(unsafe_code)]
-fn await_status() {
-    use std::ffi::c_void;
-    unsafe extern "C" {
-        fn on_exit(call: extern "C" fn(c_int, *mut c_void), argument: *mut c_void) -> c_int;
-    }
-    extern "C" fn finish(status: c_int, _: *mut c_void) {
-        finish_exit(status);
-    }
-    // SAFETY: `finish` ignores its argument and needs no interpreter, and Python never unloads an extension.
-    unsafe { on_exit(finish, std::ptr::null_mut()) };
-}
-
-/// Only glibc tells the status. Elsewhere a gateway has failed only if it has been marked so.
-#[cfg(not(target_env = "gnu"))]
-fn await_status() {
-    finish_exit(0);
+    crashes::finish(status);
 }

@@ -34,7 +34,7 @@ mod _native {
     use crate::{
         client::{Connection, Endpoint, Sender, Ticket, connect},
         encode::encode,
-        ending::{OnDrop, begin_exit, finish_exit, is_orderly},
+        ending::{OnDrop, Service, begin_exit, finish_exit, is_orderly, retractions},
         history::History,
         values::{Command, Report, Terms},
         wait::{Bell, Wait},

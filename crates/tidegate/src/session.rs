@@ -171,8 +171,8 @@ impl<'a> Session<'a> {
         self.client.detach(self.now, endpoint.0);
     }
 
-    pub(crate) fn set_failed(&mut self, endpoint: Endpoint, has_failed: bool) {
-        self.client.set_failed(endpoint.0, has_failed);
+    pub(crate) fn mark_failed(&mut self, endpoint: Endpoint) -> bool {
+        self.client.mark_failed(endpoint.0)
     }
 
     /// What is next for one endpoint or sender. Taking a command is what makes it `Delivered`.

@@ -4,6 +4,8 @@
 mod applying;
 #[path = "commands/calling.rs"]
 mod calling;
+#[path = "commands/crashing.rs"]
+mod crashing;
 #[path = "commands/deploying.rs"]
 mod deploying;
 #[path = "commands/editing_rules.rs"]
@@ -63,6 +65,7 @@ use std::{
 
 use applying::*;
 use calling::*;
+use crashing::*;
 use deploying::*;
 use editing_rules::*;
 use failing::*;
@@ -90,6 +93,9 @@ const AS_BINARY: &str = "TIDEGATE_TEST_AS_BINARY";
 
 fn main() -> ExitCode {
     if let Ok(name) = env::var(AS_BINARY) {
+        if let Some(status) = crashing::gateway(&name) {
+            return status;
+        }
         let usual = || terminal::app().version("7.1").starter(terminal::ENTRIES, terminal::RULES);
         return tidegate::main(
             guarding::app(&name)
@@ -121,6 +127,9 @@ fn main() -> ExitCode {
         replies_to_a_binding_that_cannot_read_them_are_missed,
         a_message_without_fields_is_any_object_or_null,
         an_answer_does_not_pass_for_a_brake,
+        a_panic_on_another_thread_than_the_attachments_costs_a_resume,
+        a_failed_exit_takes_a_gateways_leave_back,
+        a_gateway_that_ends_well_costs_no_resume,
         json_may_take_the_whole_limit_and_no_more,
         a_rotated_history_goes_on_in_the_new_file,
         a_follower_outlasts_an_outage_that_it_cannot_tell_of,

@@ -6,14 +6,7 @@ Found by an outside test of clients and connectors (a model). The successor got 
 
 Cause: every drop and every disconnect was a leave. Unwinding drops things too, and runs `with` and `finally`.
 
-Fix: an attachment records that its program has failed (`Client::set_failed`). Whatever ends it then tells the shard that a stop is owed, until the shard answers, and also ahead of the same client's next attach.
-
-| Who | Counts as failed |
-|---|---|
-| Rust | A panic drops the `Attachment`, or disconnects. |
-| C | It never left without `tidegate_close` or `tidegate_detach`. The example called that after a failure too, and no longer does. |
-| `watch` | It cannot print, or cannot read a command. |
-| Python (`_gateway.py`) | An exception is being raised or handled at the drop or the close. Or a thread, task or pool's job that used the endpoint dies of one. An endpoint that is open at the exit leaves only once the status is known to be good, which glibc's `on_exit` tells. |
+Fix: an attachment records that its program has failed. Whatever ends it then tells the shard that a stop is owed, until the shard answers, and also ahead of the same client's next attach. C never left without `tidegate_close` or `tidegate_detach`; its example called that after a failure too, and no longer does. [How a gateway ends](../../gateway-endings.md) has since replaced the rules for Python and Rust that follow.
 
 The options for Python:
 
@@ -24,7 +17,7 @@ The options for Python:
 
 The first try failed 4 of 50 tests: the interpreter dropped the endpoints that were kept for the status as it cleared its modules.
 
-What a program handles itself is no crash. So it leaves if it swallows an exception and exits with 0, or returns a Rust error with `?`. With a C library other than glibc the status is not known, and `sys.exit(1)` after a handled exception leaves too. That build was not tried.
+Still open: only glibc tells a process its exit status (`on_exit`). With another C library, a gateway whose failure shows in nothing else leaves: `sys.exit(1)` after a handled exception, or an error from Rust's `main`. Taking an unknown status for a failure would make every orderly exit there cost a resume. Looking at the last instruction of Python's bottom frame would do so for each `sys.exit(0)`, and leave Rust out. No such build has been tried. `test_a_failed_exit_costs_a_resume_where_the_c_library_tells_no_status` does what that build does, and is expected to fail.
 
 Tests: `test_only_a_crash_costs_a_resume` (15 shapes, each ending well and badly) and `test_watch_counts_as_crashed_if_its_reader_has_gone` in `python/tests/test_leaving.py`; `a_gateway_that_panics_costs_a_resume_even_if_its_own_client_attaches_again` in `crates/tidegate/tests/api/client.rs`.
 

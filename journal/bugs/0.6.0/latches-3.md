@@ -12,4 +12,4 @@ Test: four more shapes in `test_only_a_crash_costs_a_resume` in `python/tests/te
 
 Runs: the outside script, which failed 3 times of 3, passes.
 
-Cost: if the program runs on, such a gateway does not leave, and another client that takes its place costs a resume.
+Cost: if the program ran on, such a gateway did not leave. [Leaves that can be taken back](../../gateway-endings.md) have since replaced this fix, and ended that cost.

@@ -12,4 +12,4 @@ Test: `test_so_it_does_if_a_signal_comes_before_its_next_line` in `python/tests/
 
 Runs: the outside script, which failed 3 times of 3, passes.
 
-Cost: a signal to a whole pipeline costs a resume if the reader ends first.
+Cost: SIGTERM to a whole pipeline costs a resume if the reader ends first. Ctrl-C did too, until [halts-7](halts-7.md).

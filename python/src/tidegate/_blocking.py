@@ -8,7 +8,7 @@ from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, Gateway, defer_leaving, note_closed, note_closing
+from ._gateway import EndpointBase, note_attaching, note_closing
 from ._history import Event, HistoryBase
 from ._native import Command, Report, Terms
 from ._process import FilePath, connections, start_connecting
@@ -74,10 +74,8 @@ class Endpoint(EndpointBase):
 
         Raises `Detached` or `TimeoutError`.
         """
+        heard = self._endpoint.next().block(timeout_ms)
         self._gateway.note_use()
-        self._gateway.is_waiting = True
-        heard = self._gateway.endpoint.next().block(timeout_ms)
-        self._gateway.is_waiting = False
         return signal_of(heard)
 
     def __iter__(self) -> Endpoint:
@@ -136,8 +134,9 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
         Returns when every actor that may send to it sends here. Raises `Detached` or `TimeoutError`.
         """
+        note_attaching(self._connection, endpoint)
         attached = self._connection.attach(endpoint, silence_after_ms).block(timeout_ms)
-        return Endpoint(Gateway(self._connection, endpoint, attached))
+        return Endpoint(self._connection, endpoint, attached)
 
     def history(
         self,
@@ -158,15 +157,12 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     def close(self) -> None:
         """Waits until every send is accepted or has an outcome. Then whatever still waits raises `Closed`."""
-        cause = sys.exc_info()[1]
-        note_closing(self._connection, cause)
+        note_closing(self._connection, sys.exc_info()[1])
         try:
             self._connection.flush().block()
         finally:
-            if not defer_leaving(self._connection, cause):
-                self._connection.close().block()
-                connections.discard(self._connection)
-                note_closed(self._connection)
+            self._connection.close().block()
+            connections.discard(self._connection)
 
     def __enter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self

@@ -1,6 +1,7 @@
-"""Tells a gateway that ends in good order from one that has crashed, whose machine must be stopped.
+"""Records the failures of the code that serves an endpoint, whose machine must then be stopped.
 
-Python drops an endpoint, and runs `with` and `finally`, in either case. So none of those is enough to leave.
+Nothing here decides that a gateway has ended well. A drop or a close leaves at once, and a failure that is recorded
+at any time, before or after, makes a crash of it for good. The native half adds the exit status.
 """
 
 from __future__ import annotations
@@ -8,201 +9,160 @@ from __future__ import annotations
 import asyncio
 import concurrent.futures
 import dis
-import inspect
 import sys
 import threading
 import traceback
 import weakref
-from types import FrameType
+from collections.abc import Callable
 from typing import Any, TypeAlias
 
 from . import _native
 from ._errors import Closed
 
-_Job: TypeAlias = "asyncio.Future[Any] | concurrent.futures.Future[Any]"
+Job: TypeAlias = "asyncio.Future[Any] | concurrent.futures.Future[Any]"
 
-_NO_FAILURES = (
-    KeyboardInterrupt,
-    GeneratorExit,
-    StopIteration,
-    StopAsyncIteration,
-    Closed,
-)
 # Other code ends a generator or a task with these, whether that has failed or not.
 _INTERRUPTIONS = (GeneratorExit, asyncio.CancelledError)
-_PROCESS_POOLS = ("multiprocessing.pool", "concurrent.futures.process")
 
+# The latest for each endpoint, also after it has left.
 _gateways: set[Gateway] = set()
-# The program has closed these, but their gateways stay attached until the exit status is known.
-_undecided: set[_native.Connection] = set()
-_watched_jobs: weakref.WeakSet[_Job] = weakref.WeakSet()
-_thread_hook: object = None
+_watched_jobs: weakref.WeakSet[Job] = weakref.WeakSet()
+_hooks: list[object] = []
 
 
 class Gateway:
     """What is known of the code that serves one attachment."""
 
-    def __init__(self, connection: _native.Connection, name: str, endpoint: _native.Endpoint) -> None:
-        self.connection, self.name, self.endpoint = connection, name, endpoint
-        self.has_failed = False
-        # It has asked for a further signal, so it has dealt with the last.
-        self.is_waiting = False
-        # A generator or a cancelled task had it last, so its drop does not show how the machine's driver ended.
-        self.is_relayed = False
-        self.users: weakref.WeakSet[threading.Thread | _Job] = weakref.WeakSet()
-        for earlier in connection, *_undecided:
-            for replaced in [it for it in _of(earlier) if it.name == name]:
-                # It is still attached only if it is another cluster's.
-                replaced.set_failed(True)
-                _gateways.discard(replaced)
-            if earlier is not connection and not _of(earlier):
-                _undecided.discard(earlier)
-                earlier.disconnect_later()
+    def __init__(self, connection: _native.Connection, name: str, service: _native.Service) -> None:
+        self.connection, self.name, self.service = connection, name, service
+        # Its end may have come of an exception that the program went on to catch.
+        self.is_in_doubt = False
+        self.users: weakref.WeakSet[threading.Thread | Job] = weakref.WeakSet()
+        _gateways.difference_update([it for it in _gateways.copy() if it.service.is_for_same(service)])
         _gateways.add(self)
 
-    def set_failed(self, has_failed: bool) -> None:
-        if has_failed != self.has_failed:
-            self.has_failed = has_failed
-            self.endpoint.set_failed(has_failed)
+    def note(self, raised: BaseException | None) -> None:
+        if _is_failure(raised) and not (isinstance(raised, Closed) and self.connection.is_closed()):
+            self.service.fail()
 
-    def note_use(self, task: _Job | None = None) -> None:
-        """It fails if this thread, task or pool's job does, unless another then goes on with it."""
-        self.set_failed(False)
-        self.is_relayed = _is_called_by_generator()
+    def note_end(self, cause: BaseException | None) -> None:
+        self.note(cause)
+        self.is_in_doubt |= isinstance(cause, _INTERRUPTIONS)
+
+    def note_use(self, task: Job | None = None) -> None:
+        """The caller has attached, or is handed a signal. So the gateway fails if its task or its pool's job does."""
         if (thread := threading.current_thread()) not in self.users:
             self.users.add(thread)
-            _watch_threads()
-            self._watch(_pool_job())
-        self._watch(task)
-
-    def _watch(self, job: _Job | None) -> None:
-        if job is not None and job not in self.users:
-            self.users.add(job)
-            if job not in _watched_jobs:
-                _watched_jobs.add(job)
-                job.add_done_callback(_handle_done)
+            _watch_process()
+        for job in task, None if thread is threading.main_thread() else _pool_job():
+            if job is not None and job not in self.users:
+                self.users.add(job)
+                if job not in _watched_jobs:
+                    _watched_jobs.add(job)
+                    job.add_done_callback(_handle_done)
 
     def handle_drop(self, raised: BaseException | None) -> None:
-        """The attachment ends once this object is forgotten."""
-        dropper = sys._getframe().f_back
-        if _is_failure(raised) or _is_failure(sys.exc_info()[1]) or _is_freeing_failed_job(dropper):
-            self.set_failed(True)
-        # Nothing says which exception that was. So `close()` or the exit status decides.
-        is_in_doubt = _is_process_ending(dropper) or (_is_ending_handler(dropper) and not self.is_waiting)
-        is_in_doubt |= self.is_relayed or isinstance(raised, _INTERRUPTIONS)
-        if self.has_failed or not is_in_doubt:
-            _gateways.discard(self)
+        self.note_end(raised)
+        self.note_end(sys.exc_info()[1])
+        # The end of an `except` block frees the traceback, and with it the variables of the functions that died.
+        if (frame := sys._getframe().f_back) is not None:
+            steps = frame.f_code.co_code[max(frame.f_lasti - 4, 0) : frame.f_lasti + 1 : 2]
+            self.is_in_doubt |= dis.opmap["POP_EXCEPT"] in steps
 
 
 class EndpointBase:
-    def __init__(self, gateway: Gateway, task: _Job | None = None) -> None:
-        self._gateway = gateway
-        self._on_drop = _native.OnDrop(gateway.handle_drop)
-        gateway.note_use(task)
+    def __init__(self, connection: _native.Connection, name: str, endpoint: _native.Endpoint) -> None:
+        self._gateway = Gateway(connection, name, endpoint.service())
+        # Attributes are dropped in this order, so a failure is recorded before the endpoint is given up.
+        self._on_drop = _native.OnDrop(self._gateway.handle_drop)
+        self._endpoint = endpoint
+        self._gateway.note_use(current_task())
+
+
+def current_task() -> Job | None:
+    return asyncio.current_task() if asyncio._get_running_loop() else None
+
+
+def note_attaching(connection: _native.Connection, name: str) -> None:
+    """A program that starts again with a new client, after an end that was in doubt, has crashed."""
+    for earlier in _gateways.copy():
+        if earlier.name == name:
+            # Whoever awaits a job may run before its other callbacks.
+            for user in earlier.users.copy():
+                earlier.note(_exception_of(user))
+            if earlier.is_in_doubt and earlier.connection is not connection:
+                earlier.service.fail()
 
 
 def note_closing(connection: _native.Connection, cause: BaseException | None) -> None:
     """`cause` is the exception during which the connection is closed."""
-    for gateway in _of(connection):
-        if _is_failure(cause):
-            gateway.set_failed(True)
+    for gateway in _gateways.copy():
+        if gateway.connection is connection:
+            gateway.note_end(cause)
 
 
-def defer_leaving(connection: _native.Connection, cause: BaseException | None) -> bool:
-    """If only the exit status can tell how its gateways have ended, ends just its waits, and says so."""
-    main = threading.main_thread()
-    is_exiting = threading.current_thread() is main and not main.is_alive()
-    if (is_exiting or isinstance(cause, _INTERRUPTIONS)) and any(not it.has_failed for it in _of(connection)):
-        _undecided.add(connection)
-        connection.abandon()
-    return connection in _undecided
-
-
-def note_closed(connection: _native.Connection) -> None:
-    _gateways.difference_update(_of(connection))
-
-
-def _of(connection: _native.Connection) -> list[Gateway]:
-    return [it for it in _gateways.copy() if it.connection is connection]
+def note_uncaught(raised: BaseException | None) -> None:
+    """Any thread or worker's job may be what drives a machine, though another takes the signals."""
+    gateways = _gateways.copy()
+    own = {it for it in gateways if threading.current_thread() in it.users}
+    # Closing one client ends its reader so, which says nothing of other clients' gateways.
+    is_dismissed = isinstance(raised, Closed) and any(it.connection.is_closed() for it in own)
+    for gateway in own if is_dismissed else gateways:
+        gateway.note(raised)
+    _native.retractions().block()
 
 
 def _is_failure(raised: BaseException | None) -> bool:
     if isinstance(raised, SystemExit):
         status = 0 if raised.code is None else raised.code
         return not (isinstance(status, int) and _native.is_orderly(status))
-    # `asyncio.run` cancels the other tasks when the main one fails.
-    if isinstance(raised, asyncio.CancelledError):
+    if isinstance(raised, _INTERRUPTIONS):
         return _is_failure(raised.__context__)
-    return raised is not None and not isinstance(raised, _NO_FAILURES)
+    return raised is not None and not isinstance(raised, KeyboardInterrupt)
 
 
-def _note_end(user: threading.Thread | _Job | None, raised: BaseException | None) -> None:
-    if _is_failure(raised):
-        for gateway in _gateways.copy():
-            if user in gateway.users:
-                gateway.set_failed(True)
+def _exception_of(user: object) -> BaseException | None:
+    """Calling `exception()` would keep asyncio from logging one that the program never looks at."""
+    return getattr(user, "_exception", None)
 
 
-def _handle_done(job: _Job) -> None:
-    # Calling `exception()` would keep asyncio from logging one that the program never looks at.
-    _note_end(job, getattr(job, "_exception", None))
-    for gateway in _gateways.copy() if job.cancelled() else ():
-        gateway.is_relayed |= job in gateway.users
+def _handle_done(job: Job) -> None:
+    for gateway in _gateways.copy():
+        if job in gateway.users:
+            gateway.note(_exception_of(job))
 
 
-def _is_called_by_generator() -> bool:
-    frame = sys._getframe()
-    while frame.f_back is not None and frame.f_globals.get("__name__", "").startswith("tidegate."):
-        frame = frame.f_back
-    return bool(frame.f_code.co_flags & (inspect.CO_GENERATOR | inspect.CO_ASYNC_GENERATOR))
-
-
-def _watch_threads() -> None:
-    global _thread_hook
-    report = threading.excepthook
-
-    def hook(failure: threading.ExceptHookArgs) -> None:
-        _note_end(failure.thread, failure.exc_value)
-        report(failure)
-
-    if report is not _thread_hook:
-        threading.excepthook = _thread_hook = hook
-
-
-def _pool_job() -> _Job | None:
+def _pool_job() -> Job | None:
     """A thread pool keeps a job's exception in its future, and tells no hook."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
-        if _place(frame) == ("concurrent.futures.thread", "run"):
-            job: _Job | None = getattr(frame.f_locals["self"], "future", None)
+        if frame.f_code.co_name == "run" and frame.f_globals.get("__name__") == "concurrent.futures.thread":
+            job: Job | None = getattr(frame.f_locals["self"], "future", None)
             if job is not None:
                 return job
     return None
 
 
-def _place(frame: FrameType) -> tuple[str | None, str]:
-    return frame.f_globals.get("__name__"), frame.f_code.co_name
+def _watch_process() -> None:
+    """Listens where the standard library is handed the exception of a program, a thread or a worker's job."""
+    _hook(sys, "excepthook", lambda _type, raised, _traceback: None if hasattr(sys, "ps1") else raised)
+    _hook(threading, "excepthook", lambda failure: failure.exc_value)
+    if pools := sys.modules.get("concurrent.futures.process"):
+        _hook(pools._ExceptionWithTraceback, "__init__", lambda _, raised, _traceback: raised)
+    if pools := sys.modules.get("multiprocessing.pool"):
+        _hook(pools.ExceptionWithTraceback, "__init__", lambda _, raised, _traceback: raised)
+        # Its pool of threads wraps no exception.
+        _hook(pools.ApplyResult, "_set", lambda _, _index, result: None if result[0] else result[1])
 
 
-def _last_steps(frame: FrameType) -> list[str]:
-    """The names of the instruction that the frame is at, and of the two before it."""
-    return [dis.opname[it] for it in frame.f_code.co_code[max(frame.f_lasti - 4, 0) : frame.f_lasti + 1 : 2]]
+def _hook(owner: object, name: str, exception_in: Callable[..., BaseException | None]) -> None:
+    report = getattr(owner, name)
 
+    def hook(*arguments: object) -> None:
+        try:
+            note_uncaught(exception_in(*arguments))
+        finally:
+            report(*arguments)
 
-def _is_ending_handler(frame: FrameType | None) -> bool:
-    """The end of an `except` block frees the traceback, and with it the variables of the functions that died."""
-    return frame is not None and "POP_EXCEPT" in _last_steps(frame)
-
-
-def _is_freeing_failed_job(frame: FrameType | None) -> bool:
-    """A job that returns frees its variables during the pool's call. Only a traceback keeps them longer."""
-    return (
-        frame is not None
-        and _place(frame)[0] in _PROCESS_POOLS
-        and _last_steps(frame)[-1].startswith(("STORE_", "DELETE_", "POP_EXCEPT"))
-    )
-
-
-def _is_process_ending(frame: FrameType | None) -> bool:
-    if frame is None:
-        return threading.get_ident() == threading.main_thread().ident
-    return _place(frame) == ("multiprocessing.process", "_bootstrap")
+    if report not in _hooks:
+        _hooks.append(hook)
+        setattr(owner, name, hook)

@@ -9,7 +9,7 @@ from typing import NoReturn, TypeAlias
 
 from . import _native
 from ._errors import Closed, ConnectError
-from ._gateway import note_closing
+from ._gateway import note_uncaught
 
 FilePath: TypeAlias = str | os.PathLike[str]
 
@@ -28,8 +28,7 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
             "this process was forked from one that had connected; fork first, or start processes with 'spawn'"
         )
     _timers_process = os.getpid()
-    if _is_worker():
-        os._exit = _close_and_exit
+    os._exit = _close_and_exit if _is_worker() else _finish_and_exit
     return _native.connect(cluster, key)
 
 
@@ -37,8 +36,7 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
 def _close_all() -> None:
     """Else a script that sends and ends would lose its messages, and a gateway would count as crashed."""
     uncaught = None if hasattr(sys, "ps1") else getattr(sys, "last_value", None)
-    for connection in list(connections):
-        note_closing(connection, sys.exc_info()[1] or uncaught)
+    note_uncaught(sys.exc_info()[1] or uncaught)
     report = threading.excepthook
     # A daemon thread that still waits was about to be ended in silence.
     threading.excepthook = lambda failure: None if isinstance(failure.exc_value, Closed) else report(failure)
@@ -49,8 +47,8 @@ def _close_all() -> None:
         for closing in [it.close() for it in list(connections) if it.is_closed()]:
             closing.block()
         _native.begin_exit(list(connections))
-        # After Ctrl-C the interpreter ends by that signal, with no status.
-        if isinstance(uncaught, KeyboardInterrupt):
+        # After Ctrl-C the interpreter ends by that signal, with no status. `Closed` is how `close` ends a wait.
+        if isinstance(uncaught, KeyboardInterrupt | Closed):
             _native.finish_exit(0)
 
 
@@ -70,6 +68,12 @@ def _close_and_exit(status: int) -> NoReturn:
     """A forked worker ends with `os._exit` even when all went well, and that runs no exit handler."""
     try:
         _close_all()
+    finally:
+        _finish_and_exit(status)
+
+
+def _finish_and_exit(status: int) -> NoReturn:
+    try:
         _native.finish_exit(status)
     finally:
         _exit_at_once(status)

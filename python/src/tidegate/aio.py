@@ -9,14 +9,14 @@ Sending is a plain call. Cancelling a wait neither cancels a message nor loses a
 
 from __future__ import annotations
 
-import asyncio
 import json
 import sys
+from collections.abc import Coroutine
 from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, Gateway, defer_leaving, note_closed, note_closing
+from ._gateway import EndpointBase, Job, current_task, note_attaching, note_closing
 from ._history import Event, HistoryBase
 from ._loop import finish
 from ._native import Command, Report, Terms
@@ -66,11 +66,17 @@ class Broadcast:
 
 
 class Endpoint(EndpointBase):
-    async def next(self) -> Command | Silence:
-        self._gateway.note_use(asyncio.current_task())
-        self._gateway.is_waiting = True
-        heard = await finish(self._gateway.endpoint.next())
-        self._gateway.is_waiting = False
+    def next(self) -> Coroutine[Any, Any, Command | Silence]:
+        # `wait_for` and `shield` run the coroutine in a task of their own, but the caller acts on the signal.
+        return self._next(current_task())
+
+    async def _next(self, caller: Job | None) -> Command | Silence:
+        try:
+            heard = await finish(self._endpoint.next())
+            self._gateway.note_use(caller or current_task())
+        finally:
+            # A cancelled task keeps this frame, and a cycle would keep the endpoint from being dropped.
+            del caller
         return signal_of(heard)
 
     def __aiter__(self) -> Endpoint:
@@ -110,8 +116,9 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         return Sender(self._connection)
 
     async def attach(self, endpoint: str, *, silence_after_ms: float | None = None) -> Endpoint:
+        note_attaching(self._connection, endpoint)
         attached = await finish(self._connection.attach(endpoint, silence_after_ms))
-        return Endpoint(Gateway(self._connection, endpoint, attached), asyncio.current_task())
+        return Endpoint(self._connection, endpoint, attached)
 
     def history(
         self,
@@ -128,16 +135,17 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         found: dict[str, Any] = json.loads(await finish(self._connection.inspect(actor)))
         return found
 
-    async def close(self) -> None:
-        cause = sys.exc_info()[1]
-        note_closing(self._connection, cause)
+    def close(self) -> Coroutine[Any, Any, None]:
+        # Only the caller sees the exception, and not a task that runs the coroutine for it.
+        note_closing(self._connection, sys.exc_info()[1])
+        return self._close()
+
+    async def _close(self) -> None:
         try:
             await finish(self._connection.flush())
         finally:
-            if not defer_leaving(self._connection, cause):
-                await finish(self._connection.close())
-                connections.discard(self._connection)
-                note_closed(self._connection)
+            await finish(self._connection.close())
+            connections.discard(self._connection)
 
     async def __aenter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self

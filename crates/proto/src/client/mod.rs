@@ -193,9 +193,15 @@ impl Client {
         self.endpoints.detach(now, endpoint);
     }
 
-    /// Says whether the program that serves an attachment has failed. If it ends so, its successor owes a default stop.
-    pub fn set_failed(&mut self, endpoint: EndpointId, has_failed: bool) {
-        self.endpoints.set_failed(endpoint, has_failed);
+    /// The program that serves an attachment has failed, so its successor owes a default stop. False if it has ended.
+    pub fn mark_failed(&mut self, endpoint: EndpointId) -> bool {
+        self.endpoints.mark_failed(endpoint)
+    }
+
+    /// Says that an endpoint's last gateway, which was another client, failed though it left. The next then owes a
+    /// default stop, unless it has attached already.
+    pub fn report_crash(&mut self, now: Instant, endpoint: EndpointId) {
+        self.endpoints.report_crash(&self.net, now, endpoint);
     }
 
     pub fn detach_all(&mut self, now: Instant) {

@@ -12,7 +12,7 @@ use futures_lite::{FutureExt, future::block_on};
 use tidegate_node::host_now;
 use tidegate_proto::Lane;
 
-use super::{Connection, quiet::Quiet};
+use super::{Connection, crashes::Service, quiet::Quiet};
 use crate::{Endpoint, Signal};
 
 /// The endpoint's commands no longer come here.
@@ -53,13 +53,23 @@ impl Post {
         self.bell.notify(usize::MAX);
     }
 
-    fn check(&self) -> Result<(), Detached> {
+    pub(super) fn was_attached(&self) -> bool {
+        self.attached.load(SeqCst)
+    }
+
+    /// False if it had failed already.
+    pub(super) fn fail(&self) -> bool {
+        !self.failed.swap(true, SeqCst)
+    }
+
+    pub(super) fn check(&self) -> Result<(), Detached> {
         if self.detached.load(SeqCst) { Err(Detached) } else { Ok(()) }
     }
 }
 
 /// The receiving end of an endpoint. A command is `Delivered` when [`next`](Self::next) returns it.
-/// Dropping it gives the endpoint up. If a panic drops it, the gateway has crashed, and its machine needs a resume.
+/// Dropping it gives the endpoint up. But the gateway has crashed, and its machine needs a resume, if any thread has
+/// panicked since it attached, or if the process exits with a failure before a successor attaches.
 ///
 /// ```no_run
 /// # #[derive(serde::Serialize, serde::Deserialize)] struct Hoist;
@@ -81,6 +91,7 @@ pub struct Attachment {
     connection: Arc<Connection>,
     endpoint: Endpoint,
     post: Arc<Post>,
+    service: Arc<Service>,
     quiet: Quiet,
 }
 
@@ -97,7 +108,8 @@ impl Attachment {
             }
             session.attach(endpoint);
         });
-        Self { connection, endpoint, post, quiet: Quiet::new(host_now) }
+        let service = Service::new(&connection, endpoint, post.clone());
+        Self { connection, endpoint, post, service, quiet: Quiet::new(host_now) }
     }
 
     /// Asks for a [`Signal::Silence`] when no command has come for this long, so that equipment that is
@@ -151,19 +163,10 @@ impl Attachment {
         }
     }
 
-    /// For bindings: gives a function that says whether the code that serves this attachment has failed. While it has,
-    /// any end of the attachment counts as a crash.
+    /// For bindings: where to record that the code that serves this attachment has failed.
     #[doc(hidden)]
-    pub fn failure_setter(&self) -> impl Fn(bool) + Send + Sync + use<> {
-        let (connection, endpoint, post) = (self.connection.clone(), self.endpoint, self.post.clone());
-        move |has_failed| {
-            connection.release(Lane::Lazy, |hub, session| {
-                if hub.endpoints.get(&endpoint).is_some_and(|current| Arc::ptr_eq(current, &post)) {
-                    post.failed.store(has_failed, SeqCst);
-                    session.set_failed(endpoint, has_failed);
-                }
-            })
-        }
+    pub fn service(&self) -> &Arc<Service> {
+        &self.service
     }
 
     /// Blocks for [`attached`](Self::attached).
@@ -179,9 +182,7 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        if std::thread::panicking() {
-            self.failure_setter()(true);
-        }
+        self.service.fail_after_panic();
         self.connection.release(Lane::Prompt, |hub, session| {
             if hub.endpoints.get(&self.endpoint).is_some_and(|post| Arc::ptr_eq(post, &self.post)) {
                 hub.endpoints.remove(&self.endpoint);

@@ -1,6 +1,7 @@
 //! A program outside the cluster: it sends, awaits outcomes, and may stand for equipment.
 
 mod attachment;
+pub mod crashes;
 mod hub;
 mod inquiries;
 mod layouts;
@@ -69,7 +70,10 @@ pub struct Client {
 /// What a client's handles share.
 struct Connection {
     handle: ClientHandle<Hub>,
+    /// Dropped after the handle, and so after the connection's thread has ended.
+    has_thread: Arc<()>,
     layout: Layout,
+    key: ClientKey,
     open: async_channel::Receiver<Infallible>,
 }
 
@@ -146,12 +150,17 @@ impl Client {
     /// Starts connecting, and does not wait.
     pub(crate) fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
         let rereading = Rereading::new(layout.clone(), key.clone());
-        let setup =
-            ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
+        let setup = ClientSetup {
+            cluster: layout.cluster().clone(),
+            network: layout.network(),
+            key: key.clone(),
+            faults: None,
+        };
         let (closer, open) = async_channel::bounded(1);
         let handle =
             tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), rereading, closer))?;
-        Ok(Self { first: Sender::new(Arc::new(Connection { handle, layout: layout.clone(), open })) })
+        let connection = Connection { handle, has_thread: Arc::default(), layout: layout.clone(), key, open };
+        Ok(Self { first: Sender::new(Arc::new(connection)) })
     }
 
     /// Why a node last turned it away.
@@ -195,6 +204,15 @@ impl Client {
 
     /// Takes this endpoint's commands from now on, in place of any other client that did.
     pub fn attach(&self, endpoint: Endpoint) -> Attachment {
+        crashes::fail_after_panic(self.connection(), Some(endpoint));
+        let attachment = self.attach_explicitly(endpoint);
+        attachment.service().watch_process();
+        attachment
+    }
+
+    /// For bindings in which only an explicit call leaves: [`attach`](Self::attach), but the exit status has no say.
+    #[doc(hidden)]
+    pub fn attach_explicitly(&self, endpoint: Endpoint) -> Attachment {
         Attachment::new(self.connection().clone(), endpoint)
     }
 
@@ -233,19 +251,10 @@ impl Client {
     ///
     /// A message with no outcome yet may still run, so it is reported `Unconfirmed` at its deadline, for
     /// good. Other waits end now: endpoints are [`Detached`]. Later sends are refused as `Disconnected`.
-    /// Gateways leave in good order, unless a thread calls this as it panics.
+    /// Gateways leave, as if their [`Attachment`]s were dropped.
     pub fn disconnect(&self) -> Result<(), Error> {
-        if std::thread::panicking() {
-            self.fail_gateways();
-        }
+        crashes::fail_after_panic(self.connection(), None);
         Ok(self.connection().handle.stop()?)
-    }
-
-    /// However its attachments end, they now count as crashed.
-    pub(crate) fn fail_gateways(&self) {
-        self.connection().release(Lane::Lazy, |hub, session| {
-            hub.endpoints.keys().for_each(|&endpoint| session.set_failed(endpoint, true))
-        });
     }
 
     /// For bindings: [`disconnect`](Self::disconnect), but a gateway waits at most this long to be heard leaving.

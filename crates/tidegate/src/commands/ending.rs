@@ -1,31 +1,64 @@
 //! How SIGINT and SIGTERM end a command that is no node.
 
 use std::{
-    io, process,
-    sync::{Arc, Mutex},
+    io, panic, process,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
     thread,
 };
 
-use rustix::event::{PollFd, PollFlags, Timespec, poll};
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::retry_on_intr,
+};
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
     low_level::emulate_default_handler,
 };
 
-use crate::Client;
+use crate::{Client, crashes::Service};
+
+type Gateway = Option<(Client, Arc<Service>)>;
 
 /// Linux gives a container's first process no signal for which it has no handler.
 pub(super) fn is_first_process() -> bool {
     process::id() == 1
 }
 
-/// The client that is to leave in good order before a signal ends the process.
-pub(super) struct Leaver(Arc<Mutex<Option<Client>>>);
+/// The gateway that is to leave before a signal ends the process.
+#[derive(Default)]
+pub(super) struct Leaver {
+    gateway: Arc<Mutex<Gateway>>,
+    is_interrupted: Arc<AtomicBool>,
+    /// The output's reader went before any SIGINT came.
+    was_deserted: Arc<AtomicBool>,
+}
 
 impl Leaver {
-    pub(super) fn set(&self, client: Option<Client>) {
-        *self.0.lock().expect("nobody panics with this lock") = client;
+    pub(super) fn set(&self, gateway: Gateway) {
+        *self.gateway.lock().expect("nobody panics with this lock") = gateway;
+    }
+
+    /// Runs `work`, and records whether the output's reader goes meanwhile.
+    ///
+    /// Ctrl-C ends the reader too, so the order matters. The main thread must call this: Linux hands it the signal,
+    /// and so runs the handler before the wait returns.
+    pub(super) fn watch_reader<T: Send>(&self, work: impl FnOnce() -> T + Send) -> io::Result<T> {
+        let ((ended, working), output) = (io::pipe()?, io::stdout());
+        thread::scope(|scope| {
+            let worker = thread::Builder::new().spawn_scoped(scope, move || {
+                let _working = working;
+                work()
+            })?;
+            let mut ends =
+                [PollFd::new(&output, PollFlags::empty()), PollFd::new(&ended, PollFlags::empty())];
+            _ = retry_on_intr(|| poll(&mut ends, None));
+            self.was_deserted.store(has_reader_gone() && !self.is_interrupted.load(SeqCst), SeqCst);
+            Ok(worker.join().unwrap_or_else(|why| panic::resume_unwind(why)))
+        })
     }
 }
 
@@ -44,19 +77,24 @@ fn has_reader_gone() -> bool {
 }
 
 pub(super) fn obey_signals() -> io::Result<Leaver> {
-    let (mut signals, leaver) = (Signals::new([SIGINT, SIGTERM])?, Arc::<Mutex<Option<Client>>>::default());
-    let shared = leaver.clone();
+    let leaver = Leaver::default();
+    signal_hook::flag::register(SIGINT, leaver.is_interrupted.clone())?;
+    let mut signals = Signals::new([SIGINT, SIGTERM])?;
+    let (gateway, was_deserted) = (leaver.gateway.clone(), leaver.was_deserted.clone());
     thread::Builder::new().spawn(move || {
         let Some(signal) = signals.forever().next() else { return };
-        let client = shared.lock().expect("nobody panics with this lock");
-        if has_reader_gone() {
-            client.iter().for_each(Client::fail_gateways);
+        let gateway = gateway.lock().expect("nobody panics with this lock");
+        if let Some((client, service)) = &*gateway {
+            // SIGTERM is how a reader's crash is cleared up, which may follow too closely for the order to be seen.
+            if was_deserted.load(SeqCst) || signal == SIGTERM && has_reader_gone() {
+                service.fail();
+            }
+            _ = client.disconnect();
         }
-        client.iter().for_each(|client| _ = client.disconnect());
         if !is_first_process() {
             _ = emulate_default_handler(signal);
         }
         process::exit(128 + signal);
     })?;
-    Ok(Leaver(leaver))
+    Ok(leaver)
 }

@@ -48,16 +48,19 @@ impl Watch {
         let (layout, key) = Access { cluster: self.cluster, key: Some(self.key) }.load()?;
         let endpoint = layout.directory().endpoint(&self.endpoint).map_err(Error::from)?;
         let client = Client::blocking_connect(&layout, key)?;
-        leaver.set(Some(client.clone()));
         let attachment = client.attach(endpoint);
+        leaver.set(Some((client.clone(), attachment.service().clone())));
         attachment.blocking_attached().into_diagnostic()?;
         let mut attachment = match self.silence_after {
             Some(quiet) => attachment.silence_after(quiet),
             None => attachment,
         };
-        let relayed = relay(&client, &mut attachment, self.count);
+        let relayed =
+            leaver.watch_reader(|| relay(&client, &mut attachment, self.count)).into_diagnostic()?;
         // The program that reads the signals is the real gateway, and may have died while it acted on one.
-        attachment.failure_setter()(!matches!(relayed, Ok(Ok(()))));
+        if !matches!(relayed, Ok(Ok(()))) {
+            attachment.service().fail();
+        }
         match relayed? {
             // As under `| head`.
             Err(why) if why.kind() == io::ErrorKind::BrokenPipe => Ok(()),
