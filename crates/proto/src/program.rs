@@ -175,6 +175,16 @@ pub(crate) enum Effect {
 }
 
 impl Effect {
+    /// The kind of the timer or message, if it gives its own actor one.
+    #[inline]
+    pub(crate) fn kind_for(&self, own: ActorId) -> Option<Kind> {
+        match self {
+            Self::SetTimer { kind, .. } => Some(*kind),
+            Self::Send { letter, .. } if letter.to == Address::Actor(own) => Some(letter.kind),
+            _ => None,
+        }
+    }
+
     /// Of the payloads that it adds to the log.
     #[inline]
     pub(crate) fn bytes(&self) -> usize {

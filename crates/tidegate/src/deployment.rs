@@ -12,14 +12,14 @@ use tidegate_node::{
     layout::{Stored, Texts, Version},
     link::{Digest, KeyError, NodeKeys, Refusal},
 };
-use tidegate_proto::{NodeId, Program, rules::Rules};
+use tidegate_proto::{FormerFiles, NodeId, Program, rules::Rules};
 use tidegate_rules::{self as rules, PlainWords};
 
 use crate::{
     ActorInfo, App, AppError, Catalogue, ClusterFile, FileError, Layout, Unknown,
     file_error::Source,
     layout::{
-        PlanError, RecordError, meaning_of,
+        PlanError, RecordError, former, meaning_of,
         record::{self, Records},
         strays, texts_of,
     },
@@ -315,12 +315,24 @@ impl Deployment {
             &starting.node().status(tidegate_node::host_now()).shards,
         )?;
         let misfit = starting.node().examine();
-        let node = starting.run(&records.for_program(&directory, program, misfit)?)?;
+        let mut records = records.for_program(&directory, program, misfit)?;
+        if let Some((version, record)) = former::read(&directory)? {
+            self.former_files(&version).into_iter().for_each(|it| starting.node().note_former_files(it));
+            records.push(record);
+        }
+        let node = starting.run(&records)?;
         let (view, thread) = (node.layout_view(), std::thread::Builder::new().name("tidegate-strays".into()));
         thread.spawn(move || strays::keep_calling(&view, id)).map_err(|cause| {
             tidegate_node::Error::System { action: "start a thread", cause: cause.into() }
         })?;
         Ok(node)
+    }
+
+    fn former_files(&self, version: &Version) -> Option<FormerFiles> {
+        let cluster = version.cluster()?;
+        let layout = self.layout.following(version.head(), cluster.clone());
+        let rules = Self::of_version(layout, &self.app, version, true).ok().map(|it| it.rules);
+        Some(FormerFiles { cluster, rules })
     }
 
     /// Whether the cluster keeps its shared rules where these rules would. A node that has missed the steps to that

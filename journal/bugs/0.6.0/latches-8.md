@@ -6,8 +6,8 @@ Found by an outside test of the fixes for stops (a model). One stop had two resu
 
 Cause: any change in who has a stop counted as an edit of the trips.
 
-Fix: only a change that comes with other rules files does.
+Fix: at first, only a change that came with other rules files did. That caused [halts-4](halts-4.md), and left [halts-6](halts-6.md). The warden now compares each candidate's trips.
 
-Test: `edited_sets::trips::a_new_candidate_undoes_no_resume` in `crates/tidegate/tests/turns`. It was not run without the fix, and the outside script was not run again.
+Test: `edited_sets::trips::a_new_candidate_undoes_no_resume` in `crates/tidegate/tests/turns`. It was not run without the fix. The outside script passes, also with `--edit`.
 
-Cost: the rest of stops-7.
+Cost: none.

@@ -2,6 +2,7 @@
 """A new machine with no trip is appended to the cluster file, in a fixed set that is stopped. It must not drive.
 
 With --control the set has been resumed, and it must drive. With --two-edits its endpoint comes later.
+With --replace the old member leaves, so that no shard of the set has run.
 """
 
 from rig import *
@@ -17,6 +18,8 @@ def test():
     winch = '[[endpoint]]\nname = "winch"\nfrom = ["rig/1"]\n'
     for edit in [members, winch] if "--two-edits" in sys.argv else [members + winch]:
         cluster.down()
+        if "--replace" in sys.argv and edit != winch:
+            cluster.edit("cluster.toml", 'sets = ["yard"]', "")
         cluster.write("cluster.toml", edit, "a")
         cluster.up()
     button, gateway = Button(cluster), Gateway(cluster, "winch")

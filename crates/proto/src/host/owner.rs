@@ -8,7 +8,7 @@ use std::{
 
 use super::Host;
 use crate::{
-    Boot, Cluster, Counters, Instant, NodeId, Output, Peer, Program,
+    Boot, Cluster, Counters, FormerFiles, Instant, NodeId, Output, Peer, Program,
     disk_watch::DiskWatch,
     net::{Net, download::Pacer},
     observe::Observer,
@@ -55,6 +55,7 @@ impl Owner {
             room: Room::default(),
             pacer: Pacer::default(),
             register,
+            former: None,
             boot: None,
             counters: Counters::default(),
             observer: Observer::new(now),
@@ -85,6 +86,10 @@ impl Owner {
 
     pub(crate) fn set_rules(&mut self, rules: Arc<Rules>) {
         self.0.rules = rules;
+    }
+
+    pub(crate) fn set_former(&mut self, former: FormerFiles) {
+        self.0.former = Some(former);
     }
 
     pub(crate) fn resign(&mut self) {

@@ -19,6 +19,7 @@
 mod address;
 mod build;
 mod file;
+pub(crate) mod former;
 mod placement;
 mod plan;
 pub(crate) mod record;

@@ -9,7 +9,7 @@ const FIXED: &str = "members = ['rig/3', 'rig/4']";
 const FIXED_WIDER: &str = "members = ['rig/1', 'rig/3', 'rig/4']";
 const WIDER: &str = "members = ['rig/1', 'rig/3', 'rig/4'], may_join = ['rig'], kept_by = ['rig/3']";
 
-fn drives(port: &mut Port, rig: u32) -> bool {
+pub(crate) fn drives(port: &mut Port, rig: u32) -> bool {
     let name = format!("motor/{rig}");
     let motor = port.sim.directory().endpoint(&name).unwrap();
     port.sim.session(|it| it.attach(motor));
@@ -82,10 +82,9 @@ fn it_waits_while_the_other_members_are_down_unless_it_is_released() {
 }
 
 #[test]
-#[should_panic(expected = "steps-2")]
 fn one_that_replaces_all_the_stopped_members_is_held() {
     let mut port = Port::new(FIXED, "");
     port.broadcast("yard", &Stop::default(), urgent());
     port.edit("members = ['rig/1']", "");
-    assert!(!drives(&mut port, 1), "steps-2");
+    assert!(!drives(&mut port, 1));
 }

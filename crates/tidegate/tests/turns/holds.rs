@@ -29,7 +29,12 @@ struct Stop {
 }
 #[derive(Serialize, Deserialize)]
 struct Resume;
-messages!(Drive = "drive", Delegate = "delegate", Stop = "stop", Resume = "resume");
+/// Has the crane resume itself, by a timer in a second or else by a message.
+#[derive(Serialize, Deserialize)]
+struct Horn {
+    by_timer: bool,
+}
+messages!(Horn = "horn", Drive = "drive", Delegate = "delegate", Stop = "stop", Resume = "resume");
 
 fn terms() -> Terms {
     Terms::control(secs(1))
@@ -58,6 +63,17 @@ impl Handle<Delegate> for Crane {
     fn handle(&mut self, Delegate(to): Delegate, cx: &mut Context<Self>) -> Handled {
         let job = cx.spawn(&Self)?;
         cx.send(job, &Drive(to), terms());
+        Ok(())
+    }
+}
+
+impl Handle<Horn> for Crane {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, Horn { by_timer }: Horn, cx: &mut Context<Self>) -> Handled {
+        match by_timer {
+            true => cx.set_safety_timer::<Self, _>(Timer::after(secs(1)), &Resume),
+            false => _ = cx.send(cx.me(), &Resume, Terms::safety(secs(2))),
+        }
         Ok(())
     }
 }
@@ -127,7 +143,8 @@ fn start(clerk: ActorDef<Clerk>) -> (Simulation, Addr<Crane>, Addr<Clerk>) {
 }
 
 fn start_under(clerk: ActorDef<Clerk>, rules: &str) -> (Simulation, Addr<Crane>, Addr<Clerk>) {
-    let crane = ActorDef::<Crane>::default().handles::<Drive>().handles::<Delegate>().spawnable();
+    let crane =
+        ActorDef::<Crane>::default().handles::<Drive>().handles::<Delegate>().handles::<Horn>().spawnable();
     let app = App::new().actor(crane.handles_safety::<Stop>().handles_safety::<Resume>());
     let app = app.actor(ActorDef::<Job>::spawned().handles::<Stop>());
     let mut sim =
@@ -227,12 +244,126 @@ fn neither_a_routine_move_nor_the_end_of_a_pause_ends_a_hold() {
 }
 
 #[test]
-#[should_panic(expected = "latches-6")]
 fn a_resume_by_a_timer_that_an_operator_has_asked_for_ends_a_hold() {
-    let (mut sim, crane, _) = start(ActorDef::default());
+    for by_timer in [true, false] {
+        let (mut sim, crane, _) = start(ActorDef::default());
+        restore(&mut sim);
+        assert!(sim.deliver(crane, &Horn { by_timer }, terms()).is_delivered());
+        assert!(!by_timer || !drives(&mut sim, crane));
+        sim.run_for(secs(1));
+        assert!(drives(&mut sim, crane), "by a timer: {by_timer}");
+    }
+}
+
+#[test]
+fn the_end_of_a_pause_that_somebody_has_sent_ends_no_hold() {
+    for follows_horn in [false, true] {
+        let (mut sim, crane, _) = start(ActorDef::default());
+        restore(&mut sim);
+        assert!(!follows_horn || sim.deliver(crane, &Horn { by_timer: true }, terms()).is_delivered());
+        assert!(sim.deliver(crane, &Stop { pause: 1 }, Terms::safety(secs(1))).is_delivered());
+        sim.run_for(secs(2));
+        assert!(!sim.latch(crane) && !drives(&mut sim, crane));
+    }
+}
+
+#[test]
+fn a_resume_in_a_group_ends_a_hold() {
+    let (mut sim, crane, clerk) = start(ActorDef::default().handles::<Stop>().handles::<Resume>());
     restore(&mut sim);
-    assert!(sim.deliver(crane, &Stop { pause: 1 }, Terms::safety(secs(1))).is_delivered());
-    sim.run_for(secs(2));
-    assert!(!sim.latch(crane));
-    assert!(drives(&mut sim, crane), "latches-6");
+    let group = Group::atomic().with(clerk, &Resume).with(crane, &Drive("motor/0".into()));
+    assert!(sim.deliver_group(group, terms()).is_delivered());
+    assert!(sim.deliver(clerk, &Drive("screen".into()), terms()).is_delivered());
+    assert!(is_commanded(&mut sim, "screen") && !is_commanded(&mut sim, "motor/0"));
+}
+
+#[test]
+fn but_not_that_of_a_restore_which_comes_before_its_verdict() {
+    for after in (0..16_000).step_by(500) {
+        let (mut sim, crane, clerk) = start(ActorDef::default().handles::<Stop>().handles::<Resume>());
+        restore(&mut sim);
+        let group = Group::atomic().with(clerk, &Resume).with(crane, &Drive("motor/0".into()));
+        sim.session(|it| it.send_group(group, terms().unbatched())).unwrap();
+        sim.run_for(micros(after));
+        restore(&mut sim);
+        assert!(sim.deliver(clerk, &Drive("screen".into()), terms()).is_delivered());
+        assert!(!is_commanded(&mut sim, "screen"), "after {after} us");
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct CapitalResume;
+messages!(CapitalResume = "Resume");
+
+impl Handle<CapitalResume> for Clerk {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: CapitalResume, cx: &mut Context<Self>) -> Handled {
+        Handle::handle(self, Resume, cx)
+    }
+}
+
+#[test]
+fn a_resume_with_a_capital_ends_a_hold() {
+    let (mut sim, _, clerk) = start(ActorDef::default().handles::<Stop>().handles::<CapitalResume>());
+    restore(&mut sim);
+    assert!(sim.deliver(clerk, &CapitalResume, terms()).is_delivered() && is_commanded(&mut sim, "belt"));
+}
+
+/// Starts nodes with these entries, on the disks of the `earlier` ones.
+fn start_with(entries: &str, earlier: Option<Simulation>) -> Simulation {
+    let crane =
+        ActorDef::<Crane>::default().handles::<Drive>().handles_safety::<Stop>().handles_safety::<Resume>();
+    let mut sim = Simulation::new(&App::new().actor(crane), entries, "").unwrap();
+    if let Some(mut earlier) = earlier {
+        // A gateway that knew the new nodes' own logs would take the change of disks for a restore.
+        let motors =
+            Vec::from_iter((0..).map_while(|n| sim.directory().endpoint(&format!("motor/{n}")).ok()));
+        motors.iter().for_each(|&motor| sim.session(|it| it.detach(motor)));
+        sim.run_for(secs(1));
+        let nodes = [0, 1, 2].map(NodeId);
+        nodes.into_iter().for_each(|node| sim.world().cut_power(node));
+        for node in nodes {
+            earlier.world().cut_power(node);
+            sim.world().replace_disk(node, earlier.world().copy_disk(node));
+            sim.world().restart(node);
+        }
+        sim.run_for(secs(4));
+        motors.iter().for_each(|&motor| sim.session(|it| it.attach(motor)));
+    }
+    sim.run_for(secs(4));
+    sim
+}
+
+const ONE_CRANE: &str = "[[actors]]\ntype = 'crane'\ncount = 1\nequipment = true\nsets = ['quay']\n";
+const MOTORS: &str = "[[endpoint]]\nname = 'motor'\neach = 'crane'\n";
+
+#[test]
+fn a_restore_holds_a_machine_whose_endpoint_comes_later() {
+    for is_restored in [false, true] {
+        let mut sim = start_with(ONE_CRANE, None);
+        if is_restored {
+            restore(&mut sim);
+        }
+        let mut sim = start_with(&[ONE_CRANE, MOTORS].concat(), Some(sim));
+        let crane = sim.find("crane/0");
+        assert_eq!(drives(&mut sim, crane), !is_restored);
+    }
+}
+
+#[test]
+fn a_machine_that_is_added_to_a_stopped_set_with_its_shards_first_endpoint_is_held() {
+    for is_stopped in [false, true] {
+        let before = ONE_CRANE.repeat(3);
+        let mut sim = start_with(&before, None);
+        let first = sim.find::<Crane>("crane/0");
+        assert!(
+            !is_stopped
+                || sim.deliver(first, &Stop { pause: 999_999 }, Terms::safety(secs(1))).is_delivered()
+        );
+        let mut sim = start_with(&[&before, ONE_CRANE, ONE_CRANE, MOTORS].concat(), Some(sim));
+        let added = sim.find::<Crane>("crane/4");
+        assert_eq!(added.id().shard, sim.find::<Crane>("crane/1").id().shard);
+        assert!(sim.deliver(added, &Drive("motor/4".into()), terms()).is_delivered());
+        assert_eq!(is_commanded(&mut sim, "motor/4"), !is_stopped);
+    }
 }

@@ -6,19 +6,20 @@
 
 use super::warden::{fact, note_fact};
 use crate::{
-    ActorId, Address, Cluster, EndpointId, EndpointSpec, FIRST_SPAWNED_SLOT, Kind, Pool, Reason, ShardId,
-    Span,
+    ActorId, Address, Cluster, EndpointId, EndpointSpec, FIRST_SPAWNED_SLOT, Kind, Moment, Part, Pool,
+    Reason, ShardId, Span,
     brake::Line,
     history::{RESUME, STOP},
+    job::Cause,
     leader::{
         context::{Context, View},
-        gateways, owed,
+        gateways, owed, rules,
         schedule::Item,
     },
     name_hash,
     observe::Trouble,
     state::{Fact, GuardChange, Op, PendingReport, SafetyCommand, SetChange, State, StopSort},
-    stream::Status,
+    stream::{Message, Status},
 };
 
 /// The name under which an operator releases all held actors. A rule's name has a slash, so it is never this.
@@ -27,26 +28,27 @@ pub(in crate::leader) const HELD_MACHINES: &str = "machines";
 /// The kind of stop as which a hold is dated.
 pub(super) const HOLD: Kind = Kind(name_hash("tidegate/hold"));
 
+/// The rules take both spellings for a resume.
+const USUAL_RESUMES: [Kind; 2] = [RESUME, Kind(name_hash("Resume"))];
+
 const MACHINE_HELD: Trouble = Trouble::condition(
     "machine_held",
     "it may have missed a stop, so its commands are refused; check the yard, then resume it or run `tidegate \
      release machines`",
 );
 
+/// A shard with no endpoint holds its machines too, since an edit may bring one.
 pub(super) fn hold_machines(cx: &mut Context) {
     let view = cx.view();
-    if has_endpoints(view) {
-        let mut held = Vec::from_iter(
-            view.state.actors.iter().map(|(&slot, _)| slot).filter(|&it| needs_hold(view, it)),
-        );
-        held.sort_unstable();
-        held.iter().for_each(|&slot| hold(cx, slot));
-        // This shard never hears of the resumes of those machines.
-        if !is_equipment(cx.view(), cx.shard) {
-            for (endpoint, spec) in unowned_endpoints(&cx.host.net.cluster.clone(), cx.shard) {
-                if spec.shards.iter().any(|&shard| is_equipment(cx.view(), shard)) {
-                    note_hold(cx, Fact::HeldEndpoint(endpoint));
-                }
+    let mut held =
+        Vec::from_iter(view.state.actors.iter().map(|(&slot, _)| slot).filter(|&it| needs_hold(view, it)));
+    held.sort_unstable();
+    held.iter().for_each(|&slot| hold(cx, slot));
+    // This shard never hears of the resumes of those machines.
+    if !is_equipment(cx.view(), cx.shard) {
+        for (endpoint, spec) in unowned_endpoints(&cx.host.net.cluster.clone(), cx.shard) {
+            if spec.shards.iter().any(|&shard| is_equipment(cx.view(), shard)) {
+                note_hold(cx, Fact::HeldEndpoint(endpoint));
             }
         }
     }
@@ -75,6 +77,10 @@ pub(super) fn needs_hold(view: View, slot: u32) -> bool {
     }
     let is_of_no_trip = |kind: &Kind| rules.trips().of(actor).all(|it| ![it.stop, it.resume].contains(kind));
     stops.chain(rules.closers()).filter(is_of_no_trip).any(handles)
+}
+
+pub(super) fn is_machine(view: View, slot: u32) -> bool {
+    needs_hold(view, slot) || view.host.rules.trips().of(view.actor(slot)).next().is_some()
 }
 
 fn note_hold(cx: &mut Context, hold: Fact) {
@@ -143,7 +149,7 @@ pub(in crate::leader) fn check_hold(view: View, line: Line, ops: &[Op]) -> Resul
 }
 
 fn ends_hold(ops: &[Op]) -> bool {
-    ops.iter().any(|op| matches!(op, Op::Set(SetChange::Fact { fact: Fact::Held(_), at: None })))
+    ops.iter().any(|op| matches!(op, Op::Set(SetChange::EndHold(..))))
 }
 
 /// With `is_resumed`, the sender's own hold is about to end.
@@ -156,8 +162,7 @@ fn is_held(view: View, Line { endpoint, slot }: Line, is_resumed: bool) -> bool 
     };
     // An actor that was not there to be held, or takes no stop, may act for any of the listed machines.
     let acts_for_one = || {
-        let is_machine = needs_hold(view, slot) || view.host.rules.trips().of(sender).next().is_some();
-        (slot >= FIRST_SPAWNED_SLOT || !is_machine)
+        (slot >= FIRST_SPAWNED_SLOT || !is_machine(view, slot))
             && (fact(view, Fact::HeldEndpoint(endpoint)).is_some()
                 || holds(view.state)
                     .any(|it| matches!(it, Fact::Held(it) if it.slot < FIRST_SPAWNED_SLOT && stands(it))))
@@ -181,26 +186,57 @@ pub(in crate::leader) fn report_hold(cx: &mut Context) {
     cx.host.report_trouble(MACHINE_HELD, detail);
 }
 
-/// The change that ends a hold, if this turn is a resume that somebody else has sent since. The actor's own timers and
-/// messages, and alarms, know nothing of the lost stop, and may only end a pause.
+/// The change that ends a hold, if this turn is a resume that somebody else has sent since, or has had the actor
+/// [plan](planned_resume). Its other timers and messages, and alarms, know nothing of the lost stop.
 pub(in crate::leader) fn end_of_hold(view: View, item: &Item) -> Option<Op> {
     let actor = view.actor(item.slot);
     let held_at = fact(view, Fact::Held(actor))?;
-    let (id, inbound) = item.message().filter(|_| owed::stand_in_of(view.state, &item.work).is_none())?;
-    let message = &inbound.message;
-    let is_own = id.stream.party.address(message.sender) == Address::Actor(actor);
-    // A group's changes may count only after the next restore.
-    let is_news = !is_own && message.group.is_none() && message.sent.upper >= held_at.upper;
-    (is_news && resumes_machine(view, actor, message.kind))
-        .then(|| Op::Set(SetChange::Fact { fact: Fact::Held(actor), at: None }))
+    let sent = item.message().filter(|_| owed::stand_in_of(view.state, &item.work).is_none());
+    let is_sent = sent.is_some_and(|(id, it)| {
+        is_news((actor, held_at), id.stream.party.address(it.message.sender), &it.message)
+    });
+    let is_planned = || {
+        let planned = fact(view, Fact::ResumePlanned(actor)).filter(|it| it.upper >= held_at.upper);
+        planned.is_some_and(|it| rules::decided(view, item).turn == Some((view.shard, it.upper)))
+    };
+    ((is_sent || is_planned()) && resumes_machine(view, actor, item.work.seen()?.1.kind))
+        .then_some(Op::Set(SetChange::EndHold(actor, held_at)))
+}
+
+/// Whether somebody else has sent this message since the actor's hold began.
+fn is_news((actor, held_at): (ActorId, Moment), from: Address, message: &Message) -> bool {
+    from != Address::Actor(actor) && message.sent.upper >= held_at.upper
+}
+
+/// The change for a turn that started then, and has set a timer of this kind or sent its own actor such a message.
+///
+/// A stop that plans a resume is a pause, whose end says nothing of the lost stop. Any safety message may be a stop.
+#[cold]
+pub(in crate::leader) fn planned_resume(
+    view: View,
+    slot: u32,
+    kind: Kind,
+    cause: &Cause,
+    started: Moment,
+) -> Option<Op> {
+    let (actor, rules) = (view.actor(slot), view.host.rules);
+    let held_at = fact(view, Fact::Held(actor))?;
+    let Cause::Message { from, inbound } = cause else { return None };
+    let asked = inbound.message.kind;
+    let is_ordinary = view.host.program.handler(view.state.actor_type(slot), asked)?.part == Part::Body;
+    let is_no_stop = rules.resumes(actor, asked)
+        || is_ordinary && rules.named_stops().chain(rules.closers()).all(|it| it != asked);
+    let is_asked = view.state.stand_in(*from).is_none() && is_news((actor, held_at), *from, &inbound.message);
+    (is_asked && is_no_stop && resumes_machine(view, actor, kind))
+        .then_some(Op::Set(SetChange::Fact { fact: Fact::ResumePlanned(actor), at: Some(started) }))
 }
 
 /// Rules call all that may move a machine a resume, such as a heartbeat that grants a permit. This leaves those out.
 fn resumes_machine(view: View, actor: ActorId, kind: Kind) -> bool {
     let rules = view.host.rules;
     let handles = |kind| view.host.program.handler(view.state.actor_type(actor.slot), kind).is_some();
-    if handles(RESUME) || rules.trips().of(actor).next().is_some() {
-        return kind == RESUME || rules.trips().is_resume(actor, kind);
+    if USUAL_RESUMES.into_iter().any(handles) || rules.trips().of(actor).next().is_some() {
+        return USUAL_RESUMES.contains(&kind) || rules.trips().is_resume(actor, kind);
     }
     let is_until = |&it: &Kind| handles(it) && rules.resumes(actor, it) && rules.opens_after_a_stop(it);
     let untils = || rules.named_resumes().filter(is_until);

@@ -14,9 +14,8 @@ use std::collections::BTreeSet;
 
 use super::spec;
 use crate::{
-    ActorId, Kind, LowerTime, Moment, SetId, UpperTime,
+    ActorId, Kind, Moment, SetId,
     leader::context::{Context, View},
-    rules::digest,
     sets::{StandingStop, sent_before},
     state::{Chore, Enrolment, Fact, Op, SetChange},
 };
@@ -152,57 +151,11 @@ pub(super) fn latest_stop(view: View, set: SetId, actor: ActorId) -> Moment {
     times.max_by_key(|it| it.lower).unwrap_or(view.now)
 }
 
-/// Notes when an edit has changed who has each stop or resume, since any of them may have been moved to another trip.
-pub(super) fn note_takers(cx: &mut Context, set: SetId, has_run: bool) {
-    let view = cx.view();
-    let stops: BTreeSet<_> = pairs_of(view, set).map(|pair| pair.0).collect();
-    let takers = |stop| Vec::from_iter(candidates(view, set).iter().filter(|&&it| has_stop(view, it, stop)));
-    let facts = Vec::from_iter(stops.into_iter().map(|stop| Fact::Takers(set, stop, digest(&takers(stop)))));
-    let known =
-        view.state.added.set_facts.keys().filter(|it| matches!(it, Fact::Takers(of, ..) if *of == set));
-    let known: Vec<_> = known.copied().collect();
-    let since =
-        if has_run { cx.now } else { Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO } };
-    let facts =
-        Vec::from_iter(facts.into_iter().map(|it| (it, since)).chain(resume_takers(view, set, &known)));
-    known.iter().filter(|&&old| facts.iter().all(|it| it.0 != old)).for_each(|&it| note_fact(cx, it, None));
-    facts.iter().filter(|it| !known.contains(&it.0)).for_each(|&(it, since)| note_fact(cx, it, Some(since)));
-}
-
-/// For each resume, who has it and since when. Only an edit of the rules can move an actor to it, so half of the digest
-/// is that of the rules files, and its time is new only if both halves are.
-fn resume_takers(view: View, set: SetId, known: &[Fact]) -> Vec<(Fact, Moment)> {
-    let halves = |whole: u64| (whole >> 32, whole as u32);
-    let takers = |resume| {
-        let pairs = |&actor| view.host.rules.trips().pairs_in(set, actor).map(move |pair| (actor, pair));
-        let all =
-            BTreeSet::from_iter(candidates(view, set).iter().flat_map(pairs).filter(|it| it.1.1 == resume));
-        let new = digest(&all) << 32 | digest(&view.host.rules.files().0) >> 32;
-        let old = known.iter().find_map(|&it| match it {
-            Fact::Takers(_, kind, old) if kind == resume => Some((halves(old), fact(view, it)?)),
-            _ => None,
-        });
-        let since = match old {
-            Some((old, since)) if old.0 == halves(new).0 || old.1 == halves(new).1 => since,
-            _ if known.is_empty() => Moment { upper: UpperTime::LONG_AGO, lower: LowerTime::LONG_AGO },
-            _ => view.now,
-        };
-        (Fact::Takers(set, resume, new), since)
-    };
-    BTreeSet::from_iter(pairs_of(view, set).map(|pair| pair.1)).into_iter().map(takers).collect()
-}
-
-/// When the last edit of a kind's takers was, if it may have come after a stop was `sent`.
-fn edited_since(view: View, set: SetId, (kind, sent): (Kind, Moment)) -> Option<Moment> {
-    let edit = view.state.added.set_facts.iter().find(|&(fact, &since)| {
-        matches!(*fact, Fact::Takers(of, its, _) if (of, its) == (set, kind)) && may_precede(sent, since)
-    });
-    edit.map(|(_, &since)| since)
-}
-
 /// Whether a candidate may have had this stop when it was sent, and have that `other` pair in its place now.
 fn may_have_moved(view: View, set: SetId, (stop, sent): (Kind, Moment), other: (Kind, Kind)) -> bool {
-    let is_edited = edited_since(view, set, (stop, sent)).is_some();
+    let is_edited = view.state.added.set_facts.iter().any(|(fact, &since)| {
+        matches!(*fact, Fact::Takers(of, its, _) if (of, its) == (set, stop)) && may_precede(sent, since)
+    });
     let has_other = |actor| view.host.rules.trips().pairs_in(set, actor).any(|own| own == other);
     is_edited && candidates(view, set).iter().any(|&it| has_other(it) && !has_stop(view, it, stop))
 }
@@ -212,11 +165,11 @@ fn may_precede(first: Moment, second: Moment) -> bool {
     first.upper <= second.upper || first.lower <= second.lower
 }
 
-fn candidates(view: View<'_>, set: SetId) -> &[ActorId] {
+pub(super) fn candidates(view: View<'_>, set: SetId) -> &[ActorId] {
     spec(view, set).map_or(&[], |it| &it.candidates)
 }
 
-fn has_stop(view: View, actor: ActorId, stop: Kind) -> bool {
+pub(super) fn has_stop(view: View, actor: ActorId, stop: Kind) -> bool {
     view.host.rules.trips().of(actor).any(|it| it.stop == stop)
 }
 
@@ -232,7 +185,9 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
         let is_declared = resume.is_some_and(|resume| pairs.contains(&(stop, resume)));
         let is_akin = |pair: &(Kind, Kind)| pair.0 == stop;
         // A resume from before an edit was not that of the actors whom the edit has moved to it.
-        let since = |resume| edited_since(cx.view(), set, (resume, at)).unwrap_or(at);
+        let since = |resume| {
+            fact(cx.view(), Fact::Reassigned(set, resume)).filter(|&edit| may_precede(at, edit)).unwrap_or(at)
+        };
         let inherits = |pair: &&(Kind, Kind)| match is_declared {
             // A pair that is not open, and has not had its resume since, is new.
             true => {

@@ -1,6 +1,6 @@
 //! The pages of 0.6.0, in which a shared rule has another id and names no actor of another shard.
 //!
-//! Read as they are, they make the file look edited. The digest that their last leader logged can prove that it is not.
+//! Read as they are, they make the file look edited. The digest that their last leader logged shows which file they are of.
 
 use std::sync::Arc;
 
@@ -91,7 +91,8 @@ mod tests {
             lent: Default::default(),
         };
         for shards in [2, 3] {
-            let revision = book.revise(&lane(shards, [8, 9]).into(), &Cluster::default(), Moment::default());
+            let revision =
+                book.revise(&lane(shards, [8, 9]).into(), &Cluster::default(), None, Moment::default());
             let (_, heir) = revision.pages.iter().find(|(id, _)| *id == RuleId(8)).unwrap();
             assert_eq!(heir.as_ref().unwrap().live, shards == 2);
         }

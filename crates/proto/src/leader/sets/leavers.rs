@@ -1,0 +1,203 @@
+//! A stop of which no [warden](super::warden) knows stays with its set when the members that took it leave.
+//!
+//! # Why it is safe
+//!
+//! A member leaves by an edit, by its own wish or by retiring. If it is stopped then, its shard logs
+//! [`Fact::LeftStopped`] ahead of that change, and [new members](super::additions) count the fact as a stopped member.
+//!
+//! The set's resume does not reach those who have left. So the fact ends only once the set is seen to run: no shard of it
+//! has a member that is stopped or new, and some listed member takes that stop. Such a member either was there for
+//! the stop, or was stopped when it was added, so it has been resumed since.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::{
+    holds::{HOLD, is_machine},
+    is_in, lists, say,
+    warden::{fact, note_fact},
+};
+use crate::{
+    Instant, Kind, Moment, SetId, ShardId, Span,
+    history::STOP,
+    leader::context::{Context, View},
+    sets::{LeftStop, SetWord},
+    state::{Chore, Fact, GuardChange, Op, SetChange},
+};
+
+const ASK_EVERY: Span = Span::secs(1);
+
+#[derive(Debug, Default)]
+pub(super) struct Leavers {
+    rounds: BTreeMap<(SetId, Kind), Round>,
+    ask_at: Instant,
+}
+
+/// Asks the set's shards whether it runs. They are asked one at a time, since a set may stay stopped for good.
+#[derive(Debug)]
+struct Round {
+    stop: LeftStop,
+    unheard: Vec<ShardId>,
+    has_taker: bool,
+}
+
+impl Round {
+    fn ask(&self, cx: &mut Context) {
+        if let Some(&to) = self.unheard.last() {
+            say(cx, to, SetWord::IsRunning { stop: self.stop, from: cx.shard });
+        }
+    }
+}
+
+impl Leavers {
+    #[inline]
+    pub(super) fn tend(&mut self, cx: &mut Context) {
+        if self.ask_at <= cx.host.net.now() {
+            self.ask(cx);
+        }
+    }
+
+    fn ask(&mut self, cx: &mut Context) {
+        self.ask_at = cx.host.net.now() + ASK_EVERY;
+        for (&fact, &at) in cx.state().added.set_facts.iter() {
+            if let Fact::LeftStopped(set, kind) = fact
+                && self.rounds.get(&(set, kind)).is_none_or(|round| round.stop.at != at)
+            {
+                let unheard = lists::shards(lists::members(&cx.host.net.cluster, set).1).collect();
+                self.rounds.insert(
+                    (set, kind),
+                    Round { stop: LeftStop { set, kind, at }, unheard, has_taker: false },
+                );
+            }
+        }
+        self.rounds.values().for_each(|round| round.ask(cx));
+    }
+
+    pub(super) fn hear(&mut self, cx: &mut Context, stop: LeftStop, from: ShardId, has_taker: bool) {
+        let is_awaited = |round: &&mut Round| round.stop == stop && round.unheard.last() == Some(&from);
+        let Some(round) = self.rounds.get_mut(&(stop.set, stop.kind)).filter(is_awaited) else { return };
+        round.unheard.pop();
+        round.has_taker |= has_taker;
+        round.ask(cx);
+        let left = Fact::LeftStopped(stop.set, stop.kind);
+        // Only an edit can bring a taker, and each edit brings a new leader, which asks again.
+        if round.unheard.is_empty() && round.has_taker && fact(cx.view(), left) == Some(stop.at) {
+            self.rounds.remove(&(stop.set, stop.kind));
+            note_fact(cx, left, None);
+        }
+    }
+}
+
+/// For a shard in which no new member waits. It stays silent while any member is stopped.
+pub(super) fn answer(cx: &mut Context, stop @ LeftStop { set, kind, .. }: LeftStop, to: ShardId) {
+    let view = cx.view();
+    if has_stopped_member(view, set) {
+        return;
+    }
+    let takes = |slot| match kind {
+        HOLD => is_machine(view, slot),
+        _ => view.host.program.handler(view.state.actor_type(slot), kind).is_some(),
+    };
+    let list = view.state.added.set_lists.get(&set);
+    let has_taker = lists::present(view, set).any(|slot| list.is_some_and(|it| it.has(slot)) && takes(slot));
+    // A deposed leader might not know of a stop, but it cannot commit even nothing.
+    cx.log.record(Op::Nothing);
+    say(cx, to, SetWord::Running { stop, from: cx.shard, has_taker });
+}
+
+/// Whether this shard knows of a stop that the set may still be under.
+pub(super) fn knows_of_stop(view: View, set: SetId) -> bool {
+    let added = &view.state.added;
+    let stands = |fact: &Fact| matches!(*fact, Fact::LeftStopped(of, _) | Fact::Open(of, ..) if of == set);
+    has_stopped_member(view, set)
+        || added.set_facts.keys().any(stands)
+        || added
+            .set_chores
+            .keys()
+            .any(|it| matches!(*it, Chore::Tell { set: of, is_stop: true, .. } if of == set))
+}
+
+fn has_stopped_member(view: View, set: SetId) -> bool {
+    let stops = Stops::new(view);
+    lists::present(view, set).any(|slot| stops.of(slot).next().is_some())
+}
+
+/// Call it before the change by which these actors leave the set.
+pub(super) fn note_leavers(cx: &mut Context, set: SetId, slots: impl IntoIterator<Item = u32>) {
+    let stops = Stops::new(cx.view());
+    let kinds = BTreeSet::from_iter(slots.into_iter().flat_map(|slot| stops.unwatched(set, slot, &[])));
+    kinds.into_iter().for_each(|kind| cx.log.record(left_stopped(set, kind, cx.now)));
+}
+
+/// Adds to the changes of turns that end with their actor's retiring. One of those may itself be a stop.
+pub(in crate::leader) fn note_retiring(view: View, slot: u32, ops: &mut Vec<Op>) {
+    let latest = Vec::from_iter(ops.iter().filter_map(|op| match op {
+        Op::Guard(GuardChange::DateStop { stop, .. }) => Some(stop.0),
+        _ => None,
+    }));
+    for (set, _, all) in lists::sets(&view.host.net.cluster) {
+        if all.binary_search(&view.actor(slot)).is_ok()
+            && (lists::is_fixed(view, set) || is_in(view, slot, set))
+        {
+            let kinds = Stops::new(view).unwatched(set, slot, &latest);
+            ops.extend(kinds.into_iter().map(|kind| left_stopped(set, kind, view.now)));
+        }
+    }
+}
+
+fn left_stopped(set: SetId, kind: Kind, at: Moment) -> Op {
+    Op::Set(SetChange::Fact { fact: Fact::LeftStopped(set, kind), at: Some(at) })
+}
+
+/// Tells which stops a shard's actors may be under.
+struct Stops<'a> {
+    view: View<'a>,
+    /// The resumes for which some actor waits.
+    awaited: BTreeSet<Kind>,
+    /// The default stops that have yet to run, by slot.
+    owed: BTreeSet<(u32, Kind)>,
+}
+
+impl<'a> Stops<'a> {
+    fn new(view: View<'a>) -> Self {
+        let added = &view.state.added;
+        let owed = added.alarms.values().filter(|it| it.alarm.is_default_stop);
+        let owed = owed.map(|it| (it.alarm.from.slot, it.alarm.kind)).collect();
+        Self { view, awaited: added.history.awaited().collect(), owed }
+    }
+
+    /// [`HOLD`] stands for one of unknown kind.
+    fn of(&self, slot: u32) -> impl Iterator<Item = Kind> {
+        let (view, actor) = (self.view, self.view.actor(slot));
+        let stop_of = move |&resume: &Kind| {
+            view.host.rules.trips().of(actor).find(|it| it.resume == resume).map_or(STOP, |it| it.stop)
+        };
+        let paired = self.awaited.iter().filter(move |&&it| view.state.added.history.awaits(slot, it));
+        let dated = view.state.stop_dates(slot).iter().map(|it| it.kind);
+        let is_unknown =
+            [Fact::Held(actor), Fact::UndatedStop(actor)].iter().any(|&it| fact(view, it).is_some())
+                || fact(view, Fact::Restored).is_some() && is_machine(view, slot);
+        paired
+            .map(stop_of)
+            .chain(dated.filter(move |&kind| kind != HOLD && !is_paired(view, slot, kind)))
+            .chain(self.owed.range((slot, Kind(0))..=(slot, Kind(u32::MAX))).map(|it| it.1))
+            .chain(is_unknown.then_some(HOLD))
+    }
+
+    /// Those and the `latest`, without the trips of a changing set, of which its warden knows.
+    fn unwatched(&self, set: SetId, slot: u32, latest: &[Kind]) -> BTreeSet<Kind> {
+        let is_trip =
+            |kind| self.view.host.rules.trips().tripped_by(self.view.actor(slot), kind).next().is_some();
+        let all = self.of(slot).chain(latest.iter().copied());
+        all.filter(|&kind| lists::is_fixed(self.view, set) || !is_trip(kind)).collect()
+    }
+}
+
+/// Whether the history pairs this actor's stops of that kind with a resume, and so knows when they end.
+pub(super) fn is_paired(view: View, slot: u32, kind: Kind) -> bool {
+    let (actor, trips) = (view.actor(slot), view.host.rules.trips());
+    let handler = || view.host.program.handler(view.state.actor_type(slot), kind);
+    match trips.of(actor).next() {
+        Some(_) => trips.tripped_by(actor, kind).next().is_some(),
+        None => kind == STOP && handler().is_some_and(|it| it.part == crate::Part::Latch),
+    }
+}

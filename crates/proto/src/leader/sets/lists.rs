@@ -1,0 +1,74 @@
+//! Whom the cluster file lists in each set, fixed or changing, and what a shard logs of that.
+
+use std::collections::BTreeSet;
+
+use super::{is_in, spec};
+use crate::{
+    ActorId, Cluster, SetId, ShardId,
+    leader::context::{Context, View},
+    name_hash,
+    rules::digest,
+    state::{Op, SetChange, SetList},
+};
+
+/// Each set, with the members that the file lists and all who may be members. Both are sorted.
+pub(super) fn sets(cluster: &Cluster) -> impl Iterator<Item = (SetId, &[ActorId], &[ActorId])> {
+    let fixed = cluster.sets.iter().map(|(name, all)| (SetId(name_hash(name)), &all[..], &all[..]));
+    fixed.chain(cluster.changing_sets.iter().map(|(&set, it)| (set, &it.founders[..], &it.candidates[..])))
+}
+
+pub(super) fn members(cluster: &Cluster, set: SetId) -> (&[ActorId], &[ActorId]) {
+    sets(cluster).find(|it| it.0 == set).map(|(_, listed, all)| (listed, all)).unwrap_or_default()
+}
+
+pub(super) fn slots(actors: &[ActorId], shard: ShardId) -> impl Iterator<Item = u32> {
+    let first = actors.partition_point(|it| it.shard < shard);
+    actors[first..].iter().take_while(move |it| it.shard == shard).map(|it| it.slot)
+}
+
+pub(super) fn shards(actors: &[ActorId]) -> impl Iterator<Item = ShardId> {
+    actors.chunk_by(|a, b| a.shard == b.shard).map(|actors| actors[0].shard)
+}
+
+pub(super) fn is_fixed(view: View, set: SetId) -> bool {
+    spec(view, set).is_none()
+}
+
+/// This shard's living actors whom the set's broadcasts reach.
+pub(super) fn present(view: View<'_>, set: SetId) -> impl Iterator<Item = u32> {
+    slots(members(&view.host.net.cluster, set).1, view.shard).filter(move |&slot| {
+        view.state.actors.contains_key(&slot) && (is_fixed(view, set) || is_in(view, slot, set))
+    })
+}
+
+/// It is never zero.
+fn digest_of_listed(view: View, set: SetId) -> u32 {
+    ((digest(&members(&view.host.net.cluster, set).0) >> 32) as u32).max(1)
+}
+
+/// Whether the file lists other members than when this shard first ran with the set.
+pub(super) fn is_edited(view: View, set: SetId) -> bool {
+    view.state.added.set_lists.get(&set).is_some_and(|it| it.first_listed != digest_of_listed(view, set))
+}
+
+pub(super) fn note_list(cx: &mut Context, set: SetId, slots: Option<&[u32]>) {
+    let known = cx.state().added.set_lists.get(&set);
+    let first_listed = known.map_or_else(|| digest_of_listed(cx.view(), set), |it| it.first_listed);
+    let list = SetList::new(first_listed, slots);
+    if known != Some(&list) {
+        cx.log.record(Op::Set(SetChange::List(set, list)));
+    }
+}
+
+/// The shards that may know of a stop of this set, under any file that this shard has run on.
+pub(super) fn shards_ever(view: View<'_>, set: SetId) -> impl Iterator<Item = ShardId> {
+    view.state.added.set_shards.get(&set).into_iter().flatten().copied()
+}
+
+/// Adds to the [`shards_ever`].
+pub(super) fn note_shards(cx: &mut Context, set: SetId, more: impl Iterator<Item = ShardId>) {
+    let all = BTreeSet::from_iter(shards_ever(cx.view(), set).chain(more));
+    if all.len() > shards_ever(cx.view(), set).count() {
+        cx.log.record(Op::Set(SetChange::Shards(set, Vec::from_iter(all))));
+    }
+}
