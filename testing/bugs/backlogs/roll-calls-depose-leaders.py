@@ -22,7 +22,7 @@ def test():
 
         def connect():
             sleep_until(cluster, 2)
-            idle = [cluster.spawn("idle", str(clients // 5)) for _ in range(5)]
+            idle = [cluster.client("idle", str(clients // 5)) for _ in range(5)]
             sleep_until(cluster, ramp)
             print(
                 f"  {sum(os.fstat(it.out.fileno()).st_size for it in idle) // 2} clients have connected; takeovers so far: {cluster.takeovers()}"
