@@ -1,6 +1,6 @@
 # starved-timer: a timer whose thread got no core was reported as a failed handler
 
-Status: partly fixed
+Status: fixed
 
 Found by the drills' checker on a starved machine, as `false_outcome`: actors had reports of `Missed(HandlerFailed)` with the runtime's own ticket, though no handler fails in a drill.
 
@@ -12,4 +12,4 @@ Waiting for the starved thread instead would save those tries. But where sleep c
 
 Test: `blame::a_timer_whose_thread_gets_no_core_has_not_failed_and_runs_once_it_gets_one` in `crates/sim/tests/contract`. The original run was not repeated, so that this was its cause is by reading: no other path gives a timer that reason without a failed or crashed handler.
 
-It stays listed until a drill on a starved host has been repeated. `testing/bugs/run.py drill-3` is the nearest test.
+Runs: nine drills on real processes, on one starved core, had no false outcome and no failed handler. Six were `actor-stops` and `two-zones` beside ten busy loops, and three `loss-and-no-cpu` beside two. Four of the six had late reports, as in [drill-3](drill-3.md). The code from before the fix was not run beside them.

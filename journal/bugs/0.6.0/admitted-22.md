@@ -15,6 +15,6 @@ What is left:
 
 Tests: `a_stop_button_cannot_resume_unless_its_key_says_so`, on real processes, fails without the fix. `open::trust::a_stop_button_s_key_from_before_grants_had_kinds_cannot_resume` has the grant of the edited file, and is expected to fail.
 
-Runs: the finder's script was not rerun.
+Runs: the finder's script now stops in its set-up, at that wait. With the order added, and keys of the real 0.3.0, the resume was refused and the gateway still attached as `motor/2`, in one run. Its control passed.
 
 Cost: a key from before 0.4.0 that is meant to resume must be issued anew.

@@ -10,7 +10,7 @@ Fix: the nodes [vote on whether they went back](../../going-back.md). A first fi
 
 Nodes that were added in between are retired, and run their old data until they are called. That is [applying-13](applying-13.md), and the changelog says to delete that data.
 
-Tests: `a_second_upgrade_retires_no_node_that_has_run_since_going_back` on real processes, with each of the two traces of 0.6.0. `own_files::a_second_upgrade_keeps_the_older_layout_if_and_only_if_most_nodes_went_back` passed 3,000 seeds.
+Tests: `a_second_upgrade_retires_no_node_that_has_run_since_going_back` on real processes, with each of the two traces of 0.6.0. `own_files::a_second_upgrade_keeps_the_older_layout_if_and_only_if_most_nodes_went_back` passed 3,000 seeds, and fails at the first without the vote.
 
 Runs: with the real 0.6.0, the finder's script passed once each as it is, with one node replaced, with the added nodes wiped, and as its control.
 
