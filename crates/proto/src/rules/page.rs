@@ -22,6 +22,8 @@ pub(crate) struct Page {
     pub live: bool,
     pub in_turn_order: bool,
     pub company: Company,
+    /// It has begun to replace a shared rule with `once`, under which shards without it may use up the same permits.
+    pub shares_permits: bool,
 }
 
 /// The other rules that [overlap](Rule::overlaps) a page's. One that has come or changed since may rely on its cells.
@@ -44,14 +46,14 @@ struct StoredPage(Rule, Vec<(Role, Pattern)>, Standing);
 enum Standing {
     Idle,
     Live,
-    Noted { live: bool, in_turn_order: bool, company: Company },
+    Noted { live: bool, in_turn_order: bool, company: Company, shares_permits: bool },
 }
 
 impl From<StoredPage> for Page {
     fn from(StoredPage(rule, lingering, standing): StoredPage) -> Self {
         match standing {
-            Standing::Noted { live, in_turn_order, company } => {
-                Self { rule, lingering, live, in_turn_order, company }
+            Standing::Noted { live, in_turn_order, company, shares_permits } => {
+                Self { rule, lingering, live, in_turn_order, company, shares_permits }
             }
             plain => Self { lingering, ..Self::new(rule, matches!(plain, Standing::Live)) },
         }
@@ -59,8 +61,8 @@ impl From<StoredPage> for Page {
 }
 
 impl From<Page> for StoredPage {
-    fn from(Page { rule, lingering, live, in_turn_order, company }: Page) -> Self {
-        Self(rule, lingering, Standing::Noted { live, in_turn_order, company })
+    fn from(Page { rule, lingering, live, in_turn_order, company, shares_permits }: Page) -> Self {
+        Self(rule, lingering, Standing::Noted { live, in_turn_order, company, shares_permits })
     }
 }
 
@@ -100,7 +102,14 @@ impl Phase {
 
 impl Page {
     pub(super) fn new(rule: Rule, live: bool) -> Self {
-        Self { rule, lingering: Vec::new(), live, in_turn_order: false, company: Company::Unlisted }
+        Self {
+            rule,
+            lingering: Vec::new(),
+            live,
+            in_turn_order: false,
+            company: Company::Unlisted,
+            shares_permits: false,
+        }
     }
 
     /// Its rule with the lingering patterns.

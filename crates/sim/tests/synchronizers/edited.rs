@@ -2,6 +2,8 @@
 //!
 //! `A` is the message that a rule holds, `B` its `after`, and `C` its `until`, `revoked_by` or `expect`.
 
+mod single_use;
+
 use tidegate_proto::{NodeId, Outcome, Peer, Reason, Span, rules::Rules};
 
 use crate::{
