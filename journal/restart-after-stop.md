@@ -101,7 +101,7 @@ of a new set, an added member and a restored machine. 45 runs of the scripts abo
 
 ## The price
 
-- A stop timer and a resume timer that one turn sets no longer make a pause. The stop's turn must set the resume. That is rests-8 and rests-10, now with or without a blackout.
+- A stop timer and a resume timer that one turn sets no longer make a pause. The stop's turn must set the resume. That is rests-8 and rests-10, now with or without a blackout. 0.7.0 [takes that back](bugs/rests-8.md).
 - A closing logs one more cell, and a timer that rules see one more time. Rules with nothing that closes them, like the drills' `requires`, pay only the latter. Neither was measured.
 - The protocol grew by about 550 lines, where the prototype had shrunk it: keys, keepers and the exceptions cost more lines than the cases that went.
 

@@ -1,21 +1,21 @@
-# rests-8: after a blackout and one more election, a stop timer ends the resume timer that was due after it
+# rests-8: a pause that one turn plans never ends
 
-Status: closed, as the rule
+Status: fixed
 
-Found by a test of [gate-1](gate-1.md), whose fix caused it. An unrelated change gave that test two elections after its blackout, 2 ms apart, and it failed. Three of ten moments for the power cut did the same. The resume is `Missed(Superseded)`, so the machine stays stopped.
+Found by a test of [gate-1](gate-1.md), after a blackout and two elections. [The rule of restarts](../restart-after-stop.md) then made it so with no fault, and an outside test of admitted bugs (a model) showed that as admitted-18. One turn sets a stop timer for 1 s and a resume timer for 2 s. The resume is `Missed(Superseded)`, and the machine stays stopped.
 
-Cause: only the first leader after a blackout knew which closings had come from timers that it had put off. Any later one asked the log, which does not say.
+Cause: the resume's setting was compared with the stop's turn, though the turn that set it knew of that stop.
 
-The first guess was a hand-over to the shard's home, and the counters of takeovers showed none: they do not count an election of all members.
+Fix: the timers of one turn are a *plan*, which a date treats as it does one sender's messages. It keeps the latest closing by anyone else, so another stop wins, before or after the planned one. Timers can run out of order, so each actor logs the latest due time of a timer that has closed anything. An opening that was due no later than that has no plan.
 
-Fix: a later leader starts from the closings that the log has since the blackout, and tells them apart from then on.
+| Option | Why not |
+|---|---|
+| Compare with the stop's setting | A resume that a later turn sets would undo a watchdog's stop of which it knows nothing. |
+| Date the resume anew in the stop's turn | It must first be found fresh, and only a keeper knows that of a shared rule. |
+| A plan for each closing and the openings after it | A turn's second pause would never end, since the first is then somebody else's. |
 
-Left: a takeover between the two timers. The log would have to say which closings were put off. That was not tried, for lack of time.
+What failed on the way: most trips are dated only by their command, and the planned trip took the place of another's. The resume then undid both. The new test showed that, and a timer's closing now keeps that date first.
 
-Test: `overdue::a_later_leader_too_tells_a_stop_since_the_blackout_from_a_stop_timer_that_was_put_off` in `crates/tidegate/tests/turns`. The test after it is expected to fail.
+Tests: `decided::plans` in `crates/tidegate/tests/turns`, with trips, shared rules, gathered timers, takeovers, blackouts and timers that run late. `testing/bugs/stops/planned-times.py` runs in CI.
 
-Cost: once a shard has had a blackout, each takeover reads its logged closings, at most 16,384.
-
-What was left is now [the rule of restarts](../restart-after-stop.md): a resume timer that was set before the stop is superseded, with or without a blackout. The tests named above are gone, and `decided::a_pause_that_is_planned_in_one_turn_does_not_end_by_itself` states the rule.
-
-An exception for a resume that the stop's own setter planned was weighed again. The manual promises that a timer which was set before a closing's turn never opens it, and programs of 0.6.0 may rely on that: a turn that sets a watchdog's stop and an unrelated resume would then move its machine. So it was not built. Test, expected to fail: `decided::open::a_pause_that_one_turn_plans_ends`.
+Cost: a small change in the log for each timer that closes something. 0.6.0 promised that no earlier timer opens a closing. A turn that sets a watchdog's stop, and an unrelated resume for later, now moves its machine then. Nothing can tell that from a pause, so the changelog has a step for it.

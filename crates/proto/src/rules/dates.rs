@@ -168,6 +168,11 @@ impl Rules {
         self.may_name(kind) && self.openers.contains(&kind)
     }
 
+    /// Whether this kind can close a rule.
+    pub(crate) fn closes(&self, kind: Kind) -> bool {
+        self.closers.contains(&kind)
+    }
+
     /// Whether a rule has this message undo a closing.
     pub(crate) fn opens_any(&self, subject: &super::Subject<'_>) -> bool {
         let mut all = self.matching(&self.local, subject).chain(self.matching(&self.shared, subject));
@@ -176,7 +181,7 @@ impl Rules {
 
     /// Whether its turns can change a date.
     pub(crate) fn is_dated(&self, kind: Kind) -> bool {
-        self.opens(kind) || self.closers.contains(&kind)
+        self.opens(kind) || self.closes(kind)
     }
 
     /// The rule that this touch would open, unless that goes in turn order.

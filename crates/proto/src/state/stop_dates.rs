@@ -61,11 +61,24 @@ impl State {
     ) -> impl Iterator<Item = ClosingTurn> {
         let former_trip = self.added.former_trip_turns.get(&slot).copied();
         let former_stop = self.added.former_stop_dates.get(&slot).and_then(|date| date.unknown_to(pair));
-        let mut dated =
-            self.stop_dates(slot).iter().filter_map(|it| it.date.unknown_to(None)).chain(former_trip);
+        [self.undated_trip(shard, slot), former_trip, former_stop].into_iter().flatten()
+    }
+
+    /// The latest trip, if only its command dates it.
+    fn undated_trip(&self, shard: ShardId, slot: u32) -> Option<ClosingTurn> {
+        let dated = self.stop_dates(slot).iter().filter_map(|it| it.date.unknown_to(None));
+        let mut dated = dated.chain(self.added.former_trip_turns.get(&slot).copied());
         let trip =
             self.added.stopped.get(&slot).filter(|ended| dated.all(|it| it.ended.upper != ended.upper));
-        [trip.map(|&ended| ClosingTurn::by(shard, ended)), former_trip, former_stop].into_iter().flatten()
+        trip.map(|&ended| ClosingTurn::by(shard, ended))
+    }
+
+    /// A timer's trip is about to take that one's place, and a resume that may undo it must still see the earlier one.
+    pub(super) fn keep_undated_trip(&mut self, index: u64, shard: ShardId, slot: u32) {
+        if let Some(trip) = self.undated_trip(shard, slot) {
+            let former = self.added.former_trip_turns.get(&slot).copied();
+            self.added.former_trip_turns.set(index, slot, Some(trip.later(former)));
+        }
     }
 
     /// The actor has retired.
@@ -75,5 +88,6 @@ impl State {
         self.added.former_stop_dates.set(index, slot, None);
         self.added.former_trip_turns.set(index, slot, None);
         self.added.awaited.set(index, slot, None);
+        self.added.timer_closings.set(index, slot, None);
     }
 }

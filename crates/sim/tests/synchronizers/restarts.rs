@@ -73,6 +73,16 @@ impl Restarts<'_> {
             && self.sender(opening) == self.sender(stop)
     }
 
+    /// Whether one turn set timers for both, and the stop's for an earlier time.
+    fn is_planned_behind(&self, opening: &Run, stop: &Run) -> bool {
+        let timer = |run: &Run| self.books.record.post(run.note).filter(|it| it.way == Way::Timer);
+        let timers = timer(opening).zip(timer(stop));
+        stop.precedes(opening)
+            && timers.is_some_and(|(opening, stop)| {
+                opening.origin == stop.origin && stop.release < opening.release
+            })
+    }
+
     fn sender(&self, run: &Run) -> Result<u32, Origin> {
         let origin = self.books.record.posts[run.note as usize].origin;
         if let Origin::Turn(id) = origin { Ok(self.books.record.runs[id].actor) } else { Err(origin) }
@@ -106,7 +116,9 @@ impl Restarts<'_> {
         let stops: Vec<_> = turns.iter().filter(|run| spec.matches(closer, run) && is_sure(run)).collect();
         let openings = self.with_decisions(|run| spec.matches(opener, run));
         let follows = |opening: (&Run, Span), stop: &Run| {
-            self.is_decided_after(opening, stop) || self.is_sent_behind(opening.0, stop)
+            self.is_decided_after(opening, stop)
+                || self.is_sent_behind(opening.0, stop)
+                || self.is_planned_behind(opening.0, stop)
         };
         let reopened = |stop: &Run| {
             let is_paired = |it: &Run| {

@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::{
-    RuleGate,
+    RuleGate, plans,
     stops::{decided, pair},
 };
 use crate::{
@@ -31,7 +31,9 @@ impl RuleGate {
         let (resume, decided) = (self.subject_from(view, from, message), decided(view, item));
         let undone = view.state.stop_dates(item.slot).iter().filter(|stop| self.may_undo(&resume, stop));
         // A trip's resume must wait for the outcome even of its own sender's stop.
-        let pair = decided.pair.filter(|_| !self.trips().is_resume(resume.to, resume.kind));
+        let must_wait =
+            self.trips().is_resume(resume.to, resume.kind) && plans::timer_of(view, item).is_none();
+        let pair = decided.pair.filter(|_| !must_wait);
         undone
             .filter_map(|stop| stop.date.unknown_to(pair))
             .chain(view.state.unsorted_stops(view.shard, item.slot, pair))
@@ -78,7 +80,8 @@ impl RuleGate {
         let (actor @ ActorId { shard, slot }, kind) = (view.actor(item.slot), message.kind);
         let is_ordinary = item.part == Part::Body;
         let sort = if self.is_trip(actor, kind) {
-            self.needs_exact_date(view, slot, kind, effects).then_some(StopSort::Whole)?
+            (item.plan.is_some() || self.needs_exact_date(view, slot, kind, effects))
+                .then_some(StopSort::Whole)?
         } else if self.stops(actor, kind) {
             let stop = self.subject_from(view, from, message);
             match self.effects_of(&stop) {

@@ -5,16 +5,6 @@ use tidegate::{Span, prelude::*, testing::Simulation};
 
 use crate::site::*;
 
-#[test]
-#[should_panic(expected = "rests-8")]
-fn a_pause_that_one_turn_plans_ends() {
-    let mut site = Site::new("");
-    site.run(1, &[Step::OwnStopIn(1000), Step::ResumeIn(2000)]);
-    site.sim.run_for(secs(3));
-    assert_eq!(site.latch(1).stops, 1);
-    assert!(!site.latch(1).stopped, "rests-8");
-}
-
 /// When each of its heartbeats ran. Its latch says whether it is stopped.
 #[derive(Default, Serialize, Deserialize)]
 struct Rig(Vec<i64>);
