@@ -1,22 +1,29 @@
 # turns-13: a heartbeat that is delivered in time raises its watchdog, if its group's verdict comes after the limit
 
-Status: closed; the promise could not hold, and was restated
+Status: fixed
 
-Found by an independent test of turns (a model). Lines of code below are those of 27bd9fb.
+Found by an independent test of turns (a model), and again as admitted-17. It takes no fault. Heartbeats ran at 0 and 375 ms under a limit of 500 ms, the second in a group with a slow member. The watchdog stopped the machine.
 
-- Promised: an alarm is for an unmet demand. Kind: wrong answer, on the safe side. It may be the right choice, but no document says so.
-- Takes: plain use: the heartbeat is a member of a group with a slow member.
-- Saw: heartbeats count at 0 and 375 ms, and the cancel at 780 ms, under a limit of 500 ms. The stop runs all the same. Control, a quick group: none.
-- Cause: `review_cells` (leader/rules/review.rs:24) does not look at provisional turns, which rules remember only at the verdict.
+Cause: rules remember a member's turn only at its verdict, and the review of cells did not look at provisional turns.
 
-No fix is possible. At the limit, the actor's shard holds a provisional turn and no verdict. Two runs look the same there: in one the group goes on to count, and in the other its decider has lost its quorum, and it is undone a minute later. The second needs its alarm within a tick, so the first gets it too.
+An earlier note proved that no fix keeps everything. At the limit, a group that will count looks like one that will be undone, so either the first gets a needless alarm or the second a late one. It took the wait to be as long as any fault. It need not be: the heartbeat did reach its actor, so its sender was alive then.
 
-Two ways round were weighed. Holding the alarm until the verdict makes it late by as long as any fault in any of the group's zones. Giving the group the demand's limit as its own would make accepted groups miss, and a verdict that is logged just inside the limit can still arrive after it. The manual now says that a turn meets a demand only once it counts.
+Fix: an alarm that the provisional turn would prevent waits for the verdict, with the cell unchanged. It is raised at the first of these:
 
-Refusing such heartbeats was weighed too. `check` cannot see them, since a sender forms a group as it runs. To refuse the group then would turn a rare needless alarm into a certain one, as that heartbeat would never count, and would break programs whose groups are quick.
+- The turn is undone.
+- The group's report is overdue. So a fault delays no alarm beyond the deadline that the sender chose, and in that doubt the machine stops.
+- The demand's limit has passed since that turn. So no machine runs for longer than the limit after a heartbeat that reached it.
 
-So the promise is: a demand is met by a turn that *counts* by its limit. The alarm that remains is on the safe side.
+The actor takes no ordinary turn from the limit until the verdict or the alarm, not even ahead of a wide group. A shared demand needs nothing, since its messages cannot be members.
 
-Test: `alarms::a_heartbeat_in_a_group_meets_its_watchdog_only_if_the_verdict_comes_by_the_limit` in `crates/tidegate/tests/turns`. It replaces a script that showed the same on real processes and called it a failure.
+| Option | Why not |
+|---|---|
+| Give the group the demand's limit as its deadline | Accepted groups would miss, and the alarm would still come. |
+| Refuse heartbeats in groups | It makes the needless alarm certain, and breaks programs whose groups are quick. |
+| Let the provisional turn meet the demand | Groups that always abort would feed a watchdog for ever. |
 
-Test, expected to fail: `decided::open::a_heartbeat_that_runs_in_time_in_a_slow_group_meets_its_watchdog`.
+What failed on the way: the waiting cells were first listed in the leader's term. A node that was elected again had lost that list, and its table no longer had them as due, so the alarm could be lost. One of 1,000 fresh seeds of the rules' swarm showed it. The table now keeps the list.
+
+Tests: `grouped_heartbeats` in `crates/tidegate/tests/turns`. Its first case was an expected failure before the fix.
+
+Cost: if such a group is aborted after the limit, the alarm is late by that much, and by `within` at most. In the test it comes after 605 ms, where the limit is 500.

@@ -245,6 +245,10 @@ impl LogWriter<'_> {
         self.state.cells.take_due(self.now.upper)
     }
 
+    pub(super) fn set_cell_aside(&mut self, key: crate::rules::CellKey) {
+        self.state.cells.set_aside(key);
+    }
+
     /// Nor does this.
     pub(super) fn doubt_cells(&mut self) {
         self.state.doubt_cells();

@@ -22,6 +22,8 @@ pub struct Cells {
     cursor: usize,
     /// For each rule, how many of its cells [bind](Cell::binds).
     binding: FxHashMap<RuleId, usize>,
+    /// Lapsed demands that were taken and [set aside](Self::set_aside). Their buckets no longer say that they are due.
+    aside: Vec<CellKey>,
     /// Only a leader keeps it up to date.
     outages: Outages,
 }
@@ -124,8 +126,26 @@ impl Cells {
     }
 
     /// Some of the cells that are due, and lapsed demands before all others. Each must then be [`put`](Self::put)
-    /// again, or it may never come up.
+    /// again or set aside, or it may never come up.
     pub fn take_due(&mut self, now: UpperTime) -> Vec<CellKey> {
+        let (mut aside, found) = (std::mem::take(&mut self.aside), self.find_due(now));
+        if aside.is_empty() {
+            return found;
+        }
+        aside.retain(|key| !found.contains(key) && self.get(key).is_some_and(|cell| cell.due() <= now));
+        [aside, found].concat()
+    }
+
+    /// Has the next look for due cells give this one again, also in a later term.
+    pub(crate) fn set_aside(&mut self, key: CellKey) {
+        self.aside.push(key);
+    }
+
+    pub(crate) fn aside(&self) -> &[CellKey] {
+        &self.aside
+    }
+
+    fn find_due(&mut self, now: UpperTime) -> Vec<CellKey> {
         let (mut found, mut opened) = (Vec::new(), 0);
         for only_lapsed in [true, false] {
             for _ in 0..self.buckets.len() {
@@ -242,6 +262,18 @@ mod tests {
             }
             assert!((0..before.min(after)).all(|number| met.contains(&key(number))));
         }
+    }
+
+    #[test]
+    fn a_cell_that_is_set_aside_comes_up_again_and_only_once() {
+        let (mut cells, now) = (Cells::default(), UpperTime(5));
+        for _ in 0..2 {
+            cells.put(key(1), Some(Cell::due_at(now)));
+            assert_eq!(cells.take_due(now), [key(1)]);
+            cells.set_aside(key(1));
+        }
+        assert_eq!(cells.take_due(now), [key(1)]);
+        assert_eq!(cells.take_due(now), []);
     }
 
     proptest! {

@@ -33,6 +33,10 @@ impl CellTable {
         self.cells.doubt(outages);
     }
 
+    pub(crate) fn set_aside(&mut self, key: CellKey) {
+        self.cells.set_aside(key);
+    }
+
     pub(crate) fn take_due(&mut self, now: UpperTime) -> Vec<CellKey> {
         self.cells.take_due(now)
     }

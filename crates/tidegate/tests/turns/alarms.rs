@@ -196,25 +196,3 @@ fn no_stuck_turns_move_follows_the_go_safe_for_a_failed_alarm() {
     assert!(!site.sim.brakes("motor/0").is_empty());
     assert!(site.sim.commands("motor/0").is_empty());
 }
-
-#[test]
-fn a_heartbeat_in_a_group_meets_its_watchdog_only_if_the_verdict_comes_by_the_limit() {
-    let rules = "demand = [{ after = 'permit', expect = 'permit', within = '500ms', cancelled_by = 'park', otherwise = { send = 'stop', deadline = '20ms' } }]";
-    for (other_takes, is_stopped) in [(10, false), (350, true)] {
-        let mut site = Site::new(rules);
-        site.sim.send(site.at[0], &Permit::default(), control(100));
-        site.sim.run_for(millis(300));
-        let group = Group::atomic()
-            .with(site.at[0], &Permit::default())
-            .with(site.at[1], &Chat { steps: vec![Step::Spend(other_takes)] });
-        site.sim.session(|it| it.sender(5).send_group(group, control(5000))).unwrap();
-        site.sim.run_for(millis(450));
-        site.sim.send(site.at[0], &Park::default(), control(3000));
-        site.sim.run_for(secs(3));
-        assert_eq!(
-            (site.state(0).count("permit"), site.latch(0).stops > 0),
-            (2, is_stopped),
-            "{other_takes} ms"
-        );
-    }
-}

@@ -370,6 +370,7 @@ impl Router {
             self.let_pass(cx, slot);
         }
         self.executor.set_holder(slot, None, None);
+        self.rules.on_released(cx, slot);
         self.executor.unpark(cx, &mut self.schedule, slot);
         // What waits was accepted beside the hold, and may have no time for a tick besides.
         cx.urgency.hurry();

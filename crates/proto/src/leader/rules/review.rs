@@ -3,7 +3,7 @@
 use super::{RuleGate, raise, resumes};
 use crate::{
     Span, UpperTime,
-    leader::context::Context,
+    leader::{context::Context, schedule::Item},
     rules::{Cell, CellKey, Cells, Change, DATE_KEPT},
     state::{GuardChange, Op},
 };
@@ -13,7 +13,12 @@ const OUTAGE: Span = Span::secs(1);
 
 impl RuleGate {
     /// Call it before dispatch, so that after a pause or a takeover no turn gets ahead of an alarm that is overdue.
-    pub(in crate::leader) fn review_cells(&mut self, cx: &mut Context) {
+    /// `holder` gives the member whose provisional turn holds an actor.
+    pub(in crate::leader) fn review_cells<'a>(
+        &mut self,
+        cx: &mut Context,
+        holder: impl Fn(u32) -> Option<&'a Item>,
+    ) {
         let step = cx.host.net.step;
         let is_overdue =
             self.is_catching_up || self.reviewed_at.is_none_or(|at| step.now - at >= step.tick * 2);
@@ -26,16 +31,22 @@ impl RuleGate {
             let upgrade = cx.state().added.dates_every_stop.get(&()).copied().flatten();
             self.openings.logged_from = upgrade.map_or(UpperTime::LONG_AGO, |it| it.ended.upper);
         }
-        let due = cx.log.take_due_cells();
+        let (aside, due) = (cx.state().cells.aside().len(), cx.log.take_due_cells());
         if self.reviewed_at.is_none_or(|at| step.now - at >= OUTAGE) {
             self.forgets_from = cx.now.lower + DATE_KEPT;
         }
         self.reviewed_at = Some(step.now);
         self.woke_at = if is_overdue { cx.now.upper } else { self.woke_at };
-        self.is_catching_up = is_overdue && due.len() >= Cells::DUE_SLICE;
+        self.is_catching_up = is_overdue && due.len() >= aside + Cells::DUE_SLICE;
         self.has_lapsed = cx.state().cells.has_lapsed(cx.now.upper);
         cx.urgency.again_if(self.is_catching_up());
         for key in due {
+            if holder(key.slot)
+                .is_some_and(|it| has_lapsed(cx, &key) && self.awaits_verdict(cx.view(), &key, it))
+            {
+                cx.log.set_cell_aside(key);
+                continue;
+            }
             let cell = cx.state().cells.get(&key);
             if let Some((&date, until)) = cell.and_then(Cell::kept_date) {
                 let until = Some(until.max(self.forgets_from)).filter(|&until| cx.now.lower < until);
@@ -73,4 +84,8 @@ impl RuleGate {
             cx.urgency.again();
         }
     }
+}
+
+fn has_lapsed(cx: &Context, key: &CellKey) -> bool {
+    cx.state().cells.get(key).is_some_and(|cell| cell.lapses() <= cx.now.upper)
 }
