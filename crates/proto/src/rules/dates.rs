@@ -153,6 +153,11 @@ impl CellKey {
         Self { key: format!("{PREFIX}{:x}", digest(&(&*self.key, holder))).into(), ..*self }
     }
 
+    /// This cell, and the one that would date its revocation.
+    pub(crate) fn with_its_revocation(&self) -> [Self; 2] {
+        [self.clone(), self.date("")]
+    }
+
     pub(super) fn date_of_opening(&self) -> Self {
         self.date(OPENED)
     }

@@ -81,6 +81,26 @@ impl Rules {
         has_dates || self.in_turn_order.contains(&rule.id)
     }
 
+    /// The cells of shared rules that only this actor's turns touch. An interlock's are left out, since only its `until` opens it.
+    pub(crate) fn own_shared_cells(&self, actor: ActorId, actor_type: crate::ActorType) -> Vec<CellKey> {
+        let names = [super::Target::Type(actor_type), super::Target::Actor(actor)];
+        let is_own = |rule: &&Rule| {
+            let patterns = || rule.patterns.iter().map(|(_, pattern)| pattern);
+            rule.is_shared()
+                && !matches!(rule.form, Form::Interlock { .. } | Form::Atomic { .. })
+                && patterns().all(|it| it.key == Key::Target)
+                && patterns().any(|it| {
+                    names.iter().any(|name| it.to.binary_search(name).is_ok()) || it.names_in_a_set(names[1])
+                })
+        };
+        let cell = |rule: &Rule| {
+            let key = text_of(actor);
+            let ActorId { shard, slot } = rule.keeper(&key, actor);
+            CellKey { shard, slot, rule: rule.id, key: key.into() }
+        };
+        self.rules.iter().filter(is_own).map(cell).collect()
+    }
+
     /// Why the message can never be delivered, if one of its keys cannot be read.
     pub(crate) fn lacks_key(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Reason> {
         let matches = self.matching(&self.local, subject).chain(self.matching(&self.shared, subject));
@@ -122,7 +142,6 @@ impl Key {
 
     /// The texts are part of the disk format.
     fn text(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<String> {
-        let actor = |actor: ActorId| format!("actor {}.{}", actor.shard.0, actor.slot);
         Some(match (self, subject.from) {
             (Self::Constant, _) => String::new(),
             (Self::Field(field), _) => {
@@ -131,8 +150,8 @@ impl Key {
                     None => program.field(subject.kind, field, subject.payload)?,
                 }
             }
-            (Self::Target, _) => actor(subject.to),
-            (Self::Sender, Address::Actor(sender)) => actor(sender),
+            (Self::Target, _) => text_of(subject.to),
+            (Self::Sender, Address::Actor(sender)) => text_of(sender),
             (Self::Sender, Address::Endpoint(endpoint)) => format!("endpoint {}", endpoint.0),
             (Self::Sender, Address::Client { sender: DEFAULT_STOP_SENDER, .. }) => NOBODY.into(),
             (Self::Sender, Address::Client { client, .. }) => {
@@ -140,6 +159,11 @@ impl Key {
             }
         })
     }
+}
+
+/// Part of the disk format.
+fn text_of(actor: ActorId) -> String {
+    format!("actor {}.{}", actor.shard.0, actor.slot)
 }
 
 /// Sorted. With a reason, the message lacks a key, and must not be delivered unless it is a safety message.

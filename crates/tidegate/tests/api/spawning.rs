@@ -368,7 +368,6 @@ fn a_spawn_that_cannot_work_fails_its_turn() {
 }
 
 #[test]
-#[should_panic(expected = "ledger-5")]
 fn retiring_ends_a_shared_demand_that_only_that_actor_could_meet() {
     let rules =
         RULES.replace(r#""300ms","#, r#""300ms", shared = true, key = "@target", kept_by = "gate/0","#);
@@ -379,5 +378,5 @@ fn retiring_ends_a_shared_demand_that_only_that_actor_could_meet() {
     assert!(sim.deliver(visit, &Pass, soon()).is_delivered());
     assert!(sim.deliver(visit, &Depart, soon()).is_delivered());
     sim.run_for(secs(1));
-    assert_eq!(sim.state(first).alarms, 0, "ledger-5");
+    assert_eq!(sim.state(first).alarms, 0);
 }

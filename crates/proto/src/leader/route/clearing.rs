@@ -32,6 +32,8 @@ pub(super) struct Clearing {
     /// Those that wait for the next scan of the cells, and those that the present one began after.
     with_cells: Vec<u32>,
     scan: Option<(Scan, Vec<u32>)>,
+    /// Those that have nothing left here, but may have cells at keepers.
+    parting: VecDeque<u32>,
     cleared: VecDeque<u32>,
 }
 
@@ -46,14 +48,25 @@ impl Router {
             && clearing.begun.len() < cx.state().leaving.len()
         {
             clearing.begin_at = Some(step.now + CLEAR_EVERY);
+            let known = clearing.with_items.len();
             clearing
                 .with_items
                 .extend(cx.state().leaving.keys().filter(|&&slot| clearing.begun.insert(slot)));
+            clearing.with_items.range(known..).for_each(|&slot| self.rules.begin_farewell(cx.view(), slot));
             self.owed.reread();
         }
         self.dismiss_slice(cx);
         if step.on_tick {
             self.scan_cells(cx);
+            self.rules.tend_farewells(cx, &mut self.schedule);
+            let Clearing { parting, cleared, .. } = &mut self.clearing;
+            for slot in Vec::from_iter(parting.drain(..parting.len().min(LOOKED_AT_MAX))) {
+                if self.rules.awaits_farewell(slot) {
+                    parting.push_back(slot)
+                } else {
+                    cleared.push_back(slot)
+                }
+            }
         }
         for _ in 0..SLICE {
             let Some(slot) = self.clearing.cleared.pop_front() else { break };
@@ -77,7 +90,7 @@ impl Router {
     }
 
     fn scan_cells(&mut self, cx: &mut Context) {
-        let Clearing { scan, with_cells, cleared, .. } = &mut self.clearing;
+        let Clearing { scan, with_cells, parting, .. } = &mut self.clearing;
         if scan.is_none() && !with_cells.is_empty() {
             *scan = Some((cx.state().cells.scan(), std::mem::take(with_cells)));
         }
@@ -86,7 +99,7 @@ impl Router {
             scan.as_mut().filter(|_| orphans.len() < SLICE && looked_at < LOOKED_AT_MAX)
         {
             let Some(keys) = cx.state().cells.next_keys(at) else {
-                cleared.extend(slots.drain(..));
+                parting.extend(slots.drain(..));
                 *scan = None;
                 break;
             };

@@ -52,6 +52,15 @@ pub(crate) enum RuleMessage {
     Poll(Poll),
     Recall(Recall),
     Recount(RuleId, Recount),
+    /// With the slot of the actor that has retired, and its cell.
+    Farewell(Farewell, u32, super::CellKey),
+}
+
+/// How a keeper comes to remove a cell that only a retired actor could touch.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Farewell {
+    Ask,
+    Done,
 }
 
 /// How a keeper and a claimant compare their sums of the passes that were used for one rule.
