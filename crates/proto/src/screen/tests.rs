@@ -406,3 +406,17 @@ fn a_floor_above_a_message_that_its_own_entry_decides_leaves_the_replicas_equal(
     assert!(!leader.is_empty() && bench.delivered() == 1);
     assert_eq!(leader, follower);
 }
+
+#[test]
+fn a_message_is_no_younger_than_its_arrival() {
+    for (ahead, delivered) in [(0, 1), (300, 0)] {
+        let mut bench = Bench::new(Priority::Control);
+        let mut submit = bench.submit(Priority::Control);
+        let message = &mut submit.items[0].message;
+        message.sent = message.sent + Span::millis(ahead);
+        (message.release, message.deadline) = (Span::millis(10), Span::millis(200));
+        bench.say(0, submit);
+        bench.run(600);
+        assert_eq!((bench.delivered(), bench.refused()), (delivered, 1 - delivered));
+    }
+}

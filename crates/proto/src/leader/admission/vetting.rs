@@ -29,6 +29,11 @@ pub(in crate::leader) fn vet(
     id: MessageId,
     message: &mut Message,
 ) -> Result<Vetted, Reason> {
+    let is_from_client = matches!(id.stream.party, Party::Client(_));
+    if is_from_client {
+        // Whatever a client says, it had sent the message by now.
+        message.sent.upper = message.sent.upper.min(cx.now.upper);
+    }
     overhear(cx, id, message)?;
     let broadcast = unwrap_for_member(cx.view(), message)?;
     message.kind = cx.host.program.true_kind(message.kind, &message.payload);
@@ -43,6 +48,10 @@ pub(in crate::leader) fn vet(
     }
     if rules.has_terms(message.kind) {
         tightened = rules.tighten(&rules.subject(view, id, message));
+        if is_from_client && let Some(wait) = &mut tightened.release {
+            // Nothing shows that it had done so any sooner.
+            *wait += (view.now.lower - message.sent.lower).max(Span::ZERO);
+        }
     }
     let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));
     if let Party::Client(client) = id.stream.party
