@@ -10,7 +10,7 @@ Time opens a window, or a permit with `at_least`, with no turn, so the past was 
 |---|---|
 | Date each opening by time, as a turn's is dated | A window with an offset closes at each renewal, so any renewal would end the timer. Not built. |
 | Log for how long the rule has been open | The same for windows, and one more cell for each renewal. Not built. |
-| **Remember the replaced cells, in the leader's memory** | Chosen. It is exact for the last 4,096 changes, and beyond them it errs on the safe side with no further case. |
+| **Remember the replaced cells, in the leader's memory** | Chosen, and [later logged](bugs/0.6.0/dates-6.md). It is exact for the last 4,096 changes, and beyond them it errs on the safe side with no further case. |
 
 An opening by a turn was only in the leader's memory too, for a rule on one actor ([history-6](bugs/0.6.0/history-6.md)). To log them all would keep a cell for ten
 minutes for each container that a crane locks. So one is logged only while its actor has a timer that a rule may hold, and whose slack may have ended.

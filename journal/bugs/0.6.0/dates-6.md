@@ -1,6 +1,6 @@
 # dates-6: a pause ends a timer that its shared rule never held
 
-Status: open, if the keeper has lost its memory too
+Status: open, after thousands of renewals
 
 Found by an outside test of the fixes for stops (a model). It takes a pause of 1.5 s, a shared `requires` with `at_least` or a shared `window` with `offset`, and a permit or anchor that is renewed meanwhile. The timer is reported as missed, and nothing moves.
 
@@ -10,6 +10,10 @@ Fix: a leader [remembers what such cells were](../../late-timers.md), and judges
 
 Test: `timers::held::a_pause_ends_no_timer_whose_rule_was_renewed_meanwhile_unless_it_had_lapsed` in `crates/tidegate/tests/turns`.
 
-Left: that memory is not logged, and holds 4,096 changes. If the keeper's leader changes too, or makes more changes during the pause, it cannot tell, and the timer is missed. To log every former cell would multiply what each renewal writes, for a result on the safe side.
+That memory was lost with the keeper's leader. It is now logged too, in a ring that a new leader reads. For a rule on one actor that is done only while the actor has a timer that may be overdue. The test above now also kills the keeper's leader, which was an expected failure.
 
-Test, expected to fail: `timers::held::nor_if_the_keeper_has_changed_its_leader_meanwhile`.
+Left: the ring holds 4,096 changes, and a full stop voids it. Beyond that nobody can tell, and the timer is missed. To keep ten minutes of them would take 600,000 cells for 100 keys at 10 Hz, for a result on the safe side.
+
+Test, expected to fail: `timers::held::nor_if_the_rule_was_renewed_thousands_of_times`.
+
+Cost: each change of such a shared cell logs the old cell too, and a shard's state has up to 8,192 of them.

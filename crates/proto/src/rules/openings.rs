@@ -5,7 +5,7 @@
 mod former_cells;
 mod gated_timers;
 
-pub(super) use former_cells::FormerCells;
+pub(crate) use former_cells::{FormerCell, FormerCells};
 use gated_timers::GatedTimers;
 use rustc_hash::FxHashMap;
 
@@ -24,7 +24,9 @@ pub(crate) struct Openings {
     bins: FxHashMap<u16, UpperTime>,
     /// An opening from before then is not in the log, even if a timer was overdue. An earlier release made it.
     pub logged_from: UpperTime,
+    /// Of the rules on one actor, and of the shared rules that this shard keeps.
     pub former: FormerCells,
+    pub former_kept: FormerCells,
     pub timers: GatedTimers,
 }
 
@@ -36,6 +38,7 @@ impl Openings {
             bins: FxHashMap::default(),
             logged_from: UpperTime::NEVER,
             former: FormerCells::default(),
+            former_kept: FormerCells::default(),
             timers: GatedTimers::default(),
         }
     }

@@ -43,6 +43,7 @@ pub(crate) struct Kept<'a> {
     pub pairs: &'a FxHashMap<Serial, u64>,
     pub permitted: &'a Permitted,
     pub forgotten: Forgotten,
+    pub former: &'a FormerCells,
 }
 
 /// One leadership's queues. Claimants renew their places, so none of this is logged.
@@ -61,7 +62,6 @@ pub(crate) struct Keeper {
     /// Until then, a claim that an earlier leader knew may still be on its way.
     has_heard_all: LowerTime,
     has_served: bool,
-    former: FormerCells,
 }
 
 struct Queue {
@@ -159,7 +159,6 @@ impl Keeper {
             stirred: BTreeMap::new(),
             has_heard_all: LowerTime::LONG_AGO,
             has_served: false,
-            former: FormerCells::default(),
         }
     }
 
@@ -256,7 +255,6 @@ impl Keeper {
                             .then(|| without_overtaken_openings(cells, &loan.touches, loan.since.upper));
                         let touches = heeded.as_ref().unwrap_or(&loan.touches);
                         changes = rules.record(cells, touches, &timing, is_old);
-                        self.former.note(rules, cells, &changes, present.ours);
                         let turn =
                             ClosingTurn { shard: from, started, ended: timing.ended, is_safety: false };
                         rules.add_dates(cells, touches, (turn, pair), LowerTime::LONG_AGO, &mut changes);
@@ -347,7 +345,7 @@ impl Keeper {
             out.push(tell(claim.shard, ToClaimant::Stale { claim }));
             return false;
         }
-        let gate = match kept.rules.opened_since(dates, &self.former, &waiter.touches, waiter.stale_at, now) {
+        let gate = match kept.rules.opened_since(dates, kept.former, &waiter.touches, waiter.stale_at, now) {
             Some(reason) => Gate::Closed { retry: LowerTime::NEVER, reason },
             None => kept.rules.judge(kept.cells, &waiter.touches, now),
         };

@@ -1,42 +1,97 @@
 //! What the cells were that time alone can open. No turn dates such an opening, so a late timer is judged by the cell
 //! as it stood when its slack ended.
 //!
-//! Nothing here is logged. Where that cell is no longer known, a later one stands in for it. Its new permits and its
-//! new anchor are from after that time, so they let nothing by.
+//! A keeper logs them, and so does any leader for an actor whose timer may be overdue. Where that cell is no longer known, a
+//! later one stands in for it. Its new permits and its new anchor are from after that time, so they let nothing by.
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
 use crate::{
-    Moment, Span,
+    Moment, Span, UpperTime,
     rules::{Cell, CellKey, Cells, Change, Form, Rule, Rules, Touch},
 };
 
 /// The changes that are remembered, of all cells together.
 const CHANGES_MAX: usize = 4096;
 
+/// A cell as it was until it was `replaced`. Part of the disk format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct FormerCell {
+    /// Counts the changes that have been logged.
+    number: u64,
+    key: CellKey,
+    replaced: Moment,
+    cell: Option<Cell>,
+}
+
+impl FormerCell {
+    /// Its row in the state, where it takes the place of the oldest.
+    pub(crate) fn row(&self) -> u16 {
+        (self.number % CHANGES_MAX as u64) as u16
+    }
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct FormerCells {
     /// Each with the moment at which it was replaced, the oldest first.
     cells: FxHashMap<CellKey, VecDeque<(Moment, Option<Cell>)>>,
     order: VecDeque<CellKey>,
+    last_logged: u64,
 }
 
 impl FormerCells {
-    /// Call it before these changes are applied.
-    pub(crate) fn note(&mut self, rules: &Rules, cells: &Cells, changes: &[Change], now: Moment) {
+    /// Takes on what earlier leaders have logged. A full stop has put all from before it in doubt.
+    pub(crate) fn resume<'a>(
+        &mut self,
+        logged: impl Iterator<Item = &'a FormerCell>,
+        stopped_at: Option<UpperTime>,
+    ) {
+        let mut logged = Vec::from_iter(logged);
+        logged.sort_unstable_by_key(|it| it.number);
+        self.last_logged = logged.last().map_or(0, |it| it.number);
+        for it in logged.into_iter().filter(|it| Some(it.replaced.upper) > stopped_at) {
+            self.add(&it.key, it.replaced, it.cell.clone());
+        }
+    }
+
+    /// Call it before these changes are applied. Gives what to log, if `is_logged`.
+    pub(crate) fn note(
+        &mut self,
+        rules: &Rules,
+        cells: &Cells,
+        changes: &[Change],
+        now: Moment,
+        is_logged: bool,
+    ) -> Vec<FormerCell> {
+        let mut logged = Vec::new();
         for change in changes {
             let Change::Set(key, _) = change else { continue };
             let Some(rule) = rules.rule(key.rule).filter(|it| it.opens_by_time() && !key.is_date()) else {
                 continue;
             };
-            let former = rule.trusted(cells, key).map(|cell| cell.into_owned());
-            self.cells.entry(key.clone()).or_default().push_back((now, former));
-            self.order.push_back(key.clone());
-            if self.order.len() > CHANGES_MAX {
-                self.forget_oldest();
+            let cell = rule.trusted(cells, key).map(|cell| cell.into_owned());
+            if is_logged {
+                self.last_logged += 1;
+                logged.push(FormerCell {
+                    number: self.last_logged,
+                    key: key.clone(),
+                    replaced: now,
+                    cell: cell.clone(),
+                });
             }
+            self.add(key, now, cell);
+        }
+        logged
+    }
+
+    fn add(&mut self, key: &CellKey, replaced: Moment, cell: Option<Cell>) {
+        self.cells.entry(key.clone()).or_default().push_back((replaced, cell));
+        self.order.push_back(key.clone());
+        if self.order.len() > CHANGES_MAX {
+            self.forget_oldest();
         }
     }
 

@@ -107,16 +107,10 @@ fn a_pause_ends_no_timer_whose_rule_was_renewed_meanwhile_unless_it_had_lapsed()
         "window = [{ message = 'drive', after = 'permit', every = '60s', open_for = '400ms', PLACE }]",
     ];
     for (rule, lapses) in rules.into_iter().flat_map(|rule| [(rule, false), (rule, true)]) {
-        assert_eq!(drives_after_a_pause(rule, lapses, false), !lapses, "{rule}");
+        for is_taken_over in [false, true] {
+            assert_eq!(drives_after_a_pause(rule, lapses, is_taken_over), !lapses, "{rule} {is_taken_over}");
+        }
     }
-}
-
-#[test]
-#[should_panic(expected = "dates-6")]
-fn nor_if_the_keeper_has_changed_its_leader_meanwhile() {
-    let rule =
-        "requires = [{ message = 'drive', after = 'permit', at_least = '1ms', within = '400ms', PLACE }]";
-    assert!(drives_after_a_pause(rule, false, true), "dates-6");
 }
 
 /// The timer's zone pauses for two seconds, while the keeper's renews the rule.
@@ -137,4 +131,22 @@ fn drives_after_a_pause(rule: &str, lapses: bool, is_taken_over: bool) -> bool {
         site.sim.run_for(millis(50));
     }
     has_driven(&mut site)
+}
+
+#[test]
+#[should_panic(expected = "dates-6")]
+fn nor_if_the_rule_was_renewed_thousands_of_times() {
+    let rule =
+        "requires = [{ message = 'drive', after = 'chat', at_least = '1ms', within = '400ms', PLACE }]";
+    let drives_after = |renewals| {
+        let mut site = Site::apart(&synchronizer("site", "machine", &rule.replace("PLACE", PLACES[1])));
+        assert!(site.passes(1, &Tick { steps: vec![later("drive", 200, 20, &[])] }));
+        (3..6).for_each(|number| site.sim.world().pause(node(number)));
+        (0..renewals).for_each(|_| site.run(0, &[]));
+        (3..6).for_each(|number| site.sim.world().resume(node(number)));
+        (0..300).for_each(|_| site.run(0, &[]));
+        has_driven(&mut site)
+    };
+    assert!(drives_after(300));
+    assert!(drives_after(4400), "dates-6");
 }
