@@ -55,6 +55,9 @@ impl RuleGate {
                 self.revise_cell(cx, key, until.or(spared).map(|until| Cell::of_date(date, until, cx.now)));
                 continue;
             }
+            if let Some(cell) = cell.filter(|cell| cell.has_permits()) {
+                self.permits_dropped = self.permits_dropped.max(cell.due());
+            }
             if let Some(at) = cell.and_then(|cell| self.in_force.lifted_at(&key, cell, cx.now)) {
                 self.note_opening(cx, &key, at);
             }

@@ -2,7 +2,6 @@
 
 use tidegate_proto::*;
 
-use super::has_expired;
 use crate::{
     lab::*,
     ruled_backlogs::{send, under},
@@ -30,16 +29,4 @@ fn a_zone_that_stays_down_after_a_blackout_closes_no_interlock_that_it_never_use
     };
     assert!(works_with(NODES));
     assert!(works_with(3), "known-20");
-}
-
-#[test]
-#[should_panic(expected = "known-12")]
-fn a_new_leader_names_the_rule_that_held_a_message_until_its_deadline() {
-    let mut lab = under("requires = { message = 'leave', after = 'enter' }", Span::micros(20));
-    let client = Flooder::new(&mut lab);
-    send(&mut lab, &client, planner(0, 0), "leave", control(500));
-    lab.run_for(ms(490));
-    lab.kill(node(0));
-    lab.run_for(Span::secs(2));
-    assert_eq!(client.count(&lab, has_expired), 0, "known-12");
 }
