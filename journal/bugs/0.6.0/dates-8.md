@@ -11,3 +11,17 @@ Fix: the log says which members are stops, and only the others can be overtaken.
 Test: `standing_stops::ordinary::a_safety_turn_ends_a_group_only_for_a_member_that_is_no_stop` in `crates/tidegate/tests/turns`.
 
 Cost: one more kind of author in the log.
+
+## Why the rest stays
+
+A turn sends a group with a stop for one actor and a move for another. Before it counts, a safety turn sends to that other actor. Each way on breaks a promise:
+
+| Option | What breaks |
+|---|---|
+| Send the stop alone | A group is all or nothing. |
+| Send the group | Its move follows what may be a stop. |
+| Hold the safety message | A stop waits for no ordinary turn, and the group does not exist yet. |
+| Undo the turn, and run it after the safety turn | A heartbeat that is faster than the turn undoes it for ever. A second run can miss its deadline, and lose the stops that it sends alone. A turn that has voted in a group cannot be undone. |
+| **End the group, and tell its sender** | The stop does not run, as when any other member of its group fails. |
+
+Test, expected to fail: `standing_stops::ordinary::a_heartbeat_for_a_groups_move_ends_no_stop_in_that_group`.
