@@ -136,6 +136,12 @@ impl Date {
         (now < until).then(|| until.min(now + (now - last.ended.lower).max(DATE_KEPT)))
     }
 
+    /// The last closing, if it came from this pair.
+    fn last_of(&self, own: Option<u64>) -> Option<ClosingTurn> {
+        let (Self::Closed { last, pair, .. } | Self::Revoked { last, pair, .. }) = *self else { return None };
+        (pair.is_some() && pair == own).then_some(last)
+    }
+
     /// The latest closing that this pair may not know of.
     pub(crate) fn unknown_to(&self, asker: Option<u64>) -> Option<ClosingTurn> {
         match *self {
@@ -262,15 +268,14 @@ impl Rules {
                 let key = touch.cell.date(&touch.holder);
                 let old = changed(cells, changes, &key).and_then(Cell::date);
                 let others = old.and_then(|old| old.unknown_to(pair));
+                // Two safety turns of one batch are recorded in the order of their streams, and not of their running.
+                let last = turn.later(old.and_then(|old| old.last_of(pair)));
                 let (date, until) = match rule.form {
                     // Of a holder's places, any `until` that knew of the first may free one.
                     Form::Interlock { at_most: Some(_), .. } if old.is_some() => continue,
                     Form::Interlock { .. } if !after.as_ref().is_some_and(Cell::is_closed) => continue,
-                    Form::Interlock { .. } => (Date::Closed { last: turn, pair, others }, LowerTime::NEVER),
-                    _ => (
-                        Date::Revoked { last: turn, pair, others },
-                        self.kept_until(rule, turn.ended, awaited),
-                    ),
+                    Form::Interlock { .. } => (Date::Closed { last, pair, others }, LowerTime::NEVER),
+                    _ => (Date::Revoked { last, pair, others }, self.kept_until(rule, turn.ended, awaited)),
                 };
                 changes.push(Change::Set(key, Some(Cell::of_date(date, until, turn.ended))));
             }
@@ -440,6 +445,36 @@ mod tests {
                 let is_stale = |at| is_stale_after_upgrade(form.clone(), (closer, opener), at, again);
                 assert_eq!([5, 15, 25].map(is_stale), [true, true, false]);
             }
+        }
+    }
+
+    #[test]
+    fn a_date_has_a_senders_later_closing_whichever_is_recorded_last() {
+        let pattern = Pattern { kind: Kind(1), to: Vec::new(), from: None, key: Key::Constant };
+        let (id, shard, patterns) = (RuleId(1), ShardId(0), vec![(Role::Ends, pattern)]);
+        let form =
+            Form::Requires(Requires { at_least: Span::ZERO, within: None, sent_within: None, once: false });
+        let (name, waits_for, keepers) = Default::default();
+        let rules = Rules::from(vec![Rule {
+            id,
+            family: id,
+            name,
+            waits_for,
+            form,
+            patterns,
+            sees_safety: true,
+            keepers,
+        }]);
+        let cell = CellKey { shard, slot: 0, rule: id, key: "".into() };
+        let touches = [Touch { cell: cell.clone(), role: Role::Ends, holder: "".into() }];
+        let turn = |time| ClosingTurn::by(shard, Moment { upper: UpperTime(time), lower: LowerTime(time) });
+        for times in [[10, 20], [20, 10]] {
+            let (cells, mut changes) = (Cells::default(), Vec::new());
+            for time in times {
+                rules.add_dates(&cells, &touches, (turn(time), Some(7)), LowerTime::LONG_AGO, &mut changes);
+            }
+            let date = changed(&cells, &changes, &cell.date("")).and_then(Cell::date);
+            assert_eq!(date.and_then(|it| it.unknown_to(None)), Some(turn(20)));
         }
     }
 }

@@ -265,3 +265,9 @@ fn the_first_step_lasts_until_new_shared_rules_have_started() {
 fn a_new_leader_judges_the_age_of_a_member_that_has_run() {
     trial(710_066, &mut Tally::new());
 }
+
+/// One sender's raised revocation and its next share a batch, and the first sets a timer for a permit.
+#[test]
+fn a_date_keeps_the_later_of_two_closings_in_one_batch() {
+    trial_with(9_400_438, true, &mut Tally::new());
+}
