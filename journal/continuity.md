@@ -76,6 +76,17 @@ A start on the bare mount point drew a new token, so the real volume then counte
 
 A gateway's receipt for a command that the log lacks shows a restore. So does another shard's receipt beyond the outbox. Either comes only once the shard has sent something, so a move can precede it. A witness stops machines and doubts rules, but does not mark changing sets as stopped.
 
+## Telling the other shards
+
+A shard that knew of its loss used to tell nobody ([vaults-4](bugs/0.6.0/vaults-4.md), [vaults-5](bugs/0.6.0/vaults-5.md), [vaults-6](bugs/0.6.0/vaults-6.md)).
+
+| Option | Verdict |
+|---|---|
+| Skip far ahead on every stream, as with slots | Not built. A receiver logs the skipped numbers as expired, and no witness would be left. |
+| Send a refused message again | Not built. A later one may have been accepted already, so it would break the order of sends. |
+| Tell only the shards that the log names | The lost turns may have been the first to reach a shard. |
+| Tell every shard, four each 50 ms, with keepers and neighbours first | Chosen. It was not run on 200 nodes. |
+
 ## The two properties
 
 | Property | Search | Fresh seeds | With a fix taken out |

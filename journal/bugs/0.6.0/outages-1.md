@@ -6,4 +6,6 @@ Found by models during [the refused work](../../refused-work.md). The record che
 
 Cause, inferred: the sender's shard has lost the time, as in [drill-9](../drill-9.md), and waits for the target's refusal. That lies in no new feature, so 0.6.0 is taken to have it. It was not run on 0.6.0.
 
-No fix was tried. It has no test but that of drill-9. One in the simulator could not see so small a delay.
+In the simulator the report is in time if both zones serve together. It is late if the target's zone takes longer to start, which bears that cause out. So drill-9's argument holds here too, and no fix was built.
+
+Test, expected to fail: the second of `reports_after_outages` in `crates/tidegate/tests/turns`.

@@ -17,6 +17,7 @@ mod gateways;
 pub(crate) mod group;
 mod link_share;
 mod log;
+mod losses;
 mod owed;
 pub(crate) mod recorder;
 mod route;

@@ -108,3 +108,16 @@ impl Filter {
         self.since.is_none_or(|since| since <= at) && self.until.is_none_or(|until| at < until)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[should_panic(expected = "vaults-3")]
+    fn a_reader_of_a_lost_restore_keeps_what_followed_an_earlier_one() {
+        let [first, lost, last] = [(5, 1), (30, 2), (20, 3)].map(|(next, at)| Seam { next, at });
+        let mark = Seams([vec![first, lost], Vec::new()]).mark(Ring::ALL[0], Position { next: 35, at: 2 });
+        assert_eq!(unknown_seam(&[first, last], mark), Some(last.next), "vaults-3");
+    }
+}

@@ -67,6 +67,55 @@ fn a_sender_that_is_older_than_its_receiver_is_told_only_of_turns_that_ran_and_g
     }
 }
 
+/// The sender's zone has sent a planner ten notes since these copies, which say that they are copies.
+fn send_after_a_backup() -> (Lab, Vec<(NodeId, DiskImage)>) {
+    let mut lab = Lab::new(1, |_| {});
+    let backup = back_up(&mut lab, 0..3).into_iter().map(|(node, copy)| (node, copy.restored())).collect();
+    let letters: Vec<_> = (0..10).map(|_| lab.note(planner(3, 0))).collect();
+    assert_eq!(count_delivered(&relay(&mut lab, &letters)), 10);
+    (lab, backup)
+}
+
+#[test]
+fn a_sender_that_knows_of_its_loss_says_so_and_has_no_message_refused() {
+    for is_cut_off_at_first in [false, true] {
+        let (mut lab, backup) = send_after_a_backup();
+        let cut = is_cut_off_at_first.then(|| cut_zones(&mut lab));
+        restore(&mut lab, &backup);
+        if let Some(cut) = cut {
+            back_up(&mut lab, 0..3);
+            lab.heal(cut);
+            lab.run_for(Span::secs(5));
+        }
+        let mut troubles = lab.nodes().filter_map(|node| lab.observation(node)).flat_map(|it| it.troubles);
+        assert!(troubles.any(|it| it.name == "shards_disagree"));
+        drop(troubles);
+        let letter = lab.note(planner(3, 0));
+        assert_eq!(count_delivered(&relay(&mut lab, &[letter])), 1);
+    }
+}
+
+fn cut_zones(lab: &mut Lab) -> tidegate_sim::Impairment {
+    let [near, far] = [0..3, 3..6].map(|nodes| tidegate_sim::Ends::only(nodes.map(node)));
+    lab.impair(near, far, false, tidegate_sim::Conditions::CUT)
+}
+
+#[test]
+#[should_panic(expected = "vaults-4")]
+fn nor_one_that_it_sends_before_the_receiver_has_answered() {
+    let (mut lab, backup) = send_after_a_backup();
+    let cut = cut_zones(&mut lab);
+    restore(&mut lab, &backup);
+    let (trigger, letter) = (lab.note(SENDER), lab.note(planner(3, 0)));
+    lab.relay(&trigger, &letter, control(300));
+    lab.send(&trigger, control(500));
+    lab.run_for(ms(20));
+    lab.heal(cut);
+    lab.run_for(Span::secs(10));
+    assert!(lab.turn_of(&trigger).is_some());
+    assert!(lab.turn_of(&letter).is_some(), "vaults-4");
+}
+
 #[test]
 fn a_receiver_that_is_older_than_its_sender_takes_new_messages() {
     let (mut lab, target) = (Lab::new(1, |_| {}), planner(3, 0));

@@ -1,6 +1,6 @@
 //! Shards whose members all answer, and that have lost one disk at most, need no operator.
 
-use std::sync::Arc;
+use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use fastrand::Rng;
 use tidegate_proto::*;
@@ -90,8 +90,9 @@ fn a_newcomer_that_restarts_beside_a_lost_disk_is_no_second_one_unless_it_is_emp
 
 /// Members lose power in quick succession, on slow and uneven links and disks. One may lose its disk, again and again.
 /// Once they have recovered, any one dies.
-fn restart_again_and_again(seed: u64) {
+fn restart_again_and_again(seed: u64, prepare: fn(&mut Lab)) {
     let (mut lab, mut random) = (one_shard(seed, 3), Rng::with_seed(seed));
+    prepare(&mut lab);
     let (stop, unlucky) = (lab.stop_crane(), NodeId(random.u32(..4)));
     let slowest = [100, 1_000, 3_000, 10_000][random.usize(..4)];
     for (from, to) in [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)] {
@@ -125,9 +126,35 @@ fn restart_again_and_again(seed: u64) {
 }
 
 /// `STANDSTILL_SEEDS=1000..4000` runs others.
-#[test]
-fn after_any_restarts_a_shard_has_a_leader_and_two_of_its_three_deliver_a_stop() {
+fn seeds() -> std::ops::Range<u64> {
     let seeds = std::env::var("STANDSTILL_SEEDS").unwrap_or("0..50".into());
     let (from, to) = seeds.split_once("..").unwrap();
-    (from.parse().unwrap()..to.parse().unwrap()).for_each(restart_again_and_again);
+    from.parse().unwrap()..to.parse().unwrap()
+}
+
+#[test]
+fn after_any_restarts_a_shard_has_a_leader_and_two_of_its_three_deliver_a_stop() {
+    seeds().for_each(|seed| restart_again_and_again(seed, |_| {}));
+}
+
+#[test]
+fn so_it_does_on_links_of_one_megabit() {
+    seeds().for_each(|seed| restart_again_and_again(seed, narrow_links));
+}
+
+/// Each node sends 1 Mbit/s, and drops what would wait for over 100 ms.
+fn narrow_links(lab: &mut Lab) {
+    fn drain(world: &mut tidegate_sim::World, queues: Rc<[Cell<Span>; 3]>) {
+        queues.iter().for_each(|it| it.set((it.get() - ms(1)).max(Span::ZERO)));
+        world.at(world.now() + ms(1), |world| drain(world, queues));
+    }
+    let queues = Rc::<[Cell<Span>; 3]>::default();
+    drain(lab, queues.clone());
+    lab.queue_sends(move |from, _, bytes| {
+        let Peer::Node(from) = from else { return Some(Span::ZERO) };
+        let queue = &queues[from.0 as usize];
+        Some(queue.get() + Span::micros(8 * bytes as i64))
+            .filter(|&wait| wait <= ms(100))
+            .inspect(|&wait| queue.set(wait))
+    });
 }

@@ -5,7 +5,7 @@ use tidegate::{ClusterFile, Deployment, Grant, NodeId, prelude::*, testing::Simu
 use tidegate_proto::{Order, Peer, ShardId, Wait, name_hash};
 use tidegate_sim::{Conditions, DiskImage, Rng};
 
-use crate::yard::{Do, Port, Step, YARD, join, patient, synchronizer, trip};
+use crate::yard::{Do, Port, Step, YARD, join, patient, synchronizer, trip, urgent};
 
 const SHARD: ShardId = ShardId(0);
 const NODES: u32 = 4;
@@ -477,6 +477,24 @@ fn a_zone_that_has_had_a_lost_message_makes_its_sender_stop_the_machines() {
     port.sim.run_for(secs(1));
     assert_eq!(port.flags(2), [""]);
     assert!(says_that_shards_disagree(&mut port));
+}
+
+#[test]
+fn a_loss_that_is_known_stops_no_machine_again_after_a_later_full_stop() {
+    let mut port = Port::new(YARD, &trip());
+    let (images, tell_the_east) = (port.back_up(), Do(vec![Step::Resume("yard".into())]));
+    (0..9).for_each(|_| assert!(port.sim.deliver(port.rig(2), &tell_the_east, patient()).is_delivered()));
+    port.sim.run_for(secs(1));
+    put_the_west_back(&mut port, images.into_iter().map(DiskImage::restored));
+    assert!(
+        (0..3)
+            .any(|_| port.sim.deliver(port.rig(2), &crate::yard::Resume::default(), urgent()).is_delivered())
+    );
+    port.back_up();
+    assert!(port.flags(2).is_empty());
+    assert!((0..3).any(|_| port.sim.deliver(port.rig(2), &tell_the_east, patient()).is_delivered()));
+    port.sim.run_for(secs(1));
+    assert!(port.flags(2).is_empty());
 }
 
 fn says_that_shards_disagree(port: &mut Port) -> bool {

@@ -473,6 +473,10 @@ impl Step<'_> {
                     [first, _, ..] => self.bid(first)?,
                     _ => if_possible(self.probe(recovering[round % recovering.len()]))?,
                 }
+                if let ([alone], true) = (&healthy[..], round == RECOVERY_ROUNDS / 4) {
+                    // It bids on a timer too. A fellow whose disk gives it no seat has no other reason to speak to it.
+                    if_possible(self.bid(*alone))?;
+                }
                 continue;
             };
             for follower in members.iter().copied().filter(|&id| id != leader) {

@@ -297,6 +297,14 @@ impl RuleGate {
         BTreeSet::from_iter(kept.map(|rule| rule.id)).into_iter().for_each(|id| self.doubt(cx, id));
     }
 
+    /// That shard may have lost turns, among them one whose pass it had yet to return. Sums cannot show that one.
+    pub(in crate::leader) fn doubt_claims_of(&mut self, cx: &mut Context, shard: ShardId) {
+        let state = cx.state();
+        let pages = state.added.rulebook.pages().values().map(|page| &page.rule);
+        let kept = pages.filter(|rule| remembers_for_long(rule) && has_pass_out(state, rule.id, shard));
+        BTreeSet::from_iter(kept.map(|rule| rule.id)).into_iter().for_each(|id| self.doubt(cx, id));
+    }
+
     pub(super) fn doubt(&mut self, cx: &mut Context, id: RuleId) {
         match kept_rule(cx.state(), id).map(|rule| matches!(rule.form, Form::Requires(_))) {
             Some(true) => drop_permits(cx, |rule| rule == id),

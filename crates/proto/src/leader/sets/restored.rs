@@ -19,7 +19,7 @@ use super::{
 };
 use crate::{
     ShardId,
-    leader::{context::Context, recorder},
+    leader::{context::Context, losses, recorder},
     observe::Trouble,
     state::{Fact, Life, Op},
 };
@@ -31,6 +31,7 @@ pub(in crate::leader) fn note_restore(cx: &mut Context) {
 
 fn note_going_back(cx: &mut Context) {
     note_fact(cx, Fact::Restored, Some(cx.now));
+    losses::note_all_untold(cx);
     let earlier = cx.state().added.set_facts.keys().copied().find(|it| matches!(it, Fact::WentBack(_)));
     earlier.into_iter().for_each(|earlier| note_fact(cx, earlier, None));
     note_fact(cx, Fact::WentBack(cx.leadership.term.epoch()), Some(cx.now));
@@ -54,7 +55,10 @@ pub(in crate::leader) fn note_later_shard(cx: &mut Context, other: ShardId) {
     let detail =
         format_args!("shard {} has had messages that shard {} has no record of", other.0, cx.shard.0);
     cx.host.report_trouble(SHARDS_DISAGREE, detail);
-    note_witness(cx);
+    // Until it has answered the word of a known loss, that loss explains this.
+    if !losses::is_untold(cx.state(), other) {
+        note_witness(cx);
+    }
 }
 
 /// Whether the shard may have lost turns as its present epoch began.

@@ -49,6 +49,7 @@ impl Serial {
 pub(crate) enum RuleMessage {
     ToKeeper(ToKeeper),
     ToClaimant(ToClaimant),
+    Loss(Loss),
     Poll(Poll),
     Recall(Recall),
     Recount(RuleId, Recount),
@@ -61,6 +62,17 @@ pub(crate) enum RuleMessage {
 pub(crate) enum Farewell {
     Ask,
     Done,
+}
+
+/// Between a shard that may have lost turns and each other one.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Loss {
+    WentBack,
+    /// With the end of what it has had on each of that shard's streams.
+    Heard {
+        told_in: Term,
+        had: Vec<(crate::wire::Track, u64)>,
+    },
 }
 
 /// How a keeper and a claimant compare their sums of the passes that were used for one rule.

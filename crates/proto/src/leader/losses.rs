@@ -1,0 +1,80 @@
+//! A shard that may have lost turns says so to every other shard, since it cannot know whom those concerned.
+//!
+//! The other shard doubts each shared rule of which this one has a pass. It answers with how far it has had this
+//! one's streams, and those go on from there. Otherwise the first message on each would find its number taken.
+//!
+//! # Why it is safe
+//!
+//! [`Fact::Untold`] is logged with the loss, for each shard, and stays until that has committed its doubts and answered.
+//! Until then no pass of an earlier term goes back to it as unused, so its keeper lets nobody by on the strength of that.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::context::Context;
+use crate::{
+    Instant, ShardId, Span, Term,
+    state::{Fact, Op, SetChange, State},
+};
+
+const TELL_EVERY: Span = Span::millis(50);
+/// After a restore all shards do this at once, and each word may need a new session.
+const TOLD_AT_ONCE_MAX: usize = 4;
+/// A shard may be away for long.
+const REPEAT: Span = Span::millis(500);
+
+#[derive(Debug, Default)]
+pub(super) struct Losses {
+    /// The shards that may not have answered, by when each is to be told.
+    untold: VecDeque<(Instant, ShardId)>,
+    tell_at: Instant,
+    /// The term in which each shard last said that it had gone back.
+    heard: BTreeMap<ShardId, Term>,
+}
+
+impl Losses {
+    /// Takes up what the log says is untold. Keepers come first, or their rules could close again after a release.
+    pub(super) fn resume(&mut self, cx: &Context) {
+        let shards = (0..cx.host.net.cluster.shards.len() as u32).map(ShardId);
+        let mut untold = Vec::from_iter(shards.filter(|&shard| is_untold(cx.state(), shard)));
+        let pages = cx.state().added.rulebook.pages();
+        let keeps = |shard| pages.values().any(|page| page.rule.is_shared() && page.rule.is_kept_in(shard));
+        untold.sort_by_cached_key(|&shard| (!keeps(shard), shard.0.abs_diff(cx.shard.0)));
+        self.untold = untold.into_iter().map(|shard| (Instant::LONG_AGO, shard)).collect();
+    }
+
+    /// The shards that are to be told now.
+    pub(super) fn take_due(&mut self, state: &State, now: Instant) -> Vec<ShardId> {
+        let mut due = Vec::new();
+        if self.untold.is_empty() || now < self.tell_at {
+            return due;
+        }
+        self.tell_at = now + TELL_EVERY;
+        while due.len() < TOLD_AT_ONCE_MAX
+            && let Some((_, shard)) = self.untold.pop_front_if(|(at, _)| *at <= now)
+        {
+            due.extend(is_untold(state, shard).then_some(shard));
+        }
+        self.untold.extend(due.iter().map(|&shard| (now + REPEAT, shard)));
+        due
+    }
+
+    /// False for a repeat, which must not undo an operator's release.
+    pub(super) fn hear(&mut self, from: ShardId, term: Term) -> bool {
+        self.heard.insert(from, term) != Some(term)
+    }
+}
+
+pub(super) fn is_untold(state: &State, shard: ShardId) -> bool {
+    state.added.set_facts.contains_key(&Fact::Untold(shard))
+}
+
+pub(super) fn note_all_untold(cx: &mut Context) {
+    let (me, at) = (cx.shard, Some(cx.now));
+    for shard in (0..cx.host.net.cluster.shards.len() as u32).map(ShardId).filter(|&shard| shard != me) {
+        cx.log.record(Op::Set(SetChange::Fact { fact: Fact::Untold(shard), at }));
+    }
+}
+
+pub(super) fn note_told(cx: &mut Context, shard: ShardId) {
+    cx.log.record(Op::Set(SetChange::Fact { fact: Fact::Untold(shard), at: None }));
+}

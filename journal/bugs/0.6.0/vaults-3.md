@@ -1,0 +1,11 @@
+# vaults-3: after two restores from different backups, the archive repeats events
+
+Status: open
+
+Found by an outside test of restores and accepted losses (a model). A shard had been restored once. Later Tuesday's backup was restored, the history was read, and then Monday's was restored. The `rewritten` gap went back to the first restore, and 13 events were archived twice. None is lost, and repeats keep their ids.
+
+Cause: a reader's place names only the last restore that it has passed. If the shard does not know that one, nothing says which earlier ones they share, so it goes back to the first.
+
+No fix was built. Naming the restore before it too would end this case, and not the one with two lost restores. The whole chain would make every event's id grow with each restore. Times cannot decide it, since an older restore may lie on another branch.
+
+Test, expected to fail: `a_reader_of_a_lost_restore_keeps_what_followed_an_earlier_one` in `crates/proto/src/shard/history.rs`.
