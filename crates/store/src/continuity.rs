@@ -97,8 +97,9 @@ impl Continuity {
         if may_await_volume {
             outside.logged = ShardBits::ALL;
         }
+        let (stop, lacks) = (LastStop::read(&file), |stop| found.falls_short_of(stop));
         let tokens = if is_empty { &[][..] } else { &inside.tokens };
-        let whole = (!is_matched || may_await_volume).then(|| outside.change_directory(tokens));
+        let whole = (!is_matched || may_await_volume).then(|| outside.change_directory(tokens, lacks, stop));
         let whole = whole.filter(|_| !is_copy && trial.is_ok()).unwrap_or_default();
         if is_marked {
             // The file outside may have gone back too.
@@ -129,7 +130,7 @@ impl Continuity {
             doubt(outside.shards, "this directory is a copy or is empty, though its node has run")
         } else if is_copy {
             doubt(outside.shards, "this directory is a copy")
-        } else if LastStop::read(&file).is_some_and(|stop| found.falls_short_of(stop)) {
+        } else if stop.is_some_and(lacks) {
             doubt(
                 outside.shards,
                 "this directory lacks a stop that its node had written, so it counts as a copy",

@@ -2,12 +2,12 @@
 
 use tidegate_proto::ShardId;
 
-use crate::{DiskError, checkpoint::random, disk::Directory};
+use crate::{DiskError, checkpoint::random, disk::Directory, frame::Reach};
 
 pub(crate) const INSIDE_FILE: &str = "token.txt";
 /// The file outside remembers so many directories that its node has left. An earlier one counts as a copy.
 const LEFT_MAX: usize = 4;
-const OUTSIDE_LINES: usize = 6 + 2 * LEFT_MAX;
+const OUTSIDE_LINES: usize = 6 + 4 * LEFT_MAX;
 const NONE: &str = "----------------";
 
 /// The directory's file.
@@ -42,6 +42,8 @@ pub(crate) struct Left {
     token: Option<u64>,
     /// Its shards of which the node has taken no entry since, so that it lacks none of theirs.
     whole: ShardBits,
+    /// The [last stop](crate::last_stop) that it took. A snapshot can have the token and lack this.
+    stop: Option<Reach>,
 }
 
 /// A set of shards, in which those that are 64 apart share a bit.
@@ -82,7 +84,11 @@ impl Outside {
     pub(crate) fn decode(bytes: Option<&[u8]>, shards: usize) -> Self {
         let [token, then, home, held, logged, upgraded, left @ ..] = decode::<OUTSIDE_LINES>(bytes);
         let bits = |line: Option<u64>| ShardBits(line.unwrap_or(0));
-        let left = left.chunks(2).map(|lines| Left { token: lines[0], whole: bits(lines[1]) });
+        let left = left.chunks(4).map(|lines| Left {
+            token: lines[0],
+            whole: bits(lines[1]),
+            stop: lines[2].zip(lines[3]),
+        });
         Self {
             token,
             shards: then.map_or(shards, |then| shards.min(then as usize)),
@@ -95,12 +101,18 @@ impl Outside {
     }
 
     /// The node starts on a directory with these tokens, which is not the one that it last ran on. Gives the shards of
-    /// which that lacks no entry.
-    pub(crate) fn change_directory(&mut self, tokens: &[Option<u64>]) -> ShardBits {
+    /// which that lacks no entry. `stop` is the last of the directory that it leaves.
+    pub(crate) fn change_directory(
+        &mut self,
+        tokens: &[Option<u64>],
+        lacks: impl Fn(Reach) -> bool,
+        stop: Option<Reach>,
+    ) -> ShardBits {
         let found = self.left.extract_if(.., |it| tokens.contains(&it.token));
+        let found = found.filter(|it| !it.stop.is_some_and(&lacks));
         let whole = ShardBits(found.fold(0, |bits, it| bits | it.whole.0));
         if self.logged.0 != 0 {
-            self.left.insert(0, Left { token: self.token, whole: self.logged });
+            self.left.insert(0, Left { token: self.token, whole: self.logged, stop });
             self.left.truncate(LEFT_MAX);
         }
         whole
@@ -135,7 +147,11 @@ impl Outside {
             Some(self.logged.0),
             self.upgraded,
         ];
-        let mut lines = own.into_iter().chain(self.left.iter().flat_map(|it| [it.token, Some(it.whole.0)]));
+        let mut lines = own.into_iter().chain(
+            self.left
+                .iter()
+                .flat_map(|it| [it.token, Some(it.whole.0), it.stop.unzip().0, it.stop.unzip().1]),
+        );
         encode::<OUTSIDE_LINES>(std::array::from_fn(|_| lines.next().flatten()))
     }
 }

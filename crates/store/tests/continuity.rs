@@ -222,7 +222,7 @@ fn so_it_is_if_the_run_ends_in_a_crash() {
 
 #[test]
 fn or_in_a_kill_between_a_stop_and_the_next_token() {
-    for goes_back in [false, true] {
+    for (goes_back, is_late) in [(false, false), (true, false), (false, true), (true, true)] {
         let machine = Machine::new();
         machine.hold(&[0]);
         let (mut store, _) = machine.open(SHARDS);
@@ -235,7 +235,13 @@ fn or_in_a_kill_between_a_stop_and_the_next_token() {
         drop(store);
         // The tokens still match, as they would had the node drawn none since the snapshot.
         machine.shell(if goes_back { "cp backup/* node/equipment" } else { ":" });
-        assert_eq!([machine.run(), machine.run()], [goes_back.then_some(SHARDS), None]);
+        if is_late {
+            machine.shell("mv node volume");
+            machine.run();
+            machine.shell(SWAP);
+        }
+        assert_eq!(machine.copied_shards().len(), usize::from(goes_back));
+        assert_eq!([machine.run(), machine.run()], [(goes_back || is_late).then_some(SHARDS), None]);
     }
 }
 

@@ -8,6 +8,8 @@ Cause: after a bare start the real volume counted as a copy, though it lacked no
 
 Fix: the file outside [remembers the directories that its node has left](../../continuity.md#a-volume-that-returns). One that returns as it was left is a copy only in the shards of which the node has taken an entry elsewhere. The rule of mounts-3 is unchanged.
 
+An outside test (a model) then killed nodes just after a stop, rolled their volumes back, and started them once on bare mount points. The volumes passed for whole, since that start had wiped the note of [the last stop](tokens-1.md). That note is now remembered with the token.
+
 Tests: `two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_them` in `crates/tidegate/tests/commands`, on real processes. `a_volume_that_comes_late_is_a_copy_only_in_the_shards_that_were_held_elsewhere` and the four after it in `crates/store/tests/continuity.rs` add repeated bare starts, the upgrade, a crash, and volumes that must not pass.
 
 Cost: after a node has changed directories, its first entry of each shard waits for one sync in `layouts/`.
