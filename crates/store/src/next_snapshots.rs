@@ -25,6 +25,8 @@ const PREFIX: &str = "next-";
 const SMALL_BYTES: u64 = 2 * SMALL_SNAPSHOT_BYTES as u64;
 /// A large state's files need this many times their size to spare: for both of them, two snapshots and a log.
 const AMPLE_FACTOR: u64 = 5;
+/// Such files shrink once they are this many times too large. The log alone seldom changes the need by as much.
+const SHRUNK_FACTOR: u64 = 3;
 
 pub(crate) struct NextSnapshots {
     disk: Arc<dyn Disk>,
@@ -36,7 +38,7 @@ pub(crate) struct NextSnapshots {
 
 #[derive(Default)]
 struct Stock {
-    /// The size of each shard's files. It does not fall during a run, since a busy log would keep it changing.
+    /// The size of each shard's files. A small state's does not fall during a run, since a busy log would keep it changing.
     wanted: BTreeMap<ShardId, u64>,
     is_whole: bool,
 }
@@ -96,7 +98,7 @@ impl NextSnapshots {
                 if needed > usual_max.max(had) && is_ample() {
                     return (*shard, needed);
                 } else if had > usual_max && had >= saved[shard] {
-                    return (*shard, had);
+                    return (*shard, if had > SHRUNK_FACTOR * needed { needed } else { had });
                 }
             }
             if is_too_large(*shard) {

@@ -79,3 +79,15 @@ fn a_large_state_has_them_only_on_an_ample_disk_and_keeps_them_when_that_fills()
     disk.leave_free(0);
     assert_eq!(provide(&log, &disk, &directories(&disk)), [21 * MIB; 2 * SHARDS]);
 }
+
+#[test]
+fn a_large_state_that_has_shrunk_gives_their_space_back() {
+    for restarts in [false, true] {
+        let (mut log, disk) = shards_of(20 * MIB);
+        let [first, second] = [(); 2].map(|()| directories(&disk));
+        assert_eq!(provide(&log, &disk, &first), [21 * MIB; 2 * SHARDS]);
+        install(&mut log, &disk, 2, MIB / 2);
+        let held = provide(&log, &disk, if restarts { &second } else { &first });
+        assert!(held.len() == 2 * SHARDS && held.iter().all(|&bytes| bytes <= 2 * MIB), "{held:?}");
+    }
+}
