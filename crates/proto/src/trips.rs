@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, Blob, EndpointId, Kind, SetId};
+use crate::{ActorId, ActorType, Blob, EndpointId, Kind, SetId};
 
 /// A safety message that also goes straight to an endpoint, which only this actor commands.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,6 +29,8 @@ pub struct Trips {
     pairs: BTreeSet<(Kind, Kind)>,
     /// The stops for which some set may have no default of its own.
     without_default: BTreeSet<Kind>,
+    /// The stops of the types that can be spawned. A spawned actor has no endpoint of its own, and so no [`TripSpec`].
+    spawned: BTreeSet<(ActorType, Kind)>,
 }
 
 impl FromIterator<TripSpec> for Trips {
@@ -45,11 +47,20 @@ impl FromIterator<TripSpec> for Trips {
         let all = || by_actor.values().flatten();
         let without_default =
             all().filter(|it| !it.has_default || !it.sets.is_empty()).map(|it| it.stop).collect();
-        Self { pairs: all().map(|spec| (spec.stop, spec.resume)).collect(), without_default, by_actor }
+        let pairs = all().map(|spec| (spec.stop, spec.resume)).collect();
+        Self { pairs, without_default, by_actor, spawned: BTreeSet::new() }
     }
 }
 
 impl Trips {
+    pub fn with_spawned(self, spawned: BTreeSet<(ActorType, Kind)>) -> Self {
+        Self { spawned, ..self }
+    }
+
+    pub(crate) fn stops_spawned(&self, actor_type: ActorType, kind: Kind) -> bool {
+        self.spawned.contains(&(actor_type, kind))
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &TripSpec> {
         self.by_actor.values().flatten()
     }

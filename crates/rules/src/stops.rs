@@ -26,9 +26,9 @@ pub(crate) fn read(
     drafts: &[Draft<'_>],
     trips: &[Declared],
 ) -> Result<Directions, Error> {
-    let specs = || trips.iter().flat_map(|trip| &trip.specs);
-    let mut resumes: BTreeSet<_> = specs().map(|spec| spec.resume).collect();
-    let (mut stops, mut words) = (specs().map(|spec| spec.stop).collect::<BTreeSet<_>>(), Vec::new());
+    let trips = || trips.iter().filter(|trip| !trip.specs.is_empty() || !trip.spawnable.is_empty());
+    let mut resumes: BTreeSet<_> = trips().map(|trip| trip.resume).collect();
+    let (mut stops, mut words) = (trips().map(|trip| trip.stop).collect::<BTreeSet<_>>(), Vec::new());
     for key in ["stops", "resumes"] {
         for item in source.root().items(key)? {
             let name = &names.kind(item)?.name;

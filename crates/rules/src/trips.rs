@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidegate_proto::{
-    Address, EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, name_hash,
+    ActorType, Address, EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, Trips, name_hash,
     rules::{Form, Role},
 };
 
@@ -16,7 +16,25 @@ use crate::{
 
 pub(crate) struct Declared {
     pub specs: Vec<TripSpec>,
+    pub stop: Kind,
+    pub resume: Kind,
+    /// The types in its scope of which a turn may make more.
+    pub spawnable: Vec<ActorType>,
     pub words: PlainWords,
+}
+
+pub(crate) fn combine(trips: Vec<Declared>) -> Result<Trips, Error> {
+    // A spawned actor has no trip of its own to say which way a message goes, so the whole file must agree.
+    let is_crossed = |own: &Declared| trips.iter().any(|it| it.stop == own.resume || it.resume == own.stop);
+    if let Some(trip) = trips.iter().find(|it| !it.spawnable.is_empty() && is_crossed(it)) {
+        return Err(Error::new(
+            trip.words.line,
+            "this trip covers spawned actors, and another has its stop as a resume, or its resume as a stop",
+            "use other messages, or name a set or single actors from the cluster file in its scope",
+        ));
+    }
+    let spawned = trips.iter().flat_map(|trip| trip.spawnable.iter().map(|&it| (it, trip.stop))).collect();
+    Ok(Trips::from_iter(trips.into_iter().flat_map(|it| it.specs)).with_spawned(spawned))
 }
 
 pub(crate) fn read(
@@ -71,15 +89,25 @@ pub(crate) fn read(
              repeat one below this actor; or leave the actor out of the scope",
         ));
     }
-    let text = format!(
-        "A {} for {} also goes straight to its gateway, and nothing moves there until its turn counts. \
-         A {} is missed unless it was sent after the latest one's turn.",
-        stop.name,
-        scope.written.join(", "),
-        resume.name,
-    );
+    let spawnable = Vec::from_iter(scope.types.iter().copied().filter(|&it| names.is_spawnable(it)));
+    let (stop, resume) = (&stop.name, &resume.name);
+    let of_listed = (!specs.is_empty() || spawnable.is_empty()).then(|| {
+        format!(
+            "A {stop} for {} also goes straight to its gateway, and nothing moves there until its turn counts. \
+             A {resume} is missed unless it was sent after the latest one's turn.",
+            scope.written.join(", "),
+        )
+    });
+    let of_spawned = spawnable.iter().map(|&it| {
+        format!(
+            "A spawned {} has no gateway of its own, so only its handler for {stop} brakes. \
+             That supersedes any earlier {resume}.",
+            names.type_name(it),
+        )
+    });
+    let text = Vec::from_iter(of_listed.into_iter().chain(of_spawned)).join(" ");
     let words = PlainWords { rule: name.into(), line: table.line, text };
-    Ok(Declared { specs, words })
+    Ok(Declared { specs, stop: kinds[0], resume: kinds[1], spawnable, words })
 }
 
 /// An endpoint with a trip takes commands from its own actor alone, and an alarm leaves in the name of its cell's actor.

@@ -148,6 +148,14 @@ impl Staging {
         self.turns.iter().any(|staged| staged.holds.slot == slot)
     }
 
+    /// The items of an actor's turns that are being logged.
+    pub(super) fn items_of(&self, slot: u32) -> impl Iterator<Item = u64> {
+        self.turns
+            .iter()
+            .filter(move |it| it.holds.slot == slot)
+            .flat_map(|it| it.holds.items.iter().copied())
+    }
+
     /// A control message passes a turn that would take longer.
     fn next_queue(&self) -> Option<FragmentQueue> {
         match (self.turns.front(), self.arrivals.front()) {

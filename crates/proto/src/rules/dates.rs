@@ -201,6 +201,16 @@ impl Rules {
         (rule.opener() == Some(touch.role)).then_some(rule)
     }
 
+    /// Whether one turn would open what another closes.
+    pub(crate) fn reopens(&self, opening: &[Touch], closing: &[Touch]) -> bool {
+        opening.iter().any(|touch| {
+            let Some(rule) = self.opened_by_touch(touch) else { return false };
+            let mut closed =
+                closing.iter().filter(|it| it.cell == touch.cell && rule.closer() == Some(it.role));
+            closed.any(|it| rule.holders_freed_by(touch).any(|holder| holder == &*it.holder))
+        })
+    }
+
     /// Leaves out the openings that a stale turn must not make.
     pub(crate) fn drop_openings(&self, touches: &mut Vec<Touch>) {
         touches.retain(|touch| self.opened_by_touch(touch).is_none());

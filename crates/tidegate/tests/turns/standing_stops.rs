@@ -3,6 +3,7 @@
 
 mod ordinary;
 mod raised;
+mod uncounted;
 
 use tidegate::prelude::*;
 use tidegate_sim::Rng;

@@ -117,6 +117,14 @@ impl Executor {
         self.has(slot, |actor| actor.job[Part::Body as usize].is_some() || actor.provisional.is_some())
     }
 
+    /// The items of its ordinary job, which may be other actors' too, and of its provisional turn.
+    pub(in crate::leader) fn open_items(&self, slot: u32) -> impl Iterator<Item = u64> {
+        self.actors.get(&slot).into_iter().flat_map(|actor| {
+            let job = self.jobs.iter().filter(|job| Some(job.number) == actor.job[Part::Body as usize]);
+            job.flat_map(|job| job.items.iter().copied()).chain(actor.provisional)
+        })
+    }
+
     /// Whether a job or a group has it.
     pub(in crate::leader) fn is_busy(&self, slot: u32) -> bool {
         self.has(slot, |actor| actor.job.iter().any(Option::is_some) || actor.provisional.is_some())

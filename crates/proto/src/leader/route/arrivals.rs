@@ -384,8 +384,11 @@ impl Router {
 
     pub(super) fn on_safety_admitted(&mut self, cx: &mut Context, slot: u32, number: u64) {
         self.executor.add_stop(slot, number);
-        if self.owed.holds(slot) {
-            // Its sender's resume may be waiting for an alarm.
+        if self.owed.holds(slot)
+            || self.executor.has_open_turn(slot)
+                && self.schedule.get(number).is_some_and(|it| it.previous.is_some())
+        {
+            // Its sender's resume may be waiting for an alarm, or for an ordinary stop to count.
             self.executor.unpark(cx, &mut self.schedule, slot);
         }
         if stops::hurry_predecessors(cx.now.upper, &mut self.schedule, number) {

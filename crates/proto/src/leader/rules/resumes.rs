@@ -4,7 +4,8 @@
 //!
 //! Every stop's turn is [dated](crate::state::StopDate) on its actor, in its own entry, under any rules. A resume is
 //! compared with all of those dates, and shares its batch with no other safety turn of its actor. It skips a date only
-//! if the rules of the stop's time and the present ones both allow that, so no edit can hide a stop.
+//! if the rules of the stop's time and the present ones both allow that, so no edit can hide a stop. An ordinary stop
+//! has no date until it counts, so a safety resume does not run beside one.
 
 use std::collections::BTreeSet;
 
@@ -19,8 +20,8 @@ use crate::{
         schedule::Item,
     },
     program::Effect,
-    rules::{ClosingTurn, Role, Rule, Subject},
-    state::{GuardChange, Op, StopDate, StopSort},
+    rules::{ClosingTurn, Footprint, Role, Rule, Subject},
+    state::{GuardChange, Op, StopSort},
 };
 
 impl RuleGate {
@@ -29,7 +30,11 @@ impl RuleGate {
         let is_resume = |kind| self.resumes(view.actor(item.slot), kind);
         let Some((from, message)) = item.work.seen().filter(|it| is_resume(it.1.kind)) else { return false };
         let (resume, decided) = (self.subject_from(view, from, message), decided(view, item));
-        let undone = view.state.stop_dates(item.slot).iter().filter(|stop| self.may_undo(&resume, stop));
+        let undone = view
+            .state
+            .stop_dates(item.slot)
+            .iter()
+            .filter(|stop| self.may_undo(&resume, stop.kind, &stop.sort));
         // A trip's resume must wait for the outcome even of its own sender's stop.
         let must_wait =
             self.trips().is_resume(resume.to, resume.kind) && plans::timer_of(view, item).is_none();
@@ -41,10 +46,36 @@ impl RuleGate {
             .any(|stop| !decided.follows(&stop, view.now))
     }
 
-    fn may_undo(&self, resume: &Subject<'_>, stop: &StopDate) -> bool {
-        match &stop.sort {
-            StopSort::Undeclared => self.stops(resume.to, stop.kind),
-            StopSort::Ruled { judges, is_ordinary } if !self.is_trip(resume.to, stop.kind) => {
+    /// Whether a resume may undo this ordinary turn of its actor, which has begun and has yet to count.
+    pub(in crate::leader) fn may_undo_turn(&self, view: View, resume: &Item, turn: &Item) -> bool {
+        let [Some(own), Some(other)] = [resume, turn]
+            .map(|it| it.work.seen().map(|(from, message)| self.subject_from(view, from, message)))
+        else {
+            return false;
+        };
+        let reopens = |closing: &Footprint| {
+            let read = self.read_footprint(view, resume);
+            let opening = resume.footprint.as_deref().or(read.as_ref());
+            opening.is_some_and(|opening| self.reopens(opening.touches(), closing.touches()))
+        };
+        self.stops(other.to, other.kind) && self.may_undo(&own, other.kind, &self.sort_of(&other, true))
+            || turn.footprint.as_deref().is_some_and(reopens)
+    }
+
+    /// For a stop that is no trip.
+    fn sort_of(&self, stop: &Subject<'_>, is_ordinary: bool) -> StopSort {
+        match self.effects_of(stop) {
+            (true, _) => StopSort::Ruled { judges: self.judges_closed_by(stop).collect(), is_ordinary },
+            (false, _) => StopSort::Whole,
+        }
+    }
+
+    fn may_undo(&self, resume: &Subject<'_>, stop: Kind, sort: &StopSort) -> bool {
+        match sort {
+            StopSort::Undeclared => self.stops(resume.to, stop),
+            StopSort::Ruled { judges, is_ordinary }
+                if !self.is_trip(resume.to, stop) && !self.trips().stops_spawned(resume.actor_type, stop) =>
+            {
                 // An ordinary turn leaves the latch alone, and the rules that it has closed date it themselves.
                 let is_for_others =
                     || self.trips().is_resume(resume.to, resume.kind) || self.opens_any(resume);
@@ -82,12 +113,10 @@ impl RuleGate {
         let sort = if self.is_trip(actor, kind) {
             (item.plan.is_some() || self.needs_exact_date(view, slot, kind, effects))
                 .then_some(StopSort::Whole)?
+        } else if self.trips().stops_spawned(view.state.actor_type(slot), kind) {
+            StopSort::Whole
         } else if self.stops(actor, kind) {
-            let stop = self.subject_from(view, from, message);
-            match self.effects_of(&stop) {
-                (true, _) => StopSort::Ruled { judges: self.judges_closed_by(&stop).collect(), is_ordinary },
-                (false, _) => StopSort::Whole,
-            }
+            self.sort_of(&self.subject_from(view, from, message), is_ordinary)
         } else {
             (!self.resumes(actor, kind)).then_some(StopSort::Undeclared)?
         };
