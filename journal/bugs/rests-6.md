@@ -1,6 +1,6 @@
 # rests-6: in the model check, a shard does not recover after two restores among changes of seats
 
-Status: partly fixed
+Status: fixed
 
 Found by a run of the model check's `deep` suite (a model), in its line with `--restores 3`. It reported "recovery does not finish" after 126 steps. It has not been shown in the simulator or on real processes.
 
@@ -20,6 +20,6 @@ Three more causes were found in that line for 0.7.0:
 
 Each has a test beside the first. All 100,000 walks of the line then passed. That run and the next also had the fix for [manual-7](manual-7.md).
 
-Left: in the same line with learners, recovery does not finish in 2 of 50,000 walks. Those were not read.
+In the same line with learners, recovery did not finish in 2 of 50,000 walks. One was read, and the fault was the model's. A pair's leader restarted on an abandoned disk that gave it no seat, so it probed nobody. Its healthy fellow bids on a timer, which makes the two compare seats, but in the model it never did. With that bid, all 50,000 walks pass.
 
-Test, expected to fail: `testing/bugs/run.py rests-6` runs that line, and CI does not.
+Test: `testing/bugs/run.py rests-6` runs that line, and CI does not.
