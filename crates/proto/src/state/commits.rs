@@ -19,10 +19,11 @@ pub(super) struct Commits {
 }
 
 impl Commits {
-    /// Whether this commit must visit all.
+    /// Whether this commit must visit all. One that goes back must, as after a crash that has cost the log its end: a
+    /// table keeps no way back from the entries that it takes for committed.
     pub(super) fn advance(&mut self, index: u64) -> bool {
         self.latest = index;
-        let is_whole = self.whole < self.unusual || index.abs_diff(self.whole) >= ENTRIES_MAX;
+        let is_whole = self.whole < self.unusual || index < self.whole || index - self.whole >= ENTRIES_MAX;
         if is_whole {
             self.whole = index;
         }
@@ -61,6 +62,7 @@ impl Commits {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::state::{Events, FragmentQueue, State};
 
     #[test]
     fn all_tables_are_visited_until_an_unusual_change_is_committed_and_otherwise_seldom() {
@@ -72,5 +74,19 @@ mod tests {
         assert!(!commits.advance(650));
         assert_eq!(commits.prepare(645, &Op::Nothing), None);
         assert_eq!([646, 647].map(|index| commits.prepare(index, &Op::Begin)), [Some(650), None]);
+    }
+
+    #[test]
+    fn every_table_can_undo_what_follows_a_commit_that_has_gone_back() {
+        for lost in [1, 10, ENTRIES_MAX, 99] {
+            let mut state = State::default();
+            state.commit(100);
+            state.commit(100 - lost);
+            let before = state.encode();
+            let op = Op::Piece { queue: FragmentQueue::Turns, bytes: vec![1].into() };
+            state.apply(101 - lost, &op, &mut Events(None)).unwrap();
+            state.undo(100 - lost);
+            assert_eq!(state.encode(), before, "{lost} entries were lost");
+        }
     }
 }
