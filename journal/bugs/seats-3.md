@@ -1,6 +1,6 @@
 # seats-3: after a restore of copies that were made node by node, a shard waited, though the manual said that it runs
 
-Status: fixed
+Status: partly fixed
 
 An independent test of procedures (a model) left it as a lead. `testing/bugs/procedures/fuzz.py 1 45` repeats it, and the simulator met it in 23 of 600 such restores.
 
@@ -10,8 +10,10 @@ No protocol can go on by itself there, unless it is told of the restore. Disk fo
 
 But a node now [knows a copy](../continuity.md), and two copies beside an empty directory are a restore, which stops the machines and needs no order. That one of them is out of date adds no loss that a restore does not have.
 
-Fix: with two copies and one blank member, the shard goes on from the best log in its zone, as it would on the order. Two blank members still wait.
+Fix: with two copies and one blank member, the shard goes on from the best log in its zone, as it would on the order.
 
-Tests, in `crates/sim/tests/contract`: `pasts::copies_that_were_made_one_by_one_start_by_themselves` waited in 57 of 1,000 seeds without the fix, and in none with it. `pasts::copies_that_were_made_one_by_one_keep_all_from_before_the_first` has copies that nothing shows to be such. Those may wait, and lose nothing.
+Left: if two members were copied before they had their seats, the shard still waits for the order. About one seed in 1,000 has that, which showed once other fixes had moved the seeds. To count a former member's copy as the second would lose confirmed turns when volumes are moved and two are mounted late. A safe fix needs each blank member to know that its own directory is a copy, which the store says only of shards that are in it. That was not built. The last test in `pasts.rs` is expected to fail.
+
+Tests, in `crates/sim/tests/contract`: `pasts::copies_that_were_made_one_by_one_start_by_themselves_if_two_members_have_the_shard` waited in 57 of 1,000 seeds without the fix, and in none with it. `pasts::copies_that_were_made_one_by_one_keep_all_from_before_the_first` has copies that nothing shows to be such. Those may wait, and lose nothing.
 
 Cost: none.

@@ -244,8 +244,8 @@ fn restore_and_black_out(seed: u64, is_upgrade: bool, mut stops_it: bool) {
     site.settle();
 }
 
-/// True if it took an operator's order.
-fn restore_copies_made_one_by_one(seed: u64, is_noticed: bool) -> bool {
+/// If it took an operator's order, gives how many members had no seat when they were copied.
+fn restore_copies_made_one_by_one(seed: u64, is_noticed: bool) -> Option<usize> {
     let mut site = Site::new(seed, REPLACE_AFTER);
     site.run_and_halt();
     site.settle();
@@ -266,16 +266,23 @@ fn restore_copies_made_one_by_one(seed: u64, is_noticed: bool) -> bool {
     site.lab.put_back(site.all.clone(), &copies);
     site.stops = stops;
     site.boot(site.all.clone());
-    let has_waited = !site.serves(CHANGES * 2);
-    if has_waited {
+    let lacking = (!site.serves(CHANGES * 2)).then(|| {
         // To the shard it looks like two lost disks.
         eprintln!("waits {}", site.show());
         let (_, blanks) = site.lab.waits().into_iter().find(|(wait, _)| *wait == Wait::Data).unwrap();
         let missing = site.pick(&blanks);
         (0..3).for_each(|_| site.lab.insist(Order::GoOnWithout { missing, new: missing }));
-    }
+        let is_seated = |node: NodeId| {
+            let meta = copies[node.0 as usize]
+                .shards
+                .get(&SHARD)
+                .map(|it| postcard::from_bytes::<(u64, Seats)>(&it.meta));
+            meta.is_some_and(|meta| meta.is_ok_and(|(_, seats)| seats.members.contains(&node)))
+        };
+        blanks.into_iter().filter(|&it| !is_seated(it)).count()
+    });
     site.settle();
-    has_waited
+    lacking
 }
 
 #[test]
@@ -299,7 +306,25 @@ fn copies_that_were_made_one_by_one_keep_all_from_before_the_first() {
 }
 
 #[test]
-fn copies_that_were_made_one_by_one_start_by_themselves() {
-    let waits = Vec::from_iter((1..=10 * SEEDS).filter(|&seed| restore_copies_made_one_by_one(seed, true)));
+fn copies_that_were_made_one_by_one_start_by_themselves_if_two_members_have_the_shard() {
+    let waits_needlessly =
+        |&seed: &u64| restore_copies_made_one_by_one(seed, true).is_some_and(|lacking| lacking < 2);
+    let waits = Vec::from_iter((1..=10 * SEEDS).filter(waits_needlessly));
     assert!(waits.is_empty(), "a restored shard waits for an operator in seeds {waits:?}");
+}
+
+#[test]
+#[should_panic(expected = "seats-3")]
+fn so_they_do_if_two_members_were_copied_before_they_had_their_seats() {
+    let mut site = (1..).map(|seed| Site::new(seed, REPLACE_AFTER)).find(|it| it.all.len() == 5).unwrap();
+    site.settle();
+    let spares = [3, 4].map(|it| site.lab.copy_disk(NodeId(it)));
+    for (old, new) in [(1, 3), (2, 4)] {
+        site.lab.insist(Order::Replace { old: NodeId(old), new: NodeId(new) });
+        site.lab.run_for(CHANGES * 3);
+    }
+    let copies = Vec::from_iter(site.lab.halt().into_iter().take(3).chain(spares).map(DiskImage::restored));
+    site.lab.put_back(site.all.clone(), &copies);
+    site.boot(site.all.clone());
+    assert!(site.serves(CHANGES * 2), "seats-3: {}", site.show());
 }
