@@ -25,3 +25,13 @@ The host was noisy, and grew worse. The three pairs of runs waited about 18, 52 
 **With gateways the newer code was worse in every pair:** it took 5% to 13% more cores, and confirmed fewer stops. That was not traced. One suspect is that each gateway now also keeps its prompt lane open, with a datagram to each replica every second. The counts of braked stops cannot be compared, since the newer summary counts struck gateways too.
 
 The verdicts are incomplete because of [stalls that the drill may have caused](bugs/checks-1.md#stalls-of-the-drills-own-making). `peak` had 571 to 869 such misses and 54 to 6,297 late reports, and `two-zones-equipment` 262 to 693 late reports.
+
+## Tracing the cost with gateways
+
+The simulator counts the same datagrams for each message, and the same takeovers, in 3de4c3d9 and 139dcc4d. Gateways send 5% more, which are the calls that keep their prompt lanes open.
+
+Two alternate pairs of 15 s ran at high priority on a busy machine. 3de4c3d9 took 6.14 and 6.10 cores, and 139dcc4d 6.37 and 6.26. All four confirmed every stop, and a brake's p99.9 was 5.5 and 5.7 ms against 7.8 and 6.8. The rise is spread over the nodes' and gateways' I/O threads, and tokens take 0.3% of all. So the fixes cost about 3% there. The larger gaps above were probably the host, which grew worse while the newer code always ran second.
+
+## Instructions
+
+With [the fixes for links](link-fixes.md), `bench/cost.py` counts 223,114 instructions and 6.88 datagrams for each message of `stop`, and 40,684 instructions for `peak`. The budgets were 213,000, 7.45 and 41,000, and are now 5% over these counts.

@@ -30,14 +30,10 @@ Its record checks were spoilt by joins-1, steps-3 and outages-1, by a new comman
 
 ## Fixes that are still worth taking
 
-None was tried on this tree. Those for links rest on one another.
+None was tried on this tree. [Those for links](link-fixes.md) have been taken.
 
 | For | Its note in that journal | Its tests there |
 |---|---|---|
-| ties-1 | `bugs/swarm-6.md` | `an_end_that_never_counted_gives_way_to_the_election_that_went_on_without_it` |
-| queues-1 | `shared-links.md` | `a_leader_that_dies_during_or_just_after_jitter_costs_no_stop` |
-| Most of queues-2 | `floods-and-jams.md`, `jammed-links.md` | `links_that_carry_less_than_the_calm_need_still_brake_and_carry_most_control`, `heavy_jitter_refuses_nothing` |
-| storms-1, half of bids-1, and the stop at 20% loss | `storms-of-doubt.md` | Only seeds and whole runs |
-| mends-5 | `bugs/mends-5.md` | `so_they_do_if_it_was_open_and_idle` |
+| Most of storms-1, and half of bids-1 | `storms-of-doubt.md` | Only seeds and whole runs |
 | Half of known-35 | `bugs/steps-3.md` | `a_report_says_how_long_it_waited_for_its_actor_to_enter_a_set`, `a_message_is_promised_nothing_while_its_actor_enters_a_set` |
 | steps-1 | `steps-within-a-term.md` | `held_messages_that_were_accepted_do_not_miss_while_a_change_is_applied` |

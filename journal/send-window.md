@@ -1,5 +1,7 @@
 # The send window
 
+Its probes have since given way to [numbered envelopes](shared-links.md).
+
 ## The problem
 
 Admission knew nothing of the network. In `narrow-links` each host sends 5,000 datagrams or 40 Mbit a second through one queue, and bulk asks for far more. No stop was on time, and the cluster did not recover. Without the bulk every stop was on time (median 5.5 ms), with 99.994% of control messages.

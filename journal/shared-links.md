@@ -1,6 +1,6 @@
 # Shared links, jitter and the cliff
 
-**This is not in the product.** Its code is commit f9f22d2e, which history keeps. With it two drill tests fail, `backlog-beside-holds` and `on_two_cores_accepted_groups`: accepted work misses behind groups, as it does on other seeds without it. Those misses must be mended first. It also has the checker blame no disk that is under 100 µs slower, a change that was made after a test failed and that needs a second reader.
+Most of this is in 0.7.0. [What was left out](link-fixes.md) is listed with the figures of that code.
 
 This follows [link-queues](link-queues.md), and replaces the probes of [send-window](send-window.md). Figures are simulated unless they say otherwise. Most are one or two seeds of 4 s near a tipping point, and of the form of that moment, so small differences are chance.
 

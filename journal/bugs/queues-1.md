@@ -1,9 +1,13 @@
 # queues-1: a leader that dies while links queue, or just after, costs a stop
 
-Status: open
+Status: partly fixed
 
 Found by a review (a model), in the simulator. Links between nodes jitter by 30 ms for a second, are calm for 50 ms, and the leader dies as a stop of 20 ms is sent. It is not delivered in 12 of 12 seeds, where 0.5.0 delivered each in 7 ms. The outcome is true, and a trip brakes within 11 ms, so only machines without a trip are exposed.
 
 Cause: followers add twice the [links' queue](../link-queues.md) to their patience, so that a queue deposes no live leader, and that measure outlasts its cause by about 100 ms. On real processes on a noisy host, [followers' patience for stalls](../short-of-processors.md) has a like cost.
 
-Test, expected to fail: `queues::a_leader_that_dies_just_after_heavy_jitter_costs_no_stop` in `crates/sim/tests/contract`.
+Fix: that measure now [tells jitter from a queue](../shared-links.md#jitter). Test: `queues::a_leader_that_dies_during_or_just_after_jitter_costs_no_stop` in `crates/sim/tests/contract`, whose first case was the expected failure.
+
+Left: behind a real queue, a follower cannot tell a dead leader from one whose word is on its way. The test after that one is expected to fail.
+
+Cost: see [the fixes for links](../link-fixes.md).

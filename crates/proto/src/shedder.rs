@@ -175,9 +175,9 @@ impl Shedder {
         self.decide(now);
     }
 
-    /// What it refused for has ended at once, so this tick takes back far more than usual.
-    pub(crate) fn relent(&mut self) {
-        self.sum = (self.sum - RANGE / 5).max(0);
+    /// What it refused for has ended at once, so this tick takes back far more than usual, until this priority passes.
+    pub(crate) fn relent(&mut self, priority: Priority) {
+        self.sum = (self.sum - RANGE / 5).max(self.sum.min(start_of(priority) - GRACE));
     }
 
     fn decide(&mut self, now: Instant) {

@@ -158,18 +158,15 @@ impl Process {
         }
     }
 
-    /// A node that works off a flood never sleeps either, but deals with many messages in each wake.
+    /// A node that works off a flood never sleeps either, but each wake ends a message.
     pub(crate) fn excuse_busy_spins(&mut self, now: Instant) {
         const LOOK_EVERY: u32 = 50;
-        const MESSAGES_PER_BUSY_WAKE: u64 = 10;
         let Core::Node(node) = &self.core else { return };
         if self.spins > 0 && self.spins.is_multiple_of(LOOK_EVERY) {
             let counters = node.status(now).counters;
             let dealt_with = [counters.refused, counters.delivered, counters.missed].iter().flatten().sum();
             let before = std::mem::replace(&mut self.dealt_with, dealt_with);
-            if self.spins > LOOK_EVERY
-                && dealt_with >= before + u64::from(LOOK_EVERY) * MESSAGES_PER_BUSY_WAKE
-            {
+            if self.spins > LOOK_EVERY && dealt_with >= before + u64::from(LOOK_EVERY) {
                 self.spins = 0;
             }
         }

@@ -16,3 +16,5 @@ Our guess for the large payloads was that a stop's entry waits behind slices for
 | and they pass the window too | 13 |
 
 Test, expected to fail: `a_stop_passes_large_payloads_on_any_seed` in `testing/drill/tests/tuning.rs`.
+
+With [the fixes for links](../../link-fixes.md), 1 of 40 seeds has a late stop beside large payloads, where 4 had. An entry now also waits for the first job of stops that begins while it is open. Before, a successor could get an accepted stop without its turn. That was seen on one seed of the refused work, and has no test of its own.

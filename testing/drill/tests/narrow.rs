@@ -2,6 +2,7 @@
 
 use std::{path::Path, time::Duration};
 
+use rayon::prelude::*;
 use tidegate_drill::{
     report::{Conclusion, Report},
     simulated,
@@ -127,6 +128,46 @@ fn a_shortage_of_packets_costs_bulk_first_and_no_stop() {
 }
 
 #[test]
+fn links_that_carry_less_than_the_calm_need_still_brake_and_carry_most_control() {
+    for (name, packets) in [("whole-load", 1_500.0), ("shared-link", 8_000.0)] {
+        let report = start_of(name, |it| {
+            (it.seed, it.warmup, it.capacity.packets_per_s) = (2, it.duration, Some(packets));
+            // Stops that come together would not fit by themselves.
+            it.traffic[0].rate = 5.0;
+        });
+        let [position, proximity, normal, bulk] =
+            ["position", "proximity", "route", "planning"].map(|traffic| on_time(&report, traffic));
+        assert!(brakes_all(&report) && (position * 2 + proximity) / 3 >= 930 && normal >= bulk, "{report}");
+    }
+}
+
+/// The first second of a flood, with gateways.
+fn lossy_flood(seed: u64, target: &str) -> Report {
+    let text = TERMINAL.replace("LIMIT", "mbit_per_s = 30, loss = 0.005").replace("TARGET", target);
+    let scenario = Scenario::parse("test", &text.replace("planners = 30", "planners = 30, gateways = true"));
+    let (warmup, duration) = (Duration::ZERO, Duration::from_secs(1));
+    simulated::run(&Scenario { seed, warmup, duration, ..scenario.unwrap() }, None).unwrap()
+}
+
+#[test]
+fn a_flood_that_starts_at_once_on_a_narrow_lossy_link_breaks_no_promise() {
+    for (seed, target) in (1..=4).zip(["planner", "carrier"].into_iter().cycle()) {
+        let report = lossy_flood(seed, target);
+        let brakes = report.verdict.traffic["stop"].brakes.as_ref().unwrap();
+        assert!(brakes.late_brakes.is_empty() && report.conclusion() == Conclusion::PromisesKept, "{report}");
+    }
+}
+
+#[test]
+fn heavy_jitter_refuses_nothing() {
+    let report = start_of("whole-load", |it| {
+        (it.capacity, it.network.jitter) = (Default::default(), Duration::from_millis(10));
+        it.warmup = it.duration;
+    });
+    assert!(["proximity", "route", "planning"].iter().all(|it| on_time(&report, it) >= 980), "{report}");
+}
+
+#[test]
 fn jitter_is_not_taken_for_a_narrow_link() {
     let report = start_of("whole-load", |it| {
         (it.capacity, it.network.jitter) = (Default::default(), Duration::from_millis(5));
@@ -144,6 +185,42 @@ fn a_gateway_on_a_wire_answers_a_stop_with_one_datagram() {
         (report.verdict.traffic["zone-stop"].offered as f64, report.gateways.as_ref().unwrap());
     // Each also greets its replicas, with up to four datagrams a second.
     assert!(gateways.sent_per_s < stops * 63.0 * 1.5 + 126.0 * 4.0, "{report}");
+}
+
+#[test]
+fn the_first_stops_on_a_shared_link_draw_no_storm_of_repeats() {
+    for seed in 1..=4 {
+        let report = start_of("shared-link", |it| {
+            (it.seed, it.capacity.packets_per_s, it.capacity.nodes_per_link) =
+                (seed, Some(6_000.0), Some(10));
+            it.traffic.truncate(1);
+            it.duration /= 2;
+        });
+        assert_eq!(report.verdict.traffic["zone-stop"].brakes.as_ref().unwrap().default_stops, 0, "{report}");
+    }
+}
+
+#[test]
+fn one_nodes_bulk_gives_way_to_its_neighbours_control() {
+    let bulk = [1, 2, 3, 4].map(|seed| {
+        let report = start_of("shared-link", |it| {
+            (it.seed, it.warmup, it.capacity.packets_per_s) = (seed, it.duration * 2, Some(7_000.0));
+        });
+        let [position, proximity, bulk] =
+            ["position", "proximity", "planning"].map(|it| on_time(&report, it));
+        assert!((position * 2 + proximity) / 3 >= 990, "{report}");
+        bulk
+    });
+    // In any one second, bulk gets from a thirtieth to two fifths through.
+    assert!(bulk.iter().sum::<u64>() / 4 < 400, "{bulk:?}");
+}
+
+/// While the link's budget overlooked plain messages, about half of such runs confirmed stops late.
+#[test]
+fn a_flood_that_has_waited_in_its_streams_is_not_logged_ahead_of_stops_all_at_once() {
+    let confirms_all = |&seed: &u64| on_time(&lossy_flood(seed, "carrier"), "stop") == 1000;
+    let good = (1..=16).into_par_iter().filter(confirms_all).count();
+    assert!(good >= 12, "{good} of 16 runs confirmed every stop");
 }
 
 /// A known issue. Nearly every seed shows it.

@@ -22,15 +22,18 @@ pub(super) const SLOWLY: Span = Span::millis(100);
 const DOUBLINGS_MAX: u32 = 2;
 /// A link that has lost a packet is called lossy for this long.
 const LOSSY_FOR: Span = Span::secs(60);
+/// So is one with a silent replica, which may be the one that should send the first trip.
+const DOUBTED_FOR: Span = Span::secs(3);
 /// A gateway that has ignored this many copies is probably gone.
 const QUICK_REPEATS_MAX: u32 = 16;
 /// One in this many quick copies also goes on another lane. The first of those leaves within a stop's 20 ms.
 const OTHER_LANE_EVERY: u32 = 4;
-
-/// What queues add to the wait for a gateway's answer to something that has been sent this many times before.
-pub(super) fn back_off(net: &Net, tries: u32) -> Span {
-    net.gateway_queue() * (4 << tries.min(DOUBLINGS_MAX))
-}
+/// Fewer gateways may well all be silent by chance.
+const SILENT_MIN: usize = 4;
+/// Answers to words that queued together come within this time.
+const ANSWERS_APART: Span = Span::millis(1);
+/// A repeat that is held this long still comes within a command's grace.
+const HELD_MAX: Span = Span::millis(35);
 
 /// On a crowded host an answer is late because a replica has yet to read it, and a repeat would make it later.
 pub(super) const WAIT_IN_A_CROWD: Span = Span::millis(40);
@@ -86,6 +89,12 @@ impl Answers {
         if self.lossy.contains(&endpoint) { SOON } else { (self.smoothed * 5 / 2).clamp(SOON, WAIT_MAX) }
     }
 
+    /// What queues add to the wait for an answer to something that has been sent this many times before.
+    pub(super) fn back_off(&self, net: &Net, endpoint: EndpointId, tries: u32) -> Span {
+        let queue = if self.is_lossy(endpoint) { net.gateway_queue() } else { net.past_gateway_queue() };
+        queue * (4 << tries.min(DOUBLINGS_MAX))
+    }
+
     /// The same for anything, once it has been sent this many times before.
     pub(super) fn repeat_after(
         &self,
@@ -103,12 +112,42 @@ impl Answers {
     }
 }
 
+/// Holds back the repeats to gateways on wires while none of them answers.
+///
+/// Losses strike some gateways, and a queue all. So one repeat asks for the rest, which follow once any has answered.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Silence {
+    answered_at: Option<Instant>,
+    holds_until: Option<Instant>,
+}
+
+impl Silence {
+    pub(super) fn note_answer(&mut self, now: Instant) {
+        self.answered_at = Some(now);
+        self.holds_until = self.holds_until.min(Some(now + ANSWERS_APART));
+    }
+
+    /// What first left at `sent` is repeated to one of so many gateways that are `awaited`.
+    pub(super) fn note_repeat(&mut self, now: Instant, sent: Instant, awaited: usize) {
+        if awaited >= SILENT_MIN && self.answered_at < Some(sent) {
+            self.holds_until = Some(now + SOON * 2);
+        }
+    }
+
+    /// When to repeat what first left at `sent`, and is otherwise `due`.
+    pub(super) fn delay(&self, due: Instant, sent: Option<Instant>) -> Instant {
+        self.holds_until.zip(sent).map_or(due, |(until, sent)| due.max(until.min(sent + HELD_MAX)))
+    }
+}
+
 /// What a gateway knows of its link's losses.
 #[derive(Debug, Default)]
 pub(crate) struct Losses {
     /// When a repeat came whose first copy has not. Through another replica it may only have overtaken that.
     suspected: Option<Instant>,
     lost: Option<Instant>,
+    /// When a replica last left a call unanswered.
+    silent: Option<Instant>,
 }
 
 impl Losses {
@@ -121,8 +160,18 @@ impl Losses {
         }
     }
 
+    pub(crate) fn note_silence(&mut self, now: Instant) {
+        self.silent = Some(now);
+    }
+
+    /// The answer was only in a queue.
+    pub(crate) fn excuse_silence(&mut self) {
+        self.silent = None;
+    }
+
     pub(crate) fn are_recent(&self, now: Instant) -> bool {
         self.last_loss(now).is_some_and(|at| now - at < LOSSY_FOR)
+            || self.silent.is_some_and(|at| now - at < DOUBTED_FOR)
     }
 
     fn last_loss(&self, now: Instant) -> Option<Instant> {
@@ -143,6 +192,18 @@ mod tests {
         losses.observe(at(1000), true, true);
         losses.observe(at(1500), false, false);
         assert!(losses.are_recent(at(2000)) && !losses.are_recent(at(62_000)));
+    }
+
+    #[test]
+    fn one_repeat_asks_for_all_silent_gateways_until_any_answers() {
+        let (mut silence, at) = (Silence::default(), |millis| Instant(0) + Span::millis(millis));
+        silence.note_repeat(at(9), at(0), 3);
+        assert_eq!(silence.delay(at(9), Some(at(0))), at(9));
+        silence.note_repeat(at(9), at(0), 6);
+        assert_eq!([Some(at(0)), None].map(|sent| silence.delay(at(9), sent)), [at(15), at(9)]);
+        silence.note_answer(at(10));
+        silence.note_repeat(at(11), at(0), 6);
+        assert_eq!(silence.delay(at(9), Some(at(0))), at(11));
     }
 
     #[test]

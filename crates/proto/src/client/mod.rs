@@ -54,6 +54,8 @@ pub struct Client {
     outbound: Outbound,
     commands: Commands,
     endpoints: Endpoints,
+    /// While it waits for a queue to end.
+    default_stop_wanted_since: Option<Instant>,
     contacts: Contacts,
     /// It has slept through ticks, for want of anything to do in them.
     is_resting: bool,
@@ -82,6 +84,7 @@ impl Client {
             timeline,
             outbound: Outbound::new(Party::Client(id), None, timeline),
             commands: Commands::new(id, timeline),
+            default_stop_wanted_since: None,
             endpoints: Endpoints::new(id, timeline),
             is_resting: false,
             braked: VecDeque::new(),
@@ -445,11 +448,18 @@ impl Client {
     fn ask_default_stops(&mut self) {
         let (id, now) = (self.id, self.net.now());
         let (from, at) = (Address::Client { client: id, sender: DEFAULT_STOP_SENDER }, self.timeline.at(now));
-        let (net, outbound) = (&self.net, &mut self.outbound);
+        let (net, outbound, wanted_since) =
+            (&self.net, &mut self.outbound, &mut self.default_stop_wanted_since);
+        let since = wanted_since.take().unwrap_or(now);
         self.endpoints.ask_default_stops(
             now,
             std::mem::take(&mut self.events.default_stop_failed),
             |endpoint, actor, stop, earlier| {
+                // The machine has braked. A whole zone's default stops would prolong the queue that made them needed.
+                if now - since < (net.hinted_queue() * 32).min(DEFAULT_STOP_DEADLINE) {
+                    *wanted_since = Some(since);
+                    return None;
+                }
                 let payload = crate::codec::exactly(&(endpoint, stop, earlier));
                 let letter = Letter { to: Address::Actor(actor), kind: DEFAULT_STOP, payload };
                 let (priority, deadline, none) = (Priority::Safety, DEFAULT_STOP_DEADLINE, Span::ZERO);

@@ -7,6 +7,7 @@
 
 use super::{
     context::{Context, View},
+    execute::Plain,
     log::UNIT_BYTES_MAX,
     staged::Staging,
 };
@@ -71,12 +72,20 @@ pub(super) fn bundle_bytes(view: View, part: Part) -> usize {
     if part == Part::Body { view.host.net.window.size().min(UNIT_BYTES_MAX) } else { UNIT_BYTES_MAX }
 }
 
-pub(super) fn has_link_share(cx: &Context, intake: &Intake, staging: &Staging, stream: StreamKey) -> bool {
+pub(super) fn has_link_share(
+    cx: &Context,
+    intake: &Intake,
+    staging: &Staging,
+    plain: &Plain,
+    stream: StreamKey,
+) -> bool {
     let priority = stream.track.priority();
+    // Plain messages are in no entry yet, but may all be logged in this very step.
+    let is_taken = |room: Option<usize>| room.is_some_and(|room| room <= plain.bytes());
     let is_lossy =
-        || loss_limit(cx.view(), priority) >= Some(TRICKLE_BYTES) && loss_room(cx, priority) == Some(0);
+        || loss_limit(cx.view(), priority) >= Some(TRICKLE_BYTES) && is_taken(loss_room(cx, priority));
     priority <= Priority::Control
-        || link_room(cx, staging, priority, true) != Some(0) && !is_lossy()
+        || !is_taken(link_room(cx, staging, priority, true)) && !is_lossy()
         || intake.is_awaited(stream)
 }
 

@@ -18,7 +18,7 @@ use std::{collections::VecDeque, ops::Range};
 use self::open_entry::OpenEntry;
 use super::{commits::AfterCommit, link_share::FOLLOWERS, staged::PIECE_BYTES};
 use crate::{
-    Job, Lane, Moment, Pool, UpperTime,
+    Instant, Job, Lane, Moment, Pool, UpperTime,
     cache::fetch_after,
     codec,
     invariants::Check,
@@ -43,6 +43,8 @@ pub(crate) struct LogTail {
     pool: Pool,
     open: OpenEntry,
     seal_by: SendBy,
+    /// When the first job of stops began since the last seal.
+    stops_began: Option<Instant>,
     events: Vec<Event>,
     /// With the entry that each waits for, in order.
     after_commit: VecDeque<(u64, AfterCommit)>,
@@ -75,6 +77,7 @@ impl LogTail {
             pool,
             open: OpenEntry::default(),
             seal_by: SendBy::NONE,
+            stops_began: None,
             events: Vec::new(),
             after_commit: VecDeque::new(),
             sealed: None,
@@ -154,7 +157,7 @@ impl LogTail {
     pub(crate) fn check_invariants(&self, check: Check, replica: &Replica) {
         assert!(self.events.is_empty(), "events were left unhandled: {:?}", self.events);
         assert!(self.sealed_until <= replica.log().last().index);
-        assert!(!self.has_open_entry() || self.seal_by.at != crate::Instant::NEVER, "nothing will seal it");
+        assert!(!self.has_open_entry() || self.seal_by.at != Instant::NEVER, "nothing will seal it");
         let awaited = || self.after_commit.iter().map(|(index, _)| *index);
         if check.scans(self.after_commit.len()) {
             assert!(awaited().is_sorted() && awaited().all(|index| index <= self.last_change(replica)));
@@ -335,8 +338,15 @@ impl LogWriter<'_> {
         self.tail.seal_by = self.tail.seal_by.sooner(send_by);
     }
 
+    /// A stop that is logged without its turn would be accepted, and then missed if the leader changed in between.
+    pub(super) fn await_stops(&mut self) {
+        self.tail.stops_began.get_or_insert(self.step.now);
+    }
+
     pub(super) fn seal_if_due(&mut self) {
-        if self.step.is_due(self.tail.seal_by) {
+        if self.tail.stops_began == Some(self.step.now) && self.tail.seal_by.lane == Lane::Safety {
+            self.tail.seal_by.at = self.tail.seal_by.at.max(self.step.now + Job::BRIEF);
+        } else if self.step.is_due(self.tail.seal_by) {
             self.seal();
         }
     }
@@ -361,6 +371,7 @@ impl LogWriter<'_> {
     pub(crate) fn seal(&mut self) {
         let (index, tail) = (self.index(), &mut *self.tail);
         let lane = std::mem::replace(&mut tail.seal_by, SendBy::NONE).lane;
+        tail.stops_began = None;
         if tail.open.is_empty() {
             // What asks for this lane may be in an entry that has just been sealed for its size.
             tail.sealed = tail.sealed.map(|sealed| sealed.min(lane));

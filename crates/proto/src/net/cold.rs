@@ -41,7 +41,7 @@ impl Link {
 
     /// When to repeat the request for a sample without which a stop would seem expired.
     pub(super) fn asks_again_at(&self) -> Instant {
-        if self.cold_until <= self.offered || self.doomed_at < self.pinged || !self.holds_stop() {
+        if self.cold_until <= self.offered || self.doomed_at < self.pinged || !self.has_frames(Lane::Safety) {
             return Instant::NEVER;
         }
         self.offered + self.width.unwrap_or_default() + ASK_AGAIN_AFTER
@@ -69,17 +69,18 @@ impl Net {
     /// If so, a fresh sample has been asked for.
     pub(crate) fn needs_sample(&mut self, party: Party, slack: impl FnOnce() -> Span) -> bool {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
+        let (is_short, queues) = (self.window.is_short(), self.back_off(1));
         let Some(peer) = self.peer_of(party) else { return false };
         let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open()) else { return false };
         let silent = now - link.timed;
-        if silent < COLD_AFTER || silent.ppm(4 * drift_ppm) < slack() / 4 {
+        if silent < COLD_AFTER || silent.ppm(4 * drift_ppm) < slack() / if is_short { 2 } else { 4 } {
             return false;
         } else if !link.awaits_sample(now) {
             link.note_ping(now);
         } else if now >= link.first_answer_by(now, drift_ppm).max(link.pinged + self.step.tick) {
             // A peer that does not answer may still hear.
             return false;
-        } else if now - link.offered < link.width.unwrap_or_default() + ASK_AGAIN_AFTER {
+        } else if now - link.offered < link.width.unwrap_or_default() + ASK_AGAIN_AFTER + queues {
             return true;
         }
         let bytes = link.greeting(now, drift_ppm);

@@ -92,7 +92,8 @@ impl Net {
             Peer::Node(node) => now - it.needed < FORGET_AFTER && !self.cluster.retired.contains(node),
             Peer::Client(_) => now - it.needed < FORGET_AFTER || self.links.get(peer).is_some(),
         });
-        for (&peer, suspect) in suspects.iter_mut().filter(|(_, it)| now - it.pinged >= PING_EVERY) {
+        let every = PING_EVERY + self.back_off(2).max(self.unease() * suspects.len().min(8) as i64);
+        for (&peer, suspect) in suspects.iter_mut().filter(|(_, it)| now - it.pinged >= every) {
             suspect.pinged = now;
             suspect.search.drop_old(now);
             self.send(peer, self.step.at_once(Lane::Prompt), Frame::Ping);
@@ -111,7 +112,7 @@ impl Net {
     }
 
     pub(super) fn patience(&self) -> Span {
-        PATIENCE + self.unease()
+        PATIENCE + self.unease().max(self.back_off(1))
     }
 
     /// Also sends a node's frame through a shard's followers, if its leader does not answer.
@@ -123,7 +124,7 @@ impl Net {
         let Some(suspect) = self.suspects.get_mut(&Peer::Node(to)) else { return };
         suspect.needed = now;
         // Where the link is short, the answer is probably just late, and copies would make it later.
-        if now - suspect.since < patience || self.window.is_short() {
+        if now - suspect.since < patience || self.window.is_short() || self.load.is_short() {
             return;
         }
         let Some(carried @ (Carried::Submit(_) | Carried::Receipt(_) | Carried::Group { .. })) =

@@ -1,18 +1,13 @@
 //! How long packets wait in the queues of links. Every wait for an answer follows this, and so does the shedder.
 //!
 //! Where packets queue, a silent peer is far more likely to be late than lost, and each repeat, copy or takeover
-//! lengthens the queue. The receiver of an envelope knows how much longer than at best it took, and says so in its next
-//! header. So a process learns of its own link even where it shares that with others, and at no packet's cost.
-//!
-//! - One slow peer is a reason to act and not to wait, so a sample counts only as far as another peer's agrees.
-//! - A thread that loses its core after stamping an envelope makes that look queued. So samples count only beyond what
-//!   this process's own ticks have lately been late by. A machine that is short only of processor time has no queue here.
+//! lengthens the queue. The samples are those that [are a queue](super::waits), as far as that can be told.
 //!
 //! No promise rests on this. It only moves repeats, takeovers and refusals.
 
 use std::ops::Range;
 
-use crate::{NodeId, Peer, Priority, Span, shedder::Pressure};
+use crate::{Peer, Priority, Span, shedder::Pressure};
 
 /// Jitter, and what the window itself lets queue.
 const USUAL: Span = Span::millis(2);
@@ -22,14 +17,18 @@ const FADES_IN: Span = Span::millis(500);
 const LONG: Span = Span::millis(16);
 /// A queue has vanished in these ticks without a wait.
 const VANISHED_TICKS: Range<u32> = 12..36;
+/// Stops keep making queues, with pauses between them, so bulk is let back only in these.
+const STAYED_AWAY_TICKS: Range<u32> = 62..86;
+const UNQUEUED_ENOUGH: u32 = 3;
+const STANDS_FROM: Span = Span::micros(1250);
 const STANDING_MAX: Span = Span::millis(64);
 const PRESENT_FOR: Span = Span::millis(40);
-/// Queues recur once they have formed three times in a second, and for as long as one does each second.
-const RECURS: Span = Span::secs(2);
-/// The shedder has refused all that it can well before this.
-const PATH_AFTER: Span = Span::millis(800);
+const PAST_FADES_IN: Span = Span::secs(2);
+const PAST_MAX: Span = Span::millis(8);
 const STALL_FADES_IN: Span = Span::secs(2);
 /// The standing queue beyond which each priority gives way.
+///
+/// All who share a link see the same queue, so this is what makes one node's bulk give way to another's control.
 const BEARABLE: [(Priority, Span); 3] = [
     (Priority::Bulk, Span::micros(2500)),
     (Priority::Normal, Span::millis(4)),
@@ -44,14 +43,11 @@ struct Agreed {
     /// The longest of all, and whose it is.
     first: (Span, Option<Peer>),
     second: Span,
-    /// How many have spoken, up to two.
-    peers: u8,
 }
 
 impl Agreed {
     fn observe(&mut self, from: Peer, waited: Span) {
         if self.first.1 != Some(from) {
-            self.peers = (self.peers + 1).min(2);
             self.second = self.second.max(waited.min(self.first.0));
         }
         self.first = self.first.max((waited, Some(from)));
@@ -69,8 +65,6 @@ struct Peak {
     present: Span,
     /// Of about the last half second.
     remembered: Span,
-    /// A second for each time that a queue has formed, less the time that has passed.
-    recurrence: Span,
 }
 
 impl Peak {
@@ -78,19 +72,14 @@ impl Peak {
         let fades_in = if self.remembered > LONG { FADES_IN / 8 } else { FADES_IN };
         self.remembered = faded(self.remembered, elapsed, fades_in);
         self.present = faded(self.present, elapsed, PRESENT_FOR);
-        self.recurrence = (self.recurrence - elapsed).max(Span::ZERO);
     }
 
     fn observe(&mut self, waited: Span) {
-        if self.present <= USUAL / 2 && waited > USUAL {
-            self.recurrence = (self.recurrence + Span::secs(1)).min(RECURS * 3 / 2);
-        }
         (self.present, self.remembered) = (self.present.max(waited), self.remembered.max(waited));
     }
 
-    /// Queues that keep forming, as each stop's does, will form again. One spell says nothing once it is over.
     fn expected(&self) -> Span {
-        (if self.recurrence > RECURS { self.remembered } else { self.present } - USUAL).max(Span::ZERO)
+        (self.present - USUAL).max(Span::ZERO)
     }
 }
 
@@ -98,38 +87,52 @@ impl Peak {
 pub(super) struct Queueing {
     /// Of all peers, in either direction.
     any: Agreed,
-    /// Of its own envelopes to nodes.
-    outgoing: Agreed,
+    /// The sum of this tick's surprises, and their number.
+    surprises: (Span, i64),
     /// The longest that any one node has seen in this tick.
     by_node: Span,
+    /// How many envelopes in a row have come with no wait.
+    unqueued: u32,
     /// The latest that its own ticks have been, fading.
     stall: Span,
     to_nodes: Peak,
     /// The word of clients alone moves no takeover and no refusal.
     to_clients: Peak,
+    /// The worst of that, fading slowly.
+    past: Span,
     /// The longest that its own window has made the queue, fading.
     backlog: Span,
-    /// The mean wait that all its envelopes have, which rises faster than it falls.
+    /// The mean wait of its envelopes beyond what the window expects, which rises faster than it falls.
     standing: Span,
-    /// A wait that has hardly changed for this long.
-    steady: (Span, Span),
-    /// What no refusal has changed, and so is a longer path and no queue.
-    path: Span,
     /// Since a queue has stood: for how many ticks in a row nothing has waited.
     stood_ago: Option<u32>,
 }
 
 impl Queueing {
-    /// An envelope from or to this node has `waited` so long. The last few to it have all waited for `lasting`.
-    pub(super) fn observe_envelope(&mut self, from: NodeId, waited: Span, lasting: Option<Span>) {
-        self.any.observe(Peer::Node(from), waited);
-        self.by_node = self.by_node.max(waited);
-        lasting.into_iter().for_each(|lasting| self.outgoing.observe(Peer::Node(from), lasting));
+    /// An envelope from or to a peer has `waited` so long. A shard whose replicas share a link hears only from clients.
+    pub(super) fn observe_wait(&mut self, peer: Peer, waited: Span) {
+        self.any.observe(peer, waited);
+        if matches!(peer, Peer::Node(_)) {
+            self.by_node = self.by_node.max(waited);
+        }
     }
 
-    /// A client on a wire says how long envelopes to it have waited. A shard whose replicas share a link hears no other word.
-    pub(super) fn observe_client(&mut self, from: Peer, ours: Span) {
-        self.any.observe(from, ours);
+    /// An envelope from a node has taken this much longer than at best, for whatever reason.
+    pub(super) fn observe_arrival(&mut self, waited: Span, jitter_max: Span) {
+        self.unqueued = if waited > USUAL / 2 { 0 } else { self.unqueued.saturating_add(1) };
+        // The worst of a spell of jitter passes for a queue, and a follower that still allowed for it would lose a stop.
+        if self.unqueued >= UNQUEUED_ENOUGH && jitter_max > LONG / 2 {
+            (self.to_nodes, self.to_clients, self.backlog) = Default::default();
+        }
+    }
+
+    pub(super) fn observe_surprise(&mut self, surprise: Span) {
+        self.surprises = (self.surprises.0 + surprise, self.surprises.1 + 1);
+    }
+
+    /// How much of any wait may be this thread's own doing.
+    pub(super) fn own_delay(&self) -> Span {
+        self.stall * 2
     }
 
     /// The window knows of a queue before any peer can.
@@ -137,37 +140,34 @@ impl Queueing {
         self.backlog = self.backlog.max(backlog - self.stall);
     }
 
+    pub(super) fn forget_backlog(&mut self) {
+        self.backlog = Span::ZERO;
+    }
+
     /// `elapsed` is the time since the last, which is longer if the process has rested.
     pub(super) fn observe_tick(&mut self, late: Span, elapsed: Span, tick: Span) {
         self.stall = faded(self.stall, elapsed, STALL_FADES_IN).max(late.min(self.stall * 2 + tick));
         self.backlog =
             faded(self.backlog, elapsed, if self.backlog > LONG { FADES_IN / 8 } else { FADES_IN });
-        let is_told = self.outgoing.peers > 1;
-        let [any, outgoing, by_node] =
-            [self.any.take(), self.outgoing.take(), std::mem::take(&mut self.by_node)]
-                .map(|waited| (waited - self.stall * 2).max(Span::ZERO));
+        let [any, by_node] = [self.any.take(), std::mem::take(&mut self.by_node)]
+            .map(|waited| (waited - self.own_delay()).max(Span::ZERO));
         for (peak, waited) in [(&mut self.to_nodes, any.min(by_node)), (&mut self.to_clients, any)] {
             // One hiccup counts for at most two ticks.
             let waited = waited.min(peak.remembered * 2 + tick * 2).min(QUEUE_MAX);
             peak.pass(elapsed);
             peak.observe(waited);
         }
-        if is_told {
-            let (wait, lasted) = self.steady;
-            let is_steady = (outgoing - wait).max(wait - outgoing) <= USUAL + wait / 32;
-            self.steady = if is_steady { (wait, lasted + elapsed) } else { (outgoing, Span::ZERO) };
-            if self.steady.1 > PATH_AFTER && outgoing > USUAL {
-                self.path = self.path.max(outgoing + USUAL / 2);
-            } else if outgoing < self.path / 2 {
-                self.path = outgoing;
-            }
+        self.past = faded(self.past, elapsed, PAST_FADES_IN).max(self.to_clients.present.min(PAST_MAX));
+        let (sum, count) = std::mem::take(&mut self.surprises);
+        self.standing = faded(self.standing, if count == 0 { elapsed } else { elapsed - tick }, FADES_IN);
+        let sample = if count == 0 { any } else { (sum / count).max(Span::ZERO) };
+        if count > 0 {
+            let sample = sample.min(STANDING_MAX).min(self.standing * 2 + tick);
+            self.standing += (sample - self.standing) / if sample > self.standing { 8 } else { 16 };
         }
-        let sample = (outgoing - self.path).clamp(Span::ZERO, STANDING_MAX).min(self.standing * 2 + tick);
-        self.standing = faded(self.standing, elapsed - tick, FADES_IN);
-        self.standing += (sample - self.standing) / if sample > self.standing { 8 } else { 16 };
         self.stood_ago = match sample > USUAL / 4 {
             true => (self.stood_ago.is_some() || self.stands()).then_some(0),
-            false => self.stood_ago.map(|ticks| ticks + 1).filter(|ticks| *ticks < VANISHED_TICKS.end),
+            false => self.stood_ago.map(|ticks| ticks + 1).filter(|ticks| *ticks < STAYED_AWAY_TICKS.end),
         };
         if self.has_vanished() {
             self.standing = Span::ZERO;
@@ -182,7 +182,13 @@ impl Queueing {
 
     /// The same for a hop to a client.
     pub(super) fn longest_to_clients(&self) -> Span {
-        self.longest().max(self.to_clients.expected())
+        let latest = (self.any.second - self.own_delay()).min(self.to_clients.remembered * 2 + LONG) - USUAL;
+        self.longest().max(self.to_clients.expected()).max(latest)
+    }
+
+    /// The same over the last seconds, up to a limit.
+    pub(super) fn past(&self) -> Span {
+        self.past - USUAL
     }
 
     pub(super) fn pressures(&self) -> impl Iterator<Item = Pressure> {
@@ -195,14 +201,25 @@ impl Queueing {
         self.stood_ago.is_some_and(|ticks| VANISHED_TICKS.contains(&ticks))
     }
 
+    /// The least urgent priority that need no longer be refused, since the queue has gone.
+    pub(super) fn lets_back(&self) -> Option<Priority> {
+        let has_stayed_away = STAYED_AWAY_TICKS.contains(&self.stood_ago?);
+        self.has_vanished().then_some(Priority::Normal).or(has_stayed_away.then_some(Priority::Bulk))
+    }
+
     /// Whether peers have lately seen packets wait, as they would if the window's forecast is right.
     pub(super) fn is_seen(&self) -> bool {
         self.to_clients.remembered > USUAL
     }
 
+    /// The same within the last few ticks.
+    pub(super) fn is_present(&self) -> bool {
+        self.to_clients.present > USUAL
+    }
+
     /// Whether its own packets all wait for longer than the window would let them.
     pub(super) fn stands(&self) -> bool {
-        self.standing > USUAL
+        self.standing > STANDS_FROM
     }
 }
 
@@ -217,13 +234,14 @@ mod tests {
 
     const TICK: Span = Span::millis(10);
 
-    /// For so many ticks, each this `late`, the first `slow` of three nodes see waits of 12 ms both ways.
+    /// For so many ticks, each this `late`, the first `slow` of three nodes see waits of 12 ms.
     fn run(queueing: &mut Queueing, ticks: u32, slow: u32, late: Span) -> (Span, bool) {
         for _ in 0..ticks {
             for node in 0..3 {
-                let waited = Span::millis(12) * i64::from(node < slow);
-                queueing.observe_envelope(NodeId(node), waited, Some(waited));
+                queueing
+                    .observe_wait(Peer::Node(crate::NodeId(node)), Span::millis(12) * i64::from(node < slow));
             }
+            queueing.observe_surprise(Span::millis(12) * i64::from(slow > 1) - queueing.own_delay());
             queueing.observe_tick(late, TICK, TICK);
         }
         (queueing.longest(), queueing.stands())
@@ -237,25 +255,9 @@ mod tests {
     }
 
     #[test]
-    fn queues_that_keep_forming_are_expected_to_form_again() {
-        let mut queueing = Queueing::default();
-        for _ in 0..3 {
-            run(&mut queueing, 1, 3, Span::ZERO);
-            run(&mut queueing, 15, 0, Span::ZERO);
-        }
-        assert!(queueing.longest() > Span::millis(5));
-        assert_eq!(run(&mut queueing, 100, 0, Span::ZERO), (Span::ZERO, false));
-    }
-
-    #[test]
-    fn a_wait_that_never_changes_is_a_longer_path() {
-        assert_eq!(run(&mut Queueing::default(), 100, 3, Span::ZERO), (Span::millis(10), false));
-    }
-
-    #[test]
     fn the_word_of_clients_alone_delays_only_what_is_repeated_to_them() {
         let mut queueing = Queueing::default();
-        (0..2).for_each(|id| queueing.observe_client(Peer::Client(crate::ClientId(id)), Span::millis(12)));
+        (0..2).for_each(|id| queueing.observe_wait(Peer::Client(crate::ClientId(id)), Span::millis(12)));
         queueing.observe_tick(Span::ZERO, TICK, TICK);
         assert_eq!((queueing.longest(), queueing.longest_to_clients()), (Span::ZERO, Span::millis(10)));
     }

@@ -129,8 +129,6 @@ impl Node {
             Frame::Edition(_)
             | Frame::EditionNoted(_)
             | Frame::Slice(_)
-            | Frame::Probe { .. }
-            | Frame::Echo { .. }
             | Frame::TryLanes(_)
             | Frame::Ping
             | Frame::Pong

@@ -126,6 +126,7 @@ impl Bench {
     fn say_bytes(&mut self, node: usize, frames: &[u8]) {
         let now = self.clock.get();
         let header = Header {
+            number: [0; 2],
             yours_waited: None,
             sent: now,
             yours_at_least: Some(now),

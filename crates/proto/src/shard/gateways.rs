@@ -81,11 +81,8 @@ impl Shard {
                     router.note_trips(cx, endpoint, handed);
                 }
                 // The leader tells the stop's sender too, in case this word is lost.
-                if let Some(leader) =
-                    self.replica.leader().filter(|&it| it != host.id() && is_direct && !said.is_repeat)
-                {
-                    let send_by = SendBy { lane: Lane::Prompt, at };
-                    host.net.send(Peer::Node(leader), send_by, Frame::FromGateway(Box::new(said)));
+                if is_direct && !said.is_repeat {
+                    self.forward(host, SendBy { lane: Lane::Prompt, at }, Frame::FromGateway(Box::new(said)));
                 }
                 return;
             }
@@ -113,11 +110,8 @@ impl Shard {
         } else if let Some((router, ref mut cx)) = self.lead(host) {
             router.handle_gateway(cx, said);
         } else if is_direct {
-            self.forward(
-                host,
-                if said.is_repeat { said.word.lane() } else { Lane::Prompt },
-                Frame::FromGateway(Box::new(said)),
-            );
+            let lane = if said.is_repeat { said.word.lane() } else { Lane::Prompt };
+            self.forward(host, host.net.step.at_once(lane), Frame::FromGateway(Box::new(said)));
         }
     }
 

@@ -35,7 +35,7 @@ impl Parting {
 impl Shard {
     pub(super) fn pass_to_successor(&mut self, host: &mut Host) {
         for frame in std::mem::take(&mut self.parting.0) {
-            self.forward(host, Lane::Prompt, frame);
+            self.forward(host, host.net.step.at_once(Lane::Prompt), frame);
         }
     }
 }

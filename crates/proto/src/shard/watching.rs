@@ -100,9 +100,9 @@ impl Shard {
                 || submit.items.iter().any(|item| item.message.kind == DEFAULT_STOP))
             && let Some(introduction) = host.introduction(client)
         {
-            self.forward(host, lane, introduction);
+            self.forward(host, host.net.step.at_once(lane), introduction);
         }
-        self.forward(host, lane, Frame::Submit(submit));
+        self.forward(host, host.net.step.at_once(lane), Frame::Submit(submit));
     }
 }
 

@@ -15,6 +15,7 @@ use crate::{
 /// A rule holds 1 s of bulk, which is due in 3 s, at carrier 0. Gives a second client, 100 ms into that time.
 fn beside_held_bulk() -> (Lab, Flooder) {
     let mut lab = under("requires = { message = 'work', after = 'enter' }", Span::micros(20));
+    lab.expects_floods = true;
     let (flooder, urgent) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
     send(&mut lab, &flooder, carrier(0, 1), "enter", control(100));
     for at in 0..10_000 {

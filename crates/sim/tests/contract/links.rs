@@ -19,7 +19,8 @@ fn a_lane_that_is_closed_between_replicas_shows_with_no_traffic_on_it() {
             let is_closed = Rc::new(Cell::new(true));
             let wall = is_closed.clone();
             lab.tamper(move |from, to, bytes| {
-                let header = postcard::take_from_bytes::<(Instant, Option<Instant>, bool, bool, Lane)>(bytes);
+                let header =
+                    postcard::take_from_bytes::<([u8; 3], Instant, Option<Instant>, bool, Lane)>(bytes);
                 if wall.get() && (from, to) == (node(1), node(0)) && header.unwrap().0.4 == lane {
                     bytes.clear();
                 }
@@ -86,9 +87,7 @@ fn short_messages_go_round_a_broken_link_between_two_leaders_and_it_shows() {
     with_one_link_cut(relay_short_messages);
 }
 
-/// The open bug mends-5.
 #[test]
-#[should_panic = "round"]
 fn so_they_do_if_it_was_open_and_idle() {
     with_one_link_cut_after(|lab| lab.run_for(Span::secs(1)), relay_short_messages);
 }

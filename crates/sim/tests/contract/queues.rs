@@ -63,28 +63,55 @@ fn a_trip_brakes_in_time_over_any_one_replica_s_link() {
     }
 }
 
-/// The open bug queues-1.
+#[test]
+fn a_leader_that_dies_during_or_just_after_jitter_costs_no_stop() {
+    for (seed, (jitter, is_over)) in (1..=12).zip([(30, true), (30, true), (4, false)].into_iter().cycle()) {
+        at_quay(seed, true, |quay| {
+            quay.lab.run_for(ms(400));
+            let (nodes, jitter) =
+                (Ends::only((0..6).map(node)), Conditions { jitter: ms(jitter), ..Conditions::PERFECT });
+            let spell = quay.lab.impair(nodes.clone(), nodes, true, jitter);
+            for n in 0..200 {
+                quay.lab.send_note(planner(n % 3, 1), control(2000));
+                quay.lab.run_for(ms(5));
+            }
+            if is_over {
+                quay.lab.heal(spell);
+                quay.lab.run_for(ms(50));
+            }
+            let leader = *quay.lab.leaders(MACHINE.shard).last().unwrap();
+            quay.lab.kill(node(leader.0));
+            let (stop, _) = quay.press(STOP);
+            quay.lab.run_for(ms(1000));
+            let reports = quay.lab.reports(&stop, 0);
+            assert!(
+                reports.iter().any(|it| matches!(it.1, Outcome::Delivered(_))),
+                "seed {seed}: {reports:?}"
+            );
+            quay.lab.heal(spell);
+            quay.lab.restart(leader);
+        });
+    }
+}
+
 #[test]
 #[should_panic(expected = "queues-1")]
-fn a_leader_that_dies_just_after_heavy_jitter_costs_no_stop() {
+fn nor_does_one_that_dies_just_after_a_queue() {
     at_quay(1, true, |quay| {
         quay.lab.run_for(ms(400));
-        let (nodes, jitter) =
-            (Ends::only((0..6).map(node)), Conditions { jitter: ms(30), ..Conditions::PERFECT });
-        let spell = quay.lab.impair(nodes.clone(), nodes, true, jitter);
-        for n in 0..200 {
+        let (nodes, queue) =
+            (Ends::only((0..6).map(node)), Conditions { delay: ms(30), ..Conditions::PERFECT });
+        let spell = quay.lab.impair(nodes.clone(), nodes, true, queue);
+        for n in 0..60 {
             quay.lab.send_note(planner(n % 3, 1), control(2000));
             quay.lab.run_for(ms(5));
         }
         quay.lab.heal(spell);
-        quay.lab.run_for(ms(50));
         let leader = *quay.lab.leaders(MACHINE.shard).last().unwrap();
         quay.lab.kill(node(leader.0));
         let (stop, _) = quay.press(STOP);
         quay.lab.run_for(ms(1000));
-        assert!(
-            quay.lab.reports(&stop, 0).iter().any(|it| matches!(it.1, Outcome::Delivered(_))),
-            "queues-1"
-        );
+        let reports = quay.lab.reports(&stop, 0);
+        assert!(reports.iter().any(|it| matches!(it.1, Outcome::Delivered(_))), "queues-1: {reports:?}");
     });
 }

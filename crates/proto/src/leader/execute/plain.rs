@@ -94,6 +94,10 @@ impl Plain {
         self.waiting().len() < BATCH_TURNS_MAX && self.bytes + message.bytes() <= BYTES_MAX.min(memory)
     }
 
+    pub(in crate::leader) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     #[inline]
     pub(in crate::leader) fn add(&mut self, message: PlainMessage) {
         self.takes += message.takes;

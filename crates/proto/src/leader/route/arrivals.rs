@@ -108,7 +108,7 @@ impl Router {
 
     fn is_open_by_itself(&self, cx: &Context, stream: StreamKey) -> bool {
         self.lets_in(cx, stream.party, stream.track.priority())
-            && link_share::has_link_share(cx, &self.intake, &self.staging, stream)
+            && link_share::has_link_share(cx, &self.intake, &self.staging, &self.executor.plain, stream)
     }
 
     /// What a rule may make of a message that this stream holds up. All ahead of that one must be decided at once.

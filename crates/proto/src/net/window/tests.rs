@@ -1,8 +1,10 @@
 use std::collections::VecDeque;
 
 use super::*;
+use crate::{NodeId, net::way::Way};
 
 const DATAGRAM_BYTES: usize = 1400;
+const PEER: Peer = Peer::Node(NodeId(1));
 const STEP: Span = Span::micros(50);
 
 /// A host with bulk that always waits.
@@ -10,13 +12,21 @@ struct Host {
     window: Window,
     now: Instant,
     empty_at: Instant,
-    echoes: VecDeque<(Instant, NodeId, u32, Span)>,
+    /// What the peer will say of the last envelope of each burst, and when.
+    words: VecDeque<(Instant, u16, Span)>,
+    way: Way,
 }
 
 impl Host {
     fn new() -> Self {
         let now = Instant(0);
-        Self { window: Window::new(now, Span::millis(10)), now, empty_at: now, echoes: VecDeque::new() }
+        Self {
+            window: Window::new(now, Span::millis(10)),
+            now,
+            empty_at: now,
+            words: VecDeque::new(),
+            way: Way::default(),
+        }
     }
 
     /// Each datagram `takes` so long, and is then `held` on its way. Gives the longest queue, and the link's use
@@ -26,20 +36,31 @@ impl Host {
         while self.now < until {
             self.now += STEP;
             let (now, window) = (self.now, &mut self.window);
-            while let Some((_, node, number, delay)) = self.echoes.pop_front_if(|echo| echo.0 <= now) {
-                window.handle_echo(now, node, number, delay);
+            while let Some((_, number, told)) = self.words.pop_front_if(|word| word.0 <= now) {
+                let Some(departure) = window.departures.untold(PEER, number) else { continue };
+                let waited = self.way.queued(now, told, departure.expected, Span::ZERO);
+                window.observe(
+                    now,
+                    &departure,
+                    Sample {
+                        at_most: waited,
+                        waited,
+                        surprise: waited - departure.expected,
+                        is_shared: false,
+                    },
+                );
             }
             window.begin_step(now);
             self.empty_at = self.empty_at.max(now);
             if window.clear_at - REFILL <= now {
                 let count = window.room(Rank::Bulk).div_ceil(DATAGRAM_BYTES);
-                let probes = count > 0 && window.wants_probe(std::iter::repeat_n(DATAGRAM_BYTES, count));
-                (0..count).for_each(|_| window.count(now, Lane::Lazy, DATAGRAM_BYTES));
+                let numbers = Vec::from_iter(
+                    (0..count).map(|_| window.count(now, PEER, Lane::Lazy, DATAGRAM_BYTES, now)),
+                );
                 (self.empty_at, sent) = (self.empty_at + takes * count as i64, sent + count as i64);
-                if probes {
-                    let (number, delay) = (window.probe(NodeId(1), Lane::Lazy), self.empty_at - now + held);
-                    self.echoes.push_back((now + delay + Span::millis(5), NodeId(1), number, delay));
-                }
+                let waited = self.empty_at - takes - now + held;
+                self.words
+                    .extend(numbers.last().map(|&number| (now + waited + Span::millis(5), number, waited)));
             }
             window.wait(Rank::Bulk, 1 << 20);
             longest = longest.max(self.empty_at - now);
@@ -66,6 +87,17 @@ fn it_follows_a_link_that_narrows_and_widens() {
     assert!(host.run(200, narrow, Span::ZERO).0 < TARGET * 2);
     host.run(100, wide, Span::ZERO);
     assert!(host.run(200, wide, Span::ZERO).1 >= 70);
+}
+
+#[test]
+fn a_very_low_rate_lets_two_frames_leave_together_while_no_queue_is_seen() {
+    let mut host = Host::new();
+    host.run(2000, Span::millis(3), Span::ZERO);
+    let (window, now) = (&mut host.window, host.now + Span::secs(1));
+    assert!(window.is_limit() && window.time_of(1) > TARGET, "{window:?}");
+    window.begin_step(now);
+    window.count(now, PEER, Lane::Lazy, 1, now);
+    assert_eq!([false, true].map(|is_seen| window.time_for_frames(is_seen) > Span::ZERO), [true, false]);
 }
 
 #[test]

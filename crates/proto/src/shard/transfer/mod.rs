@@ -16,7 +16,13 @@ mod stash;
 
 pub(crate) use crate::wire::{Edition, FollowerReport, Offered, Transfer};
 
-use self::{intake::Intake, source::Offer, stash::Stash};
+use std::collections::VecDeque;
+
+use self::{
+    intake::Intake,
+    source::{Offer, Pull},
+    stash::Stash,
+};
 use super::Shard;
 use crate::{
     Instant, Lane, NodeId, Peer, Priority, Snapshot, Span,
@@ -58,6 +64,8 @@ pub(super) struct Transfers {
     grown: [u32; 4],
     /// Likewise, how many it asked for.
     pulled: [usize; 4],
+    /// Requests for entries that wait for the send window, oldest first.
+    pulls: VecDeque<Pull>,
 }
 
 impl Transfers {
@@ -79,6 +87,7 @@ impl Transfers {
             promoted: None,
             grown: [0; 4],
             pulled: [0; 4],
+            pulls: VecDeque::new(),
         }
     }
 
@@ -196,7 +205,9 @@ impl Shard {
                 Intake::Idle | Intake::Fetching(_) => self.set_intake(host, Intake::Pulling(now, 0)),
                 Intake::Working(_) | Intake::Decoded(_) => {}
             },
-            Transfer::Pull { ticket, bytes } => self.answer_pull(host, from, ticket, bytes as usize),
+            Transfer::Pull { ticket, bytes } => {
+                self.handle_pull(host, Pull { node: from, ticket, bytes: bytes as usize })
+            }
             Transfer::Pulled { ticket, largest, grown, is_behind } => {
                 host.pacer.refund(&host.net, grown);
                 host.pacer.handle_answer(now, ticket);

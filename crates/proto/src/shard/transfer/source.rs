@@ -2,9 +2,9 @@
 
 use super::{Edition, FRESH_FOR, FollowerReport, Offered, Transfer, Transfers};
 use crate::{
-    Instant, Lane, NodeId, Pool, Priority, Rope, Snapshot,
+    Instant, Lane, NodeId, Peer, Pool, Priority, Rope, Snapshot,
     host::Host,
-    net::{download::CHUNK_BYTES, frame::Stamp},
+    net::{Rank, download::CHUNK_BYTES, frame::Stamp},
     reassembly::Chore,
     replication::{BATCH_BYTES_MAX, Message},
     room::lowest_within,
@@ -20,6 +20,16 @@ const ONE_DATAGRAM_BYTES: usize = 1200;
 const REPLAYED_BYTES_MAX: usize = 256 << 10;
 /// One that has synced all but this much of what is committed can take the other's place.
 const IN_STEP_BYTES: usize = 512 << 10;
+
+/// A follower asks again for what it does not get, so the oldest of more requests are dropped.
+const PULLS_MAX: usize = 16;
+
+/// A follower's request for its next entries.
+pub(super) struct Pull {
+    pub node: NodeId,
+    pub ticket: u64,
+    pub bytes: usize,
+}
 
 /// What followers may fetch.
 pub(super) struct Offer {
@@ -203,7 +213,26 @@ impl Shard {
         );
     }
 
-    pub(super) fn answer_pull(&mut self, host: &mut Host, node: NodeId, ticket: u64, bytes: usize) {
+    pub(super) fn handle_pull(&mut self, host: &mut Host, pull: Pull) {
+        let pulls = &mut self.snapshots.transfers.pulls;
+        pulls.drain(..pulls.len().saturating_sub(PULLS_MAX - 1));
+        pulls.push_back(pull);
+        self.answer_pulls(host);
+    }
+
+    /// An entry leaves whole, however little was asked for. So on a narrow link each answer waits for the window, or
+    /// a few would keep all of this node's heartbeats and commits waiting.
+    pub(in crate::shard) fn answer_pulls(&mut self, host: &mut Host) {
+        while let Some(pull) = self.snapshots.transfers.pulls.pop_front() {
+            if host.net.window.is_limit() && host.net.room(Peer::Node(pull.node), Rank::Log) == 0 {
+                host.net.window.wait(Rank::CatchUp, pull.bytes);
+                return self.snapshots.transfers.pulls.push_front(pull);
+            }
+            self.answer_pull(host, pull);
+        }
+    }
+
+    fn answer_pull(&mut self, host: &mut Host, Pull { node, ticket, bytes }: Pull) {
         let (now, is_learner, mut largest) = (host.net.now(), self.replica.learner() == Some(node), 0);
         let is_behind =
             self.snapshots.transfers.behind.contains(&node) && !self.is_short(now, node) || is_learner;
@@ -212,6 +241,9 @@ impl Shard {
         if let Some(append) = append {
             if let Message::Append { entries, .. } = &append {
                 largest = entries.iter().map(|entry| entry.bytes.len() as u32).max().unwrap_or(0);
+                if host.net.window.is_limit() {
+                    host.net.pass(Peer::Node(node), entries.iter().map(|entry| entry.bytes.len()).sum());
+                }
             }
             self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, false));
         }

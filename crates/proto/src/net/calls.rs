@@ -1,0 +1,118 @@
+//! When a process asks for a handshake.
+//!
+//! One costs about seven datagrams, which no window can hold back. A cluster that starts has thousands to make, so if
+//! each were repeated while it waits in a queue, that queue would never end.
+
+use super::{BACK_OFF_MAX, CONNECT_EVERY, Net, link::LANES};
+use crate::{Instant, NodeId, Peer, Span, Transmit};
+
+/// So few handshakes can wait until they are needed.
+const FEW_NODES: u32 = 16;
+/// The pairs grow with the square of the nodes. Beyond this, most of them never speak.
+const MANY_NODES: u32 = 256;
+const DOUBLINGS_MAX: u32 = 2;
+/// A process that calls many nodes in vain repeats about one call in this time. Where links queue, it makes no more than
+/// that for traffic that can wait.
+const CALLS_APART: Span = Span::millis(20);
+
+#[derive(Debug, Default)]
+pub(super) struct Calls {
+    /// How many links have frames that wait for a session.
+    pub closed: i64,
+    called_at: Option<Instant>,
+    doubted_at: Option<Instant>,
+    /// How many nodes it has been through before it needed them.
+    ahead: u32,
+}
+
+impl Net {
+    /// For a link with frames to send.
+    pub(super) fn call_if_closed(&mut self, to: Peer) {
+        let (Peer::Node(node), Some(link)) = (to, self.links.get(&to).filter(|link| !link.is_open())) else {
+            return;
+        };
+        let (now, most) =
+            (self.now(), (CALLS_APART * self.calls.closed).clamp(CONNECT_EVERY * 4, BACK_OFF_MAX));
+        let wait = (CONNECT_EVERY * (1 << link.calls.saturating_sub(2).min(5))).min(most) + self.back_off(1);
+        let can_wait =
+            || LANES.into_iter().all(|lane| !link.has_frames(lane) || link.patience(lane).is_great());
+        let is_crowded =
+            || self.is_queueing() && self.calls.called_at.is_some_and(|at| now - at < CALLS_APART);
+        if now - link.connected >= wait && !(is_crowded() && can_wait()) {
+            self.call(node);
+        }
+    }
+
+    /// Call it on each of a node's ticks. While all is calm it calls half of the others, once, and the rest call it.
+    /// Otherwise the first load would bring all those handshakes at once.
+    pub(crate) fn call_ahead(&mut self) {
+        let Peer::Node(me) = self.me else { return };
+        let (now, nodes) = (self.now(), self.cluster.nodes.len() as u32);
+        let is_calm = !self.step.strained && self.link_queue() < CALLS_APART;
+        while self.calls.ahead < nodes / 2
+            && (FEW_NODES + 1..=MANY_NODES).contains(&nodes)
+            && is_calm
+            && self.calls.called_at.is_some_and(|at| now - at >= CALLS_APART - self.step.tick / 2)
+        {
+            self.calls.ahead += 1;
+            let node = NodeId((me.0 + self.calls.ahead) % nodes);
+            if self.links.get(&Peer::Node(node)).is_none() && !self.cluster.retired.contains(&node) {
+                return self.call(node);
+            }
+        }
+    }
+
+    /// Where links queue or processors are short, most answers are overdue, and each doubt costs handshakes, pings and a search.
+    pub(super) fn may_doubt(&mut self) -> bool {
+        let may = self.now()
+            >= self.calls.doubted_at.map_or(self.now(), |at| at + self.back_off(1).max(self.unease()));
+        if may {
+            self.calls.doubted_at = Some(self.now());
+        }
+        may
+    }
+
+    /// An answer is overdue. If the node has been silent too, it may have restarted.
+    pub(crate) fn doubt(&mut self, node: NodeId) {
+        let (now, silence) = (self.now(), CONNECT_EVERY * 4 + self.back_off(3));
+        let Some(link) = self.links.get_mut(&Peer::Node(node)) else { return };
+        if link.heard > link.connected {
+            link.calls = 0;
+        }
+        // One that is only stalled has to answer them all when it wakes.
+        let wait = silence * (1 << link.calls.saturating_sub(1).min(DOUBLINGS_MAX));
+        if now - link.heard > silence && now - link.connected > wait.min(BACK_OFF_MAX) {
+            self.call(node);
+        }
+    }
+
+    /// Tries once for a session with a node, which then counts as heard.
+    pub(crate) fn call(&mut self, node: NodeId) {
+        if let Some(link) = self.links.get_mut(&Peer::Node(node)) {
+            (link.calls, link.connected) = (link.calls.saturating_add(1), self.step.now);
+        }
+        self.calls.called_at = Some(self.step.now);
+        self.transmits.push_back(Transmit::Connect(node));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Cluster, Lane, net::frame::Frame};
+
+    #[test]
+    fn many_calls_that_are_not_answered_are_each_repeated_about_once_a_second() {
+        let mut net = Net::new(Instant(0), Peer::Node(NodeId(100)), Arc::new(Cluster::default()));
+        (0..100)
+            .for_each(|node| net.send(Peer::Node(NodeId(node)), net.step.at_once(Lane::Prompt), Frame::Ping));
+        let calls = Vec::from_iter((0..500).map(|tick| {
+            net.begin_step(Instant(0) + Span::millis(10) * tick);
+            net.flush(true);
+            std::iter::from_fn(|| net.poll_transmit()).count()
+        }));
+        assert_eq!((calls[0], calls[200..].iter().sum()), (100, 300));
+    }
+}

@@ -1,0 +1,82 @@
+//! The envelopes that have lately left, by number, until their receivers have said how long each waited.
+
+use std::collections::VecDeque;
+
+use super::gauge::TrafficMark;
+use crate::{Instant, Peer, Span};
+
+const KEPT_MAX: usize = 4096;
+/// Envelopes are compared with those that left at most so many places, and so much time, from them.
+const NEIGHBOURS: usize = 3;
+const TOGETHER: Span = Span::micros(500);
+/// A peer whose envelopes have all been queued takes some of that for its best, and has a longer round trip.
+const ALIKE_WITHIN: Span = Span::millis(2);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Departure {
+    pub to: Peer,
+    /// It is itself the last of that.
+    pub sent: TrafficMark,
+    /// Where its step began, and where the queue was last empty.
+    pub follows: [TrafficMark; 2],
+    /// How long the window kept it after it was stamped.
+    pub held: Span,
+    /// How long it should wait behind this process's own envelopes.
+    pub expected: Span,
+    /// It is urgent, and the shell or the link may have let it pass what was ahead.
+    pub may_overtake: bool,
+    /// Once it has been told, and the round trip by which that may be too little.
+    pub waited: Option<(Span, Span)>,
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Departures {
+    kept: VecDeque<Departure>,
+    first: u16,
+}
+
+impl Departures {
+    /// Gives its number.
+    pub(super) fn add(&mut self, departure: Departure) -> u16 {
+        if self.kept.len() == KEPT_MAX {
+            self.forget(1);
+        }
+        self.kept.push_back(departure);
+        self.first.wrapping_add(self.kept.len() as u16 - 1)
+    }
+
+    pub(super) fn forget_before(&mut self, at: Instant) {
+        self.forget(self.kept.partition_point(|it| it.sent.0 < at));
+    }
+
+    fn forget(&mut self, count: usize) {
+        self.kept.drain(..count);
+        self.first = self.first.wrapping_add(count as u16);
+    }
+
+    /// Only its own receiver may speak for an envelope, and only once.
+    pub(super) fn untold(&self, from: Peer, number: u16) -> Option<Departure> {
+        self.kept.get(self.place(number)).filter(|it| it.to == from && it.waited.is_none()).copied()
+    }
+
+    fn place(&self, number: u16) -> usize {
+        number.wrapping_sub(self.first).into()
+    }
+
+    /// Takes the wait of one that is [`untold`](Self::untold). If a neighbour's is known too, gives by how much the later
+    /// of the two arrived first. No queue can do that.
+    pub(super) fn note_wait(&mut self, number: u16, waited: Span, round_trip: Span) -> Option<Span> {
+        let at = self.place(number);
+        self.kept[at].waited = Some((waited, round_trip));
+        let overtaken = |(earlier, later): (usize, usize)| {
+            let (earlier, later) = (self.kept.get(earlier)?, self.kept.get(later)?);
+            let apart = later.sent.0 - earlier.sent.0;
+            let ((first, first_trip), (second, second_trip)) = (earlier.waited?, later.waited?);
+            let (lead, unlike) =
+                (first - second - apart, (first_trip - second_trip).max(second_trip - first_trip));
+            (apart <= TOGETHER && unlike <= ALIKE_WITHIN && !later.may_overtake)
+                .then_some(lead.max(Span::ZERO))
+        };
+        (1..=NEIGHBOURS).flat_map(|by| [(at.wrapping_sub(by), at), (at, at + by)]).find_map(overtaken)
+    }
+}

@@ -1,0 +1,259 @@
+//! Tells a queue from all else that delays an envelope.
+//!
+//! Each header says how much longer than at best the receiver's latest envelope took. So a process learns of its own
+//! link even where it shares that with others, and at no packet's cost. Four other things look like a queue:
+//!
+//! - *Jitter* lets later envelopes overtake earlier ones, and changes from one to the next on the same way.
+//! - A *longer [way](super::way)* delays each envelope by the same.
+//! - One *slow peer* is a reason to act and not to wait, so a sample counts only as far as another peer's agrees.
+//! - A *thread that loses its core* after stamping an envelope makes that look queued. So samples count only beyond what
+//!   this process's own ticks have lately been late by.
+//!
+//! What is left sets the [window](super::window)'s rate, and the [queue](super::queueing) that timers allow for.
+
+use super::{Net, frame::WAIT_UNIT, gauge::Sample, queueing::faded};
+use crate::{Instant, Peer, Span};
+
+/// Any wire has this much jitter, and all who use a wait allow for it.
+const JITTER_USUAL: Span = Span::micros(600);
+/// Jitter is judged over about this many samples, or this long.
+const JITTER_SAMPLES: i64 = 32;
+const JITTER_FADES_IN: Span = Span::secs(4);
+/// A process that has heard from only one peer for this long has no other to ask.
+const ALONE_AFTER: Span = Span::millis(200);
+/// An envelope that left so much earlier says nothing of a queue that a flood has made since.
+const OUTDATED_AFTER: Span = Span::millis(3);
+/// A link queues for now if two peers have been this much surprised this lately.
+const SURPRISE: Span = Span::millis(2);
+const SURPRISED_FOR: Span = Span::millis(30);
+/// Word of an envelope comes within this time, beside the queues each way.
+const TOLD_WITHIN: Span = Span::millis(150);
+
+/// By how much an envelope waited longer than the window expected.
+#[derive(Clone, Copy, Debug)]
+struct Surprise {
+    from: Peer,
+    sent: Instant,
+    told: Instant,
+    by: Span,
+}
+
+impl Surprise {
+    fn join(self, last: &mut [Option<Self>; 2]) {
+        *last = [Some(self), if last[0].is_some_and(|it| it.from == self.from) { last[1] } else { last[0] }];
+    }
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Waits {
+    /// The means of how much a way's wait rose, of how much it dropped, and of how far envelopes were overtaken.
+    unevenness: [Span; 3],
+    /// The last surprise, and the last of another peer.
+    last: [Option<Surprise>; 2],
+    /// The same for those of over [`SURPRISE`].
+    last_great: [Option<Surprise>; 2],
+    /// The last peer that was found beside the link.
+    beside: Option<Peer>,
+}
+
+impl Waits {
+    /// The range of an even jitter that would look like this.
+    fn jitter(&self) -> Span {
+        let [rise, drop, overtaken] = self.unevenness;
+        (rise.min(drop).min(overtaken) * 6 - JITTER_USUAL).max(Span::ZERO)
+    }
+
+    /// The most of any one wait that may be jitter.
+    pub(super) fn jitter_max(&self) -> Span {
+        self.jitter() * 2
+    }
+
+    fn observe_change(&mut self, change: Span) {
+        for (mean, sample) in self.unevenness.iter_mut().zip([change, Span::ZERO - change]) {
+            *mean = averaged(*mean, sample, JITTER_SAMPLES);
+        }
+    }
+
+    /// An envelope has arrived this long after one that left later. Such word is rare, so it counts for more.
+    pub(super) fn observe_overtaken(&mut self, by: Span) {
+        self.unevenness[2] =
+            averaged(self.unevenness[2], by, JITTER_SAMPLES / if by > Span::ZERO { 2 } else { 1 });
+    }
+
+    /// Gives as much of a surprise as another sample bears out: one from about the same time if there is any, and one
+    /// from another peer if there is any.
+    fn agree(&mut self, now: Instant, from: Peer, sent: Instant, surprise: Span) -> (Span, Option<Span>) {
+        let word = Surprise { from, sent, told: now, by: surprise };
+        let bears_out = |other: Surprise| surprise.min(other.by.max(JITTER_USUAL));
+        let before = self.last[0].unwrap_or(Surprise { by: Span::ZERO, ..word });
+        word.join(&mut self.last);
+        if surprise > SURPRISE {
+            word.join(&mut self.last_great);
+        }
+        let other = self.last[1].filter(|it| now - it.told < ALONE_AFTER);
+        (
+            bears_out(other.filter(|it| sent - it.sent < OUTDATED_AFTER).unwrap_or(before)),
+            other.map(bears_out),
+        )
+    }
+
+    pub(super) fn others_queue(&self, now: Instant) -> bool {
+        self.last_great[1].is_some_and(|it| now - it.told < SURPRISED_FOR)
+    }
+}
+
+/// One hiccup counts for little.
+fn averaged(mean: Span, sample: Span, samples: i64) -> Span {
+    mean + (sample.clamp(Span::ZERO, mean * 8 + SURPRISE * 2) - mean) / samples
+}
+
+impl Net {
+    /// Takes a peer's word on how long an envelope to it has waited.
+    pub(super) fn hear_of_wait(&mut self, from: Peer, (number, units): ([u8; 2], u16)) {
+        let (now, number, told) = (self.now(), u16::from_le_bytes(number), WAIT_UNIT * i64::from(units));
+        let (Some(link), Some(departure)) =
+            (self.links.get_mut(&from), self.window.departures.untold(from, number))
+        else {
+            return;
+        };
+        let (told, jitter_max) = ((told - departure.held).max(Span::ZERO), self.waits.jitter_max());
+        if matches!(from, Peer::Client(_)) {
+            // A client's radio may be slower at any time, and its word must not move what all traffic depends on.
+            return self
+                .queueing
+                .observe_wait(from, if self.is_near(from) { told - jitter_max } else { Span::ZERO });
+        }
+        let (expected, own_delay) = (departure.expected, self.queueing.own_delay());
+        let waited = link.way.queued(now, told, expected, jitter_max);
+        link.way.compare(told - own_delay, self.waits.others_queue(now));
+        if link.way.is_beside() {
+            self.waits.beside = Some(from);
+        }
+        // Neighbours would outvote the few peers that see a queue, until they are known to be beside it.
+        let is_limited = self.window.is_limit() || self.queueing.stands();
+        if link.way.is_beside() && is_limited || !link.way.has_waited() && self.waits.others_queue(now) {
+            return;
+        }
+        let change = waited - expected - std::mem::replace(&mut link.way.surprise, waited - expected);
+        // One that never waits may be beside the queue, and overtakes with no jitter.
+        let trip = link.best_trip.filter(|_| link.way.has_waited());
+        let overtaken = trip.and_then(|trip| self.window.departures.note_wait(number, waited, trip));
+        self.waits.observe_change(change);
+        overtaken.into_iter().for_each(|by| self.waits.observe_overtaken(by));
+        self.queueing.observe_wait(from, waited - jitter_max);
+        let surprise = waited - expected;
+        let beyond_own = surprise - own_delay.min(surprise.max(Span::ZERO));
+        let (surprise, agreed) = self.waits.agree(now, from, departure.sent.0, beyond_own);
+        let jitter = self.waits.jitter();
+        let without_jitter = |surprise: Span| (surprise - jitter).max(Span::ZERO - expected);
+        // A client is seldom what fills a link, and its radio or its route may be slower at any time.
+        if let (Some(agreed), Peer::Node(_)) = (agreed, self.me) {
+            self.queueing.observe_surprise(without_jitter(agreed));
+        }
+        let sample = Sample {
+            at_most: waited,
+            waited: (waited - jitter).max(Span::ZERO),
+            surprise: without_jitter(surprise),
+            is_shared: self.is_shared(),
+        };
+        self.window.observe(now, &departure, sample);
+    }
+
+    /// Whether other nodes are on this side of the narrow link.
+    pub(crate) fn is_shared(&self) -> bool {
+        self.waits.beside.and_then(|it| self.links.get(&it)).is_some_and(|it| it.way.is_beside())
+    }
+
+    /// Sums up a tick that is `late`, and came so long after the last.
+    pub(super) fn judge_queues(&mut self, late: Span, elapsed: Span) {
+        self.waits.unevenness = self.waits.unevenness.map(|it| faded(it, elapsed, JITTER_FADES_IN));
+        self.queueing.observe_tick(late, elapsed, self.step.tick);
+        self.judge_jams();
+        if !self.is_rate_real() {
+            self.queueing.forget_backlog();
+        }
+        if self.queueing.stands() {
+            self.window.note_standing(elapsed);
+        }
+        if self.queueing.has_vanished() && !self.queueing.is_present() {
+            self.window.forget_spell();
+        }
+        if self.queueing.is_seen() {
+            self.window.note_queue();
+        } else {
+            self.window.note_calm(elapsed);
+        }
+        self.window.departures.forget_before(self.now() - elapsed - TOLD_WITHIN - self.gateway_queue() * 3);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Cluster, Lane, NodeId, Priority, net::Rank};
+
+    const TICK: Span = Span::millis(10);
+
+    /// In each of so many ticks, a node sends to four peers, and each says how many milliseconds that waited.
+    fn after(ticks: i64, waited: impl Fn(u32, i64) -> i64) -> Net {
+        let mut net = Net::new(Instant(0), Peer::Node(NodeId(9)), Arc::new(Cluster::default()));
+        (0..4).for_each(|peer| _ = net.handle_session(Peer::Node(NodeId(peer)), 1));
+        for tick in 0..=ticks {
+            let now = Instant(0) + TICK * tick;
+            net.begin_step(now);
+            for peer in 0..4 {
+                let (to, units) =
+                    (Peer::Node(NodeId(peer)), Span::millis(waited(peer, tick)).0 / WAIT_UNIT.0);
+                let number = net.window.count(now, to, Lane::Lazy, 100, now);
+                net.hear_of_wait(to, (number.to_le_bytes(), units as u16));
+            }
+        }
+        net
+    }
+
+    #[test]
+    fn one_slow_peer_is_no_queue() {
+        let net = after(30, |peer, tick| if peer == 0 { tick } else { 0 });
+        assert!(!net.queueing.stands() && !net.is_queueing());
+    }
+
+    #[test]
+    fn a_queue_that_only_some_peers_see_holds_back_nothing_for_the_others() {
+        let net = after(30, |peer, tick| if peer < 2 { tick } else { 0 });
+        assert!(net.queueing.stands() && net.window.is_limit() && net.link_queue() > TICK * 2);
+        let is_free = [0, 1, 2, 3].map(|peer| net.room(Peer::Node(NodeId(peer)), Rank::Bulk) == usize::MAX);
+        assert_eq!(is_free, [false, false, true, true]);
+    }
+
+    #[test]
+    fn a_long_queue_on_a_shared_link_refuses_for_the_sake_of_stops_only_where_there_are_any() {
+        let pressed = |has_tripped: bool, later: Span| {
+            let mut net = after(30, |peer, tick| if peer < 2 { tick } else { 0 });
+            if has_tripped {
+                net.jams.note_trip(net.now());
+            }
+            net.judge_jams();
+            Vec::from_iter(net.jams.pressures(net.now() + later).map(|it| it.reaches))
+        };
+        assert_eq!(pressed(true, Span::ZERO), [Priority::Bulk, Priority::Normal]);
+        assert!(pressed(false, Span::ZERO).is_empty() && pressed(true, Span::secs(1)).is_empty());
+    }
+
+    #[test]
+    fn any_envelope_stands_for_a_heartbeat_only_on_full_links() {
+        let stands = |mut net: Net| {
+            let now = net.now();
+            net.links.get_mut(&Peer::Node(NodeId(0))).unwrap().heard = now;
+            net.heard_behind_queue(NodeId(0)) == now
+        };
+        assert!(stands(after(30, |_, tick| tick)) && !stands(after(30, |_, _| 0)));
+    }
+
+    #[test]
+    fn a_wait_that_never_changes_is_a_longer_way() {
+        assert!(after(5, |_, _| 12).queueing.stands());
+        assert!(!after(100, |_, _| 12).queueing.stands());
+    }
+}
