@@ -16,4 +16,4 @@ Status: partly fixed
 
 **Cost.** One more clock read for each send. Stops behind a busy client's lock are now refused where they were wrongly delivered; they still trip. The lock can still be held for tens of milliseconds when a backlog of 250,000 doubles or fails at once, so a stop button should have a client of its own.
 
-The wait for that lock is open, and has no test. The simulator has no locks.
+The wait for that lock is open. `open::clients::a_client_s_steps_do_not_grow_with_its_backlog` is expected to fail: when 50,000 held messages are sent and their zone is paused, one step takes 101,807 units of work, where a sliced one may take 30,000. A client gives up on any number at once. A leader's pace of 2,048 a millisecond was not tried, since 250,000 reports would then take 120 ms and pass their bound. Stops need a path of their own round the lock.

@@ -3,6 +3,7 @@
 
 mod admission;
 mod brakes;
+mod clients;
 mod hand_overs;
 mod steps;
 mod trust;
