@@ -4,6 +4,6 @@ Status: open
 
 Found by an outside reading of the manual and the journal (a model). One was 55 ms past its bound, with no wait for a core. An added member's came up to 1.5 s late while it entered its set.
 
-[The refused work](../../refused-work.md) traced the second: entering holds the actor's ordinary turns, and neither `Report::held` nor admission counts that, so accepted messages miss too. Its fix has not been taken. Its own checks had three more reports that were 2 to 11 ms late, and one round in which 59 turns ran only as the nodes were stopped. None of those was traced.
+[The refused work](../../refused-work.md) traced the second: entering holds the actor's ordinary turns, and neither `Report::held` nor admission counts that, so accepted messages miss too. The simulator shows both on this code. Its fix has not been taken. It must also keep such an actor's messages off the plain path. Its own checks had three more reports that were 2 to 11 ms late, and one round in which 59 turns ran only as the nodes were stopped. None of those was traced.
 
 There is no test but `testing/bugs/records/soak.py`, which rarely shows one.

@@ -18,6 +18,6 @@ That left three cases, since the stop was known only by the members that it stop
 
 Reading showed one more: a `stop` with an ordinary handler passed for one that the history pairs with its resume, so it was never seen. An actor that calls `join` gets only trips, as the manual says.
 
-Tests: `added_members::*` and `replaced_members::*` in `crates/tidegate/tests/turns`. Four of them failed before this fix, among them one that stops, resumes and edits at random. In CI, `testing/bugs/turns/added-machine-is-stopped.py` appends a shard, and `edited-in-the-upgrade.py` starts from data that a real 0.6.0 wrote.
+Tests: `added_members::*` and `replaced_members::*` in `crates/tidegate/tests/turns`. Four of them failed before this fix, among them one that stops, resumes and edits at random. That one then passed 1,000 fresh seeds. In CI, `testing/bugs/turns/added-machine-is-stopped.py` appends a shard, and `edited-in-the-upgrade.py` starts from data that a real 0.6.0 wrote.
 
 Cost: after such an edit the new machines wait for every shard that has ever had members of the set. At a first start they wait for its lowest shard, and for the lowest that has run. `tidegate release machines` ends either wait. A new member needs a needless resume if another has ever had an ordinary stop, or a safety message that is paired with no resume. After an upgrade from before 0.6.0, every set's machines need a resume if any machine is stopped.
