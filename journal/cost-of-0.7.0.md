@@ -34,4 +34,4 @@ Two alternate pairs of 15 s ran at high priority on a busy machine. 3de4c3d9 too
 
 ## Instructions
 
-With [the fixes for links](link-fixes.md), `bench/cost.py` counts 223,114 instructions and 6.88 datagrams for each message of `stop`, and 40,684 instructions for `peak`. The budgets were 213,000, 7.45 and 41,000, and are now 5% over these counts.
+With [the fixes for links](link-fixes.md), `bench/cost.py` counts 223,114 instructions and 6.88 datagrams for each message of `stop`, and 40,684 instructions for `peak`. At c18f9f11 those were 208,744, 6.98 and 40,404, and a few other fixes lie between. The budgets were 213,000, 7.45 and 41,000, and are now 5% over these counts.
