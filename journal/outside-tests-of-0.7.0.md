@@ -20,6 +20,10 @@ Each test was written and run by a model that had not written the code. It had t
 | latches | The second fixes for stops, sets and holds | 8 | 2,817 rounds through 77 faults. |
 | waiters | The fixes for admission and clients | 8 | 6,300 waiting messages under seven sets of rules, and 99,911 deliveries in order. |
 | closing | The check of records again, at f335a426 | 1 | 26 rounds with 685,225 turns lost no confirmed data. Two more were halted by its find. The check still exits with 1, on two mistakes of the checker, which also missed one planted loss. |
+| books | The core by the record, and groups, at 139dcc4d | 5 | 54 rounds with 1,535,208 turns showed only listed bugs. It mended those three faults of the checker, and four of the rig. |
+| vaults | Restores, upgrades and retirements, and their third fixes | 7 | 708 random steps with 25 upgrades and 43 restores. Its checker was not tried on a planted fault. |
+| halts | Gateways' endings, sets and holds | 9 | 516 zone stops through 106 faults. |
+| plans | The fixes for scheduling and disks, at 2a429725 | 7 | 16,722 groups and messages through 79 faults. All seven finds came from those fixes. |
 
 ## What they teach
 
@@ -48,5 +52,8 @@ The same checks found changed tests weaker than those they replaced:
 - By reading, the resume that a trip needs after a restore also ends the hold for another stop.
 - By reading, a planner whose shard lost nothing can command a shared endpoint for a held machine.
 - `history --append` wrote two events twice after an older backup was restored.
-
-No outside test has yet tried the fixes for the finds of mounts, latches and waiters, or those of [late groups](late-groups.md).
+- A Python gateway that catches its exception, and attaches again with the same client, may not stop its machine.
+- By reading, a wake that frees nothing can put off a held message for good, and a freed message that then misses blames its rule.
+- By reading, questions' ids repeat after `--accept-loss`, and an answer that a rule raises to safety cancels no `unanswered`.
+- By reading, a `release` that waits may free what a later `go-on-without` holds.
+- By reading, an edit after a restore that gives a planner a stop frees it from its endpoint's hold.

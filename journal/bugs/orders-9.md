@@ -8,6 +8,6 @@ Cause: only a local separation's end was noted as an opening.
 
 Fix: a keeper notes and logs it too. A shared recurring window is not covered.
 
-Test: `overdue::a_shared_separation_that_runs_out_in_a_timers_outage_has_held_it` in `crates/tidegate/tests/turns`.
+Test: `overdue::a_shared_rule_that_time_alone_opens_in_a_timers_outage_has_held_it` in `crates/tidegate/tests/turns`.
 
 Cost: one more change in the log when a shared separation ends.

@@ -8,7 +8,7 @@ Cause: a keeper looked only for dated openings. Time opens a window with no turn
 
 Fix: for a timer past its slack, the keeper also asks how the window or permit stood as the slack ended, as a rule on one actor does.
 
-Test: `overdue::so_has_a_shared_window_or_permit_that_time_alone_opens` in `crates/tidegate/tests/turns`.
+Test: `overdue::a_shared_rule_that_time_alone_opens_in_a_timers_outage_has_held_it` in `crates/tidegate/tests/turns`.
 
 Cost: none.
 
