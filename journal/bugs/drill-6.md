@@ -115,3 +115,12 @@ Each workload is in `testing/drill/tests/workloads/`, and failed before these fi
 | `accepted-behind-a-yielding-turn` | A waitlisted long turn gave way to a group for 80 ms. An accepted message then joined its queue, and nothing woke it. | A successor wakes it. |
 | `long-turn-ahead-of-a-member` | A booking hurried the turn of 55 ms ahead of its member, and tested that as if it could be cut into pieces. | It must fit between the held messages. |
 | `late-turn-before-a-dear-one` | A waitlisted turn ended microseconds late, which undid its actor's accepted ones. The batch went on with another actor's 1.9 ms. | A turn that ends too late ends its batch. |
+| `granted-behind-a-lost-round` | A group was told to go as its sender's last one ended, but that one lost its round. Each waited for the other for 20 ms. | It gives way at once. |
+
+| Fresh workloads | Code | Failed |
+|---|---|---|
+| 1,500 from 2003000000 | 139dcc4d | 1 |
+| 2,500 from 2003001500 | with the gaps among bulk groups | 4 |
+| 3,000 from 2003010000 | with all but the last row above | 3 |
+
+The rate has again not measurably fallen. Left: in 2003011218 a group that lost a round was booked past its deadline, and 2003012472 has late reports at five times a worker's load.

@@ -31,3 +31,5 @@ A hand-over that finds no lull in 2 s can still cost a tight group its booking. 
 An outside test (a model) ran 100 fresh seeds that are short of processors on 0.6.0. Nine failed: 750300000 plus 21, 22, 35, 57, 58, 77, 81, 83 and 92.
 
 Test, expected to fail: `testing/bugs/run.py swarm-6` searches that range.
+
+Of 3,000 fresh plain seeds from 97000000, one failed: in 97001180 a group is refused as overloaded in the calm after slow disks. It fails at 139dcc4d too, and was not traced.

@@ -256,6 +256,11 @@ impl Calendar {
         self.before(entry).is_none_or(|it| it.is_booked() || it.is_begun())
     }
 
+    /// Whether its sender's group before it has yet to begin, or to begin again.
+    pub(super) fn waits_for_earlier(&self, member: u64) -> bool {
+        self.position(member).is_ok_and(|at| self.before(&self.entries[at]).is_some_and(|it| !it.is_begun()))
+    }
+
     /// When the hold that has begun should have been over, with two repeats.
     pub(super) fn overdue_at(&self) -> UpperTime {
         let due = |it: &Entry| match it.claim.standing {

@@ -262,7 +262,7 @@ impl<S: Surroundings> Reviewing<'_, S> {
         self.part.members.iter().map(of_member).min().unwrap_or(UpperTime::NEVER)
     }
 
-    /// Asks for a new round if an accepted message cannot wait for the verdict.
+    /// Asks for a new round if an accepted message cannot wait for the verdict, or a member cannot run.
     fn hold(&mut self, since: UpperTime) -> Readiness {
         let (part, now, spare) = (&*self.part, self.at.now.upper, self.speeds.spare());
         // Nothing is known of a hold that an earlier leader began.
@@ -292,6 +292,11 @@ impl<S: Surroundings> Reviewing<'_, S> {
             let due = if self.part.is_slow() { now } else { ends };
             self.part.repeat_at = self.part.repeat_at.min(due.max(self.part.said_at + self.speeds.repeat()));
         }
+        // It was granted behind its sender's last group, which has then lost its round. Each now waits for the other.
+        let is_stuck = |it: &super::Member| {
+            it.turn == Turn::None && self.calendars[&it.actor].waits_for_earlier(it.number)
+        };
+        let last_call = if self.part.members.iter().any(is_stuck) { now } else { last_call };
         if self.is_due(last_call.max(self.part.gave_way_at + spare), false) {
             self.part.gave_way_at = now;
             self.alarm.add(now + spare, false);
