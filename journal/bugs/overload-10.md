@@ -14,4 +14,14 @@ It showed again when all scripts were run at d2fee8c and just before: 2, 5 and 2
 
 It is closed by a limit, five times what a port queues on a node. An accepted message counts for at least 1/262,144 of `shard_memory`, so priorities and senders share that number as they share the bytes. In one run on seven idle cores, the script had 102,749 accepted, the rest refused, and no takeover. A shard at the full 262,144 was not measured. Test: `slices::a_backlog_of_tiny_messages_ends_at_its_limit_and_leaves_room_for_others`.
 
-It stays open until a full shard has been measured. That has no test.
+A shard with 210,000 messages has since been metered in the simulator, though not on real processes. Three steps grew with it:
+
+| step | units of work, where 30,000 are allowed | fix |
+|---|---|---|
+| The deadlines of messages that had gone were dropped at once. | 211,967 | About 1,024 a tick. |
+| The alarms of as many senders with one release rang at once. | 316,671 | 4,096 a step. |
+| One step while all wait for a rule or expire under it. | 204,059 | Open, and not traced. |
+
+With as many senders under a rule, a step also took 36,672 while the shard filled.
+
+Tests: `floods::a_full_shard_*` in `crates/sim/tests/contract`. Of those, `a_full_shard_expires_in_short_steps` is expected to fail.

@@ -13,3 +13,5 @@ Test: `hangs::an_actor_whose_turns_hang_is_paused_openly_and_runs_again` in `cra
 Cost: an actor can hold more than three threads: one more for each doubling of the time, up to one an hour. Messages that were accepted before a pause can still miss.
 
 That rest is open. Test, expected to fail: `open::admission::a_pause_for_hangs_makes_no_accepted_message_miss` in `crates/sim/tests/contract`.
+
+Two fixes were judged by reading, and not built. To run all that was accepted before the pause lets one actor's backlog hang a thread for each message, up to the node's limit. To spare the kinds that have not hung leaves those of the same kind, of which nothing says whether they will.

@@ -17,3 +17,5 @@ Cost: those runs delivered 1,348 to 1,541 bulk groups, where 0.6.0 delivered 2,1
 The test of that, expected to fail, is `open::admission::a_flood_of_bulk_groups_leaves_room_for_a_long_control_group`.
 
 The fix was undone for a while, because an accepted message then missed in `long-timers-beside-sequences`. A trace showed that it had only moved that seed onto another bug, an overdue timer ([drill-6](../drill-6.md#late-turns-that-push-accepted-ones)).
+
+With the fix taken again, the case that found it had all 200 control groups delivered, in one run.

@@ -17,3 +17,5 @@ Two fixes were tried, and neither has been kept:
 The real runs had one core for each node, shared with the clients, so they show little. By reading, what is left is the 0.7 ms for which each cycle reads the other lanes after it has read a stop. Cut that short next, in `crates/node/src/wire.rs` and in the simulator's model of it.
 
 Test, expected to fail: `open::steps::a_burst_of_bulk_deposes_no_live_leader` in `crates/sim/tests/contract`. Eight bursts give about ten takeovers. The simulator charges little for admission, so the test needs messages of 500 bytes and a runtime that is 16 times slower.
+
+One more run on three crowded cores had 3 takeovers, with over a second of waiting for a core on each node. So no further fix was tried there.

@@ -6,7 +6,7 @@ Found by an outside test of the fixes for load (a model), on real processes. One
 
 Cause: that crane is booked first, with its own true time, which the fix of [strain-4](strain-4.md) left.
 
-Fix: a safety handler that has been over its budget by more than 0.1 ms is *slow*. Its stop reserves only its budget, has a job to itself, and is due a whole window late, the slowest last. So it follows the sound stops that arrive while it waits. If it is over by more than 2 ms it also takes no worker, so later stops do not wait for it. A shard starts four such jobs at once.
+Fix: a safety handler that has been over its budget by more than 0.1 ms is *slow*. Slow stops together reserve at most 5 ms in 20 beyond their budgets. Any further one reserves only its budget, and follows the stops that came with it. The first version put them a whole window late, which caused [plans-1](plans-1.md). If it is over by more than 2 ms it also takes no worker, so later stops do not wait for it. A shard starts four such jobs at once.
 
 | other option | why not |
 |---|---|

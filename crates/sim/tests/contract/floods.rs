@@ -4,8 +4,9 @@ use tidegate_proto::*;
 
 use crate::{
     lab::*,
-    open::{is_delivered, is_overloaded},
+    open::{has_expired, is_delivered, is_overloaded},
     puppet::{BUSY, QUIET},
+    ruled_backlogs::{send, under},
     slices::{Flooder, held},
     step_work::expect_steps_within,
 };
@@ -153,4 +154,78 @@ fn a_large_bulk_message_that_a_flood_starves_holds_up_no_large_control() {
         lab.run_for(ms(1));
     }
     assert_eq!(urgent.count(&lab, is_delivered), 10, "waiters-7");
+}
+
+#[test]
+fn a_handler_s_errors_make_no_other_accepted_message_miss() {
+    let expired_beside = |tenth: &str| {
+        let mut lab = under("requires = { message = 'leave', after = 'enter' }", Span::micros(20));
+        let flooder = Flooder::new(&mut lab);
+        for at in 0..8_000 {
+            let name = if at > 2_000 && at % 10 == 9 { tenth } else { "work" };
+            send(&mut lab, &flooder, planner(0, 0), name, control(500));
+            if at % 100 == 99 {
+                lab.run_for(ms(1));
+            }
+        }
+        lab.run_for(Span::secs(1));
+        flooder.count(&lab, has_expired)
+    };
+    assert_eq!(expired_beside("work"), 0);
+    assert_eq!(expired_beside("fail"), 0);
+}
+
+/// About 210,000 messages wait in one shard for a common release, or for a rule until they expire together.
+fn expect_short_steps_in_a_full_shard(senders: u32, name: &str) {
+    let mut lab = under("requires = { message = 'leave', after = 'retire' }", Span::micros(20));
+    let flooders = [(); 4].map(|()| Flooder::new(&mut lab));
+    for round in 0..650 {
+        let (slot, gone) = (round % 4, i64::from(round) * 10);
+        let release = if name == "enter" { ms(7_000 - gone) } else { Span::ZERO };
+        let terms = Terms { release, ..control(16_000 - gone) };
+        let letter = lab.letter(Address::Actor(carrier(0, slot)), Kind(name_hash(name)), 4);
+        for sender in (0..400).map(|at| (round * 400 + at) % senders) {
+            flooders[slot as usize].send(
+                &mut lab,
+                sender,
+                vec![letter.clone()],
+                Together::Independent,
+                terms,
+            );
+        }
+        expect_steps_within(&mut lab, ms(10), 30_000);
+    }
+    assert!(lab.status(NodeId(0)).unwrap().counters.peak_backlog > 200_000);
+    (0..105).for_each(|_| expect_steps_within(&mut lab, ms(100), 30_000));
+}
+
+#[test]
+fn a_full_shard_empties_in_short_steps() {
+    expect_short_steps_in_a_full_shard(1, "enter");
+}
+
+#[test]
+fn a_full_shard_of_as_many_senders_empties_in_short_steps() {
+    expect_short_steps_in_a_full_shard(u32::MAX, "enter");
+}
+
+#[test]
+#[should_panic(expected = "units of work in one step")]
+fn a_full_shard_expires_in_short_steps() {
+    expect_short_steps_in_a_full_shard(1, "leave");
+}
+
+#[test]
+fn brief_groups_that_lie_far_apart_leave_room_for_a_long_one() {
+    let mut lab = Lab::new(1, |_| {});
+    let (steady, other) = (Flooder::new(&mut lab), Flooder::new(&mut lab));
+    for at in 0..24 {
+        send_group(&mut lab, &steady, carrier(0, 2), window(300 + 200 * at, 1_300 + 200 * at));
+    }
+    lab.run_for(ms(100));
+    let members = [0, 2].map(|slot| lab.work(carrier(0, slot), ms(50), ms(1)));
+    let normal = Terms { release: ms(100), ..terms(Priority::Normal, 2_000) };
+    let ticket = other.send(&mut lab, 0, members.into(), Together::Atomic, normal);
+    lab.run_for(Span::secs(3));
+    assert_eq!(other.delivered(&lab, ticket), 2);
 }

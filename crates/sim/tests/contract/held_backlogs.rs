@@ -325,3 +325,24 @@ fn bulk_behind_its_own_senders_hung_turn_leaves_an_idle_shard_open_to_control() 
     lab.run_for(ms(300));
     assert_eq!(refused_beside_backlog(&mut lab, &flooder, BUSY), 0);
 }
+
+#[test]
+fn freed_bulk_does_not_keep_the_deadline_of_control_that_has_missed() {
+    let (mut lab, holder, other) = with_carrier_0_closed();
+    let [bulk, urgent] =
+        [0, 1].map(|slot| lab.letter(Address::Actor(carrier(0, slot)), Kind(name_hash("work")), 4));
+    holder.send(&mut lab, 0, vec![bulk; 8_000], Together::Independent, terms(Priority::Bulk, 60_000));
+    lab.run_for(ms(500));
+    let patient = send(&mut lab, &holder, carrier(0, 0), "leave", control(5_000));
+    send(&mut lab, &holder, carrier(0, 0), "leave", control(1_500));
+    lab.run_for(ms(1_700));
+    send(&mut lab, &other, carrier(0, 0), "enter", control(100));
+    for _ in 0..100 {
+        other.send(&mut lab, 0, vec![urgent.clone(); 30], Together::Independent, control(50));
+        lab.run_for(ms(10));
+    }
+    lab.run_for(ms(100));
+    assert_eq!(other.count(&lab, is_delivered), 3_002);
+    flood(&mut lab, urgent.kind, 240);
+    assert_eq!(holder.delivered(&lab, patient), 1, "the loan of a message that still waits has lapsed too");
+}

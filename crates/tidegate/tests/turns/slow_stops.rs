@@ -9,7 +9,9 @@ struct Crane;
 /// It takes this many microseconds.
 #[derive(Serialize, Deserialize)]
 struct Stop(u64);
-messages!(Stop = "stop");
+#[derive(Serialize, Deserialize)]
+struct Check;
+messages!(Stop = "stop", Check = "check");
 
 impl Actor for Crane {
     const NAME: &str = "crane";
@@ -24,11 +26,20 @@ impl HandleSafety<Stop> for Crane {
     }
 }
 
+impl HandleSafety<Check> for Crane {
+    const BUDGET: Duration = millis(1);
+    fn handle((): &mut (), _: Check, cx: &mut SafetyContext) -> Handled {
+        cx.spend(millis(1));
+        Ok(())
+    }
+}
+
 /// A zone of 64 cranes, of which the first `slow` have each had so many turns of this many microseconds.
 fn zone_after(slow: usize, turns: u32, work: u64) -> Simulation {
     let entries = "actors = [{ type = 'crane', count = 64, equipment = true, node = 'node-0' }]
                    set = [{ name = 'quay', members = ['crane'] }]";
-    let app = App::new().actor(ActorDef::<Crane>::default().handles_safety::<Stop>());
+    let app =
+        App::new().actor(ActorDef::<Crane>::default().handles_safety::<Stop>().handles_safety::<Check>());
     let mut sim = Simulation::new(&app, entries, "").unwrap();
     for _ in 0..turns {
         for at in 0..slow {
@@ -79,5 +90,16 @@ fn a_stop_that_comes_while_slow_ones_run_does_not_wait_for_them() {
             let report = sim.deliver(sound, &Stop(0), Terms::safety(millis(within)));
             assert!(report.is_delivered(), "beside {slow} of {work} µs: {report:?}");
         }
+    }
+}
+
+#[test]
+fn a_slow_stop_does_not_miss_behind_safety_messages_that_are_due_later() {
+    for (work, others, within) in [(200, 26, 34), (200, 15, 21), (6_000, 26, 34)] {
+        let mut sim = zone_after(1, 30, work);
+        (0..others)
+            .for_each(|_| _ = sim.send(sim.find::<Crane>("crane/1"), &Check, Terms::safety(millis(within))));
+        let report = sim.deliver(sim.find::<Crane>("crane/0"), &Stop(work), Terms::safety(millis(20)));
+        assert!(report.is_delivered(), "{work} µs beside {others}: {report:?}");
     }
 }

@@ -11,6 +11,7 @@ mod actors;
 mod batch;
 mod compile;
 mod crashes;
+mod failing;
 mod hangs;
 mod jobs;
 mod late_sends;
@@ -42,6 +43,7 @@ pub(super) struct Executor {
     jobs_started: u64,
     actors: DirectMap<u32, Occupancy>,
     crashes: Crashes,
+    failing: failing::Failing,
     hangs: hangs::Hangs,
     spawns: spawns::Spawns,
     pub(super) late_sends: late_sends::LateSends,
@@ -67,6 +69,7 @@ impl Executor {
             jobs_started,
             actors,
             crashes,
+            failing: Default::default(),
             hangs: Default::default(),
             spawns: Default::default(),
             late_sends: Default::default(),

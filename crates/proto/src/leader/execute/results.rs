@@ -35,6 +35,8 @@ pub(super) struct Unit {
     pub items: Vec<u64>,
     pub ops: Vec<Op>,
     pub delivered: Vec<(MessageId, Status)>,
+    /// The outcomes of messages that failed between its turns.
+    pub failed: Vec<Op>,
     /// The most that rules will add to its entry.
     pub rule_bytes: usize,
     /// The round, if it is a group member's provisional turn.
@@ -45,6 +47,8 @@ pub(super) struct Unit {
 pub(in crate::leader) struct Bundle {
     ops: Vec<Op>,
     delivered: Vec<(MessageId, Status)>,
+    /// They must follow the rest in its entry.
+    pub failed: Vec<Op>,
     bytes: usize,
 }
 
@@ -61,7 +65,8 @@ struct Changes {
 impl Unit {
     /// Apart from what rules add.
     pub(super) fn bytes(&self) -> usize {
-        self.ops.iter().map(Op::bytes).sum::<usize>() + Op::OVERHEAD * self.delivered.len()
+        self.ops.iter().chain(&self.failed).map(Op::bytes).sum::<usize>()
+            + Op::OVERHEAD * self.delivered.len()
     }
 }
 
@@ -80,12 +85,16 @@ impl Changes {
             self.bundles.push(Bundle {
                 ops: Vec::with_capacity(room),
                 delivered: Vec::with_capacity(room),
+                failed: Vec::new(),
                 bytes: 0,
             });
         }
         let bundle = self.bundles.last_mut().expect("there is one now");
         bundle.ops.append(&mut unit.ops);
         bundle.delivered.append(&mut unit.delivered);
+        if !unit.failed.is_empty() {
+            bundle.failed.append(&mut unit.failed);
+        }
         bundle.bytes += own;
     }
 }
@@ -191,7 +200,10 @@ impl Executor {
         let (Lent { schedule, costs, outbound, rules, participant }, turns) = (lent, &batch.turns[turns]);
         let batch_actor = &mut batch.actors[turns[0].batch_actor];
         costs.observe_save(batch_actor);
-        if batch_actor.suspects > 0 {
+        // From a handler's first failure on, a job undoes each alone, so its actor's turns can still share one.
+        let handler = batch_actor.failed_kind.map(|kind| (batch_actor.actor_type, kind));
+        let is_first_failure = handler.is_some_and(|it| self.failing.note(cx.host.net.now(), it));
+        if batch_actor.suspects > 0 && !is_first_failure {
             self.occupancy(batch_actor.actor.slot).suspect_turns[batch.part as usize] = batch_actor.suspects;
         }
         if batch_actor.shedding_failed {
@@ -207,6 +219,12 @@ impl Executor {
                 compiler.add_redo(cx, &mut batch.actors[redo.batch_actor], redo, &batch.effects, unit)
             })
         {
+            if !unit.failed.is_empty() && unit.bytes() + unit.rule_bytes > UNIT_BYTES_MAX {
+                let actor = self.occupancy(unit.slot);
+                (actor.live[Part::Body as usize], actor.suspect_turns[Part::Body as usize]) =
+                    (None, turns.len() as u32);
+                return;
+            }
             costs.observe_bytes(&batch.actors[turns[0].batch_actor], turns, unit.bytes());
             if let TurnEnd::Ran { started, .. } = turns[0].end
                 && cx.host.net.now() - started > LONG_TURN
@@ -326,7 +344,7 @@ pub(in crate::leader) fn review_turn(
         cx.host.handlers.observe(cx.host.net.now(), budget, turn.end.took());
     }
     match &turn.end {
-        TurnEnd::NotRun | TurnEnd::Ran { .. } => None,
+        TurnEnd::NotRun | TurnEnd::Ran { .. } | TurnEnd::FailedAfterOthers(_) => None,
         TurnEnd::Overran { took } => {
             let item = schedule.get(turn.item)?;
             let is_to_blame = *took > jobs::time_allowed(item.cost) && returned.job.overrun.is_proven();

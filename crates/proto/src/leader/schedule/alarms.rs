@@ -8,6 +8,10 @@ use std::{
 use crate::{Instant, net::Step};
 
 const DEADLINES_SLICE: usize = 1024;
+/// Of the other alarms, most of which only wake an item. A whole backlog may have one release.
+const ALARMS_SLICE: usize = 4096;
+/// So few deadlines are not worth a search.
+const DEADLINES_SPARE: usize = 4096;
 
 type Heap = BinaryHeap<Reverse<(Instant, u64)>>;
 
@@ -20,9 +24,14 @@ pub(super) struct Alarms {
     /// Those alarms. Most ring for a message that has gone, and a burst's all ring at once, so they are kept
     /// apart and rung in slices. A heap would be copied whenever a backlog doubled.
     deadlines: BTreeSet<(Instant, u64)>,
+    /// Where the search for those whose messages have gone goes on.
+    swept_to: Option<(Instant, u64)>,
     /// The last tick, and how many more of its deadlines this step may look at.
     ticked_at: Instant,
     deadlines_left: usize,
+    /// How many of the other alarms this step has rung, and whether it rings those that wait for a tick.
+    rung: usize,
+    is_ticking: bool,
 }
 
 impl Alarms {
@@ -55,18 +64,28 @@ impl Alarms {
 
     /// Call it once in each step, before polling. `expires` knows the `messages` messages that wait.
     pub(super) fn wind(&mut self, step: Step, messages: usize, expires: impl Fn(u64) -> Option<Instant>) {
-        self.deadlines_left = DEADLINES_SLICE;
+        self.is_ticking = step.on_tick || self.is_ticking && self.rung == ALARMS_SLICE;
+        (self.deadlines_left, self.rung) = (DEADLINES_SLICE, 0);
         if !step.on_tick {
             return;
         }
         self.ticked_at = step.now;
-        if messages == 0 {
+        if messages == 0 && self.deadlines.len() <= DEADLINES_SPARE {
             self.deadlines.clear();
             return self.arrived.clear();
-        } else if self.deadlines.len() > 8 * messages + 4096 {
-            self.deadlines.retain(|alarm| expires(alarm.1).is_some());
+        } else if self.deadlines.len() > 8 * messages + DEADLINES_SPARE {
+            self.sweep_deadlines(|number| expires(number).is_some());
         }
         self.deadlines.extend(self.arrived.drain(..).filter_map(|number| Some((expires(number)?, number))));
+    }
+
+    /// Its slice outgrows what the tick adds.
+    fn sweep_deadlines(&mut self, waits: impl Fn(u64) -> bool) {
+        let mut rest = self.deadlines.range(self.swept_to.unwrap_or((Instant::LONG_AGO, 0))..).copied();
+        let slice = rest.by_ref().take(DEADLINES_SLICE + 2 * self.arrived.len());
+        let gone = Vec::from_iter(slice.filter(|alarm| !waits(alarm.1)));
+        self.swept_to = rest.next();
+        gone.iter().for_each(|alarm| _ = self.deadlines.remove(alarm));
     }
 
     fn has_deadline_due(&self) -> bool {
@@ -80,14 +99,16 @@ impl Alarms {
             return self.deadlines.pop_first().map(|alarm| (alarm.1, false));
         }
         let exact = [true, false].into_iter().find(|&exact| {
-            (exact || step.on_tick)
+            self.rung < ALARMS_SLICE
+                && (exact || self.is_ticking)
                 && self.set[usize::from(exact)].peek().is_some_and(|alarm| alarm.0.0 <= step.now)
         })?;
+        self.rung += 1;
         self.set[usize::from(exact)].pop().map(|alarm| (alarm.0.1, exact))
     }
 
     pub(super) fn next(&self) -> Instant {
-        if self.has_deadline_due() {
+        if self.has_deadline_due() || self.rung == ALARMS_SLICE {
             return Instant::LONG_AGO;
         }
         self.set[1].peek().map_or(Instant::NEVER, |alarm| alarm.0.0)

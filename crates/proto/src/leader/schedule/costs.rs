@@ -2,7 +2,7 @@
 //!
 //! An ordinary handler has one estimate for all actors of its type. A safety handler has one for each actor, since a
 //! zone's stops come together, and one slow machine must not get those of its neighbours refused. One that has been
-//! far over its budget is *slow*: it reserves only its budget, and gives way to the stops that keep to theirs.
+//! far over its budget is *slow*: slow ones together reserve only a small part of their worker beyond that.
 
 use rustc_hash::FxHashMap;
 

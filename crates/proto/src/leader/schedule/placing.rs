@@ -1,7 +1,7 @@
 //! Finds a new item its worker: a message only if it passes the test there, and what is owed in any case.
 
 use super::{
-    LONG_TURN, START_UP, Schedule,
+    LONG_TURN, START_UP, Schedule, WAKE_UP,
     bars::is_barred,
     costs::Cost,
     item::{Item, Queue, Rigidity, Work, WorkerPlace},
@@ -17,6 +17,9 @@ use crate::{Part, Priority, Span, UpperTime, net::Step};
 const POSTPONEMENTS_MAX: u32 = 24;
 /// A sender leaves one part in this many of its own backlog free, so that it is refused before a modest one is.
 const GREED_ONE_IN: i64 = 16;
+/// Safety handlers may reserve this part of their worker beyond their budgets, which is saved up for this long.
+const EXCESS_ONE_IN: i64 = 4;
+const EXCESS_SAVED_FOR: Span = Span::millis(20);
 /// A rigid turn tries this many times to be due by.
 const GAPS_TRIED: i64 = 8;
 /// With more work ready than this, the next batch has little room, and deadlines must decide who gets it.
@@ -147,7 +150,7 @@ impl Schedule {
     #[inline(always)]
     fn as_booked(&mut self, now: UpperTime, claim: &TimeClaim) -> (usize, Span, bool, TimeClaim) {
         if claim.cost.excess_micros > 0 {
-            return as_slow_stop(claim);
+            return self.as_slow_stop(now, claim);
         }
         let is_large = claim.cost.saving > Span::ZERO;
         let (rides, shift) = if is_large { self.share_save(now, claim) } else { (false, Span::ZERO) };
@@ -155,6 +158,22 @@ impl Schedule {
         let claim = TimeClaim { due: claim.due - shift, cost, ..*claim };
         let (lent, early) = self.loan(now, &claim);
         (lent, shift + early, rides, TimeClaim { due: claim.due - early, ..claim })
+    }
+
+    /// Slow safety handlers are booked with all that they take, while their excess is a small part of the worker's
+    /// time. Beyond that one is booked with its budget, and just behind the stops that came with it, the slowest last.
+    #[cold]
+    fn as_slow_stop(&mut self, now: UpperTime, claim: &TimeClaim) -> (usize, Span, bool, TimeClaim) {
+        let excess = claim.cost.excess();
+        let (takes_worker, until) =
+            (excess <= LONG_TURN, now.max(self.excess_until) + excess * EXCESS_ONE_IN);
+        if takes_worker && until <= now + EXCESS_SAVED_FOR {
+            self.excess_until = until;
+            return (0, Span::ZERO, false, *claim);
+        }
+        let late = excess / 64 + if takes_worker { WAKE_UP } else { Span::ZERO };
+        let cost = Cost { time: claim.cost.time - excess, ..claim.cost };
+        (0, Span::ZERO - late, false, TimeClaim { cost, ..*claim })
     }
 
     /// With `counted`, its queue is not looked at.
@@ -392,15 +411,6 @@ impl Schedule {
             }
         }
     }
-}
-
-/// A slow safety handler is booked with its budget, and a whole window late. So it follows the stops with such a window
-/// that arrive while it waits, and the slowest runs last.
-#[cold]
-fn as_slow_stop(claim: &TimeClaim) -> (usize, Span, bool, TimeClaim) {
-    let excess = claim.cost.excess();
-    let (late, cost) = (claim.window + excess, Cost { time: claim.cost.time - excess, ..claim.cost });
-    (0, Span::ZERO - late, false, TimeClaim { cost, ..*claim })
 }
 
 /// Whether a message may join, and would end in time behind all that is booked if it took this long.

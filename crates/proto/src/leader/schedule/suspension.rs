@@ -21,6 +21,7 @@ use super::{
     lines::Awaited,
     placing::{TimeClaim, first_fit},
     plan::Need,
+    shares::Rank,
 };
 use crate::{Part, Reason, Span, UpperTime, net::Step};
 
@@ -28,6 +29,8 @@ use crate::{Part, Reason, Span, UpperTime, net::Step};
 const SUSPENDED_MAX: usize = 1024;
 /// Those that one tick resumes ahead of their turns. Their queue may well be held again before the next.
 const RESUMED_MAX: usize = 512;
+/// To give this many their own deadlines back costs about as much as to resume one.
+const REPAID_PER_RESUMED: usize = 16;
 /// The members whose queues one tick looks at.
 const WATCHED_MAX: usize = 128;
 /// Of the members that follow such a one, only this many are looked through.
@@ -41,6 +44,8 @@ pub(super) struct Suspension {
     /// Its first suspended message, and what they all take.
     pub first: Option<u64>,
     pub takes: Span,
+    /// This one and those before it may have been lent the deadline of a message that has gone.
+    pub unpaid: Option<u64>,
     /// Otherwise they are being resumed.
     is_held: bool,
     /// Whether the queue is in each list of [`Suspensions`].
@@ -275,9 +280,32 @@ impl Schedule {
         for _ in 0..RESUMED_MAX {
             let Some(queue) = self.suspensions.resuming.pop_front() else { return };
             self.suspension(queue).into_iter().for_each(|it| it.is_resuming = false);
-            self.resume_next(now, queue, Span::ZERO);
+            if (0..REPAID_PER_RESUMED).any(|_| self.repay_next(queue).is_none()) {
+                self.resume_next(now, queue, Span::ZERO);
+            }
             self.resume_rest_later(queue);
         }
+    }
+
+    /// Leaves a message only what its successor lends it. A loan that outlived its lender would have a whole backlog
+    /// resumed as overdue, and at that lender's priority.
+    fn repay_next(&mut self, queue: Queue) -> Option<()> {
+        let suspension = self.queues.get_mut(&queue)?.suspension.as_deref_mut()?;
+        let number = suspension.unpaid.take()?;
+        let lent =
+            self.items.get(number)?.next.and_then(|next| self.items.get(next)).map(|it| (it.due, it.rank()));
+        let item = self.items.get_mut(number).filter(|it| it.is_suspended)?;
+        let own = (item.message()?.1.message.expires() - item.place.early, Rank::Bulk);
+        let (due, lent_by) = lent.filter(|lent| lent.0 < own.0).unwrap_or(own);
+        suspension.unpaid = item.previous;
+        // A member is due when its group is booked.
+        if item.due < due && !item.is_member() {
+            (item.due, item.lent_by) = (due, lent_by);
+            if item.stage == Stage::Ready {
+                self.workers[item.place.worker.at()].list(number, item);
+            }
+        }
+        Some(())
     }
 
     /// Lists a queue that is no longer held, or ends its suspension if all its messages have their bookings.

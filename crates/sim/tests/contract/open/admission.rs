@@ -2,33 +2,11 @@
 
 use tidegate_proto::*;
 
-use super::has_expired;
 use crate::{
     floods::{beside_booked_bulk, refused_replies},
     lab::*,
-    ruled_backlogs::{send, under},
     slices::Flooder,
 };
-
-#[test]
-#[should_panic(expected = "streams-2")]
-fn a_handler_s_errors_make_no_other_accepted_message_miss() {
-    let expired_beside = |tenth: &str| {
-        let mut lab = under("requires = { message = 'leave', after = 'enter' }", Span::micros(20));
-        let flooder = Flooder::new(&mut lab);
-        for at in 0..8_000 {
-            let name = if at > 2_000 && at % 10 == 9 { tenth } else { "work" };
-            send(&mut lab, &flooder, planner(0, 0), name, control(500));
-            if at % 100 == 99 {
-                lab.run_for(ms(1));
-            }
-        }
-        lab.run_for(Span::secs(1));
-        flooder.count(&lab, has_expired)
-    };
-    assert_eq!(expired_beside("work"), 0);
-    assert_eq!(expired_beside("fail"), 0, "streams-2");
-}
 
 #[test]
 #[should_panic(expected = "turns-9")]

@@ -35,7 +35,8 @@ impl Room {
         let (gap, mut runs) = (length * GAP_HOLDS, self.booked.clone());
         runs.sort_unstable();
         runs.dedup_by(|next, run| {
-            let joins = next.0 < run.1 + gap * 3 / 4;
+            // Brief bookings that lie far apart are no run, however long this hold is.
+            let joins = next.0 < run.1 + gap.min((next.1 - next.0) * GAP_HOLDS) * 3 / 4;
             run.1 = if joins { run.1.max(next.1) } else { run.1 };
             joins
         });
