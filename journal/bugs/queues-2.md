@@ -9,9 +9,9 @@ Found by the project's own simulated drills, while [queues on links](../link-que
 - Jitter between nodes can pass for a narrow link. At 5 ms, one run at fe1b7cda had 60% of control on time and broke promises. At 20 ms, 2% to 7% of control is on time, where 0.5.0 had 32%.
 - At 20% loss with the first follower dead, a brake's p99 is 17 ms, where 0.5.0 had 2.4.
 
-Fix: [a new window](../link-fixes.md) ends most of the first three. Its tests are `links_that_carry_less_than_the_calm_need_still_brake_and_carry_most_control`, `heavy_jitter_refuses_nothing` and four more in `testing/drill/tests/narrow.rs`.
+Fix: [a new window](../link-fixes.md) ends most of the first three. Its tests are `links_that_carry_less_than_the_calm_need_still_brake_most_stops_and_carry_most_control`, `heavy_jitter_refuses_nothing` and four more in `testing/drill/tests/narrow.rs`.
 
-Left: below the calm need some stops still fail, and reports are late. `links_with_half_of_the_calm_need_break_no_promise` there is expected to fail.
+Left: below the calm need some stops still fail, and reports are late. `links_with_half_of_the_calm_need_break_no_promise` there is expected to fail. So is `such_links_brake_every_stop`. That demand came with the window as a test on one seed, and failed as soon as another fix moved it. The passing test now has eight seeds, and allows one late stop in eight, which is weaker.
 
 ## Two stops close together
 
