@@ -16,7 +16,7 @@ Each fix had looked harder at the moment of the drop: the exception in flight, t
 | The death of a task or thread pool's job that attached or was handed a signal | its future |
 | An exception at the drop or the close | there |
 
-Taking a leave back needs nothing new on the wire. A shard already takes "I leave with a trip open" from any client with the grant while the endpoint is vacant. The process makes a new connection to say so, since the old one may have ended.
+Taking a leave back needs nothing new on the wire. A shard already takes "I leave with a trip open" from any client with the grant while the endpoint is vacant. The process makes one new connection for each cluster and key to say so, since the old one may have ended.
 
 C is left out. Only an explicit call leaves there, and a library that can be unloaded must leave no exit handler behind.
 
@@ -40,8 +40,8 @@ One inference stays, and it can only add a stop. If a cancellation, a generator'
 
 ## Limits and costs
 
-- An exception that the program catches where none of the above sees it is no crash, if it then exits with 0 or attaches again with the same client. Three such retry loops of the outside probe cost no resume, as before. The new attachment begins with "go safe".
-- A leave stands if a successor attaches before the failure shows, if the process is killed in between, or if no node answers for five seconds. Up to that moment it cannot be told from a hand-over.
+- An exception that the program catches where none of the above sees it is no crash, if it then exits with 0 or attaches again with the same client. Three such retry loops of the outside probe cost no resume, as before. The new attachment begins with "go safe". Some other such endings did cost a resume before: [endings-4](bugs/0.6.0/endings-4.md).
+- A leave stands if a successor attaches before the failure shows, if the process is killed in between, or if its shard does not answer for five seconds. Up to that moment it cannot be told from a hand-over.
 - A panic or a thread's death that had nothing to do with the gateway costs a resume when it ends. That holds within one test binary too. So does a failure of the process long after its leave, if the endpoint is vacant then, and `sys.exit(1)` on Ctrl-C.
 - A failing process that has left takes up to about six seconds longer to exit without a cluster.
 - The pools' wrappers are private names of the standard library. The tests cover each.

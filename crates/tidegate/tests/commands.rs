@@ -128,6 +128,7 @@ fn main() -> ExitCode {
         a_message_without_fields_is_any_object_or_null,
         an_answer_does_not_pass_for_a_brake,
         a_panic_on_another_thread_than_the_attachments_costs_a_resume,
+        a_panic_takes_a_gateways_leave_back,
         a_failed_exit_takes_a_gateways_leave_back,
         a_gateway_that_ends_well_costs_no_resume,
         json_may_take_the_whole_limit_and_no_more,

@@ -24,12 +24,26 @@ use crate::{Endpoint, Layout, millis, secs};
 
 /// Longer than a client repeats a leave.
 const LEAVE_ENDS_WITHIN: Duration = secs(2);
+/// How long a process that is short of files or threads tries to open a connection.
+const OPENS_WITHIN: Duration = secs(5);
 
 static PANICS: AtomicU64 = AtomicU64::new(0);
 /// The process that has attached. In a forked child, the lock on [`SERVICES`] may be held for ever.
 static PROCESS: AtomicU32 = AtomicU32::new(0);
 /// The latest for each endpoint.
 static SERVICES: Mutex<Vec<Arc<Service>>> = Mutex::new(Vec::new());
+/// The leaves that are being taken back. Those of one cluster and key share a thread and a connection.
+static RETRACTIONS: Mutex<Vec<Retraction>> = Mutex::new(Vec::new());
+
+struct Retraction {
+    service: Arc<Service>,
+    since: Instant,
+    _done: async_channel::Sender<Infallible>,
+}
+
+fn open_retractions() -> MutexGuard<'static, Vec<Retraction>> {
+    RETRACTIONS.lock().unwrap_or_else(PoisonError::into_inner)
+}
 
 fn services() -> Option<MutexGuard<'static, Vec<Arc<Service>>>> {
     (PROCESS.load(SeqCst) == process::id()).then(|| SERVICES.lock().unwrap_or_else(PoisonError::into_inner))
@@ -45,8 +59,8 @@ pub struct Service {
     post: Arc<Post>,
     process: u32,
     earlier_panics: u64,
-    /// Closed once the leave has been taken back, or that has been given up.
-    retraction: OnceLock<async_channel::Receiver<Infallible>>,
+    /// Set by its failure. The channel closes once its leave has been taken back, or that has been given up.
+    retraction: OnceLock<Option<async_channel::Receiver<Infallible>>>,
 }
 
 impl Service {
@@ -74,6 +88,8 @@ impl Service {
                 panic::set_hook(Box::new(move |panic| {
                     PANICS.fetch_add(1, SeqCst);
                     report(panic);
+                    // The panicking thread may hold a client's lock. If this fails, the exit still counts the panic.
+                    _ = thread::Builder::new().spawn(|| latest().iter().for_each(Service::fail_after_panic));
                 }));
                 #[cfg(target_env = "gnu")]
                 on_exit_status(finish);
@@ -89,14 +105,26 @@ impl Service {
 
     /// Whether both are for one endpoint of one cluster.
     pub fn is_for_same(&self, other: &Self) -> bool {
-        (self.endpoint, self.layout.name()) == (other.endpoint, other.layout.name())
+        self.endpoint == other.endpoint && self.is_of_same_cluster(other)
+    }
+
+    fn is_of_same_cluster(&self, other: &Self) -> bool {
+        self.layout.name() == other.layout.name()
             && self.layout.network().nodes == other.layout.network().nodes
     }
 
     /// Records for good that its program has failed, so that its machine needs a resume. It does not wait.
     pub fn fail(self: &Arc<Self>) {
-        if self.process != process::id() || !self.post.fail() {
-            return;
+        if self.process == process::id() {
+            // A second caller may be about to exit, so it must find the first one's retraction.
+            self.retraction.get_or_init(|| self.mark_failed().then(|| self.retract()));
+        }
+    }
+
+    /// True if that comes too late, so that there is a leave to take back.
+    fn mark_failed(&self) -> bool {
+        if !self.post.fail() {
+            return false;
         }
         let is_marked = self.connection.upgrade().is_some_and(|connection| {
             connection.with(Lane::Lazy, |hub, session| {
@@ -105,32 +133,67 @@ impl Service {
             })
         });
         // One that was never welcomed, or was displaced, has no leave to take back.
-        if !is_marked && self.post.was_attached() && self.post.check().is_ok() {
-            let (service, (done, retraction)) = (self.clone(), async_channel::bounded(1));
-            _ = self.retraction.set(retraction);
-            _ = thread::Builder::new().spawn(move || {
-                service.retract();
-                drop(done);
-            });
-        }
+        !is_marked && self.post.was_attached() && self.post.check().is_ok()
+    }
+
+    fn has_seen_panic(&self) -> bool {
+        PANICS.load(SeqCst) != self.earlier_panics
     }
 
     /// A panic on any thread counts, since it ends other threads' work by ways that look like good order.
     pub(super) fn fail_after_panic(self: &Arc<Self>) {
-        if thread::panicking() || PANICS.load(SeqCst) != self.earlier_panics {
+        if thread::panicking() || self.has_seen_panic() {
             self.fail();
         }
     }
 
-    /// Its own connection may have ended, so this makes another.
-    fn retract(&self) {
-        // A shard takes another client's word only for an endpoint that is vacant.
-        let give_up = Instant::now() + LEAVE_ENDS_WITHIN;
-        while self.is_leaving() && Instant::now() < give_up {
-            thread::sleep(millis(1));
+    fn can_report_for(&self, other: &Self) -> bool {
+        self.process == other.process
+            && self.key == other.key
+            && self.is_of_same_cluster(other)
+            // An older layout may lack the other's endpoint.
+            && self.layout.cluster().endpoints.len() == other.layout.cluster().endpoints.len()
+    }
+
+    fn retract(self: &Arc<Self>) -> async_channel::Receiver<Infallible> {
+        let (done, retraction) = async_channel::bounded(1);
+        let mut open = open_retractions();
+        let is_first = !open.iter().any(|it| it.service.can_report_for(self));
+        open.push(Retraction { service: self.clone(), since: Instant::now(), _done: done });
+        drop(open);
+        let service = self.clone();
+        if is_first && thread::Builder::new().spawn(move || service.report_crashes()).is_err() {
+            self.report_crashes();
         }
-        if let Ok(client) = Client::blocking_connect(&self.layout, self.key.clone()) {
-            client.with_protocol(Lane::Prompt, |client, now| client.report_crash(now, self.endpoint.0));
+        retraction
+    }
+
+    /// Serves the retractions of its cluster and key until all are over. Their own connections may have ended.
+    fn report_crashes(&self) {
+        let (mut client, mut waiting, mut taken) = (None, Vec::new(), 0);
+        loop {
+            client = client.or_else(|| Client::start(&self.layout, self.key.clone()).ok());
+            let is_reporting =
+                client.as_ref().is_some_and(|it| it.with_protocol(Lane::Lazy, |it, _| it.is_leaving()));
+            let mut open = open_retractions();
+            for new in open.iter().filter(|it| self.can_report_for(&it.service)).skip(taken) {
+                waiting.push((new.service.clone(), new.since));
+                taken += 1;
+            }
+            if waiting.is_empty() && !is_reporting {
+                return open.retain(|it| !self.can_report_for(&it.service));
+            }
+            drop(open);
+            waiting.retain(|(service, since)| match &client {
+                None => since.elapsed() < OPENS_WITHIN,
+                // A shard takes another client's word only for an endpoint that is vacant.
+                Some(_) if service.is_leaving() && since.elapsed() < LEAVE_ENDS_WITHIN => true,
+                Some(client) => {
+                    client.with_protocol(Lane::Prompt, |it, now| it.report_crash(now, service.endpoint.0));
+                    false
+                }
+            });
+            thread::sleep(millis(2));
         }
     }
 
@@ -157,7 +220,7 @@ pub(super) fn fail_after_panic(connection: &Arc<Connection>, only: Option<Endpoi
 /// Waits until the shards have heard of every leave that is being taken back, or are out of reach.
 pub async fn retractions() {
     for service in latest() {
-        if let Some(retraction) = service.retraction.get() {
+        if let Some(Some(retraction)) = service.retraction.get() {
             _ = retraction.recv().await;
         }
     }
@@ -170,10 +233,10 @@ pub fn is_orderly(status: i32) -> bool {
 
 /// The process ends with this status, which makes its leaves final or takes them back.
 pub fn finish(status: i32) {
-    if latest().iter().any(|it| !is_orderly(status) || it.retraction.get().is_some()) {
+    if latest().iter().any(|it| !is_orderly(status) || it.has_seen_panic() || it.retraction.get().is_some()) {
         // The exiting thread's locals have been destroyed.
         let settling = thread::Builder::new().spawn(move || {
-            latest().iter().filter(|_| !is_orderly(status)).for_each(Service::fail);
+            latest().iter().filter(|it| !is_orderly(status) || it.has_seen_panic()).for_each(Service::fail);
             block_on(retractions());
         });
         _ = settling.map(|it| it.join());

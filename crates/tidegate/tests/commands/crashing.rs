@@ -24,6 +24,7 @@ pub(crate) fn gateway(program: &str) -> Option<ExitCode> {
         }),
         "outlives its driver" => _ = thread::spawn(fail).join(),
         "disconnects without its driver" => _ = (thread::spawn(fail).join(), client.disconnect()),
+        "leaves before its driver panics" => _ = (drop(hoist), thread::spawn(fail).join()),
         "returns an error" => return Some(ExitCode::FAILURE),
         "disconnects and exits" => {
             client.disconnect().unwrap();
@@ -59,6 +60,10 @@ pub(crate) fn a_panic_on_another_thread_than_the_attachments_costs_a_resume(_: &
     for ending in ["panics beside its reader", "outlives its driver", "disconnects without its driver"] {
         assert!(is_stopped_after(&[ending], secs(30)), "after one that {ending}");
     }
+}
+
+pub(crate) fn a_panic_takes_a_gateways_leave_back(_: &Site) {
+    assert!(is_stopped_after(&["leaves before its driver panics"], secs(30)));
 }
 
 pub(crate) fn a_failed_exit_takes_a_gateways_leave_back(_: &Site) {
