@@ -27,7 +27,7 @@ pub(crate) struct Outside {
     pub(crate) held: ShardBits,
     /// No shard with this number or a higher one has run, as far as the node knows.
     pub(crate) shards: usize,
-    /// The shards that have a log in the directory with the token.
+    /// The shards that have a log in the directory with the token, or that were new in its last run.
     pub(crate) logged: ShardBits,
     /// When 0.6.0 had last started on the directory that took the first token, in nanoseconds since 1970.
     pub(crate) upgraded: Option<u64>,

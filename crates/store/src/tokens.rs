@@ -97,6 +97,9 @@ impl Renewal {
         if self.new_shards.contains(&(shard.0 as usize)) {
             // This one waits for the disk, once, or a shard could run and still pass for new after a crash.
             let mut files = self.files.lock();
+            // The thread may not live to note their first entries, and this directory would then return as a copy.
+            let new: ShardBits = self.new_shards.clone().map(|it| ShardId(it as u32)).collect();
+            files.outside.logged.0 |= new.0;
             files.outside.shards = std::mem::take(&mut self.new_shards).end;
             // The thread tries again, and deals with failures.
             _ = files.renew();

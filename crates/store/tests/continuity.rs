@@ -402,6 +402,30 @@ fn so_it_is_at_the_first_start_after_a_release_without_tokens() {
 }
 
 #[test]
+fn so_it_is_after_a_crash_just_after_a_new_shards_first_entry() {
+    let machine = Machine::new();
+    let (mut store, _) = machine.open(SHARDS);
+    let entry = Entry { position: Position { index: 1, ..Position::default() }, bytes: Default::default() };
+    let mut replica = replica(&StoredShard { entries: vec![entry.clone()], ..StoredShard::default() });
+    replica.note_commit();
+    let Some(Action::Write(_, meta)) = replica.poll() else { panic!("it wrote no meta") };
+    store.write(ShardId(1), Pool::Equipment, 1, Lane::Prompt, meta);
+    // These are the tokens of a node that dies before it has renewed them for the entry.
+    let tokens = || ["outside/a.token", "node/token.txt"].map(|it| (it, machine.text(it)));
+    let at_the_crash = (0..100).map(|_| tokens()).find(|it| *it == tokens()).unwrap();
+    store.write(ShardId(1), Pool::Equipment, 2, Lane::Prompt, Write::Entry(entry));
+    store.submit();
+    drop(store);
+    for (path, text) in at_the_crash {
+        fs::write(machine.0.path().join(path), text).unwrap();
+    }
+    machine.shell("mv node volume");
+    machine.run();
+    machine.shell(SWAP);
+    assert_eq!(machine.copied_shards(), [0; 0]);
+}
+
+#[test]
 fn the_file_outside_knows_of_an_entry_elsewhere_before_that_is_written() {
     let machine = Machine::new();
     machine.hold(&[0, 1]);

@@ -10,6 +10,10 @@ Fix: the file outside [remembers the directories that its node has left](../../c
 
 An outside test (a model) then killed nodes just after a stop, rolled their volumes back, and started them once on bare mount points. The volumes passed for whole, since that start had wiped the note of [the last stop](tokens-1.md). That note is now remembered with the token.
 
-Tests: `two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_them` in `crates/tidegate/tests/commands`, on real processes. `a_volume_that_comes_late_is_a_copy_only_in_the_shards_that_were_held_elsewhere` and the four after it in `crates/store/tests/continuity.rs` add repeated bare starts, the upgrade, a crash, and volumes that must not pass.
+The test on real processes then halted in 15 of 120 runs, with 24 at once on nine cores. Only the shards that the file outside lists as logged can return whole, and a thread added them up to 100 ms after their first entry. Followers that died so soon after a shard began came back as copies of it. Slowness hid that: an earlier build passed 60 of 60 with 20 at once on two cores. New shards are now listed by the write that already precedes their first record, and 360 of 360 runs pass.
+
+A shard that has just moved to a node is still listed by the thread. If the node dies within those 100 ms and then starts without its volume, that replica counts as a copy, which is the safe side. A wait for that note was not built, since it would hold up the node's stops during a failover.
+
+Tests: `two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_them` in `crates/tidegate/tests/commands`, on real processes. `a_volume_that_comes_late_is_a_copy_only_in_the_shards_that_were_held_elsewhere` and the five after it in `crates/store/tests/continuity.rs` add repeated bare starts, the upgrade, crashes, and volumes that must not pass.
 
 Cost: after a node has changed directories, its first entry of each shard waits for one sync in `layouts/`.
