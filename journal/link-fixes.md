@@ -18,6 +18,7 @@ On a link with too few packets, or with jitter, 0.6.0 fell off a cliff: most sto
 - Questions before a handshake. A peer that has moved would be found 2 s later.
 - Gateways' staggered rounds and slower requests. "Go safe" now counts those rounds.
 - Longer turns for the first layout's proposers, and the pause after a probe. No test fails without them.
+- The waits of a spare trip and of a trip's command on a shared link. They were taken, and are in the figures below, but [made brakes late](bugs/0.6.0/windows-2.md).
 - A change that made the checker blame fewer disks.
 
 ## Results
@@ -40,6 +41,6 @@ Bold is what got worse. None of it was measured on real narrow links.
 
 ## Cost
 
-Each envelope has up to four bytes more. In a cluster of 17 to 256 nodes, every pair shakes hands in the first seconds. While links queue, a trip's command waits up to 25 ms, and a default stop up to 1 s.
+Each envelope has up to four bytes more. In a cluster of 17 to 256 nodes, every pair shakes hands in the first seconds. While links queue, a default stop waits up to 1 s.
 
 The moved seeds also found [commits-1](bugs/0.6.0/commits-1.md).

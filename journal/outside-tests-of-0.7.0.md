@@ -24,6 +24,7 @@ Each test was written and run by a model that had not written the code. It had t
 | vaults | Restores, upgrades and retirements, and their third fixes | 7 | 708 random steps with 25 upgrades and 43 restores. Its checker was not tried on a planted fault. |
 | halts | Gateways' endings, sets and holds | 9 | 516 zone stops through 106 faults. |
 | plans | The fixes for scheduling and disks, at 2a429725 | 7 | 16,722 groups and messages through 79 faults. All seven finds came from those fixes. |
+| endings | The fixes for gateways' endings, sets, layouts and timers, at 4774c058 | 5 | 24 planned pauses, 16 edits of sets and 8 upgrades. All five finds were in the endings. It ran no raw exit, frozen clock or return to 0.6.0. |
 
 ## What they teach
 

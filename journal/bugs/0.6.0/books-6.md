@@ -1,6 +1,6 @@
 # books-6: a heartbeat's command ended an ordinary stop's brake
 
-Status: fixed
+Status: partly fixed
 
 Suspected by an outside check of clients' records (a model), from reading. In the simulator the first try showed it: the stop counted, and its gateway got only the heartbeat.
 
@@ -15,4 +15,4 @@ Fix: the commands of a declared stop's turn are safety commands, whichever handl
 
 Tests: `standing_stops::uncounted::a_heartbeat_at_any_moment_leaves_the_machine_braked` in `crates/tidegate/tests/turns`, with 100 moments each for the actor's own heartbeat and another's. It fails without the fix. On real processes: `testing/bugs/stops/uncounted-stops.py --heartbeat`.
 
-Cost: those commands now supersede older ones, and become "go safe" if they are late. As in a safety turn, one with a release or of over 8 KiB stays ordinary.
+Cost: those commands now supersede older ones, and become "go safe" if they are late. As in a safety turn, one with a release or of over 8 KiB stays ordinary, and [can still be ended](windows-1.md).

@@ -90,13 +90,6 @@ impl Net {
             (Lane::Safety, Frame::Receipt(_)) => (queue / 4).min(VOUCHER_WAIT_MAX),
             (Lane::Prompt, Frame::Receipt(it)) if it.stream.track.is_safety() => queue,
             (_, Frame::Braked { .. }) => queue,
-            // Only a trip's command takes this lane. It is still on time, unless it would meet a queue now.
-            // It is also the second chance to brake, so on a link of its own it waits only for the window.
-            (Lane::Prompt, Frame::ToGateway(it))
-                if matches!(it.word, ToGateway::Commands(_)) && self.is_shared() =>
-            {
-                queue * 3 / 2 + self.gateway_queue()
-            }
             _ => return send_by,
         };
         SendBy { at: send_by.at + wait.min(WAIT_MAX), ..send_by }

@@ -115,3 +115,34 @@ fn nor_does_one_that_dies_just_after_a_queue() {
         assert!(reports.iter().any(|it| matches!(it.1, Outcome::Delivered(_))), "queues-1: {reports:?}");
     });
 }
+
+#[test]
+fn a_queue_between_zones_holds_up_no_second_chance_to_brake() {
+    let swell = |lab: &mut Lab| {
+        for delay in (1..20).chain((1..=20).rev()) {
+            let [west, east] = [0..3, 3..6].map(|zone| Ends::only(zone.map(node)));
+            let spell =
+                lab.impair(west, east, false, Conditions { delay: ms(2 + delay), ..Conditions::PERFECT });
+            for (from, to) in (0..3).flat_map(|from| (3..6).map(move |to| (from, to))) {
+                let (first, onward) = (lab.note(planner(from, 1)), lab.note(planner(to, 1)));
+                lab.relay(&first, &onward, control(100));
+                lab.send(&first, control(100));
+            }
+            lab.run_for(ms(5));
+            lab.heal(spell);
+        }
+    };
+    for unheard in [1, 2] {
+        at_quay(1, true, |quay| {
+            quay.lab.run_for(ms(500));
+            (0..10).for_each(|_| swell(quay.lab));
+            let gateway = Ends::only([quay.gateway_peer()]);
+            let cut = quay.lab.impair(Ends::only([node(unheard)]), gateway, true, Conditions::CUT);
+            let (stop, _) = quay.press(STOP);
+            quay.lab.run_for(ms(50));
+            let took = quay.braked_after(stop.at);
+            assert!(took.is_some_and(|it| it < ms(20)), "without node {unheard}: {took:?}");
+            quay.lab.heal(cut);
+        });
+    }
+}

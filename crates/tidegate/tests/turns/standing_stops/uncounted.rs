@@ -11,6 +11,8 @@ use tidegate::{
 use crate::site::{control, node, synchronizer};
 
 const SUPERSEDED: Outcome = Outcome::Missed(Reason::Superseded);
+/// A stop for this zone commands its brake for later, and then a heartbeat.
+const RAMP: u32 = 9;
 const DECLARED: &str = "stops = ['park']\n";
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,7 +59,13 @@ impl Handle<Park> for Cart {
     const BUDGET: Duration = micros(20);
     fn handle(&mut self, park: Park, cx: &mut Context<Self>) -> Handled {
         cx.spend(millis(park.work));
-        cx.send(cx.directory().endpoint("motor")?, &park, control(5000));
+        let motor = cx.directory().endpoint("motor")?;
+        if park.zone == RAMP {
+            cx.send(motor, &park, control(5000).release(millis(200)));
+            cx.send(motor, &Beat, control(5000));
+        } else {
+            cx.send(motor, &park, control(5000));
+        }
         Ok(())
     }
 }
@@ -267,6 +275,25 @@ fn a_heartbeat_at_any_moment_leaves_the_machine_braked() {
             assert!(commands(&mut sim).contains(&"park") || has_gone_safe, "{beaten} {wait}");
         }
     }
+}
+
+fn gets_its_late_brake(is_beaten: bool) -> bool {
+    let (mut sim, [cart, _]) = with_resume(DECLARED);
+    assert!(sim.deliver(cart, &Park { zone: RAMP, work: 0 }, control(1000).unbatched()).is_delivered());
+    assert!(!is_beaten || sim.deliver(cart, &Beat, safety(100)).is_delivered());
+    sim.run_for(secs(1));
+    !sim.brakes("motor").is_empty() || commands(&mut sim).contains(&"park")
+}
+
+#[test]
+fn a_stop_does_not_end_its_own_brake_that_has_a_release() {
+    assert!(gets_its_late_brake(false));
+}
+
+#[test]
+#[should_panic(expected = "windows-1")]
+fn nor_does_a_later_heartbeat() {
+    assert!(gets_its_late_brake(true), "windows-1");
 }
 
 #[test]
