@@ -25,6 +25,7 @@ Each test was written and run by a model that had not written the code. It had t
 | halts | Gateways' endings, sets and holds | 9 | 516 zone stops through 106 faults. |
 | plans | The fixes for scheduling and disks, at 2a429725 | 7 | 16,722 groups and messages through 79 faults. All seven finds came from those fixes. |
 | endings | The fixes for gateways' endings, sets, layouts and timers, at 4774c058 | 5 | 24 planned pauses, 16 edits of sets and 8 upgrades. All five finds were in the endings. It ran no raw exit, frozen clock or return to 0.6.0. |
+| windows | The fixes for links and ordinary stops | 2 | Both finds came from those fixes. |
 
 ## What they teach
 
@@ -41,6 +42,13 @@ The same checks found changed tests weaker than those they replaced:
   - The judge of `standing_stops` lets a stop be undone twice while a keyed `requires` outlives its file.
   - A start from files after a shared rule's return is tried again if it is refused.
   - `backlog-beside-holds` must be clean on 64 seeds, where a share of 200 had to be.
+- These are also less strict than they were:
+  - The simulator's guard against spins lets a flooded node end one message in each wake, where it took ten.
+  - The search of copies made node by node excuses any number of seeds with two blank members.
+  - Links below the calm need may leave one stop in eight unbraked, and their control is averaged over seeds.
+  - The swarm of `own_files` skips retirements when a minority goes back, and prods one case with a proposal.
+  - The model's recovery lets a lone healthy replica bid. Only one of the two walks that failed was read.
+  - The test of queues that keep forming went with the memory that it tested.
 
 ## Leads
 

@@ -1,6 +1,6 @@
 # carry-5: the upgrade took unedited shared rules for split ones
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside test of upgrades and restores (a model). Two shared rules overlapped, over a set in two zones. While one zone was down after the upgrade, they held every message in the other.
 

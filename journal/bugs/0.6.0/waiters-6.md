@@ -1,6 +1,6 @@
 # waiters-6: one very slow stop handler still gets its neighbours' stops refused
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside test of the fixes for load (a model), on real processes. One crane's stop had been taking 14 to 17 ms. Up to all 63 other stops of a zone stop of 20 ms were refused.
 
