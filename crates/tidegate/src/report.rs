@@ -22,7 +22,7 @@ pub struct Report {
     pub kind: Kind,
     /// What became of it.
     pub outcome: Outcome,
-    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict or a set's stops, was in a long
+    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict, was in a long
     /// turn, or had a large one being logged. If the shard changed its leader meanwhile, all the wait until then counts.
     pub held: Duration,
     payload: Option<Blob>,

@@ -1,6 +1,6 @@
 # closing-1: two late mounts halt a busy shard
 
-Status: fixed
+Status: partly fixed
 
 Found by an outside check of clients' records (a model), and shown on real nodes in 4 of 4 runs. Both followers start on bare mount points, and then again on their intact volumes. The leader runs on, and gets one message meanwhile. With all three up, stops stayed unconfirmed until `go-on-without FOLLOWER --accept-loss`.
 

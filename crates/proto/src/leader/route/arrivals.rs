@@ -227,9 +227,7 @@ impl Router {
             if let Some(delay) = delay.filter(|&delay| delay > Span::ZERO && !is_safety) {
                 self.schedule.allow_for_holds(&claim, &mut place, delay);
             }
-            // Nobody can say when its actor will have heard of its set's stops.
-            let awaits_set = self.sets.holds(message.target);
-            Ok((place, !is_safety && (awaits_set || delay.is_none() || !claim.is_promised)))
+            Ok((place, !is_safety && (delay.is_none() || !claim.is_promised)))
         });
         let (place, waitlisted) = match judged {
             Ok(judged) => judged,

@@ -33,7 +33,6 @@ impl Router {
             && self.executor.plain.has_room_for(&message, memory)
             && !self.rules.names(message.kind)
             && self.backlog.is_empty()
-            && !self.sets.holds(message.target)
             && self.executor.paused_until(message.target).is_none();
         if !is_simple {
             return Some(message);

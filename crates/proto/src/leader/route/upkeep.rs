@@ -84,11 +84,6 @@ impl Router {
 
     pub(super) fn tend_sets(&mut self, cx: &mut Context) {
         for slot in self.call(cx, |it, cx| it.sets.advance(cx)) {
-            if !self.sets.holds(slot)
-                && let Some(since) = self.sets.reports_held_since.remove(&slot)
-            {
-                self.note_held(cx, slot, since);
-            }
             self.rules.gated.wake_for_sets(cx, &mut self.schedule, slot);
             self.executor.unpark(cx, &mut self.schedule, slot);
         }
