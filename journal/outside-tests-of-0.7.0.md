@@ -42,6 +42,7 @@ The same checks found changed tests weaker than those they replaced:
   - The judge of `standing_stops` lets a stop be undone twice while a keyed `requires` outlives its file.
   - A start from files after a shared rule's return is tried again if it is refused.
   - `backlog-beside-holds` must be clean on 64 seeds, where a share of 200 had to be.
+- `ordinary-stops.py` set its stop and its resume in one turn, and so demanded that a [planned pause](bugs/rests-8.md) never end. It now sets them in two.
 - These are also less strict than they were:
   - The simulator's guard against spins lets a flooded node end one message in each wake, where it took ten.
   - The search of copies made node by node excuses any number of seeds with two blank members.

@@ -17,7 +17,9 @@ def test():
     button.sync()
     halted = button.where("rig/1")["counts"]
 
-    button.do("rig/0", "timer urgent 100; timer plain 1000 1")
+    # Timers that one turn sets are a planned pause, which does end.
+    button.do("rig/0", "timer plain 5000 1")
+    button.do("rig/0", "timer urgent 100")
     gives_up = now() + 30
     while not (notes := button.where("rig/0")["notes"]) and now() < gives_up:
         sleep(0.1)
