@@ -20,7 +20,7 @@ Found by the project's own simulator. At 27bd9fb the random workloads 2000101311
 
 Booking over others was not enough alone: four of the nine still failed, and so did 2000101648, which had passed.
 
-Tests: the scenarios in `testing/drill/tests/workloads/`.
+Tests: the scenarios in `testing/drill/tests/workloads/`. `testing/bugs/run.py drill-6` is expected to fail.
 
 Cost: a burst of groups finds about a fifth less room, and a booking has one more flag on the wire.
 

@@ -17,4 +17,4 @@ That claim was doubted later, and looked at again:
 
 The last is still not built. It needs a question and an answer on the wire, about 80 lines, and proof that both mean the same message after a restore has reused its number, or a late report becomes a false one. It helps only where a blackout of the whole zone and then a partition fall within one deadline. The report is late, but true, and nothing is lost.
 
-Test, expected to fail: `reports_after_outages` in `crates/tidegate/tests/turns`.
+Test, expected to fail: `reports_after_outages::a_report_keeps_its_bound_after_a_loss_of_power` in `crates/tidegate/tests/turns`.

@@ -23,6 +23,6 @@ What is left: that, and messages that have left or been accepted, since none can
 
 A simulated drill at 20% loss showed a further cause. The turn that took a report at the end of its bound waited up to three ticks in the open entry, so a takeover lost it. It is now sealed at once (`reports::the_turn_that_takes_a_last_moment_report_counts_before_a_takeover_can_lose_it`).
 
-The tests are in `mass_failures`. The script is `testing/bugs/overload/late-reports.py`, with and without `--cut` and `--far`.
+The tests are in `mass_failures`. `testing/bugs/run.py overload-4` runs the script, with and without `--cut` and `--far`.
 
 On seven idle cores the script has since passed five runs of five, three of them with `--cut --far`. Nothing was changed for it, and messages that have left are still not booked, so it stays open.

@@ -8,6 +8,6 @@ Cause: followers add twice the [links' queue](../link-queues.md) to their patien
 
 Fix: that measure now [tells jitter from a queue](../shared-links.md#jitter). Test: `queues::a_leader_that_dies_during_or_just_after_jitter_costs_no_stop` in `crates/sim/tests/contract`, whose first case was the expected failure.
 
-Left: behind a real queue, a follower cannot tell a dead leader from one whose word is on its way. The test after that one is expected to fail.
+Left: behind a real queue, a follower cannot tell a dead leader from one whose word is on its way. `nor_does_one_that_dies_just_after_a_queue` is expected to fail.
 
 Cost: see [the fixes for links](../link-fixes.md).

@@ -39,4 +39,4 @@ Take two runs. In both, an actor's message with 9 s left is waiting, the third m
 
 Until the third returns, the pair has the same disks and packets in both runs, and clocks that began at the boot. Wall clocks may show anything. So it does the same in both, and breaks the promise of one. Each proposal above either adds an assumption or chooses the other promise. The runtime keeps the report, since a sender that is told can act, and `docs/restarts.md` says so.
 
-`restarts::a_pair_that_has_booted_reports_as_soon_after_a_short_outage_as_after_one_past_the_deadline` has both outages. The bug stays listed while the contract asks for both.
+`restarts::a_pair_that_has_booted_reports_as_soon_after_a_short_outage_as_after_one_past_the_deadline` has both outages. The bug stays listed while the contract asks for both, and `an_actors_message_survives_if_the_member_that_kept_the_time_returns_late` is expected to fail.

@@ -12,7 +12,7 @@ But a node now [knows a copy](../continuity.md), and two copies beside an empty 
 
 Fix: with two copies and one blank member, the shard goes on from the best log in its zone, as it would on the order.
 
-Left: if two members were copied before they had their seats, the shard still waits for the order. About one seed in 1,000 has that, which showed once other fixes had moved the seeds. To count a former member's copy as the second would lose confirmed turns when volumes are moved and two are mounted late. A safe fix needs each blank member to know that its own directory is a copy, which the store says only of shards that are in it. That was not built. The last test in `pasts.rs` is expected to fail.
+Left: if two members were copied before they had their seats, the shard still waits for the order. About one seed in 1,000 has that, which showed once other fixes had moved the seeds. To count a former member's copy as the second would lose confirmed turns when volumes are moved and two are mounted late. A safe fix needs each blank member to know that its own directory is a copy, which the store says only of shards that are in it. That was not built. `pasts::so_they_do_if_two_members_were_copied_before_they_had_their_seats` is expected to fail.
 
 Tests, in `crates/sim/tests/contract`: `pasts::copies_that_were_made_one_by_one_start_by_themselves_if_two_members_have_the_shard` waited in 57 of 1,000 seeds without the fix, and in none with it. `pasts::copies_that_were_made_one_by_one_keep_all_from_before_the_first` has copies that nothing shows to be such. Those may wait, and lose nothing.
 

@@ -6,7 +6,7 @@
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
   run --ci            those that are marked `ci`: a fixed bug's must pass, and an open bug's must show it
-  run --listed        none: only compares the README's known issues and bugs.toml with the journal
+  run --listed        none: only compares the README's known issues, bugs.toml and the tests with the journal
 
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
 A bug that needs the whole machine for minutes runs only if it is named.
@@ -42,6 +42,33 @@ END = time.monotonic() + (OPEN_LIMIT_S if ONLY_OPEN else math.inf)
 BUGS = tomllib.loads((HERE / "bugs.toml").read_text())["bug"]
 
 
+def expected_failures() -> set[str]:
+    """The names of the Rust and Python tests that are expected to fail, and the commands of the open bugs' scripts."""
+    names = {f"run.py {bug['names'][0]}" for bug in BUGS if bug.get("open")}
+    rust = r"^ *#\[should_panic.*\n(?: *#\[.*\n)* *fn (\w+)"
+    python = r"^@pytest\.mark\.xfail\(strict=True.*\n(?:@.*\n)*(?:async )?def (\w+)"
+    for files, pattern in [
+        ("crates/**/*.rs", rust),
+        ("testing/**/*.rs", rust),
+        ("python/tests/*.py", python),
+    ]:
+        for file in Path().glob(files):
+            names.update(re.findall(pattern, file.read_text(), re.MULTILINE))
+    return names
+
+
+def check_tests(section: str, unfixed: set[Path]) -> list[str]:
+    """An open bug's file must name a test that is expected to fail, unless its row is marked as having none."""
+    failures = expected_failures()
+    errors = [
+        f"{it} must name a test or a `run.py NAME` that is expected to fail, or have a † in the README"
+        for it in unfixed
+        if f"{it})†" not in section and failures.isdisjoint(re.findall(r"run\.py [\w-]+|\w+", it.read_text()))
+    ]
+    scripts = {shlex.split(command)[0] for bug in BUGS for command in bug["scripts"]}
+    return errors + [f"bugs.toml lists {it}, which is missing" for it in scripts if not (HERE / it).exists()]
+
+
 def check_readme():
     """The known issues must link to exactly those files of the journal whose status does not begin with "fixed"."""
     section = Path("README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
@@ -50,6 +77,7 @@ def check_readme():
     unfixed = {it for it in notes if not re.search(r"^Status: fixed\b", it.read_text(), re.MULTILINE)}
     errors = [f"{it} is not fixed, so the README's known issues need a row for it" for it in unfixed - listed]
     errors += [f"{it} is fixed or missing, but the README's known issues list it" for it in listed - unfixed]
+    errors += check_tests(section, unfixed)
     for bug in BUGS:
         name = bug["names"][0]
         # CI keeps the script of the part that is fixed.

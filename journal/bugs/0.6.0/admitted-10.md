@@ -14,4 +14,4 @@ Runs: the case and its control passed, once each.
 
 Cost: one order.
 
-The test that is expected to fail is that of [mounts-7](mounts-7.md).
+The test that is expected to fail is that of [mounts-7](mounts-7.md), `so_it_does_in_a_pair_whose_third_member_starts_late`.

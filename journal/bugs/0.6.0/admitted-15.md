@@ -12,6 +12,6 @@ A shard now keeps a date for as long as it can afford: a minute if it has 16,384
 
 Two more designs were weighed, and not built. Dropped dates in 65,536 bins would make the loss rare, at about 10 MB for a shard. A failing timer could log at each try that it is still fresh, which is exact for timers. Neither is exact for a message that is on its way.
 
-Test: `decided::a_timer_that_fails_for_minutes_loses_no_permit_to_another_key` in `crates/tidegate/tests/turns`. The one after it revokes 9,000 keys, and is expected to fail.
+Test: `decided::a_timer_that_fails_for_minutes_loses_no_permit_to_another_key` in `crates/tidegate/tests/turns`. `nor_beside_thousands_of_revoked_keys` revokes 9,000 keys, and is expected to fail.
 
 Cost: up to 16,384 more cells in a shard, each logged again whenever its age has doubled.

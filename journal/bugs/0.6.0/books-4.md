@@ -8,4 +8,4 @@ Cause, by reading: an item that has claimed is not woken by a closing or by its 
 
 No fix was tried, for lack of time. Such an item should be woken by its cells too, and give up its claim while its own gate is closed.
 
-Test, expected to fail: `unfit_members` in `crates/tidegate/tests/turns`.
+Test, expected to fail: `unfit_members::a_member_is_not_gathered_while_an_interlock_holds_it` in `crates/tidegate/tests/turns`.

@@ -15,4 +15,4 @@ Fix: the commands of a declared stop's turn are safety commands, whichever handl
 
 Tests: `standing_stops::uncounted::a_heartbeat_at_any_moment_leaves_the_machine_braked` in `crates/tidegate/tests/turns`, with 100 moments each for the actor's own heartbeat and another's. It fails without the fix. On real processes: `testing/bugs/stops/uncounted-stops.py --heartbeat`.
 
-Cost: those commands now supersede older ones, and become "go safe" if they are late. As in a safety turn, one with a release or of over 8 KiB stays ordinary, and [can still be ended](windows-1.md).
+Cost: those commands now supersede older ones, and become "go safe" if they are late. As in a safety turn, one with a release or of over 8 KiB stays ordinary, and [can still be ended](windows-1.md), so `nor_does_a_later_heartbeat` is expected to fail.

@@ -12,6 +12,6 @@ Left: a separation that has ended since has no cell. If a permit has been droppe
 
 The other two are true as they stand. `time_lost` says that the deadline *may* have passed, and a shard knows only the time of its last entry, not that of the blackout. A deadline runs from the backdated time, so one that has passed is too short, and `shortest` says what would do. The Python tests rely on that.
 
-Tests: `inherited_waits` in `crates/tidegate/tests/turns`. The last is expected to fail.
+Tests: `inherited_waits` in `crates/tidegate/tests/turns`. `it_names_a_separation_that_has_ended_since` is expected to fail.
 
 Cost: none.

@@ -12,6 +12,6 @@ The first fix never shrank them, so an outside test (a model) found 189 MiB held
 
 Left: a disk that never had that room, which is rests-9, and a state that outgrows its files while the disk is full. Where a full disk fails a sync, the node ends.
 
-Tests: `a_large_state_has_them_only_on_an_ample_disk_and_keeps_them_when_that_fills` in `crates/store`, and `testing/bugs/run.py known-19` on real processes, which now delivers all 80,000 stops. The test that is expected to fail is that of rests-9.
+Tests: `a_large_state_has_them_only_on_an_ample_disk_and_keeps_them_when_that_fills` in `crates/store`, and `testing/bugs/run.py known-19` on real processes, which now delivers all 80,000 stops. The test that is expected to fail is `run.py rests-9`.
 
 Cost: on a disk with room, such a shard holds up to four times its state more. On a full one it writes a snapshot for each 512 KiB of log.

@@ -12,6 +12,6 @@ The file outside also notes when 0.6.0 had last started on the directory that wa
 
 Left: the first start after the upgrade. Nothing outside the data then says which directory ran last, and the hidden ones are whole directories of 0.6.0. **A stopped machine can drive.** Only an order at every upgrade would end that, so its steps say to mount first. The fix also needs file systems that keep creation times.
 
-Tests in `crates/store/tests/continuity.rs`: `a_directory_of_an_earlier_release_is_damaged_if_its_node_has_been_upgraded_on_another`, and the two after it. The last is expected to fail.
+Tests in `crates/store/tests/continuity.rs`: `a_directory_of_an_earlier_release_is_damaged_if_its_node_has_been_upgraded_on_another`, and the two after it. The last, `such_a_directory_is_in_doubt_at_the_upgrade_itself`, is expected to fail.
 
 Cost: a volume that is rolled back to before the upgrade needs the manual's mark, or an order. A single node that was upgraded on hidden data stays down on its volume until that is moved aside, since it cannot know that it was the only one.

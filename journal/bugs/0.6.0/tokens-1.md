@@ -10,7 +10,7 @@ Fix: a node [renews its token](../../continuity.md#tokens-while-a-node-runs) eac
 
 Right after each frame with a safety entry, a thread also notes that frame outside, without a sync. A directory that lacks it is a copy. That covers a kill, unless it comes before that thread has woken.
 
-Left: a snapshot from the last second before a power cut still matches. A stop is lost so only if it came after that snapshot, and within about 0.1 s of the cut. After a kill, so does one that lacks only ordinary turns, though one of those may have closed an interlock. An outside test (a model) showed that in 3 of 3 runs, so the manual asks for the mark after any crash. The disks are then those of a power cut just before the stop, as in [rollbacks-1](rollbacks-1.md), whose test stands for both.
+Left: a snapshot from the last second before a power cut still matches. A stop is lost so only if it came after that snapshot, and within about 0.1 s of the cut. After a kill, so does one that lacks only ordinary turns, though one of those may have closed an interlock. An outside test (a model) showed that in 3 of 3 runs, so the manual asks for the mark after any crash. The disks are then those of a power cut just before the stop, as in [rollbacks-1](rollbacks-1.md), whose test, `whole_machines_that_are_rolled_back_with_no_witness_stay_stopped`, stands for both.
 
 Tests: `a_volume_that_went_back_within_one_run_is_in_doubt`, which failed before, and the three after it in `crates/store/tests/continuity.rs`.
 

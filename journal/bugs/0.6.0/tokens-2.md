@@ -12,4 +12,4 @@ Test: a case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothing
 
 Cost: a cluster that starts afresh under a key of 0.6.0 or earlier needs `go-on-without` once, or new keys.
 
-The test that is expected to fail is that of [mounts-1](mounts-1.md).
+The test that is expected to fail is that of [mounts-1](mounts-1.md), `such_a_directory_is_in_doubt_at_the_upgrade_itself`.

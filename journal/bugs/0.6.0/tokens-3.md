@@ -12,4 +12,4 @@ Tests: a case of `nodes_that_start_before_their_volumes_wait_and_overrule_nothin
 
 Cost: a restore needs an order if it puts back the very directories or volumes that the nodes had left, and not copies of their files. The manual's mark avoids that.
 
-The test that is expected to fail is that of [mounts-1](mounts-1.md).
+The test that is expected to fail is that of [mounts-1](mounts-1.md), `such_a_directory_is_in_doubt_at_the_upgrade_itself`.

@@ -14,4 +14,4 @@ Test: `going_back::a_node_that_is_left_out_of_a_restore_makes_its_shard_wait_for
 
 Cost: a byte in each claim. One copied and one empty disk beside an intact one now halt a shard until an order, where they used to cost only a resume.
 
-The test that is expected to fail is that of [mounts-7](mounts-7.md).
+The test that is expected to fail is that of [mounts-7](mounts-7.md), `so_it_does_in_a_pair_whose_third_member_starts_late`.

@@ -10,6 +10,6 @@ Fix: if one of such a turn's commands must stay ordinary, the turn's others do t
 
 Left: a later safety command still drops that brake, as it does for a safety handler's. Since books-6, that includes the command of another stop with an ordinary handler, **which 0.6.0 did not do**. A whole fix would send "go safe" in its place, and was not tried.
 
-Tests: `standing_stops::uncounted::a_stop_does_not_end_its_own_brake_that_has_a_release` in `crates/tidegate/tests/turns`. The one after it is expected to fail.
+Tests: `standing_stops::uncounted::a_stop_does_not_end_its_own_brake_that_has_a_release` in `crates/tidegate/tests/turns`. `nor_does_a_later_heartbeat` is expected to fail.
 
 Cost: a heartbeat can end all of such a turn's commands.
