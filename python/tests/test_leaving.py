@@ -86,6 +86,11 @@ async def serve_async():
     hoist = await (await tidegate.aio.connect(*FILES)).attach("hoist/0")
     await hoist.next()
     obey()
+async def serve_in_with():
+    async with await tidegate.aio.connect(*FILES) as client:
+        hoist = await client.attach("hoist/0")
+        obey()
+        await asyncio.sleep(0.1)
 def relay(client):
     hoist = client.attach("hoist/0")
     yield from hoist
@@ -171,6 +176,7 @@ SHAPES = {
     "process_pool": "with futures.ProcessPoolExecutor(1) as pool: pool.submit(serve)",
     "pool": "pool = multiprocessing.Pool(1); pool.apply_async(serve); pool.close(); pool.join()",
     "asyncio": "asyncio.run(serve_async())",
+    "async_with": "asyncio.run(serve_in_with())",
     "task": "async def main(): await asyncio.wait([asyncio.create_task(serve_async())])\n asyncio.run(main())",
     "polling_reader": "with caught: report_beside_reader()",
     "ended_reader": "end_reader_first()",
@@ -185,7 +191,8 @@ SHAPES = {
     "later_job": "poll_in_pool()",
 }
 ENDINGS = [
-    *[(shape, act, act != "pass") for shape in SHAPES for act in ("pass", "1 / 0")],
+    # The killed pool's worker never says that it leaves.
+    *[(shape, act, act != "pass" or "killed" in shape) for shape in SHAPES for act in ("pass", "1 / 0")],
     *[
         (shape, act, act == "sys.exit(3)")
         for shape in ("loop", "function", "spawn")
@@ -194,6 +201,8 @@ ENDINGS = [
     ("function", "raise KeyboardInterrupt", False),
     ("with", "raise KeyboardInterrupt", False),
     ("ended_reader", "raise KeyboardInterrupt", False),
+    ("async_with", "asyncio.get_running_loop().call_soon(sys.exit)", False),
+    ("function", "multiprocessing.pool.ThreadPool(1).apply_async(int, ['x']).wait()", False),
     ("with", "dismiss_other_reader()", False),
     ("with", "next(iter([]))", True),
     ("with", "other = connect(); other.close(); other.next_reply()", True),
@@ -222,30 +231,63 @@ def test_only_a_crash_costs_a_resume(site: Site, shape: str, act: str, is_crash:
     assert is_successor_stopped(site, 20 if is_crash else 0.5) == is_crash
 
 
-@pytest.mark.parametrize(
-    "shape", ["loop", "function", "thread", "task", "connecting_generator", "cancelled_reader"]
-)
-def test_a_program_that_drops_its_endpoint_leaves_while_it_runs_on(site: Site, shape: str) -> None:
-    program = f"{SHAPES_HEAD} {SHAPES[shape]}\n time.sleep(100)"
+WORDS = {
+    "with": SHAPES["with"],
+    "close": SHAPES["finally"],
+    "close_after_drop": "with connect() as client: take(client.attach('hoist/0'))",
+    "close_after_generator": "with connect() as client:\n  for _ in relay(client): obey(); break",
+    "ctrl_c": "with contextlib.suppress(KeyboardInterrupt), connect() as client:\n"
+    "  for _ in client.attach('hoist/0'): obey(); raise KeyboardInterrupt",
+    "leave": SHAPES["global"] + "; hoist.leave()",
+}
+
+
+@pytest.mark.parametrize("word", WORDS)
+def test_a_program_that_says_so_leaves_while_it_runs_on(site: Site, word: str) -> None:
+    program = f"{SHAPES_HEAD} {WORDS[word]}\n time.sleep(100)"
     with site.spawn(sys.executable, "-c", program, "pass") as gateway:
         assert read_line(gateway) == "obeying\n"
         assert has_left(site)
         assert not is_successor_stopped(site, 0.5)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="callers-1")
+def test_an_endpoint_that_has_left_takes_nothing_from_the_next(client: tidegate.Client, site: Site) -> None:
+    first = client.attach("hoist/0")
+    first.leave()
+    second = client.attach("hoist/0")
+    assert first.next() == tidegate.Silence()
+    with pytest.raises(tidegate.Detached):
+        first.next()
+    assert second.next() == tidegate.GoSafe(None)
+    client.close()
+    assert not is_successor_stopped(site, 0.5)
+
+
+@pytest.mark.parametrize("gateway", ["serve()", "drive_by_generator()", "asyncio.run(relay_to_driver())"])
+def test_a_caught_exception_costs_a_resume_while_the_program_runs_on(site: Site, gateway: str) -> None:
+    program = (
+        f"{SHAPES_HEAD} try: {gateway}\n except Exception: pass\n time.sleep(1); print(flush=True); input()"
+    )
+    with site.spawn(sys.executable, "-c", program, "1 / 0") as process:
+        read_line(process)
+        read_line(process)
+        assert is_successor_stopped(site, 20)
+
+
 def test_a_failed_exit_costs_a_resume_where_the_c_library_tells_no_status(site: Site) -> None:
-    # This runs after the package's own handler, and does what that does without glibc.
-    assume_success = "import atexit; atexit.register(lambda: tidegate._native.finish_exit(0))"
-    program = f"{assume_success}{SHAPES_HEAD} {SHAPES['caught']}"
+    # This runs after the package's own handler, and skips those of the C library.
+    hide_status = (
+        "import atexit, ctypes; atexit.register(lambda: (time.sleep(1), ctypes.CDLL(None)._exit(1)))"
+    )
+    program = f"{hide_status}{SHAPES_HEAD} {SHAPES['caught']}"
     subprocess.run([sys.executable, "-c", program, "1 / 0"], cwd=site.directory, check=False)
-    assert is_successor_stopped(site, 2)
+    assert is_successor_stopped(site, 20)
 
 
-@pytest.mark.parametrize("first", ["serve()", "drive_by_generator()"])
-def test_a_new_client_after_a_caught_exception_costs_a_resume(site: Site, first: str) -> None:
-    again = "with connect() as client:\n  for _ in client.attach('hoist/0'): client.inspect('crane/0')['stops'] and exit()"
-    program = f"{SHAPES_HEAD} try: {first}\n except Exception: pass\n {again}"
+@pytest.mark.parametrize("first", ["serve()", "drive_by_generator()", "take(client.attach('hoist/0'))"])
+def test_attaching_again_after_a_caught_exception_costs_a_resume(site: Site, first: str) -> None:
+    again = "for _ in client.attach('hoist/0'): client.inspect('crane/0')['stops'] and exit()"
+    program = f"{SHAPES_HEAD} client = connect()\n try: {first}\n except Exception: pass\n {again}"
     subprocess.run([sys.executable, "-c", program, "1 / 0"], cwd=site.directory, check=True, timeout=30)
 
 

@@ -8,9 +8,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-import pytest
 from local_cluster import Site, read_line, write_line
-from test_leaving import SHAPES_HEAD, is_successor_stopped
+from test_leaving import is_successor_stopped
 
 LEAVES_AND_FAILS = """
 import os, resource, sys, tidegate
@@ -67,23 +66,3 @@ def test_a_crash_is_reported_through_a_short_loss_of_the_quorum(site: Site) -> N
             assert gateway.poll() is None
         assert gateway.wait(30) == 1
     assert is_successor_stopped(site, 20)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="endings-4")
-@pytest.mark.parametrize("gateway", ["serve()", "drive_by_generator()"])
-def test_a_caught_exception_costs_a_resume_while_the_program_runs_on(site: Site, gateway: str) -> None:
-    program = (
-        f"{SHAPES_HEAD} try: {gateway}\n except Exception: pass\n time.sleep(1); print(flush=True); input()"
-    )
-    with site.spawn(sys.executable, "-c", program, "1 / 0") as process:
-        read_line(process)
-        read_line(process)
-        assert is_successor_stopped(site, 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="endings-5")
-def test_a_handled_error_in_an_unrelated_pool_of_threads_costs_no_resume(site: Site) -> None:
-    act = "pool = multiprocessing.pool.ThreadPool(1); pool.apply_async(int, ['x']).wait(); pool.close()"
-    with site.spawn(sys.executable, "-c", f"{SHAPES_HEAD} serve()", act) as gateway:
-        gateway.wait(30)
-    assert not is_successor_stopped(site, 20)

@@ -1,6 +1,12 @@
 //! The Rust client's handles, addressed by name.
 
-use std::{path::PathBuf, sync::Arc};
+use std::{
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+};
 
 use futures_lite::{FutureExt, future};
 use pyo3::prelude::*;
@@ -25,6 +31,7 @@ pub(crate) struct Shared {
     pub(crate) client: tidegate::Client,
     /// Carries nothing. Closing it ends every wait.
     open: (async_channel::Sender<()>, async_channel::Receiver<()>),
+    is_disconnecting: AtomicBool,
     /// How disconnecting went, once it has ended.
     left: async_lock::OnceCell<Result<(), String>>,
 }
@@ -80,7 +87,12 @@ pub(crate) fn connect(cluster: PathBuf, key: PathBuf) -> PyResult<Wait> {
     Ok(Wait::new(async move {
         let opened = opened.recv().await.map_err(|_| closed())?;
         let client = opened.map_err(|why| errors::ConnectError::new_err(why.to_string()))?;
-        Ok(Connection(Arc::new(Shared { client, open: async_channel::bounded(1), left: Default::default() })))
+        Ok(Connection(Arc::new(Shared {
+            client,
+            open: async_channel::bounded(1),
+            is_disconnecting: false.into(),
+            left: Default::default(),
+        })))
     }))
 }
 
@@ -149,7 +161,8 @@ impl Connection {
 
     /// Ends every wait at once. Disconnecting goes on even if its own wait is cancelled.
     fn close(&self, py: Python<'_>) -> Wait {
-        if self.0.open.0.close() {
+        self.end_waits();
+        if !self.0.is_disconnecting.swap(true, SeqCst) {
             // A gateway waits up to a second to be heard leaving, which must hold up no event loop.
             let shared = self.0.clone();
             if std::thread::Builder::new().spawn(move || shared.disconnect()).is_err() {
@@ -162,12 +175,17 @@ impl Connection {
         )
     }
 
+    fn end_waits(&self) {
+        self.0.open.0.close();
+    }
+
     fn is_closed(&self) -> bool {
         self.0.open.0.is_closed()
     }
 
     pub(crate) fn abandon(&self) {
-        self.0.open.0.close();
+        self.end_waits();
+        self.0.is_disconnecting.store(true, SeqCst);
         _ = self.0.left.set_blocking(Ok(()));
         std::mem::forget(self.0.clone());
     }
@@ -336,7 +354,7 @@ pub(crate) struct Endpoint {
 }
 
 impl Drop for Endpoint {
-    /// The interpreter drops everything as it ends, however it ends, so that must not leave.
+    /// Once the interpreter is ending, the rest is left to the exit status.
     fn drop(&mut self) {
         if crate::ending::is_exiting() {
             std::mem::forget(self.attachment.clone());

@@ -61,6 +61,14 @@ impl Service {
         self.0.fail();
     }
 
+    fn leave(&self) {
+        self.0.leave();
+    }
+
+    fn stay(&self) -> bool {
+        self.0.stay()
+    }
+
     fn is_for_same(&self, other: &Self) -> bool {
         self.0.is_for_same(&other.0)
     }
@@ -87,11 +95,9 @@ pub(crate) fn begin_exit(connections: Vec<PyRef<'_, Connection>>) {
         connection.abandon();
         lock(&LEFT_OPEN).push(connection.0.clone());
     }
+    // Only glibc tells the status. Elsewhere they never leave.
     #[cfg(target_env = "gnu")]
     crashes::on_exit_status(finish_exit);
-    // Only glibc tells the status. Elsewhere a gateway has failed only if that has been recorded.
-    #[cfg(not(target_env = "gnu"))]
-    finish_exit(0);
 }
 
 /// With an orderly status, the gateways that are still attached leave, all at once.

@@ -130,6 +130,7 @@ fn main() -> ExitCode {
         a_panic_on_another_thread_than_the_attachments_costs_a_resume,
         a_panic_takes_a_gateways_leave_back,
         a_failed_exit_takes_a_gateways_leave_back,
+        a_drop_alone_is_no_leave,
         a_gateway_that_ends_well_costs_no_resume,
         json_may_take_the_whole_limit_and_no_more,
         a_rotated_history_goes_on_in_the_new_file,

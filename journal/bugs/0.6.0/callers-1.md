@@ -1,6 +1,6 @@
 # callers-1: a gateway that died of an exception or a panic still left in good order
 
-Status: partly fixed
+Status: fixed
 
 Found by an outside test of clients and connectors (a model). The successor got no default stop, and the machine drove on, for five shapes of Python program. [routes-1](routes-1.md) had covered only an `Endpoint` that lived until the exit.
 
@@ -17,7 +17,7 @@ The options for Python:
 
 The first try failed 4 of 50 tests: the interpreter dropped the endpoints that were kept for the status as it cleared its modules.
 
-Still open: only glibc tells a process its exit status (`on_exit`). With another C library, a gateway whose failure shows in nothing else leaves: `sys.exit(1)` after a handled exception, or an error from Rust's `main`. Taking an unknown status for a failure would make every orderly exit there cost a resume. Looking at the last instruction of Python's bottom frame would do so for each `sys.exit(0)`, and leave Rust out. No such build has been tried. `test_a_failed_exit_costs_a_resume_where_the_c_library_tells_no_status` does what that build does, and is expected to fail.
+Only glibc tells a process its exit status (`on_exit`). With another C library, a gateway that handled its error and exited with 1 still left. Now neither a drop nor an exit with an unknown status leaves, so a program there must close its client. No such build has been tried. `test_a_failed_exit_costs_a_resume_where_the_c_library_tells_no_status` ends the process past the C library's handlers.
 
 Tests: `test_only_a_crash_costs_a_resume` (15 shapes, each ending well and badly) and `test_watch_counts_as_crashed_if_its_reader_has_gone` in `python/tests/test_leaving.py`; `a_gateway_that_panics_costs_a_resume_even_if_its_own_client_attaches_again` in `crates/tidegate/tests/api/client.rs`.
 

@@ -1,18 +1,18 @@
-# endings-4: a Python gateway that catches its own exception can leave, and the machine drives on
+# endings-4: a Python gateway that catches its own exception could leave, and the machine drove on
 
-Status: open
+Status: fixed
 
 Found by an outside test of [gateways' endings](../../gateway-endings.md) (a model). The successor drove in 18 of 18 runs of six programs, and in 0 of 12 before 48b85181:
 
 - The program catches the exception of `serve(client)`, and runs on.
 - A driver that reads through a generator raises. The program then aborts, execs, calls an `_exit(1)` that it imported before it connected, runs on, or cleans up until a successor has attached.
 
-Three cases of the earlier outside probe also still drive, as they did before that commit. In each, the gateway catches its exception and attaches again with the same client.
+Three cases of the earlier outside probe also drove, as they had before that commit. In each, the gateway catches its exception and attaches again with the same client.
 
-Cause: an end that is in doubt now leaves at once, where it used to stay attached. When an `except` block ends or a generator is closed, the drop is not shown the exception, and in these programs nothing shows it in time afterwards.
+Cause: a drop left unless a failure showed, and an exception that is caught shows nowhere. A Rust gateway that returned an error to a retry loop left in the same way.
 
-No fix was tried. Counting every end in doubt as a crash is small, but would stop the machine after `break` out of a generator, after a cancelled reader, and after `except KeyboardInterrupt`. Staying attached while in doubt needs the deferred close that 48b85181 removed.
+Fix: [a gateway leaves only when its program says so](../../gateway-endings.md). A dropped one stays attached, and attaching again without having left is a crash, in Rust, Python and C. The reading of bytecode and the mark for an end in doubt are gone.
 
-Until then, let the exception pass through the client's `with` outside any generator, or end the process with it.
+Tests: `test_a_caught_exception_costs_a_resume_while_the_program_runs_on` and `test_attaching_again_after_a_caught_exception_costs_a_resume` in `python/tests/test_leaving.py`; `a_drop_alone_is_no_leave` in `crates/tidegate/tests/commands/crashing.rs`.
 
-Test: `test_a_caught_exception_costs_a_resume_while_the_program_runs_on` in `python/tests/test_retracting.py` is expected to fail.
+Cost: a program that gives an endpoint up and runs on must call the new `leave()`, or close its client. The decision lists the rest.

@@ -8,10 +8,10 @@ from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, note_attaching, note_closing
+from ._gateway import EndpointBase, note_closing
 from ._history import Event, HistoryBase
 from ._native import Command, Report, Terms
-from ._process import FilePath, connections, start_connecting
+from ._process import FilePath, connections, set_aside, start_connecting
 from ._sending import ClientBase, SenderBase
 from ._signals import Silence, signal_of
 
@@ -66,7 +66,7 @@ class Broadcast:
 class Endpoint(EndpointBase):
     """An endpoint's commands, in order and at most once. Iterating calls `next` for ever.
 
-    Dropping it gives the endpoint up. If an exception ends the code that serves it, that counts as a crash.
+    Dropping it does not give the endpoint up. `leave` does, and so does closing the client or exiting with 0.
     """
 
     def next(self, *, timeout_ms: float | None = None) -> Command | Silence:
@@ -134,7 +134,6 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
         Returns when every actor that may send to it sends here. Raises `Detached` or `TimeoutError`.
         """
-        note_attaching(self._connection, endpoint)
         attached = self._connection.attach(endpoint, silence_after_ms).block(timeout_ms)
         return Endpoint(self._connection, endpoint, attached)
 
@@ -157,19 +156,23 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     def close(self) -> None:
         """Waits until every send is accepted or has an outcome. Then whatever still waits raises `Closed`."""
-        note_closing(self._connection, sys.exc_info()[1])
+        self._close(note_closing(self._connection, sys.exc_info()[1]))
+
+    def _close(self, is_staying: bool) -> None:
         try:
             self._connection.flush().block()
         finally:
-            self._connection.close().block()
-            connections.discard(self._connection)
+            if is_staying:
+                set_aside(self._connection)
+            else:
+                self._connection.close().block()
+                connections.discard(self._connection)
 
     def __enter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self
 
     def __exit__(self, _type: object, raised: BaseException | None, _traceback: object) -> None:
-        note_closing(self._connection, raised)
-        self.close()
+        self._close(note_closing(self._connection, sys.exc_info()[1] if raised is None else raised))
 
 
 def connect(cluster: FilePath, key: FilePath) -> Client:

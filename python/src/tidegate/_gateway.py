@@ -1,14 +1,13 @@
 """Records the failures of the code that serves an endpoint, whose machine must then be stopped.
 
-Nothing here decides that a gateway has ended well. A drop or a close leaves at once, and a failure that is recorded
-at any time, before or after, makes a crash of it for good. The native half adds the exit status.
+A gateway leaves only when its program says so, and a drop says nothing. An exception that is recorded here, before
+or after, overrules that word for good. The native half adds the exit status.
 """
 
 from __future__ import annotations
 
 import asyncio
 import concurrent.futures
-import dis
 import sys
 import threading
 import traceback
@@ -35,8 +34,6 @@ class Gateway:
 
     def __init__(self, connection: _native.Connection, name: str, service: _native.Service) -> None:
         self.connection, self.name, self.service = connection, name, service
-        # Its end may have come of an exception that the program went on to catch.
-        self.is_in_doubt = False
         self.users: weakref.WeakSet[threading.Thread | Job] = weakref.WeakSet()
         _gateways.difference_update([it for it in _gateways.copy() if it.service.is_for_same(service)])
         _gateways.add(self)
@@ -45,9 +42,10 @@ class Gateway:
         if _is_failure(raised) and not (isinstance(raised, Closed) and self.connection.is_closed()):
             self.service.fail()
 
-    def note_end(self, cause: BaseException | None) -> None:
+    def note_end(self, cause: BaseException | None) -> bool:
+        """True if it stays attached, since clean-up during an interruption is not its program's word."""
         self.note(cause)
-        self.is_in_doubt |= isinstance(cause, _INTERRUPTIONS)
+        return isinstance(cause, _INTERRUPTIONS) and self.service.stay()
 
     def note_use(self, task: Job | None = None) -> None:
         """The caller has attached, or is handed a signal. So the gateway fails if its task or its pool's job does."""
@@ -62,43 +60,31 @@ class Gateway:
                     job.add_done_callback(_handle_done)
 
     def handle_drop(self, raised: BaseException | None) -> None:
-        self.note_end(raised)
-        self.note_end(sys.exc_info()[1])
-        # The end of an `except` block frees the traceback, and with it the variables of the functions that died.
-        if (frame := sys._getframe().f_back) is not None:
-            steps = frame.f_code.co_code[max(frame.f_lasti - 4, 0) : frame.f_lasti + 1 : 2]
-            self.is_in_doubt |= dis.opmap["POP_EXCEPT"] in steps
+        self.note(raised)
+        self.note(sys.exc_info()[1])
 
 
 class EndpointBase:
     def __init__(self, connection: _native.Connection, name: str, endpoint: _native.Endpoint) -> None:
         self._gateway = Gateway(connection, name, endpoint.service())
-        # Attributes are dropped in this order, so a failure is recorded before the endpoint is given up.
         self._on_drop = _native.OnDrop(self._gateway.handle_drop)
         self._endpoint = endpoint
         self._gateway.note_use(current_task())
+
+    def leave(self) -> None:
+        """Gives the endpoint up, without waiting to be heard. `next` then gives `Silence`, and raises `Detached`."""
+        if not self._gateway.note_end(sys.exc_info()[1]):
+            self._gateway.service.leave()
 
 
 def current_task() -> Job | None:
     return asyncio.current_task() if asyncio._get_running_loop() else None
 
 
-def note_attaching(connection: _native.Connection, name: str) -> None:
-    """A program that starts again with a new client, after an end that was in doubt, has crashed."""
-    for earlier in _gateways.copy():
-        if earlier.name == name:
-            # Whoever awaits a job may run before its other callbacks.
-            for user in earlier.users.copy():
-                earlier.note(_exception_of(user))
-            if earlier.is_in_doubt and earlier.connection is not connection:
-                earlier.service.fail()
-
-
-def note_closing(connection: _native.Connection, cause: BaseException | None) -> None:
-    """`cause` is the exception during which the connection is closed."""
-    for gateway in _gateways.copy():
-        if gateway.connection is connection:
-            gateway.note_end(cause)
+def note_closing(connection: _native.Connection, cause: BaseException | None) -> bool:
+    """`cause` is the exception during which the connection is closed. True if a gateway stays attached through it."""
+    staying = [it for it in _gateways.copy() if it.connection is connection and it.note_end(cause)]
+    return bool(staying)
 
 
 def note_uncaught(raised: BaseException | None) -> None:
@@ -142,24 +128,37 @@ def _pool_job() -> Job | None:
     return None
 
 
+def _note_result(job: object, _index: int, result: tuple[bool, Any]) -> None:
+    """A `ThreadPool` does not tell which of its threads ran a job, so each of them counts."""
+    is_success, raised = result
+    if not is_success:
+        workers = list(getattr(getattr(job, "_pool", None), "_pool", ()))
+        for gateway in _gateways.copy():
+            if any(it in gateway.users for it in workers):
+                gateway.note(raised)
+
+
 def _watch_process() -> None:
     """Listens where the standard library is handed the exception of a program, a thread or a worker's job."""
-    _hook(sys, "excepthook", lambda _type, raised, _traceback: None if hasattr(sys, "ps1") else raised)
-    _hook(threading, "excepthook", lambda failure: failure.exc_value)
+    _hook(
+        sys,
+        "excepthook",
+        lambda _type, raised, _traceback: None if hasattr(sys, "ps1") else note_uncaught(raised),
+    )
+    _hook(threading, "excepthook", lambda failure: note_uncaught(failure.exc_value))
     if pools := sys.modules.get("concurrent.futures.process"):
-        _hook(pools._ExceptionWithTraceback, "__init__", lambda _, raised, _traceback: raised)
+        _hook(pools._ExceptionWithTraceback, "__init__", lambda _, raised, _traceback: note_uncaught(raised))
     if pools := sys.modules.get("multiprocessing.pool"):
-        _hook(pools.ExceptionWithTraceback, "__init__", lambda _, raised, _traceback: raised)
-        # Its pool of threads wraps no exception.
-        _hook(pools.ApplyResult, "_set", lambda _, _index, result: None if result[0] else result[1])
+        _hook(pools.ExceptionWithTraceback, "__init__", lambda _, raised, _traceback: note_uncaught(raised))
+        _hook(pools.ApplyResult, "_set", _note_result)
 
 
-def _hook(owner: object, name: str, exception_in: Callable[..., BaseException | None]) -> None:
+def _hook(owner: object, name: str, note: Callable[..., object]) -> None:
     report = getattr(owner, name)
 
     def hook(*arguments: object) -> None:
         try:
-            note_uncaught(exception_in(*arguments))
+            note(*arguments)
         finally:
             report(*arguments)
 

@@ -32,6 +32,12 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
     return _native.connect(cluster, key)
 
 
+def set_aside(connection: _native.Connection) -> None:
+    """Closes it to the program. Its gateways keep it for as long as they stay attached."""
+    connections.discard(connection)
+    connection.end_waits()
+
+
 @atexit.register
 def _close_all() -> None:
     """Else a script that sends and ends would lose its messages, and a gateway would count as crashed."""

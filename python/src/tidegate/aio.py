@@ -16,11 +16,11 @@ from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, Job, current_task, note_attaching, note_closing
+from ._gateway import EndpointBase, Job, current_task, note_closing
 from ._history import Event, HistoryBase
 from ._loop import finish
 from ._native import Command, Report, Terms
-from ._process import FilePath, connections, start_connecting
+from ._process import FilePath, connections, set_aside, start_connecting
 from ._sending import ClientBase, SenderBase
 from ._signals import Silence, signal_of
 
@@ -116,7 +116,6 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         return Sender(self._connection)
 
     async def attach(self, endpoint: str, *, silence_after_ms: float | None = None) -> Endpoint:
-        note_attaching(self._connection, endpoint)
         attached = await finish(self._connection.attach(endpoint, silence_after_ms))
         return Endpoint(self._connection, endpoint, attached)
 
@@ -137,22 +136,23 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     def close(self) -> Coroutine[Any, Any, None]:
         # Only the caller sees the exception, and not a task that runs the coroutine for it.
-        note_closing(self._connection, sys.exc_info()[1])
-        return self._close()
+        return self._close(note_closing(self._connection, sys.exc_info()[1]))
 
-    async def _close(self) -> None:
+    async def _close(self, is_staying: bool) -> None:
         try:
             await finish(self._connection.flush())
         finally:
-            await finish(self._connection.close())
-            connections.discard(self._connection)
+            if is_staying:
+                set_aside(self._connection)
+            else:
+                await finish(self._connection.close())
+                connections.discard(self._connection)
 
     async def __aenter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self
 
     async def __aexit__(self, _type: object, raised: BaseException | None, _traceback: object) -> None:
-        note_closing(self._connection, raised)
-        await self.close()
+        await self._close(note_closing(self._connection, sys.exc_info()[1] if raised is None else raised))
 
 
 async def connect(cluster: FilePath, key: FilePath) -> Client:

@@ -21,7 +21,7 @@ class InPython:
 
     def attach(self, drops):
         if drops:
-            self.endpoint = None
+            self.endpoint.leave()
         self.endpoint = self.client.attach(ENDPOINT)
 
     def next(self):

@@ -27,6 +27,8 @@ pub struct Detached;
 #[derive(Default)]
 pub(super) struct Post {
     attached: AtomicBool,
+    /// Its program has seen that it is attached. Until then it is a request, which may be given up at no cost.
+    served: AtomicBool,
     detached: AtomicBool,
     ended: AtomicBool,
     failed: AtomicBool,
@@ -57,6 +59,11 @@ impl Post {
         self.attached.load(SeqCst)
     }
 
+    /// Whether it is the endpoint's gateway, and may still leave in good order.
+    pub(super) fn may_leave(&self) -> bool {
+        self.was_attached() && ![&self.detached, &self.ended, &self.failed].iter().any(|it| it.load(SeqCst))
+    }
+
     /// False if it had failed already.
     pub(super) fn fail(&self) -> bool {
         !self.failed.swap(true, SeqCst)
@@ -68,8 +75,10 @@ impl Post {
 }
 
 /// The receiving end of an endpoint. A command is `Delivered` when [`next`](Self::next) returns it.
-/// Dropping it gives the endpoint up. But the gateway has crashed, and its machine needs a resume, if any thread has
-/// panicked since it attached, or if the process exits with a failure before a successor attaches.
+///
+/// Dropping it does not give the endpoint up, since an error drops it too. The gateway ends in good order only by
+/// [`leave`](Self::leave), by [`disconnect`](crate::Client::disconnect), or if the process exits with 0 after the drop.
+/// If anything attaches before that, or any thread panics, it has crashed, and its machine needs a resume.
 ///
 /// ```no_run
 /// # #[derive(serde::Serialize, serde::Deserialize)] struct Hoist;
@@ -93,6 +102,7 @@ pub struct Attachment {
     post: Arc<Post>,
     service: Arc<Service>,
     quiet: Quiet,
+    pub(super) leaves_when_dropped: bool,
 }
 
 impl Attachment {
@@ -103,13 +113,17 @@ impl Attachment {
                 return post.end();
             }
             if let Some(earlier) = hub.endpoints.insert(endpoint, post.clone()) {
+                if earlier.served.load(SeqCst) {
+                    earlier.fail();
+                    session.mark_failed(endpoint);
+                }
                 post.attached.store(earlier.attached.load(SeqCst) && !earlier.failed.load(SeqCst), SeqCst);
                 earlier.detach();
             }
             session.attach(endpoint);
         });
         let service = Service::new(&connection, endpoint, post.clone());
-        Self { connection, endpoint, post, service, quiet: Quiet::new(host_now) }
+        Self { connection, endpoint, post, service, quiet: Quiet::new(host_now), leaves_when_dropped: false }
     }
 
     /// Asks for a [`Signal::Silence`] when no command has come for this long, so that equipment that is
@@ -130,6 +144,7 @@ impl Attachment {
             if self.post.ended.load(SeqCst) {
                 return Err(Detached);
             } else if self.post.attached.load(SeqCst) {
+                self.post.served.store(true, SeqCst);
                 return Ok(());
             }
             bell.await;
@@ -144,13 +159,20 @@ impl Attachment {
             let bell = self.post.bell.listen();
             self.post.check()?;
             // Waking the I/O thread for a command that is not yet released would have it ring again at once.
-            let taken = self.connection.with(Lane::Lazy, |_, session| session.take_signal(self.endpoint));
+            let taken = self.connection.with(Lane::Lazy, |hub, session| {
+                // A binding's handle outlasts its leave, and must not take the signals of the client's next attachment.
+                let is_replaced =
+                    hub.endpoints.get(&self.endpoint).is_some_and(|it| !Arc::ptr_eq(it, &self.post));
+                if is_replaced { None } else { session.take_signal(self.endpoint) }
+            });
             if let Some(signal) = taken {
                 // Its receipt is to leave now.
                 self.connection.with(Lane::Prompt, |_, _| ());
-                if let Signal::Command(_) = signal {
+                let is_command = matches!(signal, Signal::Command(_));
+                if is_command {
                     self.quiet.restart();
                 }
+                self.post.served.fetch_or(is_command || self.post.was_attached(), SeqCst);
                 return Ok(signal);
             }
             let has_ended = self.post.ended.load(SeqCst);
@@ -161,6 +183,11 @@ impl Attachment {
             }
             bell.or(self.quiet.passed()).await;
         }
+    }
+
+    /// Gives the endpoint up in good order, so that its next gateway costs no resume. It does not wait to be heard.
+    pub fn leave(self) {
+        self.service.leave();
     }
 
     /// For bindings: where to record that the code that serves this attachment has failed.
@@ -182,12 +209,10 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        self.service.fail_after_panic();
-        self.connection.release(Lane::Prompt, |hub, session| {
-            if hub.endpoints.get(&self.endpoint).is_some_and(|post| Arc::ptr_eq(post, &self.post)) {
-                hub.endpoints.remove(&self.endpoint);
-                session.detach(self.endpoint);
-            }
-        });
+        if self.leaves_when_dropped || !self.post.served.load(SeqCst) {
+            self.service.leave();
+        } else {
+            self.service.stay();
+        }
     }
 }

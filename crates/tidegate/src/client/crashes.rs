@@ -1,8 +1,8 @@
-//! The record of gateways whose programs have failed, so that their machines are stopped.
+//! Whether a gateway has left or crashed.
 //!
-//! Nothing at the end of an attachment shows why it ends: a failing program cleans up as a sound one does, often on
-//! another thread. So a leave is never final while the process lives. A failure is, whenever it becomes known: it marks
-//! an attachment that still stands, and takes back the leave of one that has ended.
+//! A failing program drops what a sound one does, so a drop says nothing. The gateway stays attached until its program
+//! says that it leaves, and a successor that comes first finds it crashed. A failure is final whenever it becomes
+//! known: it marks an attachment that still stands, and takes back the leave of one that has ended.
 
 use std::{
     convert::Infallible,
@@ -52,6 +52,8 @@ fn services() -> Option<MutexGuard<'static, Vec<Arc<Service>>>> {
 /// A program's time as one endpoint's gateway. It outlasts the attachment and its connection.
 pub struct Service {
     connection: Weak<Connection>,
+    /// Keeps it attached while nothing serves it, and its program has not said how it ended.
+    staying: Mutex<Option<Arc<Connection>>>,
     has_thread: Weak<()>,
     layout: Layout,
     key: ClientKey,
@@ -67,6 +69,7 @@ impl Service {
     pub(super) fn new(connection: &Arc<Connection>, endpoint: Endpoint, post: Arc<Post>) -> Arc<Self> {
         Arc::new(Self {
             connection: Arc::downgrade(connection),
+            staying: Mutex::new(None),
             has_thread: Arc::downgrade(&connection.has_thread),
             layout: connection.layout.clone(),
             key: connection.key.clone(),
@@ -95,6 +98,7 @@ impl Service {
                 on_exit_status(finish);
             });
         }
+        latest().iter().filter(|it| it.is_for_same(self) && it.is_staying()).for_each(Service::fail);
         PROCESS.store(self.process, SeqCst);
         let Some(mut services) = services() else { return };
         // This attempt may never be welcomed, so the last one that was is kept beside it.
@@ -113,11 +117,59 @@ impl Service {
             && self.layout.network().nodes == other.layout.network().nodes
     }
 
-    /// Records for good that its program has failed, so that its machine needs a resume. It does not wait.
+    /// Its program says that it ends in good order.
+    pub fn leave(self: &Arc<Self>) {
+        self.fail_after_panic();
+        self.end();
+    }
+
+    /// Nothing serves it any more, and its program has not said why. False if it has ended.
+    pub fn stay(self: &Arc<Self>) -> bool {
+        let Some(mut staying) = self.staying() else { return false };
+        *staying = self.connection.upgrade();
+        drop(staying);
+        self.fail_after_panic();
+        // One shard's commands can come before another's welcome. If it went on asking, it might displace a successor.
+        if !self.post.was_attached() {
+            self.fail();
+        }
+        let stays = self.post.may_leave();
+        if !stays {
+            self.end();
+        }
+        stays
+    }
+
+    /// A forked child has none, and may find the lock held for ever.
+    fn staying(&self) -> Option<MutexGuard<'_, Option<Arc<Connection>>>> {
+        (self.process == process::id()).then(|| self.staying.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    fn is_staying(&self) -> bool {
+        self.staying().is_some_and(|it| it.is_some())
+    }
+
+    /// Gives the endpoint up, in good order unless it has failed.
+    fn end(&self) {
+        let Some(connection) = self.connection.upgrade() else { return };
+        connection.release(Lane::Prompt, |hub, session| {
+            if hub.endpoints.get(&self.endpoint).is_some_and(|it| Arc::ptr_eq(it, &self.post)) {
+                hub.endpoints.remove(&self.endpoint);
+                session.detach(self.endpoint);
+                self.post.end();
+            }
+        });
+        self.staying().into_iter().for_each(|mut it| *it = None);
+    }
+
+    /// Records for good that its program has failed, so that its machine needs a resume.
     pub fn fail(self: &Arc<Self>) {
         if self.process == process::id() {
             // A second caller may be about to exit, so it must find the first one's retraction.
             self.retraction.get_or_init(|| self.mark_failed().then(|| self.retract()));
+            if self.is_staying() {
+                self.end();
+            }
         }
     }
 
@@ -217,6 +269,11 @@ pub(super) fn fail_after_panic(connection: &Arc<Connection>, only: Option<Endpoi
     latest().iter().filter(is_meant).for_each(Service::fail_after_panic);
 }
 
+/// This connection has ended, so no gateway need keep it.
+pub(super) fn release(connection: &Arc<Connection>) {
+    latest().iter().filter(|it| it.connection.as_ptr() == Arc::as_ptr(connection)).for_each(|it| it.end());
+}
+
 /// Waits until the shards have heard of every leave that is being taken back, or are out of reach.
 pub async fn retractions() {
     for service in latest() {
@@ -231,12 +288,22 @@ pub fn is_orderly(status: i32) -> bool {
     matches!(status, 0 | 130 | 143)
 }
 
-/// The process ends with this status, which makes its leaves final or takes them back.
+/// The process ends with this status. Gateways that have stayed leave if it is orderly, and else all have crashed.
 pub fn finish(status: i32) {
-    if latest().iter().any(|it| !is_orderly(status) || it.has_seen_panic() || it.retraction.get().is_some()) {
+    if !latest().is_empty() {
         // The exiting thread's locals have been destroyed.
         let settling = thread::Builder::new().spawn(move || {
-            latest().iter().filter(|it| !is_orderly(status) || it.has_seen_panic()).for_each(Service::fail);
+            let (services, since) = (latest(), Instant::now());
+            // A connection that ends waits for its own leaves, and these are to wait together.
+            let open: Vec<_> = services.iter().filter_map(|it| it.connection.upgrade()).collect();
+            services.iter().filter(|it| !is_orderly(status) || it.has_seen_panic()).for_each(Service::fail);
+            services.iter().filter(|it| it.is_staying()).for_each(Service::leave);
+            let is_leaving = |it: &Arc<Connection>| {
+                it.handle.with(Lane::Lazy, |hub, client, _| !hub.has_ended() && client.is_leaving())
+            };
+            while open.iter().any(is_leaving) && since.elapsed() < LEAVE_ENDS_WITHIN {
+                thread::sleep(millis(2));
+            }
             block_on(retractions());
         });
         _ = settling.map(|it| it.join());

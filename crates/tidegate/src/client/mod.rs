@@ -203,17 +203,21 @@ impl Client {
     }
 
     /// Takes this endpoint's commands from now on, in place of any other client that did.
+    ///
+    /// An earlier gateway that has not [left](Attachment::leave) counts as crashed, even if it is this client's.
     pub fn attach(&self, endpoint: Endpoint) -> Attachment {
         crashes::fail_after_panic(self.connection(), Some(endpoint));
-        let attachment = self.attach_explicitly(endpoint);
+        let attachment = Attachment::new(self.connection().clone(), endpoint);
         attachment.service().watch_process();
         attachment
     }
 
-    /// For bindings in which only an explicit call leaves: [`attach`](Self::attach), but the exit status has no say.
+    /// For bindings in which only an explicit call drops an attachment. So that leaves, and the exit status has no say.
     #[doc(hidden)]
     pub fn attach_explicitly(&self, endpoint: Endpoint) -> Attachment {
-        Attachment::new(self.connection().clone(), endpoint)
+        let mut attachment = Attachment::new(self.connection().clone(), endpoint);
+        attachment.leaves_when_dropped = true;
+        attachment
     }
 
     /// How long a command may still be acted on: the actuator's own last check. `None` if it has expired.
@@ -251,10 +255,12 @@ impl Client {
     ///
     /// A message with no outcome yet may still run, so it is reported `Unconfirmed` at its deadline, for
     /// good. Other waits end now: endpoints are [`Detached`]. Later sends are refused as `Disconnected`.
-    /// Gateways leave, as if their [`Attachment`]s were dropped.
+    /// Its gateways [leave](Attachment::leave), also those whose attachments have been dropped.
     pub fn disconnect(&self) -> Result<(), Error> {
         crashes::fail_after_panic(self.connection(), None);
-        Ok(self.connection().handle.stop()?)
+        let stopped = self.connection().handle.stop();
+        crashes::release(self.connection());
+        Ok(stopped?)
     }
 
     /// For bindings: [`disconnect`](Self::disconnect), but a gateway waits at most this long to be heard leaving.

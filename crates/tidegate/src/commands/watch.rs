@@ -61,6 +61,7 @@ impl Watch {
         if !matches!(relayed, Ok(Ok(()))) {
             attachment.service().fail();
         }
+        attachment.leave();
         match relayed? {
             // As under `| head`.
             Err(why) if why.kind() == io::ErrorKind::BrokenPipe => Ok(()),

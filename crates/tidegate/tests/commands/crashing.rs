@@ -10,7 +10,8 @@ use super::Site;
 /// Runs as a gateway that ends in the way that `program` names.
 pub(crate) fn gateway(program: &str) -> Option<ExitCode> {
     let ending = program.strip_prefix("gateway ")?;
-    let client = Client::open("cluster.toml", "keys/gateway.key").unwrap();
+    let connect = || Client::open("cluster.toml", "keys/gateway.key").unwrap();
+    let client = connect();
     let mut hoist = client.attach(client.directory().endpoint("hoist/0").unwrap());
     hoist.blocking_next().unwrap();
     println!("attached");
@@ -30,10 +31,22 @@ pub(crate) fn gateway(program: &str) -> Option<ExitCode> {
             client.disconnect().unwrap();
             std::process::exit(2)
         }
+        "drops it and is killed" => {
+            drop((hoist, client));
+            _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+        }
+        "drops it and tries again" => _ = (drop(hoist), serve_briefly(&client)),
+        "drops it and connects again" => _ = (drop((hoist, client)), serve_briefly(&connect())),
+        "leaves and tries again" => _ = (hoist.leave(), serve_briefly(&client)),
         "obeys a signal" => return Some(143.into()),
         _ => {}
     }
     Some(ExitCode::SUCCESS)
+}
+
+fn serve_briefly(client: &Client) {
+    client.attach(client.directory().endpoint("hoist/0").unwrap()).blocking_attached().unwrap();
+    client.disconnect().unwrap();
 }
 
 fn is_stopped_after(endings: &[&str], patience: Duration) -> bool {
@@ -72,6 +85,11 @@ pub(crate) fn a_failed_exit_takes_a_gateways_leave_back(_: &Site) {
     }
 }
 
+pub(crate) fn a_drop_alone_is_no_leave(_: &Site) {
+    let endings = ["drops it and is killed", "drops it and tries again", "drops it and connects again"];
+    assert_eq!(endings.map(|ending| is_stopped_after(&[ending], secs(30))), [true; 3]);
+}
+
 pub(crate) fn a_gateway_that_ends_well_costs_no_resume(_: &Site) {
-    assert!(!is_stopped_after(&["returns", "obeys a signal"], secs(1)));
+    assert!(!is_stopped_after(&["returns", "obeys a signal", "leaves and tries again"], secs(1)));
 }

@@ -74,4 +74,5 @@ pub(super) async fn serve(client: &Client, hoist: u32, stay: Option<i64>) {
     };
     let end = or(listen, leave).await;
     note(now(), now(), end);
+    signals.leave();
 }
