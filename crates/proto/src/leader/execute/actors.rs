@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use super::{Draft, Executor};
 use crate::{
-    Instant, Kind, Live, Part, UpperTime,
+    Instant, Kind, Live, Part,
     leader::{
         context::Context,
         schedule::{Awaited, Schedule},
@@ -31,8 +31,6 @@ pub(super) struct Occupancy {
     pub provisional: Option<u64>,
     /// If other turns may go ahead of that member's, the era in which it first ran.
     pub redoable_in: Option<u64>,
-    /// A timer that has given way to accepted messages, and when it was due before. Its later timers wait for it.
-    pub put_off_timer: Option<(UpperTime, u64)>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
     /// Its reports each need a turn that can fail alone.

@@ -120,6 +120,7 @@ impl Schedule {
         let Some(item) = self.items.get_mut(number) else { return };
         let worker = &mut self.workers[item.place.worker.at()];
         item.stage = stage;
+        let is_timer = matches!(item.work, Work::Timer { .. });
         let (was_booked, next, was_awaited) =
             (worker.cancel(number, item), item.next, worker.is_awaited(item));
         if stage != Stage::Running {
@@ -132,6 +133,10 @@ impl Schedule {
         }
         if let Some(next) = next {
             self.wake(next);
+        } else if is_timer && stage == Stage::Running {
+            self.wake_next_timer(number);
+        } else if is_timer {
+            self.let_timers_pass(number);
         }
     }
 
@@ -263,7 +268,9 @@ impl Schedule {
             passed += 1;
             let is_promised =
                 |it: &Item| !it.is_held_by_rule() && it.message().is_none_or(|(_, it)| it.is_promised());
-            passed > PASSED_MAX || self.get(other).is_some_and(|it| is_promised(it) && !waits_for_it(it))
+            passed > PASSED_MAX
+                || self.get(other).is_some_and(|it| is_promised(it) && !waits_for_it(it))
+                    && !self.holds_up_timer(number, other)
         };
         let ends = now + START_UP + UNDONE_MAX + worker.plan.shares.pad(OWED).of(item.place.takes);
         let until =
@@ -306,6 +313,7 @@ impl Schedule {
         self.postpone(starts, number, first_fit(worker, starts, need).unwrap_or(due));
         let has_moved = self.get(number).is_some_and(|it| it.due > due);
         if has_moved {
+            self.note_given_way(number);
             self.wake(number);
         }
         has_moved

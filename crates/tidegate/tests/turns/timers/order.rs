@@ -10,12 +10,14 @@ use crate::site::{control, node};
 #[derive(Default, Serialize, Deserialize)]
 struct Clerk(Vec<i64>);
 
-/// Sets timers, each with its wait, its slack and whether it has a deadline. Then it works for so long.
+/// Sets timers, each with its wait, its slack, whether it has a deadline and whether it is dear. Then it works for so long.
 #[derive(Serialize, Deserialize)]
-struct Plan(Vec<(u64, u64, bool)>, u64);
+struct Plan(Vec<(u64, u64, bool, bool)>, u64);
 #[derive(Serialize, Deserialize)]
 struct Ring(i64);
-messages!(Plan = "plan", Ring = "ring");
+#[derive(Serialize, Deserialize)]
+struct Dear(i64);
+messages!(Plan = "plan", Ring = "ring", Dear = "dear");
 
 impl Actor for Clerk {
     const NAME: &str = "clerk";
@@ -25,10 +27,14 @@ impl Actor for Clerk {
 impl Handle<Plan> for Clerk {
     const BUDGET: Duration = micros(20);
     fn handle(&mut self, Plan(timers, work): Plan, cx: &mut Context<Self>) -> Handled {
-        for (after, slack, has_deadline) in timers {
+        for (after, slack, has_deadline, is_dear) in timers {
             let timer = Timer::after(millis(after)).slack(millis(slack)).key((after + slack) as u32);
             let timer = if has_deadline { timer.deadline(secs(3600)) } else { timer };
-            cx.set_timer(timer, &Ring(cx.now().0 + (after + slack) as i64 * 1_000_000));
+            let slack_ends = cx.now().0 + (after + slack) as i64 * 1_000_000;
+            match is_dear {
+                true => cx.set_timer(timer, &Dear(slack_ends)),
+                false => cx.set_timer(timer, &Ring(slack_ends)),
+            };
         }
         cx.spend(millis(work));
         Ok(())
@@ -43,6 +49,15 @@ impl Handle<Ring> for Clerk {
     }
 }
 
+impl Handle<Dear> for Clerk {
+    const BUDGET: Duration = millis(50);
+    fn handle(&mut self, Dear(slack_ended): Dear, cx: &mut Context<Self>) -> Handled {
+        cx.spend(millis(40));
+        self.0.push(slack_ended);
+        Ok(())
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Delay {
     Pause,
@@ -51,15 +66,16 @@ enum Delay {
     LongTurn,
 }
 
-fn runs_in_order(seed: u64, count: u64, delay: Delay) {
-    let app = App::new().actor(ActorDef::<Clerk>::default().handles::<Plan>().handles::<Ring>());
+fn runs_in_order(seed: u64, count: u64, delay: Delay, has_dear: bool) {
+    let app =
+        App::new().actor(ActorDef::<Clerk>::default().handles::<Plan>().handles::<Ring>().handles::<Dear>());
     let mut sim = Simulation::new(&app, "actors = [{ type = 'clerk', count = 1 }]", "").unwrap();
     let (clerk, rng, lasts) = (sim.find::<Clerk>("clerk/0"), &mut Rng::with_seed(seed), 500 + 3 * count);
     sim.run_for(millis(rng.u64(1000..1010)));
     let first = rng.u64(30..80);
     let draw = |ends: u64| {
         let slack = rng.u64(..ends - 20);
-        (ends - slack, slack, rng.u8(..4) == 0)
+        (ends - slack, slack, rng.u8(..4) == 0, has_dear && rng.u8(..3) == 0)
     };
     let mut timers: Vec<_> = (0..count).map(|at| first + 3 * at).map(draw).collect();
     rng.shuffle(&mut timers);
@@ -84,8 +100,10 @@ fn runs_in_order(seed: u64, count: u64, delay: Delay) {
 }
 
 fn all_run_in_order(delay: Delay) {
-    (0..60).for_each(|seed| runs_in_order(seed, 2 + seed % 12, delay));
-    runs_in_order(0, 1500, delay);
+    (0..60).for_each(|seed| runs_in_order(seed, 2 + seed % 12, delay, false));
+    runs_in_order(0, 1500, delay, false);
+    (0..60).for_each(|seed| runs_in_order(seed, 2 + seed % 12, delay, true));
+    runs_in_order(0, 200, delay, true);
 }
 
 #[test]
