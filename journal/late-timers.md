@@ -23,7 +23,7 @@ The schedule runs the earliest deadline first, but takes no deadline from the pa
 | Option | Result |
 |---|---|
 | Give them their true deadlines | Any number of overdue timers would then go before every accepted message. Not built. |
-| An index of each actor's timers, for dispatch to ask | Every timer would pay for it. Not built. |
+| An index of each actor's timers, for dispatch to ask | Added later, for [dear timers](bugs/0.6.0/plans-8.md). Plain timers stay out of it. |
 | **Sort those that have rung, and recall an actor's overdue ones if an earlier one comes** | Chosen. A timer that is on time pays nothing. |
 
 The first version recalled only the later ones. With 1,500 timers the order still broke, and it held once all were recalled.

@@ -7,7 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
 use crate::{
     ActorId, Moment, ShardId, Span, Term, UpperTime,
-    rules::{Decided, RuleId, Timing, Touch},
+    rules::{Decided, Role, RuleId, Timing, Touch},
 };
 
 /// A claim holds passes no longer than this while it waits for another keeper, which may be cut off.
@@ -50,6 +50,8 @@ struct PassClaim {
     repeat_at: UpperTime,
     /// Whether the keeper has been heard since it was last asked.
     answered: bool,
+    /// It is a member's that has been withdrawn. It stays, since its keeper may have gathered it meanwhile.
+    is_set_aside: bool,
 }
 
 pub(crate) enum PassState {
@@ -63,7 +65,11 @@ pub(crate) enum PassState {
 
 impl PassClaim {
     fn asking(&self) -> Option<&(ShardId, Vec<Touch>)> {
-        self.keepers.get(self.watching.unwrap_or(self.passes.len()))
+        self.keepers.get(self.watching.unwrap_or(self.passes.len())).filter(|_| !self.is_set_aside)
+    }
+
+    fn is_members(&self) -> bool {
+        self.keepers.iter().flat_map(|it| &it.1).all(|touch| matches!(touch.role, Role::Member(_)))
     }
 
     fn ask(&mut self, now: UpperTime, out: &mut Vec<Action>) {
@@ -135,6 +141,7 @@ impl Claims {
             until,
             repeat_at: now,
             answered: true,
+            is_set_aside: false,
         };
         claim.ask(now, out);
         self.messages.insert(id, message);
@@ -144,7 +151,9 @@ impl Claims {
     pub(crate) fn standing(&self, message: u64, now: UpperTime) -> PassState {
         match self.claims.get(&message) {
             Some(claim) if claim.asking().is_some() => PassState::Waiting,
-            Some(claim) if now < claim.until => PassState::Passed { until: claim.until },
+            Some(claim) if now < claim.until && !claim.is_set_aside => {
+                PassState::Passed { until: claim.until }
+            }
             _ => PassState::Unclaimed,
         }
     }
@@ -168,8 +177,9 @@ impl Claims {
 
     /// The messages that have had all their passes for a while.
     pub(crate) fn idle(&self, now: UpperTime) -> Vec<u64> {
-        let idle =
-            self.claims.iter().filter(|(_, claim)| claim.asking().is_none() && claim.since + REPEAT <= now);
+        let idle = self.claims.iter().filter(|(_, claim)| {
+            claim.asking().is_none() && !claim.is_set_aside && claim.since + REPEAT <= now
+        });
         idle.map(|(&message, _)| message).collect()
     }
 
@@ -178,6 +188,26 @@ impl Claims {
         if let Some(mut claim) = self.take(message) {
             claim.give_up(out);
         }
+    }
+
+    /// The messages that wait to be gathered.
+    pub(crate) fn members(&self) -> Vec<u64> {
+        let waiting = self.claims.iter().filter(|(_, claim)| claim.asking().is_some() && claim.is_members());
+        waiting.map(|(&message, _)| message).collect()
+    }
+
+    /// The message cannot run for now, so its keepers must not count on it.
+    pub(crate) fn set_aside(&mut self, message: u64, out: &mut Vec<Action>) {
+        let Some(claim) = self.claims.get_mut(&message).filter(|claim| claim.is_members()) else {
+            return self.close(message, out);
+        };
+        claim.give_up(out);
+        claim.is_set_aside = true;
+    }
+
+    /// When a member arrived that has been set aside. Its next claim keeps that place.
+    pub(crate) fn arrived(&self, message: u64) -> Option<UpperTime> {
+        self.claims.get(&message).filter(|claim| claim.is_set_aside).map(|claim| claim.arrived)
     }
 
     /// The message's turn is being logged.
@@ -210,7 +240,7 @@ impl Claims {
                 }
             }
             ToClaimant::Held { claim, reason } => {
-                let Some((message, claim)) = self.find(claim) else { return };
+                let Some((message, claim)) = self.find(claim).filter(|it| !it.1.is_set_aside) else { return };
                 (claim.answered, claim.repeat_at) = (true, now + RENEW);
                 out.push(Action::Held(message, reason));
                 if !claim.passes.is_empty() && claim.asking().is_some() {
@@ -218,26 +248,28 @@ impl Claims {
                     self.restart(message, Some(closed), now, out);
                 }
             }
-            ToClaimant::Pass { claim: id, pass, until } => match self.find(id) {
-                Some((_, claim)) if claim.passes.contains(&pass) => {}
-                Some((message, claim)) => {
-                    claim.passes.push(pass);
-                    claim.answered = true;
-                    (claim.since, claim.until) = (now, claim.until.min(present.limit(until)));
-                    if claim.watching.is_some() {
-                        self.restart(message, None, now, out);
-                    } else if claim.asking().is_some() {
-                        claim.ask(now, out);
-                    } else {
-                        out.push(Action::Wake(message));
+            ToClaimant::Pass { claim: id, pass, until } => {
+                match self.find(id).filter(|it| !it.1.is_set_aside) {
+                    Some((_, claim)) if claim.passes.contains(&pass) => {}
+                    Some((message, claim)) => {
+                        claim.passes.push(pass);
+                        claim.answered = true;
+                        (claim.since, claim.until) = (now, claim.until.min(present.limit(until)));
+                        if claim.watching.is_some() {
+                            self.restart(message, None, now, out);
+                        } else if claim.asking().is_some() {
+                            claim.ask(now, out);
+                        } else {
+                            out.push(Action::Wake(message));
+                        }
+                    }
+                    None => {
+                        // A later leader may have made the claim. If this one can still commit, a restore has undone that term.
+                        out.extend((id.term > term).then_some(Action::RecordNothing));
+                        out.push(self.give_back(pass, uses.get(&pass).map(|timing| **timing)));
                     }
                 }
-                None => {
-                    // A later leader may have made the claim. If this one can still commit, a restore has undone that term.
-                    out.extend((id.term > term).then_some(Action::RecordNothing));
-                    out.push(self.give_back(pass, uses.get(&pass).map(|timing| **timing)));
-                }
-            },
+            }
             ToClaimant::Stale { claim } => {
                 let Some((message, _)) = self.find(claim) else { return };
                 self.close(message, out);
