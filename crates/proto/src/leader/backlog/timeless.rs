@@ -8,7 +8,8 @@
 //!
 //! The new time comes from the sender's timeline, exactly as the first did. Send order holds because the party's
 //! further messages are not taken meanwhile, except for its safety messages, and those first end the waiting
-//! messages that they could overtake. A message with a provisional turn holds its actor, so it is not kept back.
+//! messages that they could overtake. A declared stop is passed instead, but by no resume.
+//! A message with a provisional turn holds its actor, so it is not kept back.
 
 use std::ops::Range;
 
@@ -91,6 +92,7 @@ impl Backlog {
         let is_overtaken = |earlier: &Message| {
             let mut later = submit.items.iter().map(|item| &item.message);
             later.any(|later| (later.sender, later.target) == (earlier.sender, earlier.target))
+                && !is_stop(cx.view(), earlier)
         };
         let all = inquiry.backlog.iter().flat_map(|part| waiting(cx.state(), &inquiry.running, part));
         let overtaken: Vec<_> = all.filter(|(_, message)| is_overtaken(message)).map(|(id, _)| id).collect();
@@ -99,6 +101,24 @@ impl Backlog {
             cx.log.report(first.stream, first.seq..first.seq + 1, cx.now.upper);
         }
         true
+    }
+
+    /// Whether this safety message is a resume that would pass a released stop of its sender, and then be undone by it.
+    pub(in crate::leader) fn passes_timeless_stop(
+        &self,
+        view: View,
+        party: Party,
+        message: &Message,
+    ) -> bool {
+        let Some(inquiry) = self.timeless.get(&party) else { return false };
+        let is_due_stop = |it: &Message| {
+            (it.sender, it.target) == (message.sender, message.target)
+                && it.opens() <= view.now.lower
+                && is_stop(view, it)
+        };
+        let mut all = inquiry.backlog.iter().flat_map(|part| waiting(view.state, &inquiry.running, part));
+        view.host.rules.resumes(view.actor(message.target), message.kind)
+            && all.any(|(_, it)| is_due_stop(it))
     }
 
     pub(in crate::leader) fn awaits_old_time(&self) -> bool {
@@ -174,6 +194,10 @@ impl Backlog {
         }
         self.ask_for_send_times(cx);
     }
+}
+
+fn is_stop(view: View, message: &Message) -> bool {
+    view.host.rules.only_stops(view.actor(message.target), message.kind)
 }
 
 /// Whether it may only seem to have expired.

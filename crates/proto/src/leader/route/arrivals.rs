@@ -407,6 +407,12 @@ impl Router {
 
     /// True once the safety message may run.
     pub(super) fn make_way_for(&mut self, cx: &mut Context, slot: u32, number: u64) -> bool {
+        if let Some((id, inbound)) = self.schedule.get(number).and_then(|item| item.message())
+            && self.backlog.passes_timeless_stop(cx.view(), id.stream.party, &inbound.message)
+        {
+            self.miss(cx, number, Reason::Superseded);
+            return false;
+        }
         let is_undecided = self.executor.holder(slot).is_some();
         self.call(cx, |it, cx| {
             stops::make_way(cx, &mut it.schedule, &mut it.superseded, number, is_undecided)

@@ -186,6 +186,44 @@ fn a_resume_does_not_pass_its_senders_waiting_stop() {
     assert!(sim.deliver(cart, &Resume, safety()).is_delivered(), "that stop is meant for later");
 }
 
+/// All nodes lose their power and the time. The sender runs on, and repeats this safety message.
+fn repeat_through_a_power_cut(sim: &mut Simulation, mut send: impl FnMut(&mut Simulation)) {
+    (0..3).for_each(|number| sim.world().cut_power(NodeId(number)));
+    (0..3).for_each(|number| sim.world().restart(NodeId(number)));
+    for _ in 0..600 {
+        send(sim);
+        sim.run_for(millis(5));
+    }
+    sim.run_for(secs(6));
+}
+
+#[test]
+fn a_heartbeat_ends_no_stop_that_waited_through_a_power_cut() {
+    let (mut sim, [cart, ..]) = carts(DECLARED);
+    let held = control(9000).release(secs(6));
+    sim.send(cart, &Park::default(), held);
+    sim.send(cart, &Drive { zone: 0 }, held);
+    sim.run_for(secs(1));
+    repeat_through_a_power_cut(&mut sim, |sim| _ = sim.send(cart, &Beat(None), safety()));
+    assert_eq!(sim.state(cart).turns, ["park"]);
+}
+
+#[test]
+fn a_resume_does_not_pass_a_stop_that_waited_through_a_power_cut() {
+    let rule = "interlock = [{ message = 'drive', after = 'park', until = 'resume' }]";
+    let (mut sim, [cart, ..]) = carts(&(DECLARED.to_owned() + &synchronizer("yard", "cart", rule)));
+    occupy(&mut sim, cart);
+    sim.send(cart, &Park::default(), control(9000).unbatched());
+    sim.run_for(millis(200));
+    let mut resume = None;
+    repeat_through_a_power_cut(&mut sim, |sim| {
+        resume.get_or_insert_with(|| sim.send(cart, &Resume, Terms::safety(secs(3))));
+        sim.send(cart, &Beat(None), safety());
+    });
+    assert_eq!(sim.state(cart).turns, ["park"]);
+    assert_eq!(sim.outcome(resume.unwrap()).outcome, SUPERSEDED);
+}
+
 #[test]
 fn a_safety_turn_ends_a_group_only_for_a_member_that_is_no_stop() {
     for (drives, beaten, parks) in [(false, 1, true), (false, 2, true), (true, 1, true), (true, 2, false)] {
