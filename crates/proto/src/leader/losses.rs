@@ -1,7 +1,8 @@
 //! A shard that may have lost turns says so to every other shard, since it cannot know whom those concerned.
 //!
 //! The other shard doubts each shared rule of which this one has a pass. It answers with how far it has had this
-//! one's streams, and those go on from there. Otherwise the first message on each would find its number taken.
+//! one's streams, and those go on from there. Otherwise the first message on each would find its number taken. It also
+//! says what it has heard of its own messages, which may show a [disagreement](super::disagreements).
 //!
 //! # Why it is safe
 //!
@@ -13,7 +14,7 @@ use std::collections::{BTreeMap, VecDeque};
 use super::context::Context;
 use crate::{
     Instant, ShardId, Span, Term,
-    state::{Fact, Op, SetChange, State},
+    state::{Fact, Op, SetChange, State, StreamChange},
 };
 
 const TELL_EVERY: Span = Span::millis(50);
@@ -58,6 +59,10 @@ impl Losses {
         due
     }
 
+    pub(super) fn is_telling(&self) -> bool {
+        !self.untold.is_empty()
+    }
+
     /// False for a repeat, which must not undo an operator's release.
     pub(super) fn hear(&mut self, from: ShardId, term: Term) -> bool {
         self.heard.insert(from, term) != Some(term)
@@ -69,6 +74,7 @@ pub(super) fn is_untold(state: &State, shard: ShardId) -> bool {
 }
 
 pub(super) fn note_all_untold(cx: &mut Context) {
+    cx.log.record(Op::Stream(StreamChange::TallyAll));
     let (me, at) = (cx.shard, Some(cx.now));
     for shard in (0..cx.host.net.cluster.shards.len() as u32).map(ShardId).filter(|&shard| shard != me) {
         cx.log.record(Op::Set(SetChange::Fact { fact: Fact::Untold(shard), at }));

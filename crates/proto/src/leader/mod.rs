@@ -10,6 +10,7 @@ mod admission;
 mod backlog;
 mod commits;
 mod context;
+mod disagreements;
 mod effects;
 mod execute;
 mod forgetting;

@@ -300,6 +300,19 @@ impl Sender {
         self.wide_sends.filter(state, settled, self.knows_all())
     }
 
+    /// Call it before the outcomes that [`advance`](Self::advance) gave are logged. Their failures are its own word.
+    pub(super) fn note_given_up(&self, log: &mut LogWriter<'_>, settled: &[Settled]) {
+        for runs in settled.chunk_by(|a, b| a.0.stream == b.0.stream) {
+            let failed =
+                runs.iter().filter(|(.., it)| it.is_final() && !matches!(it, Status::Delivered { .. }));
+            let (stream, end) =
+                (runs[0].0.stream, failed.map(|(id, count, _)| id.seq + u64::from(*count)).max());
+            if let (Party::Shard(_), Some(end)) = (stream.party, end) {
+                log.record(Op::Stream(StreamChange::GiveUp { stream, end }));
+            }
+        }
+    }
+
     /// Fetches what the commit is about to touch: all the streams at once, and then their messages.
     pub(super) fn prefetch_committed(&self, log: &LogWriter<'_>, outbound: &Outbound) {
         for action in log.committed_actions() {

@@ -2,9 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Events, Op, State, Unreadable};
+use super::{Event, Events, Lack, Op, State, Unreadable};
 use crate::{
-    LowerTime,
+    LowerTime, ShardId,
     net::frame::Run,
     stream::{Epoch, Epochs, MessageId, Party, SEQ_MAX, Seen, Sieve, Slot, StreamKey},
 };
@@ -33,6 +33,20 @@ pub(crate) enum StreamChange {
     },
     /// What is logged from here on may have been caused by the wide groups of earlier eras.
     Era(u64),
+    /// The shard has gone back, and [tallies](super::tallies) its streams.
+    TallyAll,
+    /// The sender has settled a message that has no outcome here.
+    TallyPassed(StreamKey),
+    /// Messages below `end` are about to settle without their receiver's word.
+    GiveUp {
+        stream: StreamKey,
+        end: u64,
+    },
+    Disagree {
+        lack: Lack,
+        other: ShardId,
+        stands: bool,
+    },
 }
 
 /// By `until`, a client's own clock has passed the deadlines of all that it has sent below `end`.
@@ -74,6 +88,12 @@ impl State {
                 let goes = |seq, slot: &Slot| slot.is_done() && sieve.drops(seq);
                 inbox.drop_aside(sieve.range.clone(), goes);
                 inbox.move_to(sieve.range.end, |seq, slot| !goes(seq, slot));
+            }
+            StreamChange::TallyAll => self.tally_all(index),
+            StreamChange::TallyPassed(stream) => self.tally_passed(index, stream),
+            StreamChange::GiveUp { stream, end } => self.give_up(index, stream, end),
+            StreamChange::Disagree { lack, other, stands } => {
+                self.added.disagreements.set(index, (lack, other), stands.then_some(()))
             }
             StreamChange::Horizon { stream, horizon } => {
                 self.added.horizons.set(index, stream, Some(horizon))

@@ -55,3 +55,14 @@ impl Seen {
         Self { end, epochs: Epochs(epochs.0[epochs.place_of(first)..].into()) }
     }
 }
+
+/// A stream as its sender has it.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Sent {
+    /// All below have settled.
+    pub floor: u64,
+    /// The receiver has given an outcome for the number before this.
+    pub answered: u64,
+    /// None from its end on was given up. It starts where `answered` was when the last one was.
+    pub given_up: std::ops::Range<u64>,
+}

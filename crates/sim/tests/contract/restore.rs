@@ -70,7 +70,7 @@ fn a_sender_that_is_older_than_its_receiver_is_told_only_of_turns_that_ran_and_g
 /// The sender's zone has sent a planner ten notes since these copies, which say that they are copies.
 fn send_after_a_backup() -> (Lab, Vec<(NodeId, DiskImage)>) {
     let mut lab = Lab::new(1, |_| {});
-    let backup = back_up(&mut lab, 0..3).into_iter().map(|(node, copy)| (node, copy.restored())).collect();
+    let backup = copy(&mut lab, 0..3);
     let letters: Vec<_> = (0..10).map(|_| lab.note(planner(3, 0))).collect();
     assert_eq!(count_delivered(&relay(&mut lab, &letters)), 10);
     (lab, backup)
@@ -92,6 +92,104 @@ fn a_sender_that_knows_of_its_loss_says_so_and_has_no_message_refused() {
         drop(troubles);
         let letter = lab.note(planner(3, 0));
         assert_eq!(count_delivered(&relay(&mut lab, &[letter])), 1);
+    }
+}
+
+fn disagree(lab: &Lab) -> bool {
+    let mut troubles = lab.nodes().filter_map(|node| lab.observation(node)).flat_map(|it| it.troubles);
+    troubles.any(|it| it.stands && it.name == "shards_disagree")
+}
+
+/// Copies that say that they are copies.
+fn copy(lab: &mut Lab, nodes: Range<u32>) -> Vec<(NodeId, DiskImage)> {
+    back_up(lab, nodes).into_iter().map(|(node, copy)| (node, copy.restored())).collect()
+}
+
+/// Has the sender send the far planner a note.
+fn post(lab: &mut Lab, terms: Terms) -> Letter {
+    let (trigger, letter) = (lab.note(SENDER), lab.note(planner(3, 0)));
+    lab.relay(&trigger, &letter, terms);
+    lab.send(&trigger, control(500));
+    lab.run_for(ms(50));
+    letter
+}
+
+#[test]
+fn a_delivery_that_only_its_receiver_has_lost_is_a_trouble_until_it_is_released() {
+    for (is_sender_restored, was_waiting) in [(false, false), (true, false), (true, true)] {
+        let mut lab = Lab::new(1, |_| {});
+        let waiting = was_waiting.then(|| post(&mut lab, window(8_000, 9_000)));
+        lab.run_for(Span::secs(2));
+        let mut copies = copy(&mut lab, 3..6);
+        let letter = waiting.unwrap_or_else(|| post(&mut lab, control(300)));
+        lab.run_for(Span::secs(10));
+        assert!(lab.turn_of(&letter).is_some());
+        if is_sender_restored {
+            copies.extend(copy(&mut lab, 0..3));
+        }
+        restore(&mut lab, &copies);
+        assert!(disagree(&lab), "{is_sender_restored} {was_waiting}");
+        back_up(&mut lab, 0..6);
+        lab.run_for(Span::secs(70));
+        assert!(disagree(&lab));
+        let (client, release) = (lab.client, Order::Release(name_hash("shards")));
+        lab.with_client(client, |it, now| it.order(now, planner(3, 0).shard, release));
+        lab.run_for(Span::secs(4));
+        assert!(!disagree(&lab));
+        let copies = copy(&mut lab, 0..6);
+        restore(&mut lab, &copies);
+        assert!(!disagree(&lab));
+    }
+}
+
+#[test]
+fn later_messages_do_not_hide_that_and_those_that_were_given_up_are_no_sign_of_it() {
+    for (is_lost, gives_up) in [(true, false), (true, true), (false, true)] {
+        let mut lab = Lab::new(1, |_| {});
+        post(&mut lab, control(300));
+        lab.run_for(Span::secs(1));
+        let copies = copy(&mut lab, 3..6);
+        if is_lost {
+            post(&mut lab, control(300));
+            lab.run_for(Span::secs(1));
+        }
+        let cut = cut_zones(&mut lab);
+        if gives_up {
+            post(&mut lab, control(300));
+            lab.run_for(Settings::default().settle_within + Span::secs(2));
+        }
+        restore(&mut lab, &copies);
+        let letter = post(&mut lab, control(10_000));
+        lab.heal(cut);
+        for _ in 0..100 {
+            post(&mut lab, control(300));
+        }
+        assert!(lab.turn_of(&letter).is_some());
+        assert_eq!(disagree(&lab), is_lost, "{gives_up}");
+    }
+}
+
+#[test]
+fn copies_of_one_moment_agree_whatever_was_under_way() {
+    for seed in 0..24 {
+        let (mut lab, mut rng) = (Lab::new(seed, |_| {}), tidegate_sim::Rng::with_seed(seed));
+        let mut cut = None;
+        for _ in 0..rng.u32(5..20) {
+            match rng.u32(..8) {
+                0 if cut.is_none() => cut = Some(cut_zones(&mut lab)),
+                0 => cut.take().into_iter().for_each(|cut| lab.heal(cut)),
+                1 if cut.is_some() => lab.run_for(Settings::default().settle_within + Span::secs(1)),
+                2 => relay_group(&mut lab, [planner(1, 0), planner(3, 0)], control(800)),
+                3 => _ = post(&mut lab, window(400, 900)),
+                _ => _ = post(&mut lab, control(rng.i64(20..5_000))),
+            }
+        }
+        let copies = copy(&mut lab, 0..6);
+        cut.into_iter().for_each(|cut| lab.heal(cut));
+        restore(&mut lab, &copies);
+        post(&mut lab, control(300));
+        lab.run_for(Span::secs(3));
+        assert!(!disagree(&lab), "seed {seed}");
     }
 }
 

@@ -73,6 +73,7 @@ impl Router {
     pub(super) fn tend_sends(&mut self, cx: &mut Context) {
         self.read_receipts(cx);
         let settled = self.sender.advance(cx.log.state(), &mut self.outbound, cx.host.net);
+        self.sender.note_given_up(&mut cx.log, &settled);
         self.settle(cx, settled);
         self.sender.sift(&mut cx.log, &mut self.outbound);
         self.route(cx);

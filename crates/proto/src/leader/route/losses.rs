@@ -4,10 +4,10 @@ use super::Router;
 use crate::{
     Lane, ShardId,
     group::GroupMessage,
-    leader::{commits::AfterCommit, context::Context, losses, sets},
-    net::frame::{Leadership, Stamp},
+    leader::{commits::AfterCommit, context::Context, disagreements, losses, sets},
+    net::frame::{Leadership, Stamp, Submit},
     rules::across::{Loss, RuleMessage, ToClaimant},
-    state::Op,
+    state::{Lack, Op, StreamChange},
     stream::{MessageId, Party, StreamKey, Track},
 };
 
@@ -15,6 +15,20 @@ impl Router {
     pub(super) fn tell_of_loss(&mut self, cx: &mut Context) {
         for shard in self.losses.take_due(cx.state(), cx.host.net.now()) {
             cx.tell(shard, message(cx, Loss::WentBack), true);
+        }
+        disagreements::report(cx);
+    }
+
+    /// A floor that comes before its sender's answer would wipe out the sign of lost messages.
+    #[inline]
+    pub(super) fn tally_before_floor(&mut self, cx: &mut Context, submit: &Submit) {
+        let stream = submit.stream.at_receiver();
+        if self.losses.is_telling()
+            && matches!(stream.party, Party::Shard(from) if losses::is_untold(cx.state(), from))
+            && cx.state().tally(stream).passed.is_none()
+            && cx.state().received(stream).undecided < submit.floor
+        {
+            self.record(cx, Op::Stream(StreamChange::TallyPassed(stream)));
         }
     }
 
@@ -43,13 +57,17 @@ impl Router {
                 }
                 let had = Track::all().map(|track| (track, cx.state().inbox.end(stream(track))));
                 let had = had.filter(|&(_, end)| end > 0).collect();
-                let message = Box::new(message(cx, Loss::Heard { told_in: leader.term, had }));
+                let state = cx.state();
+                let used = Track::all().filter(|&track| state.outbox.end(stream(track)) > 0);
+                let sent =
+                    used.map(|it| (it, [state.tally(stream(it)).sent, state.sent(stream(it))])).collect();
+                let message = Box::new(message(cx, Loss::Heard { told_in: leader.term, had, sent }));
                 // A deposed leader might know too little, but it cannot commit even nothing.
                 cx.log.record(Op::Nothing);
                 cx.log.seal_by(cx.host.net.step.at_once(Lane::Prompt));
                 cx.log.after_commit(AfterCommit::Repeat { shard: from, message });
             }
-            Loss::Heard { told_in, had }
+            Loss::Heard { told_in, had, sent }
                 if told_in == cx.leadership.term && losses::is_untold(cx.state(), from) =>
             {
                 // A stream cannot skip ahead before its inherited messages are on it. The shard is told again.
@@ -60,6 +78,15 @@ impl Router {
                     if cx.state().outbox.end(next.stream) < next.seq {
                         self.sender.skip_to(&mut cx.log, &mut self.outbound, next);
                         sets::note_later_shard(cx, from);
+                    }
+                }
+                for (stream, [then, now]) in sent.into_iter().map(|(track, sent)| (stream(track), sent)) {
+                    let (tally, received) = (cx.state().tally(stream), cx.state().received(stream));
+                    if tally.received.lacks(&then) || tally.passed.unwrap_or(received).lacks(&now) {
+                        disagreements::note(cx, Lack::Deliveries, from);
+                        // The sender's floor closes the gap, so that the next restore does not find it again.
+                        let send_by = cx.host.net.step.at_once(Lane::Prompt);
+                        self.intake.ask_for(cx.host.net, stream, received.end..received.end, send_by);
                     }
                 }
                 losses::note_told(cx, from);

@@ -19,9 +19,8 @@ use super::{
 };
 use crate::{
     ShardId,
-    leader::{context::Context, losses, recorder},
-    observe::Trouble,
-    state::{Fact, Life, Op},
+    leader::{context::Context, disagreements, losses, recorder},
+    state::{Fact, Lack, Life, Op},
 };
 
 pub(in crate::leader) fn note_restore(cx: &mut Context) {
@@ -44,17 +43,9 @@ pub(in crate::leader) fn note_witness(cx: &mut Context) {
     }
 }
 
-const SHARDS_DISAGREE: Trouble = Trouble::event(
-    "shards_disagree",
-    "shards have gone back to different moments, so a group may be half done and a delivered message lost; restore \
-     copies that were made while every node was stopped, or check the actors' states",
-);
-
 /// The `other` shard has had messages from this one that its log lacks.
 pub(in crate::leader) fn note_later_shard(cx: &mut Context, other: ShardId) {
-    let detail =
-        format_args!("shard {} has had messages that shard {} has no record of", other.0, cx.shard.0);
-    cx.host.report_trouble(SHARDS_DISAGREE, detail);
+    disagreements::note(cx, Lack::Sends, other);
     // Until it has answered the word of a known loss, that loss explains this.
     if !losses::is_untold(cx.state(), other) {
         note_witness(cx);

@@ -72,6 +72,8 @@ pub(crate) enum Loss {
     Heard {
         told_in: Term,
         had: Vec<(crate::wire::Track, u64)>,
+        /// Its own streams to that shard, as they were when it last went back itself, and as they are.
+        sent: Vec<(crate::wire::Track, [crate::wire::Sent; 2])>,
     },
 }
 

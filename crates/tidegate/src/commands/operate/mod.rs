@@ -71,7 +71,7 @@ pub struct GoOnWithout {
 
 #[derive(Debug, Args)]
 pub struct Release {
-    /// As `status` names it, such as lane/interlock; or `machines`
+    /// As `status` names it, such as lane/interlock; or `machines` or `shards`
     rule: String,
     #[command(flatten)]
     options: OperatorOptions,
@@ -241,6 +241,7 @@ impl Release {
         operator.insist(&shards, |_| vec![Order::Release(name_hash(rule))], done)?;
         match &**rule {
             "machines" => say!("machines with no trip take commands again"),
+            "shards" => say!("the shards go on with the pasts that they have"),
             _ => say!("{rule} goes on with the holders that its keepers know"),
         }
         Ok(())

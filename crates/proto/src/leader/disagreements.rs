@@ -1,0 +1,59 @@
+//! A shard that has [lost turns](super::losses) may lack messages that another still knows of. Only an operator can
+//! mend that, so the log keeps each such finding, and the cluster is not healthy until it is released.
+
+use super::context::Context;
+use crate::{
+    ShardId,
+    observe::Trouble,
+    state::{Lack, Op, State, StreamChange},
+};
+
+/// The name under which an operator releases them. A rule's name has a slash, so it is never this.
+pub(super) const SHARDS: &str = "shards";
+
+const SHARDS_DISAGREE: Trouble = Trouble::condition(
+    "shards_disagree",
+    "shards have gone back to different moments, so a group may be half done and a delivered message lost; restore \
+     copies that were made while every node was stopped, or check the actors' states and run `tidegate release shards`",
+);
+
+pub(super) fn note(cx: &mut Context, lack: Lack, other: ShardId) {
+    if !cx.state().added.disagreements.contains_key(&(lack, other)) {
+        cx.log.record(Op::Stream(StreamChange::Disagree { lack, other, stands: true }));
+    }
+}
+
+pub(super) fn any(state: &State) -> bool {
+    !state.added.disagreements.is_empty()
+}
+
+/// Call it on each tick.
+pub(super) fn report(cx: &mut Context) {
+    let all = &cx.log.state().added.disagreements;
+    if all.is_empty() {
+        return;
+    }
+    let detail = std::fmt::from_fn(|out| {
+        let mut all = Vec::from_iter(all.keys());
+        all.sort_unstable();
+        let lacks = all.chunk_by(|a, b| a.0 == b.0).map(|alike| {
+            let what = match alike[0].0 {
+                Lack::Deliveries => "answered from",
+                Lack::Sends => "sent to",
+            };
+            let others = Vec::from_iter(alike.iter().map(|(_, other)| other.0.to_string()));
+            format!("messages that it {what} shard {}", others.join(", "))
+        });
+        write!(out, "shard {} has lost {}", cx.shard.0, Vec::from_iter(lacks).join(", and "))
+    });
+    cx.host.report_trouble(SHARDS_DISAGREE, detail);
+}
+
+/// True if any stood.
+pub(super) fn release(cx: &mut Context) -> bool {
+    let all = Vec::from_iter(cx.state().added.disagreements.keys().copied());
+    for &(lack, other) in &all {
+        cx.log.record(Op::Stream(StreamChange::Disagree { lack, other, stands: false }));
+    }
+    !all.is_empty()
+}
