@@ -1,6 +1,6 @@
 # admitted-7: copies that were made node by node leave a group half done
 
-Status: open
+Status: partly fixed
 
 Found by an outside test of admitted bugs (a model). A message was lost too, in 4 of 4 runs.
 
@@ -8,8 +8,16 @@ Cause: each shard goes back to a moment of its own.
 
 Why it is open: no copy has the older shard's later turns, and the newer shard cannot undo its own. It takes a backup of a running cluster at one cut, which is a new feature. Machines are stopped and shared rules closed after such a restore.
 
-`status` used to be healthy all the same. Now restored shards [compare their streams](../../continuity.md#telling-the-other-shards), and the trouble `shards_disagree` stands for a minute if one has had messages that their sender has no record of. A client's group alone leaves no such sign. Nor does a message that only its receiver has lost, which looks like one that was given up.
+`status` used to be healthy all the same. Now a restored shard [compares its streams](../../continuity.md#telling-the-other-shards) with every other, both ways. The log keeps each difference, and the trouble `shards_disagree` stands until `tidegate release shards`. It used to end after a minute, which an operator could miss.
 
-Test: `going_back::copies_from_different_moments_leave_no_group_half_done` in `crates/tidegate/tests/turns`. It is expected to fail.
+A message that only its receiver has lost looks like one that was given up. So a sender logs which numbers it gives up. Later traffic would hide the gap, so each shard notes its streams as it goes back. A wrong guess: that a shard goes back once in each restore. A second note wiped out the first.
 
-Cost: none.
+These leave no sign:
+
+- A client's group alone. Counting commits for each pair of shards would cost every group a write, and groups that cross the upgrade would raise false alarms.
+- A waiting message that its restored receiver misses before it hears a sender that ran on.
+- Lost sends whose numbers have all been used again before the receiver answers. The sender is told `Refused(Restored)`.
+
+Tests in `crates/sim/tests/contract/restore.rs`: `a_delivery_that_only_its_receiver_has_lost_is_a_trouble_until_it_is_released` and the next failed before. The one after those looks for false alarms. `going_back::copies_from_different_moments_leave_no_group_half_done` in `crates/tidegate/tests/turns` is expected to fail.
+
+Cost: one order after such a restore, or after an accepted loss of messages between shards. A row for each stream of a restored shard.

@@ -8,6 +8,6 @@ Cause: the pair sees one copied or empty disk beside an intact one, and the memb
 
 Why it is open: node for node, that is a pair that has lost one disk in a blackout while its third member is dead. The manual promises that it serves, and a wait would halt its stops for good. A wait of a few seconds would only move the limit.
 
-That was looked at again. A mark by hand would tell a restore from a lost disk, but the manual's restore leaves a node with no copy just empty. Other shards know that they were restored, but not that this one was meant to be. If this one has had their later messages, `status` now says `shards_disagree`.
+That was looked at again. A mark by hand would tell a restore from a lost disk, but the manual's restore leaves a node with no copy just empty. Other shards know that they were restored, but not that this one was meant to be. If this one has had their later messages, or they have had its own, `status` now says `shards_disagree`.
 
 Test, expected to fail: `going_back::so_it_does_in_a_pair_whose_third_member_starts_late` in `crates/tidegate/tests/turns`.
