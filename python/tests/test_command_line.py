@@ -28,10 +28,28 @@ def test_one_send_from_arguments(site: Site) -> None:
     assert (code, report["outcome"], report["reason"]) == (1, "missed", "handler_failed")
 
 
+def test_a_file_of_jobs_with_ids_can_be_sent_again(site: Site, client: Client) -> None:
+    def lines(*boxes: str) -> str:
+        jobs = ({"to": "carrier/0", "kind": "bring", "message": bring(box), "id": box} for box in boxes)
+        return "".join(json.dumps(job) + "\n" for job in jobs)
+
+    assert send(site, stdin=lines("A", "B", "A"))[0] == 0
+    assert send(site, stdin=lines("C", "B"))[0] == 0
+    assert send(site, "carrier/0", "bring", json.dumps(bring("A"), indent=2), "--id", "A")[0] == 0
+    assert container_of(client, "carrier/0") == "C"
+
+    code, [report] = send(site, "carrier/0", "bring", json.dumps(bring("D")), "--id", "A")
+    assert (code, report["reason"]) == (1, "id_reused")
+    code, [line] = send(site, stdin='{"ask": "carrier/0", "kind": "where", "id": "A"}')
+    assert (code, line["error"]) == (1, "only a single message, with `to`, can have an `id`")
+
+
 def test_mistakes_in_arguments_print_no_json(site: Site) -> None:
     for arguments, saying in [
         (["crane/9", "where", "--within", "1s"], "crane/9"),
         (["crane/0", "where"], "--within"),
+        (["crane/0", "where", "--within", "1s", "--id", ""], "an id cannot be empty"),
+        (["quay", "where", "--within", "1s", "--id", "A", "--broadcast"], "cannot be used with"),
         (["crane/0", "where", "--within", "20"], "unit"),
         (["crane/0", "lift", "{container}", "--within", "1s"], "key must be a string"),
     ]:

@@ -33,6 +33,26 @@ def test_a_held_message_is_accepted_long_before_its_turn(client: Client) -> None
         bool(report)
 
 
+def test_a_repeat_never_runs_again_after_a_restart_of_both_sides(idle_site: Site) -> None:
+    for message in (bring("A"), dict(reversed(bring("A").items()))):
+        with idle_site.up(), tidegate.connect(idle_site.cluster, idle_site.key()) as client:
+            before = container_of(client, "carrier/0")
+            assert client.send("carrier/0", "bring", message, PATIENT, id="job-Å").settled().delivered
+            assert container_of(client, "carrier/0") == (before or "A")
+            other = client.send("carrier/0", "bring", bring("C"), PATIENT, id="job-Å").settled()
+            assert (other.outcome, other.reason) == ("refused", "id_reused")
+            assert client.send("carrier/0", "bring", bring("B"), PATIENT).settled().delivered
+
+
+def test_a_bad_id_raises_and_sends_nothing(client: Client) -> None:
+    for bad, saying in [("", "empty"), (" \n", "blank"), ("x" * 257, "256 bytes at most")]:
+        with pytest.raises(ValueError, match=saying):
+            client.send("carrier/0", "bring", bring("A"), PATIENT, id=bad)
+    with pytest.raises(TypeError):
+        client.send("carrier/0", "bring", bring("A"), PATIENT, id=7)  # type: ignore[arg-type]
+    assert container_of(client, "carrier/0") is None
+
+
 def test_one_sender_keeps_its_order(client: Client) -> None:
     sends = [client.send("carrier/0", "bring", bring(str(n)), PATIENT) for n in range(300)]
     assert all(sent.outcome().delivered for sent in sends)

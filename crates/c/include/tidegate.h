@@ -130,7 +130,7 @@ typedef struct tidegate_report {
     const char *reason;
     // The same in words.
     const char *detail;
-    // When to try again after "overloaded". Otherwise 0.
+    // When to try again after "overloaded", "id_pending" or "ids_full". Otherwise 0.
     int64_t retry_after_us;
     // The least time from a delivered message's turn to the arrival of this report. Otherwise 0.
     int64_t age_least_us;
@@ -233,6 +233,16 @@ enum tidegate_status tidegate_send(struct tidegate_client client,
                                    const char *json,
                                    struct tidegate_terms terms,
                                    struct tidegate_ticket *ticket);
+
+// Like `tidegate_send`, under an id of up to 256 bytes. It is safe to send again until it is delivered, even after a
+// crash: a repeat to the same actor under the same key's name gets the first outcome, and never runs again.
+enum tidegate_status tidegate_send_with_id(struct tidegate_client client,
+                                           const char *id,
+                                           const char *to,
+                                           const char *kind,
+                                           const char *json,
+                                           struct tidegate_terms terms,
+                                           struct tidegate_ticket *ticket);
 
 // Sends a message to each member of a set. Each has its own outcome, and none holds back another.
 enum tidegate_status tidegate_broadcast(struct tidegate_client client,

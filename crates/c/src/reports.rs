@@ -63,7 +63,7 @@ pub struct tidegate_report {
     pub reason: *const c_char,
     /// The same in words.
     pub detail: *const c_char,
-    /// When to try again after "overloaded". Otherwise 0.
+    /// When to try again after "overloaded", "id_pending" or "ids_full". Otherwise 0.
     pub retry_after_us: i64,
     /// The least time from a delivered message's turn to the arrival of this report. Otherwise 0.
     pub age_least_us: i64,
@@ -87,10 +87,10 @@ impl tidegate_report {
             to: texts.lend(plain.to),
             reason: texts.lend(plain.reason.unwrap_or_default()),
             detail: texts.lend(&plain.detail.unwrap_or_default()),
-            retry_after_us: match report.failure() {
-                Some(Reason::Overloaded { retry_after }) => (retry_after.0 + 999) / 1000,
-                _ => 0,
-            },
+            retry_after_us: report
+                .failure()
+                .and_then(Reason::retry_after)
+                .map_or(0, |it| (it.0 + 999) / 1000),
             age_least_us: least.div_euclid(1000),
             age_most_us: (most + 999) / 1000,
         }

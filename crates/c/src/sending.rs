@@ -125,6 +125,26 @@ pub unsafe extern "C" fn tidegate_send(
     }
 }
 
+/// Like `tidegate_send`, under an id of up to 256 bytes. It is safe to send again until it is delivered, even after a
+/// crash: a repeat to the same actor under the same key's name gets the first outcome, and never runs again.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidegate_send_with_id(
+    client: tidegate_client,
+    id: *const c_char,
+    to: *const c_char,
+    kind: *const c_char,
+    json: *const c_char,
+    terms: tidegate_terms,
+    ticket: *mut tidegate_ticket,
+) -> tidegate_status {
+    unsafe {
+        post(client, terms, ticket, |sender, directory, terms| {
+            let to = Address::Actor(directory.actor(text("to", to)?)?);
+            Ok(sender.send_json_with_id(text("id", id)?, to, message(kind, json)?, terms))
+        })
+    }
+}
+
 /// Sends a message to each member of a set. Each has its own outcome, and none holds back another.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn tidegate_broadcast(

@@ -119,6 +119,22 @@ static void bad_arguments_are_named_and_send_nothing(void) {
     CHECK(signal.type == TIDEGATE_GO_SAFE);
 }
 
+static void a_repeat_gets_the_first_outcome(void) {
+    tidegate_ticket ticket;
+    for (int run = 0; run < 2; run++) {
+        tidegate_client client = connected();
+        INVALID(tidegate_send_with_id(client, NULL, "crane/0", "locked", BOX, CONTROL, NULL), "`id` is null");
+        INVALID(tidegate_send_with_id(client, "", "crane/0", "locked", BOX, CONTROL, NULL), "cannot be empty");
+        OK(tidegate_send_with_id(client, "job-1", "crane/0", "locked", BOX, CONTROL, &ticket));
+        const tidegate_report *report = outcomes(ticket, 1);
+        CHECK(report->outcome == TIDEGATE_DELIVERED && report->age_most_us >= run * 300000);
+        OK(tidegate_send_with_id(client, "job-1", "crane/0", "locked", "{\"container\":\"B\"}", CONTROL, &ticket));
+        CHECK(strcmp(outcomes(ticket, 1)->reason, "id_reused") == 0);
+        OK(tidegate_close(client, PATIENCE));
+        poll(NULL, 0, 300);
+    }
+}
+
 static void outcomes_say_why(void) {
     tidegate_client client = connected();
     tidegate_ticket ticket;
@@ -363,6 +379,7 @@ static void calls_work_in_an_exit_handler(void) {
 int main(void) {
     alarm(120);
     bad_arguments_are_named_and_send_nothing();
+    a_repeat_gets_the_first_outcome();
     outcomes_say_why();
     a_command_wakes_poll_and_then_expires();
     a_stop_trips_the_gateway_and_names_those_without_one();

@@ -128,7 +128,7 @@ fn of_nodes(old: &Head, new: &Head) -> Vec<Change> {
 }
 
 /// By their keys in the cluster file.
-pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 8] {
+pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 9] {
     let Settings {
         drift_ppm,
         report_bound,
@@ -138,6 +138,7 @@ pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 8] {
         planning_workers,
         shard_memory,
         replace_after,
+        keep_ids_for,
     } = settings;
     let time = |span: &tidegate_proto::Span| format!("{:?}", span.to_duration());
     [
@@ -149,6 +150,7 @@ pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 8] {
         ("planning_workers", planning_workers.to_string()),
         ("shard_memory_mib", (shard_memory >> 20).to_string()),
         ("replace_after", time(replace_after)),
+        ("keep_ids_for", time(keep_ids_for)),
     ]
 }
 

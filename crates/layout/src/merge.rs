@@ -154,6 +154,7 @@ impl Head {
             takeover_delay: newest("takeover_delay").takeover_delay,
             shard_memory: newest("shard_memory_mib").shard_memory,
             replace_after: newest("replace_after").replace_after,
+            keep_ids_for: newest("keep_ids_for").keep_ids_for,
             ..self.settings.clone()
         };
     }

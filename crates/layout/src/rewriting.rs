@@ -42,7 +42,7 @@ pub(crate) fn rewrite(text: &Arc<str>, old: &Head, new: &Head, paths: Option<&st
     Some(file.to_string().into())
 }
 
-fn values(settings: &Settings) -> [(&'static str, Value); 8] {
+fn values(settings: &Settings) -> [(&'static str, Value); 9] {
     let Settings {
         drift_ppm,
         report_bound,
@@ -52,6 +52,7 @@ fn values(settings: &Settings) -> [(&'static str, Value); 8] {
         planning_workers,
         shard_memory,
         replace_after,
+        keep_ids_for,
     } = *settings;
     let time = |span: Span| {
         let nanos = span.to_duration().as_nanos();
@@ -68,5 +69,6 @@ fn values(settings: &Settings) -> [(&'static str, Value); 8] {
         ("planning_workers", i64::from(planning_workers).into()),
         ("shard_memory_mib", ((shard_memory >> 20) as i64).into()),
         ("replace_after", time(replace_after)),
+        ("keep_ids_for", time(keep_ids_for)),
     ]
 }

@@ -1,5 +1,7 @@
 //! What every node and client must agree on, already checked and resolved from the cluster file.
 
+mod encoding;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -137,7 +139,7 @@ pub enum Pool {
     Planning,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Settings {
     /// How far any oscillator may be from true time.
     pub drift_ppm: u32,
@@ -151,10 +153,12 @@ pub struct Settings {
     pub takeover_delay: Span,
     /// Threads that each node has for planners' handlers.
     pub planning_workers: u32,
-    /// Bytes of accepted messages that one shard may hold, and likewise of unsettled sends.
+    /// Bytes of accepted messages that one shard may hold, and likewise of unsettled sends and of ids.
     pub shard_memory: usize,
     /// A node that is away for this long is replaced in its shards.
     pub replace_after: Span,
+    /// A delivered message's id is kept for at least this long.
+    pub keep_ids_for: Span,
 }
 
 impl Default for Settings {
@@ -168,6 +172,7 @@ impl Default for Settings {
             planning_workers: 1,
             shard_memory: 256 << 20,
             replace_after: Span::secs(1),
+            keep_ids_for: Span::secs(3600),
         }
     }
 }
@@ -175,8 +180,8 @@ impl Default for Settings {
 impl Settings {
     /// These, but with the settings of `other` that a running process can change. Peers need not agree on those.
     pub fn with_live(&self, other: &Self) -> Self {
-        let Self { takeover_delay, shard_memory, replace_after, .. } = *other;
-        Self { takeover_delay, shard_memory, replace_after, ..self.clone() }
+        let Self { takeover_delay, shard_memory, replace_after, keep_ids_for, .. } = *other;
+        Self { takeover_delay, shard_memory, replace_after, keep_ids_for, ..self.clone() }
     }
 }
 

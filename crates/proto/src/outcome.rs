@@ -77,7 +77,7 @@ pub enum Reason {
     TooLarge { limit: u32 },
     #[error("the sender's key does not allow it")]
     Forbidden,
-    #[error("a safety message cannot be held back or be a member of a group")]
+    #[error("a safety message cannot be held back, be a member of a group or have an id")]
     SafetyCannotWait,
     #[error("a group's members must be distinct actors")]
     InvalidGroup,
@@ -96,11 +96,27 @@ pub enum Reason {
     Other(Box<str>),
     #[error("an outage or a queue held it up on its way, until too little of its time was left")]
     Delayed,
+    #[error("an earlier message has this id, with other content")]
+    IdReused,
+    #[error("an earlier message with this id has no outcome yet; try again in {retry_after:?}")]
+    IdPending { retry_after: Span },
+    #[error("the shard has no room to keep another id; try again in {retry_after:?}")]
+    IdsFull { retry_after: Span },
 }
 
 impl Reason {
     /// Each reason's name in metrics.
     pub const NAMES: &[&str] = <Self as strum::VariantNames>::VARIANTS;
+
+    /// When to try again, if it says.
+    pub fn retry_after(&self) -> Option<Span> {
+        match *self {
+            Self::Overloaded { retry_after }
+            | Self::IdPending { retry_after }
+            | Self::IdsFull { retry_after } => Some(retry_after),
+            _ => None,
+        }
+    }
 }
 
 /// Reasons nest at two bytes a level, so one envelope of them would overflow the stack.

@@ -219,11 +219,15 @@ impl Sender {
         kind: &str,
         message: &Bound<'_, PyAny>,
         terms: &Terms,
+        id: Option<&str>,
     ) -> PyResult<Ticket> {
         let sender = self.sender.timed_from_now();
         let to = Address::Actor(self.shared.actor(to)?);
         let text = &encode(message)?;
-        self.post(py, text.len(), || sender.send_json(to, Json { kind, text }, terms.0))
+        self.post(py, text.len(), || match id {
+            Some(id) => sender.send_json_with_id(id, to, Json { kind, text }, terms.0),
+            None => sender.send_json(to, Json { kind, text }, terms.0),
+        })
     }
 
     fn broadcast(

@@ -56,6 +56,7 @@ mod payload;
 pub mod plain;
 mod reflect;
 mod report;
+mod send_id;
 mod session;
 mod shape;
 mod signal;

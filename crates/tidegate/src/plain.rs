@@ -81,10 +81,7 @@ impl<'a> PlainReport<'a> {
             is_final: report.outcome.is_final(),
             reason: failure.map(Into::into),
             detail: failure.map(ToString::to_string),
-            retry_after_ms: match failure {
-                Some(Reason::Overloaded { retry_after }) => Some(to_ms(*retry_after)),
-                _ => None,
-            },
+            retry_after_ms: failure.and_then(Reason::retry_after).map(to_ms),
             age_ms: age.map(|age| (to_ms(age.least), to_ms(age.most))),
         }
     }

@@ -1,13 +1,16 @@
 //! A typed view of a client's state machine, free of sockets and clocks.
 
 use rustc_hash::FxHashMap;
-use tidegate_proto::{self as proto, Address, ClientEvent, Instant, Kind, Letter, SetId, Ticket, Together};
+use tidegate_proto::{
+    self as proto, Address, ClientEvent, Instant, Kind, Letter, SendId, SetId, Ticket, Together,
+};
 
 use crate::{
     ActorId, CodecError, Command, Directory, Endpoint, Group, Json, Message, QuestionId, Recipient, Report,
     Set, Signal, Terms,
     parcel::{Outlet, Parcel},
     payload::Thread,
+    send_id,
     tally::Ledger,
 };
 
@@ -102,6 +105,23 @@ impl<'a> Session<'a> {
     /// Sends one message that is given as JSON.
     pub fn send_json(&mut self, to: Address, message: Json<'_>, terms: Terms) -> Result<Ticket, CodecError> {
         Ok(self.post(Parcel::json(to, message, None)?, terms))
+    }
+
+    /// Sends one message [with an id](crate::Sender::send_with_id).
+    pub fn send_with_id<M: Message, Via>(
+        &mut self,
+        id: &str,
+        to: impl Recipient<M, Via>,
+        message: &M,
+        terms: Terms,
+    ) -> Result<Ticket, CodecError> {
+        Ok(self.post_with_id(send_id::typed(id, to.into(), message)?, terms))
+    }
+
+    pub(crate) fn post_with_id(&mut self, letter: (Letter, SendId), terms: Terms) -> Ticket {
+        let ticket = self.client.send_with_id(self.now, self.called, self.sender, letter, terms.0);
+        self.ledgers.iter_mut().for_each(|ledgers| _ = ledgers.insert(ticket, Ledger::new(1)));
+        ticket
     }
 
     /// Sends a message to each member of a set. Each has its own outcome, under the one ticket. If the

@@ -19,7 +19,7 @@ class Member(NamedTuple):
 
 
 class SenderBase(Generic[_Sent, _Broadcast]):
-    """Sending never waits. It raises only for an unknown name or a message that is not JSON."""
+    """Sending never waits. It raises only for an unknown name, a bad id or a message that is not JSON."""
 
     _sent: Callable[[_native.Ticket], _Sent]
     _broadcast: Callable[[_native.Ticket], _Broadcast]
@@ -28,9 +28,13 @@ class SenderBase(Generic[_Sent, _Broadcast]):
         self._connection = connection
         self._sender = connection.new_sender()
 
-    def send(self, to: str, kind: str, message: object, terms: Terms) -> _Sent:
-        """Sends one message to an actor, such as `crane/7`."""
-        return self._sent(self._sender.send(to, kind, message, terms))
+    def send(self, to: str, kind: str, message: object, terms: Terms, *, id: str | None = None) -> _Sent:
+        """Sends one message to an actor, such as `crane/7`.
+
+        With an `id` it is safe to send again until it is delivered, even after a crash: a repeat to the same
+        actor under the same key's name gets the first outcome, and never runs again.
+        """
+        return self._sent(self._sender.send(to, kind, message, terms, id))
 
     def broadcast(self, to_set: str, kind: str, message: object, terms: Terms) -> _Broadcast:
         """Sends a message to each member of a set. One that fails never holds back the others."""

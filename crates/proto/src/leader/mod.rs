@@ -24,6 +24,7 @@ pub(crate) mod recorder;
 mod route;
 mod rules;
 mod schedule;
+mod send_ids;
 mod sending;
 mod sets;
 mod staged;

@@ -116,6 +116,10 @@ impl Staging {
         self.arrivals.insert(at, Staged::new(vec![op], (id, inbound)));
     }
 
+    pub(super) fn arriving(&self) -> impl Iterator<Item = &crate::stream::Message> {
+        self.arrivals.iter().map(|staged| &staged.holds.1.message)
+    }
+
     pub(super) fn holds_stream(&self, stream: StreamKey) -> bool {
         self.arrivals.iter().any(|staged| staged.holds.0.stream == stream)
     }

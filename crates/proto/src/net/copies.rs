@@ -16,12 +16,12 @@ const COPIES_MAX: usize = 15;
 
 fn differ_only_in_target(first: &Item, other: &Item) -> bool {
     let Item { message, after, large } = first;
-    let Message { sender, target: _, kind, payload, sent, deadline, release, group } = message;
+    let Message { sender, target: _, kind, payload, sent, deadline, release, group, send_id } = message;
     let theirs = &other.message;
     payload.is(&theirs.payload)
         && (sender, kind, sent, deadline, release, group)
             == (&theirs.sender, &theirs.kind, &theirs.sent, &theirs.deadline, &theirs.release, &theirs.group)
-        && (after, large) == (&other.after, &other.large)
+        && (send_id, after, large) == (&theirs.send_id, &other.after, &other.large)
 }
 
 /// Each original, with the targets of the copies that follow it.

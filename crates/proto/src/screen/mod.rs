@@ -57,6 +57,7 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
             && after.len() < Track::all().count()
             && after.iter().all(|(track, _)| track.exists())
             && message.group.as_deref().is_none_or(|membership| is_own_group(membership, cluster))
+            && (message.send_id.is_none() || message.group.is_none() && !submit.stream.track.is_safety())
     };
     submit.stream.track.exists()
         && submit.sieve.as_ref().is_none_or(|sieve| sieve.kept.len() <= Sieve::KEPT_MAX)

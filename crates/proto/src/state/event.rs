@@ -22,6 +22,10 @@ pub(crate) enum Event {
         arrival: u64,
         status: Status,
     },
+    /// A repeat has the outcome of the message that it waited for.
+    RepeatDecided {
+        id: MessageId,
+    },
     Posted {
         id: MessageId,
     },

@@ -72,6 +72,7 @@ impl Poster<'_> {
             deadline: terms.deadline.min(life),
             release: terms.release,
             group: None,
+            send_id: None,
         })
     }
 

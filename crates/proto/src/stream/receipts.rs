@@ -67,9 +67,10 @@ impl Slot {
     }
 
     /// An entry leaves out a message that it also decides. Until then a follower has `Accepted` in its place,
-    /// where the leader has the message, and every change must treat the two alike.
+    /// where the leader has the message, and every change must treat the two alike. A repeat that waits
+    /// for the first message with its id has such a slot too.
     pub(crate) fn is_done(&self) -> bool {
-        matches!(self, Self::Done { status, .. } if !matches!(status, Status::Accepted))
+        matches!(self, Self::Done { status, .. } if !matches!(status, Status::Accepted | Status::Waitlisted))
     }
 }
 

@@ -42,6 +42,10 @@ impl<K: Hash + Eq, V> Buckets<K, V> {
         self.few.get(key).or_else(|| self.spilled(key))
     }
 
+    pub(crate) fn len(&self) -> usize {
+        self.len
+    }
+
     pub(crate) fn contains_key(&self, key: &K) -> bool {
         self.get(key).is_some()
     }

@@ -5,9 +5,10 @@ pub(crate) mod gateway;
 mod group;
 pub(crate) mod line;
 mod outages;
+mod send_id;
 mod sieve;
 mod stream;
 mod transfer;
 
 pub(crate) use self::{epochs::*, outages::*, sieve::*, transfer::*};
-pub use self::{group::*, stream::*};
+pub use self::{group::*, send_id::*, stream::*};

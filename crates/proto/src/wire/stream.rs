@@ -2,10 +2,10 @@
 
 use std::{ops::Range, sync::Arc};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
-use super::GroupMembership;
+use super::{GroupMembership, SendId};
 use crate::{
     ActorId, Address, Age, Blob, ClientId, EndpointId, Instant, Kind, Letter, LowerTime, Moment, NodeId,
     Outcome, Priority, Reason, ShardId, Span, Term, Terms, UpperTime, timeouts::SHORT_DEADLINE_MAX,
@@ -162,7 +162,7 @@ pub(crate) struct MessageId {
 }
 
 /// Its times are on the timeline of whoever holds it.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Message {
     pub sender: u32,
     pub target: u32,
@@ -172,6 +172,46 @@ pub(crate) struct Message {
     pub deadline: Span,
     pub release: Span,
     pub group: Option<Box<GroupMembership>>,
+    pub send_id: Option<Box<SendId>>,
+}
+
+/// The fields that most messages lack share one byte. Up to 0.7.0 it was that of an optional group.
+#[derive(Serialize, Deserialize)]
+enum Extras<Group, Id> {
+    None,
+    Group(Group),
+    Id(Id),
+    /// A rule has gathered it.
+    Both(Group, Id),
+}
+
+impl Serialize for Message {
+    #[inline]
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let Self { sender, target, kind, payload, sent, deadline, release, group, send_id } = self;
+        let extras = match (group, send_id) {
+            (None, None) => Extras::None,
+            (Some(group), None) => Extras::Group(group),
+            (None, Some(id)) => Extras::Id(id),
+            (Some(group), Some(id)) => Extras::Both(group, id),
+        };
+        (sender, target, kind, payload, sent, deadline, release, extras).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Message {
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (sender, target, kind, payload, sent, deadline, release, extras) =
+            Deserialize::deserialize(deserializer)?;
+        let (group, send_id) = match extras {
+            Extras::None => (None, None),
+            Extras::Group(group) => (Some(group), None),
+            Extras::Id(id) => (None, Some(id)),
+            Extras::Both(group, id) => (Some(group), Some(id)),
+        };
+        Ok(Self { sender, target, kind, payload, sent, deadline, release, group, send_id })
+    }
 }
 
 impl Message {
@@ -188,6 +228,7 @@ impl Message {
             deadline,
             release,
             group: None,
+            send_id: None,
         }
     }
 

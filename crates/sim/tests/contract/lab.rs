@@ -137,6 +137,12 @@ impl Lab {
         }
     }
 
+    /// After a restore, which ends the last client and may undo what that was told. Its sends are not audited.
+    pub(crate) fn replace_client(&mut self) {
+        (self.client, self.sent, self.reports) =
+            (self.add_client(Grant::everything()), Vec::new(), BTreeMap::new());
+    }
+
     pub(crate) fn true_clock(&self) -> tidegate_sim::TrueClock {
         self.puppets.true_clock.clone()
     }

@@ -80,7 +80,7 @@ fn send_something(lab: &mut Lab, rng: &mut Rng, onwards: &mut Vec<Onward>) {
     lab.send_all(letters, together, terms);
 }
 
-fn strike(lab: &mut Lab, rng: &mut Rng) {
+pub(crate) fn strike(lab: &mut Lab, rng: &mut Rng) {
     let (victim, lasts) = (NodeId(rng.u32(..4)), up_to(rng, ms(150)));
     let (peer, until) = (Peer::Node(victim), lab.now() + lasts);
     match rng.u32(..6) {
@@ -172,9 +172,14 @@ fn mayhem(seed: u64) {
 /// `MAYHEM_SEEDS="100 5000"` searches further.
 #[test]
 fn promises_hold_whatever_handlers_do() {
-    let seeds = std::env::var("MAYHEM_SEEDS").unwrap_or("0 20".into());
+    search("MAYHEM_SEEDS", "0 20", mayhem);
+}
+
+/// Runs the seeds between the two numbers in this variable.
+pub(crate) fn search(variable: &str, default: &str, run: fn(u64)) {
+    let seeds = std::env::var(variable).unwrap_or(default.into());
     let (first, end) = seeds.split_once(' ').expect("two numbers");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let failed: Vec<u64> = seeds.filter(|&seed| std::panic::catch_unwind(|| mayhem(seed)).is_err()).collect();
+    let failed: Vec<u64> = seeds.filter(|&seed| std::panic::catch_unwind(|| run(seed)).is_err()).collect();
     assert_eq!(failed, [], "these seeds failed");
 }

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use futures_lite::{FutureExt, future::block_on};
-use tidegate_proto::{Address, HORIZON, Instant, Lane, Priority};
+use tidegate_proto::{Address, HORIZON, Instant, Lane, Letter, Priority, SendId, Ticket};
 
 use super::{Broadcast, Connection, Sent, sent::Progress};
 use crate::{
-    CodecError, Command, Group, Json, Message, QuestionId, Recipient, Report, Set, Terms, parcel::Parcel,
-    payload::Thread,
+    CodecError, Command, Group, Json, Message, QuestionId, Recipient, Report, Session, Set, Terms,
+    parcel::Parcel, payload::Thread, send_id, tally::Ledger,
 };
 
 /// Replies that a sender holds until they are read. Further ones miss their deadlines.
@@ -35,7 +35,7 @@ pub struct Disconnected;
 
 /// Its messages to any one actor are delivered in the order of sending. Clones are the same sender.
 ///
-/// A send fails at once only if its message cannot be encoded. Refusals come through the ticket.
+/// A send fails at once only if its message cannot be encoded, or its id is bad. Refusals come through the ticket.
 #[derive(Clone)]
 pub struct Sender {
     identity: Arc<Identity>,
@@ -103,6 +103,32 @@ impl Sender {
     /// Sends one message that is given as JSON.
     pub fn send_json(&self, to: Address, message: Json<'_>, terms: Terms) -> Result<Sent, CodecError> {
         Ok(Sent(self.post(self.called(), Parcel::json(to, message, None)?, terms)))
+    }
+
+    /// Sends one message under an id of up to 256 bytes, such as a job's number. It is safe to send again until it is
+    /// `Delivered`, even after a crash. For `keep_ids_for` after its turn, a repeat to the same actor under the same
+    /// key's name is `Delivered` without another. One with other content is refused.
+    ///
+    /// A refusal or a miss concerns only this try. A safety message cannot have an id.
+    pub fn send_with_id<M: Message, Via>(
+        &self,
+        id: &str,
+        to: impl Recipient<M, Via>,
+        message: &M,
+        terms: Terms,
+    ) -> Result<Sent, CodecError> {
+        Ok(self.post_with_id(self.called(), send_id::typed(id, to.into(), message)?, terms))
+    }
+
+    /// Like [`send_with_id`](Self::send_with_id), in JSON.
+    pub fn send_json_with_id(
+        &self,
+        id: &str,
+        to: Address,
+        message: Json<'_>,
+        terms: Terms,
+    ) -> Result<Sent, CodecError> {
+        Ok(self.post_with_id(self.called(), send_id::json(id, to, message)?, terms))
     }
 
     /// Sends a message to each member of a set. One that fails never holds back the others.
@@ -219,8 +245,21 @@ impl Sender {
         answered.or(failed).or(late).await
     }
 
-    /// The parcel is already encoded, so a large one does not hold the lock against a stop.
     fn post(&self, called: Instant, parcel: Parcel<'_>, terms: Terms) -> Broadcast {
+        self.open(called, terms, |session| (session.ledger(&parcel), session.post(parcel, terms)))
+    }
+
+    fn post_with_id(&self, called: Instant, letter: (Letter, SendId), terms: Terms) -> Sent {
+        Sent(self.open(called, terms, |session| (Ledger::new(1), session.post_with_id(letter, terms))))
+    }
+
+    /// What `post` sends is already encoded, so a large message does not hold the lock against a stop.
+    fn open(
+        &self,
+        called: Instant,
+        terms: Terms,
+        post: impl FnOnce(&mut Session<'_>) -> (Ledger, Ticket),
+    ) -> Broadcast {
         let connection = self.connection().clone();
         let can_wait = terms.0.deadline - terms.0.backdate > connection.layout.cluster().settings.tick * 10;
         let lane = match terms.0.priority {
@@ -229,10 +268,9 @@ impl Sender {
             _ => Lane::Prompt,
         };
         let (ticket, progress) = connection.with(lane, |hub, session| {
-            let ledger = session.ledger(&parcel);
+            let (ledger, ticket) = post(session.sender(self.identity.number).called(called));
             let awaits_reports = !ledger.all_settled();
             let progress = Progress::new(ledger);
-            let ticket = session.sender(self.identity.number).called(called).post(parcel, terms);
             if lane == Lane::Safety {
                 let left = (terms.0.deadline - terms.0.backdate).min(HORIZON) - (session.now() - called);
                 progress.expect_brakes(left.to_duration());

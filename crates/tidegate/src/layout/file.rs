@@ -178,6 +178,7 @@ struct FileSettings {
     tick: Time,
     takeover_delay: Time,
     replace_after: Time,
+    keep_ids_for: Time,
     planning_workers: Option<u32>,
     shard_memory_mib: Option<usize>,
 }
@@ -191,6 +192,7 @@ impl FileSettings {
             (self.tick, &mut settings.tick),
             (self.takeover_delay, &mut settings.takeover_delay),
             (self.replace_after, &mut settings.replace_after),
+            (self.keep_ids_for, &mut settings.keep_ids_for),
         ] {
             *setting = time.map_or(*setting, |time| Span::from(*time));
         }

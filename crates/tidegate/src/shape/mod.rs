@@ -29,6 +29,7 @@ pub(crate) struct Shape {
     pub(crate) fingerprint: u32,
     /// What keeps the fingerprint from covering the whole type, and how to mend that.
     pub(crate) blind_spot: Option<String>,
+    pub(crate) has_map: bool,
     /// Each enum's name, and the names of the variants that it reads.
     enums: Vec<(&'static str, &'static [&'static str])>,
 }
@@ -37,7 +38,7 @@ impl Shape {
     pub(crate) fn of<T: DeserializeOwned>() -> Self {
         let mut survey = Survey::default();
         let fingerprint = name_hash(&survey.describe(&look::<T>));
-        Self { fingerprint, blind_spot: survey.blind_spot, enums: survey.enums }
+        Self { fingerprint, blind_spot: survey.blind_spot, has_map: survey.has_map, enums: survey.enums }
     }
 
     /// As [`of`](Self::of), but each thread walks a type only once.
@@ -68,6 +69,7 @@ struct Survey {
     /// For each step of the path, the visitor that it was taken from and the name of the step.
     above: Vec<(&'static str, &'static str)>,
     places: usize,
+    has_map: bool,
     blind_spot: Option<String>,
     enums: Vec<(&'static str, &'static [&'static str])>,
 }
@@ -87,6 +89,7 @@ impl Survey {
         if let Some(up) = self.above.iter().rev().position(|(above, _)| Some(*above) == visitor) {
             return format!("^{up}");
         }
+        self.has_map |= matches!(form, Form::Map);
         let visitor = visitor.unwrap_or_default();
         let mut parts = |names: &mut dyn Iterator<Item = &'static str>| {
             let part = |(at, name): (usize, &'static str)| {

@@ -18,6 +18,8 @@
 
 use std::{ops::Range, sync::Arc};
 
+use rustc_hash::FxHashSet;
+
 use super::{
     BATCH_TURNS_MAX, Executor,
     jobs::{Class, Running},
@@ -26,6 +28,7 @@ use crate::{
     Instant, Moment, Span, UpperTime,
     leader::schedule::{Cost, Schedule},
     stream::{Inbound, Message, MessageId, Status, StreamKey},
+    wire::IdHash,
 };
 
 /// Their turns are numbered from here, above all arrivals and below all other work.
@@ -59,6 +62,8 @@ pub(in crate::leader) struct Plain {
     messages: Vec<PlainMessage>,
     takes: Span,
     bytes: usize,
+    /// Of those that have one.
+    ids: FxHashSet<IdHash>,
     /// The job that has plain turns, and how many of the messages are among those.
     job: Option<u64>,
     started: usize,
@@ -102,7 +107,14 @@ impl Plain {
     pub(in crate::leader) fn add(&mut self, message: PlainMessage) {
         self.takes += message.takes;
         self.bytes += message.inbound.message.bytes();
+        if let Some(id) = &message.inbound.message.send_id {
+            self.ids.insert(id.name);
+        }
         self.messages.push(message);
+    }
+
+    pub(in crate::leader) fn ids(&self) -> &FxHashSet<IdHash> {
+        &self.ids
     }
 
     /// The number after this stream's last, if it has any here.
@@ -146,9 +158,9 @@ impl Plain {
     }
 
     #[inline]
-    pub(super) fn note_turn(&mut self, at: usize, ran: (Moment, Moment)) -> MessageId {
+    pub(super) fn note_turn(&mut self, at: usize, ran: (Moment, Moment)) -> &PlainMessage {
         self.messages[at].ran = Some(ran);
-        self.messages[at].id
+        &self.messages[at]
     }
 
     /// Call it once all their turns count.
@@ -171,6 +183,11 @@ impl Plain {
 
     /// Those in the job have been logged as delivered.
     pub(in crate::leader) fn drop_started(&mut self) {
+        if !self.ids.is_empty() {
+            let ids =
+                self.messages[..self.started].iter().filter_map(|it| it.inbound.message.send_id.as_ref());
+            ids.for_each(|id| _ = self.ids.remove(&id.name));
+        }
         self.bytes -= self.messages.drain(..self.started).map(|it| it.inbound.message.bytes()).sum::<usize>();
         (self.job, self.started) = (None, 0);
     }

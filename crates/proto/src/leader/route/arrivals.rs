@@ -184,7 +184,10 @@ impl Router {
         overtaken: &[(Track, u64)],
         is_forced: bool,
     ) -> bool {
-        if self.adopt_alarm(cx, id, &message) {
+        // A repeat is answered even if its actor has retired since, or the shard is overloaded.
+        if self.adopt_alarm(cx, id, &message)
+            || message.send_id.is_some() && self.answer_by_id(cx, id, &mut message)
+        {
             return false;
         }
         let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);

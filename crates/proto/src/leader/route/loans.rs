@@ -22,6 +22,12 @@ pub(super) struct Lender {
     loan: Loan,
 }
 
+impl Lender {
+    pub(super) fn message(&self) -> &Message {
+        &self.message
+    }
+}
+
 impl Router {
     pub(super) fn has_lender(&self, stream: StreamKey) -> bool {
         self.lenders.iter().any(|lender| lender.id.stream == stream)

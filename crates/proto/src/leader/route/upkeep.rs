@@ -6,7 +6,7 @@ use crate::{
     leader::{
         context::Context,
         forgetting::{self, SWEEP_EVERY},
-        rules,
+        rules, send_ids,
     },
     state::{Op, Window},
     stream::Party,
@@ -28,6 +28,8 @@ impl Router {
     pub(super) fn upkeep(&mut self, cx: &mut Context) {
         let now = cx.host.net.now();
         self.tend_schedule(cx);
+        send_ids::forget_old(cx);
+        self.route(cx);
         if self.upkeep.fade_at <= now {
             self.upkeep.fade_at = now + FADE_EVERY;
             self.costs.fade();

@@ -81,5 +81,6 @@ pub(in crate::leader) fn message_of(view: View, alarm: &Alarm, target: u32) -> M
         deadline: HORIZON,
         release: Span::ZERO,
         group: None,
+        send_id: None,
     }
 }

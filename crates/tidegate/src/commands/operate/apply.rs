@@ -17,8 +17,8 @@ use crate::{ClusterFile, Error};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "It adds and retires nodes, and changes the rules, addresses, replace_after, takeover_delay and \
-                        shard_memory_mib. It refuses a file with any other change, and says how that one is made."
+    after_help = "It adds and retires nodes, and changes the rules, addresses, replace_after, takeover_delay, \
+                        shard_memory_mib and keep_ids_for. It refuses a file with any other change, and says how that one is made."
 )]
 pub struct Apply {
     /// The cluster file, in place of --cluster

@@ -31,6 +31,7 @@ const OUTPUT_BYTES: usize = 32 << 10;
 
 const EXAMPLES: &str = r#"Examples:
   send crane/0 lift '{"container": "A"}' --within 100ms --priority control
+  send crane/0 lift '{"container": "A"}' --within 1s --id job-4711
   send quay stop --broadcast --within 20ms --priority safety
   send crane/0 where --ask --within 200ms
   echo '{"to": "crane/0", "kind": "resume", "priority": "safety", "within_ms": 20}' | send
@@ -56,6 +57,9 @@ pub struct Send {
     /// The message is a question: print its answer
     #[arg(long, requires = "to", conflicts_with = "broadcast")]
     ask: bool,
+    /// Makes it safe to repeat: a later send with this id gets the first outcome, and never runs again
+    #[arg(long, requires = "to", conflicts_with_all = ["broadcast", "ask"])]
+    id: Option<String>,
     #[command(flatten)]
     terms: DefaultTerms,
     /// Read no further line while this many, or 16 MiB of them, await their outcomes
@@ -146,7 +150,8 @@ impl Send {
 
     fn post_all(&self, client: &Client, mut window: Window) -> miette::Result<()> {
         if let (Some(to), Some(kind)) = (&self.to, &self.kind) {
-            let request = Request::one(to, kind, &self.message, self.broadcast, self.ask);
+            let request =
+                Request::one(to, kind, &self.message, self.broadcast, self.ask).with_id(self.id.as_deref());
             let response = request.post(client, client, &self.terms).map_err(miette::Report::msg)?;
             window.push(Open { line: 1, bytes: 0, response });
             return Ok(());

@@ -35,6 +35,7 @@ pub(super) struct Request<'a> {
     kind: Option<Cow<'a, str>>,
     #[serde(borrow)]
     message: Option<&'a RawValue>,
+    id: Option<Cow<'a, str>>,
     priority: Option<Priority>,
     within_ms: Option<f64>,
     release_ms: Option<f64>,
@@ -67,6 +68,10 @@ impl<'a> Request<'a> {
         Self { to, broadcast, ask, kind: Some(kind.into()), message: Some(message), ..Self::default() }
     }
 
+    pub(super) fn with_id(self, id: Option<&'a str>) -> Self {
+        Self { id: id.map(Into::into), ..self }
+    }
+
     /// Sends it now, whenever the response is awaited.
     pub(super) fn post(
         &self,
@@ -77,7 +82,14 @@ impl<'a> Request<'a> {
         let (terms, directory) = (self.terms(defaults)?, client.directory());
         let sent: Broadcast = match (&self.to, &self.broadcast, &self.ask, &self.atomic, &self.ordered) {
             (Some(to), None, None, None, None) => {
-                sender.send_json(Address::Actor(directory.actor(to)?), self.json()?, terms)?.into()
+                let to = Address::Actor(directory.actor(to)?);
+                match &self.id {
+                    Some(id) => sender.send_json_with_id(id, to, self.json()?, terms)?.into(),
+                    None => sender.send_json(to, self.json()?, terms)?.into(),
+                }
+            }
+            (None, ..) if self.id.is_some() => {
+                return Err("only a single message, with `to`, can have an `id`".into());
             }
             (None, Some(set), None, None, None) => {
                 sender.broadcast_json(directory.set(set)?, self.json()?, terms)?

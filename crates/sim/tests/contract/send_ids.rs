@@ -1,0 +1,228 @@
+//! A message with an id runs once, and its repeats get its outcome.
+
+use std::sync::Arc;
+
+use tidegate_proto::*;
+
+use crate::{lab::*, puppet::*};
+
+/// One run of a program whose key is named "feed".
+#[derive(Clone, Copy)]
+pub(crate) struct Feed(pub ClientId);
+
+impl Feed {
+    pub(crate) fn start(lab: &mut Lab) -> Self {
+        Self::named(lab, "feed")
+    }
+
+    fn named(lab: &mut Lab, name: &str) -> Self {
+        let feed = Self(lab.add_client_with_key(name, Grant::everything()));
+        lab.run_for(ms(30));
+        feed
+    }
+
+    pub(crate) fn send(self, lab: &mut Lab, id: &str, letter: &Letter, terms: Terms) -> Ticket {
+        let id = SendId::new(id, letter.kind, &letter.payload).unwrap();
+        lab.with_client(self.0, |client, now| client.send_with_id(now, now, 0, (letter.clone(), id), terms))
+    }
+
+    fn told(self, lab: &tidegate_sim::World, ticket: Ticket) -> Vec<Outcome> {
+        let journal = lab.journal(self.0);
+        journal
+            .reports
+            .iter()
+            .filter(|(_, it)| it.ticket == ticket)
+            .map(|(_, it)| it.outcome.clone())
+            .collect()
+    }
+
+    #[track_caller]
+    fn outcome(self, lab: &mut Lab, ticket: Ticket) -> Outcome {
+        assert!(lab.run_until(Span::secs(20), |it| self.told(it, ticket).iter().any(Outcome::is_final)));
+        self.told(lab, ticket).pop().unwrap()
+    }
+
+    #[track_caller]
+    fn try_once(self, lab: &mut Lab, id: &str, letter: &Letter) -> Outcome {
+        let ticket = self.send(lab, id, letter, control(2_000));
+        self.outcome(lab, ticket)
+    }
+
+    #[track_caller]
+    fn deliver(self, lab: &mut Lab, id: &str, letter: &Letter) -> Age {
+        match self.try_once(lab, id, letter) {
+            Outcome::Delivered(age) => age,
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+fn turns_of(lab: &mut Lab, letter: &Letter) -> usize {
+    let Address::Actor(actor) = letter.to else { unreachable!() };
+    let cause = Cause::Message(note_of(&letter.payload));
+    lab.history(actor).body.iter().filter(|seen| seen.cause == cause).count()
+}
+
+pub(crate) fn black_out(lab: &mut Lab, lasts: Span) {
+    lab.nodes().for_each(|node| lab.cut_power(node));
+    lab.run_for(lasts);
+    lab.nodes().for_each(|node| lab.restart(node));
+}
+
+fn with_settings(adjust: impl FnOnce(&mut Settings)) -> Lab {
+    Lab::new(1, |setup| adjust(&mut Arc::make_mut(&mut setup.cluster).settings))
+}
+
+#[test]
+fn a_repeat_gets_the_first_outcome_after_a_crash_of_its_sender_a_takeover_and_a_blackout() {
+    in_lab(|lab| {
+        let large = lab.letter(Address::Actor(planner(0, 1)), Kind(20), 300_000);
+        let jobs = [lab.note(planner(0, 0)), lab.note(carrier(0, 0)), large];
+        let faults: [fn(&mut Lab); 4] =
+            [|_| {}, |_| {}, |lab| lab.kill(node(0)), |lab| black_out(lab, ms(500))];
+        for fault in faults {
+            fault(lab);
+            lab.run_for(Span::secs(2));
+            let feed = Feed::start(lab);
+            for job in &jobs {
+                let (age, now) = (feed.deliver(lab, "job", job), lab.now());
+                let turn = lab.turn_of(job).unwrap();
+                assert!(now - age.most <= turn.started && turn.ended <= now - age.least, "{age:?} {turn:?}");
+            }
+            lab.kill(Peer::Client(feed.0));
+        }
+    });
+}
+
+#[test]
+fn other_content_is_refused_and_another_key_or_actor_has_ids_of_its_own() {
+    in_lab(|lab| {
+        let (feed, other_feed) = (Feed::start(lab), Feed::named(lab, "other"));
+        let [first, second, elsewhere] = [0, 0, 1].map(|slot| lab.note(planner(0, slot)));
+        let held = feed.send(lab, "job", &first, window(200, 1_000));
+        for _ in ["while it waits", "once it has run"] {
+            assert_eq!(feed.try_once(lab, "job", &second), Outcome::Refused(Reason::IdReused));
+            let other_kind = Letter { kind: Kind(21), ..first.clone() };
+            assert_eq!(feed.try_once(lab, "job", &other_kind), Outcome::Refused(Reason::IdReused));
+            assert!(matches!(feed.outcome(lab, held), Outcome::Delivered(_)));
+        }
+        assert_eq!(turns_of(lab, &second), 0);
+        other_feed.deliver(lab, "job", &second);
+        feed.deliver(lab, "job", &elsewhere);
+        assert_eq!([first, second, elsewhere].map(|it| turns_of(lab, &it)), [1; 3]);
+    });
+}
+
+#[test]
+fn a_repeat_waits_for_the_first_through_a_takeover_unless_its_own_deadline_is_sooner() {
+    in_lab(|lab| {
+        let (feed, job) = (Feed::start(lab), lab.note(planner(0, 0)));
+        feed.send(lab, "job", &job, window(2_000, 5_000));
+        lab.run_for(ms(100));
+        lab.kill(Peer::Client(feed.0));
+        let feed = Feed::start(lab);
+        let repeat = feed.send(lab, "job", &job, control(5_000));
+        assert!(matches!(feed.try_once(lab, "job", &job), Outcome::Refused(Reason::IdPending { .. })));
+        lab.run_for(ms(100));
+        assert_eq!(feed.told(lab, repeat), [Outcome::Accepted]);
+        lab.kill(node(0));
+        assert!(matches!(feed.outcome(lab, repeat), Outcome::Delivered(_)));
+        let told = lab.now();
+        assert!(told - lab.turn_of(&job).unwrap().ended < ms(50));
+    });
+}
+
+#[test]
+fn repeats_in_one_frame_share_one_turn_or_one_failure_and_a_failure_frees_the_id() {
+    in_lab(|lab| {
+        let (feed, job) = (Feed::start(lab), lab.note(planner(0, 0)));
+        lab.script(&job, |_, _| std::panic::resume_unwind(Box::new("scripted")));
+        for ticket in [(); 3].map(|()| feed.send(lab, "job", &job, control(500))) {
+            assert!(matches!(feed.outcome(lab, ticket), Outcome::Missed(Reason::HandlerFailed(_))));
+        }
+        lab.script(&job, |_, _| {});
+        for ticket in [(); 3].map(|()| feed.send(lab, "job", &job, control(500))) {
+            assert!(matches!(feed.outcome(lab, ticket), Outcome::Delivered(_)));
+        }
+        assert_eq!(turns_of(lab, &job), 1);
+    });
+}
+
+#[test]
+fn two_runs_that_send_one_large_message_at_once_cause_one_turn() {
+    in_lab(|lab| {
+        let job = lab.letter(Address::Actor(carrier(0, 0)), Kind(20), 2 << 20);
+        let tries =
+            [Feed::start(lab), Feed::start(lab)].map(|it| (it, it.send(lab, "job", &job, control(5_000))));
+        let outcomes = tries.map(|(feed, ticket)| feed.outcome(lab, ticket));
+        assert!(outcomes.iter().any(|it| matches!(it, Outcome::Delivered(_))), "{outcomes:?}");
+        assert_eq!(turns_of(lab, &job), 1);
+    });
+}
+
+#[test]
+fn a_repeat_is_delivered_although_the_first_made_its_actor_retire() {
+    in_lab(|lab| {
+        let (feed, job) = (Feed::start(lab), lab.note(planner(0, 0)));
+        lab.script(&job, |turn, _| turn.retire());
+        feed.deliver(lab, "job", &job);
+        assert_eq!(feed.try_once(lab, "other", &job), Outcome::Refused(Reason::Retired));
+        feed.deliver(lab, "job", &job);
+    });
+}
+
+#[test]
+fn a_stop_cannot_have_an_id() {
+    in_lab(|lab| {
+        let (feed, stop) = (Feed::start(lab), lab.stop(carrier(0, 0)));
+        let ticket = feed.send(lab, "stop", &stop, terms(Priority::Safety, 20));
+        assert_eq!(feed.outcome(lab, ticket), Outcome::Refused(Reason::SafetyCannotWait));
+    });
+}
+
+#[test]
+fn an_id_is_kept_for_its_time_of_which_a_blackout_takes_nothing() {
+    with_settings(|it| it.keep_ids_for = Span::secs(6)).run(|lab| {
+        let (feed, job) = (Feed::start(lab), lab.note(planner(0, 0)));
+        feed.deliver(lab, "job", &job);
+        black_out(lab, Span::secs(10));
+        lab.run_for(ms(5_800));
+        feed.deliver(lab, "job", &job);
+        assert_eq!(turns_of(lab, &job), 1);
+        lab.run_for(Span::secs(2));
+        feed.deliver(lab, "job", &job);
+        assert_eq!(turns_of(lab, &job), 2);
+    });
+}
+
+#[test]
+fn a_full_table_refuses_new_ids_answers_old_ones_and_gives_its_memory_back() {
+    const ROOM: usize = 16_384;
+    with_settings(|it| (it.shard_memory, it.keep_ids_for) = (ROOM * 64, Span::secs(8))).run(|lab| {
+        let (before, feed) = (lab.footprint(), Feed::start(lab));
+        let job = lab.letter(Address::Actor(planner(0, 0)), TINY, 4);
+        let send_all = |lab: &mut Lab, count: usize| {
+            for number in 0..count {
+                feed.send(lab, &number.to_string(), &job, control(500));
+                lab.run_for(Span::micros(100));
+            }
+            lab.run_for(ms(100));
+            let reports = std::mem::take(&mut lab.journal(feed.0).reports);
+            reports.iter().filter(|(_, it)| matches!(it.outcome, Outcome::Delivered(_))).count()
+        };
+        let counters = |lab: &Lab| lab.status(NodeId(0)).unwrap().counters;
+        assert_eq!([ROOM + 100, ROOM].map(|count| send_all(lab, count)), [ROOM; 2]);
+        assert_eq!(counters(lab).delivered[Priority::Control as usize], ROOM as u64);
+        assert!(counters(lab).ran_at_once > ROOM as u64 * 9 / 10, "an id keeps no message from being plain");
+
+        let Outcome::Refused(Reason::IdsFull { retry_after }) = feed.try_once(lab, "new", &job) else {
+            panic!()
+        };
+        let without_id = lab.send_note(planner(0, 0), control(100));
+        lab.expect_delivered(&without_id);
+        lab.run_for(retry_after);
+        feed.deliver(lab, "new", &job);
+        lab.run_for(Span::secs(10));
+        assert_eq!(lab.footprint().growth_since(&before).get("kept_ids"), None);
+    });
+}
