@@ -128,7 +128,7 @@ fn of_nodes(old: &Head, new: &Head) -> Vec<Change> {
 }
 
 /// By their keys in the cluster file.
-pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 9] {
+pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 11] {
     let Settings {
         drift_ppm,
         report_bound,
@@ -139,6 +139,8 @@ pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 9] {
         shard_memory,
         replace_after,
         keep_ids_for,
+        keep_records_for,
+        shard_records,
     } = settings;
     let time = |span: &tidegate_proto::Span| format!("{:?}", span.to_duration());
     [
@@ -151,6 +153,8 @@ pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 9] {
         ("shard_memory_mib", (shard_memory >> 20).to_string()),
         ("replace_after", time(replace_after)),
         ("keep_ids_for", time(keep_ids_for)),
+        ("keep_records_for", time(keep_records_for)),
+        ("shard_records_mib", (shard_records >> 20).to_string()),
     ]
 }
 

@@ -155,6 +155,8 @@ impl Head {
             shard_memory: newest("shard_memory_mib").shard_memory,
             replace_after: newest("replace_after").replace_after,
             keep_ids_for: newest("keep_ids_for").keep_ids_for,
+            keep_records_for: newest("keep_records_for").keep_records_for,
+            shard_records: newest("shard_records_mib").shard_records,
             ..self.settings.clone()
         };
     }

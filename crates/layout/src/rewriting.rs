@@ -42,7 +42,7 @@ pub(crate) fn rewrite(text: &Arc<str>, old: &Head, new: &Head, paths: Option<&st
     Some(file.to_string().into())
 }
 
-fn values(settings: &Settings) -> [(&'static str, Value); 9] {
+fn values(settings: &Settings) -> [(&'static str, Value); 11] {
     let Settings {
         drift_ppm,
         report_bound,
@@ -53,6 +53,8 @@ fn values(settings: &Settings) -> [(&'static str, Value); 9] {
         shard_memory,
         replace_after,
         keep_ids_for,
+        keep_records_for,
+        shard_records,
     } = *settings;
     let time = |span: Span| {
         let nanos = span.to_duration().as_nanos();
@@ -70,5 +72,7 @@ fn values(settings: &Settings) -> [(&'static str, Value); 9] {
         ("shard_memory_mib", ((shard_memory >> 20) as i64).into()),
         ("replace_after", time(replace_after)),
         ("keep_ids_for", time(keep_ids_for)),
+        ("keep_records_for", time(keep_records_for)),
+        ("shard_records_mib", ((shard_records >> 20) as i64).into()),
     ]
 }

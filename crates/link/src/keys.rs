@@ -17,6 +17,7 @@ const FILE_VERSION: u32 = 1;
 const GRANT_VERSION: u8 = 2;
 const READS: u8 = 3;
 const ENDPOINT_NAMES: u8 = 4;
+const TOPICS: u8 = 5;
 /// A client's name and grant travel in its Hello.
 const CLAIM_BYTES_MAX: usize = 1024;
 
@@ -94,7 +95,8 @@ impl KeyClaim {
     /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
     /// there only if it is not the default, so old keys stay valid, and no part can be put on or taken off.
     fn encode(&self) -> Vec<u8> {
-        let Grant { priority, targets, endpoints, operator, kinds, reads, endpoint_names } = &self.grant;
+        let Grant { priority, targets, endpoints, operator, kinds, reads, endpoint_names, topics } =
+            &self.grant;
         let first = (&self.name, priority, targets, endpoints, operator);
         let mut bytes = match kinds {
             Kinds::All => postcard::to_stdvec(&first),
@@ -105,6 +107,9 @@ impl KeyClaim {
         if !endpoint_names.is_empty() {
             bytes =
                 postcard::to_extend(&(ENDPOINT_NAMES, endpoint_names), bytes).expect("names are plain data");
+        }
+        if !topics.is_empty() {
+            bytes = postcard::to_extend(&(TOPICS, topics), bytes).expect("names are plain data");
         }
         bytes
     }

@@ -159,6 +159,10 @@ pub struct Settings {
     pub replace_after: Span,
     /// A delivered message's id is kept for at least this long.
     pub keep_ids_for: Span,
+    /// A shard drops published records at this age...
+    pub keep_records_for: Span,
+    /// ...and the oldest beyond this many bytes.
+    pub shard_records: usize,
 }
 
 impl Default for Settings {
@@ -173,6 +177,8 @@ impl Default for Settings {
             shard_memory: 256 << 20,
             replace_after: Span::secs(1),
             keep_ids_for: Span::secs(3600),
+            keep_records_for: Span::secs(7 * 24 * 3600),
+            shard_records: 64 << 20,
         }
     }
 }
@@ -180,8 +186,24 @@ impl Default for Settings {
 impl Settings {
     /// These, but with the settings of `other` that a running process can change. Peers need not agree on those.
     pub fn with_live(&self, other: &Self) -> Self {
-        let Self { takeover_delay, shard_memory, replace_after, keep_ids_for, .. } = *other;
-        Self { takeover_delay, shard_memory, replace_after, keep_ids_for, ..self.clone() }
+        let Self {
+            takeover_delay,
+            shard_memory,
+            replace_after,
+            keep_ids_for,
+            keep_records_for,
+            shard_records,
+            ..
+        } = *other;
+        Self {
+            takeover_delay,
+            shard_memory,
+            replace_after,
+            keep_ids_for,
+            keep_records_for,
+            shard_records,
+            ..self.clone()
+        }
     }
 }
 
@@ -221,12 +243,15 @@ pub struct Grant {
     /// The kinds of message that it may send.
     #[serde(default)]
     pub kinds: Kinds,
-    /// Whether it may read every actor's state and the history, as an operator may.
+    /// Whether it may read every actor's state, the history and every topic, as an operator may.
     #[serde(default)]
     pub reads: bool,
     /// Further endpoints that it may attach as. Unlike numbers, names mean the same after any edit of the file.
     #[serde(default)]
     pub endpoint_names: Vec<String>,
+    /// Patterns of the topics that it may read in any case.
+    #[serde(default)]
+    pub topics: Vec<String>,
 }
 
 /// Kinds of message, by name.
@@ -270,6 +295,7 @@ impl Grant {
             kinds: Kinds::All,
             reads: false,
             endpoint_names: Vec::new(),
+            topics: Vec::new(),
         }
     }
 
@@ -282,6 +308,11 @@ impl Grant {
 
     pub fn may_read(&self) -> bool {
         self.operator || self.reads
+    }
+
+    /// Whether it may read every topic that this pattern matches.
+    pub fn may_subscribe(&self, pattern: &str) -> bool {
+        self.may_read() || self.topics.iter().any(|granted| crate::topic_names::matches(granted, pattern))
     }
 }
 

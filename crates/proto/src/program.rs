@@ -166,6 +166,8 @@ pub(crate) enum Effect {
     TimerList(Blob),
     Spawn { slot: u32, actor_type: ActorType, saved: Blob },
     Retire,
+    // An encoded record.
+    Publish(Blob),
     Broadcast { ticket: Ticket, set: SetId, payload: Blob, terms: Terms },
     Membership { set: SetId, wanted: bool },
     // A send that was refused, and reported, in the job.
@@ -193,6 +195,7 @@ impl Effect {
             Self::Group { letters, .. } => letters.iter().map(|letter| letter.payload.len()).sum(),
             Self::SetTimer { payload, .. } | Self::Broadcast { payload, .. } => payload.len(),
             Self::Spawn { saved, .. } => saved.len(),
+            Self::Publish(what) => what.len(),
             _ => 0,
         }
     }

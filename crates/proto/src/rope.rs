@@ -7,7 +7,7 @@ use postcard::ser_flavors::Flavor;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use crate::Blob;
+use crate::{Blob, Slab, SlabHash};
 
 /// A smaller blob is cheaper to copy than to share.
 const SHARED_BYTES_MIN: usize = 1 << 10;
@@ -15,14 +15,40 @@ const COPIED_BYTES: usize = 64 << 10;
 
 /// Immutable bytes that need not be in one place.
 #[derive(Clone, Default)]
-pub struct Rope(Arc<[(usize, Bytes)]>);
+pub struct Rope(Arc<[(usize, Piece)]>);
+
+/// A part of a [`Rope`].
+#[derive(Clone)]
+pub struct Piece {
+    bytes: Bytes,
+    /// If it is a [`Slab`].
+    pub hash: Option<SlabHash>,
+}
+
+impl std::ops::Deref for Piece {
+    type Target = [u8];
+    fn deref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
+#[derive(Clone, Copy)]
+enum Shared<'a> {
+    Blob(&'a Blob),
+    Slab(&'a Slab),
+}
 
 impl Rope {
-    /// A value's postcard. Wherever that holds one of these blobs, it is shared.
-    pub(crate) fn encoding<'a>(value: &impl Serialize, blobs: impl Iterator<Item = &'a Blob>) -> Self {
+    /// A value's postcard. Wherever that holds one of these blobs or slabs, it is shared.
+    pub fn encoding<'a>(
+        value: &impl Serialize,
+        blobs: impl Iterator<Item = &'a Blob>,
+        slabs: impl Iterator<Item = &'a Slab>,
+    ) -> Self {
         let large = blobs.filter(|blob| blob.len() >= SHARED_BYTES_MIN);
-        let blobs = large.map(|blob| (blob.as_ptr_range(), blob)).collect();
-        let twister = Twister { blobs, pieces: Vec::new(), copied: Vec::new() };
+        let blobs = large.map(|blob| (blob.as_ptr_range(), Shared::Blob(blob)));
+        let shared = blobs.chain(slabs.map(|slab| (slab.as_ptr_range(), Shared::Slab(slab)))).collect();
+        let twister = Twister { shared, pieces: Vec::new(), copied: Vec::new() };
         postcard::serialize_with_flavor(value, twister).expect("the protocol's own types always encode")
     }
 
@@ -38,8 +64,13 @@ impl Rope {
         self.0.iter().map(|(_, piece)| &piece[..])
     }
 
+    /// How many of its bytes are those of slabs.
+    pub fn slab_bytes(&self) -> usize {
+        self.0.iter().filter(|(_, piece)| piece.hash.is_some()).map(|(_, piece)| piece.len()).sum()
+    }
+
     /// Each can be freed once it is dropped, unless the rope has been cloned.
-    pub fn into_pieces(self) -> Vec<impl std::ops::Deref<Target = [u8]>> {
+    pub fn into_pieces(self) -> Vec<Piece> {
         self.0.iter().map(|(_, piece)| piece.clone()).collect()
     }
 
@@ -65,21 +96,16 @@ impl Rope {
 }
 
 struct Twister<'a> {
-    blobs: FxHashMap<std::ops::Range<*const u8>, &'a Blob>,
-    pieces: Vec<(usize, Bytes)>,
+    shared: FxHashMap<std::ops::Range<*const u8>, Shared<'a>>,
+    pieces: Vec<Piece>,
     /// Since the last piece.
     copied: Vec<u8>,
 }
 
 impl Twister<'_> {
-    fn add(&mut self, piece: Bytes) {
-        let start = self.pieces.last().map_or(0, |(start, piece)| start + piece.len());
-        self.pieces.push((start, piece));
-    }
-
     fn end_copy(&mut self) {
         if !self.copied.is_empty() {
-            self.add(Bytes::copy_from_slice(&self.copied));
+            self.pieces.push(Piece { bytes: Bytes::copy_from_slice(&self.copied), hash: None });
             self.copied.clear();
         }
     }
@@ -95,10 +121,15 @@ impl Flavor for Twister<'_> {
 
     fn try_extend(&mut self, bytes: &[u8]) -> postcard::Result<()> {
         if bytes.len() >= SHARED_BYTES_MIN
-            && let Some(&blob) = self.blobs.get(&bytes.as_ptr_range())
+            && let Some(&shared) = self.shared.get(&bytes.as_ptr_range())
         {
             self.end_copy();
-            self.add(Bytes::from_owner(blob.clone()));
+            self.pieces.push(match shared {
+                Shared::Blob(blob) => Piece { bytes: Bytes::from_owner(blob.clone()), hash: None },
+                Shared::Slab(slab) => {
+                    Piece { bytes: Bytes::from_owner(slab.clone()), hash: Some(slab.hash()) }
+                }
+            });
         } else {
             self.copied.extend_from_slice(bytes);
             if self.copied.len() >= COPIED_BYTES {
@@ -110,7 +141,7 @@ impl Flavor for Twister<'_> {
 
     fn finalize(mut self) -> postcard::Result<Rope> {
         self.end_copy();
-        Ok(Rope(self.pieces.into()))
+        Ok(Rope::from_iter(self.pieces))
     }
 }
 
@@ -122,7 +153,15 @@ impl AsRef<[u8]> for Blob {
 
 impl From<Vec<u8>> for Rope {
     fn from(bytes: Vec<u8>) -> Self {
-        Self(Arc::new([(0, bytes.into())]))
+        Self::from_iter([Piece { bytes: bytes.into(), hash: None }])
+    }
+}
+
+impl FromIterator<Piece> for Rope {
+    fn from_iter<I: IntoIterator<Item = Piece>>(pieces: I) -> Self {
+        let placed =
+            |end: &mut usize, piece: Piece| Some((std::mem::replace(end, *end + piece.len()), piece));
+        Self(pieces.into_iter().scan(0, placed).collect())
     }
 }
 
@@ -160,7 +199,7 @@ mod tests {
             length in 0usize..5000,
         ) {
             let blobs: Vec<Blob> = lengths.iter().map(|&n| Vec::from_iter((0..n).map(|at| at as u8)).into()).collect();
-            let (rope, plain) = (Rope::encoding(&blobs, blobs.iter()), postcard::to_stdvec(&blobs).unwrap());
+            let (rope, plain) = (Rope::encoding(&blobs, blobs.iter(), [].into_iter()), postcard::to_stdvec(&blobs).unwrap());
             prop_assert_eq!(&rope.whole()[..], &plain[..]);
             prop_assert_eq!(rope.read(offset, length), Vec::from_iter(plain.into_iter().skip(offset).take(length)));
             for blob in blobs.iter().filter(|blob| blob.len() >= SHARED_BYTES_MIN) {

@@ -16,7 +16,7 @@ use crate::{
     encode::encode,
     ending::Service,
     errors,
-    history::{History, read_error},
+    history::{Reader, read_error},
     value_error,
     values::{Command, Report, Terms},
     wait::Wait,
@@ -146,9 +146,27 @@ impl Connection {
         filter: (Option<String>, Option<f64>, Option<f64>),
         cursor: &str,
         follow: bool,
-    ) -> PyResult<History> {
+    ) -> PyResult<Reader> {
         self.0.check_open()?;
-        History::new(&self.0, filter, cursor, follow)
+        Reader::of_history(&self.0, filter, cursor, follow)
+    }
+
+    fn subscribe(
+        &self,
+        topics: Vec<String>,
+        filter: (Option<String>, Option<f64>),
+        cursor: &str,
+        latest: bool,
+        follow: bool,
+    ) -> PyResult<Reader> {
+        self.0.check_open()?;
+        let (selection, (actor, since)) = (tidegate::topics::Selection::of(topics), filter);
+        Reader::of_topics(
+            &self.0,
+            selection.latest(latest).follow(follow).actor(actor.as_deref()),
+            since,
+            cursor,
+        )
     }
 
     fn flush(&self) -> Wait {

@@ -35,7 +35,7 @@ mod _native {
         client::{Connection, Endpoint, Sender, Ticket, connect},
         encode::encode,
         ending::{OnDrop, Service, begin_exit, finish_exit, is_orderly, retractions},
-        history::History,
+        history::Reader,
         values::{Command, Report, Terms},
         wait::{Bell, Wait},
     };

@@ -6,6 +6,7 @@ use tidegate_proto::{Blob, Entry, Position, ShardId, mark_register_damaged, repl
 use crate::{
     DiskError,
     frame::{Change, Record},
+    volumes::Shelf,
 };
 
 /// More entries than this leave the checkpoint, and the memory, for a stretch. Short tests get there too.
@@ -29,6 +30,9 @@ pub(crate) struct Checkpoint {
     /// Each has entries after the snapshot. From format 3 on, they follow the rest.
     #[serde(skip)]
     pub(crate) stretches: Vec<Stretch>,
+    /// Of the snapshot. It follows the stretches, unless it is empty.
+    #[serde(skip)]
+    pub(crate) shelf: Shelf,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -74,19 +78,25 @@ fn size_of_entry(entry: &Entry) -> usize {
 
 impl Checkpoint {
     pub(crate) fn empty(shard: ShardId) -> Self {
-        let (meta, snapshot, entries, stretches) = Default::default();
-        Self { shard, lineage: random(), serial: 0, meta, snapshot, entries, stretches }
+        let (meta, snapshot, entries, stretches, shelf) = Default::default();
+        Self { shard, lineage: random(), serial: 0, meta, snapshot, entries, stretches, shelf }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(&(self, &self.stretches), Vec::with_capacity(self.size() + 4096))
-            .expect("plain data")
+        let bytes = Vec::with_capacity(self.size() + 4096);
+        match self.shelf.is_empty() {
+            true => postcard::to_extend(&(self, &self.stretches), bytes),
+            false => postcard::to_extend(&(self, &self.stretches, &self.shelf), bytes),
+        }
+        .expect("plain data")
     }
 
     pub(crate) fn decode(bytes: &[u8]) -> Option<Self> {
         let (checkpoint, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let stretches = if rest.is_empty() { Vec::new() } else { postcard::from_bytes(rest).ok()? };
-        Some(Self { stretches, ..checkpoint })
+        let (stretches, rest) =
+            if rest.is_empty() { Default::default() } else { postcard::take_from_bytes(rest).ok()? };
+        let shelf = if rest.is_empty() { Shelf::default() } else { postcard::from_bytes(rest).ok()? };
+        Some(Self { stretches, shelf, ..checkpoint })
     }
 
     /// Says in its meta that later writes may have been lost.
@@ -121,7 +131,8 @@ impl Checkpoint {
     /// The other files that it needs.
     pub(crate) fn files(&self) -> Vec<String> {
         let stretches = self.stretches.iter().map(|stretch| stretch.name(self.shard));
-        self.snapshot.map(|file| file.name(self.shard)).into_iter().chain(stretches).collect()
+        let snapshot = self.snapshot.map(|file| file.name(self.shard));
+        snapshot.into_iter().chain(stretches).chain(self.shelf.files(self.shard)).collect()
     }
 
     /// Applies the change, and gives the record that repeats it.
@@ -162,10 +173,10 @@ impl Checkpoint {
     }
 
     /// Starts from a snapshot at an entry that it holds, and keeps the later ones.
-    pub(crate) fn compact(&mut self, file: SnapshotFile) {
+    pub(crate) fn compact(&mut self, file: SnapshotFile, shelf: Shelf) {
         self.entries.drain(..file.position.index.saturating_sub(self.filed_index()) as usize);
         self.stretches.retain(|stretch| stretch.last > file.position.index);
-        self.snapshot = Some(file);
+        (self.snapshot, self.shelf) = (Some(file), shelf);
     }
 
     /// Starts from a new snapshot, with no entries.
@@ -173,6 +184,7 @@ impl Checkpoint {
         // A serial with no record keeps later records from being replayed on an earlier checkpoint.
         self.serial += 1;
         (self.snapshot, self.entries, self.stretches) = (Some(SnapshotFile::new(position)), vec![], vec![]);
+        self.shelf = Shelf::default();
     }
 
     /// If it has many entries of its own, moves them to stretches. Gives those, which must be on disk before it is.

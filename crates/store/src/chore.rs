@@ -11,6 +11,7 @@ use crate::{
     roster::Roster,
     segments::{self, SegmentId},
     stash::Stashed,
+    volumes::Shelf,
 };
 
 pub(crate) enum Chore {
@@ -29,6 +30,7 @@ pub(crate) enum Chore {
         shard: ShardId,
         file: SnapshotFile,
         bytes: Rope,
+        last: Shelf,
     },
     Stash {
         shard: ShardId,
@@ -54,7 +56,8 @@ pub(crate) enum Done {
     SnapshotWritten {
         shard: ShardId,
         file: SnapshotFile,
-        had_room: bool,
+        /// With its new volumes. `None` if the disk had no room.
+        shelf: Option<(Shelf, Vec<String>)>,
     },
     Stashed(ShardId, Stashed),
     SegmentPrepared(Option<SegmentId>),
@@ -87,9 +90,9 @@ impl Chore {
                 remove(obsolete)?;
                 Done::Covered { shard, serial: u64::MAX, snapshot: None }
             }
-            Chore::WriteSnapshot { shard, file, bytes } => {
-                let had_room = files::write_snapshot(directory, shard, &file.name(shard), bytes)?;
-                Done::SnapshotWritten { shard, file, had_room }
+            Chore::WriteSnapshot { shard, file, bytes, last } => {
+                let shelf = files::write_snapshot(directory, shard, &file.name(shard), bytes, &last)?;
+                Done::SnapshotWritten { shard, file, shelf }
             }
             Chore::Stash { shard, before, offset, bytes } => {
                 Done::Stashed(shard, before.add(directory, shard, offset, &bytes)?)

@@ -8,6 +8,7 @@ use crate::{
     disk::{DRAFT_SUFFIX, Directory, Draft, unpadded},
     reserve::WhenFull,
     stash::{self, Stashed},
+    volumes::{Shelf, Shelved},
 };
 
 const WRITE_BYTES: usize = 1 << 20;
@@ -72,25 +73,54 @@ fn draft_if_short(
     directory.draft_in_held_space(shard, name, bytes.len() + SEAL_BYTES)
 }
 
-/// For one that only shortens the log. False, with nothing left of it, if the disk has no room. It never waits for
-/// room, since the saves that would make some come after it.
+/// For one that only shortens the log. Gives its shelf and its new volumes, or `None`, with nothing left of it, if the
+/// disk has no room. It never waits for room, since the saves that would make some come after it.
 pub(crate) fn write_snapshot(
     directory: &Directory,
     shard: ShardId,
     name: &str,
     bytes: Rope,
-) -> Result<bool, DiskError> {
+    last: &Shelf,
+) -> Result<Option<(Shelf, Vec<String>)>, DiskError> {
     let directory = &directory.without_waiting();
+    // On a full disk only the snapshot's own file has space held for it.
+    let may_add = bytes.slab_bytes() > 0 && !is_short_of_room(directory, 0)?;
+    let Shelved { shelf, new_volumes, rest } = last.next(shard, bytes, may_add);
+    let (mut names, mut has_room) = (Vec::new(), true);
+    for (name, bytes) in new_volumes {
+        has_room = has_room && write_if_room(directory, &name, bytes)?;
+        names.push(name);
+    }
+    if has_room && write_rest(directory, shard, name, rest)? {
+        return Ok(Some((shelf, names)));
+    }
+    names.iter().try_for_each(|name| directory.remove(name)).map(|()| None)
+}
+
+fn write_rest(directory: &Directory, shard: ShardId, name: &str, bytes: Rope) -> Result<bool, DiskError> {
     let written = if let Some(draft) = draft_if_short(directory, shard, name, &bytes)? {
         finish_snapshot(directory, draft, name, bytes, 0)
     } else if bytes.len() <= SMALL_BYTES {
         write_sealed(directory, name, &bytes.whole())
-    } else if is_short_of_room(directory, bytes.len() as u64)? {
-        return Ok(false);
     } else {
-        let directory = directory.when_full(WhenFull::Fails);
-        directory.draft(name).and_then(|draft| finish_snapshot(&directory, draft, name, bytes, 0))
+        return write_if_room(directory, name, bytes);
     };
+    had_room(directory, name, written)
+}
+
+fn write_if_room(directory: &Directory, name: &str, bytes: Rope) -> Result<bool, DiskError> {
+    if is_short_of_room(directory, bytes.len() as u64)? {
+        return Ok(false);
+    }
+    let directory = &directory.when_full(WhenFull::Fails);
+    had_room(
+        directory,
+        name,
+        directory.draft(name).and_then(|draft| finish_snapshot(directory, draft, name, bytes, 0)),
+    )
+}
+
+fn had_room(directory: &Directory, name: &str, written: Result<(), DiskError>) -> Result<bool, DiskError> {
     match written {
         Err(error) if error.is_full() => directory.remove(&format!("{name}{DRAFT_SUFFIX}")).map(|()| false),
         written => written.map(|()| true),
@@ -169,7 +199,10 @@ impl Unread {
     /// All but its entries.
     pub fn read_start(&self) -> Result<StoredShard, DiskError> {
         let snapshot = self.checkpoint.snapshot.map(|file| {
-            let bytes = read_sealed(&self.directory, &file.name(self.checkpoint.shard))?;
+            let (Checkpoint { shard, shelf, .. }, read) =
+                (&self.checkpoint, |name: &str| read_sealed(&self.directory, name));
+            let bytes = shelf.join(*shard, read(&file.name(*shard))?, read)?;
+            let bytes = bytes.ok_or_else(|| self.directory.damaged(&file.name(*shard)))?;
             Ok(Snapshot { position: file.position, bytes: bytes.into() })
         });
         let stash = self.directory.read(&stash::name(self.checkpoint.shard))?.unwrap_or_default();

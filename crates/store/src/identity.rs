@@ -13,8 +13,8 @@ use crate::{
 };
 
 /// Version of the files and their framing. [`STATE_VERSION`] covers what entries and snapshots hold.
-pub const FORMAT_VERSION: u32 = 5;
-/// Format 3 had no rosters or witnesses, and format 2 no stretches. In format 1, too, each shard's records were all in its own pool's segments.
+pub const FORMAT_VERSION: u32 = 6;
+/// Format 5 had no volumes. Format 3 had no rosters or witnesses, and format 2 no stretches. In format 1, too, each shard's records were all in its own pool's segments.
 pub(crate) const OLDEST_FORMAT_VERSION: u32 = 1;
 /// Later versions have only appended to what this one could write, so its data needs no conversion.
 pub(crate) const OLDEST_STATE_VERSION: u32 = 1;

@@ -58,6 +58,7 @@ mod tampering;
 mod tests;
 mod token_files;
 mod tokens;
+mod volumes;
 mod writer;
 
 pub use continuity::Anchor;

@@ -161,8 +161,8 @@ impl Log {
             Done::SegmentPrepared(id) => self.segments[pool as usize].handle_prepared(id),
             Done::SegmentRemoved => {}
             Done::Stashed(shard, stashed) => return Ok(self.queue(shard).handle_stashed(stashed)),
-            Done::SnapshotWritten { shard, file, had_room } => {
-                return self.queue(shard).handle_snapshot(file, had_room);
+            Done::SnapshotWritten { shard, file, shelf } => {
+                return self.queue(shard).handle_snapshot(file, shelf);
             }
             Done::Covered { shard, serial, snapshot } => {
                 self.segments.iter_mut().for_each(|segments| segments.release(shard, serial));

@@ -15,6 +15,7 @@ use crate::{
     frame::{self, Change, Reach, Record},
     segments::Serials,
     stash::Stashed,
+    volumes::Shelf,
 };
 
 pub(crate) enum Request {
@@ -314,7 +315,13 @@ impl Queue {
     pub(crate) fn poll_chore(&mut self, stretch_bytes: usize, is_tight: bool) -> Option<Chore> {
         if let Some(Snapshot { position, bytes }) = self.compaction.take_if(|_| !self.compacting) {
             self.compacting = true;
-            return Some(Chore::WriteSnapshot { shard: self.id, file: SnapshotFile::new(position), bytes });
+            let last = self.state.as_ref().map(|state| state.shelf.clone()).unwrap_or_default();
+            return Some(Chore::WriteSnapshot {
+                shard: self.id,
+                file: SnapshotFile::new(position),
+                bytes,
+                last,
+            });
         }
         let before = self.stashed.filter(|_| !self.saving)?;
         if let Some((offset, bytes)) = self.to_stash.pop_front() {
@@ -353,23 +360,27 @@ impl Queue {
     pub(crate) fn handle_snapshot(
         &mut self,
         file: SnapshotFile,
-        had_room: bool,
+        shelf: Option<(Shelf, Vec<String>)>,
     ) -> Result<Synced, DiskError> {
         self.compacting = false;
-        if !had_room {
+        let Some((shelf, new_volumes)) = shelf else {
             return Ok(Synced {
                 compacted: Some((self.id, file.position.index, false)),
                 ..Synced::default()
             });
-        }
+        };
         if let Some(count) = self.covered_by(file.position).filter(|_| !self.held) {
             self.skip(count)?;
         }
         // If the log has been replaced meanwhile, the save only removes it.
         if let Some(state) = self.state.as_mut().filter(|state| state.holds(file.position)) {
-            state.compact(file);
+            let there: HashSet<_> = state.shelf.files(self.id).chain(new_volumes.iter().cloned()).collect();
+            if shelf.files(self.id).all(|name| there.contains(&name)) {
+                state.compact(file, shelf);
+            }
         }
         self.files.push(file.name(self.id));
+        self.files.extend(new_volumes);
         self.save_wanted = true;
         Ok(Synced::default())
     }

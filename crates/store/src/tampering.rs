@@ -50,6 +50,7 @@ fn copy_pools(from: &Path, to: &Path) -> Result<(), DiskError> {
         let stored =
             found.stored.iter().find(|stored| stored.shard == checkpoint.shard).cloned().unwrap_or_default();
         (checkpoint.entries, checkpoint.stretches) = (stored.entries, Vec::new());
+        checkpoint.shelf = Default::default();
         let snapshot = stored.snapshot.as_ref().map(|snapshot| (snapshot.bytes.clone(), Stashed::default()));
         Save::of(&mut checkpoint, snapshot, STRETCH_BYTES_MAX).run(directories(to).of(pool))?;
     }

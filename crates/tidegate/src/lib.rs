@@ -63,6 +63,7 @@ mod signal;
 mod tally;
 #[cfg(feature = "testing")]
 pub mod testing;
+pub mod topics;
 
 pub use actor::{
     Actor, ActorDef, Birth, Context, Failure, Handle, HandleSafety, Handled, SafetyContext, Time, Timer, Turn,

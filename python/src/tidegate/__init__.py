@@ -7,7 +7,7 @@
 This module blocks. `tidegate.aio` has the same classes for asyncio.
 """
 
-from ._blocking import Broadcast, Client, Endpoint, History, Sender, Sent, connect
+from ._blocking import Broadcast, Client, Endpoint, History, Reader, Sender, Sent, connect
 from ._errors import Closed, ConnectError, Detached, Error, Forbidden, NotDelivered, Unanswered, UnknownName
 from ._history import Event
 from ._native import Command, Report, Terms
@@ -29,6 +29,7 @@ __all__ = [
     "History",
     "Member",
     "NotDelivered",
+    "Reader",
     "Report",
     "Sender",
     "Sent",

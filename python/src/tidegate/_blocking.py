@@ -9,7 +9,7 @@ from typing import Any
 
 from . import _native
 from ._gateway import EndpointBase, note_closing
-from ._history import Event, HistoryBase
+from ._history import Event, ReaderBase, seconds
 from ._native import Command, Report, Terms
 from ._process import FilePath, connections, set_aside, start_connecting
 from ._sending import ClientBase, SenderBase
@@ -85,21 +85,24 @@ class Endpoint(EndpointBase):
         return self.next()
 
 
-class History(HistoryBase):
+class Reader(ReaderBase):
     """Events, in order for each actor. Iterating ends at the present, unless it follows."""
 
     def next(self, *, timeout_ms: float | None = None) -> Event | None:
         """`None` at the end. Raises `Forbidden` or `TimeoutError`."""
-        event: Event | None = json.loads(self._history.next().block(timeout_ms))
+        event: Event | None = json.loads(self._reader.next().block(timeout_ms))
         return event
 
-    def __iter__(self) -> History:
+    def __iter__(self) -> Reader:
         return self
 
     def __next__(self) -> Event:
         if (event := self.next()) is None:
             raise StopIteration
         return event
+
+
+History = Reader
 
 
 class Sender(SenderBase[Sent, Broadcast]):
@@ -145,9 +148,26 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         until: datetime | None = None,
         cursor: str = "",
         follow: bool = False,
-    ) -> History:
+    ) -> Reader:
         """The events after a cursor. The key must be an operator's, or have been issued with `--read`."""
-        return History(self._connection, actor=actor, since=since, until=until, cursor=cursor, follow=follow)
+        return Reader(self._connection.history((actor, seconds(since), seconds(until)), cursor, follow))
+
+    def subscribe(
+        self,
+        *topics: str,
+        cursor: str = "",
+        latest: bool = False,
+        actor: str | None = None,
+        since: datetime | None = None,
+        follow: bool = True,
+    ) -> Reader:
+        """The records of these topics after a cursor, and the gaps among them. In a name, `*` is any text.
+
+        With `latest`, a record is left out once a later one of its actor and topic has replaced it.
+        """
+        return Reader(
+            self._connection.subscribe(list(topics), (actor, seconds(since)), cursor, latest, follow)
+        )
 
     def inspect(self, actor: str) -> dict[str, Any]:
         """What `tidegate inspect --json` prints. Raises `Forbidden` or `Unanswered`."""

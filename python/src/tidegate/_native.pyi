@@ -8,8 +8,8 @@ __all__ = [
     "Command",
     "Connection",
     "Endpoint",
-    "History",
     "OnDrop",
+    "Reader",
     "Report",
     "Sender",
     "Service",
@@ -144,10 +144,11 @@ class OnDrop:
     def __new__(cls, call: Callable[[BaseException | None], None]) -> OnDrop: ...
 
 @final
-class History:
+class Reader:
     def next(self) -> Wait[str]: ...
     def cursor(self) -> str: ...
     def unreached(self) -> list[int]: ...
+    def is_ready(self) -> bool: ...
 
 @final
 class Connection:
@@ -158,7 +159,15 @@ class Connection:
     def inspect(self, actor: str) -> Wait[str]: ...
     def history(
         self, filter: tuple[str | None, float | None, float | None], cursor: str, follow: bool
-    ) -> History: ...
+    ) -> Reader: ...
+    def subscribe(
+        self,
+        topics: list[str],
+        filter: tuple[str | None, float | None],
+        cursor: str,
+        latest: bool,
+        follow: bool,
+    ) -> Reader: ...
     def flush(self) -> Wait[Literal[True]]: ...
     def close(self) -> Wait[Literal[True]]: ...
     def end_waits(self) -> None: ...

@@ -17,7 +17,7 @@ from typing import Any
 
 from . import _native
 from ._gateway import EndpointBase, Job, current_task, note_closing
-from ._history import Event, HistoryBase
+from ._history import Event, ReaderBase, seconds
 from ._loop import finish
 from ._native import Command, Report, Terms
 from ._process import FilePath, connections, set_aside, start_connecting
@@ -86,18 +86,21 @@ class Endpoint(EndpointBase):
         return await self.next()
 
 
-class History(HistoryBase):
+class Reader(ReaderBase):
     async def next(self) -> Event | None:
-        event: Event | None = json.loads(await finish(self._history.next()))
+        event: Event | None = json.loads(await finish(self._reader.next()))
         return event
 
-    def __aiter__(self) -> History:
+    def __aiter__(self) -> Reader:
         return self
 
     async def __anext__(self) -> Event:
         if (event := await self.next()) is None:
             raise StopAsyncIteration
         return event
+
+
+History = Reader
 
 
 class Sender(SenderBase[Sent, Broadcast]):
@@ -127,8 +130,21 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         until: datetime | None = None,
         cursor: str = "",
         follow: bool = False,
-    ) -> History:
-        return History(self._connection, actor=actor, since=since, until=until, cursor=cursor, follow=follow)
+    ) -> Reader:
+        return Reader(self._connection.history((actor, seconds(since), seconds(until)), cursor, follow))
+
+    def subscribe(
+        self,
+        *topics: str,
+        cursor: str = "",
+        latest: bool = False,
+        actor: str | None = None,
+        since: datetime | None = None,
+        follow: bool = True,
+    ) -> Reader:
+        return Reader(
+            self._connection.subscribe(list(topics), (actor, seconds(since)), cursor, latest, follow)
+        )
 
     async def inspect(self, actor: str) -> dict[str, Any]:
         found: dict[str, Any] = json.loads(await finish(self._connection.inspect(actor)))

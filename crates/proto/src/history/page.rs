@@ -57,6 +57,8 @@ pub enum Gap {
     /// The shard no longer has what the reader last had: it was restored, or went on after a loss.
     /// It has the place that the reader had.
     Rewritten(RingMark),
+    /// The shard was restored here, or went on after a loss. Only readers of topics are told.
+    Restored,
 }
 
 /// A record, with what only the program can say of it.

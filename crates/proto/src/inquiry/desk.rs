@@ -7,7 +7,7 @@
 //!
 //! A client has one case, and a replica a few. So no number of readers takes more than a few threads and replies.
 
-use super::{Freshness, Inquiry, PART_BYTES, Response, Topic};
+use super::{Freshness, Inquiry, PART_BYTES, Query, Response};
 use crate::{Blob, ClientId, Instant, Span, Term};
 
 const CASES_MAX: usize = 4;
@@ -19,7 +19,7 @@ pub(crate) type Case = (ClientId, u64);
 
 #[derive(Debug)]
 enum Stage {
-    Confirming { term: Term, index: u64, topic: Topic },
+    Confirming { term: Term, index: u64, query: Query },
     Working,
     Ready(Blob),
 }
@@ -64,17 +64,17 @@ impl Desk {
     }
 
     /// For the case that was just opened.
-    pub(crate) fn confirm_by(&mut self, term: Term, index: u64, topic: Topic) {
-        self.cases.last_mut().expect("a case was opened").2 = Stage::Confirming { term, index, topic };
+    pub(crate) fn confirm_by(&mut self, term: Term, index: u64, query: Query) {
+        self.cases.last_mut().expect("a case was opened").2 = Stage::Confirming { term, index, query };
     }
 
     /// A case that the leader of this term may read, now that it has committed this much.
-    pub(crate) fn poll_confirmed(&mut self, led: Term, committed: u64) -> Option<(Case, Topic)> {
+    pub(crate) fn poll_confirmed(&mut self, led: Term, committed: u64) -> Option<(Case, Query)> {
         self.cases.iter_mut().find_map(|(case, _, stage)| {
-            let Stage::Confirming { term, index, topic } = stage else { return None };
-            let topic = (*term == led && *index <= committed).then(|| topic.clone())?;
+            let Stage::Confirming { term, index, query } = stage else { return None };
+            let query = (*term == led && *index <= committed).then(|| query.clone())?;
             *stage = Stage::Working;
-            Some((*case, topic))
+            Some((*case, query))
         })
     }
 

@@ -13,16 +13,19 @@ pub(crate) use self::desk::{Case, Desk, Next};
 pub use self::inspection::{Inspection, Membership, Pending, TimerView};
 pub use crate::Shown;
 use crate::{
-    ActorId, Blob, NodeId,
+    ActorId, Blob, Grant, NodeId, Span,
     history::{Filter, Page, RingMark, Told},
     rules::{RuleId, RuleView},
+    topics::{PATTERNS_MAX, PageRequest, RecordPage, check_pattern},
 };
 
-/// A reply travels in parts of this size, one at a time.
+/// A reply travels in parts of this size.
 pub(crate) const PART_BYTES: usize = 16 << 10;
+/// A reader that waits for records is given an empty page after this long.
+pub(crate) const WAIT_MAX: Span = Span::millis(500);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Topic {
+pub enum Query {
     Actor(u32),
     /// What this shard keeps of rules that hold an actor of another.
     Rules(ActorId, Vec<RuleId>),
@@ -34,6 +37,16 @@ pub enum Topic {
     Stops,
     /// What rules hold back just now. Only a leader knows, and none of it is in the log.
     Held,
+    Records(Box<PageRequest>),
+}
+
+impl Query {
+    pub(crate) fn is_allowed_by(&self, grant: &Grant) -> bool {
+        let Self::Records(request) = self else { return grant.may_read() };
+        let patterns = &request.wanted.patterns;
+        (1..=PATTERNS_MAX).contains(&patterns.len())
+            && patterns.iter().all(|it| check_pattern(it).is_ok() && grant.may_subscribe(it))
+    }
 }
 
 /// Who may answer. All give only what is committed.
@@ -64,6 +77,7 @@ pub enum Finding {
         /// The backlog was too long to look through.
         is_partial: bool,
     },
+    Records(RecordPage),
 }
 
 /// The messages of one kind that one rule holds.
@@ -98,10 +112,12 @@ pub enum NoReply {
 pub(crate) struct Inquiry {
     /// A replica makes one reply for each.
     pub attempt: u64,
-    pub topic: Topic,
+    pub query: Query,
     pub freshness: Freshness,
     /// How much of that reply the client has.
     pub offset: usize,
+    /// How many parts of a page of records it takes at once. Other replies come part by part.
+    pub parts: u8,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -29,6 +29,7 @@ mod sending;
 mod sets;
 mod staged;
 mod standing;
+mod topics;
 mod traces;
 mod waits;
 

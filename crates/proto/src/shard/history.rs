@@ -3,7 +3,7 @@
 use crate::{
     Program, Shown,
     history::{Filter, Found, Gap, Happened, Page, Ring, RingMark, Seam, Told, WallTime},
-    state::{History, Position, Records, Seams},
+    state::{History, Position, Seams},
 };
 
 /// Keeps a reply to a few hundred kilobytes.
@@ -30,7 +30,7 @@ pub(crate) fn turn_page(
         let records = history.ring(ring);
         let is_as_far = is_current || mark.next <= records.end().next;
         let unknown = unknown_seam(&seams.0[ring as usize], *mark).filter(|_| is_as_far);
-        if unknown.is_some() || is_rewritten(records, *mark, is_current) {
+        if unknown.is_some() || records.is_rewritten((*mark).into(), is_current) {
             // Only the times can tell where a rollback began that no node has noticed.
             let was_read = |number, at| unknown.map_or(at <= mark.at, |next| number < next);
             let known = records.rows_from(0).take_while(|(number, row)| was_read(*number, row.at)).last();
@@ -42,7 +42,7 @@ pub(crate) fn turn_page(
         }
         if mark.next < records.start().next {
             let first = std::mem::replace(mark, seams.mark(ring, records.start())).next;
-            let is_spared = filter.slot.is_some_and(|slot| records.has_all_of(slot, first));
+            let is_spared = filter.slot.is_some_and(|slot| history.has_all_of(ring, slot, first));
             if !is_spared && filter.since.is_none_or(|since| since <= mark.at) {
                 page.found.push((ring, *mark, Found::Gap(Gap::Dropped(mark.next - first))));
             }
@@ -85,15 +85,6 @@ fn unknown_seam(seams: &[Seam], mark: RingMark) -> Option<u64> {
     (next < mark.next).then_some(next)
 }
 
-/// A replica that is merely behind has fewer records than the reader, but never other ones.
-pub(crate) fn is_rewritten(records: &Records, mark: RingMark, is_current: bool) -> bool {
-    match mark.next {
-        next if next > records.end().next => is_current,
-        next if next <= records.start().next => next == records.start().next && mark.at != records.start().at,
-        next => records.rows_from(next - 1).next().is_some_and(|(_, row)| row.at != mark.at),
-    }
-}
-
 impl Told {
     fn new(program: &dyn Program, at: WallTime, slot: Option<u32>, what: &[u8]) -> Self {
         let what = postcard::from_bytes::<Happened>(what).ok();
@@ -104,7 +95,7 @@ impl Told {
 }
 
 impl Filter {
-    fn allows_time(&self, at: WallTime) -> bool {
+    pub(super) fn allows_time(&self, at: WallTime) -> bool {
         self.since.is_none_or(|since| since <= at) && self.until.is_none_or(|until| at < until)
     }
 }

@@ -8,7 +8,7 @@ use crate::{
     ActorId, ClientId, Peer, Priority, Role, Span, codec,
     history::{Page, Ring, RingMark, STOP},
     host::Host,
-    inquiry::{Case, Finding, Inquiry, Next, Response, Topic},
+    inquiry::{Case, Finding, Inquiry, Next, Query, Response},
     job::{Task, guarded},
     net::frame::Frame,
     operations::Operation,
@@ -20,45 +20,52 @@ type Reading = Box<dyn FnOnce() -> Finding + Send>;
 impl Shard {
     pub(super) fn handle_inquiry(&mut self, host: &mut Host, client: ClientId, inquiry: Inquiry) {
         let case = (client, inquiry.attempt);
-        if !host.permit(client).is_some_and(|permit| permit.grant.may_read()) {
+        if !host.permit(client).is_some_and(|permit| inquiry.query.is_allowed_by(&permit.grant)) {
             return self.respond(host, case, Response::Forbidden);
         }
         let leads = self.role() == Role::Leader;
         if !leads {
             self.redirect(host, Peer::Client(client));
         }
+        if let Query::Records(request) = &inquiry.query {
+            return self.handle_page_request(host, client, &inquiry, request);
+        }
         match self.desk.handle(host.net.now(), client, &inquiry, leads) {
             Next::Ignore => {}
             Next::Respond(response) => self.respond(host, case, response),
             Next::Confirm => {
-                self.lead(host)
-                    .into_iter()
-                    .for_each(|(router, ref mut cx)| router.record_now(cx, Op::Nothing));
-                self.desk.confirm_by(self.replica.term(), self.replica.log().last().index, inquiry.topic);
+                let (term, index) = self.begin_confirming(host);
+                self.desk.confirm_by(term, index, inquiry.query);
             }
-            Next::Read => self.read(host, case, inquiry.topic, false),
+            Next::Read => self.read(host, case, inquiry.query, false),
         }
+    }
+
+    /// Logs an entry whose commit shows that this replica still leads.
+    pub(super) fn begin_confirming(&mut self, host: &mut Host) -> (crate::Term, u64) {
+        self.lead(host).into_iter().for_each(|(router, ref mut cx)| router.record_now(cx, Op::Nothing));
+        (self.replica.term(), self.replica.log().last().index)
     }
 
     pub(super) fn read_confirmed(&mut self, host: &mut Host) {
         while self.role() == Role::Leader
-            && let Some((case, topic)) =
+            && let Some((case, query)) =
                 self.desk.poll_confirmed(self.replica.term(), self.replica.committed())
         {
-            self.read(host, case, topic, true);
+            self.read(host, case, query, true);
         }
     }
 
-    fn read(&mut self, host: &mut Host, case: Case, topic: Topic, is_current: bool) {
-        match topic {
+    fn read(&mut self, host: &mut Host, case: Case, query: Query, is_current: bool) {
+        match query {
             // Those who follow the history mostly find nothing new.
-            Topic::History { from, .. } if from == ends(&self.state, &self.state.added.history) => {
+            Query::History { from, .. } if from == ends(&self.state, &self.state.added.history) => {
                 let nothing = Finding::History(Page { end: from, ..Page::default() });
                 self.handle_reply(host, case, codec::exactly(&nothing));
             }
-            Topic::Held => self.handle_reply(host, case, codec::exactly(&self.held(host))),
-            topic => {
-                let read = self.reading(host, topic, is_current);
+            Query::Held => self.handle_reply(host, case, codec::exactly(&self.held(host))),
+            query => {
+                let read = self.reading(host, query, is_current);
                 // An empty reply cannot be decoded, which its asker takes for none.
                 let read = move || guarded(|| Ok(codec::exactly(&read()))).unwrap_or_default();
                 self.start_in_background(host, Task::Read(case, Box::new(read)));
@@ -67,11 +74,14 @@ impl Shard {
     }
 
     pub(super) fn handle_reply(&mut self, host: &mut Host, case: Case, reply: crate::Blob) {
+        if self.readers.handle_reply(case, &reply) {
+            return;
+        }
         let first = self.desk.handle_reply(host.net.now(), case, reply);
         self.respond(host, case, first);
     }
 
-    fn respond(&self, host: &mut Host, (client, attempt): Case, response: Response) {
+    pub(super) fn respond(&self, host: &mut Host, (client, attempt): Case, response: Response) {
         let what = Box::new(Operation::Response { attempt, response });
         let send_by = host.net.step.send_by(Priority::Control, Span::ZERO);
         host.net.send(Peer::Client(client), send_by, Frame::Operation { shard: self.id, what });
@@ -82,11 +92,11 @@ impl Shard {
         self.leader.as_ref().map_or(unknown, |leader| leader.router.held(&**host.program()))
     }
 
-    fn reading(&self, host: &Host, topic: Topic, is_current: bool) -> Reading {
+    fn reading(&self, host: &Host, query: Query, is_current: bool) -> Reading {
         let (committed, program, shard) = (self.replica.committed(), host.program().clone(), self.id);
         let history = || self.state.added.history.as_of(committed);
-        match topic {
-            Topic::History { from, filter } => {
+        match query {
+            Query::History { from, filter } => {
                 let history = history();
                 let seams = self.state.seams(&history);
                 Box::new(move || {
@@ -99,7 +109,7 @@ impl Shard {
                     ))
                 })
             }
-            Topic::Stops => {
+            Query::Stops => {
                 let (history, rules, cluster) = (history(), host.rules().clone(), host.net.cluster.clone());
                 let end = ends(&self.state, &history);
                 Box::new(move || {
@@ -111,14 +121,15 @@ impl Shard {
                     Finding::Stops { stops: history::stops(&history, &*program, None), end, are_declared }
                 })
             }
-            Topic::Held => {
+            Query::Records(_) => unreachable!("topics are served apart"),
+            Query::Held => {
                 let held = self.held(host);
                 Box::new(move || held)
             }
-            Topic::Actor(slot) => self.inspecting(host, move |it| {
+            Query::Actor(slot) => self.inspecting(host, move |it| {
                 Finding::Actor(it.inspect(ActorId { shard, slot }).map(Box::new))
             }),
-            Topic::Rules(actor, rules) => {
+            Query::Rules(actor, rules) => {
                 self.inspecting(host, move |it| Finding::Rules(it.shared_rules(actor, &rules)))
             }
         }

@@ -65,6 +65,8 @@ impl Sizes {
 
 pub(super) struct Snapshots {
     sizes: Sizes,
+    /// Those of its state's bytes that a disk writes only once, if they have been counted.
+    slab_bytes: Option<usize>,
     /// Where the snapshot that is being made was taken, and the log's bytes then if it is for the disk.
     making: Option<(u64, Option<usize>)>,
     made: Option<Snapshot>,
@@ -90,6 +92,7 @@ impl Snapshots {
     pub(super) fn new(sizes: Sizes, stashed: Vec<u8>) -> Self {
         Self {
             sizes,
+            slab_bytes: None,
             making: None,
             made: None,
             saving: None,
@@ -116,6 +119,7 @@ impl Snapshots {
             }
             Write::Install(Snapshot { position, bytes }) => {
                 self.sizes = Sizes { state_bytes: bytes.len(), index: position.index, log_bytes: 0 };
+                self.slab_bytes = None;
                 (self.saving, self.copied_then) = ((position.index > 0).then_some((position.index, 0)), 0);
             }
             Write::Meta(_) => {}
@@ -146,9 +150,14 @@ impl Snapshots {
         self.affords() == Priority::Safety
     }
 
+    /// What the disk writes again for each snapshot.
+    fn rewritten_bytes(&self) -> usize {
+        self.sizes.state_bytes.saturating_sub(self.slab_bytes.unwrap_or(0))
+    }
+
     /// `seed` keeps replicas that started together from all being busy with a snapshot at once.
     fn is_due(&self, now: Instant, seed: usize, copied: u64, is_short: bool) -> bool {
-        let (Sizes { state_bytes, log_bytes, .. }, sixteenths) = (self.sizes, seed % 17);
+        let (state_bytes, log_bytes, sixteenths) = (self.rewritten_bytes(), self.sizes.log_bytes, seed % 17);
         let small = COMPACT_BYTES.max(2 * state_bytes) / 8 * (2 + sixteenths);
         let large = COMPACT_SLACK + state_bytes / 64 * (32 + sixteenths);
         let is_worthwhile = log_bytes > small.min(large)
@@ -212,6 +221,7 @@ impl Shard {
     }
 
     fn make_snapshot(&mut self, host: &mut Host) {
+        self.snapshots.slab_bytes.get_or_insert_with(|| self.state.slabs().map(|slab| slab.len()).sum());
         let (now, snapshots, committed) = (host.net.now(), &self.snapshots, self.replica.committed());
         let is_large = snapshots.sizes.state_bytes > LARGE_BYTES;
         let seed = FxBuildHasher.hash_one((self.id, host.id(), snapshots.sizes.index)) as usize;
@@ -223,7 +233,7 @@ impl Shard {
             || snapshots.sizes.log_bytes.max(self.replica.log().bytes_after(snapshots.sizes.index));
         let is_pressing = host.room.is_exhausted()
             && (self.pool == Pool::Equipment
-                || snapshots.sizes.state_bytes <= held_snapshot_bytes(self.pool))
+                || snapshots.rewritten_bytes() <= held_snapshot_bytes(self.pool))
             && snapshots.is_due_when_full(now, log_bytes());
         let for_disk = snapshots.saving.is_none()
             && committed > snapshots.sizes.index
@@ -253,6 +263,7 @@ impl Shard {
             && self.replica.log().holds(snapshot.position)
         {
             snapshots.sizes.state_bytes = snapshot.bytes.len();
+            snapshots.slab_bytes = Some(snapshot.bytes.slab_bytes());
             snapshots.transfers.offer(host.id(), now, &snapshot);
             if let Some(covered) = covered.filter(|_| index > snapshots.sizes.index) {
                 snapshots.saving = Some((index, covered));

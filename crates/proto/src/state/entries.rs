@@ -116,7 +116,7 @@ impl State {
             }
             _ => {
                 let op: Op = reader.read()?;
-                if !matches!(op, Op::Timer { .. } | Op::Id(_)) {
+                if !matches!(op, Op::Timer { .. } | Op::Id(_) | Op::Topic(_)) {
                     self.patch(index, patches)?;
                 }
                 self.apply(index, &op, events)?;

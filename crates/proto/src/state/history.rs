@@ -1,18 +1,14 @@
 //! A shard's [history](crate::history): two rings of records, and the stops that have had no resume.
-//!
-//! A ring is a queue of small chunks, which a copy for a snapshot shares. The oldest chunk goes when the ring is full.
 
-use std::{
-    collections::{BTreeMap, VecDeque},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
+use super::ring::{Position, Records, Row};
 use crate::{
-    Blob, Kind, codec,
+    Blob, Kind,
     history::{Ring, RingMark, Seam, WallTime},
-    tables::journal::{Journal, Journaled, Table},
+    tables::journal::{Journaled, Table},
 };
 
 const CHUNK_BYTES: usize = 4 << 10;
@@ -39,13 +35,6 @@ pub(crate) enum Latching {
     Seam,
 }
 
-/// The number of a ring's next record, and the time of the one before.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Position {
-    pub next: u64,
-    pub at: WallTime,
-}
-
 /// Those of each ring, the oldest first.
 pub(crate) struct Seams(pub [Vec<Seam>; 2]);
 
@@ -64,111 +53,40 @@ struct Drops {
     latest: BTreeMap<u32, u64>,
 }
 
-/// One record, as a ring has it.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Row<'a> {
-    /// Counts the records of both rings.
-    pub order: u64,
-    pub at: WallTime,
-    pub slot: Option<u32>,
-    #[serde(serialize_with = "write_whole")]
-    pub what: &'a [u8],
-}
-
-/// Serde would write the same bytes one at a time, and each replica writes several rows for each stop.
-fn write_whole<S: serde::Serializer>(bytes: &[u8], serializer: S) -> Result<S::Ok, S::Error> {
-    serializer.serialize_bytes(bytes)
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-struct Chunk {
-    rows: Vec<u8>,
-    /// After its last row.
-    end: Position,
-}
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Records {
-    /// After the last row that was dropped.
-    start: Position,
-    chunks: VecDeque<Arc<Chunk>>,
-    bytes: usize,
-    #[serde(skip)]
-    drops: Option<Arc<Drops>>,
-}
-
-#[derive(Clone, Debug)]
-enum Undo {
-    /// The last chunk was this long, or with 0 not there.
-    Push {
-        bytes: usize,
-        end: Position,
-    },
-    Drop {
-        chunk: Arc<Chunk>,
-        start: Position,
-    },
-}
-
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     rings: [Records; 2],
     /// By actor and resume: the first stop since that resume.
     stops: Table<(u32, Kind), (WallTime, Blob)>,
     #[serde(skip)]
-    journal: Journal<(Ring, Undo)>,
+    drops: [Option<Arc<Drops>>; 2],
 }
 
-impl Chunk {
-    fn rows(&self) -> impl Iterator<Item = Row<'_>> {
-        let mut rest = &self.rows[..];
-        std::iter::from_fn(move || {
-            let row;
-            (row, rest) = postcard::take_from_bytes(rest).ok()?;
-            Some(row)
-        })
-    }
-}
-
-impl Records {
-    /// Whether it surely still has all of an actor's records from this number on.
-    pub(crate) fn has_all_of(&self, slot: u32, from: u64) -> bool {
-        self.drops.as_ref().is_some_and(|drops| {
+impl History {
+    /// Whether a ring surely still has all of an actor's records from this number on.
+    pub(crate) fn has_all_of(&self, ring: Ring, slot: u32, from: u64) -> bool {
+        self.drops[ring as usize].as_ref().is_some_and(|drops| {
             let latest = drops.latest.get(&slot.min(crate::FIRST_SPAWNED_SLOT));
             drops.known_from <= from && latest.is_none_or(|&latest| latest < from)
         })
     }
 
-    /// This is never undone, since it can only cost a reader a needless gap.
-    fn note_dropping(&mut self, first: &Chunk) {
-        let known_from = self.start.next;
-        let drops = self.drops.get_or_insert_with(|| Drops { known_from, latest: BTreeMap::new() }.into());
-        let drops = Arc::make_mut(drops);
-        for (number, slot) in
-            (known_from..).zip(first.rows()).filter_map(|(number, row)| Some((number, row.slot?)))
-        {
-            drops.latest.insert(slot.min(crate::FIRST_SPAWNED_SLOT), number);
+    /// What it notes is never undone, since that can only cost a reader a needless gap.
+    fn drop_oldest(&mut self, index: u64, ring: Ring) {
+        let records = &mut self.rings[ring as usize];
+        let (known_from, first) = (records.start().next, records.first_within(ring.bytes_max()));
+        if first == known_from {
+            return;
         }
+        let drops = self.drops[ring as usize]
+            .get_or_insert_with(|| Drops { known_from, latest: BTreeMap::new() }.into());
+        let dropped = records.rows_from(known_from).take_while(|(number, _)| *number < first);
+        Arc::make_mut(drops).latest.extend(
+            dropped.filter_map(|(number, row)| Some((row.slot?.min(crate::FIRST_SPAWNED_SLOT), number))),
+        );
+        records.drop_below(index, first);
     }
 
-    pub(crate) fn start(&self) -> Position {
-        self.start
-    }
-
-    pub(crate) fn end(&self) -> Position {
-        self.chunks.back().map_or(self.start, |chunk| chunk.end)
-    }
-
-    /// Those from this number on, each with its own.
-    pub(crate) fn rows_from(&self, number: u64) -> impl Iterator<Item = (u64, Row<'_>)> {
-        let skipped = self.chunks.partition_point(|chunk| chunk.end.next <= number);
-        let first = skipped.checked_sub(1).map_or(self.start, |before| self.chunks[before].end).next;
-        let rows = self.chunks.range(skipped..).flat_map(|chunk| chunk.rows());
-        (first..).zip(rows).skip_while(move |(own, _)| *own < number)
-    }
-}
-
-impl History {
     pub(crate) fn ring(&self, ring: Ring) -> &Records {
         &self.rings[ring as usize]
     }
@@ -213,27 +131,8 @@ impl History {
         }
         let order = self.rings.iter().fold(0, |sum: u64, records| sum.wrapping_add(records.end().next));
         let records = &mut self.rings[ring as usize];
-        let end = records.end();
-        if records.chunks.back().is_none_or(|chunk| chunk.rows.len() >= CHUNK_BYTES) {
-            records.chunks.push_back(Arc::default());
-        }
-        let chunk = Arc::make_mut(records.chunks.back_mut().expect("there is one now"));
-        let bytes = chunk.rows.len();
-        codec::append(&Row { order, at, slot, what }, &mut chunk.rows);
-        if chunk.rows.len() >= CHUNK_BYTES {
-            chunk.rows.shrink_to_fit();
-        }
-        chunk.end = Position { next: end.next.saturating_add(1), at };
-        records.bytes = records.bytes.saturating_add(chunk.rows.len() - bytes);
-        self.journal.note(index, || (ring, Undo::Push { bytes, end }));
-        while records.bytes > ring.bytes_max()
-            && let Some(chunk) = records.chunks.pop_front()
-        {
-            records.note_dropping(&chunk);
-            let start = std::mem::replace(&mut records.start, chunk.end);
-            records.bytes = records.bytes.saturating_sub(chunk.rows.len());
-            self.journal.note(index, || (ring, Undo::Drop { chunk, start }));
-        }
+        records.push(index, &Row { order, at, slot, what }, CHUNK_BYTES);
+        self.drop_oldest(index, ring);
     }
 }
 
@@ -273,27 +172,12 @@ impl super::State {
 impl Journaled for History {
     fn undo(&mut self, index: u64) {
         self.stops.undo(index);
-        while let Some((ring, undo)) = self.journal.pop_after(index) {
-            let records = &mut self.rings[ring as usize];
-            match undo {
-                Undo::Drop { chunk, start } => {
-                    (records.start, records.bytes) = (start, records.bytes + chunk.rows.len());
-                    records.chunks.push_front(chunk);
-                }
-                Undo::Push { bytes, end } => {
-                    let chunk = Arc::make_mut(records.chunks.back_mut().expect("a row was pushed"));
-                    records.bytes -= chunk.rows.len() - bytes;
-                    chunk.rows.truncate(bytes);
-                    chunk.end = end;
-                    records.chunks.pop_back_if(|_| bytes == 0);
-                }
-            }
-        }
+        self.rings.iter_mut().for_each(|ring| ring.undo(index));
     }
 
     fn commit(&mut self, index: u64) {
         self.stops.commit(index);
-        self.journal.commit(index, drop);
+        self.rings.iter_mut().for_each(|ring| ring.commit(index));
     }
 }
 
@@ -302,6 +186,7 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+    use crate::codec;
 
     proptest! {
         #![proptest_config(ProptestConfig::with_cases(6))]
@@ -323,8 +208,8 @@ mod tests {
                 let from = records.start().next + pushed.len() as u64 % 3;
                 let kept = records.rows_from(from).map(|(number, row)| (number, (row.order, row.what.len())));
                 prop_assert!(kept.eq((0..).zip(pushed.iter().copied()).skip(from as usize)));
-                prop_assert!(records.bytes <= ring.bytes_max());
-                prop_assert!(records.start().next == 0 || records.bytes > ring.bytes_max() - 2 * CHUNK_BYTES);
+                prop_assert!(records.bytes() <= ring.bytes_max());
+                prop_assert!(records.start().next == 0 || records.bytes() > ring.bytes_max() - 2 * CHUNK_BYTES);
             }
             while let Some(expected) = earlier.pop() {
                 history = history.as_of(earlier.len() as u64);

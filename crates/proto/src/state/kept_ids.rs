@@ -176,6 +176,10 @@ impl KeptIds {
         meter::walk((0..).map_while(|at| self.rows.get(at)))
     }
 
+    pub(super) fn chunks(&self) -> impl Iterator<Item = &Slab> {
+        self.rows.chunks.iter()
+    }
+
     pub(super) fn push(&mut self, index: u64, row: &KeptId) {
         meter::add(meter::CHANGE);
         let (at, rows) = (self.len(), &mut self.rows);

@@ -42,6 +42,11 @@ impl<U> Journal<U> {
         self.changes.back_mut().filter(|(at, _)| *at == index).map(|(_, change)| change)
     }
 
+    /// The changes of the entries after `index`, in order.
+    pub(crate) fn after(&self, index: u64) -> impl Iterator<Item = &U> {
+        self.changes.range(self.changes.partition_point(|(at, _)| *at <= index)..).map(|(_, change)| change)
+    }
+
     pub(crate) fn pop_after(&mut self, index: u64) -> Option<U> {
         self.committed = self.committed.min(index);
         self.changes.pop_back_if(|(at, _)| *at > index).map(|(_, change)| change)

@@ -1,7 +1,7 @@
 //! A cluster with time to spare keeps no program waiting for a tick.
 
 use tidegate_proto::{
-    inquiry::{Freshness, Topic},
+    inquiry::{Freshness, Query},
     *,
 };
 
@@ -58,7 +58,7 @@ fn an_inspection_waits_for_no_tick() {
         let (client, actor) = (lab.client, planner(0, 0));
         for _ in 0..5 {
             lab.with_client(client, |it, _| {
-                it.inquire(actor.shard, Topic::Actor(actor.slot), Freshness::Current)
+                it.inquire(actor.shard, Query::Actor(actor.slot), Freshness::Current)
             });
             // The simulator charges 10 ms for reading any state.
             lab.run_for(ms(10 + 5));

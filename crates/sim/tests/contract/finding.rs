@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_proto::{
-    inquiry::{Freshness, Topic},
+    inquiry::{Freshness, Query},
     *,
 };
 
@@ -58,7 +58,7 @@ fn a_reader_finds_a_shard_that_its_key_does_not_name() {
         &[0, 1, 2],
         |lab| {
             let reader = lab.add_client(Grant { reads: true, ..key_for("Equipment-3-0") });
-            lab.with_client(reader, |client, _| client.inquire(SHARD, Topic::Stops, Freshness::Any));
+            lab.with_client(reader, |client, _| client.inquire(SHARD, Query::Stops, Freshness::Any));
             lab.run_for(Span::secs(4));
             let reply = lab.with_client(reader, |client, _| client.poll_reply());
             assert!(matches!(reply, Some((_, Ok(_)))), "{reply:?}");

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidegate_proto::{
     history::{Ending, Filter, Found, Gap, Happened, RingMark},
-    inquiry::{Finding, Freshness, Reply, Topic},
+    inquiry::{Finding, Freshness, Query, Reply},
     rules::Rules,
     *,
 };
@@ -39,7 +39,7 @@ impl Reader {
 
     /// Gives who answered.
     fn read_on(&mut self, lab: &mut Lab, freshness: Freshness) -> Freshness {
-        let topic = Topic::History { from: self.place, filter: self.filter };
+        let topic = Query::History { from: self.place, filter: self.filter };
         lab.with_client(self.client, |client, _| client.inquire(MACHINE.shard, topic, freshness));
         let reply = loop {
             lab.run_for(ms(5));

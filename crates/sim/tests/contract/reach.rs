@@ -1,7 +1,7 @@
 //! Clients and leaders that have no link with each other, though other nodes reach both.
 
 use tidegate_proto::{
-    inquiry::{Freshness, Topic},
+    inquiry::{Freshness, Query},
     *,
 };
 use tidegate_sim::{Conditions, Ends, World};
@@ -64,7 +64,7 @@ fn a_client_that_is_cut_off_from_only_the_leader_reads_what_is_current() {
         cut(lab);
         let reader = lab.add_client(Grant::everything());
         lab.run_for(ms(500));
-        lab.with_client(reader, |it, _| it.inquire(carrier(0, 0).shard, Topic::Stops, Freshness::Current));
+        lab.with_client(reader, |it, _| it.inquire(carrier(0, 0).shard, Query::Stops, Freshness::Current));
         lab.run_for(Span::secs(4));
         let (_, reply) = lab.with_client(reader, |client, _| client.poll_reply()).unwrap();
         assert_eq!(reply.unwrap().freshness, Freshness::Current);

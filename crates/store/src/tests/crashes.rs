@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use fastrand::Rng;
 use tidegate_proto::{
-    Lane, Pool, Position, ShardId, Snapshot, StoredShard, Term, Write, replication::mark_damaged,
+    Lane, Pool, Position, Rope, ShardId, Slab, Snapshot, StoredShard, Term, Write, replication::mark_damaged,
 };
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
@@ -33,6 +33,21 @@ fn acknowledged_writes_survive_crashes_at_any_call() {
 fn likewise_when_snapshots_pass_writes_that_wait_for_room() {
     let run = |seed| World { lacks_room: true, ..World::new(seed, false) }.run().acknowledged;
     assert!(seeds().map(run).sum::<usize>() > 10 * seeds().count());
+}
+
+#[test]
+fn likewise_when_snapshots_share_volumes() {
+    let run =
+        |seed| World { has_slabs: true, lacks_room: seed % 3 == 0, ..World::new(seed, seed % 3 == 1) }.run();
+    assert!(seeds().map(|seed| run(seed).volumes).sum::<usize>() > seeds().count() / 4);
+}
+
+/// With a few slabs, most of which the snapshots of nearby entries have too.
+fn with_slabs(bytes: &[u8], index: u64) -> Rope {
+    let slab =
+        |number: u64| Slab::from(Vec::from_iter((0..1100 + number).map(|at| (at * (number + 1)) as u8)));
+    let slabs = Vec::from_iter((index..index + 6).map(slab));
+    Rope::encoding(&(index, &slabs, bytes), [].into_iter(), slabs.iter())
 }
 
 #[test]
@@ -86,6 +101,7 @@ struct Totals {
     acknowledged: usize,
     rolled_back: usize,
     marked: usize,
+    volumes: usize,
 }
 
 struct World {
@@ -94,6 +110,7 @@ struct World {
     corrupting: bool,
     corrupted: bool,
     lacks_room: bool,
+    has_slabs: bool,
     /// A start has crashed since the corruption, perhaps after it had marked a shard.
     was_interrupted: bool,
     disk: SimulatedDisk,
@@ -120,6 +137,7 @@ impl World {
             corrupting,
             corrupted: false,
             lacks_room: false,
+            has_slabs: false,
             was_interrupted: false,
             disk: SimulatedDisk::default(),
             shards: (0..3).map(ShardId).map(|shard| (shard, History::from(empty(shard)))).collect(),
@@ -149,6 +167,8 @@ impl World {
         let snapshots =
             self.shards.values().filter(|shard| shard.states[0].stored.snapshot.is_some()).count();
         assert_eq!((count(".draft"), count(".snapshot")), (0, snapshots), "seed {}: litter", self.seed);
+        self.totals.volumes = count(".volume");
+        assert!(self.totals.volumes <= 6 * snapshots, "seed {}: litter", self.seed);
         self.totals
     }
 
@@ -250,7 +270,8 @@ impl World {
                 let index = rng.u64(committed + 1..=last);
                 let covered =
                     state.stored.entries.iter().find(|entry| entry.position.index == index).unwrap();
-                let snapshot = Snapshot { position: covered.position, bytes: bytes.into() };
+                let bytes = if self.has_slabs { with_slabs(&bytes, index) } else { bytes.into() };
+                let snapshot = Snapshot { position: covered.position, bytes };
                 state.compactions.push(snapshot.clone());
                 Request::Compact(snapshot)
             }

@@ -31,6 +31,7 @@ pub(super) trait RawTurn {
     fn cancel_timer(&mut self, kind: Kind, key: u32);
     fn spawn(&mut self, actor_type: ActorType, saved: Blob) -> Result<ActorId, SpawnError>;
     fn retire(&mut self);
+    fn publish(&mut self, record: proto::topics::Published<'_>);
     fn set_membership(&mut self, set: SetId, wanted: bool);
 }
 
@@ -56,6 +57,10 @@ impl RawTurn for proto::Turn<'_> {
 
     fn spawn(&mut self, actor_type: ActorType, saved: Blob) -> Result<ActorId, SpawnError> {
         proto::Turn::spawn(self, actor_type, saved)
+    }
+
+    fn publish(&mut self, record: proto::topics::Published<'_>) {
+        proto::Turn::publish(self, record);
     }
 
     fn retire(&mut self) {
@@ -125,7 +130,7 @@ pub struct Turn<'a> {
     /// The kind under which its message came, which is all that rules and grants know of it.
     came_as: Option<Kind>,
     thread: Cell<Option<Thread>>,
-    failure: Cell<Option<CodecError>>,
+    pub(super) failure: Cell<Option<CodecError>>,
 }
 
 impl<'a> Turn<'a> {

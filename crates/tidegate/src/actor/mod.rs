@@ -5,6 +5,7 @@ mod definition;
 mod disposal;
 mod live;
 mod membership;
+mod publishing;
 mod spawning;
 mod state;
 mod time;

@@ -2,13 +2,13 @@
 
 use tidegate_proto::{
     Lane, ShardId,
-    inquiry::{Freshness, NoReply, Reply, Topic},
+    inquiry::{Freshness, NoReply, Query, Reply},
 };
 
 use super::Client;
 use crate::Unknown;
 
-/// Why an actor or the history could not be read.
+/// Why an actor, the history or a topic could not be read.
 #[derive(Clone, Debug, PartialEq, thiserror::Error, miette::Diagnostic)]
 #[non_exhaustive]
 pub enum ReadError {
@@ -19,6 +19,15 @@ pub enum ReadError {
     #[error("this key may not read states or the history")]
     #[diagnostic(help("use an operator's key, or one from `key issue NAME --read`"))]
     Forbidden,
+    /// No pattern of the key covers one of the reader's.
+    #[error("this key may not read all of these topics")]
+    #[diagnostic(help(
+        "ask only for those that it names, or use a key from `key issue NAME --topic PATTERN`"
+    ))]
+    TopicForbidden,
+    /// The texts are not names of topics, or patterns.
+    #[error("{0}")]
+    Pattern(String),
     /// None of its replicas answered for three seconds, or only one that cannot know whether the actor lives.
     #[error("no replica of shard {0} answered")]
     #[diagnostic(help("`status` says what the shard is waiting for"))]
@@ -57,12 +66,12 @@ impl Inquiries {
         &self.client
     }
 
-    pub(crate) fn ask(&self, shard: ShardId, topic: Topic, freshness: Freshness) {
+    pub(crate) fn ask(&self, shard: ShardId, query: Query, freshness: Freshness) {
         self.client.connection().handle.with(Lane::Prompt, |hub, client, _| {
             if hub.has_ended() {
                 _ = self.answered.try_send((shard, Err(ReadError::Disconnected)));
             } else {
-                hub.inquiries.insert(client.inquire(shard, topic, freshness), (shard, self.answered.clone()));
+                hub.inquiries.insert(client.inquire(shard, query, freshness), (shard, self.answered.clone()));
             }
         });
     }

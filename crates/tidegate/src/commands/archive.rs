@@ -1,4 +1,4 @@
-//! The file of `history --append`.
+//! The file of `history --append` and `subscribe --append`.
 
 use std::{
     fs::{self, File},
@@ -53,7 +53,8 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<FileLock> {
     }
     let file = File::options().read(true).append(true).create(true).open(path).into_diagnostic()?;
     ensure!(file.metadata().into_diagnostic()?.is_file(), "it is not a plain file; use --json and --cursor");
-    let lock = FileLock::try_take(file).map_err(|_| miette!("another `history` is writing to it"))?;
+    let lock =
+        FileLock::try_take(file).map_err(|_| miette!("another `history` or `subscribe` is writing to it"))?;
     let file = lock.file();
     let (mut reader, mut line, mut whole) = (BufReader::new(file), Vec::new(), 0);
     let mut saved = cursor.clone();
@@ -69,7 +70,10 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<FileLock> {
         }
         let read = serde_json::from_slice(&line).ok().filter(|_| line.ends_with(b"\n"));
         let passed = read.and_then(|Line { id }| cursor.pass_towards(id, &mut saved).ok());
-        ensure!(passed.is_some(), "line {number} is not an event that `history` wrote");
+        ensure!(
+            passed.is_some(),
+            "line {number} is not an event that `history` wrote, nor a record of `subscribe`"
+        );
         whole += line.len() as u64;
     }
     file.set_len(whole).into_diagnostic()?;

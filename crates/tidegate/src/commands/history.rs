@@ -1,30 +1,21 @@
 //! `history` and `inspect`.
 
-use std::{
-    collections::VecDeque,
-    fs,
-    io::{self, Write},
-    path::{Path, PathBuf},
-    time::{Duration, SystemTime},
-};
+use std::{path::PathBuf, time::SystemTime};
 
-use futures_lite::{FutureExt, future::block_on};
 use humantime_serde::re::humantime::parse_duration;
 use jiff::{Timestamp, ToSpan, ZonedDateTime, civil, tz::TimeZone};
-use miette::{IntoDiagnostic, WrapErr, ensure, miette};
+use miette::{IntoDiagnostic, ensure};
 
-use super::{Access, archive::Archive, remark, say};
+use super::{
+    Access,
+    copying::{Copier, json_line},
+    say,
+};
 use crate::{
     Client, Error, ReadError,
-    history::{self, Cursor, Event, Filter},
-    millis,
+    history::{Event, Filter},
     observe::printable_json,
 };
-
-/// While it follows, it looks this often whether its place has changed, or the shards that it cannot reach.
-const LOOK_EVERY: Duration = millis(250);
-/// A long backlog is written and its cursor saved after this many events.
-const SAVE_EVERY: usize = 10_000;
 
 fn connect(access: &Access, actor: Option<&str>) -> miette::Result<Client> {
     let (layout, key) = access.load()?;
@@ -108,7 +99,7 @@ pub struct History {
     append: Option<PathBuf>,
 }
 
-fn parse_time(text: &str) -> Result<SystemTime, String> {
+pub(super) fn parse_time(text: &str) -> Result<SystemTime, String> {
     time_at(text.trim(), &ZonedDateTime::now())
         .and_then(|time| time.try_into().ok())
         .ok_or_else(|| "write 14:02, \"2027-01-06 14:02\", or how long ago, such as 10m".into())
@@ -137,137 +128,15 @@ impl History {
             "--since is not before --until"
         );
         let client = connect(&self.access, self.actor.as_deref())?;
-        let mut cursor = self.cursor.as_deref().map(load_cursor).transpose()?.unwrap_or_default();
-        let archive = self
-            .append
-            .as_deref()
-            .map(|path| Archive::open(path, &mut cursor).wrap_err_with(|| cannot("use", path)));
-        let archive = archive.transpose()?;
+        let (copier, cursor) = Copier::open(self.cursor.as_deref(), self.append.as_deref())?;
         let filter = Filter { actor: self.actor.clone(), since: self.since, until: self.until };
         let history = client.history(&filter, cursor)?;
-        let mut history = if self.follow { history.follow() } else { history };
-        match self.copy(&client, &mut history, archive) {
-            // As under `| head`.
-            Err(why) if why.downcast_ref::<ReaderGone>().is_some() => return Ok(()),
-            copied => copied?,
-        }
-        let unreached = history.unreached();
-        ensure!(unreached.is_empty() || client.nodes_connected() > 0, Error::unreachable(client.refusal()));
-        ensure!(unreached.is_empty(), "{}", lacking(&unreached));
-        Ok(())
+        let history = if self.follow { history.follow() } else { history };
+        copier.run(&client, history.0, self.last, |event| match self.json || self.append.is_some() {
+            true => json_line(event),
+            false => Ok(format!("{}  {}", local_time(event), event.line())),
+        })
     }
-
-    fn copy(
-        &self,
-        client: &Client,
-        history: &mut history::History,
-        mut archive: Option<Archive>,
-    ) -> miette::Result<()> {
-        let mut out = Vec::new();
-        let (mut latest, mut unsaved, mut warned) = (VecDeque::new(), 0, Vec::new());
-        // The archive may have been ahead of the saved cursor, and may be rotated before the next event.
-        let mut saved = history.cursor().clone();
-        self.cursor.iter().try_for_each(|path| save_cursor(path, &saved))?;
-        loop {
-            let quiet = async {
-                async_io::Timer::after(LOOK_EVERY).await;
-                None
-            };
-            let next = block_on(async { Some(history.next().await) }.or(quiet)).transpose()?;
-            let has_ended = matches!(next, Some(None));
-            latest.extend(next.flatten());
-            match self.last {
-                Some(last) if !has_ended => drop(latest.drain(..latest.len().saturating_sub(last))),
-                _ => {
-                    unsaved += latest
-                        .drain(..)
-                        .map(|event| self.print(&mut out, &event))
-                        .sum::<miette::Result<usize>>()?
-                }
-            }
-            if has_ended || unsaved >= SAVE_EVERY || unsaved > 0 && !history.is_ready() {
-                match &mut archive {
-                    Some(archive) => archive.append(&out).wrap_err("cannot write the events")?,
-                    None => io::stdout().write_all(&out).map_err(write_error)?,
-                }
-                out.clear();
-                unsaved = 0;
-            }
-            // It also moves past what the filter leaves out.
-            if unsaved == 0 && self.cursor.is_some() && *history.cursor() != saved {
-                saved = history.cursor().clone();
-                self.cursor.iter().try_for_each(|path| save_cursor(path, &saved))?;
-            }
-            if has_ended {
-                return Ok(());
-            } else if self.follow && history.unreached() != warned {
-                warned = history.unreached();
-                match client.refusal().filter(|_| client.nodes_connected() == 0) {
-                    Some(refusal) => return Err(Error::unreachable(Some(refusal)).into()),
-                    None if warned.is_empty() => remark("Every shard answers again."),
-                    None => remark(lacking(&warned)),
-                }
-            }
-        }
-    }
-
-    /// Gives the number of lines.
-    fn print(&self, out: &mut impl Write, event: &Event) -> miette::Result<usize> {
-        let line = match self.json || self.append.is_some() {
-            true => printable_json(&serde_json::to_string(event).into_diagnostic()?),
-            false => format!("{}  {}", local_time(event), event.line()),
-        };
-        writeln!(out, "{line}").map(|()| 1).map_err(write_error)
-    }
-}
-
-#[derive(Debug, thiserror::Error, miette::Diagnostic)]
-#[error("its reader has gone")]
-struct ReaderGone;
-
-fn write_error(why: io::Error) -> miette::Report {
-    if why.kind() == io::ErrorKind::BrokenPipe {
-        ReaderGone.into()
-    } else {
-        miette!("cannot write the events: {why}")
-    }
-}
-
-fn lacking(shards: &[u32]) -> String {
-    let shards: Vec<_> = shards.iter().map(ToString::to_string).collect();
-    format!(
-        "the latest events may be missing for these shards, whose leaders did not answer: {}",
-        shards.join(" ")
-    )
-}
-
-fn cannot(what: &str, path: &Path) -> String {
-    format!("cannot {what} {}", path.display())
-}
-
-fn load_cursor(path: &Path) -> miette::Result<Cursor> {
-    match fs::read_to_string(path) {
-        // Better to fail now than after printing.
-        Err(why) if why.kind() == io::ErrorKind::NotFound => {
-            beside(path).map(|_| Cursor::default()).into_diagnostic()
-        }
-        read => read.into_diagnostic().and_then(|text| Ok(text.parse()?)),
-    }
-    .wrap_err_with(|| cannot("use", path))
-}
-
-fn beside(path: &Path) -> io::Result<tempfile::NamedTempFile> {
-    tempfile::NamedTempFile::new_in(std::path::absolute(path)?.parent().ok_or(io::ErrorKind::IsADirectory)?)
-}
-
-fn save_cursor(path: &Path, cursor: &Cursor) -> miette::Result<()> {
-    let save = || {
-        let mut file = beside(path)?;
-        file.write_all(format!("{cursor}\n").as_bytes())?;
-        file.as_file().sync_data()?;
-        io::Result::Ok(file.persist(path)?)
-    };
-    save().map(drop).into_diagnostic().wrap_err_with(|| cannot("write", path))
 }
 
 #[cfg(test)]

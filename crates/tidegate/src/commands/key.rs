@@ -75,9 +75,12 @@ struct Issue {
     /// An endpoint that it may attach as; repeat for more [default: none]
     #[arg(long = "endpoint", value_name = "NAME")]
     endpoints: Vec<String>,
-    /// Let it read every actor's state and the history
+    /// Let it read every actor's state, the history and every topic
     #[arg(long)]
     read: bool,
+    /// Topics that it may read, by a name in which `*` is any text; repeat for more [default: none]
+    #[arg(long = "topic", value_name = "PATTERN", value_parser = super::subscribe::pattern)]
+    topics: Vec<String>,
     /// Let it change the cluster, and read
     #[arg(long)]
     operator: bool,
@@ -233,9 +236,10 @@ impl Issue {
             self.any_target
                 || self.operator
                 || self.read
+                || !self.topics.is_empty()
                 || !self.targets.is_empty()
                 || !self.endpoints.is_empty(),
-            help = "add --target, --any-target, --endpoint or --read",
+            help = "add --target, --any-target, --endpoint, --topic or --read",
             "this key would allow nothing"
         );
         let path = self.out.clone().unwrap_or_else(|| default_path(file, &self.name));
@@ -307,6 +311,7 @@ impl Issue {
             operator: self.operator,
             kinds,
             reads: self.read,
+            topics: self.topics.clone(),
         })
     }
 }

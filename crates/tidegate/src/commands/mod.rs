@@ -4,6 +4,7 @@ mod amending;
 mod archive;
 mod check;
 mod code;
+mod copying;
 mod ending;
 mod history;
 mod init;
@@ -19,6 +20,7 @@ mod own_files;
 mod revocations;
 mod seen;
 mod send;
+mod subscribe;
 mod up;
 mod watch;
 
@@ -83,6 +85,8 @@ pub enum Standard {
     Inspect(history::Inspect),
     /// Print who stopped what, what was withheld and why, and what operators did
     History(history::History),
+    /// Print what actors publish to some topics, as JSON, until Ctrl-C
+    Subscribe(subscribe::Subscribe),
     /// Serve a page that shows the cluster as it runs, until Ctrl-C
     Live(observe::Live),
     /// The commands that move shards
@@ -112,6 +116,7 @@ impl Standard {
             Self::Explain(command) => command.run(app),
             Self::Inspect(command) => command.run(),
             Self::History(command) => command.run(),
+            Self::Subscribe(command) => command.run(),
             Self::Live(command) => command.run(),
             Self::Operate(command) => command.run(),
             Self::Send(command) => command.run(),

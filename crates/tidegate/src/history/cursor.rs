@@ -1,15 +1,18 @@
-//! A reader's place in the history of every shard.
+//! A reader's place in the history or the topics of every shard.
 
-use std::{collections::BTreeMap, fmt, str::FromStr};
+use std::{collections::BTreeMap, fmt, ops::Range, str::FromStr};
 
 use tidegate_proto::{
     ShardId,
-    history::{Ring, RingMark, Seam},
+    history::{RingMark, Seam},
+    topics::{Bookmark, Branch},
 };
 
 use crate::ReadError;
 
 const PREFIX: &str = "tidegate-1";
+/// The history's two, and that of the topics.
+const RINGS: u8 = 3;
 
 /// How far a reader has come. As text it is one line, with up to 60 bytes for each shard, and 110 after a restore. The default, like an
 /// empty text, is before everything.
@@ -17,7 +20,7 @@ const PREFIX: &str = "tidegate-1";
 pub struct Cursor {
     /// A hash of its name.
     cluster: Option<u32>,
-    marks: BTreeMap<(ShardId, Ring), RingMark>,
+    marks: BTreeMap<(ShardId, u8), Bookmark>,
 }
 
 impl Cursor {
@@ -25,10 +28,21 @@ impl Cursor {
     /// its cursor from the latest of them.
     pub fn pass(&mut self, id: &str) -> Result<(), ReadError> {
         let read = || {
-            let [shard, ring, next, at] = *id.split('~').next()?.split('.').collect::<Vec<_>>() else {
+            let [shard, ring, next, at, ref rest @ ..] =
+                *id.split('~').next()?.split('.').collect::<Vec<_>>()
+            else {
                 return None;
             };
-            let place = (ShardId(shard.parse().ok()?), *Ring::ALL.get(ring.parse::<usize>().ok()?)?);
+            let place = (ShardId(shard.parse().ok()?), ring.parse().ok().filter(|&ring| ring < RINGS)?);
+            let branch = match rest {
+                [] => Branch::default(),
+                [tag, parent, shared] => Branch {
+                    tag: tag.parse().ok()?,
+                    parent: parent.parse().ok()?,
+                    shared: shared.parse().ok()?,
+                },
+                _ => return None,
+            };
             let seam = match id.split('~').find_map(|part| part.strip_prefix('@')) {
                 Some(seam) => {
                     let (next, at) = seam.split_once('.')?;
@@ -36,7 +50,8 @@ impl Cursor {
                 }
                 None => None,
             };
-            Some((place, RingMark { next: next.parse().ok()?, at: at.parse().ok()?, seam }))
+            let mark = RingMark { next: next.parse().ok()?, at: at.parse().ok()?, seam };
+            Some((place, Bookmark { mark, branch }))
         };
         let (place, mark) =
             read().ok_or_else(|| ReadError::Cursor(format!("{id:.60?} is not an event's id")))?;
@@ -50,31 +65,36 @@ impl Cursor {
         let mut passed = Self::default();
         passed.pass(id)?;
         let had = id.split('~').skip(1).find_map(|part| part.split_once('.')?.0.parse::<u64>().ok());
-        for (place, mark) in passed.marks {
-            if saved.marks.get(&place).is_some_and(|saved| Some(saved.next) <= had) {
+        for (place, own) in passed.marks {
+            if saved.marks.get(&place).is_some_and(|saved| Some(saved.mark.next) <= had) {
                 saved.marks.remove(&place);
             }
-            self.marks
-                .insert(place, *saved.marks.get(&place).filter(|it| it.next > mark.next).unwrap_or(&mark));
+            self.marks.insert(
+                place,
+                *saved.marks.get(&place).filter(|it| it.mark.next > own.mark.next).unwrap_or(&own),
+            );
         }
         Ok(())
     }
 
-    pub(super) fn bind(mut self, cluster: u32) -> Result<Self, ReadError> {
+    pub(super) fn bind(mut self, cluster: u32, rings: Range<u8>) -> Result<Self, ReadError> {
         match self.cluster.replace(cluster) {
             Some(other) if other != cluster => {
                 Err(ReadError::Cursor("the cursor is another cluster's".into()))
+            }
+            _ if self.marks.keys().any(|(_, ring)| !rings.contains(ring)) => {
+                Err(ReadError::Cursor("the history and topics cannot share a cursor".into()))
             }
             _ => Ok(self),
         }
     }
 
-    pub(super) fn marks(&self, shard: ShardId) -> [RingMark; 2] {
-        Ring::ALL.map(|ring| self.marks.get(&(shard, ring)).copied().unwrap_or_default())
+    pub(super) fn marks(&self, shard: ShardId, first: u8) -> [Bookmark; 2] {
+        [first, first + 1].map(|ring| self.marks.get(&(shard, ring)).copied().unwrap_or_default())
     }
 
-    pub(super) fn set(&mut self, shard: ShardId, ring: Ring, mark: RingMark) {
-        if mark == RingMark::default() {
+    pub(super) fn set(&mut self, shard: ShardId, ring: u8, mark: Bookmark) {
+        if mark == Bookmark::default() {
             self.marks.remove(&(shard, ring));
         } else {
             self.marks.insert((shard, ring), mark);
@@ -82,9 +102,12 @@ impl Cursor {
     }
 }
 
-pub(super) fn id(shard: ShardId, ring: Ring, mark: RingMark) -> String {
+pub(crate) fn id(shard: ShardId, ring: u8, Bookmark { mark, branch }: Bookmark) -> String {
     let seam = mark.seam.map(|Seam { next, at }| format!("~@{next}.{at}")).unwrap_or_default();
-    format!("{}.{}.{}.{}{seam}", shard.0, ring as usize, mark.next, mark.at)
+    let Branch { tag, parent, shared } = branch;
+    let branch =
+        if branch == Branch::default() { String::new() } else { format!(".{tag}.{parent}.{shared}") };
+    format!("{}.{ring}.{}.{}{branch}{seam}", shard.0, mark.next, mark.at)
 }
 
 /// It ends in a word, so that one which is cut short cannot be read.
@@ -125,7 +148,7 @@ mod tests {
             let mut saved: Cursor = "tidegate-1,,0.0.9.90~@2.20,end".parse().unwrap();
             let mut cursor = saved.clone();
             ids.iter().for_each(|id| cursor.pass_towards(id, &mut saved).unwrap());
-            id(ShardId(0), Ring::Safety, cursor.marks(ShardId(0))[0])
+            id(ShardId(0), 0, cursor.marks(ShardId(0), 0)[0])
         };
         assert_eq!(after(&["0.0.5.50~@2.20"]), "0.0.9.90~@2.20");
         assert_eq!(after(&["0.0.10.99~@2.20"]), "0.0.10.99~@2.20");
@@ -134,14 +157,14 @@ mod tests {
 
     #[test]
     fn a_cursor_reads_back_whole_or_not_at_all() {
-        let mut cursor = Cursor::default().bind(0xabc).unwrap();
-        ["3.0.17.1700000000000000", "3.1.2.-5", "3.0.18.1700000000000001"]
+        let mut cursor = Cursor::default().bind(0xabc, 0..2).unwrap();
+        ["3.0.17.1700000000000000", "3.1.2.-5.77.0.1", "3.0.18.1700000000000001"]
             .into_iter()
             .for_each(|id| cursor.pass(id).unwrap());
-        assert_eq!(cursor.marks(ShardId(3)).map(|mark| mark.next), [18, 2]);
+        assert_eq!(cursor.marks(ShardId(3), 0).map(|it| it.mark.next), [18, 2]);
         let text = cursor.to_string();
         assert_eq!(format!("{text}\r\n").parse(), Ok(cursor.clone()));
         assert!((1..text.len()).all(|length| text[..length].parse::<Cursor>().is_err()));
-        assert!(cursor.bind(0xabd).is_err());
+        assert!(cursor.clone().bind(0xabd, 0..2).is_err() && cursor.bind(0xabc, 2..3).is_err());
     }
 }

@@ -16,14 +16,22 @@
 
 mod cursor;
 mod event;
+pub(crate) mod pages;
 mod reader;
 
 use std::time::{Duration, SystemTime};
 
-use tidegate_proto::history::WallTime;
+use tidegate_proto::{
+    ShardId,
+    history::{self as stored, WallTime},
+};
 
-pub(crate) use self::event::{name_of_actor, name_of_source, raw_json};
 pub use self::{cursor::Cursor, event::Event, reader::History};
+pub(crate) use self::{
+    cursor::id,
+    event::{gap_id, name_of_actor, name_of_source, raw_json, rfc3339},
+};
+use crate::{Client, ReadError};
 
 /// Which events to give. `None` allows all.
 #[derive(Clone, Debug, Default)]
@@ -36,13 +44,22 @@ pub struct Filter {
     pub until: Option<SystemTime>,
 }
 
+impl Filter {
+    /// With the shard of its actor, if it names one.
+    pub(crate) fn resolve(&self, client: &Client) -> Result<(Option<ShardId>, stored::Filter), ReadError> {
+        let actor = self.actor.as_deref().map(|name| client.directory().any_actor(name)).transpose()?;
+        let [since, until] = [self.since, self.until].map(|time| time.map(wall_time));
+        Ok((actor.map(|it| it.shard), stored::Filter { slot: actor.map(|it| it.slot), since, until }))
+    }
+}
+
 fn wall_time(time: SystemTime) -> WallTime {
     let since = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
     since.as_micros().try_into().unwrap_or(WallTime::MAX)
 }
 
 /// A node's clock may say anything, and only these years can be printed.
-fn system_time(time: WallTime) -> SystemTime {
+pub(crate) fn system_time(time: WallTime) -> SystemTime {
     const YEAR_9999: WallTime = 253_370_764_800_000_000;
     SystemTime::UNIX_EPOCH + Duration::from_micros(time.clamp(0, YEAR_9999) as u64)
 }

@@ -179,6 +179,8 @@ struct FileSettings {
     takeover_delay: Time,
     replace_after: Time,
     keep_ids_for: Time,
+    keep_records_for: Time,
+    shard_records_mib: Option<usize>,
     planning_workers: Option<u32>,
     shard_memory_mib: Option<usize>,
 }
@@ -193,13 +195,18 @@ impl FileSettings {
             (self.takeover_delay, &mut settings.takeover_delay),
             (self.replace_after, &mut settings.replace_after),
             (self.keep_ids_for, &mut settings.keep_ids_for),
+            (self.keep_records_for, &mut settings.keep_records_for),
         ] {
             *setting = time.map_or(*setting, |time| Span::from(*time));
         }
         settings.drift_ppm = self.drift_ppm.unwrap_or(settings.drift_ppm);
         settings.planning_workers = self.planning_workers.unwrap_or(settings.planning_workers);
-        settings.shard_memory =
-            self.shard_memory_mib.map_or(settings.shard_memory, |mib| mib.saturating_mul(1 << 20));
+        for (mib, bytes) in [
+            (self.shard_memory_mib, &mut settings.shard_memory),
+            (self.shard_records_mib, &mut settings.shard_records),
+        ] {
+            *bytes = mib.map_or(*bytes, |mib| mib.saturating_mul(1 << 20));
+        }
         settings
     }
 }

@@ -7,7 +7,7 @@ use serde::Serialize;
 use serde_json::value::RawValue;
 use tidegate_proto::{
     ActorId, Address, Priority, ShardId, Span,
-    inquiry::{self, Finding, Freshness, Reply, Shown, Topic},
+    inquiry::{self, Finding, Freshness, Query, Reply, Shown},
     rules::{self, RuleId},
 };
 
@@ -144,7 +144,7 @@ impl Client {
     pub async fn inspect(&self, actor: &str) -> Result<Inspection, ReadError> {
         let (names, inquiries) = (self.directory(), Inquiries::new(self));
         let id = names.any_actor(actor)?;
-        inquiries.ask(id.shard, Topic::Actor(id.slot), Freshness::Current);
+        inquiries.ask(id.shard, Query::Actor(id.slot), Freshness::Current);
         let Reply { from, freshness, finding } = inquiries.next().await.1?;
         let Finding::Actor(Some(mut found)) = finding else {
             // A replica that is behind has not seen the latest spawns.
@@ -159,7 +159,7 @@ impl Client {
             others.for_each(|&shard| kept.entry(shard).or_default().push(rule.id));
         }
         kept.iter().for_each(|(&shard, ids)| {
-            inquiries.ask(shard, Topic::Rules(id, ids.clone()), Freshness::Current)
+            inquiries.ask(shard, Query::Rules(id, ids.clone()), Freshness::Current)
         });
         for _ in 0..kept.len() {
             let (shard, Ok(Reply { freshness, finding: Finding::Rules(parts), .. })) = inquiries.next().await

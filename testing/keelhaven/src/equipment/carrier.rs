@@ -26,6 +26,7 @@ impl Handle<Bring> for Carrier {
     fn handle(&mut self, bring: Bring, cx: &mut Context<Self>) -> Handled {
         cx.latch()?.require_off()?;
         cx.send(cx.own_endpoint("drive")?, &bring, Terms::control(millis(100)));
+        cx.publish("jobs", &bring);
         self.job = Some(Job { crane: cx.directory().find(&bring.crane)?, container: bring.container });
         Ok(())
     }

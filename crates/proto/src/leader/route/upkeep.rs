@@ -6,7 +6,7 @@ use crate::{
     leader::{
         context::Context,
         forgetting::{self, SWEEP_EVERY},
-        rules, send_ids,
+        rules, send_ids, topics,
     },
     state::{Op, Window},
     stream::Party,
@@ -29,6 +29,7 @@ impl Router {
         let now = cx.host.net.now();
         self.tend_schedule(cx);
         send_ids::forget_old(cx);
+        topics::drop_old(cx);
         self.route(cx);
         if self.upkeep.fade_at <= now {
             self.upkeep.fade_at = now + FADE_EVERY;

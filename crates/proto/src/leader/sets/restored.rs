@@ -19,12 +19,13 @@ use super::{
 };
 use crate::{
     ShardId,
-    leader::{context::Context, disagreements, losses, recorder},
+    leader::{context::Context, disagreements, losses, recorder, topics},
     state::{Fact, Lack, Life, Op},
 };
 
 pub(in crate::leader) fn note_restore(cx: &mut Context) {
     cx.log.record(recorder::of_restore(&cx.host));
+    topics::note_restore(cx);
     note_going_back(cx);
 }
 

@@ -18,7 +18,8 @@ use crate::{ClusterFile, Error};
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "It adds and retires nodes, and changes the rules, addresses, replace_after, takeover_delay, \
-                        shard_memory_mib and keep_ids_for. It refuses a file with any other change, and says how that one is made."
+                        shard_memory_mib, keep_ids_for, keep_records_for and shard_records_mib. \
+                        It refuses a file with any other change, and says how that one is made."
 )]
 pub struct Apply {
     /// The cluster file, in place of --cluster

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 use tidegate_proto::{
     ActorId, Priority, ShardId,
     history::{Found, Happened, Page, Ring, RingMark},
-    inquiry::{Finding, Freshness, Holdup, Reply, Topic},
+    inquiry::{Finding, Freshness, Holdup, Query, Reply},
 };
 
 use super::{
@@ -153,13 +153,13 @@ impl Equipment {
         let feeds = (0..).map(ShardId).zip(&mut self.feeds);
         for (shard, feed) in feeds.filter(|(_, feed)| !self.is_forbidden && feed.asked.is_empty()) {
             let news = feed.place.filter(|_| feed.stops_are_known);
-            let topic = news.map_or(Topic::Stops, |from| Topic::History { from, filter: Default::default() });
+            let topic = news.map_or(Query::Stops, |from| Query::History { from, filter: Default::default() });
             // Only a leader that can still commit is sure to know of every stop.
             let freshness = if feed.is_unknown(now) { Freshness::Current } else { Freshness::Leader };
             inquiries.ask(shard, topic, freshness);
             feed.asked.push_back(now);
             if feed.down_since.is_none() && feed.held_asked.is_none_or(|at| now - at >= ASK_FOR_HELD_EVERY) {
-                inquiries.ask(shard, Topic::Held, Freshness::Leader);
+                inquiries.ask(shard, Query::Held, Freshness::Leader);
                 feed.asked.push_back(now);
                 feed.held_asked = Some(now);
             }

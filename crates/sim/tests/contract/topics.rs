@@ -1,0 +1,237 @@
+//! What a turn publishes reaches each reader once, or the reader is told why not.
+
+use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
+
+use tidegate_proto::{
+    history::{Gap, RingMark},
+    inquiry::{Finding, Freshness, NoReply, Query},
+    topics::{Bookmark, PageRequest, Published, Wanted},
+    *,
+};
+
+use crate::{
+    lab::*,
+    puppet::*,
+    send_ids::black_out,
+    swarm_of_feeds::{back_up, restore},
+};
+
+/// A record's note, or a gap.
+pub(crate) type Found = Result<u32, Gap>;
+
+/// What a reader has stored, together with its cursor. It outlasts the reader's process.
+#[derive(Default)]
+pub(crate) struct Stored {
+    /// With the true time of its arrival, and the place after it.
+    pub found: BTreeMap<ShardId, Vec<(Span, RingMark, Found)>>,
+    cursor: BTreeMap<ShardId, Bookmark>,
+    is_forbidden: bool,
+}
+
+pub(crate) struct Reader {
+    pub client: ClientId,
+    pub wanted: Wanted,
+    pub stored: Rc<RefCell<Stored>>,
+}
+
+pub(crate) fn all_of(pattern: &str) -> Wanted {
+    Wanted { patterns: vec![pattern.into()], ..Wanted::default() }
+}
+
+impl Reader {
+    pub(crate) fn start(lab: &mut Lab, wanted: Wanted) -> Self {
+        Self::start_with(lab, Grant::everything(), wanted, Rc::default())
+    }
+
+    pub(crate) fn restart(&mut self, lab: &mut Lab) {
+        lab.kill(Peer::Client(self.client));
+        *self = Self::start_with(lab, Grant::everything(), self.wanted.clone(), self.stored.clone());
+    }
+
+    fn start_with(lab: &mut Lab, grant: Grant, wanted: Wanted, stored: Rc<RefCell<Stored>>) -> Self {
+        let mut unasked = Vec::from_iter((0..2 * NODES).map(|it| (ShardId(it), Freshness::Current, false)));
+        let (mut asked, clock, own, shared) =
+            (BTreeMap::new(), lab.true_clock(), wanted.clone(), stored.clone());
+        let client = lab.add_driven_client(grant, move |client: &mut Client, _| {
+            let stored = &mut *shared.borrow_mut();
+            while let Some((number, reply)) = client.poll_reply() {
+                let shard = asked.remove(&number).unwrap();
+                match reply.map(|it| it.finding) {
+                    Ok(Finding::Records(page)) => {
+                        let note = |(_, record): (u32, Published<'_>)| record.json.trim().parse().unwrap();
+                        let found =
+                            page.iter().map(|(place, found)| (clock.now(), place.mark, found.map(note)));
+                        stored.found.entry(shard).or_default().extend(found);
+                        stored.cursor.insert(shard, page.end);
+                        let freshness = if page.is_behind { Freshness::Current } else { Freshness::Leader };
+                        unasked.push((shard, freshness, !page.has_more));
+                    }
+                    Err(NoReply::Forbidden) => stored.is_forbidden = true,
+                    _ => unasked.push((shard, Freshness::Leader, true)),
+                }
+            }
+            for (shard, freshness, waits) in unasked.drain(..) {
+                let from = stored.cursor.get(&shard).copied().unwrap_or_default();
+                let request = Box::new(PageRequest { reader: 0, wanted: own.clone(), from, waits });
+                asked.insert(client.inquire(shard, Query::Records(request), freshness), shard);
+            }
+            Instant::NEVER
+        });
+        Self { client, wanted, stored }
+    }
+
+    fn found(&self, shard: ShardId) -> Vec<Found> {
+        self.stored.borrow().found.get(&shard).into_iter().flatten().map(|(.., found)| *found).collect()
+    }
+}
+
+/// Publishes the note of a turn's letter, in at least so many bytes.
+pub(crate) fn publish(turn: &mut Turn<'_>, topic: &str, note: u32, bytes: usize) {
+    turn.publish(Published { topic, kind: "note", json: &(note.to_string() + &" ".repeat(bytes)) });
+}
+
+fn publishing(lab: &mut Lab, to: ActorId, topic: &'static str, bytes: usize) -> Letter {
+    let letter = lab.note(to);
+    let note = note_of(&letter.payload);
+    lab.script(&letter, move |turn, _| publish(turn, topic, note, bytes));
+    letter
+}
+
+fn deliver(lab: &mut Lab, to: ActorId, topic: &'static str, bytes: usize) -> Found {
+    let letter = publishing(lab, to, topic, bytes);
+    let sent = lab.send(&letter, control(300));
+    lab.expect_delivered(&sent);
+    Ok(note_of(&letter.payload))
+}
+
+const SHARD: ShardId = ShardId(1);
+
+#[test]
+fn a_reader_is_under_50_ms_behind_a_turn_that_is_in_no_hurry() {
+    in_lab(|lab| {
+        let reader = Reader::start(lab, all_of("moves"));
+        for wait in [100, 3, 17, 480, 530, 2_100] {
+            lab.run_for(ms(wait));
+            let letter = publishing(lab, planner(0, 0), "moves", 0);
+            let sent = lab.send(&letter, terms(Priority::Bulk, 5_000));
+            lab.expect_delivered(&sent);
+            let ran = lab.turn_of(&letter).unwrap().ended;
+            let (arrived, _, found) = *reader.stored.borrow().found[&SHARD].last().unwrap();
+            assert!(found == Ok(note_of(&letter.payload)) && arrived - ran < ms(50), "{:?}", arrived - ran);
+        }
+    });
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_its_followers_gives_no_record_of_a_turn_that_never_counts() {
+    in_lab(|lab| {
+        let (reader, lost) = (Reader::start(lab, all_of("*")), publishing(lab, planner(0, 0), "moves", 0));
+        lab.run_for(ms(100));
+        let side = [node(0), Peer::Client(reader.client), Peer::Client(lab.client)];
+        let cut = lab.partition(side);
+        lab.send(&lost, control(100));
+        lab.run_for(Span::secs(1));
+        lab.heal(cut);
+        lab.await_settled(Span::secs(5));
+        let kept = deliver(lab, planner(0, 0), "moves", 0);
+        lab.run_for(Span::secs(2));
+        assert_eq!(reader.found(SHARD), [kept]);
+    });
+}
+
+#[test]
+fn what_leaves_by_size_or_age_is_a_gap_and_each_actors_latest_stays() {
+    let lab = Lab::new(1, |setup| {
+        let settings = &mut Arc::make_mut(&mut setup.cluster).settings;
+        (settings.shard_records, settings.keep_records_for) = (1 << 20, Span::secs(20));
+    });
+    lab.run(|lab| {
+        let live = Reader::start(lab, all_of("*"));
+        let mut all = vec![deliver(lab, planner(0, 1), "a", 0), deliver(lab, planner(0, 1), "b", 0)];
+        all.extend((0..30).map(|_| deliver(lab, planner(0, 0), "a", 100_000)));
+        let read = |lab: &mut Lab, wanted| {
+            let reader = Reader::start(lab, wanted);
+            lab.run_for(ms(500));
+            reader.found(SHARD)
+        };
+        assert_eq!(read(lab, all_of("*")), [&[Err(Gap::Dropped(22))], &all[22..]].concat());
+        // A blackout makes no record older.
+        black_out(lab, Span::secs(30));
+        lab.run_for(Span::secs(10));
+        all.push(deliver(lab, planner(0, 2), "c", 0));
+        assert_eq!(read(lab, all_of("*")).len(), 12);
+        lab.run_for(Span::secs(12));
+        assert_eq!(read(lab, all_of("*")), [Err(Gap::Dropped(32)), all[32]]);
+        let latest = |pattern| Wanted { latest_only: true, ..all_of(pattern) };
+        assert_eq!(read(lab, latest("*")), [all[0], all[1], all[31], all[32]]);
+        assert_eq!(read(lab, latest("a")), [all[0], all[31]]);
+        assert_eq!(live.found(SHARD), all);
+    });
+}
+
+#[test]
+fn a_reader_that_followed_the_wrong_backup_goes_back_exactly_to_what_the_right_one_shares() {
+    in_lab(|lab| {
+        let mut reader = Reader::start(lab, all_of("*"));
+        let (first, older) = (deliver(lab, planner(0, 0), "moves", 0), back_up(lab));
+        lab.await_settled(Span::secs(5));
+        let (second, newer) = (deliver(lab, planner(0, 0), "moves", 0), back_up(lab));
+        lab.run_for(Span::secs(3));
+        assert_eq!(reader.found(SHARD), [first, second]);
+        for (copy, shared, again) in [(&older, 1, None), (&newer, 1, Some(second)), (&newer, 2, None)] {
+            reader.stored.borrow_mut().found.clear();
+            restore(lab, copy);
+            reader.restart(lab);
+            lab.await_settled(Span::secs(5));
+            let new = deliver(lab, planner(0, 0), "moves", 0);
+            lab.run_for(Span::secs(2));
+            let (_, back_to, gap) = reader.stored.borrow().found[&SHARD][0];
+            assert!(matches!(gap, Err(Gap::Rewritten(_))) && back_to.next == shared, "{gap:?} {back_to:?}");
+            let mut found = reader.found(SHARD);
+            found.dedup_by(|one, other| [*one, *other] == [Err(Gap::Restored); 2]);
+            assert_eq!(found[1..], Vec::from_iter(again.into_iter().chain([Err(Gap::Restored), new])));
+        }
+    });
+}
+
+#[test]
+fn a_key_reads_only_the_patterns_that_its_own_cover() {
+    in_lab(|lab| {
+        let all = [deliver(lab, planner(0, 0), "moves/quay", 0), deliver(lab, planner(0, 0), "wages", 0)];
+        for (pattern, allowed) in
+            [("moves/*", &all[..1]), ("moves/q*", &all[..1]), ("m*", &[]), ("wages", &[])]
+        {
+            let grant = Grant { operator: false, topics: vec!["moves/*".into()], ..Grant::everything() };
+            let reader = Reader::start_with(lab, grant, all_of(pattern), Rc::default());
+            lab.run_for(ms(300));
+            assert_eq!(
+                (&reader.found(SHARD)[..], reader.stored.borrow().is_forbidden),
+                (allowed, allowed.is_empty())
+            );
+        }
+    });
+}
+
+#[test]
+fn stops_are_on_time_while_ten_readers_catch_up_over_a_narrow_link_and_one_freezes() {
+    Lab::new(1, |_| {}).run(|lab| {
+        // 100 Mbit a second out of each node.
+        let (clock, free_at) = (lab.true_clock(), RefCell::new(BTreeMap::new()));
+        lab.queue_sends(move |from, _, bytes| {
+            let mut free_at = free_at.borrow_mut();
+            let at = free_at.entry(from).or_insert(Span::ZERO);
+            *at = clock.now().max(*at) + Span(80 * bytes as i64);
+            Some(*at - clock.now())
+        });
+        let all = Vec::from_iter((0..150).map(|_| deliver(lab, planner(0, 0), "scans", 20_000)));
+        let readers = Vec::from_iter((0..10).map(|_| Reader::start(lab, all_of("scans"))));
+        lab.keep_stopping(0, ms(300));
+        lab.pause(Peer::Client(readers[0].client));
+        lab.keep_stopping(0, Span::secs(6));
+        assert!(readers[1..].iter().all(|reader| reader.found(SHARD) == all));
+        assert!(readers[0].found(SHARD).len() < all.len());
+        lab.resume(Peer::Client(readers[0].client));
+        lab.run_for(Span::secs(3));
+        assert_eq!(readers[0].found(SHARD), all);
+    });
+}

@@ -1,0 +1,195 @@
+//! Reads the shards' rings a page at a time, and merges them. The history and the topics are both read through this.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    ops::Range,
+    time::{Duration, Instant},
+};
+
+use futures_lite::FutureExt;
+use tidegate_proto::{
+    ShardId,
+    history::WallTime,
+    inquiry::{Finding, Freshness, Query, Reply},
+    name_hash,
+    topics::Bookmark,
+};
+
+use super::Cursor;
+use crate::{Client, Directory, ReadError, client::Inquiries, millis};
+
+const POLL_EVERY: Duration = millis(250);
+
+/// A reader's place in each ring of a [`Source`].
+pub(crate) type Marks = [Bookmark; 2];
+
+/// What is being read.
+pub(crate) trait Source {
+    type Item;
+    /// What cursors call its rings.
+    const RINGS: Range<u8>;
+    /// Whether a shard keeps a query until it has something new. Otherwise it is asked again and again.
+    const WAITS: bool;
+    const FORBIDDEN: ReadError;
+
+    fn query(&self, from: Marks, waits: bool) -> Query;
+    fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Self::Item>>;
+}
+
+pub(crate) struct Page<T> {
+    /// Each with its ring, and the place after it.
+    pub found: VecDeque<(u8, Bookmark, T)>,
+    pub end: Marks,
+    pub has_more: bool,
+    pub is_behind: bool,
+}
+
+struct Feed<T> {
+    /// What is left of the last.
+    page: Page<T>,
+    is_asking: bool,
+    freshness: Freshness,
+}
+
+pub(crate) struct Pages<S: Source> {
+    source: S,
+    inquiries: Inquiries,
+    pub cursor: Cursor,
+    feeds: BTreeMap<ShardId, Feed<S::Item>>,
+    /// The first item of each feed that has one.
+    heads: BTreeSet<(WallTime, ShardId)>,
+    /// Feeds whose next item may come before those.
+    awaited: BTreeSet<ShardId>,
+    unreached: BTreeSet<u32>,
+    /// If it follows: when to ask all again.
+    poll_at: Option<Instant>,
+    failure: Option<ReadError>,
+}
+
+impl<S: Source> Pages<S> {
+    pub(crate) fn new(
+        client: &Client,
+        source: S,
+        only: Option<ShardId>,
+        after: Cursor,
+    ) -> Result<Self, ReadError> {
+        let (inquiries, cursor) =
+            (Inquiries::new(client), after.bind(name_hash(client.cluster_name()), S::RINGS)?);
+        let all = (0..client.directory().cluster().shards.len() as u32).map(ShardId);
+        let awaited = BTreeSet::from_iter(all.filter(|&shard| only.is_none_or(|only| only == shard)));
+        let feed = |&shard| {
+            let (found, end) = (VecDeque::new(), cursor.marks(shard, S::RINGS.start));
+            let page = Page { found, end, has_more: true, is_behind: false };
+            (shard, Feed { page, is_asking: false, freshness: Freshness::Current })
+        };
+        let feeds = awaited.iter().map(feed).collect();
+        let (heads, unreached, poll_at, failure) = Default::default();
+        let mut pages =
+            Self { source, inquiries, cursor, feeds, heads, awaited, unreached, poll_at, failure };
+        pages.ask_all();
+        Ok(pages)
+    }
+
+    pub(crate) fn follow(self) -> Self {
+        Self { poll_at: Some(Instant::now() + POLL_EVERY), ..self }
+    }
+
+    pub(crate) fn follows(&self) -> bool {
+        self.poll_at.is_some()
+    }
+
+    /// Whether its shards answer as soon as they have something. It then waits for none to merge with another.
+    fn is_live(&self) -> bool {
+        S::WAITS && self.follows()
+    }
+
+    pub(crate) fn unreached(&self) -> Vec<u32> {
+        self.unreached.iter().copied().collect()
+    }
+
+    pub(crate) fn is_ready(&self) -> bool {
+        (self.awaited.is_empty() || self.is_live()) && !self.heads.is_empty()
+    }
+
+    /// Cancelling the wait loses nothing.
+    pub(crate) async fn next(&mut self) -> Result<Option<S::Item>, ReadError> {
+        loop {
+            while let Some(answer) = self.inquiries.try_next() {
+                self.take(answer);
+            }
+            self.failure.clone().map_or(Ok(()), Err)?;
+            if self.poll_at.is_some_and(|at| at <= Instant::now()) {
+                self.poll_at = Some(Instant::now() + POLL_EVERY);
+                self.ask_all();
+            }
+            if self.is_ready() || self.awaited.is_empty() && !self.follows() {
+                return Ok(self.pop());
+            }
+            let poll = self.poll_at.map_or_else(async_io::Timer::never, async_io::Timer::at);
+            let polled = async {
+                poll.await;
+                None
+            };
+            if let Some(answer) = async { Some(self.inquiries.next().await) }.or(polled).await {
+                self.take(answer);
+            }
+        }
+    }
+
+    fn ask_all(&mut self) {
+        Vec::from_iter(self.feeds.keys().copied()).into_iter().for_each(|shard| self.ask(shard));
+    }
+
+    fn ask(&mut self, shard: ShardId) {
+        let is_live = self.is_live();
+        let Feed { page, is_asking, freshness } = self.feeds.get_mut(&shard).expect("it has a feed");
+        if page.found.is_empty() && !std::mem::replace(is_asking, true) {
+            self.inquiries.ask(shard, self.source.query(page.end, is_live && !page.has_more), *freshness);
+        }
+    }
+
+    fn take(&mut self, (shard, answer): (ShardId, Result<Reply, ReadError>)) {
+        let feed = self.feeds.get_mut(&shard).expect("it was asked");
+        (feed.is_asking, feed.page.has_more) = (false, false);
+        self.awaited.remove(&shard);
+        self.unreached.insert(shard.0);
+        match answer {
+            Ok(Reply { freshness, finding, .. }) => {
+                let Some(page) = S::read(self.inquiries.client().directory(), shard, finding) else {
+                    return;
+                };
+                if freshness != Freshness::Any {
+                    self.unreached.remove(&shard.0);
+                }
+                feed.freshness = if page.is_behind { Freshness::Current } else { Freshness::Leader };
+                feed.page = page;
+                self.move_on(shard);
+            }
+            Err(ReadError::Silent(_)) => {}
+            Err(ReadError::Forbidden) => self.failure = Some(S::FORBIDDEN),
+            Err(why) => self.failure = Some(why),
+        }
+    }
+
+    fn pop(&mut self) -> Option<S::Item> {
+        let (_, shard) = self.heads.pop_first()?;
+        let (ring, mark, item) = self.feeds.get_mut(&shard)?.page.found.pop_front()?;
+        self.cursor.set(shard, ring, mark);
+        self.move_on(shard);
+        Some(item)
+    }
+
+    fn move_on(&mut self, shard: ShardId) {
+        let page = &self.feeds[&shard].page;
+        if let Some((_, Bookmark { mark, .. }, _)) = page.found.front() {
+            self.heads.insert((mark.at, shard));
+            return;
+        }
+        // Past what the filter has left out.
+        S::RINGS.zip(page.end).for_each(|(ring, mark)| self.cursor.set(shard, ring, mark));
+        self.awaited.extend(page.has_more.then_some(shard));
+        if page.has_more || self.is_live() {
+            self.ask(shard);
+        }
+    }
+}
