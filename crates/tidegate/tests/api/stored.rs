@@ -5,6 +5,7 @@
 use std::{
     fs::{self, File},
     ops::Range,
+    os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
 };
 
@@ -149,9 +150,17 @@ fn app(role: Role) -> App {
     App::new().actor(ledger()).provide(role)
 }
 
-/// Since 0.5.0 a directory opens only under the key that wrote it.
-fn keys_of_archives() -> NodeKeys {
-    toml::from_str(&format!("secrets = ['{}']\nrevoked = []", "5a".repeat(32))).unwrap()
+const KEY_FILE: &str = "cluster.key";
+
+/// A directory opens only under the key that wrote it. Archives from before 0.7.0 have no key file, and share one key.
+fn keys_of(data: &Path) -> NodeKeys {
+    let file = data.join(KEY_FILE);
+    if !file.exists() {
+        return toml::from_str(&format!("secrets = ['{}']\nrevoked = []", "5a".repeat(32))).unwrap();
+    }
+    // An archive keeps no permissions, and a key that others can read is refused.
+    fs::set_permissions(&file, fs::Permissions::from_mode(0o600)).unwrap();
+    NodeKeys::load(&file).unwrap()
 }
 
 impl Cluster {
@@ -161,7 +170,7 @@ impl Cluster {
 
     fn start_on(data: &Path, app: App, entries: &str, rules: &str) -> Self {
         let (text, _ports) = crate::client::nodes_on_free_ports();
-        let keys = keys_of_archives();
+        let keys = keys_of(data);
         let layout = ClusterFile::parse("cluster.toml", &(text + entries)).unwrap().layout;
         let deployment = Deployment::new(layout.clone(), &app, rules).unwrap();
         let start = |n| deployment.start_node(NodeId(n), keys.clone(), data.join(format!("n{n}"))).unwrap();
@@ -226,6 +235,7 @@ fn all_have_snapshots(data: &Path) -> bool {
 #[ignore = "replaces this version's archive"]
 fn write_this_versions_directory() {
     let data = tempfile::tempdir().unwrap();
+    NodeKeys::generate().save(&data.path().join(KEY_FILE)).unwrap();
     let cluster = Cluster::start(data.path(), Role("writer"));
     cluster.deliver(&line("in the snapshot"));
     (1..=3).for_each(|token| cluster.deliver(&Permit { token }));
@@ -344,7 +354,7 @@ fn a_program_that_does_not_fit_its_data_is_upgraded_if_it_was_the_last_to_run() 
     let line = |it: &Deployment| format!("last program: {:016x}\n", it.program().manifest().former_digest());
     assert!(tidegate_node::Record::peek(&own, "shapes.txt").unwrap().text.contains(&line(&whole)));
 
-    let start = || lacking.start_node(NodeId(0), keys_of_archives(), &own).map(drop);
+    let start = || lacking.start_node(NodeId(0), keys_of(data.path()), &own).map(drop);
     assert!(start().unwrap_err().to_string().contains("does not fit the data"));
     tidegate_node::Record::new("shapes.txt", line(&lacking)).rewrite(&own).unwrap();
     start().unwrap();
