@@ -22,6 +22,7 @@ use crate::{
     ClientKey, Digest, Network, NodeKeys, Secret,
     crypto::{Key, MAC_BYTES, Mac, Purpose, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
+    early_keys,
     keys::KeyClaim,
     long_hello,
     session::Session,
@@ -86,21 +87,23 @@ impl Caller {
 
     /// Whether a session of this caller's, made under `key`, is still allowed.
     pub(crate) fn may_use(&self, key: &Key, keys: &NodeKeys) -> bool {
-        !self.is_revoked(keys) && self.possible_keys(keys).any(|possible| possible == *key)
+        !self.is_revoked(keys) && keys.secrets.iter().any(|secret| self.key_from(secret) == *key)
     }
 
     fn is_revoked(&self, keys: &NodeKeys) -> bool {
         matches!(self, Self::Client { claim, .. } if keys.revoked.contains(&claim.name))
     }
 
-    fn possible_keys(&self, keys: &NodeKeys) -> impl Iterator<Item = Key> {
-        let of_secret = move |secret: &Secret| match self {
-            Self::Node(_) => [Some(secret.node_key()), None],
-            Self::Client { claim, .. } => {
-                [Some(secret.client_key(claim)), claim.before_kinds().map(|old| secret.client_key(&old))]
-            }
-        };
-        keys.secrets.iter().flat_map(of_secret).flatten()
+    fn key_from(&self, secret: &Secret) -> Key {
+        match self {
+            Self::Node(_) => secret.node_key(),
+            Self::Client { claim, .. } => secret.client_key(claim),
+        }
+    }
+
+    /// What it is allowed with a key of this secret, if that is less than it claims.
+    fn narrowed_grant(&self, secret: &Secret) -> Option<Grant> {
+        if let Self::Client { claim, .. } = self { early_keys::narrowed(claim, secret) } else { None }
     }
 }
 
@@ -148,6 +151,8 @@ pub(crate) struct Agreed {
     pub(crate) version: u16,
     /// The peer is a client that does not know the layout, so its numbers for things mean nothing.
     pub(crate) is_visitor: bool,
+    /// What the peer may do, if its key [may be an early one](early_keys) that claims more.
+    pub(crate) narrowed: Option<Grant>,
     /// The long-lived key that it was made under.
     pub(crate) key: Key,
 }
@@ -159,7 +164,7 @@ impl Agreed {
             true => {
                 Grant { priority: Priority::Bulk, targets, endpoints, operator: false, ..Grant::everything() }
             }
-            false => self.peer.grant(),
+            false => self.narrowed.clone().unwrap_or_else(|| self.peer.grant()),
         }
     }
 }
@@ -206,6 +211,7 @@ impl Attempt {
             run,
             version,
             is_visitor: false,
+            narrowed: None,
             key: self.key.clone(),
         })
     }
@@ -236,8 +242,9 @@ pub(crate) fn answer(
         return Ok(Answer::Refuse(Refusal::Version, None));
     }
     let hello: Hello = parse(body)?;
-    let key = hello.from.possible_keys(keys).find(|key| key.verifies(Purpose::Hello, &[signed], hello_mac));
-    let Some(key) = key else { return Ok(Answer::Refuse(Refusal::Key, None)) };
+    let mut candidates = keys.secrets.iter().map(|secret| (secret, hello.from.key_from(secret)));
+    let found = candidates.find(|(_, key)| key.verifies(Purpose::Hello, &[signed], hello_mac));
+    let Some((secret, key)) = found else { return Ok(Answer::Refuse(Refusal::Key, None)) };
     if let Some(refusal) = objection(&hello, me, keys, network) {
         return Ok(Answer::Refuse(refusal, hello.from.key_name().map(String::from)));
     }
@@ -247,9 +254,9 @@ pub(crate) fn answer(
     reply.extend(mac);
     let [opening, sealing] = session_keys(&key, &mac);
     let session = Session::new(session, &sealing, &opening);
-    let is_visitor = hello.cluster == Digest::UNKNOWN;
+    let (is_visitor, narrowed) = (hello.cluster == Digest::UNKNOWN, hello.from.narrowed_grant(secret));
     Ok(Answer::Reply(
-        Box::new(Agreed { session, peer: hello.from, run: hello.run, version, is_visitor, key }),
+        Box::new(Agreed { session, peer: hello.from, run: hello.run, version, is_visitor, narrowed, key }),
         reply,
     ))
 }

@@ -9,15 +9,19 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::{Grant, Kinds, Priority};
+use tidegate_proto::{Grant, Kinds};
 
-use crate::crypto::{Key, Purpose};
+use crate::{
+    crypto::{Key, Purpose},
+    early_keys,
+};
 
 const FILE_VERSION: u32 = 1;
 const GRANT_VERSION: u8 = 2;
 const READS: u8 = 3;
 const ENDPOINT_NAMES: u8 = 4;
 const TOPICS: u8 = 5;
+const EXPLICIT: u8 = 6;
 /// A client's name and grant travel in its Hello.
 const CLAIM_BYTES_MAX: usize = 1024;
 
@@ -29,6 +33,11 @@ pub enum KeyError {
     NotPrivate { path: PathBuf },
     #[error("key file {} is not valid: {why}", path.display())]
     Invalid { path: PathBuf, why: String },
+    #[error(
+        "key file {} is from an early release, and does not record {lacks}. Where the cluster's key is, issue it again: \
+         {command}", path.display()
+    )]
+    Outdated { path: PathBuf, lacks: &'static str, command: String },
     #[error("there is no cluster secret")]
     NoSecret,
     #[error("the name {0:?} is revoked; choose another")]
@@ -78,20 +87,12 @@ impl Secret {
 pub(crate) struct KeyClaim {
     pub(crate) name: String,
     pub(crate) grant: Grant,
-}
-
-/// What a stop button's key from before grants had kinds may send.
-fn all_but_resumes() -> Kinds {
-    Kinds::AllBut(vec!["resume".into()])
+    /// Every key since release 0.8.0 has this mark, which says that each part of its grant was chosen.
+    #[serde(default, rename = "explicit")]
+    pub(crate) is_explicit: bool,
 }
 
 impl KeyClaim {
-    /// The claim that such a key was derived from, if this may be one. That allows more, so nobody gains by it.
-    pub(crate) fn before_kinds(&self) -> Option<Self> {
-        let widened = || Grant { kinds: Kinds::All, ..self.grant.clone() };
-        (self.grant.kinds == all_but_resumes()).then(|| Self { name: self.name.clone(), grant: widened() })
-    }
-
     /// What the key is derived from. The first version of a grant ended before `kinds`. A later part is
     /// there only if it is not the default, so old keys stay valid, and no part can be put on or taken off.
     fn encode(&self) -> Vec<u8> {
@@ -111,6 +112,7 @@ impl KeyClaim {
         if !topics.is_empty() {
             bytes = postcard::to_extend(&(TOPICS, topics), bytes).expect("names are plain data");
         }
+        bytes.extend(self.is_explicit.then_some(EXPLICIT));
         bytes
     }
 }
@@ -132,7 +134,7 @@ impl NodeKeys {
     }
 
     pub fn issue(&self, name: &str, grant: Grant) -> Result<ClientKey, KeyError> {
-        let claim = KeyClaim { name: name.into(), grant };
+        let claim = KeyClaim { name: name.into(), grant, is_explicit: true };
         let bytes = claim.encode().len();
         if bytes > CLAIM_BYTES_MAX {
             return Err(KeyError::GrantTooLarge(bytes));
@@ -184,16 +186,20 @@ impl ClientKey {
         &self.claim.grant
     }
 
-    /// A file from before grants had kinds is read as `key issue` would make it now: a stop button may not resume.
+    /// Refuses a file from an early release that does not record what its key may do.
     pub fn load(path: &Path) -> Result<Self, KeyError> {
         let file = read(path)?;
-        let has_kinds = file.get("client").and_then(|it| it.get("grant")?.get("kinds")).is_some();
-        let mut key: Self = decode(file, path)?;
-        let grant = &mut key.claim.grant;
-        if !has_kinds && grant.priority == Priority::Safety && !grant.operator {
-            grant.kinds = all_but_resumes();
-        }
-        Ok(key)
+        let has = |part| file.get("client").and_then(|it| it.get("grant")?.get(part)).is_some();
+        let (has_kinds, has_names) = (has("kinds"), has("endpoint_names"));
+        let key: Self = decode(file, path)?;
+        let lacks = if !has_kinds && early_keys::may_resume_by_default(key.grant()) {
+            "whether it may resume"
+        } else if !has_names && early_keys::has_only_endpoint_numbers(key.grant()) {
+            "the names of its endpoints"
+        } else {
+            return Ok(key);
+        };
+        Err(KeyError::Outdated { path: path.into(), lacks, command: early_keys::reissue_command(&key.claim) })
     }
 
     /// Replaces the file in one step. Only its owner can read it.

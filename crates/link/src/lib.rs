@@ -5,6 +5,7 @@
 
 mod crypto;
 mod datagram;
+mod early_keys;
 mod handshake;
 mod keys;
 mod link;

@@ -444,6 +444,16 @@ impl Link {
             }
             _ => [from; 3],
         };
+        if let (Caller::Client { claim, .. }, Some(_)) = (&agreed.peer, &agreed.narrowed)
+            && is_due(&mut self.next_warning, now, WARNING_GAP)
+        {
+            tracing::warn!(
+                key = claim.name,
+                "this key may be from an early release, so it may neither resume nor attach by number. Issue it \
+                 again, with --any-kind if it is to resume: {}",
+                crate::early_keys::reissue_command(claim)
+            );
+        }
         self.outbox(Lane::Prompt).push(addresses[Lane::Prompt as usize], &reply);
         self.peers.insert(now, id, *agreed, addresses, Some(Offer { hello: hello.into(), reply }));
         Ok(())

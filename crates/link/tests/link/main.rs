@@ -2,6 +2,7 @@
 
 mod addresses;
 mod crowds;
+mod earlier_releases;
 mod envelopes;
 mod finding;
 mod key_files;

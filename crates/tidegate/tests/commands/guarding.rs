@@ -122,11 +122,15 @@ pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
     fs::write(&path, &text[..text.find("[client.grant.kinds]").unwrap()]).unwrap();
     assert!(tidegate::Client::open(site.path("gates/cluster.toml"), path).is_err());
 
-    // Release 0.3.0 wrote the desk's key like this for a button.
-    let text = fs::read_to_string(site.path("gates/keys/desk.key")).unwrap();
-    fs::write(site.path("gates/keys/named.key"), &text[..text.find("kinds =").unwrap()]).unwrap();
-    assert!(matches!(send(site, "named", &Halt, terms), Outcome::Delivered(_)));
-    assert_eq!(send(site, "named", &Resume, terms), Outcome::Refused(Reason::Forbidden));
+    // Release 0.3.0 wrote the desk's key like this for a button. The refusal has the command that replaces it.
+    let path = site.path("gates/keys/desk.key");
+    let text = fs::read_to_string(&path).unwrap();
+    fs::write(&path, &text[..text.find("kinds =").unwrap()]).unwrap();
+    let refusal = tidegate::Client::open(site.path("gates/cluster.toml"), &path).err().unwrap().to_string();
+    assert!(succeeds(site, "resuming", refusal.split_once("again: tidegate ").unwrap().1), "{refusal}");
+    fs::rename(site.path("gates/desk.new.key"), path).unwrap();
+    assert!(matches!(send(site, "desk", &Halt, terms), Outcome::Delivered(_)));
+    assert_eq!(send(site, "desk", &Resume, terms), Outcome::Refused(Reason::Forbidden));
 
     // A trip says which.
     let cluster = fs::read_to_string(site.path("gates/cluster.toml")).unwrap();
