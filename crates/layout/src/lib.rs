@@ -8,7 +8,6 @@ mod amendment;
 mod changes;
 mod download;
 mod follower;
-mod forks;
 mod handout;
 mod head;
 mod lookup;

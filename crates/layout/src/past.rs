@@ -38,9 +38,10 @@ pub(crate) enum Past<'a> {
     Whole,
     /// No command of 0.6.0 has replaced a rule or a setting.
     ValuesOnRecord,
-    /// A later release than 0.6.0 has made this version.
+    /// Heads that 0.7.0 made have these two, so no other variant may take their numbers.
+    #[expect(dead_code)]
     Upgraded,
-    /// Release 0.6.0 made no version of this history with this number, or a higher one.
+    #[expect(dead_code)]
     UpgradedAt(u32),
 }
 
@@ -55,7 +56,6 @@ impl Head {
 
     pub(crate) fn inherit_past(&mut self, parent: &Self) {
         self.past.extend(&parent.past);
-        self.note_upgrade(parent.number.saturating_add(1));
         if parent.knows_whole_past() {
             self.remember(&Past::Whole);
         }

@@ -57,8 +57,6 @@ pub(crate) enum Motion {
     Edit,
     /// The nodes have taken up both rules files, but for at most one in each zone that is silent.
     SecondStep,
-    /// Only nodes that went back to release 0.6.0 vote. All their disks are old, so a plain majority is enough.
-    GoBack,
 }
 
 enum Phase {
@@ -155,9 +153,6 @@ impl Proposal {
             return download.hear(now, Peer::Node(from), word);
         }
         let &Word::Answer { round, stance } = word else { return };
-        if self.motion == Motion::GoBack && !stance.has_gone_back {
-            return;
-        }
         self.is_overtaken |= stance.agreed > self.parent_id();
         let is_current = (self.since..=self.round).contains(&round) && stance.agreed == self.parent_id();
         let Some(vote) = stance.vote.filter(|_| is_current) else { return };
@@ -183,9 +178,6 @@ impl Proposal {
 
     fn is_quorum(&self, counts: impl Fn(&Reply) -> bool) -> bool {
         let stance = |node| self.replies.get(node).filter(|reply| counts(reply)).map(|reply| reply.stance);
-        if self.motion == Motion::GoBack {
-            return self.voters.iter().filter_map(stance).count() > self.voters.len() / 2;
-        }
         let is_edited = |it: &Stance| self.intent.as_ref().is_none_or(|(intent, _)| it.edit == Some(*intent));
         let votes = self.voters.iter().filter_map(stance).filter(|it| !self.is_polling() || is_edited(it));
         let is_unanimous = |(_, nodes): &(_, BTreeSet<_>)| {

@@ -18,9 +18,6 @@ pub struct Stored {
     pub(crate) accepted: Option<(Ballot, Version)>,
     /// Names of revoked keys that the agreed version lacks.
     pub(crate) revoked: BTreeSet<String>,
-    /// A newer version that the node left by going back to release 0.6.0, until it knows whether the cluster did too.
-    /// Only the copy on the disk has it, so that must stay as it is meanwhile.
-    pub abandoned: Option<Version>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -72,34 +69,12 @@ impl Stored {
 
     /// This, unless the copy is newer. It has the revocations of both.
     #[must_use]
-    pub fn or_newer(mut self, copy: Self) -> Self {
+    pub fn or_newer(self, copy: Self) -> Self {
         let revoked = self.all_revoked().chain(copy.all_revoked()).cloned().collect();
-        if let Some((own, other)) = self.agreed.as_ref().zip(copy.agreed.as_ref())
-            && let Some(renumbered) = own.outranking(other)
-        {
-            self = Self { agreed: Some(renumbered), ..self.copy() };
-        }
         let is_newer = copy.agreed.as_ref().map(Version::id) > self.agreed.as_ref().map(Version::id);
         let mut newest = Self { revoked, ..if is_newer { copy } else { self } };
         newest.drop_agreed_revocations();
         newest
-    }
-
-    /// Likewise for a node on which release 0.6.0 has run since the copy was written.
-    #[must_use]
-    pub fn having_left(self, copy: Self) -> Self {
-        let copied = copy.agreed.as_ref().map(Version::id);
-        let (own, newest) = (self.clone(), self.or_newer(copy));
-        let is_left = own.agreed.as_ref().is_some_and(|it| !it.head().is_upgraded())
-            && newest.agreed.as_ref().map(Version::id) == copied
-            && newest.agreed.as_ref().is_some_and(|it| it.head().is_upgraded());
-        if !is_left {
-            return newest;
-        }
-        let mut own =
-            Self { revoked: newest.all_revoked().cloned().collect(), abandoned: newest.agreed, ..own };
-        own.drop_agreed_revocations();
-        own
     }
 
     pub(crate) fn all_revoked(&self) -> impl Iterator<Item = &String> {
@@ -129,6 +104,6 @@ impl Stored {
             |parts: Parts| Version::from_parts(parts).filter(|it| it.parts().len() == Extent::Whole as usize);
         let agreed = agreed.map_or(Some(None), |parts| whole(parts).map(Some))?;
         let accepted = accepted.map_or(Some(None), |(ballot, parts)| Some(Some((ballot, whole(parts)?))))?;
-        Some(Self { agreed, files, promised, accepted, revoked, abandoned: None })
+        Some(Self { agreed, files, promised, accepted, revoked })
     }
 }

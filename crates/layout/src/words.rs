@@ -122,8 +122,6 @@ pub struct Stance {
     pub(crate) edit: Option<Digest>,
     /// It has started with that edit, and has yet to hear how the others stand.
     pub(crate) is_waiting: bool,
-    /// It went back to release 0.6.0, and does not know yet whether most nodes did.
-    pub(crate) has_gone_back: bool,
     /// Of the revocations that it has beyond the agreed version.
     pub(crate) revoked: u64,
     /// `None` while its disk lacks any of this.

@@ -18,6 +18,16 @@ const THREADED_FILE_SYSTEMS: [u32; 9] = [
     0xca45_1a4e,
 ];
 
+/// The magic numbers of tmpfs and ramfs.
+const MEMORY_FILE_SYSTEMS: [u32; 2] = [0x0102_1994, 0x8584_58f6];
+
+/// Whether a power cut would empty this directory. It need not exist yet.
+pub(crate) fn is_in_memory(directory: &Path) -> bool {
+    let directory = std::path::absolute(directory).unwrap_or_default();
+    let found = directory.ancestors().find_map(|path| statfs(path).ok());
+    found.is_some_and(|it| MEMORY_FILE_SYSTEMS.contains(&(it.f_type as u32)))
+}
+
 /// Whether each sync passes through other threads, which a raised thread would keep from their core. That is so
 /// for loop, RAID, mapped and network devices, and for some file systems. The directory need not exist yet.
 pub(crate) fn syncs_need_threads(directory: &Path) -> bool {

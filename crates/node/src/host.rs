@@ -71,10 +71,12 @@ pub(crate) fn identify(path: &Path) -> io::Result<Option<(u64, u64)>> {
 }
 
 /// Calls `stop` if this directory, or a pool's within it, is removed, emptied, moved or unmounted. Writes to its open files
-/// would go on succeeding, and be gone at the next start. Dropping the result ends the watch.
+/// would go on succeeding, and be gone at the next start. It also calls `each_look` several times a second. Dropping
+/// the result ends the watch.
 pub(crate) fn watch_directory(
     data_dir: &Path,
     identity: Option<(u64, u64)>,
+    each_look: impl Fn() + Send + 'static,
     stop: impl FnOnce(Error) + Send + 'static,
 ) -> Result<mpsc::Sender<()>, Error> {
     let paths = [data_dir.join("equipment"), data_dir.join("planning")];
@@ -83,7 +85,9 @@ pub(crate) fn watch_directory(
     known.splice(..0, identity.map(|identity| (identity, data_dir.into())));
     let (keeper, kept) = mpsc::channel();
     spawn("tidegate-dirs", Rank::Background, move || {
+        each_look();
         while kept.recv_timeout(LOOK_EVERY) == Err(mpsc::RecvTimeoutError::Timeout) {
+            each_look();
             // Any other error is for the store to meet, or is no fault of the disk.
             if let Some((_, path)) =
                 known.iter().find(|(id, path)| identify(path).is_ok_and(|it| it != Some(*id)))

@@ -26,10 +26,6 @@ const LAYOUT_UNSAVED: Trouble = Trouble::condition(
     "layout_unsaved",
     "mend its disk; until then it votes on no change, and a restart makes it fetch the layout again",
 );
-const LAYOUT_UNCOPIED: Trouble = Trouble::condition(
-    "layout_uncopied",
-    "with an old or empty disk it would forget the newest layout; let it write there, or start it with `--layouts`",
-);
 
 /// What a node's cluster, network and rules were made from.
 #[derive(Clone)]
@@ -75,8 +71,8 @@ pub(crate) enum Input {
     Agreed(mpsc::Sender<(Option<Version>, NodeKeys)>),
     /// As the key file has them.
     Keys(NodeKeys),
-    /// How the write to the data directory went, if there was one, and that of the copy.
-    Saved(Option<Result<(), DiskError>>, Result<(), DiskError>),
+    /// How the write to the data directory went, if there was one.
+    Saved(Option<Result<(), DiskError>>),
     End,
 }
 
@@ -108,7 +104,7 @@ impl Restraint {
 pub(crate) struct LayoutKeeping {
     registrar: Registrar,
     file: LayoutFile,
-    outside: OutsideFiles,
+    pub(crate) outside: OutsideFiles,
     /// The one in force, and the one before, which the I/O thread must not be left to free.
     clusters: [Arc<Cluster>; 2],
     keys: NodeKeys,
@@ -207,12 +203,6 @@ impl LayoutKeeping {
         })
     }
 
-    /// Call it before the data directory is opened, which ends the trace that release 0.6.0 left there.
-    pub(crate) fn note_going_back(&self) -> Result<(), DiskError> {
-        let stored = self.registrar.stored();
-        if stored.abandoned.is_some() { self.outside.note_release(stored, true) } else { Ok(()) }
-    }
-
     pub(crate) fn restraint(&self) -> Restraint {
         Restraint {
             is_held: self.is_held || self.registrar.awaits_call_before_first_start(),
@@ -286,19 +276,15 @@ impl LayoutKeeping {
                 self.keys = keys;
                 self.post_keys(inbox);
             }
-            Input::Saved(saved, copied) => {
-                if matches!(saved, Some(Ok(()))) {
-                    self.unsaved = None;
+            Input::Saved(Some(Err(why))) => {
+                inbox.post(Lane::Lazy, Notice::Trouble(LAYOUT_UNSAVED, why.to_string()));
+                self.save_at = Some(host_now() + SAVE_AGAIN);
+            }
+            Input::Saved(_) => {
+                if self.unsaved.take().is_some() {
                     self.registrar.handle_saved();
                 }
                 self.save_at = Some(Instant::NEVER);
-                for (trouble, result) in
-                    [(LAYOUT_UNSAVED, saved.unwrap_or(Ok(()))), (LAYOUT_UNCOPIED, copied)]
-                {
-                    let Err(why) = result else { continue };
-                    inbox.post(Lane::Lazy, Notice::Trouble(trouble, why.to_string()));
-                    self.save_at = Some(host_now() + SAVE_AGAIN);
-                }
             }
             Input::End => return false,
         }
@@ -368,11 +354,9 @@ impl LayoutKeeping {
         self.unsaved = news.or(self.unsaved.take());
         let (unsaved, stored) = (self.unsaved.clone(), self.registrar.stored().clone());
         let (file, outside, own) = (self.file.clone(), self.outside.clone(), own.clone());
-        let may_go_back = self.keys.predate_tokens();
         let save = move || {
-            let copied =
-                outside.keep_layout(&stored).and_then(|()| outside.note_release(&stored, may_go_back));
-            _ = own.send(Input::Saved(unsaved.map(|stored| file.write(&stored.encode())), copied));
+            outside.keep_layout(&stored);
+            _ = own.send(Input::Saved(unsaved.map(|stored| file.write(&stored.encode()))));
         };
         self.saver = spawn("tidegate-layout", Rank::Background, save).ok();
         self.save_at = self.saver.is_none().then_some(now + SAVE_AGAIN);

@@ -15,7 +15,7 @@ use tidegate_proto::{
     observe::{Observation, Trouble},
     rules::Rules,
 };
-use tidegate_store::{Anchor, Identity, Opening, Record, Unread};
+use tidegate_store::{Identity, Opening, Record, Unread};
 
 use crate::{
     Error, FaultHooks, IoCounters, JobCounters,
@@ -130,7 +130,7 @@ impl Starting {
 
         let name = cluster.nodes[id.0 as usize].name.clone();
         let identity = Identity { cluster: cluster_name, node: name, keys: marks };
-        let anchor = Anchor { token: outside.file("token"), shards: cluster.shards.len(), predates_tokens };
+        let anchor = outside.anchor(cluster.shards.len(), predates_tokens);
         let mut opening = Opening::read(&data_dir, &identity, Some(anchor), disk_faults)
             .map_err(|error| Error::Open(error.into()))?;
         let (checked, old_shards) = check(&opening)?;
@@ -189,12 +189,18 @@ impl Starting {
         };
         // Before the store opens, since that makes sure that this is the directory which it has read.
         let known = host::identify(&data_dir).ok().flatten();
-        keeping.note_going_back().map_err(|why| Error::Open(Arc::new(why.into())))?;
+        keeping.outside.free_reserve();
         let mut store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
         damaged.into_iter().for_each(|shard| store.forget(shard));
         readings.into_iter().try_for_each(|reading| reading.start(inbox.clone()))?;
-        let stopper = inbox.clone();
-        let watch = host::watch_directory(&data_dir, known, move |error| {
+        let (stopper, reporter, troubles) =
+            (inbox.clone(), inbox.clone(), keeping.outside.troubles(&data_dir));
+        let report_troubles = move || {
+            for (trouble, detail) in troubles() {
+                reporter.post(Lane::Lazy, Notice::Trouble(trouble, detail));
+            }
+        };
+        let watch = host::watch_directory(&data_dir, known, report_troubles, move |error| {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
         })?;
         let (thread, layouts) = keeping.start(inbox.clone())?;

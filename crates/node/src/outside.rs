@@ -2,40 +2,46 @@
 //!
 //! A shard's three former members, with old disks and files that list only themselves, would ask nobody else before they
 //! ran it again. So a node keeps a copy of the agreed layout here.
-//!
-//! Release 0.6.0 kept its copy under another name, and rewrites that file at each start if it is there. This release
-//! stamps it, so one without the stamp shows that the node went back.
 
 use std::{
     fs,
     path::{Path, PathBuf},
     sync::Arc,
-    time::UNIX_EPOCH,
 };
 
 use tidegate_layout::{Head, Stored, Version};
-use tidegate_store::{DiskError, LayoutFile};
+use tidegate_proto::observe::Trouble;
+use tidegate_store::{Anchor, DiskError, LayoutFile, LayoutsOwner, Writing};
 
-use crate::Error;
+use crate::{Error, device::is_in_memory};
 
-const COPY: &str = "version";
-/// Release 0.6.0 ignores what follows a layout.
-const STAMP: &[u8] = b"\nupgraded\n";
+pub(crate) const COPY: &str = "version";
+pub(crate) const TOKEN: &str = "token";
+const LAYOUT_UNCOPIED: Trouble = Trouble::condition(
+    "layout_uncopied",
+    "its next start would count as a restore, and with an old disk it would forget the newest layout; let it write \
+     there, or start it with `--layouts`",
+);
+const LAYOUTS_IN_MEMORY: Trouble = Trouble::condition(
+    "layouts_in_memory",
+    "every power cut would count as a restore; stop the node, move that directory to a disk, and name it with `--layouts`",
+);
 
-/// One node's files in a directory `layouts`, which nodes and clusters may share.
+/// One node's files in a directory `layouts`, which nodes and clusters may share. Its clones share their owner.
 #[derive(Clone, Debug)]
 pub struct OutsideFiles {
     layouts: PathBuf,
     /// The cluster's own directory in there.
     directory: PathBuf,
     node: String,
+    owner: LayoutsOwner,
 }
 
 impl OutsideFiles {
     /// A cluster is known by its name and the mark of its key, as it is in a data directory.
     pub fn new(layouts: &Path, cluster: &str, mark: &str, node: &str) -> Self {
         let directory = layouts.join(format!("{}.{mark}", cluster.replace('%', "%25").replace('/', "%2F")));
-        Self { layouts: layouts.into(), directory, node: node.into() }
+        Self { layouts: layouts.into(), directory, node: node.into(), owner: LayoutsOwner::default() }
     }
 
     /// The directory `layouts` beside this path.
@@ -43,9 +49,18 @@ impl OutsideFiles {
         path.with_file_name("layouts")
     }
 
+    /// Where a node keeps the rotations that it has seen. It reads them before it knows its cluster's name.
+    pub fn rotations_in(layouts: &Path, mark: &str, node: &str) -> PathBuf {
+        layouts.join(format!("{node}.{mark}.rotations.json"))
+    }
+
     /// The node's file with this extension.
-    pub fn file(&self, extension: &str) -> LayoutFile {
-        LayoutFile { directory: self.directory.clone(), name: format!("{}.{extension}", self.node) }
+    fn file(&self, extension: &str) -> PathBuf {
+        self.directory.join(format!("{}.{extension}", self.node))
+    }
+
+    pub(crate) fn anchor(&self, shards: usize, predates_tokens: bool) -> Anchor {
+        Anchor { owner: self.owner.clone(), token: self.file(TOKEN), shards, predates_tokens }
     }
 
     /// The newer of the layouts that the data directory and the copy have. Their node may be running. `given` is what
@@ -64,44 +79,10 @@ impl OutsideFiles {
         if !copy.agreed.as_ref().is_none_or(fits) {
             return Err(Error::ForeignLayout(self.directory.clone()));
         }
-        let old = Some(read(&self.old_copy())?).filter(|it| it.agreed.as_ref().is_some_and(is_ours));
-        let is_rewritten =
-            old.is_some() && matches!(self.old_copy().read(), Ok(Some(it)) if !it.ends_with(STAMP));
-        let has_gone_back =
-            inside.agreed.is_some() && (is_rewritten || self.has_later_old_start(data_dir) == Some(true));
-        let own = inside.or_newer(old.unwrap_or_default());
-        Ok(if has_gone_back { own.having_left(copy) } else { own.or_newer(copy) })
-    }
-
-    /// Release 0.6.0 named its copy by the node alone, so it may be another cluster's.
-    fn old_copy(&self) -> LayoutFile {
-        LayoutFile { directory: self.layouts.clone(), ..self.file(COPY) }
-    }
-
-    /// Whether a release that keeps no token has started on this data since the copy was written. That is the only
-    /// trace of 0.6.0 if it had its `layouts` elsewhere.
-    fn has_later_old_start(&self, data_dir: &Path) -> Option<bool> {
-        let started: u128 = fs::read_to_string(data_dir.join("created.txt")).ok()?.trim().parse().ok()?;
-        let copied = fs::metadata(self.directory.join(self.file(COPY).name)).ok()?.modified().ok()?;
-        Some(
-            !data_dir.join("token.txt").exists()
-                && started > copied.duration_since(UNIX_EPOCH).ok()?.as_nanos(),
-        )
-    }
-
-    /// Makes the copy of 0.6.0 say whether the node has gone back, unless that file is another cluster's.
-    pub(crate) fn note_release(&self, stored: &Stored, may_go_back: bool) -> Result<(), DiskError> {
-        let (Some(own), file) = (&stored.agreed, self.old_copy()) else { return Ok(()) };
-        let blank = || may_go_back.then(|| Stored::default().encode().to_vec());
-        let Some(bytes) = file.read()?.or_else(blank) else { return Ok(()) };
-        let is_foreign = Stored::decode(&bytes).and_then(|it| it.agreed).is_some_and(|it| {
-            it.head().name != own.head().name || !it.head().shares_a_place_with(own.head())
-        });
-        match stored.abandoned {
-            _ if is_foreign => Ok(()),
-            Some(_) => file.provide(&stored.copy().encode()),
-            None => file.provide(&[bytes.strip_suffix(STAMP).unwrap_or(&bytes), STAMP].concat()),
-        }
+        // Release 0.6.0 named its copy by the node alone, so that may be another cluster's.
+        let old = read(&self.layouts.join(format!("{}.{COPY}", self.node)))?;
+        let old = Some(old).filter(|it| it.agreed.as_ref().is_some_and(is_ours));
+        Ok(inside.or_newer(old.unwrap_or_default()).or_newer(copy))
     }
 
     /// The copy, whichever files it goes with.
@@ -114,18 +95,36 @@ impl OutsideFiles {
         let clusters = fs::read_dir(layouts).into_iter().flatten().flatten().map(|entry| entry.path());
         let own =
             clusters.filter(|path| path.extension().is_some_and(|it| it == mark)).chain([layouts.into()]);
-        own.filter_map(|directory| {
-            read(&LayoutFile { directory, name: format!("{node}.{COPY}") }).ok()?.agreed
-        })
-        .collect()
+        own.filter_map(|directory| read(&directory.join(format!("{node}.{COPY}"))).ok()?.agreed).collect()
     }
 
-    pub(crate) fn keep_layout(&self, stored: &Stored) -> Result<(), DiskError> {
-        if stored.agreed.is_some() && stored.abandoned.is_none() {
-            self.file(COPY).provide(&stored.copy().encode())
-        } else {
-            Ok(())
+    /// This file is to hold these bytes from now on. A write that fails is repeated, and is a trouble meanwhile.
+    pub fn keep(&self, path: &Path, bytes: &[u8]) {
+        _ = self.owner.keep(path, bytes, Writing::Whole);
+    }
+
+    pub(crate) fn keep_layout(&self, stored: &Stored) {
+        if stored.agreed.is_some() {
+            self.keep(&self.file(COPY), &stored.copy().encode());
         }
+    }
+
+    /// Release 0.7.0 left up to 10 MiB here that nothing uses.
+    pub(crate) fn free_reserve(&self) {
+        _ = fs::remove_file(self.directory.join("reserve"));
+    }
+
+    /// Gives a function that says what is wrong with these files just now. That touches no disk.
+    pub(crate) fn troubles(&self, data_dir: &Path) -> impl Fn() -> Vec<(Trouble, String)> + use<> {
+        let misplaced = (is_in_memory(&self.directory) && !is_in_memory(data_dir)).then(|| {
+            let detail = format!("{} is in memory, while the data is on a disk", self.layouts.display());
+            tracing::warn!(
+                "every power cut will count as a restore: {detail}; give `--layouts` a place on a disk"
+            );
+            (LAYOUTS_IN_MEMORY, detail)
+        });
+        let owner = self.owner.clone();
+        move || misplaced.iter().cloned().chain(owner.fault().map(|why| (LAYOUT_UNCOPIED, why))).collect()
     }
 
     /// Whether a node of this name and port has run in a cluster of this name, before its key was made anew.
@@ -133,8 +132,8 @@ impl OutsideFiles {
         let clusters = fs::read_dir(&self.layouts).into_iter().flatten().flatten().map(|entry| entry.path());
         let others =
             clusters.filter(|it| *it != self.directory && it.file_stem() == self.directory.file_stem());
-        let mut copies =
-            others.filter_map(|directory| read(&LayoutFile { directory, ..self.file(COPY) }).ok()?.agreed);
+        let mut copies = others
+            .filter_map(|directory| read(&directory.join(format!("{}.{COPY}", self.node))).ok()?.agreed);
         copies.any(|copy| {
             copy.head().nodes.iter().any(|it| it.spec.name == self.node && it.address.port() == port)
         })
@@ -142,7 +141,7 @@ impl OutsideFiles {
 
     /// Whether the copy could be written.
     pub(crate) fn probe(&self) -> Result<(), String> {
-        self.file(COPY).probe().map_err(|why| {
+        LayoutsOwner::probe(&self.file(COPY)).map_err(|why| {
             let layouts = self.layouts.display();
             format!(
                 "it can keep no copy of the layout outside its data: {why}; let it write to {layouts}, or start it \
@@ -154,15 +153,19 @@ impl OutsideFiles {
 
 /// What a data directory alone has, which may be old. Its node may be running.
 pub fn read_stored_layout(data_dir: &Path) -> Result<Stored, Error> {
-    read(&LayoutFile::inside(data_dir))
+    let file = LayoutFile::inside(data_dir);
+    decode(file.read(), &file.directory.join(&file.name))
+}
+
+fn read(path: &Path) -> Result<Stored, Error> {
+    decode(LayoutsOwner::read(path), path)
 }
 
 /// A damaged file counts as none.
-fn read(file: &LayoutFile) -> Result<Stored, Error> {
-    let bytes = file.read().map_err(|why| Error::Open(Arc::new(why.into())))?;
+fn decode(bytes: Result<Option<Vec<u8>>, DiskError>, path: &Path) -> Result<Stored, Error> {
+    let bytes = bytes.map_err(|why| Error::Open(Arc::new(why.into())))?;
     let stored = bytes.map_or(Some(Stored::default()), |bytes| Stored::decode(&bytes));
     if stored.is_none() {
-        let path = file.directory.join(&file.name);
         tracing::warn!("{} is damaged, and will be fetched from the other nodes", path.display());
     }
     Ok(stored.unwrap_or_default())

@@ -6,7 +6,7 @@ use tidegate_layout::{Errand, Follower, Mail, Origin, Registrar, Stored, Texts, 
 use tidegate_link::{MTU_DEFAULT, Network};
 use tidegate_proto::{ClientId, Cluster, Instant, NodeId, Peer};
 
-use crate::{DiskImage, World, process::Core};
+use crate::{World, process::Core};
 
 #[derive(Default)]
 pub(crate) struct Layouts {
@@ -28,13 +28,6 @@ impl World {
     /// From its next start the node has these files in place of the world's cluster, and agrees on versions with others.
     pub fn give_files(&mut self, node: NodeId, files: Version) {
         self.machines[node.0 as usize].files = Some(files);
-    }
-
-    /// Gives a stopped node this older disk, as if release 0.6.0 had then run on it.
-    pub fn go_back(&mut self, node: NodeId, disk: DiskImage) {
-        let machine = &mut self.machines[node.0 as usize];
-        machine.left_layout = Stored::decode(&machine.disk.synced.layout).map(|it| it.copy());
-        self.replace_disk(node, disk);
     }
 
     /// `None` unless the node runs, and has [files](Self::give_files).
@@ -80,8 +73,7 @@ impl World {
     pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<(Registrar, Arc<Cluster>)>> {
         let (now, machine) = (self.local_now(Peer::Node(node)), &self.machines[node.0 as usize]);
         let (files, stored) = (machine.files.clone()?, Stored::decode(&machine.disk.synced.layout));
-        let stored =
-            machine.left_layout.iter().cloned().fold(stored.unwrap_or_default(), Stored::having_left);
+        let stored = stored.unwrap_or_default();
         let started = stored.edit(&files).or(stored.agreed.clone()).expect("first files are an edit");
         let cluster = started.cluster().expect("files are whole");
         let registrar = Registrar::new(now, node, self.rng.u64(..), stored, started, Origin::Files(files));
@@ -138,7 +130,6 @@ impl World {
             let machine = &mut world.machines[index];
             if let Some(process) = machine.process.as_mut().filter(|_| machine.run == run) {
                 machine.disk.synced.layout = stored.encode();
-                machine.left_layout.take_if(|_| stored.abandoned.is_none());
                 process.layouts.registrar.iter_mut().for_each(|it| it.0.handle_saved());
                 world.wake_by(index, done);
             }

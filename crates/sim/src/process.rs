@@ -188,8 +188,6 @@ pub(crate) struct Machine {
     /// What its next process runs, if not the world's.
     pub(crate) program: Option<Arc<dyn Program>>,
     pub(crate) files: Option<tidegate_layout::Version>,
-    /// The copy of the layout that it left by going back to release 0.6.0.
-    pub(crate) left_layout: Option<tidegate_layout::Stored>,
     pub(crate) handler_slowdown: f64,
     pub(crate) workers_starved_until: Span,
     pub(crate) trap: Option<Trap>,
@@ -214,7 +212,6 @@ impl Machine {
             disk: Disk::default(),
             program: None,
             files: None,
-            left_layout: None,
             clock_read_until: Span::ZERO,
             wanted_drift: None,
             handler_slowdown: 1.0,

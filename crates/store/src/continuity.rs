@@ -11,15 +11,20 @@
 //! A directory that is just as the node left it, like a volume that is mounted late, lacks only what the node has taken
 //! elsewhere since. Its other shards are in no doubt.
 
-use std::{fs, path::Path, time::UNIX_EPOCH};
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::UNIX_EPOCH,
+};
 
 use crate::{
-    DiskError, LayoutFile, OpenError,
+    DiskError, LayoutsOwner, OpenError, Writing,
     checkpoint::random,
     disk::Directory,
+    identity::Vintage,
     last_stop::LastStop,
     recovery::Recovered,
-    token_files::{Inside, Outside, ShardBits},
+    token_files::{INSIDE_FILE, Inside, Outside, ShardBits},
     tokens::Renewal,
 };
 
@@ -32,7 +37,8 @@ const CREATED_FILE: &str = "created.txt";
 /// Where a node keeps its token outside its directory.
 #[derive(Clone, Debug)]
 pub struct Anchor {
-    pub token: LayoutFile,
+    pub owner: LayoutsOwner,
+    pub token: PathBuf,
     /// How many shards the cluster has at this start.
     pub shards: usize,
     /// The cluster is older than tokens, so a node that has none may have data all the same.
@@ -63,26 +69,30 @@ impl Continuity {
         directory: &Directory,
         path: &Path,
         anchor: Option<Anchor>,
-        is_empty: bool,
+        vintage: Vintage,
         found: &Recovered,
     ) -> Result<Self, OpenError> {
+        let is_empty = vintage == Vintage::Unused;
         let stale_note = directory.read(CREATED_FILE)?.filter(|it| it != creation_time(path).as_bytes());
         let is_copy = stale_note.is_some();
         let is_marked = stale_note.is_some_and(|it| !it.trim_ascii().iter().all(u8::is_ascii_digit));
-        let Some(Anchor { token: file, shards, predates_tokens }) = anchor else {
+        let Some(Anchor { owner, token: file, shards, predates_tokens }) = anchor else {
             return Ok(Self { anchor: None, doubt: is_copy.then(Doubt::default) });
         };
-        let bytes = file.read()?;
-        let trial = match bytes.as_ref().map_or_else(|| file.probe(), |bytes| file.overwrite(bytes)) {
+        let bytes = LayoutsOwner::read(&file)?;
+        let (inside, mut outside) = (Inside::read(directory)?, Outside::decode(bytes.as_deref(), shards));
+        let (name, is_matched) = (inside.name.filter(|_| !is_copy), inside.tokens.contains(&outside.token));
+        if !is_matched && !vintage.is_current() && has_started_since(path, &file) == Some(true) {
+            return Err(OpenError::WentBack(file.parent().unwrap_or(&file).into()));
+        }
+        let rewrite = |bytes: &Vec<u8>| owner.keep(&file, bytes, Writing::InPlace);
+        let trial = match bytes.as_ref().map_or_else(|| LayoutsOwner::probe(&file), rewrite) {
             // It could only say that every shard has run, and a new cluster would believe that for good.
             Err(why) if is_empty && bytes.is_none() => return Err(OpenError::Unanchored(path.into(), why)),
             trial => trial,
         };
-        let (inside, mut outside) = (Inside::read(directory)?, Outside::decode(bytes.as_deref(), shards));
-        let (name, is_matched) = (inside.name.filter(|_| !is_copy), inside.tokens.contains(&outside.token));
-        // One that 0.6.0 left has no name. Its node has gone back to that release, unless it is older than the token.
-        let [started, anchored] =
-            [path.join(STARTED_FILE), file.directory.join(&file.name)].map(|it| created(&it));
+        // One that 0.6.0 left has no name. It is a stray if it is no copy, and older than the token.
+        let [started, anchored] = [&path.join(STARTED_FILE), &file].map(|it| created(it));
         let is_older =
             !is_copy && started.zip(anchored).is_some_and(|(started, anchored)| started < anchored);
         let is_stray =
@@ -138,7 +148,7 @@ impl Continuity {
         } else {
             None
         };
-        let anchor = Anchor { token: file, shards, predates_tokens };
+        let anchor = Anchor { owner, token: file, shards, predates_tokens };
         // A shard that is new at this start has not run yet.
         let shards =
             if is_empty && bytes.is_none() { 0 } else { doubt.map_or(outside.shards, |it| it.shards) };
@@ -152,8 +162,8 @@ impl Continuity {
         })
     }
 
-    pub(crate) fn token_file(&self) -> Option<LayoutFile> {
-        self.anchor.as_ref().map(|(anchor, ..)| anchor.token.clone())
+    pub(crate) fn anchor(&self) -> Option<Anchor> {
+        self.anchor.as_ref().map(|(anchor, ..)| anchor.clone())
     }
 
     /// Makes this the directory that the node last ran on. Call it once the shards have any doubt on disk.
@@ -168,6 +178,23 @@ impl Continuity {
             .map(|(anchor, outside, name)| Renewal::start(directory, path, name, anchor, outside))
             .transpose()
     }
+}
+
+/// Whether this file has the token of the data directory as it is now.
+pub fn is_token_of(token: &Path, data_dir: &Path) -> bool {
+    let inside = Inside::decode(fs::read(data_dir.join(INSIDE_FILE)).ok().as_deref());
+    fs::read(token).is_ok_and(|bytes| inside.tokens.contains(&Outside::decode(Some(&bytes), 0).token))
+}
+
+/// Whether a node has started on this directory since the token was last written.
+///
+/// If an earlier release has, the cluster went back and left `layouts/` behind. The layout in there is then of a history
+/// that was given up, and may retire the very nodes that have the present data. A backup from before the upgrade was
+/// last started earlier, and is only a copy.
+fn has_started_since(path: &Path, token: &Path) -> Option<bool> {
+    let started: u128 = fs::read_to_string(path.join(CREATED_FILE)).ok()?.trim().parse().ok()?;
+    let written = fs::metadata(token).ok()?.modified().ok()?;
+    Some(started > written.duration_since(UNIX_EPOCH).ok()?.as_nanos())
 }
 
 /// In nanoseconds since 1970, if the file system keeps such a time.

@@ -78,6 +78,12 @@ pub enum OpenError {
         path = .0.display()
     )]
     PassedOver(PathBuf),
+    #[error(
+        "an earlier release has run on this node's data since {} was written, so that directory is out of date. Stop \
+         every node, delete that directory on each, and start them again. First delete the data of any node that was \
+         added before the cluster went back. Then revoke again the keys that were revoked at that time", .0.display()
+    )]
+    WentBack(PathBuf),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }

@@ -7,8 +7,7 @@
 //! process, but seldom a power cut.
 
 use std::{
-    fs::File,
-    os::unix::fs::FileExt,
+    path::{Path, PathBuf},
     sync::{
         Arc,
         mpsc::{self, SyncSender},
@@ -18,7 +17,7 @@ use std::{
 
 use parking_lot::Mutex;
 
-use crate::{DiskError, LayoutFile, error::Context, frame::Reach};
+use crate::{Anchor, DiskError, LayoutsOwner, Writing, error::Context, frame::Reach};
 
 /// Writes the notes on a thread of its own, which ends when this is dropped.
 pub(crate) struct LastStop {
@@ -27,32 +26,32 @@ pub(crate) struct LastStop {
 }
 
 /// The note lies beside the token's file.
-fn file_beside(token: &LayoutFile) -> LayoutFile {
-    LayoutFile { name: format!("{}-stop", token.name), ..token.clone() }
+fn file_beside(token: &Path) -> PathBuf {
+    let mut path = token.as_os_str().to_owned();
+    path.push("-stop");
+    path.into()
 }
 
 impl LastStop {
     /// A note that is damaged, or from an earlier run, names no lineage that the directory has.
-    pub(crate) fn read(token: &LayoutFile) -> Option<Reach> {
-        let both = u128::from_le_bytes(file_beside(token).read().ok()??.try_into().ok()?);
+    pub(crate) fn read(token: &Path) -> Option<Reach> {
+        let both = u128::from_le_bytes(LayoutsOwner::read(&file_beside(token)).ok()??.try_into().ok()?);
         Some(((both >> 64) as u64, both as u64))
     }
 
-    pub(crate) fn start(token: &LayoutFile) -> Result<Self, DiskError> {
-        let path = token.directory.join(file_beside(token).name);
-        let file =
-            File::options().write(true).create(true).truncate(false).open(&path).cannot("open", &path)?;
-        // It takes its space now, since the disk may fill.
-        file.write_all_at(&0u128.to_le_bytes(), 0).cannot("write", &path)?;
+    pub(crate) fn start(Anchor { owner, token, .. }: Anchor) -> Result<Self, DiskError> {
         let (latest, (wake, woken)) = (Arc::<Mutex<Reach>>::default(), mpsc::sync_channel(1));
-        let noted = latest.clone();
+        let (noted, path) = (latest.clone(), file_beside(&token));
         let write = move |()| {
             let (lineage, serial) = *noted.lock();
-            // The token's thread deals with a disk that fails.
-            _ = file.write_all_at(&(u128::from(lineage) << 64 | u128::from(serial)).to_le_bytes(), 0);
+            let bytes = (u128::from(lineage) << 64 | u128::from(serial)).to_le_bytes();
+            // The owner repeats a write that fails, and reports it.
+            _ = owner.keep(&path, &bytes, Writing::Unsynced);
         };
+        // It takes its space now, since the disk may fill.
+        write(());
         let thread = thread::Builder::new().name("last-stop".into());
-        thread.spawn(move || woken.into_iter().for_each(write)).cannot("start a thread for", &path)?;
+        thread.spawn(move || woken.into_iter().for_each(write)).cannot("start a thread for", &token)?;
         Ok(Self { latest, wake })
     }
 

@@ -57,9 +57,8 @@ impl Opening {
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;
-        let is_empty = vintage == Vintage::Unused;
         let continuity =
-            Continuity::read(&Directory::new(disk.clone(), path.into()), path, anchor, is_empty, &found)?;
+            Continuity::read(&Directory::new(disk.clone(), path.into()), path, anchor, vintage, &found)?;
         let is_in_doubt = continuity.doubt.is_some();
         if let Some(doubt) = continuity.doubt {
             found.mark_copy(doubt);
@@ -145,11 +144,10 @@ impl Opening {
         identity::claim(&directory, &self.identity)?;
 
         recovery::make_durable(&directories, &mut self.found)?;
-        let token = self.continuity.token_file();
+        let anchor = self.continuity.anchor();
         // After the shards, which have taken over the word that they are copies.
         let renewal = self.continuity.renew(&directory, &self.pinned.pin(path))?;
-        // A node that cannot write outside still serves, and has been warned.
-        let last_stop = token.and_then(|token| LastStop::start(&token).ok());
+        let last_stop = anchor.map(LastStop::start).transpose()?;
         for damage in &self.found.damage {
             tracing::warn!("{}: {damage}", path.display());
         }

@@ -70,8 +70,12 @@ impl FromIterator<ShardId> for ShardBits {
 
 impl Inside {
     pub(crate) fn read(directory: &Directory) -> Result<Self, DiskError> {
-        let [new, old, name] = decode(directory.read(INSIDE_FILE)?.as_deref());
-        Ok(Self { tokens: [new, old], name })
+        Ok(Self::decode(directory.read(INSIDE_FILE)?.as_deref()))
+    }
+
+    pub(crate) fn decode(bytes: Option<&[u8]>) -> Self {
+        let [new, old, name] = decode(bytes);
+        Self { tokens: [new, old], name }
     }
 
     pub(crate) fn encode(&self) -> Vec<u8> {

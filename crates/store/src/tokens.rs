@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use tidegate_proto::{Lane, ShardId, Write};
 
 use crate::{
-    Anchor, DiskError, LayoutFile,
+    Anchor, DiskError, LayoutsOwner, Writing,
     checkpoint::random,
     disk::Directory,
     error::Context,
@@ -66,7 +66,7 @@ impl Renewal {
         directory: &Directory,
         path: &Path,
         name: u64,
-        Anchor { token: outside_file, shards, .. }: Anchor,
+        Anchor { owner, token: outside_path, shards, .. }: Anchor,
         outside: Outside,
     ) -> Result<Self, DiskError> {
         let (next, inside_path) = (random(), path.join(INSIDE_FILE));
@@ -74,7 +74,7 @@ impl Renewal {
         directory.replace(INSIDE_FILE, &inside.encode(), &[])?;
         let inside_file = File::options().write(true).open(&inside_path).cannot("open", &inside_path)?;
         let (new_shards, whole_elsewhere) = (outside.shards..shards, outside.whole_elsewhere());
-        let mut files = Files { inside_file, inside_path, name, outside_file, outside, next };
+        let mut files = Files { inside_file, inside_path, name, owner, outside_path, outside, next };
         // A node that cannot write there still serves.
         if let Err(why) = files.write_outside() {
             files.give_up_proof(&why)?;
@@ -114,7 +114,7 @@ impl Renewal {
                 let mut files = self.files.lock();
                 files.outside.outdate_elsewhere(shard);
                 self.whole_elsewhere = files.outside.whole_elsewhere();
-                _ = files.outside_file.overwrite(&files.outside.encode());
+                _ = files.owner.keep(&files.outside_path, &files.outside.encode(), Writing::InPlace);
             }
             self.written.shards.fetch_or(ShardBits::bit(shard), Relaxed);
             if lane == Lane::Safety {
@@ -139,7 +139,8 @@ struct Files {
     inside_file: File,
     inside_path: PathBuf,
     name: u64,
-    outside_file: LayoutFile,
+    owner: LayoutsOwner,
+    outside_path: PathBuf,
     outside: Outside,
     /// It stays the same until the file outside surely has it, since a write that failed may still get there.
     next: u64,
@@ -180,7 +181,7 @@ impl Files {
 
     fn write_outside(&mut self) -> Result<(), DiskError> {
         let renewed = Outside { token: Some(self.next), ..self.outside.clone() };
-        self.outside_file.overwrite(&renewed.encode())?;
+        self.owner.round(|| self.owner.keep(&self.outside_path, &renewed.encode(), Writing::InPlace))?;
         (self.outside, self.next) = (renewed, random());
         Ok(())
     }

@@ -12,7 +12,7 @@ use tidegate_proto::{
     Entry, Lane, NodeId, Pool, Position, ShardId, StoredShard, Write,
     replication::{Action, Replica, mark_copy},
 };
-use tidegate_store::{Anchor, Identity, LayoutFile, OpenError, Opening, Store};
+use tidegate_store::{Anchor, Identity, OpenError, Opening, Store};
 
 const SHARDS: usize = 4;
 const SWAP: &str = "mv node other && mv volume node && mv other volume";
@@ -34,9 +34,9 @@ impl Machine {
 
     fn try_read(&self, shards: usize) -> Result<Opening, OpenError> {
         let identity = Identity { cluster: "port".into(), node: "a".into(), keys: Vec::new() };
-        let token = LayoutFile { directory: self.0.path().join("outside"), name: "a.token".into() };
+        let (owner, token) = (Default::default(), self.0.path().join("outside/a.token"));
         let anchor =
-            Some(Anchor { token, shards, predates_tokens: self.0.path().join("older-key").exists() });
+            Some(Anchor { owner, token, shards, predates_tokens: self.0.path().join("older-key").exists() });
         Opening::read(&self.0.path().join("node"), &identity, anchor, None)
     }
 
@@ -135,6 +135,37 @@ fn an_upgrade_from_a_release_without_tokens_raises_no_doubt() {
     machine.run();
     machine.shell("rm -r outside node/token.txt");
     assert_eq!([machine.run(), machine.run()], [None, None]);
+}
+
+#[test]
+fn an_upgrade_after_going_back_is_refused_until_the_files_outside_are_deleted() {
+    // Release 0.6.0 kept no token, and 0.7.0 may have kept its own in another place.
+    for (run_earlier_release, doubt) in [("rm node/token.txt", None), (":", Some(SHARDS))] {
+        let machine = Machine::new();
+        machine.hold(&[0]);
+        machine.shell("sleep 0.02 && mv outside left");
+        machine.run();
+        machine.shell(
+            "sed -i 's/^format = .*/format = 5/' node/identity.toml && rm -r outside && mv left outside",
+        );
+        machine.shell(&format!("{run_earlier_release} && mkdir before && cp -a node outside before"));
+        for _ in 0..2 {
+            assert!(matches!(machine.try_read(SHARDS), Err(OpenError::WentBack(_))));
+        }
+        machine.shell("diff -r before/node node && diff -r before/outside outside && rm -r outside");
+        assert_eq!([machine.run(), machine.run()], [doubt, None]);
+    }
+}
+
+#[test]
+fn a_backup_from_before_the_upgrade_is_only_a_copy() {
+    let machine = Machine::new();
+    machine.hold(&[0]);
+    machine
+        .shell("sed -i 's/^format = .*/format = 5/' node/identity.toml && sleep 0.02 && cp -a node backup");
+    assert_eq!(machine.run(), None);
+    machine.shell("rm -r node && mv backup node");
+    assert_eq!([machine.run(), machine.run()], [Some(SHARDS), None]);
 }
 
 #[test]

@@ -16,6 +16,8 @@ mod failing;
 mod going_back;
 #[path = "commands/guarding.rs"]
 mod guarding;
+#[path = "commands/keeping.rs"]
+mod keeping;
 #[path = "commands/looking_back.rs"]
 mod looking_back;
 #[path = "commands/neighbouring.rs"]
@@ -71,6 +73,7 @@ use editing_rules::*;
 use failing::*;
 use going_back::*;
 use guarding::*;
+use keeping::*;
 use libtest_mimic::{Arguments, Trial};
 use looking_back::*;
 use neighbouring::*;
@@ -189,8 +192,11 @@ fn main() -> ExitCode {
         an_edit_of_old_files_keeps_all_that_was_applied_and_layout_prints_the_result,
         every_file_that_was_in_force_or_is_put_back_starts_a_node,
         older_files_undo_nothing_that_was_applied_before_the_upgrade,
-        a_second_upgrade_goes_on_from_what_was_agreed_after_going_back,
-        a_second_upgrade_retires_no_node_that_has_run_since_going_back,
+        an_upgrade_after_going_back_is_refused_until_layouts_is_deleted,
+        files_that_are_deleted_from_layouts_come_back_and_no_reserve_with_them,
+        layouts_that_fail_under_a_running_node_are_a_trouble_until_they_are_mended,
+        layouts_follow_no_key_into_memory_and_are_a_trouble_there,
+        layouts_that_are_given_a_new_place_bring_their_files_along,
         check_and_layout_know_what_a_restored_node_knows,
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,

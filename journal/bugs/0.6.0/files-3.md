@@ -15,3 +15,5 @@ Test: `a_second_upgrade_goes_on_from_what_was_agreed_after_going_back`, on real 
 Runs: the test fails without the fix. The finder's script, which runs the real 0.6.0, and its control each passed once.
 
 Cost: the version's number jumps, as from 4 to 1004. A head grows by up to four digests.
+
+Since 0.8.0 such a start is [refused](../../going-back.md). The vote and its tests are gone, and `an_upgrade_after_going_back_is_refused_until_layouts_is_deleted` takes their place.

@@ -15,3 +15,5 @@ Tests: `a_second_upgrade_retires_no_node_that_has_run_since_going_back` on real 
 Runs: with the real 0.6.0, the finder's script passed once each as it is, with one node replaced, with the added nodes wiped, and as its control.
 
 Cost: at a second upgrade no node serves until most have started. A cluster whose key is from before 0.7.0 keeps one more small file in `layouts/`.
+
+Since 0.8.0 such a start is [refused](../../going-back.md). The vote and its tests are gone, and `an_upgrade_after_going_back_is_refused_until_layouts_is_deleted` takes their place.

@@ -149,7 +149,7 @@ impl Registrar {
     }
 
     /// Whether the node must take no part in any shard. Its rules or its actors are not the agreed ones, or it hears
-    /// nodes that are retired, or its disk does not say yet that all this is agreed, or it has two layouts.
+    /// nodes that are retired, or its disk does not say yet that all this is agreed.
     pub fn is_held(&self) -> bool {
         let differs = |agreed: &Version| {
             let (agreed, own) = (agreed.head(), self.running.head());
@@ -161,9 +161,7 @@ impl Registrar {
                     .zip(&own.nodes)
                     .any(|(agreed, own)| agreed.is_retired && !own.is_retired)
         };
-        self.saved < self.held_until
-            || self.has_gone_back()
-            || self.stored.agreed.as_ref().is_some_and(differs)
+        self.saved < self.held_until || self.stored.agreed.as_ref().is_some_and(differs)
     }
 
     /// How the node or its files differ from the agreed version, if they do.
@@ -172,13 +170,7 @@ impl Registrar {
             return Some("runs its own files, until most nodes have started with the same".into());
         };
         let differs = |other: &Version| other.head().content() != agreed.head().content();
-        if self.has_gone_back() {
-            Some(
-                "serves nothing until it hears whether most nodes went back to 0.6.0 with it; start them, or empty its \
-                 data directory and start it again if it went back alone"
-                    .into(),
-            )
-        } else if let Some(edit) = &self.edit {
+        if let Some(edit) = &self.edit {
             let changes = in_brief(&agreed.changes_to(&edit.version));
             Some(match self.is_held() {
                 true => format!(

@@ -2,7 +2,6 @@
 
 mod awaiting;
 mod editing;
-mod going_back;
 mod revoking;
 
 use std::collections::BTreeSet;
@@ -86,8 +85,6 @@ pub struct Registrar {
     propose_at: Instant,
     /// A command has drained a node for the next version and fallen silent. Any version ends that drain.
     is_drain_abandoned: bool,
-    /// The voters that did not go back to release 0.6.0 with this node.
-    stayers: BTreeSet<NodeId>,
     call: Option<AwaitedCall>,
     handout: Handout,
     mail: Mail,
@@ -125,7 +122,6 @@ impl Registrar {
             proposal: None,
             propose_at: now,
             is_drain_abandoned: false,
-            stayers: BTreeSet::new(),
             call: None,
             handout: Handout::new(now),
             mail: Mail::new(),
@@ -146,14 +142,8 @@ impl Registrar {
         if Some(version.id()) <= self.agreed() {
             return;
         }
-        if self.has_left(&version) {
-            return self.set_aside(now, version);
-        }
-        let had_gone_back = self.stored.abandoned.take_if(|_| version.head().is_upgraded()).is_some();
-        let was_held = had_gone_back || self.is_waiting() && self.is_held();
+        let was_held = self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
-        // The vote on going back changes nothing that an edit could be about.
-        let before = if had_gone_back { Some(version.clone()) } else { before };
         self.stored.drop_agreed_revocations();
         self.is_drain_abandoned = false;
         self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
@@ -292,7 +282,7 @@ impl Registrar {
     }
 
     fn learn(&mut self, now: Instant, from: Peer, agreed: Option<VersionId>) {
-        let Some(id) = agreed.filter(|&id| agreed > self.agreed() && !self.has_set_aside(id)) else { return };
+        let Some(id) = agreed.filter(|_| agreed > self.agreed()) else { return };
         if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
             self.adopt(now, version);
         } else if self.news.is_none() {
@@ -302,7 +292,6 @@ impl Registrar {
 
     fn compare(&mut self, now: Instant, node: NodeId, stance: &Stance) {
         self.tend_call(now, true);
-        self.hear_of_going_back(now, node, stance);
         self.learn(now, Peer::Node(node), stance.agreed);
         let is_level = stance.agreed == self.agreed();
         if is_level && self.is_waiting() && self.voters().contains(&node) {
@@ -342,7 +331,6 @@ impl Registrar {
                 .is_some_and(|it| self.taken_rules.as_ref() == Some(&it.head().rules)),
             edit: self.edit.as_ref().map(|edit| edit.intent),
             is_waiting: self.is_waiting(),
-            has_gone_back: self.has_gone_back(),
             revoked: self.digest_of_revoked(),
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
             is_sure: self.witnesses.is_none(),
@@ -392,10 +380,7 @@ impl Registrar {
                 || parent.is_some_and(|it| {
                     it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
                 });
-            if is_allowed
-                && !self.has_left(&version)
-                && version.head().parent == parent.map(|parent| parent.id().digest)
-            {
+            if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
                 (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
             }
         }
@@ -403,9 +388,7 @@ impl Registrar {
 
     /// What it would propose. A version that it has accepted may be agreed already.
     fn motion(&mut self) -> Option<(Version, Motion)> {
-        if self.has_gone_back() {
-            return self.motion_to_go_back();
-        } else if let Some((_, version)) = &self.stored.accepted {
+        if let Some((_, version)) = &self.stored.accepted {
             let is_edit = self.edit.as_ref().is_some_and(|edit| edit.intent == version.head().intent());
             return Some((version.clone(), if is_edit { Motion::Edit } else { Motion::Plain }));
         }
@@ -440,8 +423,7 @@ impl Registrar {
         let has_motion = self.edit.is_some()
             || self.stored.accepted.is_some()
             || self.is_halfway()
-            || self.is_drain_abandoned
-            || self.has_gone_back();
+            || self.is_drain_abandoned;
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads

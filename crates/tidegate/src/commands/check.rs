@@ -111,7 +111,11 @@ impl Check {
     /// Fails unless the node with this data would start, and enforce each of these rules. Gives a note on what is old.
     fn compare(&self, file: &ClusterFile, files: &Deployment, data: &Path) -> miette::Result<Option<String>> {
         // Only the node's own user may be able to read its copy.
-        let stored = match self.layouts.outside_of(data, Some(file)).filter(|it| it.read_copy().is_ok()) {
+        let stored = match self
+            .layouts
+            .outside_of(data, &self.cluster.path, Some(file))
+            .filter(|it| it.read_copy().is_ok())
+        {
             Some(outside) => files.stored(data, &outside)?,
             None => read_stored_layout(data).map_err(Error::from)?,
         };

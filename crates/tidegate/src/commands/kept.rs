@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidegate_node::{Identity, OutsideFiles, link::NodeKeys};
+use tidegate_node::{Identity, OutsideFiles, default_layouts, link::NodeKeys};
 
 use crate::{ClusterFile, layout::KEYS};
 
@@ -18,10 +18,18 @@ pub(super) struct LayoutsOption {
 
 impl LayoutsOption {
     /// Those of the node whose data directory this is. An empty one is known only by its name and by the cluster file,
-    /// whose key this user may be unable to read.
-    pub(super) fn outside_of(&self, data: &Path, file: Option<&ClusterFile>) -> Option<OutsideFiles> {
+    /// whose key this user may be unable to read. `file` was read from `path`.
+    pub(super) fn outside_of(
+        &self,
+        data: &Path,
+        path: &Path,
+        file: Option<&ClusterFile>,
+    ) -> Option<OutsideFiles> {
         let keys = file.map_or(Path::new(KEYS), |file| &file.keys);
-        let layouts = self.layouts.clone().unwrap_or_else(|| OutsideFiles::layouts_beside(keys));
+        let layouts = self
+            .layouts
+            .clone()
+            .unwrap_or_else(|| default_layouts([keys].into_iter().chain(file.map(|_| path)), data));
         let identity: Option<Identity> =
             fs::read(data.join("identity.toml")).ok().and_then(|bytes| toml::from_slice(&bytes).ok());
         let (cluster, node, marks) = match &identity {

@@ -30,7 +30,8 @@ impl Print {
     pub(super) fn run(self) -> miette::Result<()> {
         let version = match &self.data {
             Some(data) => {
-                let outside = self.layouts.outside_of(data, self.access.cluster.load().ok().as_ref());
+                let cluster = &self.access.cluster;
+                let outside = self.layouts.outside_of(data, &cluster.path, cluster.load().ok().as_ref());
                 let copy = outside.and_then(|it| it.read_copy().ok()).unwrap_or_default();
                 if copy.agreed.is_none() {
                     remark(format_args!(

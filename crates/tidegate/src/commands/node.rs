@@ -15,7 +15,7 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
-use tidegate_node::{NodeHandle, NodeSetup, OutsideFiles};
+use tidegate_node::{NodeHandle, NodeSetup, OutsideFiles, link::NodeKeys};
 use tidegate_proto::{Cluster, observe::Trouble};
 
 use super::{ClusterOption, joining, own_files, revocations::Revocations, say};
@@ -43,8 +43,8 @@ pub struct Node {
     /// The nodes' key file [default: the cluster file's `keys`, or else keys/cluster.key]
     #[arg(long, value_name = "FILE")]
     keys: Option<PathBuf>,
-    /// Where it keeps what must outlive its data [default: layouts, beside the key file, or beside the cluster
-    /// file's `keys` if it cannot be made there]
+    /// Where it keeps what must outlive its data [default: layouts, beside the key file. If it cannot be made
+    /// there, or would be in memory, beside the cluster file's `keys`, the cluster file or the data]
     #[arg(long, value_name = "DIR")]
     layouts: Option<PathBuf>,
     /// The local IP address to listen on, if others know the node by a different one
@@ -77,7 +77,9 @@ impl Node {
         let (all_data, keys) = file.clone().map_or((DATA.into(), KEYS.into()), |file| (file.data, file.keys));
         let (data, key_file) =
             (self.data.unwrap_or(all_data.join(&self.name)), self.keys.unwrap_or(keys.clone()));
-        let layouts = self.layouts.unwrap_or_else(|| default_layouts(&key_file, &keys));
+        let cluster_file = file.as_ref().map(|_| &*self.cluster.path);
+        let layouts = self.layouts.unwrap_or_else(|| default_layouts(&key_file, &keys, cluster_file, &data));
+        let former_tokens = carry_over(&[&key_file, &keys], &layouts, &data, &self.name)?;
         let mut revocations = Revocations::read(&data, &layouts, &self.name, &key_file)?;
         let mark = revocations.load_keys(&key_file)?.current()?.mark();
         let deployment = match &file {
@@ -109,10 +111,12 @@ impl Node {
         }
         let node = Arc::new(deployment.start(NodeSetup {
             listen: self.listen,
-            outside,
+            outside: outside.clone(),
             awaits_call: true,
             ..setup
         })?);
+        // One that stays, on a read-only mount, counts only if the new token is lost too.
+        former_tokens.iter().for_each(|token| _ = fs::remove_file(token));
         let serve = |address| serve_metrics(node.clone(), layout, address);
         let _metrics = match self.metrics {
             Some(address) => Some(serve(address)?),
@@ -122,7 +126,7 @@ impl Node {
                 .ok(),
         };
         let ((ask_for_keys, asked), keyed) = (mpsc::channel(), node.clone());
-        thread::spawn(move || reload_keys(&keyed, &key_file, revocations, &asked));
+        thread::spawn(move || reload_keys(&keyed, &key_file, revocations, &outside, &asked));
         // Looking names up can take many seconds, for which no revocation or stop may wait.
         let ((ask_for_files, asked), growing) = (mpsc::sync_channel(1), node.clone());
         if let Some(file) = file {
@@ -148,10 +152,32 @@ impl Node {
     }
 }
 
-/// A key that is handed over as a credential or a secret is in a directory that the node cannot write to.
-fn default_layouts(key_file: &Path, usual_key_file: &Path) -> PathBuf {
-    let [own, usual] = [key_file, usual_key_file].map(OutsideFiles::layouts_beside);
-    if own == usual || fs::create_dir_all(&own).is_ok() { own } else { usual }
+fn default_layouts(
+    key_file: &Path,
+    usual_key_file: &Path,
+    cluster_file: Option<&Path>,
+    data: &Path,
+) -> PathBuf {
+    let usual = tidegate_node::default_layouts([usual_key_file].into_iter().chain(cluster_file), data);
+    let own = OutsideFiles::layouts_beside(key_file);
+    // A key that is handed over as a credential or a secret is in a directory that the node cannot write to.
+    let is_fit =
+        || tidegate_node::default_layouts([key_file], data) == own && fs::create_dir_all(&own).is_ok();
+    if own != usual && is_fit() { own } else { usual }
+}
+
+/// Brings the node's files to `layouts` from beside either key file, where release 0.7.0 kept them. The first key file is
+/// the node's own. Gives the tokens that are left there.
+fn carry_over(
+    key_files: &[&Path; 2],
+    layouts: &Path,
+    data: &Path,
+    node: &str,
+) -> Result<Vec<PathBuf>, Error> {
+    let mark = NodeKeys::load(key_files[0])?.current()?.mark();
+    let formers = key_files.map(OutsideFiles::layouts_beside);
+    let carried = formers.iter().map(|former| tidegate_node::carry_over(former, layouts, data, &mark, node));
+    Ok(carried.filter_map(Result::transpose).collect::<Result<_, _>>()?)
 }
 
 /// Does nothing unless systemd, or another that sets `NOTIFY_SOCKET`, has started the node.
@@ -180,11 +206,17 @@ fn obey(mut signals: Signals, node: &NodeHandle, mut reload: impl FnMut()) {
 
 /// Reloads the keys whenever it is asked. After a failure a revoked key may still work, now or after a restart, so
 /// it says so and tries again.
-fn reload_keys(node: &NodeHandle, key_file: &Path, mut revocations: Revocations, asked: &mpsc::Receiver<()>) {
+fn reload_keys(
+    node: &NodeHandle,
+    key_file: &Path,
+    mut revocations: Revocations,
+    outside: &OutsideFiles,
+    asked: &mpsc::Receiver<()>,
+) {
     let insist = |revocations: &mut Revocations| {
         let mut reload = || {
             node.set_keys(revocations.load_keys(key_file)?)?;
-            Ok::<_, Error>(revocations.save()?)
+            Ok::<_, Error>(revocations.save(outside)?)
         };
         let mut result = reload().inspect_err(|why| tracing::error!(%why, "keeping the old keys"));
         while result.is_err() {
@@ -195,7 +227,7 @@ fn reload_keys(node: &NodeHandle, key_file: &Path, mut revocations: Revocations,
         }
         tracing::info!("reloaded the keys");
     };
-    if revocations.save().is_err() {
+    if revocations.save(outside).is_err() {
         insist(&mut revocations);
     }
     asked.iter().for_each(|()| insist(&mut revocations));

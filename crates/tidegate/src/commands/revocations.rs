@@ -8,13 +8,16 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_node::link::{Digest, KeyError, NodeKeys, Secret};
+use tidegate_node::{
+    OutsideFiles,
+    link::{Digest, KeyError, NodeKeys, Secret},
+};
 
 pub(super) struct Revocations {
     names: Kept<BTreeSet<String>>,
     rotations: Kept<Vec<Rotation>>,
-    /// The same in `layouts`, which outlives the data. The layout's own copy there has the names.
-    outside: Kept<Vec<Rotation>>,
+    /// Where `layouts`, which outlives the data, has the rotations too. The layout's own copy there has the names.
+    outside: PathBuf,
 }
 
 /// Two secrets that one key file had together. A secret that is merely missing may be of a newer file, or the right one.
@@ -30,15 +33,15 @@ impl Revocations {
     /// The key file says which cluster's files in `layouts` are this node's.
     pub(super) fn read(data: &Path, layouts: &Path, node: &str, key_file: &Path) -> Result<Self, KeyError> {
         let mark = NodeKeys::load(key_file)?.current()?.mark();
-        let outside: Kept<Vec<Rotation>> = Kept::read(layouts, &format!("{node}.{mark}.rotations.json"))?;
-        let mut rotations: Kept<Vec<Rotation>> = Kept::read(data, "rotations.json")?;
+        let outside: Kept<Vec<Rotation>> = Kept::read(OutsideFiles::rotations_in(layouts, &mark, node))?;
+        let mut rotations: Kept<Vec<Rotation>> = Kept::read(data.join("rotations.json"))?;
         for rotation in &outside.value {
             match rotations.value.iter_mut().find(|it| (it.old, it.new) == (rotation.old, rotation.new)) {
                 Some(known) => known.is_over |= rotation.is_over,
                 None => rotations.value.push(rotation.clone()),
             }
         }
-        Ok(Self { names: Kept::read(data, "revoked.json")?, rotations, outside })
+        Ok(Self { names: Kept::read(data.join("revoked.json"))?, rotations, outside: outside.path })
     }
 
     /// The file's keys, with every name that was ever revoked, and no secret that was rotated out.
@@ -57,9 +60,9 @@ impl Revocations {
             tracing::warn!("the key file has a secret that was rotated out, which stays out");
         }
         if secrets.is_empty() {
-            let [inside, outside] = [&self.rotations, &self.outside].map(|it| it.path.display());
+            let [inside, outside] = [&self.rotations.path, &self.outside].map(|it| it.display());
             let why = format!(
-                "its secret was rotated out; use the newest file, or delete {inside} and {outside} and restart"
+                "its secret was rotated out; use the newest file, or stop the node, delete {inside} and {outside}, and start it"
             );
             return Err(KeyError::Invalid { path: file.into(), why });
         }
@@ -67,9 +70,13 @@ impl Revocations {
     }
 
     /// Only once the node has taken the directory as its own.
-    pub(super) fn save(&mut self) -> Result<(), KeyError> {
-        self.outside.value.clone_from(&self.rotations.value);
-        self.names.save().and(self.rotations.save()).and(self.outside.save())
+    pub(super) fn save(&mut self, outside: &OutsideFiles) -> Result<(), KeyError> {
+        let saved = self.names.save().and(self.rotations.save());
+        if !self.rotations.value.is_empty() {
+            let bytes = serde_json::to_vec(&self.rotations.value).expect("rotations are plain data");
+            outside.keep(&self.outside, &bytes);
+        }
+        saved
     }
 }
 
@@ -92,8 +99,7 @@ struct Kept<T> {
 }
 
 impl<T: Clone + Default + PartialEq + Serialize + DeserializeOwned> Kept<T> {
-    fn read(data: &Path, name: &str) -> Result<Self, KeyError> {
-        let path = data.join(name);
+    fn read(path: PathBuf) -> Result<Self, KeyError> {
         let value: T = match fs::read(&path) {
             Ok(bytes) => serde_json::from_slice(&bytes).map_err(|why| KeyError::Invalid {
                 path: path.clone(),

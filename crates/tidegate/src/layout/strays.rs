@@ -2,7 +2,7 @@
 //!
 //! No node hears a retired one. One that returns with an old disk would therefore go on taking revoked keys, and three
 //! with empty disks would run their shard again. They may not know of any node that is now in service, so those call
-//! them as clients. If the cluster went back to release 0.6.0 with them and without the caller, that learns it so.
+//! them as clients.
 
 use std::{
     thread,
@@ -12,7 +12,7 @@ use std::{
 use futures_lite::future::block_on;
 use tidegate_node::{
     LayoutView, host_now,
-    layout::{Amendment, Extent, Lookup, Progress, Stance, Version, Wanted},
+    layout::{Amendment, Extent, Lookup, Progress, Version, Wanted},
     link::{ClientKey, NodeKeys},
 };
 use tidegate_proto::{Grant, NodeId};
@@ -36,7 +36,7 @@ pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
         let lasts = if is_steady { STEADY_CALL_LASTS } else { ANSWER_WITHIN };
         if let Some(agreed) =
             agreed.filter(|it| callers.contains(&me) && callers.len() < it.head().nodes.len())
-            && let Err(why) = call(&agreed, me, &keys, lasts)
+            && let Err(why) = call(&agreed, &keys, lasts)
         {
             tracing::debug!(%why, "cannot call the retired nodes");
         }
@@ -47,7 +47,7 @@ pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
     }
 }
 
-fn call(agreed: &Version, me: NodeId, keys: &NodeKeys, lasts: Duration) -> Result<(), Error> {
+fn call(agreed: &Version, keys: &NodeKeys, lasts: Duration) -> Result<(), Error> {
     let key = &keys.issue("a node in service", Grant::everything())?;
     let retired = agreed.head().entries().filter(|(_, entry)| entry.is_retired);
     let (nodes, places): (Vec<_>, Vec<_>) = retired.map(|(node, entry)| (node, entry.place())).unzip();
@@ -58,12 +58,6 @@ fn call(agreed: &Version, me: NodeId, keys: &NodeKeys, lasts: Duration) -> Resul
         it.stances().values().any(|stance| stance.agreed < Some(agreed.id())) || began.elapsed() > lasts
     }));
     drop(visitor);
-    let has_gone_back =
-        |stance: &Stance| stance.agreed.is_some_and(|id| id.number > agreed.head().end_of_history());
-    if let Some((at, _)) = lookup.stances().iter().find(|(_, stance)| has_gone_back(stance)) {
-        let (layout, _) = block_on(Layout::fetch_version(&[&places[at.0 as usize]], key, ANSWER_WITHIN))?;
-        return tell(&layout.fetch_agreed(keys)?, me, &agreed.head().nodes[me.0 as usize].place(), key);
-    }
     let behind = lookup.stances().iter().filter(|(_, stance)| stance.agreed < Some(agreed.id()));
     let told = behind.map(|(at, _)| tell(agreed, nodes[at.0 as usize], &places[at.0 as usize], key));
     // One that fails must not keep the others from being told.

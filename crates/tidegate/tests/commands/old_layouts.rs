@@ -1,6 +1,6 @@
 //! Layouts that earlier releases stored, which remember less than later ones.
 
-use std::{collections::BTreeSet, fs, path::PathBuf};
+use std::{collections::BTreeSet, fs, path::PathBuf, process::Command};
 
 use rustix::process::Signal;
 use tidegate::prelude::*;
@@ -8,7 +8,7 @@ use tidegate_node::{Record, layout::Head, link::Digest, read_stored_layout};
 
 use super::{
     Running, Site,
-    applying::{apply, await_version, read, retiring, status, with_fourth_node},
+    applying::{apply, await_version, read, retiring, with_fourth_node},
     eventually, four_nodes, note,
     proposing::{NO_RULES, OTHER_RULE, copy, lifts_unlocked, restart, write},
     terminal,
@@ -84,45 +84,6 @@ pub(crate) fn older_files_undo_nothing_that_was_applied_before_the_upgrade(site:
     assert!(!site.run("layout --rules").unwrap().contains("twistlock"));
 }
 
-pub(crate) fn a_second_upgrade_goes_on_from_what_was_agreed_after_going_back(site: &Site) {
-    write(site, "rules.toml", NO_RULES);
-    let keys = ["early", "late"];
-    keys.iter().for_each(|name| _ = site.run(&format!("key issue {name} --target crane")).unwrap());
-    let mut nodes = site.nodes();
-    site.run("apply").unwrap();
-    stop(&mut nodes);
-    copy(site, "data/node-0/layout.version", "first.version");
-    let trace = trace_of_rules(site);
-    let change = |all_rules: &[&str], key: &str| {
-        let mut nodes = site.nodes();
-        for rules in all_rules {
-            write(site, "applied.toml", rules);
-            apply(site, |file| file.replace("rules.toml", "applied.toml")).unwrap();
-        }
-        site.run(&format!("key revoke {key} --key keys/operator.key --timeout 30")).unwrap();
-        stop(&mut nodes);
-    };
-
-    change(&[OTHER_RULE, NO_RULES], "early");
-    let abandoned = fs::read(copy_path(site, 0)).unwrap();
-    for node in 0..3 {
-        fs::copy(site.path("first.version"), stored_path(site, node)).unwrap();
-        fs::remove_file(copy_path(site, node)).unwrap();
-    }
-    change(&[terminal::RULES], "late");
-    for node in 0..3 {
-        store_as_0_6_0(site, node, trace);
-        fs::write(copy_path(site, node), &abandoned).unwrap();
-    }
-    // This node missed all that was changed in between.
-    fs::copy(site.path("first.version"), stored_path(site, 2)).unwrap();
-
-    let _nodes = site.nodes();
-    await_version(site, 1004);
-    assert!(!lifts_unlocked(site, millis(300)));
-    assert!(keys.iter().all(|key| site.client(key).is_err()));
-}
-
 pub(crate) fn a_zone_that_is_not_on_record_cannot_lose_a_node_that_holds_a_shard(site: &Site) {
     site.append_fourth_node();
     let (first, mut nodes) = (read(site, "cluster.toml"), four_nodes(site));
@@ -147,41 +108,28 @@ pub(crate) fn a_zone_that_is_not_on_record_cannot_lose_a_node_that_holds_a_shard
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
 }
 
-/// Puts the three backups in place, with no token, as 0.6.0 would have made them.
+/// Puts the three backups in place, as 0.6.0 would have made them: in its format, and with no token.
 fn restore_old_backups(site: &Site) {
     for node in 0..3 {
-        copy(site, &format!("backup/node-{node}"), &format!("data/node-{node}"));
-        fs::remove_file(site.path(&format!("data/node-{node}/token.txt"))).unwrap();
+        let data = format!("data/node-{node}");
+        copy(site, &format!("backup/node-{node}"), &data);
+        fs::remove_file(site.path(&format!("{data}/token.txt"))).unwrap();
+        let identity = read(site, &format!("{data}/identity.toml"));
+        let format = identity.lines().find(|line| line.starts_with("format =")).unwrap();
+        write(site, &format!("{data}/identity.toml"), identity.replace(format, "format = 5"));
     }
 }
 
-pub(crate) fn a_second_upgrade_retires_no_node_that_has_run_since_going_back(site: &Site) {
-    let rewrite_copy = |site: &Site, node| {
-        fs::copy(stored_path(site, node), site.path(&format!("keys/layouts/node-{node}.version"))).unwrap();
-    };
-    let note_start = |site: &Site, node| {
-        let now = std::time::UNIX_EPOCH.elapsed().unwrap() + secs(1);
-        write(site, &format!("data/node-{node}/created.txt"), now.as_nanos().to_string());
-    };
-    go_back_and_upgrade(site, rewrite_copy);
-    go_back_and_upgrade(&Site::new(), note_start);
-}
-
-/// `leave_trace` does one of the things that a start of 0.6.0 would.
-fn go_back_and_upgrade(site: &Site, leave_trace: fn(&Site, usize)) {
+pub(crate) fn an_upgrade_after_going_back_is_refused_until_layouts_is_deleted(site: &Site) {
     let mut nodes = Vec::from(site.nodes());
     site.run("apply").unwrap();
     note(&site.client("operator").unwrap(), 1);
     stop(&mut nodes);
     copy(site, "data", "backup");
-    for node in 0..3 {
-        copy(site, &format!("data/node-{node}/layout.version"), &format!("keys/layouts/node-{node}.version"));
-    }
     let start_old = || Vec::from_iter((0..3).map(|node| site.node(node)));
-    let start_added = || site.spawn("node node-3 --log error -c new.toml");
     nodes = site.nodes().into();
     apply(site, with_fourth_node(site)).unwrap();
-    nodes.push(start_added());
+    nodes.push(site.spawn("node node-3 --log error -c new.toml"));
     await_version(site, 2);
     apply(site, retiring(0)).unwrap();
     await_version(site, 3);
@@ -191,20 +139,23 @@ fn go_back_and_upgrade(site: &Site, leave_trace: fn(&Site, usize)) {
     // A backup from before the first upgrade is only a restore.
     restore_old_backups(site);
     nodes = start_old();
-    let number_on = |node| {
-        read_stored_layout(&site.path(&format!("data/node-{node}"))).unwrap().agreed.unwrap().id().number
-    };
     eventually(|| site.run("layout").is_ok_and(|file| file.contains("\"node-0\"\nretired = true")));
     stop(&mut nodes);
 
+    // A start of 0.6.0 leaves its time.
     restore_old_backups(site);
-    (0..3).for_each(|node| leave_trace(site, node));
-    let mut first = site.node(1);
-    eventually(|| status(site).contains("whether most nodes went back"));
-    first.ends_well_on(Signal::TERM);
-    let _nodes = (start_old(), start_added());
-    eventually(|| (0..4).all(|node| number_on(node) == 1002));
+    let now = std::time::UNIX_EPOCH.elapsed().unwrap() + secs(1);
+    (0..3).for_each(|node| write(site, &format!("data/node-{node}/created.txt"), now.as_nanos().to_string()));
+    ["data", "keys"].iter().for_each(|it| copy(site, it, &format!("{it}-before")));
+    (0..3).for_each(|node| site.fails(&format!("node node-{node}"), "delete that directory on each"));
+    for it in ["data", "keys"] {
+        let same =
+            Command::new("diff").arg("-r").args([site.path(it), site.path(&format!("{it}-before"))]).status();
+        assert!(same.unwrap().success());
+    }
+
+    ["data/node-3", "keys/layouts"].iter().for_each(|it| fs::remove_dir_all(site.path(it)).unwrap());
+    let _nodes = site.nodes();
+    await_version(site, 1);
     assert_eq!(note(&site.client("operator").unwrap(), 3), [1, 3]);
-    let file = site.run("layout").unwrap();
-    assert!(file.find("retired = true").unwrap() > file.find("node-3").unwrap(), "{file}");
 }
