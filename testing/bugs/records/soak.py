@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks records for 30 minutes, through kills, pauses, cuts, short links, restarts, bad disks and restores.
 
-Three lists of rounds run side by side. Run it as root, from the root of a checkout. It exits with 0 if all held, 1 if a
+Four lists of rounds run side by side. Run it as root, from the root of a checkout. It exits with 0 if all held, 1 if a
 check failed, and 2 if a round could not be judged.
 
 Lateness that waits for a core explain is listed apart. Other lateness fails the run with --timed.
@@ -45,17 +45,18 @@ BRIEF = "--faults kill,term,pause,stutter,handover,overlap,cut,mute,deaf,link,lo
 FAULTS = f"{BRIEF},restore,restore,old_disk,flip,full_stop,wipe"
 COPIES = "--nodes 5 --stretch 2 --faults second,second,broken_drain,handover,narrow,wipe,copy,old_disk"
 LAYOUTS = "--faults apply,apply,apply,revoke,revoke,seeds,wipe,restore,old_disk"
+FEEDS = "--jobs 15 --readers"
 LEDGERS = [
-    f"all --rate 80 {FAULTS}",
+    f"all --rate 80 {FEEDS} {FAULTS}",
     f"restarts --rate 80 {FAULTS},power,edit",
-    f"heavy --rate 30 --cranes 20 {COPIES}",
+    f"heavy --rate 30 --cranes 20 {FEEDS} {COPIES}",
     f"all --rate 60 --nodes 4 {LAYOUTS}",
-    f"timers --rate 80 {FAULTS}",
+    f"timers --rate 80 {FEEDS} {FAULTS}",
     f'shared --rate 60 --nodes 5 --stretch 3 --set replace_after="3s" {FAULTS}',
     "skewed all --nodes 6 --rate 60 --faults pause,kill,link,two",
     f'order --rate 60 --set tick="2ms" {FAULTS}',
-    f"lives --rate 60 {FAULTS},power",
-    f"all --rate 60 {COPIES}",
+    f"lives --rate 60 {FEEDS} {FAULTS},power",
+    f"all --rate 60 {FEEDS} {COPIES}",
     f"local --rate 100 {FAULTS},edit",
     f"wide --rate 30 --set planning_workers=3 {FAULTS}",
     f"crossed --rate 60 {FAULTS}",
@@ -65,12 +66,21 @@ LEDGERS = [
 STREAMS = [
     f"streams --rate 40 --cranes 12 {BRIEF},calm,starve,apply,apply",
     f"plain --rate 40 --cranes 12 {FAULTS},starve",
-    f"streams --rate 40 --cranes 12 {COPIES}",
+    f"streams --rate 40 --cranes 12 {FEEDS} {COPIES}",
     f"streams --rate 40 --cranes 12 --set shard_memory_mib=16 --set planning_workers=2 {FAULTS},power",
     f"bursts --rate 8 {BRIEF}",
     f'streams --rate 40 --cranes 12 --stretch 3 --set settle_within="2s" {BRIEF}',
 ]
+MACHINES = [
+    "stops",
+    "restarts",
+    "buttons --pairing field",
+    "buttons --pairing sender",
+    "buttons --pairing key",
+    "restarts --pairing key",
+]
 LISTS = {
+    "machines": ("machines", "machines", MACHINES),
     "witness": ("witness", "record", WITNESS),
     "ledgers": ("ledgers", "ledgers", LEDGERS),
     "streams": ("ledgers", "ledgers", STREAMS),
@@ -92,7 +102,7 @@ def rounds(name, args, logs):
         script = HERE / folder / (f"{profile.pop(0)}.py" if profile[0] == "skewed" else "run.py")
         command = [script, *profile, "--seed", str(args.seed * 100 + number), "--seconds", str(seconds)]
         command += ["--lab", logs / f"{lab}-lab"]
-        if args.upgrade_from and number == 1 and script.stem == "run":
+        if args.upgrade_from and number == 1 and script.stem == "run" and name != "machines":
             command += ["--upgrade-from", Path(args.upgrade_from, f"{lab}-lab").resolve()]
         log = logs / f"{name}-{number}.log"
         with log.open("w") as file:
@@ -102,9 +112,9 @@ def rounds(name, args, logs):
         counts = re.findall(r"^FAILED (\w+): (\d+) of", text, re.M)
         counts += re.findall(r"^(\w+) \(of (\d+)\)", text, re.M)
         failed = {check: int(count) for check, count in counts if check not in UNPROMISED}
-        turns = re.search(r'^(\d+) turns of|"turns": (\d+)', text, re.M)
+        turns = re.search(r'^(\d+ \w+) of|"turns": (\d+)', text, re.M)
         verdicts.append(failed if turns else None)
-        said = f"{turns[1] or turns[2]} turns, {failed or 'held'}" if turns else "COULD NOT BE JUDGED"
+        said = f"{turns[1] or turns[2] + ' turns'}, {failed or 'held'}" if turns else "COULD NOT BE JUDGED"
         print(f"{log}: {said}", flush=True)
         kept = re.search(r"/dev/shm/(witness|ledgers)-[\w-]+", text)
         if kept and turns and all(it.endswith("_in_stall") for it in failed):
@@ -120,11 +130,11 @@ def main():
     parser.add_argument("--no-build", action="store_true", help="use the programs in target/release")
     parser.add_argument(
         "--upgrade-from",
-        help="a directory with both programs, as `build-0.5.0` prints it, on which the second rounds begin",
+        help="a directory with the programs, as `build-0.7.0` prints it, on which the second rounds begin",
     )
     args = parser.parse_args()
     logs = Path(tempfile.mkdtemp(prefix="soak-"))
-    for lab in "record", "ledgers":
+    for lab in "record", "ledgers", "machines":
         if not args.no_build:
             subprocess.run([HERE.parent / "build", lab], check=True, stdout=subprocess.DEVNULL)
         shutil.copy(f"target/release/{lab}-lab", logs)  # A later build must not change it.

@@ -12,13 +12,16 @@ from itertools import pairwise
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent))
+import cuts
+import feeds
+import readers
 from stalls import Stalls
 
 MS = 1_000_000
 SAFETY = {"stop", "resume", "halt", "grant", "revoke"}
 UNHELD = {"run", "pulse", *SAFETY}
 # Faults that can take any time, or after which nobody may know it.
-LONG_FAULTS = {"power", "restore", "skewed", "upgrading"}
+LONG_FAULTS = {"power", "restore", "backup", "skewed", "upgrading"}
 
 # For each kind that opens an interlock or grants a permit on one actor, those that undo that.
 CLOSERS = {"resume": {"stop", "unlock"}, "rest": {"stop", "unlock"}}
@@ -58,9 +61,11 @@ def brief(it):
 class Judge:
     def __init__(self, path):
         gc.disable()
+        self.lines = readers.load(path)
         self.record = json.load(open(f"{path}/record.json"))
         self.runs = {run["run"]: run for run in read(f"{path}/trace")}
         self.given_up = {run["run"] for run in read(f"{path}/given-up")}
+        cuts.give_up(self)
         self.stalls = Stalls(read(f"{path}/stalls"))
         self.is_crossed = "crossed" in open(f"{path}/rules.toml").read()
         self.cases, self.failed, self.chains = Counter(), defaultdict(list), {}
@@ -100,8 +105,8 @@ class Judge:
         for a in (a for a in self.record["sends"] if a.get("given_up")):
             self.need("given_up_send_ran", not any((a["id"], to) in self.got for to in a["to"]), a)
         self.record["sends"] = [a for a in self.record["sends"] if not a.get("given_up")]
-        self.sent = {a["id"]: a for a in self.record["sends"]}
-        self.upgraded = max((it[3] for it in self.record["faults"] if it[0] == "upgrade"), default=0)
+        self.record["tries"] = [a for a in self.record["tries"] if not a.get("given_up")]
+        self.sent = {a["id"]: a for a in self.record["sends"]} | feeds.jobs(self.record["tries"])
         self.kinds = defaultdict(list)
         for turn in self.turns:
             self.kinds[turn["kind"]].append(turn)
@@ -143,6 +148,8 @@ class Judge:
     def judge(self):
         for part in (self.lives, self.addresses, self.messages, self.timers, self.rules):
             part()
+        for module in cuts, feeds, readers:
+            module.judge(self)
         return self
 
     def lives(self):
@@ -168,7 +175,8 @@ class Judge:
                     self.need("after_retiring", not any(x["do"] == "retire" for x in a["acts"]), a, b)
         for turn in self.turns:
             by = turn["by"]
-            self.need("uncounted_seen", not by or by in self.counted or by in self.unsure, turn)
+            is_caused = not by or by in self.counted or by in self.unsure
+            self.need("uncounted_seen", is_caused, turn, self.runs.get(by))
             self.need("garbled", turn["sound"], turn)
             self.need("failure_counts", not turn["note"]["fails"], turn)
             seen = turn["note"].get("latch")
@@ -417,7 +425,7 @@ class Judge:
         """An opening that was decided at `since` gives way to a later closing, but not to the turn that set it."""
         is_edited = any(it[0] in ("edit", "apply") for it in self.record["faults"])
         closers = (CLOSERS | SHARED_CLOSERS).get(kind, set()) | EDITED_CLOSERS.get(is_edited and kind, set())
-        return since < self.upgraded or any(
+        return any(
             turn is not setter
             and (kind in SHARED_CLOSERS or turn["actor"] == actor)
             and key in (None, turn["key"])
@@ -430,7 +438,7 @@ class Judge:
     def follows(self, opening, closing):
         """Whether an opening may have been decided after a closing. One sender's sends are decided in their order."""
         a, b = (self.acts.get(it["id"]) or self.sent.get(it["id"]) for it in (closing, opening))
-        if not b or opening["s"][0] < self.upgraded:  # 0.5.0 had another rule.
+        if not b:
             return True
         is_pair = (
             a and "to" in a and "to" in b and sender(a) == sender(b) and closing["actor"] == opening["actor"]
@@ -603,7 +611,9 @@ def main(path, shown=2, make=Judge):
         sum(judge.cases.values()),
         "cases",
     )
-    print(dict(judge.figures.most_common(12)))
+    since, until = judge.turns[0]["t1"], judge.turns[-1]["t1"]
+    stalled = 100 * judge.stalls.within(since, until) // (until - since)
+    print(dict(judge.figures.most_common(16), percent_in_stall=stalled))
     for name, cases in judge.failed.items():
         print(f"FAILED {name}: {len(cases)} of {judge.cases[name]}")
         for case in cases[:shown]:

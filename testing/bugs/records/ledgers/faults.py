@@ -14,7 +14,6 @@ from world import HERE, World, now
 
 MEANWHILE = "kill term pause cut link loss two copy".split()
 BAD_DISKS = {"old_disk", "flip", "wipe"}
-SINCE_0_6 = {"edit", "apply", "revoke", "seeds"}
 CAUGHT_UP_S = 2.5
 
 
@@ -49,8 +48,6 @@ class Faults(World):
     def fault(self, name):
         if self.args.upgrade_from and len(self.faults) >= 10 and not self.is_nested:
             name = "upgrading"
-        elif self.args.upgrade_from and name in SINCE_0_6:
-            name = "full_stop"
         if name == "calm":
             return time.sleep(4)
         if name in BAD_DISKS:
@@ -213,7 +210,7 @@ class Faults(World):
 
     def flip(self, n, _):
         self.stop(n, random.choice([9, 15]))
-        files = [p for p in self.data(n).glob("*/*") if p.stat().st_size]
+        files = [p for p in self.data(n).glob("*/*") if p.is_file() and p.stat().st_size]
         for path in random.sample(files, min(len(files), random.choice([1, 3, 20]))):
             with path.open("r+b") as file:
                 file.seek(random.randrange(min(path.stat().st_size, 200_000)))
@@ -279,6 +276,7 @@ class Faults(World):
         self.stop_all()
         with self.lock:
             self.end_clients()
+            copied = now()
             backup, kept = [self.save(n) for n in everyone], {*os.listdir(f"{self.dir}/trace")}
             self.start_all()
         for _ in range(random.choice([1, 1, 2])):
@@ -288,7 +286,9 @@ class Faults(World):
                 self.fault(name)
             self.stop_all()
             with self.lock:
-                self.end_clients(given_up=True)
+                self.end_clients()
+                for send in (it for it in self.sends + self.tries if it["at"] > copied):
+                    send["given_up"] = True
                 for name in {*os.listdir(f"{self.dir}/trace")} - kept:
                     os.rename(f"{self.dir}/trace/{name}", f"{self.dir}/given-up/{name}")
                 empty = random.choice([None, random.choice(everyone)])
@@ -306,7 +306,6 @@ class Faults(World):
         with self.lock:
             self.end_clients()
             self.lab, self.args.upgrade_from = os.path.abspath(self.args.lab), None
-            Path(f"{self.dir}/rules.toml").write_text(self.rules)
             self.command("check")
             self.faults.append(("upgrade", 0, now(), now()))
             self.start_all()

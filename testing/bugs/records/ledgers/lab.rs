@@ -1,4 +1,4 @@
-//! Actors that do random things, and write each run of a handler to `$TRACE/<pid>`.
+//! Actors that do random things, and write each run of a handler to `$TRACE/<number of the process>`.
 //!
 //! The state keeps the latest run's number, so the chain back from the final state gives the turns that counted.
 //! `$MIX` is a JSON object with the weight of each step.
@@ -25,8 +25,14 @@ fn now() -> i64 {
     time.tv_sec * 1_000_000_000 + time.tv_nsec
 }
 
+/// The first number that has no file of stalls yet, and that file. A process id can come twice in one round.
+static PROCESS: LazyLock<(u64, File)> = LazyLock::new(|| {
+    (1..100_000)
+        .find_map(|number| Some((number, File::create_new(format!("stalls/{number}")).ok()?)))
+        .unwrap()
+});
 static TRACE: LazyLock<Option<File>> = LazyLock::new(|| {
-    let path = format!("{}/{}", std::env::var("TRACE").ok()?, std::process::id());
+    let path = format!("{}/{}", std::env::var("TRACE").ok()?, PROCESS.0);
     File::options().create(true).append(true).open(path).ok()
 });
 static MIX: LazyLock<Value> =
@@ -34,7 +40,7 @@ static MIX: LazyLock<Value> =
 static NUMBERS: AtomicU64 = AtomicU64::new(1);
 
 fn fresh() -> u64 {
-    u64::from(std::process::id()) << 28 | NUMBERS.fetch_add(1, Ordering::Relaxed)
+    PROCESS.0 << 28 | NUMBERS.fetch_add(1, Ordering::Relaxed)
 }
 fn one<T: Copy>(of: &[T]) -> T {
     of[fastrand::usize(..of.len())]
@@ -124,6 +130,10 @@ impl Going {
         let line = json!({"actor": label(cx, Address::Actor(cx.id())), "part": part, "run": self.run, "prev": *last,
             "kind": kind, "id": m.id, "by": m.by, "key": m.key, "from": cx.sender().map(|it| label(cx, it)),
             "s": self.began, "t1": now(), "note": note, "sound": m.pad == padding(m.id, m.pad.len()), "acts": self.acts});
+        if chance("publishes") {
+            let record = Run(Fields { id: self.run, by: *last, ..Fields::default() });
+            cx.publish(&format!("turns/{part}"), &record); // Not in 0.7.0.
+        }
         *last = self.run;
         if let Some(mut file) = TRACE.as_ref() {
             _ = file.write_all(format!("{line}\n").as_bytes());
@@ -335,7 +345,7 @@ macro_rules! program {
             if let Some(age) = actor.memory().when.replace(cx.now()).map(|it| cx.now() - it) {
                 note["since"] = json!([age.least.0, age.most.0]);
             }
-            let fails = kind != "grave" && chance("fails");
+            let fails = !["grave", "restored"].contains(&kind) && chance("fails");
             note["fails"] = json!(fails);
             going.write(cx, &mut actor.memory().last, "body", kind, m, note);
             if fails { Err(Failure::new("told to fail")) } else { Ok(()) }
@@ -422,10 +432,9 @@ static HEAP: tidegate::Heap = tidegate::Heap;
 
 fn main() -> std::process::ExitCode {
     if TRACE.is_some() {
-        let file = File::create(format!("stalls/{}", std::process::id())).unwrap();
         let note =
-            move |_: &str, lost| _ = (&file).write_all(format!("[{}, {}]\n", now() - lost, now()).as_bytes());
-        std::thread::spawn(|| stalls::watch(note));
+            |_: &str, lost| _ = (&PROCESS.1).write_all(format!("[{}, {}]\n", now() - lost, now()).as_bytes());
+        std::thread::spawn(move || stalls::watch(note));
     }
     tidegate::main(app())
 }

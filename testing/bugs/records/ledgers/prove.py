@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""run.py, and then one change to its record for each check of plain messages, which that check must notice.
+"""run.py, and then one change to its record for each check of plain messages, ids and topics, which that check must notice.
 
-Use it as `prove.py streams --rate 20 --seconds 10 --faults none`.
+Use it as `prove.py streams --rate 20 --jobs 30 --readers --seconds 10 --faults none`.
 """
 
 import sys
@@ -39,7 +39,30 @@ def changes(j):
     def swap():
         j.places[turn["run"]], j.places[earlier["run"]] = j.places[earlier["run"]], j.places[turn["run"]]
 
+    def first_outcome(it):
+        return it["results"] and it["results"][0]["outcome"]
+
+    job = next(it for it in j.record["tries"] if first_outcome(it) == "delivered")
+    ran_job = job["id"], job["to"][0]
+
+    def refuse_jobs(since, reason):
+        for it in (it for it in j.record["tries"] if it["at"] > since and it["results"]):
+            it["results"][0].update(outcome="refused", reason=reason)
+
+    lines = j.lines["read-steady"]
+    gap = lines[0] | dict(event="gap", reason="dropped")
+
     return {
+        "job_ran_twice": lambda: j.got[ran_job].append(j.got[ran_job][0]),
+        "false_repeat": lambda: j.got.pop(ran_job),
+        "failed_try_ran": lambda: refuse_jobs(0, "overloaded"),
+        "id_forgotten": lambda: refuse_jobs(job["at"] + 5000 * MS, "id_pending"),
+        "false_id_reused": lambda: refuse_jobs(0, "id_reused"),
+        "record_skipped": lambda: lines.pop(0),
+        "record_lost": lambda: lines.pop(),
+        "record_repeated": lambda: lines.append(lines[-1]),
+        "uncounted_record": lambda: lines[0]["message"].update(id=1),
+        "false_gap": lambda: lines.append(gap),
         "twice": lambda: j.got[send["id"], turn["actor"]].append(turn),
         "no_outcome": lambda: j.got.pop((send["id"], turn["actor"])),
         "reordered": swap,

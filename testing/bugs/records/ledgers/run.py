@@ -24,9 +24,10 @@ def main(make=Faults, judge=check.main):
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--faults", default="kill,term,pause,stutter,cut,mute,deaf,link,loss,two,reboot,wipe")
     parser.add_argument("--lab", default="target/release/ledgers-lab")
-    parser.add_argument("--upgrade-from", help="the lab of 0.5.0, which runs for the first ten faults")
+    parser.add_argument("--upgrade-from", help="the lab of 0.7.0, which runs for the first ten faults")
     parser.add_argument("--set", action="append", default=[])
-    for name, default in dict(seconds=30, rate=150, nodes=3, cranes=6, stretch=1, seed=1).items():
+    parser.add_argument("--readers", action="store_true", help="every turn publishes a record")
+    for name, default in dict(seconds=30, rate=150, jobs=0, nodes=3, cranes=6, stretch=1, seed=1).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args()
     random.seed(args.seed)

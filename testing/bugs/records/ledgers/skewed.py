@@ -56,7 +56,7 @@ class World(Faults):
         status = subprocess.run([self.lab, "status", "--json"], cwd=self.dir, capture_output=True, text=True)
         if "interlock_in_doubt" not in status.stdout:
             return
-        post = self.sender()
+        post, _ = self.sender()
         for number, key in enumerate(self.mix["keys"] * 8, 1 << 27):
             request = dict(to="crane/0", kind="leave", message=dict(id=number, key=key), within_ms=3000)
             fields = dict(do="send", id=number, to=["crane/0"], kinds=["leave"], release=0, key=key)

@@ -12,6 +12,8 @@ import time
 import urllib.request
 from pathlib import Path
 
+import feeds
+import readers
 from check import MS
 from profiles import BASE, PROFILES
 
@@ -35,9 +37,13 @@ class World:
             f"planner/{n}" for n in range(max(5, 18 - args.cranes) if args.profile == "wide" else 4)
         ]
         self.mix = {**BASE, **PROFILES[args.profile], "cranes": self.cranes, "planners": self.planners[1:]}
+        if args.upgrade_from:  # 0.7.0 has no ids or topics.
+            args.jobs, args.readers, args.set = 0, False, [it for it in args.set if "records" not in it]
+        self.mix["publishes"] = int(args.readers)
         self.command("init", "--nodes", str(args.nodes), "--port", "20000")
         self.copies, self.posts, self.lock = {}, {}, threading.Lock()
         self.seeded, self.revoked, self.troubles = set(), [], []
+        self.tries, self.cuts = [], []
         for folder in "trace", "given-up", "stalls":
             os.mkdir(f"{self.dir}/{folder}")
         head = open(f"{self.dir}/cluster.toml").read().split("[[actors]]")[0]
@@ -48,8 +54,7 @@ class World:
         open(f"{self.dir}/cluster.toml", "w").write(head)
         files = ["rules.toml", "crossed.toml"][: 1 + (args.profile == "crossed")]
         self.rules = "".join(open(f"{HERE}/{it}").read() for it in files)
-        known = self.rules.partition("\n")[2] if args.upgrade_from else self.rules  # 0.5.0 has no `stops`.
-        open(f"{self.dir}/rules.toml", "w").write(known)
+        open(f"{self.dir}/rules.toml", "w").write(self.rules)
         self.command("check")
         for n in range(args.nodes):
             self.boot(n)
@@ -106,7 +111,7 @@ class World:
             stderr=subprocess.DEVNULL,
         )
         self.others.append(process)
-        lines = []
+        lines, name = [], f"client-{self.others.index(process)}"
 
         def read():
             for line in process.stdout:
@@ -115,23 +120,23 @@ class World:
                     lines[result["line"] - 1]["results"].append(result | {"at": now()})
 
         def post(request, **record):
-            record.update(at=now(), results=[], sender=f"client-{process.pid}")
+            record.update(at=now(), results=[], sender=name)
             lines.append(record)
             process.stdin.write(json.dumps(request) + "\n")
             process.stdin.flush()
             return record
 
         threading.Thread(target=read, daemon=True).start()
-        return post
+        return post, process
 
-    def post(self, client, request, **record):
+    def post(self, into, client, request, **record):
         """Starts the client anew if a restore has ended it."""
         with self.lock:
             if client not in self.posts:
-                self.posts[client] = self.sender(), self.others[-1], []
+                self.posts[client] = *self.sender(), []
             send, _, sent = self.posts[client]
             sent.append(send(request, **record))
-            return sent[-1]
+            into.append(sent[-1])
 
     def load(self, end):
         rng = random.Random(self.args.seed)
@@ -153,19 +158,23 @@ class World:
             record = dict(
                 do=how, id=number, to=to, kinds=kinds, release=release, priority=priority, key=message["key"]
             )
-            self.sends.append(
-                self.post(rng.randrange(6), {**request, **terms}, within=terms["within_ms"], **record)
-            )
+            self.post(self.sends, rng.randrange(6), request | terms, within=terms["within_ms"], **record)
             time.sleep(rng.expovariate(self.args.rate))
 
-    def end_clients(self, **marks):
-        for _, process, sent in self.posts.values():
+    def crash(self, client):
+        with self.lock:
+            self.end_clients({client} & {*self.posts})
+
+    def end_clients(self, clients=None):
+        for _, process, sent in map(self.posts.pop, [*self.posts] if clients is None else clients):
             process.kill()
             process.wait()
+            is_behind = False
             for record in sent:
-                # Older ones must have had their outcomes.
-                record.update(marks, killed=record["at"] + (record["within"] + 6000) * MS > now())
-        self.posts.clear()
+                # Older ones must have had their outcomes. But `send` prints those in the order of its input.
+                due = record["at"] + record["within"] * MS
+                record.update(killed=is_behind or due + 6000 * MS > now())
+                is_behind |= not record["results"] and due + 1000 * MS > now()
 
     def data(self, n):
         return Path(f"{self.dir}/data/node-{n}")
@@ -222,18 +231,23 @@ class World:
             self.start(n)
         self.ready()
         end = time.time() + self.args.seconds
-        load = threading.Thread(target=self.load, args=(end,), daemon=True)
-        load.start()
+        loads = [World.load, *[feeds.feed] * bool(self.args.jobs), *[readers.follow] * self.args.readers]
+        loads = [threading.Thread(target=it, args=(self, end), daemon=True) for it in loads]
+        threading.excepthook = lambda it: self.troubles.append(("load_failed", repr(it.exc_value)))
+        for load in loads:
+            load.start()
         while time.time() < end and self.args.faults != "none":
             self.fault(random.choice(self.args.faults.split(",")))
-        load.join()
+        for load in loads:
+            load.join()
         size, quiet = -1, time.time()
-        while time.time() < quiet + 2 + max(self.mix["withins"]) / 1000:
+        longest = (max(self.mix["withins"]) + max(self.mix["afters"] + self.mix["releases"])) / 1000
+        while time.time() < quiet + 2 + longest:
             assert time.time() < end + 90, f"it never comes to rest; see {self.dir}"
             time.sleep(0.3)
             if size != (size := sum(map(os.path.getsize, glob.glob(f"{self.dir}/trace/*")))):
                 quiet = time.time()
-        post = self.sender()
+        post, _ = self.sender()
         asked = {a: post(dict(ask=a, kind="where", within_ms=8000)) for a in self.cranes + self.planners}
         while not all(it["results"] for it in asked.values()):
             time.sleep(0.05)
@@ -242,5 +256,10 @@ class World:
         }
         self.faults += [("DIED", n, now(), now()) for n, it in self.nodes.items() if it.poll() is not None]
         self.try_revoked_keys()
+        if self.args.readers:
+            readers.finish(self)
         record = dict(sends=self.sends, troubles=self.troubles, faults=self.faults, ends=ends, end=now())
+        record |= dict(
+            tries=self.tries, cuts=self.cuts, is_retention_short="records" in "".join(self.args.set)
+        )
         json.dump(record, open(f"{self.dir}/record.json", "w"))

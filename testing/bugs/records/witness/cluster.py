@@ -12,7 +12,6 @@ import sys
 import tempfile
 import threading
 import time
-import tomllib
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from signal import SIGCONT, SIGSTOP
@@ -66,11 +65,12 @@ class Cluster:
         (self.dir / "records").mkdir()
         self.numbers, self.running, self.rules, self.lock = itertools.count(1), {}, [], threading.Lock()
         self.boots, self.mix, self.device = {}, "basic", None
+        self.down, self.is_order_due = set(), False
         self.use_ports(23500, 23999)
         self.command("init", "--port", "23000")
         rules = rules or (HERE / "rules.toml").read_text()
-        self.stops = rules.splitlines(True)[0] if old_program else ""  # 0.5.0 does not know that line.
-        (self.dir / "rules.toml").write_text(rules.removeprefix(self.stops))
+        self.is_old = bool(old_program)
+        (self.dir / "rules.toml").write_text(rules)
         nodes = [f'[[node]]\nname = "{n}"\naddress = "{ADDRESS}:{PORTS[n][0]}"\n' for n in NODES]
         top = "".join(f"{line}\n" for line in settings if line.startswith(("mtu", "placement")))
         settings = "\n".join(line for line in settings if line not in top)
@@ -118,8 +118,21 @@ class Cluster:
         self.running[name].number = number
 
     def start(self, *nodes):
+        if len(self.down) > 1:
+            self.is_order_due = True
+        if self.down == {*NODES} and not self.is_old:
+            self.note("all_start")
+        self.down -= {*nodes}
         for node in nodes:
             self.launch(node, "node", node)
+
+    def release_restart(self):
+        """The operator's order after nodes were down together. 0.7.0 has no such order, and needs none."""
+        self.is_order_due, since = False, now()
+        if not self.is_old:
+            code, text = self.command("release", "restart", "--timeout", "40")
+            self.expect(not code, "recovery", f"release restart: {text}")
+        self.note("order", since=since)
 
     def reboot(self, *nodes):
         """Of nodes that are not running. To them it is another boot of the host, with another clock."""
@@ -129,12 +142,9 @@ class Cluster:
         """Of nodes and clients that are not running, by the steps in CHANGELOG.md."""
         self.program.unlink()  # The wire may still run it.
         shutil.copy(self.built, self.program)
-        rules = self.dir / tomllib.loads((self.dir / "cluster.toml").read_text())["rules"]
-        rules.write_text(self.stops + rules.read_text())
         code, text = self.command("check")
         self.expect(not code, "recovery", text)
-        self.stops = ""
-        self.note("upgraded")
+        self.is_old = False
 
     def follow_history(self):
         self.launch("history", "history", "--follow", "--append", "history.jsonl")
@@ -223,6 +233,7 @@ class Cluster:
             self.running[name].send_signal(signal)
         for name in names:
             self.running.pop(name).wait()
+        self.down |= {*names} & {*NODES}
 
     @contextmanager
     def frozen(self, name):
@@ -290,6 +301,8 @@ class Cluster:
 
     def conclude(self):
         """Reads every actor's state, and reads it again after a planned full stop, until that changes nothing."""
+        if self.is_order_due:
+            self.release_restart()
         self.finish(*[name for name in CLIENTS if name in self.running])
         states = None
         for _ in range(70):  # Until timers and the actors' own sends have run out.

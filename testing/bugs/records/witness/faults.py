@@ -387,8 +387,7 @@ class Faults:
         self.abandoned, empty = {it: c.save(it) for it in NODES}, rng.choice([None, rng.choice(NODES)])
         for it in NODES:
             c.restore(it, {} if it == empty else backup[it])
-        if not c.stops:  # 0.5.0 stops nothing at a restore.
-            c.note("no_history", cranes=None)
+        c.note("no_history", cranes=None)
         self._start_all(rng)
         c.follow_history()
 

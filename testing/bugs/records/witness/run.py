@@ -46,6 +46,10 @@ def one_round(faults, rng, deck, names, most):
         if not faults.seats or (faults.seats == before and wait != 0.3):
             break
         time.sleep(wait)
+    # The operator comes late, and sometimes only after the next faults.
+    if faults.c.is_order_due and faults.seats and rng.random() < 0.7:
+        time.sleep(rng.uniform(0, 2))
+        faults.c.release_restart()
     faults.c.note("round", faults=dealt, since=start)
     print(f"{(now() - start) / 1e9:5.1f} s", *[f"{name}({node})" for name, node in dealt], flush=True)
     time.sleep(0.4)
@@ -70,7 +74,7 @@ def main():
         "--strict", action="store_true", help="fail on what is expected but not promised, too"
     )
     parser.add_argument("--keep", action="store_true", help="keep the records of a run that passed")
-    parser.add_argument("--upgrade-from", help="this folder's program, built on 0.5.0, for the first third")
+    parser.add_argument("--upgrade-from", help="this folder's program, built on 0.7.0, for the first third")
     parser.add_argument("--lab", help="this folder's program, if it is built already")
     args = parser.parse_args()
     if args.lab:
@@ -83,7 +87,7 @@ def main():
         for line in (line for line in args.set if line.startswith("settle_within")):
             cluster.note("settle_within", ms=1000 * int(line.split('"')[1].removesuffix("s")))
         cluster.reboot(*NODES)
-        args.upgrade_from or cluster.note("no_history", cranes=None)
+        cluster.note("no_history", cranes=None)
         cluster.start(*NODES)
         faults, rng, deck = Faults(cluster), random.Random(args.seed), []
         faults.rate, faults.usual_wire, cluster.mix = args.rate, (args.delay, args.delay), args.mix

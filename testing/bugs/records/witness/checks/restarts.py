@@ -40,14 +40,13 @@ class Restarts:
     def restarts(self):
         """Each move needs an opening that follows the latest closing."""
         self.watches = self.by_crane("watch")
-        self.upgraded = max((u.at for u in self.r["upgraded"]), default=0)  # 0.5.0 had another rule.
         for opener, (mover, closers, place) in OPENERS.items():
             closings, openings = self.by_place(place, *closers), self.by_place(place, opener)
             for move in self.kinds[mover]:
                 here = place(move.actor, move.key)
                 for closing in [t for t in closings[here] if t.t1 < move.lo - MS][-1:]:
                     later = [t for t in openings[here] if t.t1 >= closing.lo and t.t0 <= move.t1]
-                    holds = any(t.t0 < self.upgraded or self.follows(t, closing) for t in later)
+                    holds = any(self.follows(t, closing) for t in later)
                     self.require(holds, "moves_on_older_restart", move, closing, later[-2:])
 
     def supersessions(self):
@@ -59,7 +58,7 @@ class Restarts:
             setter, is_timer = self.counted.get(s.run), s.how == "timer"
             crane = s.by if is_timer else s.to[0]
             ends = [told[s.id].t1] if s.id in told else [r.at for r in s.reports if r.why == "superseded"]
-            for end in ends[:1] if s.lo > self.upgraded else []:
+            for end in ends[:1]:
                 # The clocks' doubt counts for the closing, and a fault can widen it.
                 since = s.lo - MS if is_timer else 0 if self.faults(s.lo - 500 * MS, end) else s.lo - 50 * MS
                 rivals = closings[s.kind][OPENERS[s.kind][2](crane, s.key)]
@@ -86,3 +85,11 @@ class Restarts:
                     if start.at < cross.t0 and joined.t0 - cross.t1 > 900 * MS and not resumed:
                         told = any(cross.t0 < t.t0 < joined.t0 for t in self.stops[joined.actor])
                         self.require(told, "joined_with_no_history", start, cross, joined)
+
+    def holds(self):
+        """After every node has been down, no machine moves until the operator's order."""
+        moves = [g for g in self.r["signal"] if g.moves]
+        for start in self.r["all_start"]:
+            ordered = min((o.since for o in self.r["order"] if o.at > start.at), default=1 << 62)
+            early = [g for g in moves if g.turn.t0 > start.at and g.at < ordered]
+            self.require(not early, "moves_before_order", start, *early[:1])

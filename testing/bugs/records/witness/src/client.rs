@@ -11,7 +11,7 @@ use std::{
 use fastrand::Rng;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tidegate::{Address, Client, Command, Outcome, Report, Signal, Terms, micros, millis};
+use tidegate::{Address, Attachment, Client, Command, Outcome, Report, Signal, Terms, micros, millis};
 
 use crate::{
     actors::{Dump, Dumped},
@@ -19,7 +19,7 @@ use crate::{
     load::{ACCOUNTS, CRANES, draw},
 };
 
-/// A line of standard input. At its end, the client waits for its sends to settle and exits.
+/// A line of standard input. At its end, the client waits for its sends to settle, has its gateways leave, and exits.
 #[derive(Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Line {
@@ -105,10 +105,10 @@ pub fn run(seed: u64, rate: f64, mix: &str) {
             }
         });
     };
-    let mut due = now();
+    let (mut due, mut gateways) = (now(), Vec::new());
     loop {
         match lines.recv_timeout(micros((due - now()).max(0) as u64 / 1000)) {
-            Ok(Line::Attach(name, busy)) => drop(tasks.spawn(gateway(client.clone(), name, busy))),
+            Ok(Line::Attach(name, busy)) => gateways.push(tasks.spawn(gateway(client.clone(), name, busy))),
             Ok(Line::Send(lane, order, times)) => (0..times).for_each(|_| send(lane.clone(), &order)),
             Err(mpsc::RecvTimeoutError::Disconnected) => break,
             Err(_) if rate == 0.0 => due = now() + 1_000_000_000,
@@ -120,12 +120,26 @@ pub fn run(seed: u64, rate: f64, mix: &str) {
     }
     drop(heard);
     scribe.join().unwrap();
+    for gateway in gateways {
+        gateway.abort();
+        _ = tasks.block_on(gateway);
+    }
+    client.disconnect().unwrap();
+}
+
+/// An attachment that leaves in good order when its task is cancelled.
+struct Leaving(Option<Attachment>);
+
+impl Drop for Leaving {
+    fn drop(&mut self) {
+        self.0.take().unwrap().leave();
+    }
 }
 
 /// Each signal's hand-over lies between `before` and `at`, and a command's expiry is `at + left` or later.
 async fn gateway(client: Client, name: String, busy: u64) {
     let endpoint = client.directory().endpoint(&name).unwrap();
-    let (gate, mut hoist) = (fresh_id(), client.attach(endpoint).silence_after(millis(700)));
+    let (gate, mut hoist) = (fresh_id(), Leaving(Some(client.attach(endpoint).silence_after(millis(700)))));
     let note = |what: &str, before, mut fields: Value| {
         let common = json!({"is": "signal", "what": what, "to": name, "gate": gate, "process": gate >> 32,
             "before": before, "at": now()});
@@ -135,7 +149,7 @@ async fn gateway(client: Client, name: String, busy: u64) {
     let id = |command: &Command| command.message::<Msg>().map_or(0, |msg| msg.id);
     note("attach", Some(now()), json!({}));
     loop {
-        let (mut before, mut next) = (None, pin!(hoist.next()));
+        let (mut before, mut next) = (None, pin!(hoist.0.as_mut().unwrap().next()));
         let signal = future::poll_fn(|cx| {
             before = Some(now());
             next.as_mut().poll(cx)
