@@ -28,6 +28,8 @@ CLOSERS = {"resume": {"stop", "unlock"}, "rest": {"stop", "unlock"}}
 CLOSERS |= {"grant": {"revoke", "unlock"}, "lock": {"revoke", "unlock"}}
 SHARED_CLOSERS = {"arm": {"disarm"}, "leave": {"enter"}}
 EDITED_CLOSERS = {"resume": {"halt"}, "rest": {"halt"}, "arm": {"leave"}}
+# For each safety resume, the stops that supersede it whatever their key. An edit of the rules can make `halt` one.
+ANY_KEY = {"resume": {"stop", "revoke"}, "grant": {"stop"}}
 LOST_OPENING = 2**64 - 2  # The ticket of the report that a turn ran and opened nothing.
 
 
@@ -132,6 +134,11 @@ class Judge:
 
     def faults(self, since, until):
         return [it for it in self.record["faults"] if it[2] < until and since < it[3] + 1500 * MS]
+
+    def meets_restore(self, since, until):
+        """A restore lasts until the operator has released what it closed."""
+        restores = (it for it in self.record["faults"] if it[0] in ("restore", "backup"))
+        return any(it[2] < until and since < it[3] for it in restores)
 
     def calm(self, since, until):
         return not self.faults(since, until)
@@ -287,7 +294,8 @@ class Judge:
                         r"\((NoSuch|NoHandler|Restored|Forbidden|InvalidGroup|TooLarge|NotA)", word
                     )
                     self.need("odd_reason", not odd, a, word)
-                    self.need("needless_doubt", "in doubt" not in word and "been lost" not in word, a, word)
+                    is_doubt = "in doubt" in word or "been lost" in word
+                    self.need("needless_doubt", not is_doubt or self.meets_restore(sent[0], told), a, word)
         self.order(lines)
         self.patience(sends)
 
@@ -425,13 +433,14 @@ class Judge:
         """An opening that was decided at `since` gives way to a later closing, but not to the turn that set it."""
         is_edited = any(it[0] in ("edit", "apply") for it in self.record["faults"])
         closers = (CLOSERS | SHARED_CLOSERS).get(kind, set()) | EDITED_CLOSERS.get(is_edited and kind, set())
-        return any(
+        any_key = ANY_KEY[kind] | ({"halt"} if is_edited else set()) if kind in ANY_KEY else set()
+        return (kind in ANY_KEY and self.meets_restore(since, until)) or any(
             turn is not setter
             and (kind in SHARED_CLOSERS or turn["actor"] == actor)
-            and key in (None, turn["key"])
+            and (closer in any_key or key in (None, turn["key"]))
             and since <= turn["t1"]
             and turn["s"][0] < until
-            for closer in closers
+            for closer in closers | any_key
             for turn in self.kinds[closer]
         )
 
@@ -445,6 +454,8 @@ class Judge:
         )
         if is_pair and sent_at(a)[0] <= sent_at(b)[1]:
             return True
+        if a and "after" in a and "after" in b and a["turn"] is b["turn"]:  # One turn has planned a pause.
+            return b["after"] > a["after"] or b["turn"]["t1"] >= closing["s"][0]
         # A client's send went through a pipe, so only its release says how early it was made.
         decided = b["turn"]["t1"] if "turn" in b else opening["s"][1] - b["release"] * MS
         return decided >= closing["s"][0]

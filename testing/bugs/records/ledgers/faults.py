@@ -57,8 +57,15 @@ class Faults(World):
         getattr(self, name)(n, random.choice([0.05, 0.2, 0.5, 1.5]) * self.args.stretch)
         self.is_nested = was_nested
         self.ready()
+        if name == "restore":
+            self.reopen()
         self.faults.append((name, n, since, now()))
         time.sleep(CAUGHT_UP_S if name in {"restore", *BAD_DISKS} else random.uniform(0, 0.6))
+
+    def reopen(self):
+        """The operator comes late, and releases the interlock. Its holders are right, since all went back together."""
+        time.sleep(random.uniform(0.5, 2))
+        self.order("release", "all/interlock").wait()
 
     def other(self, n):
         return random.choice([it for it in range(self.args.nodes) if it != n])

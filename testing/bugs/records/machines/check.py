@@ -183,13 +183,17 @@ class Judge:
                     held = (it for it in held if it["place"]["joined"] > stop["done"])
                 for drive in sorted(held, key=lambda it: it["began"])[:1]:
                     holds = self.is_resumed(stop["by"], machine, stop["sent"], drive["began"])
-                    holds = holds or self.is_lost(stop, {ZONES[machine]} if is_member else {*NODES}, drive["at"])
+                    holds = holds or self.is_lost(
+                        stop, {ZONES[machine]} if is_member else {*NODES}, drive["at"]
+                    )
                     self.need("moves_while_stopped" if is_member else "joiner_moves", holds, stop, drive)
 
     def report(self, shown: int = 2) -> bool:
         """Prints the verdict, and says whether a check failed."""
         record = self.record
-        counts = f"{len(self.stops)} stops, {len(record['faults'])} faults, {len(record['restarts'])} restarts"
+        counts = (
+            f"{len(self.stops)} stops, {len(record['faults'])} faults, {len(record['restarts'])} restarts"
+        )
         print(f"{len(self.moves)} moves of {len(record['gateways'])} gateways; {counts}; {dict(self.cases)}")
         print(f"the latest older move came {self.latest_after_stop * 1000:.0f} ms after its stop's outcome")
         for name, cases in self.failed.items():

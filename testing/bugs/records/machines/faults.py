@@ -87,7 +87,9 @@ class Faults:
 
     def cut(self, zone: str) -> None:
         address = self.cluster.ip(self.rng.choice(NODES[zone]))
-        with dropping("node", *(f"ip {it} {address}" for it in self.rng.choice([["saddr"], ["saddr", "daddr"]]))):
+        with dropping(
+            "node", *(f"ip {it} {address}" for it in self.rng.choice([["saddr"], ["saddr", "daddr"]]))
+        ):
             sleep(self.span())
 
     def split(self, _: str) -> None:

@@ -12,7 +12,9 @@ def commands(rng: Random, machine: str, kind: str, count: int) -> list[Fields]:
     """Only a stop's safety commands brake. Every other command is taken for a move."""
     steps = []
     for _ in range(count):
-        to = rng.choice(endpoints(rng.choice(CRANES) if machine in CRANES and rng.random() < 0.2 else machine))
+        to = rng.choice(
+            endpoints(rng.choice(CRANES) if machine in CRANES and rng.random() < 0.2 else machine)
+        )
         priority = rng.choice(["safety", "control", "control", "normal"])
         release = rng.choice([0, 0, 0, 50, 300, 1200])
         is_safety = not release and (priority == "safety" or kind in SAFETY_KINDS)

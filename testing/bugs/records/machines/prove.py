@@ -15,11 +15,15 @@ def forget_brakes(record: Fields) -> None:
 def repeat_first_move(record: Fields) -> None:
     """Each gateway is handed its first move again at the end of its run."""
     for signals in (it["signals"] for it in record["gateways"]):
-        signals += [it | dict(before=signals[-1]["at"], at=signals[-1]["at"]) for it in signals if is_move(it)][:1]
+        signals += [
+            it | dict(before=signals[-1]["at"], at=signals[-1]["at"]) for it in signals if is_move(it)
+        ][:1]
 
 
 def forget_resumes(record: Fields, holders: Callable[[str], bool]) -> None:
-    record["sends"] = [it for it in record["sends"] if it["kind"] in ("stop", "halt", "bar") or not holders(it["by"])]
+    record["sends"] = [
+        it for it in record["sends"] if it["kind"] in ("stop", "halt", "bar") or not holders(it["by"])
+    ]
 
 
 def delay_orders(record: Fields) -> None:

@@ -28,7 +28,11 @@ from rig import now, sleep
 from world import CARRIERS, HOLDERS, NODES, OWNERS, PAIRINGS, ZONES, World
 
 # The faults of each profile, and the most seconds between two.
-PROFILES = {"stops": ([*SINGLE, "blackout"], 8), "restarts": (RESTARTS, 2), "buttons": ([*SINGLE, "blackout"], 8)}
+PROFILES = {
+    "stops": ([*SINGLE, "blackout"], 8),
+    "restarts": (RESTARTS, 2),
+    "buttons": ([*SINGLE, "blackout"], 8),
+}
 
 
 def start_people(world: World) -> None:

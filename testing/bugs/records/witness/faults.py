@@ -388,8 +388,13 @@ class Faults:
         for it in NODES:
             c.restore(it, {} if it == empty else backup[it])
         c.note("no_history", cranes=None)
+        since = now()
         self._start_all(rng)
         c.follow_history()
+        time.sleep(rng.uniform(0.5, 2))
+        for what in "machines", "lane/interlock":  # Its holders are right, since all went back together.
+            c.command("release", what)
+        c.note("in_doubt", since=since)
 
     def given_up(self, rng, node):
         """One node gets its directory from the history that the last restore gave up."""

@@ -283,6 +283,7 @@ def corruptions(j):
     yield "needless_supersession", lambda: rename([*kinds["stop"], *kinds["halt"], *kinds["bar"]], "ping")
     yield "moves_with_no_history", lambda: alter(j.r["no_history"][0], at=kinds["drive"][0].t0 - 1)
     yield "joined_with_no_history", unstopped_join
+    yield "needless_hold", lambda: drop("may_hold", lambda _: True)
     yield "moves_before_order", lambda: drop("order", lambda _: True)
     yield "lone_replica_never_brakes", lambda: drop("signal", lambda g: g.what == "trip")
     yield "turn_waited_for_restart", lambda: alter(send(**plain).turns[0], t0=last.rest + 1)

@@ -237,7 +237,13 @@ class Messages:
     def reason(self, s, r):
         """A reason is part of the answer, and must be true too."""
         self.figures[f"why_{r.why}"] += 1
-        self.require("in doubt" not in r.text and "may have been lost" not in r.text, "needless_doubt", s, r)
+        is_doubt = "in doubt" in r.text or "may have been lost" in r.text
+        is_restored = is_doubt and any(d.since < r.at and s.lo < d.at for d in self.r["in_doubt"])
+        self.require(not is_doubt or is_restored, "needless_doubt", s, r)
+        if "release restart" in r.text:
+            began = max((h.at for h in self.r["may_hold"] if h.at < r.at), default=None)
+            is_held = began and not any(began < o.since and o.at < s.lo for o in self.r["order"])
+            self.require(is_held, "needless_hold", s, r)
         if "the handler failed" in r.text:
             # One that records hundreds of timers on a budget of 60 µs does overrun by itself.
             is_long = lambda t: self.deeds[t.run] > 500 and t.t1 - t.lo > 2 * MS

@@ -13,6 +13,8 @@ OPENERS = {
     "grant": ("use", ["revoke"], lambda crane, key: key),
     "leave": ("enter", ["enter"], lambda crane, key: key),
 }
+# The safety resumes, which any stop of their actor supersedes, and those stops.
+RESUMES, STOPS = {"resume", "go"}, ["stop", "halt", "disarm"]
 
 
 class Restarts:
@@ -35,7 +37,8 @@ class Restarts:
         """Whether it may have been decided after that closing. One sender's sends are decided in their order."""
         a, b = self.sends.get(closing.id), self.sends.get(opening.id)
         in_order = a and b and a.by == b.by and "timer" not in (a.how, b.how) and a.hi <= b.hi
-        return in_order or self.decision(opening).t1 >= closing.lo
+        is_planned = a and b and a.how == b.how == "timer" and a.run == b.run and a.release < b.release
+        return in_order or is_planned or self.decision(opening).t1 >= closing.lo
 
     def restarts(self):
         """Each move needs an opening that follows the latest closing."""
@@ -54,6 +57,7 @@ class Restarts:
         texts = {r.run: r.text for r in self.r["timer_report"]}
         told = {t.key: t for t in self.kinds["timer_report"] if "Superseded" in texts[t.run]}
         closings = {kind: self.by_place(place, *closers) for kind, (_, closers, place) in OPENERS.items()}
+        closings |= dict.fromkeys(RESUMES, self.by_place(lambda crane, _: crane, *STOPS))
         for s in (s for s in self.sends.values() if s.kind in OPENERS and s.how in ("timer", "one")):
             setter, is_timer = self.counted.get(s.run), s.how == "timer"
             crane = s.by if is_timer else s.to[0]
