@@ -70,11 +70,11 @@ def check_tests(section: str, unfixed: set[Path]) -> list[str]:
 
 
 def check_readme():
-    """The known issues must link to exactly those files of the journal whose status does not begin with "fixed"."""
+    """The known issues must link to exactly those files of the journal whose status is neither "fixed" nor "limit"."""
     section = Path("README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
     listed = set(map(Path, re.findall(r"journal/bugs/[\w./-]+\.md", section)))
     notes = Path("journal/bugs").rglob("*.md")
-    unfixed = {it for it in notes if not re.search(r"^Status: fixed\b", it.read_text(), re.MULTILINE)}
+    unfixed = {it for it in notes if not re.search(r"^Status: (fixed|limit)\b", it.read_text(), re.MULTILINE)}
     errors = [f"{it} is not fixed, so the README's known issues need a row for it" for it in unfixed - listed]
     errors += [f"{it} is fixed or missing, but the README's known issues list it" for it in listed - unfixed]
     errors += check_tests(section, unfixed)
