@@ -23,8 +23,11 @@ pub struct Report {
     /// What became of it.
     pub outcome: Outcome,
     /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict, was in a long
-    /// turn, or had a large one being logged. If the shard changed its leader meanwhile, all the wait until then counts.
+    /// turn, or had a large one being logged.
     pub held: Duration,
+    /// If the shard changed its leader while it lay there: its wait until then, which is not part of
+    /// [`held`](Self::held). It may have been held for some of that time too, but only the earlier leader knew.
+    pub before_takeover: Duration,
     payload: Option<Blob>,
 }
 
@@ -61,8 +64,18 @@ impl Report {
 }
 
 impl From<proto::Report> for Report {
-    fn from(proto::Report { ticket, to, kind, outcome, payload, held }: proto::Report) -> Self {
-        Self { ticket, to, kind, outcome, held: held.to_duration(), payload }
+    fn from(
+        proto::Report { ticket, to, kind, outcome, payload, held, before_takeover }: proto::Report,
+    ) -> Self {
+        Self {
+            ticket,
+            to,
+            kind,
+            outcome,
+            held: held.to_duration(),
+            before_takeover: before_takeover.to_duration(),
+            payload,
+        }
     }
 }
 

@@ -172,7 +172,16 @@ mod tests {
 
     fn report(slot: u32, outcome: Outcome) -> Report {
         let (to, kind) = (Address::Actor(member(slot)), Kind(slot));
-        proto::Report { ticket: Ticket(0), to, kind, outcome, payload: None, held: Span::ZERO }.into()
+        proto::Report {
+            ticket: Ticket(0),
+            to,
+            kind,
+            outcome,
+            payload: None,
+            held: Span::ZERO,
+            before_takeover: Span::ZERO,
+        }
+        .into()
     }
 
     fn aborted_by(slot: Option<u32>) -> Outcome {

@@ -3,7 +3,7 @@
 
 Every 400 ms, 200 planners of one node each send 200 messages with 60 ms, within their declared budgets, to four planners of
 another node that can run about 1,000 in that time. Each planner times the first report of each send in `outcome`,
-less `Report::held`.
+less `Report::held` and `Report::before_takeover`.
   --control   each sends 20
   --cut       100 planners each send 200 with 500 ms, to a zone that is paused. The senders' own shard is healthy
   --far       with --cut: each sends 400 with 2 s, which is too far for their reports to be booked

@@ -242,7 +242,8 @@ impl<const ROLE: usize> Actor for Worker<ROLE> {
             return Ok(());
         };
         let (me, at, target, ticket) = (site.number(cx.id()), site.now(), site.number(to), report.ticket.0);
-        let waited_us = micros(nanos(report.held));
+        // The checker believes either wait only as far as something can have held the actor.
+        let waited_us = micros(nanos(report.held + report.before_takeover));
         let Some(message) = report.message::<Order>().map(|order| order.id()) else {
             self.record(site, me, at, Event::TicketReport { ticket, target, outcome, waited_us });
             return Ok(());

@@ -60,6 +60,7 @@ impl Events {
                 outcome: Outcome::Accepted,
                 payload: None,
                 held: Span::ZERO,
+                before_takeover: Span::ZERO,
             }
         };
         if !letters.is_empty() {
@@ -77,6 +78,14 @@ impl Flight {
         let failed = !matches!(status, Status::Accepted | Status::Delivered { .. });
         let (kind, payload) = as_written(self.message.kind, &self.message.payload, failed);
         let to = stream.party.address(self.message.target);
-        Report { ticket: self.ticket, to, kind, outcome: status.outcome(now), payload, held: Span::ZERO }
+        Report {
+            ticket: self.ticket,
+            to,
+            kind,
+            outcome: status.outcome(now),
+            payload,
+            held: Span::ZERO,
+            before_takeover: Span::ZERO,
+        }
     }
 }

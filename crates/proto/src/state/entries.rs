@@ -166,8 +166,12 @@ mod tests {
         let stream =
             StreamKey { party: Party::Shard(ShardId(300)), track: Track::of(Priority::Bulk, Span::ZERO) };
         let message = Message { sender: 0, payload: vec![7; 200].into(), ..Message::tombstone() };
-        let inbound =
-            Arc::new(Inbound { message: message.clone(), priority: Priority::Bulk, waitlisted: false });
+        let inbound = Arc::new(Inbound {
+            message: message.clone(),
+            priority: Priority::Bulk,
+            waitlisted: false,
+            claimed_age: Span::millis(3),
+        });
         let post = |reports| (stream, Outgoing { message: message.clone(), ticket: Ticket(9), reports });
         let posts = vec![post(Reports::Failures), post(Reports::All), post(Reports::Failures)];
         let (at, delivered) =

@@ -2,11 +2,14 @@
 
 use std::{ops::Range, sync::Arc};
 
-use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde::{
+    Deserialize, Deserializer, Serialize, Serializer,
+    de::{Error, SeqAccess, Visitor},
+};
 
-use super::{Message, Status};
+use super::{Message, Party, Status};
 use crate::{
-    Priority,
+    LowerTime, Priority, Span,
     net::frame::{Run, Runs},
     tables::window::Window,
 };
@@ -18,9 +21,34 @@ pub(crate) struct Inbound {
     pub priority: Priority,
     /// It is not called accepted: it may not fit beside a group, or it is a member, whose decider does the accepting.
     pub waitlisted: bool,
+    /// How old a client's ordinary message was on arrival, by that client's word. It counts toward no `not_before`, also
+    /// not of a rule that comes while the message waits.
+    pub claimed_age: Span,
 }
 
 impl Inbound {
+    /// For a message that has just arrived.
+    #[inline]
+    pub(crate) fn new(
+        (from, message): (Party, Message),
+        priority: Priority,
+        waitlisted: bool,
+        now: LowerTime,
+    ) -> Self {
+        let claimed_age =
+            if priority == Priority::Safety { Span::ZERO } else { Self::claimed_age(from, &message, now) };
+        Self { message, priority, waitlisted, claimed_age }
+    }
+
+    /// Nothing shows that a client had sent a message before it arrived.
+    #[inline]
+    pub(crate) fn claimed_age(from: Party, message: &Message, now: LowerTime) -> Span {
+        match from {
+            Party::Client(_) => (now - message.sent.lower).max(Span::ZERO),
+            Party::Shard(_) => Span::ZERO,
+        }
+    }
+
     /// Whether other work must leave it its time.
     pub(crate) fn is_promised(&self) -> bool {
         !self.waitlisted || self.message.group.is_some()
@@ -29,20 +57,48 @@ impl Inbound {
 
 /// Stored in the priority's byte.
 const WAITLISTED: u8 = 4;
+/// Likewise. The claimed age follows that byte.
+const HAS_AGE: u8 = 8;
 
 impl Serialize for Inbound {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        (&self.message, self.priority as u8 | if self.waitlisted { WAITLISTED } else { 0 })
-            .serialize(serializer)
+        let byte = self.priority as u8 | if self.waitlisted { WAITLISTED } else { 0 };
+        if self.claimed_age == Span::ZERO {
+            (&self.message, byte).serialize(serializer)
+        } else {
+            (&self.message, byte | HAS_AGE, self.claimed_age).serialize(serializer)
+        }
     }
 }
 
 impl<'de> Deserialize<'de> for Inbound {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let (message, byte) = <(Message, u8)>::deserialize(deserializer)?;
-        let priority = Priority::ALL.get(usize::from(byte & !WAITLISTED));
-        let priority = *priority.ok_or_else(|| D::Error::custom("no such priority"))?;
-        Ok(Self { message, priority, waitlisted: byte & WAITLISTED != 0 })
+        struct Fields;
+
+        impl<'de> Visitor<'de> for Fields {
+            type Value = Inbound;
+
+            fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+                formatter.write_str("an accepted message")
+            }
+
+            #[inline]
+            fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Inbound, A::Error> {
+                let cut_short = || A::Error::custom("an accepted message is cut short");
+                let message = fields.next_element()?.ok_or_else(cut_short)?;
+                let byte: u8 = fields.next_element()?.ok_or_else(cut_short)?;
+                let priority = Priority::ALL.get(usize::from(byte & !(WAITLISTED | HAS_AGE)));
+                let priority = *priority.ok_or_else(|| A::Error::custom("no such priority"))?;
+                let claimed_age = if byte & HAS_AGE == 0 {
+                    Span::ZERO
+                } else {
+                    fields.next_element()?.ok_or_else(cut_short)?
+                };
+                Ok(Inbound { message, priority, waitlisted: byte & WAITLISTED != 0, claimed_age })
+            }
+        }
+
+        deserializer.deserialize_tuple(3, Fields)
     }
 }
 

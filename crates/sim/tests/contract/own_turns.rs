@@ -63,7 +63,7 @@ fn a_report_says_how_long_its_own_large_turn_held_it() {
 }
 
 #[test]
-fn a_report_says_how_long_a_group_held_it_though_the_leader_dies_before_its_turn_counts() {
+fn a_report_says_how_long_it_waited_behind_a_group_though_the_leader_dies_before_its_turn_counts() {
     in_lab(|lab| {
         let actor = carrier(0, 0);
         let (trigger, onward) = (lab.note(actor), lab.note(planner(4, 0)));
@@ -87,6 +87,33 @@ fn a_report_says_how_long_a_group_held_it_though_the_leader_dies_before_its_turn
         let body = lab.history(actor).body;
         let told = body.iter().find(|seen| matches!(seen.cause, Cause::Report { .. })).unwrap();
         assert!(told.started - sent.at > ms(400), "nothing was held: {told:?}");
-        assert!((ms(100)..ms(180)).contains(&(told.started - told.held - sent.at)), "{sent:?}: {told:?}");
+        let arrived = told.started - told.held - told.before_takeover;
+        assert!((ms(100)..ms(180)).contains(&(arrived - sent.at)), "{sent:?}: {told:?}");
+    });
+}
+
+#[test]
+fn a_report_that_only_waited_for_a_new_leader_was_not_held() {
+    in_lab(|lab| {
+        let actor = carrier(0, 0);
+        let (trigger, onward) = (lab.note(actor), lab.note(planner(4, 0)));
+        let is_told = Arc::new(AtomicBool::new(false));
+        let tell = is_told.clone();
+        lab.relay(&trigger, &onward, window(100, 130));
+        lab.script(&onward, |_, _| panic!("so that it is reported"));
+        lab.script_report(&onward, move |turn, _| {
+            tell.store(true, Relaxed);
+            turn.clock().spend(ms(60));
+        });
+        lab.send(&trigger, control(20));
+        assert!(lab.run_until(Span::secs(2), |_| is_told.load(Relaxed)));
+        lab.run_for(ms(40));
+        lab.kill(node(0));
+        lab.run_for(Span::secs(3));
+
+        let body = lab.history(actor).body;
+        let told = body.iter().find(|seen| matches!(seen.cause, Cause::Report { .. })).unwrap();
+        assert_eq!(told.held, Span::ZERO);
+        assert!(told.before_takeover > ms(40), "{told:?}");
     });
 }

@@ -60,6 +60,8 @@ pub(crate) struct Seen {
     pub(crate) latched: bool,
     /// For a report, how long a group kept it waiting.
     pub(crate) held: Span,
+    /// And how long it waited under earlier leaders.
+    pub(crate) before_takeover: Span,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -142,7 +144,10 @@ impl Puppet {
 impl Live for Puppet {
     fn run(&mut self, input: Input<'_>, turn: &mut Turn<'_>) -> Result<(), String> {
         let started = self.program.true_clock.now();
-        let held = if let Input::Report(report) = input { report.held } else { Span::ZERO };
+        let (held, before_takeover) = match input {
+            Input::Report(report) => (report.held, report.before_takeover),
+            _ => (Span::ZERO, Span::ZERO),
+        };
         let (cause, payload_bytes) = match input {
             Input::Message { from, kind: QUERY, .. } => {
                 self.answer(from, turn);
@@ -173,7 +178,16 @@ impl Live for Puppet {
         };
         // Noted before the script runs, so that a turn that panics and is not undone shows.
         let (timeline, latched) = (turn.now(), !turn.latch().is_empty());
-        self.state.seen.push(Seen { cause, started, ended: started, timeline, payload_bytes, latched, held });
+        self.state.seen.push(Seen {
+            cause,
+            started,
+            ended: started,
+            timeline,
+            payload_bytes,
+            latched,
+            held,
+            before_takeover,
+        });
         if let Some(script) = script {
             script(turn, &mut self.state);
         }

@@ -11,7 +11,7 @@ use crate::{
         sets::{is_granted, overhear, unwrap_for_member},
     },
     rules::Tightened,
-    stream::{Message, MessageId, Party},
+    stream::{Inbound, Message, MessageId, Party},
 };
 
 #[derive(Clone, Copy, Debug)]
@@ -29,8 +29,7 @@ pub(in crate::leader) fn vet(
     id: MessageId,
     message: &mut Message,
 ) -> Result<Vetted, Reason> {
-    let is_from_client = matches!(id.stream.party, Party::Client(_));
-    if is_from_client {
+    if let Party::Client(_) = id.stream.party {
         // Whatever a client says, it had sent the message by now.
         message.sent.upper = message.sent.upper.min(cx.now.upper);
     }
@@ -48,9 +47,8 @@ pub(in crate::leader) fn vet(
     }
     if rules.has_terms(message.kind) {
         tightened = rules.tighten(&rules.subject(view, id, message));
-        if is_from_client && let Some(wait) = &mut tightened.release {
-            // Nothing shows that it had done so any sooner.
-            *wait += (view.now.lower - message.sent.lower).max(Span::ZERO);
+        if let Some(wait) = &mut tightened.release {
+            *wait += Inbound::claimed_age(id.stream.party, message, view.now.lower);
         }
     }
     let priority = tightened.priority.map_or(asked, |priority| priority.min(asked));

@@ -166,8 +166,12 @@ mod tests {
     fn it_carries_only_the_messages_that_it_does_not_decide_and_joins_neighbours() {
         let stream =
             StreamKey { party: Party::Shard(ShardId(1)), track: Track::of(Priority::Bulk, Span::ZERO) };
-        let inbound =
-            Arc::new(Inbound { message: Message::tombstone(), priority: Priority::Bulk, waitlisted: false });
+        let inbound = Arc::new(Inbound {
+            message: Message::tombstone(),
+            priority: Priority::Bulk,
+            waitlisted: false,
+            claimed_age: Span::ZERO,
+        });
         let admit = || Op::Admit { stream, messages: smallvec![Some(inbound.clone())] };
         let reject = |count| Op::Answer { stream, count, status: Status::refused(Reason::Expired) };
         let decide = || Op::Decide {

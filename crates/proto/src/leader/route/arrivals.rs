@@ -243,7 +243,7 @@ impl Router {
                 return false;
             }
         };
-        let inbound = Arc::new(Inbound { message, priority, waitlisted });
+        let inbound = Arc::new(Inbound::new((party, message), priority, waitlisted, cx.now.lower));
         let large = self.call(cx, |it, cx| {
             if !is_in_order {
                 stops::fence_earlier(cx, party, &inbound.message, u64::MAX);

@@ -46,7 +46,7 @@ impl Router {
         });
         let Some(takes) = takes else { return Some(message) };
         let waitlisted = !claims::is_promised(cx.view(), &self.schedule, &message, &claim);
-        let inbound = Arc::new(Inbound { message, priority, waitlisted });
+        let inbound = Arc::new(Inbound::new((id.stream.party, message), priority, waitlisted, cx.now.lower));
         self.set_pace_for(cx, &inbound);
         self.executor.plain.add(PlainMessage { id, inbound, cost, takes, ran: None });
         None

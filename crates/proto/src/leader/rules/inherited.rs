@@ -12,7 +12,7 @@ impl RuleGate {
     pub(in crate::leader) fn held_at_deadline(&self, view: View, item: &Item) -> Option<Reason> {
         let (from, message) =
             item.work.seen().filter(|it| item.part == Part::Body && self.watches(it.1.kind))?;
-        let subject = self.subject_from(view, from, message);
+        let subject = self.subject_at_gate(view, item, from, message);
         let has_keys = message.payload.len() <= READ_AT_ONCE_MAX
             || self.keys_of(message.kind).is_none_or(|keys| keys.fields.is_empty());
         if has_keys && self.permits_dropped <= message.expires() {

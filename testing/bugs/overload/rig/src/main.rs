@@ -146,7 +146,9 @@ impl Body {
             }
         }
         if let Some(op) = given_back(&report).filter(|_| !is_second) {
-            let over = mono().saturating_sub(op.due + report.held.as_nanos() as u64) / 1000;
+            let over = mono()
+                .saturating_sub(op.due + (report.held + report.before_takeover).as_nanos() as u64)
+                / 1000;
             if over > 52_000 + op.within_us / 500 {
                 let late = self.tally.late_reports.entry(op.cause.to_string()).or_default();
                 *late = [late[0] + 1, late[1].max(over / 1000)];
