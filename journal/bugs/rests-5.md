@@ -1,6 +1,6 @@
 # rests-5: a member of a group can be passed while its shard changes its leader
 
-Status: open
+Status: limit
 
 Found by a reading of the fix of [limits-4](limits-4.md) (a model), and shown in the simulator only. Two like members arrived 100 ms apart and waited for one place. The first one's shard was without a quorum for half a second, in which the group's other member came. The second got the place. The group is whole, but like members should be filled in order of arrival.
 
@@ -26,4 +26,4 @@ The manual now promises the longest wait among those that the keeper hears of. N
 
 Test: `keepers::a_member_whose_shard_is_silent_holds_up_no_group_and_joins_the_next` in `crates/tidegate/tests/turns`. It replaces one that demanded strict order.
 
-A weaker promise is no fix, so it is listed again. Test, expected to fail: `like_members_are_filled_in_order_of_arrival_through_an_outage` in `crates/tidegate/tests/turns`.
+A second reading agrees. To a keeper, a silent shard that has an earlier member looks like one that has none, so it must wait for ever in both cases or pass in both. A test that demanded strict order called the same function as the test above and expected the opposite, so no code could pass both. It is deleted, and the manual's limits say what holds.

@@ -102,6 +102,8 @@ pub enum Reason {
     IdPending { retry_after: Span },
     #[error("the shard has no room to keep another id; try again in {retry_after:?}")]
     IdsFull { retry_after: Span },
+    #[error("rule {rule} no longer remembers that far back, and so may have forbidden it")]
+    PastUnknown { rule: Box<str> },
 }
 
 impl Reason {

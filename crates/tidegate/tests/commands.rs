@@ -394,7 +394,8 @@ fn init_makes_private_keys_and_replaces_nothing(site: &Site) {
     for name in ["keys", "keys/cluster.key", "keys/operator.key"] {
         assert_eq!(fs::metadata(site.path(name)).unwrap().permissions().mode() & 0o077, 0);
     }
-    assert!(site.run("check").unwrap().contains("twistlock"));
+    let said = site.run("check").unwrap();
+    assert!(said.contains("twistlock") && said.contains("has no spare node"), "{said}");
     fs::remove_file(site.path("cluster.toml")).unwrap();
     site.fails("init", "already exists");
     assert_eq!(fs::read(site.path("keys/cluster.key")).unwrap(), key);

@@ -1,6 +1,6 @@
 # admitted-19: two healthy nodes of three deliver no stop
 
-Status: open
+Status: limit, in a zone of three nodes
 
 Found by an outside test of what the manual admitted (a model). Node C is down or cut off for 3 s. Node B dies, and C is back. Every stop is `Unconfirmed` until B returns or an operator gives it up. Nothing is lost, and trips still brake.
 
@@ -28,6 +28,6 @@ That was then tried: a pair's survivor gave its silent partner's seat to the mem
 
 Tokens that are [renewed while a node runs](../../continuity.md#tokens-while-a-node-runs) narrow the third row's loss to a rollback of the whole machine. That is still one bad disk. And B would have to wait for a dead C whenever A came back empty.
 
-A fourth node in the zone does end it: the spare takes C's seat about a second after C has gone.
+A second reading found no gap in this proof. A fourth node in the zone does end it: the spare takes C's seat about a second after C has gone. On real processes of 0.7.0, three nodes failed the stop in 3 of 3 runs, and four delivered it in 3 of 3. So `check` notes each zone that has just three, and the manual's limits say why.
 
-Test: `pairs::a_pair_s_survivor_serves_with_the_member_that_was_cut_off` in `crates/sim/tests/contract` is expected to fail. The test after it holds case 2.
+Tests: `pairs` in `crates/sim/tests/contract`. The first has three nodes wait and four serve, and the second holds case 2.

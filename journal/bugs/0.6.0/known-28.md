@@ -1,6 +1,6 @@
 # known-28: a rule on the time of sending trusts the client
 
-Status: partly fixed
+Status: fixed
 
 Found by an outside reading of the manual and the journal (a model). A client states when it sent each message, so one that lies can pass a rule that goes by that time. No correct client does. The other [limits of security](../../../docs/security.md#limits) break no promise.
 
@@ -10,8 +10,10 @@ Fix: the leader knows one thing, that the message had been sent when it arrived.
 
 To believe an age of up to one healthy journey was weighed too. The client sets the deadline and the round trip from which that is reckoned, and a wait of 40 ms would fit inside it.
 
-A rule that comes while a message waits goes by the stated time, since no arrival is logged.
+A rule that came while a message waited still went by the stated time, since no arrival was logged. On real processes, a message that claimed to be 30 s old ran as soon as its interlock opened, under a `not_before` of 15 s that had been applied meanwhile. Joining a set with such a rule did the same.
 
-Tests: `stated_times` in `crates/tidegate/tests/turns`, of which one case was an expected failure before the fix, and `screen::tests::a_message_is_no_younger_than_its_arrival`. `testing/bugs/stops/planned-times.py` runs in CI.
+The age that a client's message claims on arrival is now logged with it, and every `not_before` adds it. It is behind a flag in the priority's byte, so old logs read as they did, and a message of an actor or a stop takes no more room. A table of arrivals would have cost a row and its removal for each message. To move `sent.lower` up to the arrival would need no field, but the sender's own release counts from there too. A message that 0.7.0 left waiting has no logged age.
 
-Cost: under `not_before`, an honest client's message waits longer by its journey, or by an outage that held it up.
+Tests: `stated_times` in `crates/tidegate/tests/turns`, for a rule that stands, one that is added and one that a join brings, and `screen::tests::a_message_is_no_younger_than_its_arrival`. `testing/bugs/stops/planned-times.py` runs in CI.
+
+Cost: under `not_before`, an honest client's message waits longer by its journey, or by an outage that held it up. A client's ordinary message that is not decided in the entry that accepts it takes about four more bytes there.

@@ -1,6 +1,6 @@
 # known-8: a frozen or wild clock lets a message run late and be called delivered
 
-Status: open
+Status: limit. A frozen clock is outside the assumed faults
 
 Found by an outside reading of the manual and the journal (a model). A hypervisor that stops a guest's clock, or an oscillator beyond `drift_ppm`, is outside the assumed faults. But the answer is wrong, and a late command can move a machine.
 
@@ -14,4 +14,4 @@ Cost: one test for each envelope. A node whose clock jumps ahead can make its pe
 
 Test: `frozen_clocks::no_message_runs_late_once_a_follower_has_shown_that_the_leader_s_clock_froze` fails without the fix. No real machine was frozen.
 
-Test, expected to fail: `open::trust::a_message_that_a_frozen_clock_made_late_is_not_delivered` in `crates/sim/tests/contract`. Three replicas freeze for 1 s, and a turn counts 0.9 s past its deadline.
+In the simulator, three replicas that froze together for 1 s let a turn count 0.9 s past its deadline. Their clocks, timers and packets are then those of a run with no freeze, so no code of theirs can act otherwise. A client's clock shows the gap only when it next sends, which may be never. The test that expected otherwise is deleted, and the steps for deploying say not to pause or migrate a running machine.

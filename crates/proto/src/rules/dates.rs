@@ -13,7 +13,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Cell, CellKey, Cells, Change, Form, Key, Role, Rule, Rules, Timing, Touch, UNREADABLE, digest,
+    Cell, CellKey, Cells, Change, Form, Key, Role, Rule, RuleId, Rules, Timing, Touch, UNREADABLE, digest,
     edit_dates::date_of_start, keys::NOBODY, openings::FormerCells,
 };
 use crate::{Kind, LowerTime, Moment, Reason, ShardId, Span, UpperTime};
@@ -62,8 +62,19 @@ impl Decided {
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Opening {
     pub decided: Decided,
-    /// A closing has come since, so it opens nothing.
-    pub is_stale: bool,
+    /// For a timer: no closing that had ended by then has superseded it.
+    pub fresh_at: Option<UpperTime>,
+    /// Why it opens nothing.
+    pub stale: Option<Stale>,
+}
+
+/// Why something is too old for what it would open.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Stale {
+    /// A closing has come since.
+    Closed,
+    /// A revocation has come since whose key is forgotten. It may have been of this rule and this key.
+    Forgotten(RuleId),
 }
 
 /// A turn that has closed an interlock or revoked a permit.
@@ -216,16 +227,24 @@ impl Rules {
         touches.retain(|touch| self.opened_by_touch(touch).is_none());
     }
 
-    /// Whether one of these would open what a turn has closed since it was decided.
-    pub(crate) fn is_stale(
+    /// What its sender or its actor is told.
+    pub(crate) fn reason_for(&self, stale: Stale) -> Reason {
+        match stale {
+            Stale::Forgotten(id) if let Some(rule) = self.rule(id) => rule.past_unknown(),
+            _ => Reason::Superseded,
+        }
+    }
+
+    /// Whether one of these would open what a turn has closed since it was decided, or may have.
+    pub(crate) fn staleness(
         &self,
         (cells, forgotten): (&Cells, Forgotten),
         touches: &[Touch],
         decided: &Decided,
         now: Moment,
-    ) -> bool {
+    ) -> Option<Stale> {
         let precedes = |closing: ClosingTurn| !decided.follows(&closing, now);
-        touches.iter().any(|touch| {
+        let is_closed = touches.iter().any(|touch| {
             let Some(rule) = self.opened_by_touch(touch) else { return false };
             let blanket = rule.sees_safety.then(|| CellKey { key: UNREADABLE.clone(), ..touch.cell });
             let keys = || [&touch.cell].into_iter().chain(&blanket);
@@ -238,13 +257,18 @@ impl Rules {
                 holders.is_some_and(|it| it.is_held_by(holder) || it.has_more())
             };
             forgotten.undated.is_some_and(precedes) && (rule.is_revocable() || holds().any(is_held))
-                || rule.is_revocable() && forgotten.revoked.is_some_and(precedes)
                 || rule.is_revocable()
                     && date_of_start(cells, touch.cell.shard, rule.id).is_some_and(precedes)
                 || holds()
                     .filter_map(|(key, holder)| date(key, holder)?.unknown_to(decided.pair))
                     .any(precedes)
-        })
+        });
+        if is_closed {
+            return Some(Stale::Closed);
+        }
+        forgotten.revoked.filter(|&it| precedes(it))?;
+        let mut opened = touches.iter().filter_map(|touch| self.opened_by_touch(touch));
+        opened.find(|rule| rule.is_revocable()).map(|rule| Stale::Forgotten(rule.id))
     }
 
     /// Adds the dates to the `changes` that a turn makes. Timers and held messages from before it last until `awaited`.
@@ -342,14 +366,15 @@ impl Rules {
         let gated = touches.iter().filter(|touch| touch.role == Role::Gated && time != UpperTime::NEVER);
         gated.filter_map(|touch| Some((self.rule(touch.cell.rule)?, touch))).find_map(|(rule, touch)| {
             let key = &touch.cell;
-            let was_held = || former.held_at((rule, touch), cells, now + (time - now.upper));
-            if time < now.upper && rule.opens_by_time() && was_held() {
-                return Some(rule.reason(&key.key));
+            if time < now.upper
+                && rule.opens_by_time()
+                && let Some(reason) = former.held_at((rule, touch), cells, now + (time - now.upper))
+            {
+                return Some(reason);
             }
             match cells.get(&key.date_of_opening()).and_then(Cell::date) {
                 Some(Date::Opened(at)) => (at.upper >= time).then(|| rule.reason(&key.key)),
-                _ => (forgotten.opened >= Some(time))
-                    .then(|| rule.unmet("a timer that is at most 10 minutes past its slack".into())),
+                _ => (forgotten.opened >= Some(time)).then(|| rule.past_unknown()),
             }
         })
     }
@@ -393,7 +418,7 @@ impl Rule {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::rules::{Pattern, Requires, RuleId};
+    use crate::rules::{Pattern, Requires};
 
     /// Whether an opening that was decided then is stale, after a closing at 10 and an upgrade at 20. Its own sender
     /// may have closed again at 27.
@@ -435,12 +460,13 @@ mod tests {
             }
         }
         let forgotten = Forgotten { undated: Some(ClosingTurn::by(shard, at(20))), ..Forgotten::default() };
-        rules.is_stale(
+        let stale = rules.staleness(
             (&cells, forgotten),
             &touch(opener),
             &Decided { pair: Some(7), ..Decided::in_turn(shard, UpperTime(decided)) },
             at(30),
-        )
+        );
+        stale.is_some()
     }
 
     #[test]

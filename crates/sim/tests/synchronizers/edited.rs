@@ -338,7 +338,12 @@ fn a_permit_that_was_sent_before_a_revocation_is_void_under_any_new_rule() {
             assert!(yard.passes(0, "C", 0));
             files[1..].iter().for_each(|file| yard.edit(file));
             yard.wait(9000);
-            assert_eq!(yard.trial.outcome(old), Outcome::Missed(Reason::Superseded));
+            // An edit that starts the rule empty forgets which key was revoked.
+            let outcome = yard.trial.outcome(old);
+            assert!(
+                matches!(outcome, Outcome::Missed(Reason::Superseded | Reason::PastUnknown { .. })),
+                "{outcome:?}"
+            );
             assert!(!yard.passes(0, "A", 0) && yard.passes(0, "B", 0) && yard.passes(0, "A", 0));
         });
     }

@@ -93,6 +93,7 @@ impl Check {
             .shards
             .iter()
             .filter_map(|shard| weakness(cluster, shard))
+            .chain(zones_without_a_spare(cluster))
             .chain(empty)
             .chain(unfound)
             .chain(unread)
@@ -193,6 +194,19 @@ fn address_notes(addresses: &[SocketAddr]) -> impl Iterator<Item = String> {
         ),
     ];
     notes.into_iter().filter(|(holds, _)| *holds).map(|(_, note)| note.into())
+}
+
+/// A pair that has voted its third member out needs both of its nodes until a spare has that seat.
+fn zones_without_a_spare(cluster: &Cluster) -> impl Iterator<Item = String> {
+    let in_service = (0..).map(NodeId).zip(&cluster.nodes).filter(|(id, _)| !cluster.retired.contains(id));
+    let zones = Vec::from_iter(in_service.map(|(_, node)| &node.zone));
+    let homes = cluster.shards.iter().map(|shard| &cluster.nodes[shard.members[0].0 as usize].zone);
+    homes.filter(move |home| zones.iter().filter(|zone| *zone == home).count() == 3).map(|zone| {
+        format!(
+            "zone {zone} has no spare node. If one of its three is away for over a second and another fails \
+             before it is back, its actors wait for the one that failed, or for `go-on-without`. A fourth node ends that"
+        )
+    })
 }
 
 fn weakness(cluster: &Cluster, shard: &ShardSpec) -> Option<String> {

@@ -42,9 +42,27 @@ fn it_blames_no_permit_that_outlasted_the_deadline() {
 }
 
 #[test]
-#[should_panic(expected = "known-12")]
 fn it_names_a_separation_that_has_ended_since() {
     let mut site = Site::new("separation = [{ message = 'drive', after = 'park', at_least = '800ms' }]");
     assert!(site.passes(1, &Park::default()));
-    assert_ne!(miss(&mut site, control(500)), Reason::Expired, "known-12");
+    assert_eq!(rule_of(miss(&mut site, control(500))).as_deref(), Some("site/separation"));
+}
+
+#[test]
+fn but_none_that_ended_before_the_deadline() {
+    let mut site = Site::new("separation = [{ message = 'drive', after = 'park', at_least = '400ms' }]");
+    assert!(site.passes(1, &Park::default()));
+    assert_eq!(miss(&mut site, control(700)), Reason::Expired);
+}
+
+#[test]
+fn it_names_a_missing_permit_though_another_keys_has_expired_since() {
+    let mut site =
+        Site::new("requires = [{ message = 'drive', after = 'permit', within = '800ms', key = 'steps' }]");
+    assert!(site.passes(1, &Permit { steps: vec![Step::Cancel(1)] }));
+    assert_eq!(rule_of(miss(&mut site, control(500))).as_deref(), Some("site/requires"));
+}
+
+fn rule_of(reason: Reason) -> Option<Box<str>> {
+    if let Reason::Constraint { rule, .. } = reason { Some(rule) } else { None }
 }

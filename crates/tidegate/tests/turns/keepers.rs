@@ -128,9 +128,3 @@ fn silent_members_passed() -> usize {
 fn a_member_whose_shard_is_silent_holds_up_no_group_and_joins_the_next() {
     assert!(silent_members_passed() > 0, "every keeper was as silent as the first member");
 }
-
-#[test]
-#[should_panic(expected = "rests-5")]
-fn like_members_are_filled_in_order_of_arrival_through_an_outage() {
-    assert_eq!(silent_members_passed(), 0, "rests-5");
-}

@@ -26,8 +26,11 @@ fn a_client_cannot_skip_a_wait_by_saying_that_it_sent_earlier() {
 
 /// Sends a drive that is held for 3 s, and claims to be so many seconds old. Then `bind` brings a `not_before` of 10 s.
 fn waits_from_arrival(mut site: Site, earlier: u64, bind: impl FnOnce(&mut Site)) {
-    let terms = control(60_000).backdate(secs(earlier)).release(secs(earlier + 3));
-    let (arrived, ticket) = (site.sim.world().now(), site.sim.send(site.at[1], &Drive::default(), terms));
+    let (to, terms) = (site.at[1], control(60_000).backdate(secs(earlier)).release(secs(earlier + 3)));
+    let (arrived, ticket) = (
+        site.sim.world().now(),
+        site.sim.session(|it| it.sender(5).send(to, &Drive::default(), terms)).unwrap(),
+    );
     site.sim.run_for(millis(100));
     bind(&mut site);
     let left = secs(10) - (site.sim.world().now() - arrived).to_duration();

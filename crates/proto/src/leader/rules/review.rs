@@ -56,9 +56,10 @@ impl RuleGate {
                 continue;
             }
             if let Some(cell) = cell.filter(|cell| cell.has_permits()) {
-                self.permits_dropped = self.permits_dropped.max(cell.due());
+                self.holds.permits_dropped = self.holds.permits_dropped.max(Some(cell.due()));
             }
             if let Some(at) = cell.and_then(|cell| self.in_force.lifted_at(&key, cell, cx.now)) {
+                self.holds.separations_dropped = self.holds.separations_dropped.max(Some(at));
                 self.note_opening(cx, &key, at);
             }
             let changes = match cx.state().cells.get(&key) {

@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
 use crate::{
     ActorId, Moment, ShardId, Span, Term, UpperTime,
+    rules::Stale,
     rules::{Decided, Role, RuleId, Timing, Touch},
 };
 
@@ -270,11 +271,8 @@ impl Claims {
                     }
                 }
             }
-            ToClaimant::Stale { claim } => {
-                let Some((message, _)) = self.find(claim) else { return };
-                self.close(message, out);
-                out.push(Action::Stale(message));
-            }
+            ToClaimant::Stale { claim } => self.end_stale(claim, Stale::Closed, out),
+            ToClaimant::Forgotten { claim, rule } => self.end_stale(claim, Stale::Forgotten(rule), out),
             ToClaimant::Returned { pass } if uses.contains_key(&pass) => {
                 self.spent.remove(&pass);
                 out.push(Action::Use(pass, None));
@@ -289,6 +287,12 @@ impl Claims {
                 out.push(Action::Join(message, place));
             }
         }
+    }
+
+    fn end_stale(&mut self, claim: Serial, stale: Stale, out: &mut Vec<Action>) {
+        let Some((message, _)) = self.find(claim) else { return };
+        self.close(message, out);
+        out.push(Action::Stale(message, stale));
     }
 
     fn find(&mut self, id: Serial) -> Option<(u64, &mut PassClaim)> {

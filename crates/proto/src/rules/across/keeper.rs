@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, UpperTime,
+    rules::Stale,
     rules::{
         CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Role, Rule, RuleId, Rules, Timing,
         Touch, date_opening, edit_dates::without_overtaken_openings, openings::FormerCells,
@@ -340,9 +341,13 @@ impl Keeper {
             return false;
         }
         let (dates, pair) = ((kept.cells, kept.forgotten), waiter.decided.pair);
-        if kept.rules.is_stale(dates, &waiter.touches, &waiter.decided, now) {
+        if let Some(stale) = kept.rules.staleness(dates, &waiter.touches, &waiter.decided, now) {
             self.remove(claim);
-            out.push(tell(claim.shard, ToClaimant::Stale { claim }));
+            let word = match stale {
+                Stale::Closed => ToClaimant::Stale { claim },
+                Stale::Forgotten(rule) => ToClaimant::Forgotten { claim, rule },
+            };
+            out.push(tell(claim.shard, word));
             return false;
         }
         let gate = match kept.rules.opened_since(dates, kept.former, &waiter.touches, waiter.stale_at, now) {

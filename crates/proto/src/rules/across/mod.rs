@@ -152,6 +152,11 @@ pub(crate) enum ToClaimant {
         claim: Serial,
         place: GroupPlace,
     },
+    /// Like `Stale`, for a revocation under this rule whose key the keeper has forgotten.
+    Forgotten {
+        claim: Serial,
+        rule: super::RuleId,
+    },
 }
 
 /// One place in a gathered group.
@@ -201,7 +206,7 @@ pub(crate) enum Action {
     RecordNothing,
     Held(u64, Reason),
     /// The message is too old for what it would open.
-    Stale(u64),
+    Stale(u64, super::Stale),
     /// The message has its passes.
     Wake(u64),
     Join(u64, GroupPlace),

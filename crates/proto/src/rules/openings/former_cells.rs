@@ -2,7 +2,8 @@
 //! as it stood when its slack ended.
 //!
 //! A keeper logs them, and so does any leader for an actor whose timer may be overdue. Where that cell is no longer known, a
-//! later one stands in for it. Its new permits and its new anchor are from after that time, so they let nothing by.
+//! later one stands in for it. Its new permits and its new anchor are from after that time, so they let nothing by,
+//! and the reason says that the past is unknown.
 
 use std::collections::VecDeque;
 
@@ -10,7 +11,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Moment, Span, UpperTime,
+    Moment, Reason, Span, UpperTime,
     rules::{Cell, CellKey, Cells, Change, Form, Rule, Rules, Touch},
 };
 
@@ -40,6 +41,8 @@ pub(crate) struct FormerCells {
     cells: FxHashMap<CellKey, VecDeque<(Moment, Option<Cell>)>>,
     order: VecDeque<CellKey>,
     last_logged: u64,
+    /// Changes up to then may be missing.
+    forgotten_until: Option<UpperTime>,
 }
 
 impl FormerCells {
@@ -52,6 +55,8 @@ impl FormerCells {
         let mut logged = Vec::from_iter(logged);
         logged.sort_unstable_by_key(|it| it.number);
         self.last_logged = logged.last().map_or(0, |it| it.number);
+        let oldest = logged.first().filter(|it| it.number > 1);
+        self.forgotten_until = oldest.map(|it| it.replaced.upper).max(stopped_at);
         for it in logged.into_iter().filter(|it| Some(it.replaced.upper) > stopped_at) {
             self.add(&it.key, it.replaced, it.cell.clone());
         }
@@ -98,19 +103,20 @@ impl FormerCells {
     fn forget_oldest(&mut self) {
         let Some(key) = self.order.pop_front() else { return };
         let all = self.cells.get_mut(&key).expect("each change is listed under its key");
-        all.pop_front();
+        let replaced = all.pop_front().map(|(replaced, _)| replaced.upper);
+        self.forgotten_until = self.forgotten_until.max(replaced);
         if all.is_empty() {
             self.cells.remove(&key);
         }
     }
 
-    /// Whether such a cell held the message `then`.
+    /// Why the message may not run, if such a cell held it `then` or may have.
     pub(in crate::rules) fn held_at(
         &self,
         (rule, touch): (&Rule, &Touch),
         cells: &Cells,
         then: Moment,
-    ) -> bool {
+    ) -> Option<Reason> {
         let (none, time) = (VecDeque::new(), then.upper);
         let all = self.cells.get(&touch.cell).unwrap_or(&none);
         let at = all.partition_point(|(replaced, _)| replaced.upper <= time);
@@ -120,7 +126,9 @@ impl FormerCells {
         if let Some((since, _)) = at.checked_sub(1).map(|before| &all[before]) {
             then.lower = then.lower.max(since.lower);
         }
-        rule.verdict(cell, touch, then).is_err()
+        let is_known = self.forgotten_until <= Some(time);
+        let reason = || if is_known { rule.reason(&touch.cell.key) } else { rule.past_unknown() };
+        rule.verdict(cell, touch, then).is_err().then(reason)
     }
 }
 

@@ -6,7 +6,6 @@ mod brakes;
 mod clients;
 mod hand_overs;
 mod steps;
-mod trust;
 mod waits;
 
 use tidegate_proto::*;

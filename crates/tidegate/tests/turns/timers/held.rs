@@ -134,8 +134,7 @@ fn drives_after_a_pause(rule: &str, lapses: bool, is_taken_over: bool) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "dates-6")]
-fn nor_if_the_rule_was_renewed_thousands_of_times() {
+fn after_thousands_of_renewals_a_late_timer_is_told_that_the_past_is_unknown() {
     let rule =
         "requires = [{ message = 'drive', after = 'chat', at_least = '1ms', within = '400ms', PLACE }]";
     let drives_after = |renewals| {
@@ -145,8 +144,9 @@ fn nor_if_the_rule_was_renewed_thousands_of_times() {
         (0..renewals).for_each(|_| site.run(0, &[]));
         (3..6).for_each(|number| site.sim.world().resume(node(number)));
         (0..300).for_each(|_| site.run(0, &[]));
-        has_driven(&mut site)
+        site.sim.run_for(secs(8));
+        (site.state(1).count("drive"), timer_reports(&site.state(1)))
     };
-    assert!(drives_after(300));
-    assert!(drives_after(4400), "dates-6");
+    assert_eq!(drives_after(300), (1, vec![]));
+    assert_eq!(drives_after(4400), (0, vec!["past_unknown".into()]));
 }

@@ -48,7 +48,7 @@ pub fn record_report(report: &Report, names: &Directory, id: u64, run: u64, at: 
         Outcome::Unconfirmed { .. } => ("unconfirmed", 0, 0),
     };
     record(json!({"is": "report", "id": id, "run": run, "ticket": report.ticket, "at": at, "age": age,
-        "to": spelt(report.to, names), "outcome": outcome, "held": (report.held + report.before_takeover).as_nanos() as i64,
+        "to": spelt(report.to, names), "outcome": outcome, "held": report.held.as_nanos() as i64,
         "final": report.outcome.is_final(), "most": most, "text": report.failure().map(|why| why.to_string()),
         "why": report.failure().map(<&str>::from)}));
 }
