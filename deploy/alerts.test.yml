@@ -13,6 +13,8 @@ tests:
       - { series: 'tidegate_gateways{instance="well",contact="heard"}', values: 8x8 }
       - { series: 'tidegate_gateways{instance="quay",contact="silent"}', values: 0x3 1x4 }
       - { series: 'tidegate_not_braked{instance="yard"}', values: 0x3 1x4 }
+      - { series: 'tidegate_held{instance="well",name="restart"}', values: 0x8 }
+      - { series: 'tidegate_held{instance="restarted",name="restart"}', values: 0x3 2x4 }
       - { series: 'tidegate_healthy{instance="ill"}', values: 1x3 0x4 }
       - { series: 'up{job="tidegate",instance="dead"}', values: 1x3 0x4 }
       - { series: 'tidegate_healthy{job="tidegate",instance="dead"}', values: 1x3 stale }
@@ -24,6 +26,7 @@ tests:
           - { labels: '{alertname="TidegateStopFailed",instance="unscraped"}', value: 1 }
           - { labels: '{alertname="TidegateCannotBrake",instance="quay"}', value: 1 }
           - { labels: '{alertname="TidegateCannotBrake",instance="yard"}', value: 1 }
+          - { labels: '{alertname="TidegateHeld",instance="restarted"}', value: 1 }
           - { labels: '{alertname="TidegateNodeNotHealthy",instance="ill"}', value: 1 }
           - { labels: '{alertname="TidegateNodeUnknown",instance="dead"}', value: 1 }
   - name: no metrics at all is an alert

@@ -12,6 +12,11 @@ groups:
         for: 15s
         labels: { severity: critical }
         annotations: { summary: "A machine cannot be braked, or has not had its stop. Run `tidegate status`." }
+      - alert: TidegateHeld
+        expr: tidegate_held > 0
+        for: 15s
+        labels: { severity: critical }
+        annotations: { summary: "A shard waits for an operator. Check the yard, then run `tidegate release {{ $labels.name }}`." }
       - alert: TidegateNodeNotHealthy
         expr: tidegate_healthy == 0
         for: 15s

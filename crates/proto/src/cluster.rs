@@ -82,6 +82,14 @@ impl Cluster {
         firsts.take(3).flat_map(|(first, _)| self.zone_of(first).take(3)).collect()
     }
 
+    /// Whether this shard's holds must also keep other shards' commands from the endpoint's machine.
+    pub(crate) fn may_hold(&self, shard: ShardId, endpoint: EndpointId) -> bool {
+        let shards = self.endpoints.get(endpoint.0 as usize).map_or(&[][..], |spec| &spec.shards);
+        shards.len() > 1
+            && shards.contains(&shard)
+            && self.shard(shard).is_some_and(|spec| spec.pool == Pool::Equipment)
+    }
+
     /// Whether the three nodes that a shard starts on are all retired.
     pub fn has_only_retired(&self, shard: ShardId) -> bool {
         self.shard(shard).is_some_and(|spec| spec.members.iter().all(|node| self.retired.contains(node)))
@@ -370,8 +378,8 @@ pub enum Order {
         missing: NodeId,
         new: NodeId,
     },
-    /// Trust again what is known of the shared rule whose name has this [hash](crate::name_hash).
-    Release(u32),
+    /// Only in histories from before 0.8.0. It names no particular hold, so no shard obeys it.
+    FormerRelease(u32),
     /// The only member that is left gives away both other seats. A second node that is named as its own successor is out.
     /// What was committed without that member is lost.
     GoOnAlone {
@@ -383,5 +391,10 @@ pub enum Order {
     Vacate {
         node: NodeId,
         version: u32,
+    },
+    /// End the [hold](crate::Held) whose name has this [hash](crate::name_hash), if it still has this mark.
+    Release {
+        name: u32,
+        mark: u64,
     },
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Cluster, NodeId, Order, Role, ShardId, Wait};
+use crate::{Cluster, NodeId, Order, Role, ShardId, Span, Wait, name_hash};
 
 /// Where a shard should be. It is kept in the shard's log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,13 +40,39 @@ impl Wishes {
             | Order::Report
             | Order::GoOnWithout { .. }
             | Order::GoOnAlone { .. }
-            | Order::Release(_) => {}
+            | Order::FormerRelease(_)
+            | Order::Release { .. } => {}
         }
     }
 
     /// Whether the shard belongs on this node.
     pub fn wants(&self, node: NodeId) -> bool {
         self.places.contains(&node) && !self.drained.contains(&node)
+    }
+}
+
+/// Something that a shard keeps from going on until an operator releases it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// One of the names below, or a shared rule's. That has a slash, so it is none of them.
+    pub name: String,
+    /// Tells this hold from every earlier and later one of the same name.
+    pub mark: u64,
+    /// It has stood for at least this long.
+    pub age: Span,
+}
+
+impl Held {
+    /// All the shard's machines, since it has restarted or has found that it lost turns.
+    pub const RESTART: &str = "restart";
+    /// Machines with no trip that may have missed a stop.
+    pub const MACHINES: &str = "machines";
+    /// The finding that the shard lacks messages which another knows of.
+    pub const SHARDS: &str = "shards";
+
+    /// The order that ends this hold, and no later one, however late it arrives.
+    pub fn release(&self) -> Order {
+        Order::Release { name: name_hash(&self.name), mark: self.mark }
     }
 }
 
@@ -68,9 +94,9 @@ pub struct Seating {
     /// From a replica of a shard that cannot start: what it needs, and of whom.
     pub wait: Wait,
     pub waiting_for: Vec<NodeId>,
-    /// From a leader: the shared rules that it keeps closed, since a turn may have been lost.
-    pub rules_in_doubt: Vec<String>,
-    /// All the shards that keep each of those, if its file still has it.
+    /// From a leader: what waits for an operator's release.
+    pub holds: Vec<Held>,
+    /// All the shards that keep each rule among those, if its file still has it.
     pub keepers: Vec<(String, Vec<ShardId>)>,
     /// The sender's key is not an operator's, so the order was ignored.
     pub forbidden: bool,

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EndpointId, NodeId, Pool, ShardId, Span};
+use crate::{EndpointId, Held, NodeId, Pool, ShardId, Span};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -59,6 +59,8 @@ pub struct ShardStatus {
     /// While the shard cannot start, what it needs, and of whom.
     pub wait: Wait,
     pub waiting_for: Vec<NodeId>,
+    /// From a leader: what waits for an operator's release.
+    pub holds: Vec<Held>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -73,7 +73,9 @@ pub use app::{App, AppError};
 pub use catalogue::{ActorInfo, Catalogue, HandlerInfo, KindInfo};
 #[doc(hidden)]
 pub use client::crashes;
-pub use client::{AskError, Attachment, Broadcast, Client, Detached, Disconnected, ReadError, Sender, Sent};
+pub use client::{
+    AskError, Attachment, Broadcast, Client, Detached, Disconnected, ReadError, ReleaseError, Sender, Sent,
+};
 #[cfg(feature = "cli")]
 pub use commands::main;
 pub use deployment::{Deployment, Error};

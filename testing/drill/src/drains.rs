@@ -1,8 +1,8 @@
-//! A zone's client also plays its operator, for the `drain` and `move` faults.
+//! A zone's client also plays its operator, for the `drain` and `move` faults and after restarts.
 
 use std::{collections::BTreeMap, ops::Range};
 
-use tidegate_proto::{Client, Cluster, Instant, NodeId, Order, Role, Seating, ShardId, Span};
+use tidegate_proto::{Client, Cluster, Held, Instant, NodeId, Order, Role, Seating, ShardId, Span};
 use tidegate_scenario::{Effect, InForce};
 
 /// Orders are not acknowledged here, only repeated.
@@ -20,6 +20,8 @@ pub(crate) struct Drains {
     seen: BTreeMap<ShardId, ([NodeId; 3], NodeId)>,
     obeyed: u64,
     sent_at: Instant,
+    /// Whether it looks for shards that have restarted, and releases them.
+    releases: bool,
 }
 
 impl Drains {
@@ -30,7 +32,12 @@ impl Drains {
             .map(|(shard, spec)| ((shard, spec.members[0]), (shard, (spec.members, spec.members[0]))))
             .unzip();
         let (drains, moves) = Default::default();
-        Self { nodes, shards, drains, moves, seen, obeyed: 0, sent_at: Instant::LONG_AGO }
+        Self { nodes, shards, drains, moves, seen, obeyed: 0, sent_at: Instant::LONG_AGO, releases: false }
+    }
+
+    /// For real nodes under faults. The simulator has an operator of its own for this.
+    pub(crate) fn release_restarts(&mut self) {
+        self.releases = true;
     }
 
     /// How often a shard was seen in a new place, whole, and led from where its orders say.
@@ -55,16 +62,24 @@ impl Drains {
     }
 
     pub(crate) fn step(&mut self, client: &mut Client, now: Instant) {
-        if self.drains.is_empty() && self.moves.is_empty() || now - self.sent_at < REPEAT_EVERY {
+        while let Some((node, seating)) = client.poll_seating() {
+            if !self.drains.is_empty() || !self.moves.is_empty() {
+                self.note(node, &seating);
+            }
+            let restart = seating.holds.iter().find(|held| self.releases && held.name == Held::RESTART);
+            restart.into_iter().for_each(|held| client.order(now, seating.shard, held.release()));
+        }
+        if now - self.sent_at < REPEAT_EVERY
+            || self.drains.is_empty() && self.moves.is_empty() && !self.releases
+        {
             return;
         }
         self.sent_at = now;
-        while let Some((node, seating)) = client.poll_seating() {
-            self.note(node, &seating);
-        }
         for &(shard, home) in &self.shards {
             let moved = self.moves.get(&home).map(|&to| Order::MoveTo(to));
-            self.drains.values().copied().chain(moved).for_each(|order| client.order(now, shard, order));
+            let orders =
+                self.drains.values().copied().chain(moved).chain(self.releases.then_some(Order::Report));
+            orders.for_each(|order| client.order(now, shard, order));
         }
     }
 

@@ -19,6 +19,7 @@ function well(state) {
     nodes: state.nodes.map((node) => ({ ...node, state: "ready" })),
     zones,
     troubles: [],
+    holds: [],
     troubled_shards: [],
     troubled_gateways: [],
     outcomes: state.outcomes.filter(({ outcome }) => outcome === "delivered"),

@@ -112,6 +112,7 @@ impl World {
             ended: Vec::new(),
             owed: Vec::new(),
             latched: Vec::new(),
+            is_held: false,
         };
         world.gate.handle_welcome(ACTOR.shard, welcome, world.shift());
         world.take().unwrap();

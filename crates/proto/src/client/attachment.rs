@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 
+use super::holds::Holds;
 use crate::{
     ActorId, ClientId, Instant, Moment, NodeId, Peer, ShardId, Span, UpperTime,
     brake::{
@@ -49,6 +50,7 @@ struct Receipt {
 #[derive(Debug, Default)]
 pub(super) struct Attachment {
     pub gate: Gate,
+    pub holds: Holds,
     /// When each shard first welcomed it.
     pub welcomed: BTreeMap<ShardId, Instant>,
     /// When a shard last said that it is attached.

@@ -3,13 +3,10 @@
 
 use super::context::Context;
 use crate::{
-    ShardId,
+    LowerTime, ShardId,
     observe::Trouble,
-    state::{Lack, Op, State, StreamChange},
+    state::{Fact, Lack, Op, SetChange, State, StreamChange},
 };
-
-/// The name under which an operator releases them. A rule's name has a slash, so it is never this.
-pub(super) const SHARDS: &str = "shards";
 
 const SHARDS_DISAGREE: Trouble = Trouble::condition(
     "shards_disagree",
@@ -20,11 +17,14 @@ const SHARDS_DISAGREE: Trouble = Trouble::condition(
 pub(super) fn note(cx: &mut Context, lack: Lack, other: ShardId) {
     if !cx.state().added.disagreements.contains_key(&(lack, other)) {
         cx.log.record(Op::Stream(StreamChange::Disagree { lack, other, stands: true }));
+        cx.log.record(Op::Set(SetChange::Fact { fact: Fact::Disagreed, at: Some(cx.now) }));
     }
 }
 
-pub(super) fn any(state: &State) -> bool {
-    !state.added.disagreements.is_empty()
+/// When the latest was found, if any stands. Releases before 0.8.0 noted no time.
+pub(super) fn found_at(state: &State) -> Option<LowerTime> {
+    let at = state.added.set_facts.get(&Fact::Disagreed).copied().unwrap_or_default();
+    (!state.added.disagreements.is_empty()).then_some(at.lower)
 }
 
 /// Call it on each tick.
@@ -49,11 +49,8 @@ pub(super) fn report(cx: &mut Context) {
     cx.host.report_trouble(SHARDS_DISAGREE, detail);
 }
 
-/// True if any stood.
-pub(super) fn release(cx: &mut Context) -> bool {
-    let all = Vec::from_iter(cx.state().added.disagreements.keys().copied());
-    for &(lack, other) in &all {
+pub(super) fn release(cx: &mut Context) {
+    for (lack, other) in Vec::from_iter(cx.state().added.disagreements.keys().copied()) {
         cx.log.record(Op::Stream(StreamChange::Disagree { lack, other, stands: false }));
     }
-    !all.is_empty()
 }

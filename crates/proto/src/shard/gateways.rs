@@ -32,7 +32,7 @@ impl Shard {
         if is_direct && !host.permit(client).is_some_and(|permit| permit.may_attach(endpoint)) {
             return said.answer(&host.net, ToGateway::Detached { epoch: None }).send(&mut host.net);
         }
-        if !matches!(said.word, FromGateway::Waiting) {
+        if !matches!(said.word, FromGateway::Waiting | FromGateway::IsHeld { .. }) {
             self.answers.note_link(endpoint, said.is_repeat);
         }
         let (now, known) = (host.net.now(), self.state.gateway(endpoint));
@@ -104,7 +104,10 @@ impl Shard {
                 self.relay.listen(endpoint, client);
                 true
             }
-            FromGateway::Attach { .. } | FromGateway::Leave { .. } | FromGateway::Waiting => true,
+            FromGateway::Attach { .. }
+            | FromGateway::Leave { .. }
+            | FromGateway::Waiting
+            | FromGateway::IsHeld { .. } => true,
         };
         if !concerns_leader {
         } else if let Some((router, ref mut cx)) = self.lead(host) {

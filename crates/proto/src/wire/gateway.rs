@@ -47,6 +47,8 @@ pub(crate) enum FromGateway {
     Received { slot: u32, epoch: AttachmentEpoch, last: CommandId, outcomes: Vec<HandOver> },
     /// Ordinary commands wait in it, and it asks whether they still stand.
     Waiting,
+    /// It keeps other shards' commands back until this one says that it holds no machine for an operator.
+    IsHeld { asked: Instant },
 }
 
 /// What a gateway's program has taken. Its client goes on receiving and calling while that program hangs.
@@ -118,6 +120,10 @@ pub(crate) enum ToGateway {
         withdrawn: Vec<(Track, u64)>,
         as_of: Option<Moment>,
     },
+    /// The answer to [`FromGateway::IsHeld`], if no hold stands.
+    Free {
+        asked: Instant,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -136,6 +142,8 @@ pub(crate) struct Welcome {
     pub owed: Vec<(u32, Kind, Option<SetId>)>,
     /// The latest stops whose turns have counted, and sent their commands to no gateway or to an earlier one.
     pub latched: Vec<(MessageId, Epoch)>,
+    /// The shard holds the machine for an operator, so other shards' commands must wait.
+    pub is_held: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

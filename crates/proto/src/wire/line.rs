@@ -8,6 +8,13 @@ use crate::{Blob, ClientId, EndpointId, Kind, LowerTime, Span, UpperTime, name_h
 /// Stands for a safety command that its turn did not send, or could not.
 pub(crate) const GO_SAFE: Kind = Kind(name_hash("tidegate/go-safe"));
 
+/// The payload of a [`GO_SAFE`] that a shard sends as it begins to hold a machine for an operator.
+pub(crate) const FOR_HOLD: &[u8] = b"hold";
+
+pub(crate) fn begins_hold(kind: Kind, payload: &[u8]) -> bool {
+    kind == GO_SAFE && payload == FOR_HOLD
+}
+
 /// A gateway's request for a default stop. Its payload is the endpoint and a [`DefaultStop`](super::gateway::DefaultStop).
 pub(crate) const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
 

@@ -318,7 +318,8 @@ impl Swarm {
             for _ in 0..2 {
                 self.run_for(ms(500));
                 if self.was_restored {
-                    self.lab.order_as(self.lab.client, MACHINE.shard, Order::Release(name_hash("machines")));
+                    let order = self.lab.release_order(MACHINE.shard, "machines").unwrap_or(Order::Report);
+                    self.lab.order_as(self.lab.client, MACHINE.shard, order);
                 }
                 let drive = self.lab.letter(Address::Endpoint(self.machines[machine].endpoint), MOVE, 4);
                 self.order((MACHINE, MOVE), control(100), &drive, control(400));

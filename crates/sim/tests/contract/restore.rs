@@ -132,8 +132,8 @@ fn a_delivery_that_only_its_receiver_has_lost_is_a_trouble_until_it_is_released(
         back_up(&mut lab, 0..6);
         lab.run_for(Span::secs(70));
         assert!(disagree(&lab));
-        let (client, release) = (lab.client, Order::Release(name_hash("shards")));
-        lab.with_client(client, |it, now| it.order(now, planner(3, 0).shard, release));
+        let client = lab.client;
+        lab.release(client, planner(3, 0).shard, "shards");
         lab.run_for(Span::secs(4));
         assert!(!disagree(&lab));
         let copies = copy(&mut lab, 0..6);

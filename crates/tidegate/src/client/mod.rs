@@ -7,6 +7,7 @@ mod inquiries;
 mod layouts;
 mod orders;
 mod quiet;
+mod release;
 mod rereading;
 mod sender;
 mod sent;
@@ -24,6 +25,7 @@ use futures_lite::{FutureExt, future::block_on};
 pub(crate) use inquiries::Inquiries;
 pub use inquiries::ReadError;
 pub(crate) use layouts::run_errand;
+pub use release::ReleaseError;
 pub use sender::{AskError, Disconnected, Sender};
 pub use sent::{Broadcast, Sent};
 use tidegate_node::{

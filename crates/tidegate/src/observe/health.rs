@@ -129,6 +129,7 @@ mod tests {
             rule_keys: 0,
             wait: Wait::Replicas,
             waiting_for: vec![members[0]],
+            holds: Vec::new(),
         };
         let advice = |cluster: &Cluster, lacks| {
             let replicas = [(members[1], &waiting(lacks)), (members[2], &waiting((false, false)))];

@@ -126,6 +126,12 @@ impl Scrape {
             [(Role::Leader, "leader"), (Role::Follower, "follower"), (Role::Recovering, "recovering")];
         let roles = roles.map(|(role, name)| (name, sum(&|it| u64::from(it.role == role))));
         out.by(Gauge, "shards", "Replicas on this node.", "role", &roles)?;
+        let holds =
+            status.shards.iter().flat_map(|it| &it.holds).filter(|it| super::holds::needs_operator(it));
+        let mut held = BTreeMap::from([(tidegate_proto::Held::RESTART, 0.0)]);
+        holds.for_each(|it| *held.entry(&it.name).or_default() += 1.0);
+        let help = "Shards that it leads, and that wait for `tidegate release NAME`.";
+        out.by(Gauge, "held", help, "name", &Vec::from_iter(held))?;
         out.one(Gauge, "rule_keys", "Keys that rules remember something about.", sum(&|it| it.rule_keys))?;
         out.one(Gauge, "silent_peers", "Fellow replicas unheard for 3 s.", observation.silent.len() as f64)?;
         let counters = &status.counters;

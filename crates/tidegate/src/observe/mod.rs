@@ -15,6 +15,7 @@
 mod explain;
 mod gateways;
 mod health;
+mod holds;
 #[cfg(feature = "http")]
 mod http;
 mod inspect;
@@ -32,6 +33,7 @@ pub(crate) mod words;
 pub use explain::{Explanation, Findings, Stage};
 pub use gateways::GatewayView;
 pub use health::TroubleView;
+pub use holds::HoldView;
 #[cfg(feature = "http")]
 pub use http::Server;
 pub use inspect::{Inspection, KeyView, PartView, RuleView, TimerView, WaitingView};

@@ -9,9 +9,10 @@ use tidegate_proto::{
 };
 
 use super::{
-    GatewayView, JSON_VERSION, OutcomeCount, StopFigures, TroubleView,
+    GatewayView, HoldView, JSON_VERSION, OutcomeCount, StopFigures, TroubleView,
     gateways::gateway_views,
     health,
+    holds::hold_views,
     remedies::Remedies,
     totals::Totals,
     watcher::Reading,
@@ -39,6 +40,9 @@ pub struct Overview {
     pub file_differences: Vec<String>,
     /// What is wrong, apart from the shards' troubles.
     pub troubles: Vec<TroubleView>,
+    /// What waits for an operator's release. A restart's hold does not make the cluster unhealthy, so that a procedure
+    /// can wait for health before it gives the order.
+    pub holds: Vec<HoldView>,
     /// In the cluster file's order.
     pub nodes: Vec<NodeView>,
     /// By number.
@@ -197,6 +201,7 @@ impl Overview {
             file_differences: Vec::new(),
             zones: zones(cluster).into_iter().map(zone_view).collect(),
             troubles,
+            holds: hold_views(cluster, &replicas),
             nodes,
             shards,
             gateways: gateway_views(layout, readings),

@@ -69,6 +69,18 @@ impl Overview {
         })
     }
 
+    fn write_holds(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let rows = self.holds.iter().map(|it| {
+            let shards = Vec::from_iter(it.shards.iter().map(u32::to_string)).join(" ");
+            format!("{}\t{shards}\t{}\t{}", it.zone, it.what, it.command)
+        });
+        section(f, "ZONE\tSHARD\tHELD\tCHECK THE YARD, THEN RUN", rows)?;
+        if self.holds.windows(2).any(|pair| pair[0].name == pair[1].name) {
+            writeln!(f, "Without --zone, one command releases every zone.")?;
+        }
+        Ok(())
+    }
+
     fn write_gateways(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (all, count) =
             (self.gateways.len(), |is: fn(&&GatewayView) -> bool| self.gateways.iter().filter(is).count());
@@ -110,6 +122,7 @@ impl fmt::Display for Overview {
         )?;
         self.write_layout(f)?;
         self.write_gateways(f)?;
+        self.write_holds(f)?;
         let mut troubles = BTreeMap::<_, Vec<_>>::new();
         for shard in &self.shards {
             shard.trouble.iter().for_each(|it| troubles.entry(it).or_default().push(shard.shard.to_string()));

@@ -425,6 +425,8 @@ fn a_stop_that_becomes_a_trip_in_an_upgrade_has_stopped_the_set() {
     let app = app(Role("reader")).actor(truck.handles_safety::<Halt>().handles_safety::<Proceed>());
     let cluster = Cluster::start_on(data.path(), app, &entries, &rules);
     let truck: Addr<Truck> = cluster.client.directory().nth(0).unwrap();
+    // An order frees only the shards that had restarted by then.
+    assert!((0..5).any(|_| cluster.client.blocking_release_restart(None, secs(30)).is_ok()));
     let read = |_| -> Contents {
         std::thread::sleep(millis(100));
         cluster.client.blocking_ask(truck, &Read, patient()).unwrap()

@@ -1,7 +1,7 @@
 //! A machine that an edit adds to a stopped set does not move, even if the set is fixed or the stop is no trip.
 
 use tidegate::prelude::*;
-use tidegate_proto::{Grant, Order, name_hash};
+use tidegate_proto::Grant;
 
 use crate::yard::*;
 
@@ -75,9 +75,7 @@ fn it_waits_while_the_other_members_are_down_unless_it_is_released() {
     assert!(!drives(&mut port, 1));
     let (operator, shard) = (port.sim.world().add_client(Grant::everything()), port.rig(1).id().shard);
     port.sim.run_for(secs(1));
-    port.sim
-        .world()
-        .with_client(operator, |it, now| it.order(now, shard, Order::Release(name_hash("machines"))));
+    port.sim.world().release(operator, shard, "machines");
     assert!(drives(&mut port, 1));
 }
 

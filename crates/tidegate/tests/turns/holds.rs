@@ -2,7 +2,6 @@
 
 use serde::{Deserialize, Serialize};
 use tidegate::{Grant, NodeId, prelude::*, testing::Simulation};
-use tidegate_proto::{Order, name_hash};
 
 const ENTRIES: &str = "
     actors = [{ type = 'crane', count = 1, equipment = true }, { type = 'clerk', count = 1 }]
@@ -198,7 +197,7 @@ fn an_actor_that_a_held_machine_spawns_commands_nothing_until_that_is_resumed() 
 
 #[test]
 fn an_actor_that_takes_no_stop_commands_no_machine_until_it_is_released() {
-    let (mut sim, _, clerk) = start(ActorDef::default());
+    let (mut sim, crane, clerk) = start(ActorDef::default());
     assert!(sim.deliver(clerk, &Delegate(String::new()), terms()).is_delivered());
     restore(&mut sim);
     let drives = |sim: &mut Simulation, endpoint: &str| {
@@ -206,18 +205,22 @@ fn an_actor_that_takes_no_stop_commands_no_machine_until_it_is_released() {
         is_commanded(sim, endpoint)
     };
     assert!(drives(&mut sim, "screen") && !drives(&mut sim, "belt"));
-    let (operator, release) =
-        (sim.world().add_client(Grant::everything()), Order::Release(name_hash("machines")));
+    let operator = sim.world().add_client(Grant::everything());
     sim.run_for(secs(1));
-    sim.world().with_client(operator, |it, now| it.order(now, clerk.id().shard, release));
+    sim.world().release(operator, clerk.id().shard, "machines");
     sim.run_for(secs(1));
+    assert!(!drives(&mut sim, "belt"), "the belt's crane is still held");
+    assert!(sim.deliver(crane, &Resume, Terms::safety(secs(1))).is_delivered());
+    sim.run_for(millis(200));
     assert!(drives(&mut sim, "belt"));
 }
 
 #[test]
 fn an_ordinary_resume_ends_a_hold_and_its_own_command_passes() {
-    let (mut sim, _, clerk) = start(ActorDef::default().handles::<Stop>().handles::<Resume>());
+    let (mut sim, crane, clerk) = start(ActorDef::default().handles::<Stop>().handles::<Resume>());
     restore(&mut sim);
+    assert!(sim.deliver(crane, &Resume, Terms::safety(secs(1))).is_delivered());
+    sim.run_for(millis(200));
     for is_resumed in [false, true] {
         assert!(sim.deliver(clerk, &Drive("screen".into()), terms()).is_delivered());
         assert_eq!(is_commanded(&mut sim, "screen"), is_resumed);
@@ -304,8 +307,10 @@ impl Handle<CapitalResume> for Clerk {
 
 #[test]
 fn a_resume_with_a_capital_ends_a_hold() {
-    let (mut sim, _, clerk) = start(ActorDef::default().handles::<Stop>().handles::<CapitalResume>());
+    let (mut sim, crane, clerk) = start(ActorDef::default().handles::<Stop>().handles::<CapitalResume>());
     restore(&mut sim);
+    assert!(sim.deliver(crane, &Resume, Terms::safety(secs(1))).is_delivered());
+    sim.run_for(millis(200));
     assert!(sim.deliver(clerk, &CapitalResume, terms()).is_delivered() && is_commanded(&mut sim, "belt"));
 }
 

@@ -18,7 +18,7 @@ use super::{
     say, stops,
 };
 use crate::{
-    ChangingSet, Instant, SetId, ShardId,
+    ChangingSet, Instant, LowerTime, SetId, ShardId,
     leader::context::{Context, View},
     sets::{Addition, SetWord},
     state::Op,
@@ -45,6 +45,7 @@ struct Question {
     heard: BTreeSet<ShardId>,
     /// They are known to have come by an edit.
     is_edit: bool,
+    asked_at: LowerTime,
 }
 
 impl Additions {
@@ -76,7 +77,7 @@ impl Additions {
                     false => shards(all).take(1).chain(eldest).collect(),
                 };
                 let (machines, heard) = (new.into_iter().collect(), BTreeSet::new());
-                self.open.insert(set, Question { machines, unheard, heard, is_edit });
+                self.open.insert(set, Question { machines, unheard, heard, is_edit, asked_at: cx.now.lower });
             }
             // Those that have started first need not wait for their next question.
             for shard in shards(all).skip(1).filter(|_| is_lowest && !has_run) {
@@ -96,6 +97,11 @@ impl Additions {
 
     pub(super) fn has_waited_long(&self) -> bool {
         !self.open.is_empty() && self.tries == PATIENT_TRIES
+    }
+
+    /// When the latest question began that is still open.
+    pub(super) fn asked_at(&self) -> Option<LowerTime> {
+        self.open.values().map(|it| it.asked_at).max()
     }
 
     pub(super) fn ask(&mut self, cx: &mut Context) {
@@ -128,11 +134,10 @@ impl Additions {
         }
     }
 
-    /// Takes an operator's word that the machines may move. True if any waited.
-    pub(super) fn release(&mut self, cx: &mut Context) -> bool {
+    /// Takes an operator's word that the machines may move.
+    pub(super) fn release(&mut self, cx: &mut Context) {
         let open = Vec::from_iter(self.open.keys().copied());
         open.iter().for_each(|&set| self.settle(cx, set, false));
-        !open.is_empty()
     }
 
     fn settle(&mut self, cx: &mut Context, set: SetId, is_stopped: bool) {
@@ -148,6 +153,9 @@ impl Additions {
                     stops::owe_default_stop(cx, actor, stop, spec.default.clone());
                 }
             }
+        }
+        if is_stopped {
+            holds::warn_shared_gateways(cx);
         }
         let own = Vec::from_iter(slots(members(&cx.host.net.cluster, set).0, cx.shard));
         note_list(cx, set, Some(&own));

@@ -63,7 +63,7 @@ pub(in crate::leader) fn broadcast_news(
     ops: &mut Vec<Op>,
 ) {
     if let Some(broadcast @ (_, kind, _)) = declared(view, FOR_MEMBER[0], wrapped, terms.priority)
-        && (is_for_nobody || is_stop(view, kind))
+        && (is_for_nobody && !super::restarted::has_unreleased_loss(view) || is_stop(view, kind))
     {
         set_news(view, broadcast, started + (Span::ZERO - terms.backdate.max(Span::ZERO)), ops);
     }

@@ -31,6 +31,7 @@ pub(in crate::leader) fn note_restore(cx: &mut Context) {
 
 fn note_going_back(cx: &mut Context) {
     note_fact(cx, Fact::Restored, Some(cx.now));
+    note_fact(cx, Fact::LastLoss, Some(cx.now));
     losses::note_all_untold(cx);
     let earlier = cx.state().added.set_facts.keys().copied().find(|it| matches!(it, Fact::WentBack(_)));
     earlier.into_iter().for_each(|earlier| note_fact(cx, earlier, None));

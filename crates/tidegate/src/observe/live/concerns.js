@@ -34,6 +34,7 @@ export function survey(state, zones) {
   return {
     nodes,
     troubles,
+    holds: state.holds.filter((hold) => isOwn(hold.zone)),
     shards: state.troubled_shards.filter((shard) => shard.members.some(isMember)),
     gateways,
     endpoints: (...contacts) => gateways.filter((gateway) => contacts.includes(gateway.contact)).map((gateway) => gateway.endpoint),
@@ -60,6 +61,7 @@ const OF_ZONES = [
   ["bad", "Shards not serving", "not serving", (it) => it.shards.some((shard) => !shard.leader)],
   ["bad", "Stops or resumes have failed", "stops failed", (it) => it.hasFailures && (!it.failed || count(it.failed))],
   ["bad", "Brakes were late", "brakes late", ({ brakes }) => brakes.missed && `${count(brakes.missed)} of ${count(brakes.timed)}`],
+  ["warn", "Held for an operator", "held", (it) => it.holds.map(({ what, command }) => `${what}; check the yard, then run: ${command}`).join(". ")],
   ["warn", "It is unknown whether machines have braked", "brakes unknown", (it) => some(it.unsure)],
   ["warn", `Stops took over ${STOP_LIMIT_MS} ms`, "stops slow", (it) => it.slowestMs > STOP_LIMIT_MS && `slowest ${bound(it.slowestMs)}`],
   ["warn", "Degraded", "degraded", (it) => it.troubles.length > 0 || it.shards.length > 0 || some(it.nodes.filter((node) => node.state !== "ready").map((node) => node.name))],

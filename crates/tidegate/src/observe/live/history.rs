@@ -121,8 +121,17 @@ impl History {
     }
 
     pub(super) fn to_json(&self, now: Instant, overview: Overview, silence: impl FnOnce() -> Error) -> Value {
-        let Overview { cluster, healthy, troubles, nodes, zones: present, mut shards, mut gateways, .. } =
-            overview;
+        let Overview {
+            cluster,
+            healthy,
+            troubles,
+            holds,
+            nodes,
+            zones: present,
+            mut shards,
+            mut gateways,
+            ..
+        } = overview;
         let gateway_count = gateways.len();
         gateways.retain(|gateway| !gateway.is_well());
         let shard_count = shards.len();
@@ -147,6 +156,7 @@ impl History {
             "healthy": healthy,
             "unreachable": is_unreachable.then(|| silence().to_string()),
             "troubles": troubles,
+            "holds": holds,
             "nodes": nodes,
             "watched_s": self.periods.front().map_or(0, |(began, _)| (now - *began + PERIOD).as_secs()),
             "shard_count": shard_count,

@@ -35,7 +35,10 @@ impl ClientTask for Load {
 pub(super) fn start(stage: &Stage, terminal: &Terminal, zone: u32, faults: Faults) -> Result<Client> {
     let handle =
         run_load(stage, terminal, &Party::Client(zone).to_string(), terminal.client(zone), Some(faults))?;
-    let drains = Drains::new(terminal.layout().cluster(), stage.scenario.nodes_of(zone));
+    let mut drains = Drains::new(terminal.layout().cluster(), stage.scenario.nodes_of(zone));
+    if !stage.scenario.faults.is_empty() {
+        drains.release_restarts();
+    }
     handle.with(Lane::Lazy, |load, _, _| load.2 = Some(drains));
     Ok(Client { handle, has_begun: false, is_collecting: false })
 }

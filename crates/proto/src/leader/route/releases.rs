@@ -1,0 +1,53 @@
+//! Lists what waits for an operator, and takes the order that ends it.
+//!
+//! # Why it is safe
+//!
+//! Each sort of hold says when it last began, and whatever adds to it moves that time. An order quotes a digest of that
+//! time and of the leader's term, which it can have only from an answer that listed the hold. So an order that is
+//! delayed or repeated ends nothing that began after that answer. Terms are drawn anew at each restart, so disks that
+//! go back bring back no old digest.
+
+use std::hash::BuildHasher;
+
+use rustc_hash::FxBuildHasher;
+
+use super::Router;
+use crate::{
+    Held, LowerTime, Order, Term,
+    leader::{context::Context, disagreements, sets},
+    state::State,
+};
+
+impl Router {
+    pub(crate) fn holds(&self, state: &State, term: Term, now: LowerTime) -> Vec<Held> {
+        let own = [
+            (Held::RESTART, sets::restarted_at(state)),
+            (Held::MACHINES, self.sets.machines_held_at(state)),
+            (Held::SHARDS, disagreements::found_at(state)),
+        ];
+        let own = own.into_iter().filter_map(|(name, began)| Some((name, began?)));
+        let held = |(name, began): (&str, LowerTime)| Held {
+            name: name.into(),
+            mark: FxBuildHasher.hash_one((term, began)),
+            age: now - began,
+        };
+        own.chain(self.rules.rules_in_doubt(state)).map(held).collect()
+    }
+
+    /// True if the order names a hold that stands.
+    pub(crate) fn release(&mut self, cx: &mut Context, order: Order) -> bool {
+        let holds = self.holds(cx.state(), cx.leadership.term, cx.now.lower);
+        let Some(held) = holds.into_iter().find(|held| held.release() == order) else { return false };
+        match &*held.name {
+            Held::RESTART => {
+                sets::release_restart(cx);
+                self.rules.stir_keeper();
+            }
+            Held::MACHINES => self.sets.release_machines(cx),
+            Held::SHARDS => disagreements::release(cx),
+            rule => self.rules.release(cx, rule),
+        }
+        self.route(cx);
+        true
+    }
+}

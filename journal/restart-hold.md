@@ -1,0 +1,57 @@
+# No machine restarts by itself
+
+## The problem
+
+Up to 0.7.0 a power cut needed no operator, and each way in which disks could go back had its own detector: tokens, marks, briefings, witnesses. Three releases added such cases, about 3,400 lines in all, and outside tests (models) kept finding the next. Whole machines that are rolled back have the very bytes of ones that lost power, so the last cases could have no detector. On real processes a stopped machine drove in 3 of 3 runs after such a rollback, and in 3 of 3 when only two nodes went back. After the manual's own restore, a timer from the backup resumed it in 4 of 4.
+
+## Options
+
+A simulated search stopped a machine, rolled whole nodes back unmarked, and asked it to drive.
+
+| Rule | Seeds of 1,000 in which it drove | Why not |
+|---|---|---|
+| 0.7.0 | 272 | |
+| Treat a stop of all replicas as a restore, which a broadcast resume ends | 68 | One replica can run on and have missed the stop. An actor's timer can send the resume. A cut in one zone stops other zones' sets. The resume also ends the real stops from before the outage. |
+| A generation for each forced start | Not built | The ordered side may be the stale one, and a rollback that nobody announces has no generation. |
+| **Hold the machines after each election of all members, until an operator's order** | 0 | Chosen. It asks nothing of the disks, runs no handler, and changes no latch. |
+
+The price is an order after each blackout, which reverses 0.7.0's choice. Machine-safety practice asks for one too: IEC 60204-1 forbids an automatic restart where that is dangerous (only a summary of it was read). A key in the rules file that turns the hold on was rejected, since old clusters would keep the bugs.
+
+The detectors stay. They guard data, and the hold guards only machines. By reading, at most 315 of their lines could go, each at the price of a promise.
+
+## An order ends only what it was given for
+
+The first order named a hold by its name alone, and the command repeated it for a minute. So it freed a shard that restarted while it waited, and one that found the packet in its socket.
+
+| Way | Verdict |
+|---|---|
+| The order carries a log index | Disks that go back use indexes again. |
+| The command takes whatever its first survey finds | Connecting can take seconds, and a shard can restart in those. |
+| **Each hold is listed with a mark and an age** | The mark is a digest of the term and of when the hold last began, so a late packet is void. The command quotes a mark only if the hold is older than the command itself. It can therefore wait for a silent shard, and survives a change of leader. |
+
+All four sorts of hold now go through one list and one order. Their names were not merged. A timer may run `release restart` on a site that restarts unattended, and that must never end the holds of a loss that was found.
+
+`release restart` succeeds when nothing is held, so that a procedure can always give it. `status` always lists the hold but keeps its exit code: as a trouble, the hold made 18 tests on real processes wait for ever, and it would do the same to users' scripts.
+
+## Other shards' commands
+
+A held shard refuses only its own actors' commands. A planner in another shard could still drive a shared endpoint, and three tests of 0.7.0 even expected that.
+
+| Way | Verdict |
+|---|---|
+| The held shard tells the other shards | One that is cut off from it, and reaches the gateway, goes on. |
+| Each command to a shared endpoint is confirmed by every equipment shard | A commit for each move, in each shard. |
+| Replicas say "held" in their answer to the gateway's call | It comes up to a second after the "go safe", and a follower that is behind would lift it. |
+| **The gateway bars the others on any sign of a hold, and only the leader's committed answer to a later question lifts that** | Chosen. It costs nothing while no hold stands, and nothing on an endpoint of one shard. |
+
+The price: a shared endpoint takes no move until each of its equipment shards has welcomed the gateway.
+
+## Smaller choices
+
+- **The hold's "go safe" counts as no stop.** Its gateway is seldom back within the 50 ms, so it raised a false `stop_failed`. A longer life would not help a gateway that never returns. It is still logged, since it supersedes the commands from before the outage, and since the gateway's answer shows a rollback before the order is given.
+- **Actors' resumes are superseded until a found loss is released.** With the hold alone, the backup's timer still ended the default stop, and the machine drove after the order. After a mere power cut they count, since no stop is known to be missing. A timer that fires after the order counts too.
+- **The simulator plays an operator.** Without one, 88 of about 1,300 simulated tests fail, since they restart shards to test other things.
+
+## The fault model
+
+Each counted turn is on two disks. If both go back, nothing in the shard has it, and if an operator says that live nodes are gone, no packet can contradict that. The manuals of etcd, TigerBeetle and TiDB promise no more. So these notes are limits now, each with its proof: [rollbacks-1](bugs/0.6.0/rollbacks-1.md), [tokens-1](bugs/0.6.0/tokens-1.md), [mounts-1](bugs/0.6.0/mounts-1.md), [admitted-9](bugs/0.6.0/admitted-9.md), [admitted-12](bugs/0.6.0/admitted-12.md), [applying-13](bugs/0.6.0/applying-13.md), [history-5](bugs/0.6.0/history-5.md), [recovery-5](bugs/recovery-5.md) and [closing-1](bugs/0.6.0/closing-1.md).
