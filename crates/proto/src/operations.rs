@@ -69,6 +69,8 @@ impl Held {
     pub const MACHINES: &str = "machines";
     /// The finding that the shard lacks messages which another knows of.
     pub const SHARDS: &str = "shards";
+    /// Joins of a set that has had more stops at once than it can remember.
+    pub const STOPS: &str = "stops";
 
     /// The order that ends this hold, and no later one, however late it arrives.
     pub fn release(&self) -> Order {

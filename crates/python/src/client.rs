@@ -141,6 +141,13 @@ impl Connection {
         }))
     }
 
+    fn stops(&self) -> PyResult<Wait> {
+        self.0.check_open()?;
+        Ok(self.0.wait(|shared| async move {
+            serde_json::to_string(&shared.client.stops().await.map_err(read_error)?).map_err(value_error)
+        }))
+    }
+
     fn history(
         &self,
         filter: (Option<String>, Option<f64>, Option<f64>),

@@ -174,6 +174,11 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         found: dict[str, Any] = json.loads(self._connection.inspect(actor).block())
         return found
 
+    def stops(self) -> dict[str, Any]:
+        """What `tidegate stops --json` prints. Raises `Forbidden` or `Unanswered`."""
+        found: dict[str, Any] = json.loads(self._connection.stops().block())
+        return found
+
     def close(self) -> None:
         """Waits until every send is accepted or has an outcome. Then whatever still waits raises `Closed`."""
         self._close(note_closing(self._connection, sys.exc_info()[1]))

@@ -150,6 +150,10 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         found: dict[str, Any] = json.loads(await finish(self._connection.inspect(actor)))
         return found
 
+    async def stops(self) -> dict[str, Any]:
+        found: dict[str, Any] = json.loads(await finish(self._connection.stops()))
+        return found
+
     def close(self) -> Coroutine[Any, Any, None]:
         # Only the caller sees the exception, and not a task that runs the coroutine for it.
         return self._close(note_closing(self._connection, sys.exc_info()[1]))

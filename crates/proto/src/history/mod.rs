@@ -123,6 +123,12 @@ pub enum Source {
     Alarm(ActorId),
     /// It is the default stop for an actor that joined a stopped set.
     StoppedSet,
+    /// This sender's stop of a set stood, and was given to an actor that lacked it.
+    Replay(Box<Source>),
+    /// Only of a stop that stands: it is a gateway's or a set's default stop.
+    Default,
+    /// Only of a stop that stands: nothing is kept of its sender.
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

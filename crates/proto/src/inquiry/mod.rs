@@ -13,7 +13,7 @@ pub(crate) use self::desk::{Case, Desk, Next};
 pub use self::inspection::{Inspection, Membership, Pending, TimerView};
 pub use crate::Shown;
 use crate::{
-    ActorId, Blob, Grant, NodeId, Span,
+    ActorId, Blob, Grant, NodeId, SetId, Span,
     history::{Filter, Page, RingMark, Told},
     rules::{RuleId, RuleView},
     topics::{PATTERNS_MAX, PageRequest, RecordPage, check_pattern},
@@ -38,6 +38,8 @@ pub enum Query {
     /// What rules hold back just now. Only a leader knows, and none of it is in the log.
     Held,
     Records(Box<PageRequest>),
+    /// Who holds each actor stopped, and each set that this shard keeps.
+    Holders,
 }
 
 impl Query {
@@ -78,6 +80,17 @@ pub enum Finding {
         is_partial: bool,
     },
     Records(RecordPage),
+    Holders(Vec<Standing>),
+}
+
+/// A stop that has had no resume of its own. It is an actor's if it has a slot, and otherwise the set's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Standing {
+    /// The changing set that it was sent to, if that is known.
+    pub set: Option<SetId>,
+    /// What its resume must have too: each field or `@sender`, with its value. With none, any resume ends it.
+    pub holder: Vec<(String, String)>,
+    pub stop: Told,
 }
 
 /// The messages of one kind that one rule holds.

@@ -24,7 +24,7 @@ use crate::{
     job::Cause,
     rules::{Rules, Ties},
     sets::as_written,
-    state::{Latching, LineChange, Note, Op, SafetyCommand, State, Told},
+    state::{AlarmSort, Latching, LineChange, Note, Op, SafetyCommand, State, Told},
     wire::{
         Message, MessageId, Party, Status,
         line::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
@@ -88,7 +88,12 @@ pub(crate) fn note_turn(
             (Source::Timer, contents(*kind, unless_safety, payload), Span::ZERO)
         }
         Cause::Alarm { from, kind, payload } => {
-            (alarm_source(*from), contents(*kind, unless_safety, payload), Span::ZERO)
+            let replayed = is_safety.then(|| replay_source(state, actor, *from, payload)).flatten();
+            (
+                replayed.unwrap_or_else(|| alarm_source(*from)),
+                contents(*kind, unless_safety, payload),
+                Span::ZERO,
+            )
         }
         Cause::Start | Cause::Report(_) => return None,
     };
@@ -449,6 +454,18 @@ fn ending(status: &Status) -> Ending {
 
 fn alarm_source(from: Address) -> Source {
     if let Address::Actor(from) = from { Source::Alarm(from) } else { Source::StoppedSet }
+}
+
+/// Whose stop an alarm gives to this actor, if it does.
+fn replay_source(state: &State, to: ActorId, sender: Address, payload: &Blob) -> Option<Source> {
+    let mut own =
+        state.added.alarms.values().map(|it| &it.alarm).filter(|it| it.from == to && it.payload == *payload);
+    own.find_map(|alarm| match &alarm.sort {
+        AlarmSort::Replay { from, .. } if from.address() == sender => {
+            Some(Source::Replay(from.source().into()))
+        }
+        _ => None,
+    })
 }
 
 fn source(host: &Services, state: &State, from: Address) -> Source {

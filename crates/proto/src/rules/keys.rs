@@ -130,18 +130,18 @@ impl Fields {
 
 impl Key {
     /// `None` if the message does not have it, or it is too long.
-    fn read(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Box<str>> {
+    pub(super) fn read(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<Box<str>> {
         self.text(program, subject).filter(|text| text.len() <= KEY_BYTES_MAX).map(Into::into)
     }
 
     /// In whose name a safety message closes or opens an interlock, if its own cannot be [read](Self::read).
-    fn stand_in(&self, program: &dyn Program, subject: &Subject<'_>) -> Box<str> {
+    pub(super) fn stand_in(&self, program: &dyn Program, subject: &Subject<'_>) -> Box<str> {
         self.text(program, subject)
             .map_or_else(Box::default, |long| format!("\0long {}", digest(&long)).into())
     }
 
     /// The texts are part of the disk format.
-    fn text(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<String> {
+    pub(super) fn text(&self, program: &dyn Program, subject: &Subject<'_>) -> Option<String> {
         Some(match (self, subject.from) {
             (Self::Constant, _) => String::new(),
             (Self::Field(field), _) => {
@@ -162,7 +162,7 @@ impl Key {
 }
 
 /// Part of the disk format.
-fn text_of(actor: ActorId) -> String {
+pub(super) fn text_of(actor: ActorId) -> String {
     format!("actor {}.{}", actor.shard.0, actor.slot)
 }
 

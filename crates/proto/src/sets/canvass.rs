@@ -11,8 +11,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Asking, CanvassId};
-use crate::{ActorId, Kind, Moment, SetId, ShardId, Span, Term};
+use super::{Asking, CanvassId, MemberStops};
+use crate::{ActorId, Moment, SetId, ShardId, Span, Term};
 
 /// A joiner that has not asked for this long has called its join off, or will start another canvass.
 const ABANDONED_AFTER: Span = Span::secs(10);
@@ -41,8 +41,8 @@ pub(crate) struct Canvass {
     asked: Moment,
     round: Round,
     pub unheard: BTreeSet<ShardId>,
-    /// The stops that members are still under, each with its resume.
-    pub held: BTreeSet<(Kind, Kind)>,
+    /// Of all the shards that have answered.
+    pub held: MemberStops,
 }
 
 impl Canvasses {
@@ -57,7 +57,7 @@ impl Canvasses {
         self.open.retain(|key, it| is_current(key, it) && now.since(it.asked).least < ABANDONED_AFTER);
         self.begun += 1;
         let id = CanvassId { set, actor, term, number: self.begun };
-        let (round, unheard, held) = (Round::First, shards.clone(), BTreeSet::new());
+        let (round, unheard, held) = (Round::First, shards.clone(), MemberStops::default());
         let new = Canvass { id, asking, began: now, asked: now, round, unheard, held };
         let canvass = self.open.entry((set, actor)).or_insert(new);
         canvass.asked = now;
@@ -70,13 +70,13 @@ impl Canvasses {
     /// Gives the canvass once this was its last answer.
     pub(crate) fn hear(
         &mut self,
-        (id, held): (CanvassId, Vec<(Kind, Kind)>),
+        (id, held): (CanvassId, MemberStops),
         from: ShardId,
         now: Moment,
     ) -> Option<Canvass> {
         let canvass = self.open.get_mut(&(id.set, id.actor)).filter(|canvass| canvass.id == id)?;
         if canvass.unheard.remove(&from) && canvass.round == Round::Second {
-            canvass.held.extend(held);
+            canvass.held.add(held);
         }
         match (canvass.round, canvass.unheard.is_empty()) {
             (Round::First, true) => canvass.round = Round::Pause { since: now },

@@ -110,16 +110,19 @@ impl Shard {
                 })
             }
             Query::Stops => {
-                let (history, rules, cluster) = (history(), host.rules().clone(), host.net.cluster.clone());
-                let end = ends(&self.state, &history);
-                Box::new(move || {
-                    let mut actors = (0..).zip(cluster.shard(shard).map_or(&[][..], |spec| &spec.actors));
-                    let are_declared = actors.any(|(slot, it)| {
-                        rules.trips().of(ActorId { shard, slot }).next().is_some()
-                            || program.handler(it.actor_type, STOP).is_some()
+                let end = ends(&self.state, &history());
+                self.inspecting(host, move |it| {
+                    let mut actors = (0..).zip(it.cluster.shard(shard).map_or(&[][..], |spec| &spec.actors));
+                    let are_declared = actors.any(|(slot, actor)| {
+                        it.file.trips().of(ActorId { shard, slot }).next().is_some()
+                            || program.handler(actor.actor_type, STOP).is_some()
                     });
-                    Finding::Stops { stops: history::stops(&history, &*program, None), end, are_declared }
+                    let stops = it.actor_stops(None).into_iter().map(|it| it.stop).collect();
+                    Finding::Stops { stops, end, are_declared }
                 })
+            }
+            Query::Holders => {
+                self.inspecting(host, |it| Finding::Holders([it.set_stops(), it.actor_stops(None)].concat()))
             }
             Query::Records(_) => unreachable!("topics are served apart"),
             Query::Held => {
@@ -145,6 +148,9 @@ impl Shard {
         let mut inspector = Inspector {
             state: self.state.clone(),
             now: self.timeline.map_or(self.state.time(), |timeline| timeline.at(host.net.now())),
+            shard: self.id,
+            wall_time: host.observer.wall_time(host.net.now()),
+            file: host.rules().clone(),
             epoch: self.replica.term().epoch(),
             program: host.program().clone(),
             rules: host.rules().clone(),

@@ -4,11 +4,10 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 
-use super::history;
 use crate::{
     ActorId, ActorType, Address, ClientId, Cluster, EndpointId, Moment, Part, Priority, Program, SetId,
-    Shown,
-    history::Source,
+    ShardId, Shown,
+    history::{Source, WallTime},
     inquiry::{Inspection, Membership, Pending, TimerView},
     program::guarded,
     rules::{Gate, Rule, RuleId, RuleView, Rules, Subject, Ties},
@@ -28,11 +27,15 @@ pub(crate) type Names = FxHashMap<ClientId, Arc<str>>;
 pub(crate) struct Inspector {
     /// Only what is committed.
     pub state: State,
+    pub shard: ShardId,
     pub now: Moment,
+    pub wall_time: WallTime,
     /// Of the replica's term.
     pub epoch: u64,
     pub program: Arc<dyn Program>,
+    /// With all that has outlived its file.
     pub rules: Arc<Rules>,
+    pub file: Arc<Rules>,
     pub cluster: Arc<Cluster>,
     pub names: Names,
 }
@@ -51,7 +54,7 @@ impl Inspector {
         Some(Inspection {
             parts: [Part::Body, Part::Latch].map(show),
             saved_bytes: actor.saved.each_ref().map(|saved| saved.len()),
-            stops: history::stops(&self.state.added.history, &*self.program, Some(id.slot)),
+            stops: self.actor_stops(Some(id.slot)).into_iter().map(|it| it.stop).collect(),
             timers: self.timers(id.slot),
             waiting: self.waiting(id, actor.actor_type),
             sets: self.sets(id),

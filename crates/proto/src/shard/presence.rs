@@ -10,9 +10,9 @@ use super::Shard;
 use crate::{
     EndpointId, Instant, Span,
     brake::{AttachmentEpoch, Line},
-    net::Net,
+    host::Host,
     observe::{Contact, ShardGateways},
-    state::Told,
+    state::{Holders, Told},
     timeouts::GATEWAY_SILENT_AFTER,
     wire::{
         Status,
@@ -86,8 +86,8 @@ impl Presence {
 }
 
 impl Shard {
-    pub(crate) fn gateways(&self, net: &Net) -> ShardGateways {
-        let (now, cluster) = (net.now(), &net.cluster);
+    pub(crate) fn gateways(&self, host: &Host) -> ShardGateways {
+        let (now, cluster) = (host.net.now(), &host.net.cluster);
         let mut all = ShardGateways { shard: self.id, ..ShardGateways::default() };
         for (&endpoint, (_, gateway)) in self.state.added.gateways.iter() {
             // A follower can hear of a gateway before its log does.
@@ -108,7 +108,11 @@ impl Shard {
                 all.tripped.push(endpoint);
             }
         }
-        let stopped: FxHashSet<_> = self.state.added.history.stops().map(|(slot, ..)| slot).collect();
+        let holders =
+            Holders { shard: self.id, state: &self.state, rules: host.rules(), program: &**host.program() };
+        let held = holders.candidates().filter(|&slot| holders.is_held(slot));
+        let stopped: FxHashSet<_> =
+            self.state.added.history.stops().map(|(slot, ..)| slot).chain(held).collect();
         if stopped.is_empty() {
             return all;
         }
@@ -140,6 +144,8 @@ impl Shard {
         let (added, (number, last)) = (&self.state.added, self.state.last_issued(line)?);
         // The turn of a stop that no trip names need not send a command.
         let is_of_stop = last.command.stop.is_some()
+            // Then every command but a stop's becomes "go safe".
+            || added.actor_stops.get(&line.slot).is_some_and(|it| it.is_partly_resumed)
             || added.stop_entries.get(&line.slot).is_some_and(|&entry| entry <= last.index);
         let (ended, call) = (last.command.ended.upper, self.last_call(line.endpoint));
         let intake = call.map(|call| call.intake).unwrap_or_default();

@@ -8,11 +8,13 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, Op, PendingReport, State};
 use crate::{
-    ActorId, Address, Blob, ClientId, Kind, LowerTime, Moment, Priority, Reason, SetId, ShardId, Span,
-    Ticket, UpperTime,
+    ActorId, Address, Blob, Kind, LowerTime, Moment, Priority, Reason, SetId, ShardId, Span, Ticket,
+    UpperTime,
+    history::WallTime,
     rules::{Armed, RuleId},
+    sets::Stopper,
     stream::Status,
-    wire::line::{DEFAULT_STOP_SENDER, Line},
+    wire::line::Line,
 };
 
 /// Tickets from here on name an alarm. No actor's own sends get this far.
@@ -31,8 +33,20 @@ pub(crate) struct Alarm {
     pub priority: Priority,
     /// Of each try.
     pub deadline: Span,
+    pub sort: AlarmSort,
+}
+
+/// Part of the disk format. Releases up to 0.7.0 wrote the first two as a `bool`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum AlarmSort {
+    Rule,
     /// It stands for a stop that its recipient has missed, and is from nobody.
-    pub is_default_stop: bool,
+    DefaultStop,
+    /// It is such a stop as its holder sent it.
+    Replay {
+        from: Stopper,
+        since: WallTime,
+    },
 }
 
 /// Alarms that are alike share a row, so a recipient that is away for long costs no more memory.
@@ -106,10 +120,16 @@ pub(crate) enum AlarmChange {
 impl Alarm {
     /// As its handler and the rules see it.
     pub(crate) fn sender(&self) -> Address {
-        match self.is_default_stop {
-            true => Address::Client { client: ClientId(0), sender: DEFAULT_STOP_SENDER },
-            false => Address::Actor(self.from),
+        match &self.sort {
+            AlarmSort::Rule => Address::Actor(self.from),
+            AlarmSort::DefaultStop => Stopper::Nobody.address(),
+            AlarmSort::Replay { from, .. } => from.address(),
         }
+    }
+
+    /// Whether it makes up for a stop that its recipient has missed.
+    pub(crate) fn is_missed_stop(&self) -> bool {
+        self.sort != AlarmSort::Rule
     }
 
     pub(crate) fn raise(self, raisings: Raisings) -> Op {

@@ -1,4 +1,4 @@
-//! `history` and `inspect`.
+//! `history`, `inspect` and `stops`.
 
 use std::{path::PathBuf, time::SystemTime};
 
@@ -11,11 +11,7 @@ use super::{
     copying::{Copier, json_line},
     say,
 };
-use crate::{
-    Client, Error, ReadError,
-    history::{Event, Filter},
-    observe::printable_json,
-};
+use crate::{Client, Error, ReadError, history::Filter, observe::printable_json};
 
 fn connect(access: &Access, actor: Option<&str>) -> miette::Result<Client> {
     let (layout, key) = access.load()?;
@@ -32,8 +28,8 @@ fn blame(client: &Client, why: ReadError) -> miette::Report {
     }
 }
 
-fn local_time(event: &Event) -> String {
-    let time = Timestamp::try_from(event.time).unwrap_or(Timestamp::MAX);
+fn local_time(time: SystemTime) -> String {
+    let time = Timestamp::try_from(time).unwrap_or(Timestamp::MAX);
     time.to_zoned_datetime(TimeZone::system()).strftime("%F %T%.3f").to_string()
 }
 
@@ -55,12 +51,37 @@ impl Inspect {
         if self.json {
             say!("{}", printable_json(&serde_json::to_string_pretty(&inspection).into_diagnostic()?));
         } else {
-            say!("{}", inspection.text(local_time));
+            say!("{}", inspection.text(|stop| local_time(stop.time)));
         }
         ensure!(inspection.is_current, "no leader of shard {} answered", inspection.shard);
         if let Some(keeper) = inspection.rules.iter().flat_map(|rule| &rule.unreached).next() {
             miette::bail!("no leader of shard {keeper} answered");
         }
+        Ok(())
+    }
+}
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Exits with 1 if the leader of a shard did not answer.")]
+pub struct Stops {
+    #[command(flatten)]
+    access: Access,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Stops {
+    pub(super) fn run(self) -> miette::Result<()> {
+        let client = connect(&self.access, None)?;
+        let stops = client.blocking_stops().map_err(|why| blame(&client, why))?;
+        if self.json {
+            say!("{}", printable_json(&serde_json::to_string_pretty(&stops).into_diagnostic()?));
+        } else {
+            say!("{}", stops.text(local_time));
+        }
+        let unreached = Vec::from_iter(stops.unreached.iter().map(u32::to_string));
+        ensure!(unreached.is_empty(), "no leader answered for these shards: {}", unreached.join(", "));
         Ok(())
     }
 }
@@ -134,7 +155,7 @@ impl History {
         let history = if self.follow { history.follow() } else { history };
         copier.run(&client, history.0, self.last, |event| match self.json || self.append.is_some() {
             true => json_line(event),
-            false => Ok(format!("{}  {}", local_time(event), event.line())),
+            false => Ok(format!("{}  {}", local_time(event.time), event.line())),
         })
     }
 }

@@ -17,7 +17,7 @@ const RULE_SHOWN_AFTER: Span = Span::secs(2);
 #[derive(Clone, Debug, Serialize)]
 #[non_exhaustive]
 pub struct HoldView {
-    /// `restart`, `machines`, `shards`, or the name of a shared rule.
+    /// `restart`, `machines`, `shards`, `stops`, or the name of a shared rule.
     pub name: String,
     /// Where.
     pub zone: String,
@@ -51,6 +51,7 @@ pub(super) fn hold_views(cluster: &Cluster, replicas: &[Vec<(NodeId, &ShardStatu
         let what = match name {
             Held::RESTART => "machines take no move, since their shard has restarted or lost turns",
             Held::MACHINES => "machines that may have missed a stop take no move until they are resumed",
+            Held::STOPS => "nobody joins a set that has had more stops at once than it can remember",
             Held::SHARDS => "messages are lost that another shard knows of",
             _ => "the rule lets nobody by, since its keeper may have lost a turn",
         };

@@ -40,7 +40,7 @@ pub struct Inspection {
     pub state: PartView,
     /// What safety turns change.
     pub latch: PartView,
-    /// The stops that have had no resume. For each resume, the first since the last one.
+    /// The stops that have had no resume: each holder's where rules pair them, and otherwise the first since the last resume.
     pub stops: Vec<Event>,
     /// Its sets, each with `member`, `joining` or `leaving`.
     pub sets: BTreeMap<String, &'static str>,
@@ -285,16 +285,20 @@ impl Inspection {
     }
 }
 
+/// Rules remember actors by number, and clients by their keys.
+pub(super) fn sender_named(names: &Directory, text: String) -> String {
+    match text.split_once(' ') {
+        Some(("actor", at)) if let Ok(actor) = names.any_actor(&format!("@{at}")) => {
+            name_of_actor(names, actor)
+        }
+        Some(("client", key)) => format!("key {key}"),
+        _ => text,
+    }
+}
+
 impl RuleView {
     fn new(names: &Directory, rule: rules::RuleView, unreached: &BTreeMap<ShardId, Vec<RuleId>>) -> Self {
-        // Rules remember actors by number, and clients by their keys.
-        let named = |text: String| match text.split_once(' ') {
-            Some(("actor", at)) if let Ok(actor) = names.any_actor(&format!("@{at}")) => {
-                name_of_actor(names, actor)
-            }
-            Some(("client", key)) => format!("key {key}"),
-            _ => text,
-        };
+        let named = |text| sender_named(names, text);
         let holds_all = rule.holds_all_until.is_some() && !rule.gates.is_empty();
         let key = |view: rules::KeyView| KeyView {
             key: named(view.key),

@@ -25,6 +25,7 @@ mod live;
 mod metrics;
 mod overview;
 mod remedies;
+mod stops;
 mod table;
 mod totals;
 mod watcher;
@@ -44,10 +45,11 @@ pub use live::serve_live;
 #[cfg(feature = "http")]
 pub use metrics::serve_metrics;
 pub use overview::{EventView, NodeState, NodeView, Overview, ShardView, ZoneView};
+pub use stops::{StopView, Stops};
 pub use tidegate_proto::observe::{Contact, Filter};
 pub use totals::{OutcomeCount, StopFigures};
 pub use watcher::Watcher;
 pub(crate) use words::{hindrances, printable_json};
 
-/// Version of the JSON of [`Overview`], [`Findings`] and [`Inspection`].
+/// Version of the JSON of [`Overview`], [`Findings`], [`Inspection`] and [`Stops`].
 const JSON_VERSION: u32 = 1;

@@ -18,7 +18,7 @@ use crate::{
     },
     name_hash,
     rules::Armed,
-    state::{Adoption, Alarm, AlarmChange, Op, Raisings},
+    state::{Adoption, Alarm, AlarmChange, AlarmSort, Op, Raisings},
     stream::{Message, MessageId, Party, Status},
 };
 
@@ -139,7 +139,7 @@ pub(super) fn tell_raiser(view: View, alarm: &Alarm, status: Status) -> Op {
         payload: codec::exactly(&notice),
         priority: Priority::Control,
         deadline: FAILED_WITHIN,
-        is_default_stop: false,
+        sort: AlarmSort::Rule,
     };
     back.raise(Raisings::once(view.now))
 }

@@ -23,6 +23,7 @@ impl Router {
         let own = [
             (Held::RESTART, sets::restarted_at(state)),
             (Held::MACHINES, self.sets.machines_held_at(state)),
+            (Held::STOPS, sets::lost_count_at(state)),
             (Held::SHARDS, disagreements::found_at(state)),
         ];
         let own = own.into_iter().filter_map(|(name, began)| Some((name, began?)));
@@ -44,6 +45,7 @@ impl Router {
                 self.rules.stir_keeper();
             }
             Held::MACHINES => self.sets.release_machines(cx),
+            Held::STOPS => sets::release_stops(cx),
             Held::SHARDS => disagreements::release(cx),
             rule => self.rules.release(cx, rule),
         }

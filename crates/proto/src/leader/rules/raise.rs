@@ -4,7 +4,8 @@ use crate::{
     ActorId, Address, HORIZON, Moment, Priority, Span,
     leader::{self, context::View},
     rules::{Armed, Change, Recipient},
-    state::{Alarm, Op, Raisings},
+    sets::Stopper,
+    state::{Alarm, AlarmSort, Op, Raisings},
     stream::Message,
 };
 
@@ -33,7 +34,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
         payload: payload.clone(),
         priority,
         deadline,
-        is_default_stop: false,
+        sort: AlarmSort::Rule,
     };
     let alarms = match to {
         Recipient::One(to) => vec![alarm(to, None)],
@@ -46,7 +47,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
     let wanted = alarms.into_iter().filter(|alarm| !is_void(view, alarm));
     if let (Recipient::Members(set), Priority::Safety) = (to, priority) {
         let decided = if view.host.rules.is_stop(kind) { raised } else { armed_at(armed, raised) };
-        leader::sets::set_news(view, (set, kind, &payload), decided, ops);
+        leader::sets::set_news(view, (set, kind, &payload), &Stopper::Actor(from), decided, ops);
     }
     ops.extend(wanted.flat_map(|alarm| alarm.raise_armed([armed; 2], Raisings::once(raised))));
 }

@@ -13,14 +13,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    REPEAT, holds, leavers,
+    REPEAT, holders, holds, leavers,
     lists::{is_edited, is_fixed, members, note_list, note_shards, sets, shards, shards_ever, slots},
     say, stops,
 };
 use crate::{
     ChangingSet, Instant, LowerTime, SetId, ShardId,
     leader::context::{Context, View},
-    sets::{Addition, SetWord},
+    sets::{Addition, KeptStop, SetWord},
     state::Op,
 };
 
@@ -37,7 +37,7 @@ pub(super) struct Additions {
 }
 
 /// Whether a set is stopped, on behalf of its new machines in this shard.
-#[derive(Debug)]
+#[derive(Debug, Default)]
 struct Question {
     machines: BTreeSet<u32>,
     unheard: BTreeSet<ShardId>,
@@ -46,6 +46,12 @@ struct Question {
     /// They are known to have come by an edit.
     is_edit: bool,
     asked_at: LowerTime,
+    /// Some shard knows of a stop.
+    is_stopped: bool,
+    /// Those that have holders.
+    kept: Vec<KeptStop>,
+    /// Only a default stop can stand for some others.
+    has_others: bool,
 }
 
 impl Additions {
@@ -76,8 +82,9 @@ impl Additions {
                     true => shards_ever(cx.view(), set).collect(),
                     false => shards(all).take(1).chain(eldest).collect(),
                 };
-                let (machines, heard) = (new.into_iter().collect(), BTreeSet::new());
-                self.open.insert(set, Question { machines, unheard, heard, is_edit, asked_at: cx.now.lower });
+                let (machines, asked_at) = (new.into_iter().collect(), cx.now.lower);
+                self.open
+                    .insert(set, Question { machines, unheard, is_edit, asked_at, ..Question::default() });
             }
             // Those that have started first need not wait for their next question.
             for shard in shards(all).skip(1).filter(|_| is_lowest && !has_run) {
@@ -116,7 +123,7 @@ impl Additions {
     }
 
     pub(super) fn hear(&mut self, cx: &mut Context, answer: Addition) {
-        let Addition { set, from, is_edited, is_stopped, others } = answer;
+        let Addition { set, from, is_edited, is_stopped, kept, has_others, others } = answer;
         let Some(question) = self.open.get_mut(&set).filter(|it| it.unheard.contains(&from)) else { return };
         question.unheard.remove(&from);
         question.is_edit |= is_edited;
@@ -128,30 +135,46 @@ impl Additions {
                 }
             }
         }
-        let is_stopped = is_stopped && question.is_edit;
-        if is_stopped || question.unheard.is_empty() {
-            self.settle(cx, set, is_stopped);
+        if is_stopped && question.is_edit {
+            (question.is_stopped, question.has_others) = (true, question.has_others || has_others);
+            let is_same =
+                |a: &KeptStop, b: &KeptStop| (a.kind, &a.from, &a.payload) == (b.kind, &b.from, &b.payload);
+            let new = Vec::from_iter(
+                kept.into_iter().filter(|new| question.kept.iter().all(|it| !is_same(it, new))),
+            );
+            question.kept.extend(new);
+        }
+        // Another shard may know of another holder.
+        let has_holders = is_fixed(cx.view(), set)
+            && cx.host.rules.trips().pairs().any(|it| cx.host.rules.has_holders(it.0));
+        if question.is_stopped && !has_holders || question.unheard.is_empty() {
+            self.settle(cx, set);
         }
     }
 
     /// Takes an operator's word that the machines may move.
     pub(super) fn release(&mut self, cx: &mut Context) {
         let open = Vec::from_iter(self.open.keys().copied());
-        open.iter().for_each(|&set| self.settle(cx, set, false));
+        open.iter().for_each(|&set| self.settle(cx, set));
     }
 
-    fn settle(&mut self, cx: &mut Context, set: SetId, is_stopped: bool) {
-        let Some(Question { machines, .. }) = self.open.remove(&set) else { return };
+    fn settle(&mut self, cx: &mut Context, set: SetId) {
+        let Some(Question { machines, is_stopped, kept, has_others, .. }) = self.open.remove(&set) else {
+            return;
+        };
         for &slot in machines.iter().filter(|_| is_stopped) {
             if holds::needs_hold(cx.view(), slot) {
                 holds::hold(cx, slot);
             }
             if needs_default_stops(cx.view(), set, slot) {
                 let (actor, trips) = (cx.view().actor(slot), cx.host.rules.trips());
-                for stop in BTreeSet::from_iter(trips.of(actor).map(|spec| spec.stop)) {
+                let all = BTreeSet::from_iter(trips.of(actor).map(|spec| spec.stop));
+                let needs_defaults = has_others || kept.iter().any(|it| !all.contains(&it.kind));
+                for stop in all.into_iter().filter(|_| needs_defaults) {
                     let Some(spec) = trips.in_set((actor, None), stop, |_| false) else { continue };
                     stops::owe_default_stop(cx, actor, stop, spec.default.clone());
                 }
+                kept.iter().for_each(|stop| holders::replay(cx, (slot, None), stop));
             }
         }
         if is_stopped {
@@ -169,9 +192,20 @@ pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
     let in_file = BTreeSet::from_iter(shards(members(&view.host.net.cluster, set).1));
     let others = shards_ever(view, set).filter(|it| !in_file.contains(it)).collect();
     let is_stopped = leavers::knows_of_stop(view, set);
+    let listed = if is_stopped && is_fixed(view, set) {
+        leavers::kept_stops(view, set)
+    } else {
+        Some((Vec::new(), true))
+    };
+    // The new machines wait until enough holders have resumed.
+    let Some((kept, has_others)) = listed else { return };
     // A deposed leader might not know of a stop, but it cannot commit even nothing.
     cx.log.record(Op::Nothing);
-    say(cx, to, SetWord::Added(Addition { set, from: cx.shard, is_edited, is_stopped, others }));
+    say(
+        cx,
+        to,
+        SetWord::Added(Addition { set, from: cx.shard, is_edited, is_stopped, kept, has_others, others }),
+    );
 }
 
 /// A changing set's warden sees to its trips.

@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
+    holders::{change, holders},
     holds::{HOLD, is_machine},
     is_in, lists, say,
     warden::{fact, note_fact},
@@ -20,8 +21,8 @@ use crate::{
     Instant, Kind, Moment, SetId, ShardId, Span,
     history::STOP,
     leader::context::{Context, View},
-    sets::{LeftStop, SetWord},
-    state::{Chore, Fact, GuardChange, Op, SetChange},
+    sets::{Holder, KeptStop, LeftStop, SetStop, SetWord, Stopper},
+    state::{Chore, Fact, GuardChange, HolderChange, Op, SetChange, StopList},
 };
 
 const ASK_EVERY: Span = Span::secs(1);
@@ -83,6 +84,14 @@ impl Leavers {
         if round.unheard.is_empty() && round.has_taker && fact(cx.view(), left) == Some(stop.at) {
             self.rounds.remove(&(stop.set, stop.kind));
             note_fact(cx, left, None);
+            let list = StopList::Left(stop.set);
+            for old in cx.state().set_stops(list).to_vec().into_iter().filter(|it| it.stop.kind == stop.kind)
+            {
+                cx.log.record(change(HolderChange::EndSetStop(list, old.holder)));
+            }
+            if cx.state().is_full(list) && cx.state().set_stops(list).is_empty() {
+                cx.log.record(change(HolderChange::SetFull(list, false)));
+            }
         }
     }
 }
@@ -110,10 +119,37 @@ pub(super) fn knows_of_stop(view: View, set: SetId) -> bool {
     let stands = |fact: &Fact| matches!(*fact, Fact::LeftStopped(of, _) | Fact::Open(of, ..) if of == set);
     has_stopped_member(view, set)
         || added.set_facts.keys().any(stands)
+        || !view.state.set_stops(StopList::Standing(set)).is_empty()
         || added
             .set_chores
             .keys()
             .any(|it| matches!(*it, Chore::Tell { set: of, is_stop: true, .. } if of == set))
+}
+
+/// The stops with holders that this shard knows a fixed set to be under, and whether it may be under others too.
+/// `None` if they are too many to list.
+pub(super) fn kept_stops(view: View, set: SetId) -> Option<(Vec<KeptStop>, bool)> {
+    let (stops, left) = (Stops::new(view), StopList::Left(set));
+    let lists = [left, StopList::Standing(set)].into_iter().flat_map(|it| view.state.set_stops(it));
+    let mut all = Vec::from_iter(lists.map(|it| (it.holder.name, it.stop.clone())));
+    let mut has_others = false;
+    for slot in lists::present(view, set) {
+        let own = Vec::from_iter(holders(view).standing(slot).map(|it| it.0));
+        if view.state.added.actor_stops.get(&slot).is_some_and(|it| it.is_full) {
+            return None;
+        }
+        has_others |= !holders(view).unlisted(slot).is_empty()
+            || stops.of(slot).any(|kind| own.iter().all(|it| it.stop.kind != kind));
+        for it in own {
+            if all.iter().all(|known| known.0 != Some(it.holder)) {
+                all.push((Some(it.holder), it.stop.clone()));
+            }
+        }
+    }
+    let (unnamed, kept): (Vec<_>, Vec<_>) =
+        all.into_iter().map(|it| it.1).partition(|it| it.from == Stopper::Nobody);
+    let has_others = has_others || !unnamed.is_empty() || kept.is_empty();
+    (KeptStop::all_fit(kept.iter()) && !view.state.is_full(left)).then_some((kept, has_others))
 }
 
 fn has_stopped_member(view: View, set: SetId) -> bool {
@@ -123,9 +159,11 @@ fn has_stopped_member(view: View, set: SetId) -> bool {
 
 /// Call it before the change by which these actors leave the set.
 pub(super) fn note_leavers(cx: &mut Context, set: SetId, slots: impl IntoIterator<Item = u32>) {
-    let stops = Stops::new(cx.view());
-    let kinds = BTreeSet::from_iter(slots.into_iter().flat_map(|slot| stops.unwatched(set, slot, &[])));
+    let (stops, slots) = (Stops::new(cx.view()), Vec::from_iter(slots));
+    let kinds = BTreeSet::from_iter(slots.iter().flat_map(|&slot| stops.unwatched(set, slot, &[])));
+    let left = Vec::from_iter(slots.iter().flat_map(|&slot| left_holders(cx.view(), set, slot)));
     kinds.into_iter().for_each(|kind| cx.log.record(left_stopped(set, kind, cx.now)));
+    left.into_iter().for_each(|op| cx.log.record(op));
 }
 
 /// Adds to the changes of turns that end with their actor's retiring. One of those may itself be a stop.
@@ -140,8 +178,21 @@ pub(in crate::leader) fn note_retiring(view: View, slot: u32, ops: &mut Vec<Op>)
         {
             let kinds = Stops::new(view).unwatched(set, slot, &latest);
             ops.extend(kinds.into_iter().map(|kind| left_stopped(set, kind, view.now)));
+            ops.extend(left_holders(view, set, slot));
         }
     }
+}
+
+/// The changes that leave a member's stops with its fixed set. A changing set's warden has its own list.
+fn left_holders(view: View, set: SetId, slot: u32) -> Vec<Op> {
+    // After an edit, the rules may no longer name the actor.
+    let own = view.state.actor_stops(slot).iter().filter(|_| lists::is_fixed(view, set));
+    let left = own.map(|it| {
+        // No resume reaches this list.
+        let holder = Holder { stop: it.stop.kind, resume: HOLD, name: Some(it.holder) };
+        SetStop { holder, stop: it.stop.clone(), sent: view.now, came: view.now }
+    });
+    left.map(|it| change(HolderChange::StopSet(StopList::Left(set), it))).collect()
 }
 
 fn left_stopped(set: SetId, kind: Kind, at: Moment) -> Op {
@@ -160,7 +211,7 @@ struct Stops<'a> {
 impl<'a> Stops<'a> {
     fn new(view: View<'a>) -> Self {
         let added = &view.state.added;
-        let owed = added.alarms.values().filter(|it| it.alarm.is_default_stop);
+        let owed = added.alarms.values().filter(|it| it.alarm.is_missed_stop());
         let owed = owed.map(|it| (it.alarm.from.slot, it.alarm.kind)).collect();
         Self { view, awaited: added.history.awaited().collect(), owed }
     }
@@ -180,6 +231,8 @@ impl<'a> Stops<'a> {
             .map(stop_of)
             .chain(dated.filter(move |&kind| kind != HOLD && !is_paired(view, slot, kind)))
             .chain(self.owed.range((slot, Kind(0))..=(slot, Kind(u32::MAX))).map(|it| it.1))
+            .chain(holders(view).standing(slot).map(|it| it.0.stop.kind))
+            .chain(holders(view).unlisted(slot).into_iter().map(|it| it.0))
             .chain(is_unknown.then_some(HOLD))
     }
 
@@ -187,7 +240,8 @@ impl<'a> Stops<'a> {
     fn unwatched(&self, set: SetId, slot: u32, latest: &[Kind]) -> BTreeSet<Kind> {
         let is_trip =
             |kind| self.view.host.rules.trips().tripped_by(self.view.actor(slot), kind).next().is_some();
-        let all = self.of(slot).chain(latest.iter().copied());
+        let listed = self.view.state.actor_stops(slot).iter().map(|it| it.stop.kind);
+        let all = self.of(slot).chain(listed).chain(latest.iter().copied());
         all.filter(|&kind| lists::is_fixed(self.view, set) || !is_trip(kind)).collect()
     }
 }

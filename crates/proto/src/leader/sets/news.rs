@@ -11,7 +11,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    is_granted, is_in, is_member, spec,
+    holders::{self, holders, unknown_stop},
+    is_granted, is_in, is_member, spec, standing,
     warden::{fact, note_fact},
 };
 use crate::{
@@ -22,8 +23,8 @@ use crate::{
         context::{Context, View},
         schedule::{Item, Work},
     },
-    sets::{self, FOR_MEMBER, Listing, SeenStop, sent_before},
-    state::{Alarm, Chore, Fact, Op, Presence, SetChange, SetHold},
+    sets::{self, FOR_MEMBER, HolderNews, KeptStop, Listing, SeenStop, Stopper, sent_before},
+    state::{Alarm, AlarmSort, Chore, Fact, Op, Presence, SetChange, SetHold},
     stream::{Message, MessageId, Party, Slot},
 };
 
@@ -34,6 +35,7 @@ type HoldKey = (u32, SetId, Kind);
 pub(in crate::leader) fn set_news(
     view: View,
     (set, kind, payload): (SetId, Kind, &[u8]),
+    from: &Stopper,
     sent: Moment,
     ops: &mut Vec<Op>,
 ) {
@@ -48,8 +50,25 @@ pub(in crate::leader) fn set_news(
                 ops.push(Op::Set(SetChange::Payload { key: (set, kind), payload: Some(payload.into()) }));
             }
             ops.extend(owe(view, Chore::Tell { set, kind, is_stop: true }, came_now(view, sent)));
+            if view.host.rules.has_holders(kind) {
+                // No member can have had one that is too large.
+                let is_kept = !crate::sizes::exceeds(SAFETY_BYTES_MAX, kind, payload);
+                let (from, since) =
+                    (if is_kept { from.clone() } else { Stopper::Nobody }, holders::wall_time(view));
+                let times = (no_later_than_now(view, sent), came_now(view, sent));
+                standing::tell_stop(
+                    view,
+                    set,
+                    KeptStop { kind, from, payload: payload.into(), since },
+                    times,
+                    ops,
+                );
+            }
         }
-        Some(false) => ops.extend(owe(view, Chore::Unheard { set, kind }, sent)),
+        Some(false) => {
+            ops.extend(owe(view, Chore::Unheard { set, kind }, sent));
+            standing::tell_resume(view, set, (kind, from, payload), (HolderNews::Unheard, sent), ops);
+        }
         None => {}
     }
 }
@@ -57,7 +76,7 @@ pub(in crate::leader) fn set_news(
 /// Likewise for the broadcast of a turn that started then. A resume that has recipients is left to them.
 pub(in crate::leader) fn broadcast_news(
     view: View,
-    (wrapped, terms): (&[u8], &Terms),
+    (slot, wrapped, terms): (u32, &[u8], &Terms),
     started: Moment,
     is_for_nobody: bool,
     ops: &mut Vec<Op>,
@@ -65,7 +84,8 @@ pub(in crate::leader) fn broadcast_news(
     if let Some(broadcast @ (_, kind, _)) = declared(view, FOR_MEMBER[0], wrapped, terms.priority)
         && (is_for_nobody && !super::restarted::has_unreleased_loss(view) || is_stop(view, kind))
     {
-        set_news(view, broadcast, started + (Span::ZERO - terms.backdate.max(Span::ZERO)), ops);
+        let sent = started + (Span::ZERO - terms.backdate.max(Span::ZERO));
+        set_news(view, broadcast, &Stopper::Actor(view.actor(slot)), sent, ops);
     }
 }
 
@@ -74,7 +94,7 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
     if let Some(set) =
         alarm.member_of.filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
     {
-        set_news(view, (set, alarm.kind, &alarm.payload), raised, ops);
+        set_news(view, (set, alarm.kind, &alarm.payload), &Stopper::Actor(alarm.from), raised, ops);
     }
     alarm_offer(view, alarm, raised, ops);
 }
@@ -106,7 +126,7 @@ fn offer(view: View, (slot, set): (u32, SetId), resume: Kind, sent: Moment, ops:
     }
 }
 
-fn is_entering(view: View, slot: u32, set: SetId) -> bool {
+pub(super) fn is_entering(view: View, slot: u32, set: SetId) -> bool {
     view.state.place(slot, set).is_some_and(|place| place.standing == Presence::Entering)
 }
 
@@ -148,20 +168,38 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
             return Err(Reason::Forbidden);
         }
     } else if is_stop {
-        set_news(view, broadcast, message.sent, &mut ops);
+        let from = sender_to_set(view, set, id, message);
+        set_news(view, broadcast, &from, message.sent, &mut ops);
+        if from != Stopper::Nobody && is_member(view, set, message) && standing::is_paired(view, set, kind) {
+            ops.push(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
+        }
         hold(view, (slot, set, kind), Some(id), came_now(view, message.sent), &mut ops);
     } else if is_member(view, set, message) && view.host.program.handler(actor_type, kind).is_some() {
-        ops.push(Op::Set(SetChange::Resume { id, set: Some(set) }));
+        ops.push(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
         offer(view, (slot, set), kind, message.sent, &mut ops);
         if view.state.place(slot, set).is_some_and(|it| it.owed_word || it.standing == Presence::Entering) {
             let (fact, at) = (Fact::Resuming(set, view.actor(slot)), Some(message.sent + message.deadline));
             ops.push(Op::Set(SetChange::Fact { fact, at }));
         }
     } else if message.expires() > view.now.upper {
-        set_news(view, broadcast, message.sent, &mut ops);
+        set_news(view, broadcast, &sender_to_set(view, set, id, message), message.sent, &mut ops);
     }
     ops.into_iter().for_each(|op| cx.log.record(op));
     Ok(())
+}
+
+/// A key that reaches only some members is no holder of the whole set, since its resume could not end such a stop.
+fn sender_to_set(view: View, set: SetId, id: MessageId, message: &Message) -> Stopper {
+    match id.stream.party.address(message.sender) {
+        Address::Actor(actor) => Stopper::Actor(actor),
+        Address::Client { client, .. }
+            if view.host.rules.has_any_holders()
+                && let Some(permit) = view.host.permit(client).filter(|it| it.covers(set)) =>
+        {
+            Stopper::Key((*permit.name).into())
+        }
+        _ => Stopper::Nobody,
+    }
 }
 
 /// Refuses a client's broadcast that no candidate could take, such as a stop at an ordinary priority. It would pass for a
@@ -185,13 +223,13 @@ fn check_takers(view: View, id: MessageId, message: &Message) -> Result<(), Reas
 
 /// The changes that count with a safety turn.
 pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
-    if view.host.net.cluster.changing_sets.is_empty() {
+    if view.host.net.cluster.changing_sets.is_empty() && !view.host.rules.has_any_holders() {
         return;
     }
     let (added, slot) = (&view.state.added, item.slot);
     let (kind, sent, set) = match &item.work {
         Work::Message { id, inbound } => {
-            (inbound.message.kind, inbound.message.sent, added.set_resumes.get(id).copied())
+            (inbound.message.kind, inbound.message.sent, added.set_broadcasts.get(id).copied())
         }
         Work::Alarm { key, carried } => {
             let set = added.alarms.get(key).and_then(|owed| owed.alarm.member_of);
@@ -203,11 +241,24 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
         }
         _ => return,
     };
+    // An edit may have dropped the rules under which the actor's stops were listed.
+    let is_listed = view.host.rules.has_holders(kind) || added.actor_stops.contains_key(&slot);
+    let message = is_listed.then(|| as_kept(view, item)).flatten();
     match (view.host.rules.trips().is_stop(kind), set) {
-        (Some(true), Some(set)) => hold(view, (slot, set, kind), None, view.now, ops),
-        (Some(false), Some(set)) => ops.extend(owe(view, Chore::Tell { set, kind, is_stop: false }, sent)),
+        // A message was noted when it came.
+        (Some(true), Some(set)) if item.message().is_none() => {
+            hold(view, (slot, set, kind), None, view.now, ops)
+        }
+        (Some(false), Some(set)) => {
+            ops.extend(owe(view, Chore::Tell { set, kind, is_stop: false }, sent));
+            if let Some(KeptStop { from, payload, .. }) = &message {
+                standing::tell_resume(view, set, (kind, from, payload), (HolderNews::Resumed, sent), ops);
+            }
+        }
         _ => {}
     }
+    let leaves_unlisted = message
+        .is_some_and(|it| holders::note_turn(view, (slot, set), it, no_later_than_now(view, sent), ops));
     // One that is sent to the actor alone frees it in all its sets, but resumes none.
     let (sent, trips) = (no_later_than_now(view, sent), view.host.rules.trips());
     for spec in trips.of(view.actor(slot)).filter(|spec| spec.resume == kind) {
@@ -215,7 +266,8 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
             let key = (slot, of, spec.stop);
             let old = hold_of(view, key);
             if old.stopped.map_or(set.is_some(), |stopped| !sent_before(sent, stopped, view.now)) {
-                let hold = SetHold { stopped: None, resumed: Some(sent), ..old };
+                let hold =
+                    SetHold { stopped: old.stopped.filter(|_| leaves_unlisted), resumed: Some(sent), ..old };
                 ops.push(Op::Set(SetChange::Hold { key, hold }));
             }
             let entering = Fact::StoppedEntering(of, spec.actor, spec.stop);
@@ -224,6 +276,25 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
             }
         }
     }
+}
+
+/// A turn's message, timer or alarm as the rules see it, if they do.
+fn as_kept(view: View, item: &Item) -> Option<KeptStop> {
+    let (from, message) = item.work.seen()?;
+    let since = match item.work {
+        Work::Alarm { key, .. }
+            if let AlarmSort::Replay { since, .. } = view.state.added.alarms.get(&key)?.alarm.sort =>
+        {
+            since
+        }
+        _ => holders::wall_time(view),
+    };
+    Some(KeptStop {
+        kind: message.kind,
+        from: holders(view).stopper(from)?,
+        payload: message.payload.clone(),
+        since,
+    })
 }
 
 /// The fields of the stop that a gateway asks for by this message. If it stands for a set's stop, that is noted.
@@ -299,15 +370,16 @@ pub(super) fn note_stop(
     sent: Moment,
 ) {
     let mut ops = Vec::from_iter(owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, sent));
+    standing::tell_stop(cx.view(), set, unknown_stop(cx.view(), kind), (sent, sent), &mut ops);
     hold(cx.view(), key, id, sent, &mut ops);
     ops.into_iter().for_each(|op| cx.log.record(op));
 }
 
 /// For a stop that the set may have had while nobody took note.
 pub(super) fn assume_stop(cx: &mut Context, set: SetId, kind: Kind) {
-    if let Some(op) = owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, cx.now) {
-        cx.log.record(op);
-    }
+    let mut ops = Vec::from_iter(owe(cx.view(), Chore::Tell { set, kind, is_stop: true }, cx.now));
+    standing::tell_stop(cx.view(), set, unknown_stop(cx.view(), kind), (cx.now, cx.now), &mut ops);
+    ops.into_iter().for_each(|op| cx.log.record(op));
 }
 
 /// Holds a joiner, which is about to get the default stop.
@@ -327,11 +399,24 @@ pub(super) fn is_resumed_since(view: View, key: HoldKey, stopped: Moment) -> boo
     hold_of(view, key).resumed.is_some_and(|it| !sent_before(it, stopped, view.now))
 }
 
+/// Whether it has had the set's stop, or a resume, since a stop that was sent then.
+pub(super) fn has_news_since(view: View, key: HoldKey, sent: Moment) -> bool {
+    hold_of(view, key).stopped.is_some() || is_resumed_since(view, key, sent)
+}
+
+/// The sets whose stop of this kind the actor is under.
+pub(super) fn stopped_in(view: View, slot: u32, stop: Kind) -> Vec<SetId> {
+    let sets = view.host.net.cluster.changing_sets.keys().copied();
+    sets.filter(|&set| hold_of(view, (slot, set, stop)).stopped.is_some()).collect()
+}
+
 /// Whether a resume of the set is due at this actor, whose turn may have begun.
 pub(super) fn is_resuming(view: View, slot: u32, set: SetId) -> bool {
-    view.state.added.set_resumes.iter().filter(|(_, of)| **of == set).any(|(id, _)| {
+    view.state.added.set_broadcasts.iter().filter(|(_, of)| **of == set).any(|(id, _)| {
         matches!(view.state.inbox.item(id.stream, id.seq), Some(Slot::Pending { inbound, .. })
-            if inbound.message.target == slot && inbound.message.opens() <= view.now.lower)
+            if inbound.message.target == slot
+                && !is_stop(view, inbound.message.kind)
+                && inbound.message.opens() <= view.now.lower)
     })
 }
 
@@ -385,7 +470,7 @@ fn no_later_than_now(view: View, sent: Moment) -> Moment {
     Moment { upper: sent.upper.min(view.now.upper), lower: sent.lower.min(view.now.lower) }
 }
 
-fn owe(view: View, chore: Chore, at: Moment) -> Option<Op> {
+pub(super) fn owe(view: View, chore: Chore, at: Moment) -> Option<Op> {
     let at = no_later_than_now(view, at);
     // The letters of one broadcast come together.
     let is_known = view.state.added.set_chores.get(&chore).is_some_and(|known| known.lower >= at.lower);

@@ -121,7 +121,7 @@ fn was_member(view: View, set: SetId, actor: ActorId, sent: Moment) -> bool {
 }
 
 /// Whether a resume that was sent then was for somebody. If so, only a turn makes it count.
-fn had_takers(view: View, set: SetId, resume: Kind, sent: Moment) -> bool {
+pub(super) fn had_takers(view: View, set: SetId, resume: Kind, sent: Moment) -> bool {
     let takes_it = |actor| {
         let listed = view.host.net.cluster.actor(actor);
         listed.is_some_and(|it| view.host.program.handler(it.actor_type, resume).is_some())

@@ -10,7 +10,7 @@ use crate::commands::say;
 
 #[derive(Debug, clap::Args)]
 pub struct Release {
-    /// `restart`, `machines`, `shards`, or a shared rule such as lane/interlock, as `status` names it
+    /// `restart`, `machines`, `shards`, `stops`, or a shared rule such as lane/interlock, as `status` names it
     #[arg(value_name = "HOLD")]
     name: String,
     /// Only in this zone
@@ -59,6 +59,7 @@ impl Release {
             Held::RESTART => {
                 say!("the restart's hold has ended, and machines that were stopped stay stopped")
             }
+            Held::STOPS => say!("actors join again, and get only the stops that `tidegate stops` lists"),
             Held::SHARDS => say!("the shards go on with the pasts that they have"),
             _ => say!("{name} goes on with the holders that its keepers know"),
         }

@@ -251,6 +251,8 @@ impl Equipment {
         let stopped = stopped.map(|((zone, from, kind, unheard_s), mut stops)| {
             let since = stops[0].time.duration_since(std::time::UNIX_EPOCH).ok();
             stops.sort_by_key(|stop| stop.actor.as_deref().map(|it| (crate::directory::type_in(it), crate::directory::index_in(it))));
+            // One sender may hold an actor under several names.
+            stops.dedup_by_key(|stop| &stop.actor);
             let actors: Vec<_> = stops.iter().map(|stop| &stop.actor).collect();
             let unsure = stops.iter().filter(|stop| self.machine(stop) != Machine::Braked);
             let unsure: Vec<_> = unsure.map(|stop| &stop.actor).collect();

@@ -1,0 +1,348 @@
+//! A changing set is stopped while any of its stops stands. Its [warden](super::warden) lists them by holder.
+//!
+//! # Why it is safe
+//!
+//! News of a holder travels with the [news](super::news) of its stop or resume, so a canvass that finds one finds the
+//! other. A listed stop ends only with a resume of its own holder that was surely sent later. One whose holder is
+//! unknown is listed without a name, and any resume ends it. If the list has no room, nobody joins until an operator says so.
+//!
+//! A stop can pass a member by, or reach it only as a default stop, which another holder's resume would end. So the
+//! warden *spreads* the list to the members' shards after each stop, and each gives its members what they lack.
+
+use std::collections::BTreeSet;
+
+use super::{
+    Sets,
+    holders::{self, change, holders, unknown_stop},
+    is_in, lists, news, recipients, spec,
+    stops::say_of_stops,
+    warden::{self, fact, note_fact},
+};
+use crate::{
+    ActorId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Span,
+    leader::context::{Context, View},
+    net::frame::Stamp,
+    observe::Trouble,
+    rules::digest,
+    sets::{Holder, HolderNews, JoinerStops, KeptStop, MemberStops, SetStop, StopWord, Stopper, sent_before},
+    state::{Chore, Fact, HolderChange, Op, SetChange, State, StopList},
+};
+
+/// A stop is spread once it is this old, so that members have had its own broadcast. Repeats are as far apart.
+const SPREAD_AFTER: Span = Span::millis(250);
+/// A shard owes the warden news of at most so many holders of one set.
+const UNTOLD_MAX: usize = 256;
+/// Stands for all holders beyond those. No stop is kept under it.
+const TOO_MANY: Option<u64> = Some(0);
+
+const TOO_MANY_STOPS: Trouble = Trouble::condition(
+    "too_many_stops",
+    "a set has had more stops at once than it can remember, so nobody joins it; resume them, check the yard, then \
+     run `tidegate release stops`",
+);
+
+/// The set's trips that its rules pair, and that have this stop or resume.
+fn paired(view: View, set: SetId, kind: Kind) -> Vec<(Kind, Kind)> {
+    let (rules, cluster) = (view.host.rules, &view.host.net.cluster);
+    if !rules.has_holders(kind) {
+        return Vec::new();
+    }
+    let own = warden::pairs_of(view, set).filter(|&(stop, resume)| stop == kind || resume == kind);
+    own.filter(|&pair| rules.pairs_in_set(pair, |target| target.is_in_set(cluster, set))).collect()
+}
+
+pub(super) fn is_paired(view: View, set: SetId, kind: Kind) -> bool {
+    !paired(view, set, kind).is_empty()
+}
+
+/// In whose name a stop or resume is sent to the set, for each trip that pairs it.
+fn holders_of(view: View, set: SetId, message @ (kind, from, _): (Kind, &Stopper, &[u8])) -> Vec<Holder> {
+    let holder = |pair @ (stop, resume)| {
+        let read = || holders(view).holder_in_set(&view.host.net.cluster, set, pair, message);
+        let values = (*from != Stopper::Nobody).then(read).flatten();
+        Holder { stop, resume, name: values.map(|all| digest(&Vec::from_iter(all.iter().map(|it| &it.1)))) }
+    };
+    paired(view, set, kind).into_iter().map(holder).collect()
+}
+
+/// The changes that owe the warden word of a stop that was `sent` then, and that `came` here then.
+pub(super) fn tell_stop(
+    view: View,
+    set: SetId,
+    stop: KeptStop,
+    (sent, came): (Moment, Moment),
+    ops: &mut Vec<Op>,
+) {
+    for holder in holders_of(view, set, (stop.kind, &stop.from, &stop.payload)) {
+        let holder = if has_room(view, set, holder) { holder } else { Holder { name: TOO_MANY, ..holder } };
+        let Some(owe) = news::owe(view, Chore::Holder { set, holder, news: HolderNews::Stopped }, came)
+        else {
+            continue;
+        };
+        if holder.name != TOO_MANY {
+            let stop = if holder.name.is_some() { stop.clone() } else { unknown_stop(view, stop.kind) };
+            ops.push(change(HolderChange::StopSet(
+                StopList::Untold(set),
+                SetStop { holder, stop, sent, came },
+            )));
+        }
+        ops.push(owe);
+    }
+}
+
+/// Likewise for a resume. One that finds no room is dropped, which can only leave the set stopped.
+pub(super) fn tell_resume(
+    view: View,
+    set: SetId,
+    resume: (Kind, &Stopper, &[u8]),
+    (news, sent): (HolderNews, Moment),
+    ops: &mut Vec<Op>,
+) {
+    let all = holders_of(view, set, resume).into_iter().filter(|&holder| has_room(view, set, holder));
+    ops.extend(all.filter_map(|holder| news::owe(view, Chore::Holder { set, holder, news }, sent)));
+}
+
+fn has_room(view: View, set: SetId, own: Holder) -> bool {
+    let chores = view.state.added.set_chores.keys();
+    let told = || chores.clone().filter_map(|it| it.holder()).filter(|it| it.0 == set);
+    told().count() < UNTOLD_MAX || told().any(|it| it.1 == own)
+}
+
+/// The stops that go with these chores.
+pub(super) fn untold(view: View, set: SetId) -> Vec<SetStop> {
+    view.state.set_stops(StopList::Untold(set)).into()
+}
+
+/// The warden has committed this chore.
+pub(super) fn note_told(cx: &mut Context, chore: Chore) {
+    if let Chore::Holder { set, holder, news: HolderNews::Stopped } = chore {
+        cx.log.record(change(HolderChange::EndSetStop(StopList::Untold(set), holder)));
+        if cx.state().is_full(StopList::Untold(set)) {
+            cx.log.record(change(HolderChange::SetFull(StopList::Untold(set), false)));
+        }
+    }
+}
+
+impl Sets {
+    /// Takes a shard's news of holders, ahead of the rest that came with it. Its times are on this shard's timeline.
+    pub(super) fn hear_of_holders(
+        &mut self,
+        cx: &mut Context,
+        chores: Vec<(Chore, Moment)>,
+        stops: &[SetStop],
+    ) {
+        let news = Vec::from_iter(chores.into_iter().filter_map(|(chore, at)| match chore {
+            Chore::Holder { set, holder, news } => Some((set, holder, news, at)),
+            _ => None,
+        }));
+        let Some(&(set, ..)) = news.first() else { return };
+        list_unnamed(cx, set);
+        for (set, holder, news, at) in news {
+            match (news, stops.iter().find(|it| it.holder == holder)) {
+                (HolderNews::Stopped, Some(stop)) => {
+                    open(cx, set, SetStop { came: at, ..stop.clone() });
+                    self.spread_at = Instant::LONG_AGO;
+                }
+                (HolderNews::Stopped, None) => note_fact(cx, Fact::TooManyStops(set), Some(cx.now)),
+                (HolderNews::Unheard, _) if warden::had_takers(cx.view(), set, holder.resume, at) => {}
+                (HolderNews::Resumed | HolderNews::Unheard, _) => {
+                    end(cx, set, holder, at);
+                    end(cx, set, Holder { name: None, ..holder }, at);
+                }
+            }
+        }
+    }
+
+    /// Sends each shard that is owed them the stops that stand.
+    pub(super) fn spread_stops(&mut self, cx: &mut Context, owed: Vec<(SetId, ShardId, Moment)>) {
+        let (now, is_due) = (cx.host.net.now(), self.spread_at <= cx.host.net.now());
+        for (set, shard, at) in owed {
+            let named =
+                || cx.state().set_stops(StopList::Standing(set)).iter().filter(|it| it.holder.name.is_some());
+            let stops =
+                Vec::from_iter(named().filter(|it| cx.now.since(it.sent).most >= SPREAD_AFTER).cloned());
+            if named().next().is_none() {
+                cx.log.record(Op::Set(SetChange::Done(Chore::Spread { set, shard })));
+            } else if is_due && !stops.is_empty() {
+                let (at, stamp) =
+                    ((stops.len() == named().count()).then_some(at), Stamp { at: now, moment: cx.now });
+                say_of_stops(cx, shard, StopWord::Spread { set, stops, stamp, at });
+                self.spread_at = now + SPREAD_AFTER;
+            }
+        }
+    }
+
+    /// Gives this shard's members the set's stops that they lack. Their times are on this shard's timeline.
+    pub(super) fn take_spread(&mut self, cx: &mut Context, set: SetId, stops: &[SetStop]) {
+        // Any other joiner has yet to ask the warden, and a resume could still pass it by.
+        let has_asked = |slot| {
+            news::is_entering(cx.view(), slot, set)
+                && self.announcements.get(&(slot, set)).is_some_and(|it| it.has_reached_senders(cx.now))
+        };
+        let own = lists::slots(warden::candidates(cx.view(), set), cx.shard);
+        let members = own.filter(|&it| {
+            cx.state().actors.contains_key(&it) && (is_in(cx.view(), it, set) || has_asked(it))
+        });
+        for slot in Vec::from_iter(members) {
+            for SetStop { holder, stop, sent, .. } in stops {
+                if has_trip(cx.view(), set, cx.view().actor(slot), *holder)
+                    && holders::lacks(cx.view(), (slot, set), stop, *sent)
+                {
+                    holders::replay(cx, (slot, Some(set)), stop);
+                }
+            }
+        }
+    }
+}
+
+fn has_trip(view: View, set: SetId, actor: ActorId, holder: Holder) -> bool {
+    view.host.rules.trips().pairs_in(set, actor).any(|it| it == (holder.stop, holder.resume))
+}
+
+/// A set can be stopped with nothing listed: from its first start, by a restore, an edit or an earlier release. The
+/// first stop with a name must not hide that.
+fn list_unnamed(cx: &mut Context, set: SetId) {
+    warden::follow_edits(cx, set);
+    for (stop, resume) in Vec::from_iter(warden::pairs_of(cx.view(), set)) {
+        let is_listed = |it: &SetStop| (it.holder.stop, it.holder.resume) == (stop, resume);
+        if let Some(came) = fact(cx.view(), Fact::Open(set, stop, resume))
+            && is_paired(cx.view(), set, stop)
+            && !cx.state().set_stops(StopList::Standing(set)).iter().any(is_listed)
+        {
+            let since = holders::wall_time(cx.view()) - cx.now.since(came).least.0 / 1000;
+            let (holder, stop) =
+                (Holder { stop, resume, name: None }, KeptStop { since, ..unknown_stop(cx.view(), stop) });
+            list_stop(cx, set, SetStop { holder, stop, sent: came, came });
+        }
+    }
+}
+
+/// The warden names the holder by its own rules, which an edit may have changed since the stop came.
+fn open(cx: &mut Context, set: SetId, new: SetStop) {
+    let KeptStop { kind, ref from, ref payload, .. } = new.stop;
+    for holder in holders_of(cx.view(), set, (kind, from, payload)) {
+        if resumed(cx.view(), set, holder).is_some_and(|it| !sent_before(it, new.came, cx.now)) {
+            continue;
+        }
+        list_stop(cx, set, SetStop { holder, ..new.clone() });
+        if holder.name.is_some() {
+            let members =
+                BTreeSet::from_iter(recipients(cx.view(), set, cx.now).into_iter().map(|it| it.shard));
+            members.into_iter().for_each(|shard| owe_spread(cx, set, shard));
+        }
+    }
+}
+
+fn end(cx: &mut Context, set: SetId, holder: Holder, sent: Moment) {
+    let list = StopList::Standing(set);
+    if cx.state().set_stops(list).iter().any(|it| it.holder == holder && !sent_before(sent, it.came, cx.now))
+    {
+        cx.log.record(change(HolderChange::EndSetStop(list, holder)));
+    }
+    if resumed(cx.view(), set, holder).is_none_or(|known| known.upper < sent.upper) {
+        cx.log.record(change(HolderChange::ResumeSet(set, holder, sent)));
+    }
+}
+
+fn resumed(view: View, set: SetId, holder: Holder) -> Option<Moment> {
+    let all = view.state.added.set_stops.get(&StopList::Standing(set))?;
+    all.resumes.iter().find(|it| it.0 == holder).map(|it| it.1)
+}
+
+/// For a shard that may lack some of the set's stops.
+pub(super) fn owe_spread(cx: &mut Context, set: SetId, shard: ShardId) {
+    if cx.state().set_stops(StopList::Standing(set)).iter().any(|it| it.holder.name.is_some()) {
+        cx.log.record(Op::Set(SetChange::Owe { chore: Chore::Spread { set, shard }, at: cx.now }));
+    }
+}
+
+/// Names the listed stops by the rules that a warden's new leader has. One that they no longer pair is left to any resume.
+pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
+    let list = StopList::Standing(set);
+    for old in cx.state().set_stops(list).to_vec() {
+        let holders = holders_of(cx.view(), set, (old.stop.kind, &old.stop.from, &old.stop.payload));
+        if holders.contains(&old.holder) {
+            continue;
+        }
+        cx.log.record(change(HolderChange::EndSetStop(list, old.holder)));
+        if holders.is_empty() {
+            warden::hear_of_stop(cx, set, old.stop.kind, cx.now);
+        }
+        for holder in holders {
+            list_stop(cx, set, SetStop { holder, ..old.clone() });
+        }
+    }
+}
+
+/// Whether a holder may have stopped the set, so that only a canvass can say what a new member needs.
+pub(super) fn needs_canvass(view: View, set: SetId) -> bool {
+    let has_had_news = || view.state.added.set_stops.contains_key(&StopList::Standing(set));
+    warden::pairs_of(view, set).any(|it| is_paired(view, set, it.0))
+        && (has_had_news() || lists::is_edited(view, set))
+}
+
+/// All that a joiner must get, with what the `members` are still under. `None` if some stops are unknown.
+pub(super) fn stops_for(
+    view: View,
+    set: SetId,
+    actor: ActorId,
+    members: &MemberStops,
+) -> Option<JoinerStops> {
+    if members.is_cut || fact(view, Fact::TooManyStops(set)).is_some() {
+        return None;
+    }
+    let mut all =
+        Vec::from_iter(view.state.set_stops(StopList::Standing(set)).iter().map(|it| (it.holder, &it.stop)));
+    for stop in &members.kept {
+        for holder in holders_of(view, set, (stop.kind, &stop.from, &stop.payload)) {
+            if all.iter().all(|it| it.0 != holder) {
+                all.push((holder, stop));
+            }
+        }
+    }
+    all.retain(|it| has_trip(view, set, actor, it.0));
+    let (named, unnamed): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.0.name.is_some());
+    let unnamed = Vec::from_iter(unnamed.iter().map(|it| (it.0.stop, it.0.resume)));
+    let lacking = BTreeSet::from_iter(members.lacking.iter().chain(&unnamed).copied());
+    let mut defaults = warden::stops_for(view, set, actor, &lacking);
+    defaults.retain(|(stop, _)| {
+        unnamed.iter().any(|it| it.0 == *stop) || named.iter().all(|it| it.0.stop != *stop)
+    });
+    let kept = Vec::from_iter(named.into_iter().map(|it| it.1.clone()));
+    KeptStop::all_fit(kept.iter()).then_some(JoinerStops { defaults, kept })
+}
+
+/// For a shard that has not watched the set's stops. The set may have had those that this member is under.
+pub(super) fn adopt_stops(cx: &mut Context, slot: u32, set: SetId) {
+    let mut ops = Vec::new();
+    for (own, _) in holders(cx.view()).standing(slot).filter(|it| it.0.set.is_none_or(|of| of == set)) {
+        tell_stop(cx.view(), set, own.stop.clone(), (cx.now, cx.now), &mut ops);
+    }
+    ops.into_iter().for_each(|op| cx.log.record(op));
+}
+
+/// When a set that this shard is the warden of last lost count of its stops, unless an operator has released that.
+pub(in crate::leader) fn lost_count_at(state: &State) -> Option<LowerTime> {
+    let full = state.added.set_facts.iter().filter(|(fact, _)| matches!(fact, Fact::TooManyStops(_)));
+    full.map(|(_, at)| at.lower).max()
+}
+
+/// Takes an operator's word that the stops which found no room have ended.
+pub(in crate::leader) fn release_stops(cx: &mut Context) {
+    let full = cx.state().added.set_facts.keys().filter(|it| matches!(it, Fact::TooManyStops(_)));
+    Vec::from_iter(full.copied()).into_iter().for_each(|it| note_fact(cx, it, None));
+}
+
+pub(super) fn report_too_many(cx: &mut Context, set: SetId) {
+    let name = spec(cx.view(), set).map(|it| it.name.clone()).unwrap_or_default();
+    cx.host.report_trouble(TOO_MANY_STOPS, format_args!("an actor waits to join {name}"));
+}
+
+/// Gives a stop its place in the list, if there is room.
+fn list_stop(cx: &mut Context, set: SetId, stop: SetStop) {
+    cx.log.record(change(HolderChange::StopSet(StopList::Standing(set), stop)));
+    if cx.state().is_full(StopList::Standing(set)) {
+        note_fact(cx, Fact::TooManyStops(set), Some(cx.now));
+        cx.log.record(change(HolderChange::SetFull(StopList::Standing(set), false)));
+    }
+}

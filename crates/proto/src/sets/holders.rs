@@ -1,0 +1,131 @@
+//! Stops that stand side by side, because [rules pair](crate::rules) each with its own resume.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    ActorId, Address, Blob, ClientId, Kind, Moment,
+    history::{Source, WallTime},
+    name_hash,
+    wire::line::DEFAULT_STOP_SENDER,
+};
+
+/// What the stops of one actor or one set may take. Several such lists must fit a frame.
+pub(crate) const STOPS_BYTES_MAX: usize = 20 << 10;
+/// A stop that is given again in a key's name has this sender.
+const REPLAY_SENDER: u32 = DEFAULT_STOP_SENDER - 1;
+
+/// Who sent a stop, as rules tell senders apart.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Stopper {
+    /// It is a default stop, or stands for one whose sender is unknown.
+    Nobody,
+    Actor(ActorId),
+    /// A client, by the name of its key.
+    Key(Box<str>),
+}
+
+impl Stopper {
+    pub(crate) fn source(&self) -> Source {
+        match self {
+            Self::Nobody => Source::Default,
+            Self::Actor(actor) => Source::Actor(*actor),
+            Self::Key(name) => Source::Key(name.clone()),
+        }
+    }
+
+    /// As a handler and the rules see it. A key's address is that of no running client.
+    pub(crate) fn address(&self) -> Address {
+        match self {
+            Self::Nobody => Address::Client { client: ClientId(0), sender: DEFAULT_STOP_SENDER },
+            Self::Actor(actor) => Address::Actor(*actor),
+            Self::Key(name) => {
+                let halves = [name_hash(name), name_hash(&format!("key {name}"))].map(u64::from);
+                let client = ClientId(halves[0] << 32 | halves[1]);
+                Address::Client { client, sender: REPLAY_SENDER }
+            }
+        }
+    }
+}
+
+/// A stop as it was sent, so that it can be given to another actor.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct KeptStop {
+    pub kind: Kind,
+    pub from: Stopper,
+    pub payload: Blob,
+    /// When its holder first stopped, since its last resume.
+    pub since: WallTime,
+}
+
+impl KeptStop {
+    /// With what is kept beside it.
+    pub(crate) fn bytes(&self) -> usize {
+        64 + self.payload.len() + if let Stopper::Key(name) = &self.from { name.len() } else { 0 }
+    }
+
+    pub(crate) fn all_fit<'a>(stops: impl Iterator<Item = &'a Self>) -> bool {
+        stops.map(Self::bytes).sum::<usize>() <= STOPS_BYTES_MAX
+    }
+}
+
+/// Names the stops of a set that one resume ends.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Holder {
+    pub stop: Kind,
+    pub resume: Kind,
+    /// A digest of what the rules pair the two by. Without one, any resume of that kind ends the stop.
+    pub name: Option<u64>,
+}
+
+/// One holder's stop of a set.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct SetStop {
+    pub holder: Holder,
+    pub stop: KeptStop,
+    /// When its latest was sent.
+    pub sent: Moment,
+    /// When that reached a shard. Only a resume that was surely sent afterwards ends it.
+    pub came: Moment,
+}
+
+/// What a shard has learnt of a holder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum HolderNews {
+    Stopped,
+    /// A member's turn for its resume has counted.
+    Resumed,
+    /// Its resume found nobody to take it here.
+    Unheard,
+}
+
+/// The stops that a shard's members of a set are still under.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct MemberStops {
+    /// Each with the resume that they lack.
+    pub lacking: Vec<(Kind, Kind)>,
+    /// Those that have holders.
+    pub kept: Vec<KeptStop>,
+    /// Those were too many to list.
+    pub is_cut: bool,
+}
+
+impl MemberStops {
+    pub(crate) fn add(&mut self, more: Self) {
+        self.lacking.extend(more.lacking);
+        self.kept.extend(more.kept);
+        self.is_cut |= more.is_cut;
+    }
+}
+
+/// All that a joiner must get.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct JoinerStops {
+    pub defaults: Vec<super::StandingStop>,
+    pub kept: Vec<KeptStop>,
+}
+
+impl JoinerStops {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.defaults.is_empty() && self.kept.is_empty()
+    }
+}

@@ -1,0 +1,118 @@
+//! Reads which stops stand, for every inquiry that shows them.
+
+use super::{history, inspector::Inspector};
+use crate::{
+    Kind, Moment, Priority, SetId, Shown, Span,
+    history::{Contents, Ending, Happened, Source, Told, WallTime},
+    inquiry::Standing,
+    sets::{KeptStop, SetStop},
+    state::{Fact, Holders, StopList},
+};
+
+impl Inspector {
+    fn holders(&self) -> Holders<'_> {
+        Holders { shard: self.shard, state: &self.state, rules: &self.file, program: &*self.program }
+    }
+
+    /// The stops of one actor, or of all, that have had no resume of their own. The oldest come first.
+    pub(crate) fn actor_stops(&self, of: Option<u32>) -> Vec<Standing> {
+        let (holders, mut all) = (self.holders(), Vec::new());
+        for slot in holders.candidates().filter(|&slot| of.is_none_or(|of| of == slot)) {
+            for (own, _) in holders.standing(slot) {
+                let message = (own.stop.kind, &own.stop.from, &own.stop.payload[..]);
+                let holder =
+                    holders.with_subject(slot, message, |it| self.file.paired_fields(&*self.program, it));
+                all.push(Standing { set: own.set, holder, stop: self.told(Some(slot), &own.stop) });
+            }
+            for (kind, mark) in holders.unlisted(slot) {
+                let at = mark.closed_at(&self.state.cells).map_or(self.wall_time, |it| self.wall_time_of(it));
+                let holder = vec![(mark.paired_by(&self.file).into(), mark.holder().into())];
+                all.push(Standing { set: None, holder, stop: self.unknown(Some(slot), kind, at) });
+            }
+        }
+        let listed = all.len();
+        for stop in history::stops(&self.state.added.history, &*self.program, of) {
+            if !all[..listed].iter().any(|it| is_same(&it.stop, &stop)) {
+                all.push(Standing { set: None, holder: Vec::new(), stop });
+            }
+        }
+        all.sort_by_key(|it| (it.stop.at, it.stop.slot));
+        all
+    }
+
+    /// Those of the changing sets that this shard is the warden of.
+    pub(crate) fn set_stops(&self) -> Vec<Standing> {
+        let mut all = Vec::new();
+        for (&set, _) in self.cluster.changing_sets.iter().filter(|(_, it)| it.warden() == self.shard) {
+            let listed = self.state.set_stops(StopList::Standing(set));
+            all.extend(listed.iter().map(|it| self.of_set(set, it)));
+            for (&fact, &at) in self.state.added.set_facts.iter() {
+                if let Fact::Open(of, kind, _) = fact
+                    && of == set
+                    && listed.iter().all(|it| it.stop.kind != kind)
+                {
+                    let stop = self.unknown(None, kind, self.wall_time_of(at));
+                    all.push(Standing { set: Some(set), holder: Vec::new(), stop });
+                }
+            }
+        }
+        all
+    }
+
+    fn of_set(&self, set: SetId, SetStop { holder, stop, .. }: &SetStop) -> Standing {
+        if holder.name.is_none() {
+            return Standing {
+                set: Some(set),
+                holder: Vec::new(),
+                stop: self.unknown(None, stop.kind, stop.since),
+            };
+        }
+        let (pair, message) = ((holder.stop, holder.resume), (stop.kind, &stop.from, &stop.payload[..]));
+        let holder = self.holders().holder_in_set(&self.cluster, set, pair, message).unwrap_or_default();
+        Standing { set: Some(set), holder, stop: self.told(None, stop) }
+    }
+
+    fn told(&self, slot: Option<u32>, KeptStop { kind, from, payload, since }: &KeptStop) -> Told {
+        let letter = Contents { kind: *kind, priority: Priority::Safety, payload: None };
+        let what =
+            Happened::Message { from: from.source(), letter, ending: Ending::Delivered, took: Span::ZERO };
+        Told {
+            at: *since,
+            slot,
+            what: Some(what),
+            shown: Some(Shown::of(&*self.program, *kind, Some(payload))),
+        }
+    }
+
+    /// A stop of which only the kind is known.
+    fn unknown(&self, slot: Option<u32>, kind: Kind, at: WallTime) -> Told {
+        let letter = Contents { kind, priority: Priority::Safety, payload: None };
+        let what =
+            Happened::Message { from: Source::Unknown, letter, ending: Ending::Delivered, took: Span::ZERO };
+        Told { at, slot, what: Some(what), shown: Some(Shown::of(&*self.program, kind, None)) }
+    }
+
+    /// The latest that it can have been, since a blackout hides how long ago.
+    fn wall_time_of(&self, moment: Moment) -> WallTime {
+        self.wall_time - self.now.since(moment).least.0 / 1000
+    }
+}
+
+/// Whether the history's record of an actor's first stop since its last resume tells of a stop that is listed.
+fn is_same(listed: &Told, recorded: &Told) -> bool {
+    let [
+        Some(Happened::Message { from: own, letter, .. }),
+        Some(Happened::Message { from, letter: its, .. }),
+    ] = [&listed.what, &recorded.what]
+    else {
+        return false;
+    };
+    let is_same_sender = match (own, from) {
+        (Source::Unknown, _) | (Source::Default, Source::DefaultStop(_) | Source::StoppedSet) => true,
+        (Source::Actor(_), Source::Timer) => true,
+        (Source::Actor(own), Source::Alarm(raiser)) => own == raiser,
+        (_, Source::Replay(holder)) => own == &**holder,
+        _ => own == from,
+    };
+    is_same_sender && (listed.slot, letter.kind) == (recorded.slot, its.kind)
+}

@@ -1,0 +1,246 @@
+//! A zone is stopped while any of its stops stands.
+
+mod swarm;
+mod zone;
+
+use tidegate::prelude::*;
+
+use self::zone::*;
+
+const ALL: [Pairing; 3] = [Pairing::Field, Pairing::Sender, Pairing::Key];
+
+/// The first two buttons have stopped the yard.
+fn stopped_twice(yard: &str, pairing: Pairing) -> Zone {
+    let mut zone = Zone::new(yard, pairing);
+    (0..2).for_each(|button| zone.stop(button, "yard"));
+    zone
+}
+
+#[test]
+fn a_joiner_is_held_until_each_button_has_resumed() {
+    for (pairing, yard) in ALL.into_iter().flat_map(|it| [(it, YARD), (it, EMPTY_YARD)]) {
+        let mut zone = stopped_twice(yard, pairing);
+        zone.join(0, "yard");
+        zone.resume(0, "yard");
+        zone.join(1, "yard");
+        assert_eq!([0, 1].map(|rig| zone.moves(rig, 1)), [false; 2], "{pairing:?} {yard}");
+        // Nobody else's resume frees them, however often it comes.
+        [0, 2].into_iter().for_each(|button| zone.resume(button, "yard"));
+        assert_eq!([0, 1].map(|rig| zone.moves(rig, 1)), [false; 2], "{pairing:?} {yard}");
+        zone.resume(1, "yard");
+        zone.join(2, "yard");
+        assert_eq!(
+            [0, 1, 2].map(|rig| zone.moves(rig, 0) && zone.moves(rig, 1)),
+            [true; 3],
+            "{pairing:?} {yard}"
+        );
+    }
+}
+
+#[test]
+fn an_empty_set_remembers_the_button_that_has_not_resumed() {
+    for pairing in ALL {
+        let mut zone = stopped_twice(EMPTY_YARD, pairing);
+        zone.resume(0, "yard");
+        zone.black_out();
+        zone.join(1, "yard");
+        assert!(!zone.moves(1, 1), "{pairing:?}");
+        zone.resume(1, "yard");
+        assert!(zone.moves(1, 0) && zone.moves(1, 1), "{pairing:?}");
+    }
+}
+
+#[test]
+fn a_joiner_gets_each_stop_with_its_own_fields() {
+    let mut zone = stopped_twice(YARD, Pairing::Field);
+    zone.join(1, "yard");
+    assert_eq!(zone.latch(1).stops, ["0", "1"]);
+}
+
+#[test]
+fn no_command_passes_between_the_first_resume_and_the_last() {
+    for pairing in [Pairing::Field, Pairing::Sender] {
+        let mut zone = stopped_twice(YARD, pairing);
+        zone.signals(3);
+        zone.resume(0, "yard");
+        assert!(!zone.latch(3).is_stopped, "the handler has run");
+        zone.creep(3);
+        assert_eq!(zone.signals(3), ["go safe"], "{pairing:?}");
+        zone.resume(1, "yard");
+        zone.creep(3);
+        assert_eq!(zone.signals(3), ["unbrake", "move"], "{pairing:?}");
+    }
+}
+
+#[test]
+fn one_button_that_has_stopped_two_sets_must_resume_both() {
+    let mut zone = Zone::new(YARD, Pairing::Sender);
+    zone.join(3, "quay");
+    ["yard", "quay"].into_iter().for_each(|set| zone.stop(0, set));
+    zone.resume(0, "quay");
+    assert!(!zone.moves(3, 0));
+    assert_eq!(zone.holders(3), ["button-0"]);
+    zone.resume(0, "yard");
+    assert!(zone.moves(3, 0));
+}
+
+#[test]
+fn a_member_that_a_stop_has_passed_by_gets_it_from_the_set() {
+    for pairing in ALL {
+        let mut zone = Zone::new(YARD, pairing);
+        zone.join(0, "yard");
+        let cut = zone.cut_off(1, 0..3);
+        zone.stop(1, "yard");
+        zone.sim.run_for(secs(1));
+        zone.sim.world().heal(cut);
+        zone.resume(0, "yard");
+        assert!(!zone.moves(0, 1), "{pairing:?}");
+        zone.resume(1, "yard");
+        assert!(zone.moves(0, 1), "{pairing:?}");
+    }
+}
+
+#[test]
+fn members_that_have_had_a_stop_do_not_get_it_again() {
+    let mut zone = stopped_twice(YARD, Pairing::Field);
+    let before = zone.latch(3).stops;
+    zone.resume_alone(1, 3);
+    zone.take_over(3);
+    zone.take_over(4);
+    assert_eq!(zone.latch(3).stops, before);
+}
+
+#[test]
+fn a_member_that_has_missed_a_resume_keeps_that_stop_standing() {
+    let mut zone = Zone::new(YARD, Pairing::Sender);
+    zone.join(0, "yard");
+    zone.stop(1, "yard");
+    let cut = zone.cut_off(1, 0..3);
+    zone.resume(1, "yard");
+    zone.sim.run_for(secs(1));
+    zone.sim.world().heal(cut);
+    zone.join(1, "yard");
+    zone.resume(0, "yard");
+    assert_eq!([0, 1, 3].map(|rig| zone.moves(rig, 0)), [false, false, true]);
+    zone.resume(1, "yard");
+    assert_eq!([0, 1, 3].map(|rig| zone.moves(rig, 0)), [true; 3]);
+}
+
+#[test]
+fn one_that_left_stopped_needs_its_holders_resume_and_stops_no_other() {
+    let mut zone = stopped_twice(YARD, Pairing::Field);
+    zone.leave(4, "yard");
+    (0..2).for_each(|button| zone.resume(button, "yard"));
+    zone.join(4, "yard");
+    zone.join(1, "yard");
+    assert_eq!([1, 4].map(|rig| zone.moves(rig, 0)), [true, false]);
+    (0..2).for_each(|button| zone.resume_alone(button, 4));
+    assert!(zone.moves(4, 0));
+}
+
+#[test]
+fn a_resume_that_races_a_join_ends_only_its_own_stop() {
+    for wait in (900..1700).step_by(40) {
+        let mut zone = stopped_twice(YARD, Pairing::Field);
+        zone.tell(1, Step::Join("yard".into()));
+        zone.sim.run_for(millis(wait));
+        zone.resume(0, "yard");
+        zone.sim.run_for(secs(2));
+        assert!(!zone.moves(1, 0), "{wait}");
+        assert_eq!(zone.holders(1), ["button-1"], "{wait}");
+    }
+}
+
+#[test]
+fn the_stop_of_a_first_start_is_not_hidden_by_a_buttons() {
+    let mut zone = Zone::at_first_start(EMPTY_YARD, Pairing::Key);
+    zone.stop(0, "yard");
+    zone.join(1, "yard");
+    assert_eq!([0, 1].map(|key| zone.moves(1, key)), [false; 2]);
+}
+
+#[test]
+fn a_member_that_an_edit_adds_gets_each_stop() {
+    let (fixed, changing) = ("members = ['rig/3', 'rig/4']", YARD);
+    for (pairing, yard) in ALL.into_iter().flat_map(|it| [(it, fixed), (it, changing)]) {
+        let mut zone = stopped_twice(yard, pairing);
+        zone.resume(0, "yard");
+        zone.edit(&yard.replace("'rig/4'", "'rig/4', 'rig/1'"), pairing);
+        zone.resume(2, "yard");
+        assert!(!zone.moves(1, 1), "{pairing:?} {yard}");
+        zone.resume(1, "yard");
+        assert!(zone.moves(1, 0) && zone.moves(1, 1), "{pairing:?} {yard}");
+    }
+}
+
+#[test]
+fn even_if_all_who_took_those_have_left() {
+    let mut zone = stopped_twice("members = ['rig/3']", Pairing::Sender);
+    zone.resume(0, "yard");
+    zone.edit("members = ['rig/1']", Pairing::Sender);
+    zone.resume(0, "yard");
+    assert!(!zone.moves(1, 0));
+    zone.resume(1, "yard");
+    assert!(zone.moves(1, 0));
+}
+
+#[test]
+fn a_fixed_set_that_gets_may_join_keeps_its_holders() {
+    let mut zone = stopped_twice("members = ['rig/3', 'rig/4']", Pairing::Sender);
+    zone.edit(YARD, Pairing::Sender);
+    zone.resume(0, "yard");
+    zone.join(1, "yard");
+    assert!(!zone.moves(1, 0));
+    zone.resume(1, "yard");
+    assert!(zone.moves(1, 0));
+}
+
+#[test]
+fn an_edit_that_pairs_stops_otherwise_keeps_them() {
+    let mut zone = stopped_twice(EMPTY_YARD, Pairing::Sender);
+    zone.edit(EMPTY_YARD, Pairing::Field);
+    zone.resume(0, "yard");
+    zone.join(1, "yard");
+    assert_eq!(zone.latch(1).stops, ["1"]);
+}
+
+#[test]
+fn a_shard_that_is_restored_gets_the_stops_that_it_lost() {
+    let mut zone = Zone::new(YARD, Pairing::Sender);
+    zone.join(0, "yard");
+    let disks = zone.back_up(0..3);
+    zone.stop(1, "yard");
+    zone.restore(0..3, disks);
+    zone.attach(true);
+    zone.resume(0, "yard");
+    assert!(!zone.moves(0, 0));
+    zone.resume(1, "yard");
+    assert!(zone.moves(0, 0));
+}
+
+#[test]
+fn nobody_joins_a_set_that_has_lost_count_of_its_stops() {
+    let mut zone = Zone::new(EMPTY_YARD, Pairing::Field);
+    let names = || (0..100).map(|number| format!("{number:0>250}"));
+    names().for_each(|by| zone.press(0, "yard", &Stop { by }));
+    names().take(99).for_each(|by| zone.press(0, "yard", &Resume { by }));
+    zone.tell(1, Step::Join("yard".into()));
+    zone.sim.run_for(secs(5));
+    assert!(zone.sim.state(zone.rig(1)).sets.is_empty());
+    zone.release_stops();
+    zone.sim.run_for(secs(2));
+    assert_eq!(zone.sim.state(zone.rig(1)).sets.len(), 1);
+}
+
+#[test]
+fn inspect_and_the_list_of_stops_name_each_holder_that_is_left() {
+    for pairing in ALL {
+        let mut zone = stopped_twice(YARD, pairing);
+        zone.join(1, "yard");
+        assert_eq!([1, 3].map(|rig| zone.holders(rig)), [["button-0", "button-1"]; 2], "{pairing:?}");
+        zone.resume(0, "yard");
+        assert_eq!([1, 3].map(|rig| zone.holders(rig)), [["button-1"]; 2], "{pairing:?}");
+        zone.resume(1, "yard");
+        assert!(zone.holders(1).is_empty() && zone.holders(3).is_empty(), "{pairing:?}");
+    }
+}
