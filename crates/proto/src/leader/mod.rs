@@ -8,6 +8,7 @@
 
 mod admission;
 mod backlog;
+mod braking;
 mod commits;
 mod context;
 mod disagreements;

@@ -1,0 +1,95 @@
+//! Every stop brakes: which lines get "go safe" from a turn, ahead of the commands that its handler sent.
+//!
+//! # Why it is safe
+//!
+//! A stop puts a safety command on each of its actor's lines, whatever its handler sends. That command never vanishes,
+//! and no older command follows it. So nothing here needs to know which of the handler's commands is the brake.
+
+use std::sync::Arc;
+
+use smallvec::SmallVec;
+
+use super::{
+    context::Context,
+    gateways::{self, is_safety_command},
+};
+use crate::{
+    Address, EndpointId, FIRST_SPAWNED_SLOT, Letter, Moment, UpperTime,
+    brake::{Line, Stop},
+    program::Effect,
+    state::{Author, LineChange, Op, SafetyCommand},
+};
+
+/// A turn that is a stop, or that a rule has permitted, or both.
+pub(super) struct BrakingTurn<'a> {
+    pub slot: u32,
+    pub author: Author,
+    pub is_stop: bool,
+    /// A rule that can close has permitted it. All its commands are then ordinary, so that a closing can withdraw them.
+    pub is_permitted: bool,
+    pub effects: &'a [Effect],
+    pub ended: Moment,
+    /// Its commands may wait until then for the turn to count, as in a group.
+    pub counts_by: UpperTime,
+}
+
+/// Begins a turn's changes with "go safe" wherever it must brake and has no safety command that does.
+///
+/// A stop must brake its actor's own endpoints, and all that it has commanded. A permitted turn must brake wherever it
+/// has asked for a safety command. An endpoint with no gateway is no exception, since its next one must learn of the stop.
+pub(super) fn brake_first(cx: &mut Context, turn: &BrakingTurn<'_>, ops: &mut Vec<Op>) {
+    let &BrakingTurn { slot, author, is_stop, is_permitted, .. } = turn;
+    open_own_lines(cx, slot);
+    let own = turn.effects.iter().take_while(|it| !matches!(it, Effect::NextTurn { .. }));
+    let sends = own.filter_map(|effect| match effect {
+        Effect::Send { letter: letter @ Letter { to: Address::Endpoint(to), .. }, terms, .. } => {
+            Some((*to, Some(is_safety_command(author, letter, terms))))
+        }
+        _ => None,
+    });
+    let commanded = cx.state().commanded(slot).iter().filter(|_| is_stop).map(|&to| (to, None));
+    let mut all = SmallVec::<[_; 4]>::from_iter(sends.chain(commanded));
+    all.sort_unstable();
+    for alike in all.chunk_by(|a, b| a.0 == b.0) {
+        let [has_safety, has_ordinary] = [true, false].map(|sort| alike.iter().any(|it| it.1 == Some(sort)));
+        if (is_stop && (!has_safety || has_ordinary) || is_permitted && has_safety)
+            && let Ok(line) = gateways::line(cx.view(), slot, alike[0].0)
+        {
+            let command = Arc::new(SafetyCommand::go_safe(line, turn.ended).leaving_by(turn.counts_by));
+            ops.push(Op::Line(Box::new(LineChange::Issue { line, author, command })));
+        }
+    }
+}
+
+/// Marks the safety commands of a stop that no trip has marked, so that they wait behind no older one.
+pub(super) fn mark_stop(ops: &mut [Op]) {
+    for op in ops {
+        if let Op::Line(change) = op
+            && let LineChange::Issue { line, author, ref command } = **change
+            && command.stop.is_none()
+        {
+            let command = SafetyCommand { stop: Some(Stop { id: None }), ..SafetyCommand::clone(command) };
+            **change = LineChange::IssueForStop { line, author, command: Arc::new(command) };
+        }
+    }
+}
+
+/// Notes that an actor commands this endpoint. That is logged at once, since its turn may count after a stop's.
+pub(super) fn open_line(cx: &mut Context, line: Line) {
+    open_own_lines(cx, line.slot);
+    if cx.state().commanded(line.slot).binary_search(&line.endpoint).is_err() {
+        cx.log.record(Op::Line(Box::new(LineChange::Open(line))));
+    }
+}
+
+/// An actor's list of lines begins with its own endpoints, so that later stops need not search for them.
+fn open_own_lines(cx: &mut Context, slot: u32) {
+    if slot < FIRST_SPAWNED_SLOT && cx.state().commanded(slot).is_empty() {
+        let (cluster, actor) = (cx.host.net.cluster.clone(), Some(cx.view().actor(slot)));
+        for (endpoint, _) in
+            (0..).map(EndpointId).zip(&cluster.endpoints).filter(|(_, spec)| spec.actor == actor)
+        {
+            cx.log.record(Op::Line(Box::new(LineChange::Open(Line { endpoint, slot }))));
+        }
+    }
+}

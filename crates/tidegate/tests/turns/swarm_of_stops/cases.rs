@@ -1,0 +1,88 @@
+//! Single stories on the swarm's site.
+
+use tidegate::{NodeId, Span, prelude::*};
+
+use super::{
+    Faults, TRIP,
+    cast::{ENDPOINTS, Plan, Sort, Way},
+    judge::judge,
+    site::{Site, Told},
+};
+
+fn attached(seed: u64, trips: &str) -> Site {
+    let mut site = Site::new(seed, trips);
+    (0..ENDPOINTS.len()).for_each(|at| site.start_gateway(at));
+    site.sim.run_for(secs(1));
+    site
+}
+
+fn plan(spends_ms: u64, sends: &[(usize, Way)]) -> Plan {
+    Plan { note: None, spends_ms, sends: sends.into() }
+}
+
+fn late_brakes(site: &mut Site) -> u64 {
+    let world = site.sim.world();
+    (0..6).map(|number| world.status(NodeId(number)).unwrap().counters.late_brakes).sum()
+}
+
+#[test]
+fn a_stop_that_waits_for_its_group_is_not_late_at_its_gateway() {
+    for is_busy in [false, true] {
+        let mut site = attached(0, "");
+        site.set_busy(0, is_busy);
+        site.send(0, Sort::Park, plan(0, &[]), Some((2, plan(200, &[]))));
+        site.sim.run_for(secs(2));
+        assert!(site.record().posts[0].delivered.is_some());
+        assert_eq!(late_brakes(&mut site), u64::from(is_busy));
+    }
+}
+
+#[test]
+fn a_stop_with_no_gateway_withdraws_another_actors_move_from_the_next() {
+    for stops in [false, true] {
+        let mut site = Site::new(0, "");
+        site.send(1, Sort::Work, plan(700, &[(0, Way::Control)]), None);
+        site.sim.run_for(millis(50));
+        site.send(0, if stops { Sort::Halt } else { Sort::Beat }, plan(0, &[]), None);
+        site.sim.run_for(millis(50));
+        site.start_gateway(0);
+        site.sim.run_for(secs(2));
+        let moves = site.record().handed[0].iter().filter(|(_, told)| matches!(told, Told::Order(_))).count();
+        assert_eq!(moves, usize::from(!stops));
+    }
+}
+
+#[test]
+fn a_second_trip_waits_for_nothing() {
+    let both = "trips = [{ message = 'halt', resume = 'go' }, { message = 'beat', resume = 'go' }]";
+    let pairs = [(TRIP, Sort::Halt), (both, Sort::Beat)];
+    for ((trips, second), gap_us) in
+        pairs.into_iter().flat_map(|it| [0, 300, 1500, 4000, 30_000, 300_000].map(|gap| (it, gap)))
+    {
+        // With no quorum the first trip stays open. With a resume it has closed, and opens again.
+        for (has_quorum, resumes) in [(true, false), (true, true), (false, false)] {
+            let mut site = attached(gap_us, trips);
+            for node in (1..3).filter(|_| !has_quorum) {
+                site.sim.world().stall_disk(NodeId(node), Span::secs(1));
+            }
+            site.send(0, Sort::Halt, plan(0, &[(0, Way::Safety)]), None);
+            site.sim.run_for(micros(gap_us));
+            if resumes {
+                site.send(0, Sort::Go, plan(0, &[]), None);
+                site.sim.run_for(micros(gap_us));
+            }
+            site.send(0, second, plan(0, &[(0, Way::Safety)]), None);
+            site.sim.run_for(secs(3));
+            let record = site.record();
+            for (note, post) in record.posts.iter().enumerate().filter(|(_, it)| it.sort != Sort::Go) {
+                let handed = record.handed[0].iter().find(|(_, told)| *told == Told::Trip(note));
+                let took = handed.map(|&(at, _)| at - post.sent);
+                assert!(
+                    took.is_some_and(|it| it < Span::millis(2)),
+                    "{post:?} {gap_us} {has_quorum} {resumes}: {took:?}"
+                );
+            }
+            assert_eq!(judge(&record, Faults::OfNodes.bounds()).broken, []);
+        }
+    }
+}
