@@ -5,6 +5,7 @@
 //! carries their [`Word`]s, so no message waits for them, and they say nothing while the layout stays as it is.
 
 mod amendment;
+mod backups;
 mod changes;
 mod download;
 mod follower;

@@ -26,6 +26,7 @@ pub(crate) enum Purpose {
     FromInitiator,
     FromResponder,
     Family,
+    Cut,
 }
 
 impl Purpose {
@@ -64,10 +65,10 @@ impl Key {
     }
 
     /// The same for all its successors.
-    pub(crate) fn family(&self) -> u64 {
+    pub(crate) fn family(&self, purpose: Purpose, context: &[u8]) -> u64 {
         let mut kept = Self([0; 32]);
         kept.0[..FAMILY_BYTES].copy_from_slice(&self.0[..FAMILY_BYTES]);
-        u64::from_le_bytes(*kept.derive(Purpose::Family, &[]).0.first_chunk().expect("a key is longer"))
+        u64::from_le_bytes(*kept.derive(purpose, context).0.first_chunk().expect("a key is longer"))
     }
 
     pub(crate) fn derive(&self, purpose: Purpose, context: &[u8]) -> Self {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidegate_proto::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
 
 use crate::{
-    ClientKey, Digest, Network, NodeKeys, Secret,
+    ClientKey, Descent, Digest, Network, NodeKeys, Secret,
     crypto::{Key, MAC_BYTES, Mac, Purpose, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
     early_keys,
@@ -46,6 +46,8 @@ pub enum Refusal {
     WrongNode,
     #[error("the node has too many sessions")]
     Full,
+    #[error("the cluster has been restored from a backup, and that node was left out or restored alone")]
+    OtherRestore,
 }
 
 impl Refusal {
@@ -115,11 +117,18 @@ pub(crate) struct Identity {
     pub(crate) key: Key,
     /// Of the wire.
     pub(crate) versions: RangeInclusive<u16>,
+    pub(crate) descent: Descent,
 }
 
 impl Identity {
     pub(crate) fn new(caller: Caller, key: Key) -> Self {
-        Self { caller, run: u64::from_le_bytes(random()), key, versions: WIRE_VERSION..=WIRE_VERSION }
+        Self {
+            caller,
+            run: u64::from_le_bytes(random()),
+            key,
+            versions: WIRE_VERSION..=WIRE_VERSION,
+            descent: Descent::default(),
+        }
     }
 
     pub(crate) fn client(key: ClientKey) -> Self {
@@ -134,6 +143,7 @@ struct Hello {
     cluster: Digest,
     run: u64,
     nonce: [u8; 16],
+    descent: Descent,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -141,6 +151,7 @@ struct Reply {
     run: u64,
     nonce: [u8; 16],
     version: u16,
+    descent: Descent,
 }
 
 /// What a handshake has settled.
@@ -180,8 +191,14 @@ pub(crate) struct Attempt {
 
 impl Attempt {
     pub(crate) fn new(me: &Identity, network: &Network, to: NodeId, session: SessionId) -> Self {
-        let body =
-            Hello { from: me.caller.clone(), to, cluster: network.cluster, run: me.run, nonce: random() };
+        let body = Hello {
+            from: me.caller.clone(),
+            to,
+            cluster: network.cluster,
+            run: me.run,
+            nonce: random(),
+            descent: me.descent,
+        };
         let body = (LINK_VERSION, &me.versions, body);
         let mut hello = append(&body, Prefix::plain(Type::Hello, session).encode().into());
         hello.extend(me.key.sign(Purpose::Hello, &[&hello]));
@@ -197,15 +214,16 @@ impl Attempt {
         }
     }
 
-    pub(crate) fn finish(&self, session: SessionId, reply: &[u8]) -> Result<Agreed, Dropped> {
+    /// Also gives the restore that the node is from.
+    pub(crate) fn finish(&self, session: SessionId, reply: &[u8]) -> Result<(Agreed, Descent), Dropped> {
         let (signed, mac) = split_mac(reply)?;
         if !self.key.verifies(Purpose::Reply, &[split_mac(&self.hello)?.1, signed], mac) {
             return Err(Dropped::Unauthentic);
         }
-        let Reply { run, version, .. } = parse(&signed[PREFIX_BYTES..])?;
+        let Reply { run, version, descent, .. } = parse(&signed[PREFIX_BYTES..])?;
         let [sealing, opening] = session_keys(&self.key, mac);
         let session = Session::new(session, &sealing, &opening);
-        Ok(Agreed {
+        let agreed = Agreed {
             session,
             peer: Caller::Node(self.to),
             run,
@@ -213,12 +231,15 @@ impl Attempt {
             is_visitor: false,
             narrowed: None,
             key: self.key.clone(),
-        })
+        };
+        Ok((agreed, descent))
     }
 }
 
 pub(crate) enum Answer {
     Reply(Box<Agreed>, Vec<u8>),
+    /// A Reply that opens no session, and only proves to this node that the two are from different restores.
+    OtherRestore(NodeId, Descent, Vec<u8>),
     /// With the name of a client's key, if that is proven.
     Refuse(Refusal, Option<String>),
 }
@@ -245,13 +266,22 @@ pub(crate) fn answer(
     let mut candidates = keys.secrets.iter().map(|secret| (secret, hello.from.key_from(secret)));
     let found = candidates.find(|(_, key)| key.verifies(Purpose::Hello, &[signed], hello_mac));
     let Some((secret, key)) = found else { return Ok(Answer::Refuse(Refusal::Key, None)) };
-    if let Some(refusal) = objection(&hello, me, keys, network) {
+    let apart = match hello.from {
+        Caller::Node(node) if hello.descent.restore != me.descent.restore => Some(node),
+        _ => None,
+    };
+    // A node that was left out of a restore may have another layout too, and must still hear that it was.
+    let is_overruled = |refusal: &Refusal| *refusal == Refusal::Cluster && apart.is_some();
+    if let Some(refusal) = objection(&hello, me, keys, network).filter(|it| !is_overruled(it)) {
         return Ok(Answer::Refuse(refusal, hello.from.key_name().map(String::from)));
     }
-    let body = Reply { run: me.run, nonce: random(), version };
+    let body = Reply { run: me.run, nonce: random(), version, descent: me.descent };
     let mut reply = append(&body, Prefix::plain(Type::Reply, session).encode().into());
     let mac = key.sign(Purpose::Reply, &[hello_mac, &reply]);
     reply.extend(mac);
+    if let Some(node) = apart {
+        return Ok(Answer::OtherRestore(node, hello.descent, reply));
+    }
     let [opening, sealing] = session_keys(&key, &mac);
     let session = Session::new(session, &sealing, &opening);
     let (is_visitor, narrowed) = (hello.cluster == Digest::UNKNOWN, hello.from.narrowed_grant(secret));

@@ -69,7 +69,12 @@ impl Secret {
 
     /// Tells this cluster's data from another's. It need not be kept secret.
     pub fn mark(&self) -> String {
-        format!("{:016x}", self.0.family())
+        format!("{:016x}", self.0.family(Purpose::Family, &[]))
+    }
+
+    /// It outlasts a rotation, as a client that holds it does.
+    pub(crate) fn prove_cut(&self, cut: u32) -> u64 {
+        self.0.family(Purpose::Cut, &cut.to_le_bytes())
     }
 
     pub(crate) fn node_key(&self) -> Key {

@@ -15,8 +15,10 @@ mod outbox;
 mod path;
 mod peers;
 mod private;
+mod proofs;
 mod reassembly;
 mod replay;
+mod restores;
 mod session;
 mod shares;
 
@@ -26,4 +28,5 @@ pub use keys::{ClientKey, KeyError, NodeKeys, Secret};
 pub use link::{ClientSession, Counters, Link, Misrouted, NarrowPath, NewSession, Received, SetupError};
 pub use network::{Digest, LANES, MTU_DEFAULT, MTU_RANGE, Network, NetworkError, lane_address};
 pub use outbox::{Burst, Outbox};
+pub use restores::{Descent, HeardRestores, RestoreId};
 pub use shares::{SESSIONS_ASSURED, SESSIONS_MAX};

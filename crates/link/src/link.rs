@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
 
 use crate::{
-    ClientKey, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal,
+    ClientKey, Descent, HeardRestores, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal,
     datagram::{Dropped, PREFIX_BYTES, Prefix, Probe, SessionId, Type},
     handshake::{self, Answer, Attempt, Caller, Identity},
     lane_address,
@@ -106,6 +106,9 @@ pub struct Link {
     refusal: Option<(NodeId, Refusal)>,
     /// The nodes that have refused this end for a reason that lasts, since they were last taken.
     refusers: Vec<NodeId>,
+    restores: HeardRestores,
+    /// The last node that has answered from another restore, until it is taken.
+    other_restore: Option<(NodeId, Descent)>,
     narrow_path: Option<NarrowPath>,
     misrouted: Option<Misrouted>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
@@ -148,6 +151,8 @@ impl Link {
             counters: Counters::default(),
             refusal: None,
             refusers: Vec::new(),
+            restores: HeardRestores::default(),
+            other_restore: None,
             narrow_path: None,
             misrouted: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
@@ -201,6 +206,29 @@ impl Link {
     /// The versions of the wire that it offers and accepts. Until it is told, only [this release's](tidegate_proto::WIRE_VERSION).
     pub fn speak(&mut self, versions: std::ops::RangeInclusive<u16>) {
         self.me.versions = versions;
+    }
+
+    /// Which restore this end is from. A client follows the nodes by itself.
+    pub fn descent(&self) -> Descent {
+        self.me.descent
+    }
+
+    /// Another restore ends all sessions and handshakes with nodes. Gives the peers that are left without a session.
+    pub fn set_descent(&mut self, descent: Descent) -> Vec<Peer> {
+        if std::mem::replace(&mut self.me.descent, descent).restore == descent.restore {
+            return Vec::new();
+        }
+        self.peers.retain(|slot| matches!(slot.peer, Peer::Client(_)), |_| false)
+    }
+
+    pub fn heard_restores(&self) -> &HeardRestores {
+        &self.restores
+    }
+
+    /// The latest node to answer from another restore than this end's. It comes again, while that node is called.
+    #[inline]
+    pub fn poll_other_restore(&mut self) -> Option<(NodeId, Descent)> {
+        self.other_restore.take()
     }
 
     pub fn counters(&self) -> Counters {
@@ -423,6 +451,14 @@ impl Link {
         let keys = self.keys.as_ref().ok_or(Dropped::Malformed)?;
         let (agreed, reply) = match handshake::answer(&self.me, keys, &self.network, id, hello)? {
             Answer::Reply(agreed, reply) => (agreed, reply),
+            Answer::OtherRestore(node, theirs, reply) => {
+                self.answer_stranger(now, from, &reply);
+                // Only that node's Reply counts, and this end may have no other reason to ask for one.
+                if theirs.restore > self.me.descent.restore || !self.me.descent.has_data {
+                    self.connect(now, Peer::Node(node));
+                }
+                return Err(Dropped::Refused);
+            }
             Answer::Refuse(refusal, key) => return Err(self.refuse(now, from, id, refusal, key)),
         };
         let addresses = match agreed.peer {
@@ -483,8 +519,12 @@ impl Link {
 
     fn on_reply(&mut self, now: Instant, id: SessionId, reply: &[u8]) -> Result<Received<'static>, Dropped> {
         let attempt = self.peers.attempt(id).ok_or(Dropped::NoSession)?;
-        let (mut agreed, addresses) = (attempt.finish(id, reply)?, self.addresses(attempt.to));
-        self.refusal.take_if(|(node, _)| *node == attempt.to);
+        let ((mut agreed, theirs), node) = (attempt.finish(id, reply)?, attempt.to);
+        if !self.hear_descent(node, theirs) {
+            return Ok(Received::default());
+        }
+        let addresses = self.addresses(node);
+        self.refusal.take_if(|(refuser, _)| *refuser == node);
         // A node learns a client's ports from what arrives on each lane.
         let lanes = if self.keys.is_some() { &[Lane::Prompt][..] } else { &LANES };
         for &lane in lanes {
@@ -492,6 +532,27 @@ impl Link {
         }
         self.peers.insert(now, id, agreed, addresses, None);
         Ok(Received { session: Some(self.peers.adopt(id)), envelope: None })
+    }
+
+    /// Whether a session may open with a node that has answered so.
+    fn hear_descent(&mut self, node: NodeId, theirs: Descent) -> bool {
+        self.restores.note(node, theirs);
+        if self.keys.is_none()
+            && let Some(restore) = self.restores.prevailing()
+        {
+            // Its other handshakes stay, since a node answers a client whichever restore that names.
+            if std::mem::replace(&mut self.me.descent.restore, restore) != restore {
+                self.peers.retain(|_| false, |_| true);
+            }
+        }
+        let is_same = theirs.restore == self.me.descent.restore;
+        if !is_same {
+            self.other_restore = Some((node, theirs));
+            if self.keys.is_none() {
+                self.refusal = Some((node, Refusal::OtherRestore));
+            }
+        }
+        is_same
     }
 
     fn on_refusal(&mut self, now: Instant, id: SessionId, datagram: &[u8]) -> Result<(), Dropped> {
@@ -577,6 +638,10 @@ impl Link {
             }
         };
         let session = is_offer.then(|| self.peers.adopt(id));
+        if let (true, Peer::Node(node)) = (is_offer, peer) {
+            // It is of this end's restore now, whatever it last answered.
+            self.restores.forget(node);
+        }
         Ok(Received { session, envelope: envelope.map(|bytes| (peer, bytes)) })
     }
 }

@@ -13,7 +13,7 @@ use std::{
 
 use parking_lot::Mutex;
 use tidegate_layout::{Follower, Head, Heads, Mail, Update, Word};
-use tidegate_link::{ClientKey, Digest, LANES, Link, Network, Received, Refusal};
+use tidegate_link::{ClientKey, Digest, LANES, Link, Network, Received, Refusal, RestoreId};
 use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, NodeId, Peer, Transmit};
 
 use crate::{
@@ -73,6 +73,7 @@ struct State<T> {
     updates: Vec<Update>,
     io: IoCounters,
     refusal: Option<Refusal>,
+    restore: Option<RestoreId>,
     is_stopping: bool,
     /// When a gateway that is stopping gives up being heard.
     leave_by: Instant,
@@ -101,6 +102,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
         updates: Vec::new(),
         io: IoCounters::default(),
         refusal: None,
+        restore: None,
         is_stopping: false,
         leave_by: Instant::NEVER,
         flushes: Vec::new(),
@@ -178,6 +180,7 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
         locked.updates.drain(..).for_each(|update| wire.readdress(|network| update.readdress(network)));
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
+        locked.restore = (wire.link.sessions_opened() > 0).then(|| wire.link.descent().restore);
         wire.is_resting = locked.client.is_resting();
         drop(locked);
         refusals.observe(wire.link.refusal());
@@ -304,6 +307,11 @@ impl<T> ClientHandle<T> {
     /// Why a node last turned this client away.
     pub fn refusal(&self) -> Option<Refusal> {
         self.state.lock().refusal
+    }
+
+    /// That of the nodes which it uses, once any has answered.
+    pub fn restore(&self) -> Option<RestoreId> {
+        self.state.lock().restore
     }
 
     /// False once it was stopped, or its task has panicked.

@@ -28,6 +28,14 @@ pub enum Error {
          mount all of /proc, and under systemd remove `ProcSubset=pid`"
     )]
     NoBoot(Arc<io::Error>),
+    #[error(
+        "the cluster has been restored from a backup, and {directory} is from before that. Its data is untouched. Run \
+         `restore` here with the same file and `--id {number}`, or start the node with an empty directory if two other \
+         replicas of each of its shards are restored. If that restore was a mistake, stop the restored nodes and delete \
+         {directory}/{record}",
+        directory = directory.display(), number = restore.number, record = tidegate_store::Replacement::LEFT_OUT_RECORD
+    )]
+    LeftOut { directory: PathBuf, restore: tidegate_link::RestoreId },
     #[error("cannot {action}: {cause}")]
     System { action: &'static str, cause: Arc<io::Error> },
     #[error("stopped, since a handler {0}; that turn has failed, and the node can be started again")]

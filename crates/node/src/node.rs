@@ -24,6 +24,7 @@ use crate::{
     inbox::{Inbox, Notice},
     layouts::{Input, LayoutKeeping, LayoutSource, LayoutView, RulesCompiler},
     recall::Recall,
+    restores::RestoreWatch,
     restoring::{Read, Reading},
     wire::Wire,
 };
@@ -81,6 +82,7 @@ pub struct Starting {
     id: NodeId,
     node: Node,
     wire: Wire,
+    restores: RestoreWatch,
     keeping: LayoutKeeping,
     opening: Opening,
     readings: Vec<Reading>,
@@ -114,7 +116,7 @@ impl Starting {
         crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
         let (marks, revoked) = (marks_of(&keys), keys.revoked.clone());
         let predates_tokens = keys.predate_tokens();
-        let link = Link::node(id, network, keys).map_err(Error::setup)?;
+        let link = Link::node(id, network, keys.clone()).map_err(Error::setup)?;
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
         let disk_faults = faults.as_ref().map(|faults| faults.open_disk());
@@ -150,9 +152,22 @@ impl Starting {
         node.set_layout(cluster, keeping.edition());
         keeping.restraint().impose(&mut node);
         node.set_revoked(revoked);
+        node.set_notary(keys);
+        let restores = RestoreWatch::start(&data_dir, &mut wire.link, &node)?;
         host::tell_boot(&mut node, &wire.clock)?;
         Ok((
-            Self { identity, id, node, wire, keeping, opening, readings, damaged: Vec::new(), data_dir },
+            Self {
+                identity,
+                id,
+                node,
+                wire,
+                restores,
+                keeping,
+                opening,
+                readings,
+                damaged: Vec::new(),
+                data_dir,
+            },
             checked,
         ))
     }
@@ -176,7 +191,7 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { identity, id, node, wire, keeping, opening, readings, damaged, data_dir } = self;
+        let Self { identity, id, node, wire, restores, keeping, opening, readings, damaged, data_dir } = self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), !crate::device::syncs_need_threads(&data_dir));
@@ -209,7 +224,7 @@ impl Starting {
             node,
             wire,
             store,
-            Recall::start(&data_dir)?,
+            (Recall::start(&data_dir)?, restores),
             thread,
             (inbox.clone(), notices),
         )?;
@@ -217,7 +232,8 @@ impl Starting {
     }
 }
 
-fn marks_of(keys: &NodeKeys) -> Vec<String> {
+/// What a directory's [`Identity`] has of these keys.
+pub fn marks_of(keys: &NodeKeys) -> Vec<String> {
     keys.secrets.iter().map(|secret| secret.mark()).collect::<BTreeSet<_>>().into_iter().collect()
 }
 

@@ -147,6 +147,14 @@ pub(crate) enum Operation {
         attempt: u64,
         response: crate::inquiry::Response,
     },
+    CutRequest {
+        number: u32,
+        request: crate::backup::Request,
+    },
+    CutAnswer {
+        number: u32,
+        answer: crate::backup::Answer,
+    },
 }
 
 /// What a replica says of its program.

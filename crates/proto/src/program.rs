@@ -120,6 +120,8 @@ pub trait Live: Send {
 pub enum Input<'a> {
     /// The first turn of a body, once in the actor's life.
     Start,
+    /// Its first turn after its shard has gone back to an earlier state.
+    Restored,
     Message {
         from: Address,
         kind: Kind,

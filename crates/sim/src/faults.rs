@@ -55,6 +55,7 @@ impl World {
         let program = self.machines[node.0 as usize].program.as_ref().unwrap_or(&setup.program).clone();
         let mut core = Node::new(now, node, cluster, setup.rules.clone(), program, stored)
             .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
+        core.set_notary(crate::backups::PlainNotary);
         unread.into_iter().for_each(|shard| _ = core.set_aside(shard));
         core.note_appended(setup.appended.iter().filter(|it| it.0 == node).map(|it| it.1).collect());
         let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);

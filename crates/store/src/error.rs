@@ -84,6 +84,8 @@ pub enum OpenError {
          added before the cluster went back. Then revoke again the keys that were revoked at that time", .0.display()
     )]
     WentBack(PathBuf),
+    #[error("a restore of {} was interrupted; run `restore` again", .0.display())]
+    HalfRestored(PathBuf),
     #[error(transparent)]
     Disk(#[from] DiskError),
 }

@@ -45,6 +45,7 @@ mod pinned;
 mod queue;
 mod records;
 mod recovery;
+mod replacement;
 mod reserve;
 mod room;
 mod roster;
@@ -72,6 +73,7 @@ pub use layouts_owner::{LayoutsOwner, Writing};
 pub use lock::FileLock;
 pub use opening::Opening;
 pub use records::Record;
+pub use replacement::Replacement;
 pub use store::{BACKLOG_BYTES_MAX, Event, Store};
 #[cfg(feature = "tampering")]
 pub use tampering::{copy_live, damage};

@@ -54,6 +54,9 @@ impl Opening {
         let pinned = Arc::new(PinnedDisk::new(path).cannot("open", path)?);
         let disk = disk.unwrap_or_else(|| pinned.clone());
         let (lock, directories) = (FileLock::of_directory(path)?, Directories::inside(disk.clone(), path));
+        if path.join(crate::replacement::UNFINISHED_FILE).exists() {
+            return Err(OpenError::HalfRestored(path.into()));
+        }
         let vintage =
             identity::check(&Directory::new(disk.clone(), path.into()), &directories, path, identity)?;
         let mut found = recovery::read_checkpoints(&directories)?;

@@ -1,5 +1,8 @@
 //! An app, a layout and rules that have been checked against each other.
 
+#[cfg(feature = "cli")]
+mod backups;
+
 use std::{
     collections::BTreeSet,
     net::IpAddr,

@@ -2,6 +2,8 @@
 
 #[path = "commands/applying.rs"]
 mod applying;
+#[path = "commands/backing_up.rs"]
+mod backing_up;
 #[path = "commands/calling.rs"]
 mod calling;
 #[path = "commands/crashing.rs"]
@@ -66,6 +68,7 @@ use std::{
 };
 
 use applying::*;
+use backing_up::*;
 use calling::*;
 use crashing::*;
 use deploying::*;
@@ -164,6 +167,19 @@ fn main() -> ExitCode {
         a_gateway_that_missed_the_replacement_of_all_nodes_reads_its_file_again,
         a_gateway_that_missed_the_replacement_of_its_zone_asks_another,
         a_stop_from_the_command_line_does_not_wait_for_a_dead_node,
+        the_page_on_backups_runs_as_written,
+        a_restore_holds_machines_and_tells_readers_once,
+        a_client_that_runs_through_two_restores_gets_the_answers_of_each,
+        a_node_that_ran_through_a_restore_stops_and_empty_disks_catch_up,
+        one_of_a_pair_that_is_left_out_undoes_no_restore_though_the_third_starts_late,
+        one_node_that_is_restored_alone_undoes_nothing,
+        a_zone_that_is_left_out_stops_and_keeps_its_data,
+        a_disk_of_an_earlier_restore_has_no_say_after_an_older_backup_is_restored,
+        a_damaged_foreign_or_too_new_backup_changes_nothing,
+        a_restore_that_was_interrupted_bars_starts_and_loses_no_old_data,
+        a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
+        a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key,
+        a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was,
         go_on_without_takes_each_node_whose_history_status_doubts,
         a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_stays_attached,
         a_stopped_node_gets_a_new_address_and_running_processes_follow,

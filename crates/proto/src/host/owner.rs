@@ -45,6 +45,7 @@ impl Owner {
         register: Register,
     ) -> Self {
         Self(Host {
+            next_cut: u64::MAX,
             id,
             net: Net::new(now, Peer::Node(id), cluster),
             rules,

@@ -105,7 +105,7 @@ impl Leader {
     ) -> (&'a mut Router, Context<'a>) {
         let Self { shard, pool, leadership, timeline, rules, urgency, traces, recorder, router } = self;
         let now = timeline.at(host.net.now());
-        let log = tail.writer(state, replica, host.net.step, now, host.net.era);
+        let log = tail.writer(state, replica, host.net.step, now, host.net.eras.latest());
         let (shard, pool, leadership) = (*shard, *pool, *leadership);
         (
             router,

@@ -95,7 +95,7 @@ pub(crate) fn note_turn(
                 Span::ZERO,
             )
         }
-        Cause::Start | Cause::Report(_) => return None,
+        Cause::Start { .. } | Cause::Report(_) => return None,
     };
     let latch = is_safety.then(|| latching(recorder, host, state, actor, letter.kind)).flatten();
     let what = Happened::Message { from, letter, ending: Ending::Delivered, took };

@@ -72,6 +72,11 @@ impl Ancestry {
         other.last.index == 0 || ends().zip(was_taken_over).any(reaches)
     }
 
+    /// Whether the log has entries from the election that drew this stem.
+    pub(super) fn has_stem(&self, stem: u64) -> bool {
+        self.ends.iter().chain([&self.last]).any(|end| end.term.stem() == stem)
+    }
+
     pub(super) fn has_stem_of(&self, other: &Self) -> bool {
         let is_same = |end: &Position| end.term.stem() == other.last.term.stem();
         other.last.index == 0 || is_same(&self.last) || self.ends.iter().any(is_same)

@@ -113,6 +113,7 @@ impl Replica {
     pub fn set_log_aside(&mut self) {
         self.is_aside |= self.log.last().index > 0;
         (self.log, self.committed, self.coming_seats) = (Log::default(), 0, None);
+        self.weighed_in = None;
         self.forget_synced_after(0);
         self.lose_health();
         (self.kept, self.history.outdated) = (Since4 { blank: true, ..Since4::default() }, false);

@@ -15,6 +15,9 @@ pub(super) struct Meta {
     /// From 0.6.0 on: the store found its directory to be a copy, and the replica has seen no commit since.
     pub is_copy: bool,
     pub since_8: Since8,
+    /// From 0.8.0 on: the stem of the election that took this disk for part of a restore. See
+    /// [`Replica::may_lack_commits`].
+    pub weighed_in: Option<u64>,
 }
 
 /// Follows the rest from state version 4 on.
@@ -63,6 +66,7 @@ impl Meta {
             tenure: Some(seats),
             is_copy: false,
             since_8: Since8::default(),
+            weighed_in: None,
         };
         Self::decode(&stored.meta, older).unwrap_or(unread)
     }
@@ -76,13 +80,14 @@ impl Meta {
         let (since_5, rest) = postcard::take_from_bytes(rest).unwrap_or_else(|_| (older(), &[]));
         let (tenure, rest) = postcard::take_from_bytes(rest).unwrap_or((Some(seats), &[]));
         let (is_copy, rest) = postcard::take_from_bytes(rest).unwrap_or((false, &[]));
-        let since_8 = postcard::from_bytes(rest).unwrap_or_default();
-        Some(Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8 })
+        let (since_8, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let weighed_in = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in })
     }
 
     fn encode(&self) -> Blob {
-        let Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8 } = self;
-        codec::exactly(&(epoch, seats, since_4, since_5, tenure, is_copy, since_8))
+        let Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in } = self;
+        codec::exactly(&(epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in))
     }
 
     pub(super) fn write(&self) -> Write {
@@ -110,9 +115,27 @@ impl Replica {
     pub(super) fn write_meta(&mut self, what: Unsynced, epoch: u64) {
         self.renew_tenure();
         let (since_4, since_5) = (self.kept.clone(), self.history.clone());
-        let Self { seats, tenure, is_copy, past: since_8, .. } = *self;
-        self.write(what, Meta { epoch, seats, since_4, since_5, tenure, is_copy, since_8 }.write());
+        let Self { seats, tenure, is_copy, past: since_8, weighed_in, .. } = *self;
+        self.write(
+            what,
+            Meta { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in }.write(),
+        );
     }
+}
+
+/// The [`StoredShard::meta`] of a shard that is restored from a backup of its log up to `last`.
+pub(crate) fn meta_of_restored(last: Position, seats: Seats, is_seated: bool) -> Blob {
+    let meta = Meta {
+        epoch: last.term.epoch(),
+        seats,
+        since_4: Since4 { blank: !is_seated, ..Since4::default() },
+        since_5: Since5 { proven: Ancestry::up_to(last, &[]), ..Since5::default() },
+        tenure: is_seated.then_some(seats),
+        is_copy: true,
+        since_8: Since8::default(),
+        weighed_in: None,
+    };
+    meta.encode()
 }
 
 /// How far a shard with this [`StoredShard::meta`] knows its log to be committed.
@@ -123,13 +146,13 @@ pub fn noted_commit(meta: &Blob) -> u64 {
 /// What a store makes of a shard's [`StoredShard::meta`] when it finds that writes after it were lost.
 pub fn mark_damaged(meta: &Blob) -> Blob {
     let Some(mut decoded) = Meta::decode(meta, Since4::default()) else { return meta.clone() };
-    (decoded.since_4.blank, decoded.since_8.has_only_learned) = (true, false);
+    (decoded.since_4.blank, decoded.since_8.has_only_learned, decoded.weighed_in) = (true, false, None);
     decoded.encode()
 }
 
 /// What a store makes of a shard's [`StoredShard::meta`] when it finds that its directory is a copy.
 pub fn mark_copy(meta: &Blob) -> Blob {
     let Some(mut decoded) = Meta::decode(meta, Since4::default()) else { return meta.clone() };
-    (decoded.is_copy, decoded.since_8.has_only_learned) = (true, false);
+    (decoded.is_copy, decoded.since_8.has_only_learned, decoded.weighed_in) = (true, false, None);
     decoded.encode()
 }

@@ -303,7 +303,7 @@ impl Replica {
         let is_left = self.is_seated() && !missing.contains(&self.me);
         let Some(seats) = self.seats.without_both(missing, joining).filter(|_| is_left) else { return false };
         // Its disk may lack turns that counted, as a copy may. So the election that follows stops the machines.
-        self.is_copy = true;
+        (self.is_copy, self.weighed_in) = (true, None);
         self.lose_health();
         self.adopt_and_tell(seats);
         true

@@ -40,7 +40,9 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
             matches!(group.from, Address::Client { client: sender, .. } if sender == client)
         }
         Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Layout(_) => true,
-        Frame::Operation { what, .. } => matches!(**what, Operation::Order(_) | Operation::Inquiry(_)),
+        Frame::Operation { what, .. } => {
+            matches!(**what, Operation::Order(_) | Operation::Inquiry(_) | Operation::CutRequest { .. })
+        }
         // What it carries is screened where it arrives.
         Frame::Detour(detour) => {
             detour.from == from

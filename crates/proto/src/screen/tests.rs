@@ -133,7 +133,7 @@ impl Bench {
             wants_reply: false,
             contradicted: false,
             lane: crate::Lane::Lazy,
-            era: 0,
+            era: Default::default(),
         };
         self.nodes[node].handle_envelope(
             now,

@@ -136,8 +136,8 @@ impl Shard {
             return;
         }
         if self.may_run(host, host.id()) {
-            let has_unrecorded_data =
-                self.adopted().is_none() && self.state.actors.values().any(|it| it.started);
+            let has_unrecorded_data = self.adopted().is_none()
+                && self.state.actors.iter().any(|(&slot, _)| self.state.has_started(slot));
             let earlier = self.adopted().cloned().unwrap_or_default();
             let adopted = earlier.succeeded_by(host.program().manifest(), has_unrecorded_data);
             let record = recorder::of_shard(&host.services(), &Happened::Program { digest: adopted.digest });

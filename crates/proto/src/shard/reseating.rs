@@ -34,6 +34,7 @@ impl Shard {
         self.replica.set_outsiders(outsiders.difference(&near).copied().collect());
         self.replica.set_zone(near.into_iter().collect());
         host.net.learn_seats(self.id, self.replica.seats());
+        host.net.eras.recall(self.state.era());
         if host.has_run(self.id) {
             self.replica.note_run();
         }

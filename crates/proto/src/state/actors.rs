@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Delta, rows::Rows, sends::LatchSends};
+use super::{Delta, rows::Rows, sends::LatchSends, ways_back::WaysBack};
 use crate::{
     ActorType, Blob, Part,
     tables::journal::{Journal, Journaled, counted},
@@ -59,6 +59,8 @@ pub(crate) struct Actors {
     copied: u64,
     #[serde(skip)]
     has_large: bool,
+    #[serde(skip)]
+    pub(super) ways_back: WaysBack,
 }
 
 impl std::ops::Deref for Actors {
@@ -81,10 +83,17 @@ impl Actors {
     }
 
     pub(super) fn set(&mut self, index: u64, slot: u32, actor: Option<Actor>) {
-        let old = self.rows.put(slot, actor);
+        let old = self.replace(slot, actor);
         self.journal.note(index, || (slot, Undo::Row(old)));
     }
 
+    fn replace(&mut self, slot: u32, actor: Option<Actor>) -> Option<Actor> {
+        self.rows
+            .put(slot, actor)
+            .inspect(|old| self.ways_back.note(slot, &old.saved[Part::Body as usize], None))
+    }
+
+    /// For all but its saved bytes.
     pub(super) fn edit(&mut self, index: u64, slot: u32) -> Option<&mut Actor> {
         let actor = self.rows.get_mut(&slot)?;
         self.journal.note(index, || (slot, Undo::Row(Some(actor.clone()))));
@@ -101,6 +110,9 @@ impl Actors {
         tickets: u64,
     ) -> Option<()> {
         let (actor, side) = (self.rows.get_mut(&slot)?, part as usize);
+        if part == Part::Body {
+            self.ways_back.note(slot, &actor.saved[side], Some(delta));
+        }
         let (needs_undo, old_tickets) = (self.journal.needs(index), actor.tickets[side]);
         let patch = |back| Undo::Patch { part, tickets: old_tickets, back };
         if needs_undo && whole.is_none() && delta.is_patch() {
@@ -134,9 +146,12 @@ impl Journaled for Actors {
     fn undo(&mut self, index: u64) {
         while let Some((slot, undo)) = self.journal.pop_after(index) {
             match undo {
-                Undo::Row(old) => drop(self.rows.put(slot, old)),
+                Undo::Row(old) => drop(self.replace(slot, old)),
                 Undo::Patch { part, tickets, back } => {
                     let actor = self.rows.get_mut(&slot).expect("it was patched");
+                    if part == Part::Body {
+                        self.ways_back.note(slot, &actor.saved[part as usize], Some(back.borrowed()));
+                    }
                     back.apply(&mut actor.saved[part as usize]).expect("it was made for these bytes");
                     actor.tickets[part as usize] = tickets;
                     *actor.version_mut(part) -= 1;

@@ -11,7 +11,7 @@ const MB: usize = 1_000_000;
 /// In node 0's rack, and so the first choice for its seats.
 const SPARE: NodeId = NodeId(3);
 
-fn one_zone(seed: u64) -> Lab {
+pub(crate) fn one_zone(seed: u64) -> Lab {
     Lab::new(seed, |setup| {
         make_one_zone(setup);
         Arc::make_mut(&mut setup.cluster).settings.replace_after = Settings::default().replace_after;
@@ -29,7 +29,7 @@ fn learner(world: &World) -> Option<NodeId> {
 
 impl Lab {
     /// Gives [`SHARD`] a state of this size.
-    fn fill(&mut self, bytes: usize) {
+    pub(crate) fn fill(&mut self, bytes: usize) {
         for slot in 0..SLOTS {
             let letter = self.work(carrier(0, slot), ms(1), Span::ZERO);
             self.script(&letter, move |_, state| {
@@ -53,7 +53,7 @@ impl Lab {
     }
 
     #[track_caller]
-    fn expect_service(&mut self, lasts: Span) {
+    pub(crate) fn expect_service(&mut self, lasts: Span) {
         self.load(lasts).iter().for_each(|stop| self.expect_on_time(stop));
     }
 

@@ -3,6 +3,7 @@
 mod attaching;
 mod awaited;
 mod backlogs;
+mod backups;
 mod blame;
 mod bookings;
 mod brakes;

@@ -159,6 +159,7 @@ impl Live for Puppet {
                 return Ok(());
             }
             Input::Start => (Cause::Start, 0),
+            Input::Restored => return Ok(()),
             Input::Message { payload, .. } => (Cause::Message(note_of(payload)), payload.len()),
             Input::Timer { payload, .. } => (Cause::Timer(note_of(payload)), payload.len()),
             Input::Report(report) if report.kind == QUERY => return Ok(()),

@@ -160,9 +160,7 @@ impl Trial<'_> {
             assert!(may_drop || dropped == 0);
             let restores = gaps(|gap| u64::from(gap == Gap::Restored));
             let logged = kept(&self.readers[4], shard).iter().filter(|it| **it == Err(Gap::Restored)).count();
-            // A disk counts as a copy until it sees a commit, so a second election can log one restore again.
-            assert!(restores == logged && logged >= self.restores, "{shard:?}");
-            assert!(self.restores > 0 || logged == 0, "{shard:?} told of a restore that never was");
+            assert!(restores == logged && logged == self.restores, "{shard:?}");
             assert!(
                 notes.iter().all(|it| all.contains(it) && is_wanted(it)),
                 "{shard:?} gave a record of no turn"

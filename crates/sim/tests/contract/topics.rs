@@ -187,8 +187,7 @@ fn a_reader_that_followed_the_wrong_backup_goes_back_exactly_to_what_the_right_o
             lab.run_for(Span::secs(2));
             let (_, back_to, gap) = reader.stored.borrow().found[&SHARD][0];
             assert!(matches!(gap, Err(Gap::Rewritten(_))) && back_to.next == shared, "{gap:?} {back_to:?}");
-            let mut found = reader.found(SHARD);
-            found.dedup_by(|one, other| [*one, *other] == [Err(Gap::Restored); 2]);
+            let found = reader.found(SHARD);
             assert_eq!(found[1..], Vec::from_iter(again.into_iter().chain([Err(Gap::Restored), new])));
         }
     });

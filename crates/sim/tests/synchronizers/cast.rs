@@ -236,7 +236,7 @@ impl Live for Player {
         let mut run = Run { id, previous, node, actor, is_safety, note: NO_NOTE, ..Run::default() };
         (run.head_start, run.started) = (head_start, started);
         match input {
-            Input::Start => run.kind = START.0,
+            Input::Start | Input::Restored => run.kind = START.0,
             Input::Timer { kind: JOINED, payload } => (run.kind, run.key) = (JOINED.0, payload[0].into()),
             Input::Timer { kind, payload } => stage.identify(&mut run, kind, payload),
             Input::Message { from, kind, payload } => {

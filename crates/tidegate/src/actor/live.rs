@@ -68,6 +68,7 @@ impl<A: Actor> Live for Body<A> {
         let mut cx = Context::new(Turn::new(turn, world, &input), &def.latch, questions_asked);
         let handled = match input {
             Input::Start => state.start(&mut cx),
+            Input::Restored => state.restored(&mut cx),
             Input::Report(report) => state.outcome(report.clone().into(), &mut cx),
             Input::Timer { kind: UNANSWERED, payload } => {
                 state.unanswered(QuestionId(u32::from_le_bytes(payload::read_whole(payload)?)), &mut cx)

@@ -67,6 +67,14 @@ pub trait Actor: Serialize + DeserializeOwned + Send + 'static {
         Ok(())
     }
 
+    /// The actor has gone back to an earlier state, by a restore or by a loss that an operator accepted, so the world
+    /// may be ahead of it. This runs once for each restore, before the actor's other ordinary turns. Its failure is
+    /// handled as that of [`start`](Self::start).
+    fn restored(&mut self, cx: &mut Context<'_, Self>) -> Handled {
+        let _ = cx;
+        Ok(())
+    }
+
     /// Hears what became of this actor's sends, its latch's too: failures always, and successes if
     /// [`Terms::report_success`](crate::Terms::report_success) asked. A group has one report.
     ///

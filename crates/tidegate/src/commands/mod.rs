@@ -2,6 +2,7 @@
 
 mod amending;
 mod archive;
+mod backup;
 mod check;
 mod code;
 mod copying;
@@ -75,6 +76,10 @@ pub enum Standard {
     Apply(operate::Apply),
     /// Print the cluster file that is in force
     Layout(layout::Print),
+    /// Write one consistent copy of the serving cluster to a file
+    Backup(backup::Backup),
+    /// Fill the directories of stopped nodes from a backup
+    Restore(backup::Restore),
     /// Issue, revoke and rotate keys
     Key(key::Key),
     /// Ask every node how it is, and say what any shard is waiting for
@@ -113,6 +118,8 @@ impl Standard {
             Self::Node(command) => command.run(app),
             Self::Apply(command) => command.run(),
             Self::Layout(command) => command.run(),
+            Self::Backup(command) => command.run(),
+            Self::Restore(command) => command.run(app),
             Self::Key(command) => command.run(app),
             Self::Status(command) => command.run(),
             Self::Explain(command) => command.run(app),

@@ -152,7 +152,7 @@ impl Node {
     }
 }
 
-fn default_layouts(
+pub(super) fn default_layouts(
     key_file: &Path,
     usual_key_file: &Path,
     cluster_file: Option<&Path>,

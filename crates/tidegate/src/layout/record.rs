@@ -217,6 +217,24 @@ impl Records {
     }
 }
 
+/// The records for the shards of a backup, which `file` holds. Fails if the `present` cluster or rules contradict those
+/// that it was taken under. The caller must examine each shard for this `program`.
+#[cfg(feature = "cli")]
+pub(crate) fn of_backup(
+    file: &Path,
+    (cluster, rules): (&Cluster, Option<&Rules>),
+    present: (&Cluster, &Rules),
+    program: u64,
+) -> Result<Vec<Record>, RecordError> {
+    let (layout, mut keepers) = (Record::new(LAYOUT, facts(cluster)), Record::new(KEEPERS, String::new()));
+    check_facts(&layout.text, &facts(present.0), file, present.0)?;
+    if let Some(rules) = rules {
+        keepers.text = extend_keepers(&keepers, file, cluster, rules)?;
+        extend_keepers(&keepers, file, present.0, present.1)?;
+    }
+    Ok(vec![layout, keepers, Record::new("shapes.txt", format!("{PROGRAM}{program:016x}\n"))])
+}
+
 /// Whether a running node could take up these rules.
 pub(crate) fn check_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
     let record = Record::peek(directory, KEEPERS).map_err(|why| tidegate_node::Error::Open(why.into()))?;

@@ -77,6 +77,26 @@ impl Layout {
         Self::fetch(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key).await
     }
 
+    /// Whether nodes answer at this layout's addresses, and are not from this restore. It waits up to a second.
+    #[cfg(feature = "cli")]
+    pub(crate) fn runs_apart_from(
+        &self,
+        restore: tidegate_node::link::RestoreId,
+        key: &ClientKey,
+    ) -> Result<bool, Error> {
+        let found = self.addresses().iter().filter(|address| !address.ip().is_unspecified());
+        let places = Vec::from_iter(found.map(|&address| Location::Ip(address)));
+        if places.is_empty() {
+            return Ok(false);
+        }
+        let (visitor, began) = (visit(&places, key)?, Instant::now());
+        let nodes = (0..places.len() as u32).map(NodeId).collect();
+        let mut lookup = Lookup::new(nodes, Wanted::Running, Extent::Head, None);
+        let is_over = |_: &Lookup| visitor.restore() == Some(restore) || began.elapsed() > secs(1);
+        futures_lite::future::block_on(run_errand(&visitor, &mut lookup, is_over));
+        Ok(visitor.restore().is_some_and(|theirs| theirs != restore))
+    }
+
     /// The newest version that the nodes at this layout's addresses have agreed on, for one that is starting.
     pub(crate) fn fetch_agreed(&self, keys: &tidegate_node::link::NodeKeys) -> Result<Version, Error> {
         const PATIENCE: Duration = crate::secs(2);

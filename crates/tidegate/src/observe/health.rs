@@ -51,11 +51,9 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
             add(&trouble.name, &trouble.detail, &trouble.advice);
         }
         // The network is not to blame for links whose ends refuse each other.
-        if observation
-            .troubles
-            .iter()
-            .any(|trouble| trouble.stands && matches!(&*trouble.name, "session_refused" | "rules_differ"))
-        {
+        if observation.troubles.iter().any(|trouble| {
+            trouble.stands && matches!(&*trouble.name, "session_refused" | "rules_differ" | "restores_differ")
+        }) {
             continue;
         }
         let unheard = node_names(cluster, observation.unanswering.iter().copied().filter(answers));

@@ -19,8 +19,8 @@ fn four_nodes(site: &Site, edit: impl FnOnce(String) -> String) -> [Running; 4] 
     nodes
 }
 
-pub(crate) fn the_page_on_failures_runs_as_written(site: &Site) {
-    let page = include_str!("../../../../docs/failures.md");
+/// Runs a page's shell commands, which must all succeed, and gives what they printed.
+pub(crate) fn run_page(site: &Site, page: &str) -> String {
     let script: String = page.split("```sh\n").skip(1).map(|it| it.split("```").next().unwrap()).collect();
     let (port, _ports) = ports::reserve(15);
     ["bin", "empty"].into_iter().for_each(|name| fs::create_dir(site.path(name)).unwrap());
@@ -41,7 +41,13 @@ pub(crate) fn the_page_on_failures_runs_as_written(site: &Site) {
     let ended = shell.wait().unwrap();
     _ = kill_process_group(Pid::from_child(&shell), Signal::KILL);
     let log = fs::read_to_string(site.path("log")).unwrap();
-    assert!(ended.success() && log.matches(r#""outcome":"delivered""#).count() == 2, "{log}");
+    assert!(ended.success(), "{log}");
+    log
+}
+
+pub(crate) fn the_page_on_failures_runs_as_written(site: &Site) {
+    let log = run_page(site, include_str!("../../../../docs/failures.md"));
+    assert!(log.matches(r#""outcome":"delivered""#).count() == 2, "{log}");
     assert!(log.contains("would have one replica: crane/0"), "{log}");
 }
 

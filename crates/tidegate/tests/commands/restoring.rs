@@ -4,7 +4,7 @@ use std::{fs, process::Command};
 
 use super::{Site, eventually, four_nodes, note};
 
-fn copy(site: &Site, from: &str, to: &str) {
+pub(crate) fn copy(site: &Site, from: &str, to: &str) {
     _ = fs::remove_dir_all(site.path(to));
     assert!(
         Command::new("cp").arg("-a").args([from, to].map(|it| site.path(it))).status().unwrap().success()

@@ -142,7 +142,7 @@ impl Executor {
     /// A turn has returned.
     #[inline]
     pub(super) fn note_sound(&mut self, slot: u32, cause: &Cause) {
-        if !matches!(cause, Cause::Message { .. } | Cause::Start)
+        if !matches!(cause, Cause::Message { .. } | Cause::Start { .. })
             && let proven = &mut self.occupancy(slot).proven
             && !proven.contains(&cause.kind())
         {

@@ -27,7 +27,7 @@ impl Executor {
         let (Some(era), Some((id, inbound))) = (actor.redoable_in, member) else { return false };
         // A report that waits says for how long its actor has stood still.
         let has_reports = || schedule.length(Queue::PendingReports { slot: item.slot }) > 0;
-        (view.host.net.is_in_era(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
+        (view.host.net.eras.is_in(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
             && view.now.upper + view.host.net.step.tick / 2 < inbound.message.expires()
             && group_of_item(item).is_none()
             && !item.is_long()

@@ -84,7 +84,7 @@ impl Around<'_> {
     fn can_pass(&self, slot: u32, queue: Option<Queue>, cost: Span) -> bool {
         let Some((member, redoable_in)) = self.executor.holder(slot) else { return false };
         let holder = self.schedule.get(member);
-        redoable_in.is_some_and(|era| self.net.is_in_era(era))
+        redoable_in.is_some_and(|era| self.net.eras.is_in(era))
             && cost <= LONG_TURN
             && holder.is_some_and(|holder| holder.queue() != queue)
     }

@@ -315,8 +315,8 @@ impl Router {
                     cx.host.net.send_to(sender, step.at_once(Lane::Prompt), incomplete);
                 }
                 Action::EndEra(era) => {
-                    cx.host.net.end_era(era);
-                    cx.log.era = cx.host.net.era;
+                    cx.host.net.eras.end(era);
+                    cx.log.era = cx.host.net.eras.latest();
                 }
             }
         }
@@ -434,7 +434,7 @@ fn present(cx: &Context) -> Present {
         drift_ppm: net.drift_ppm(),
         is_strained: step.strained,
         link_queue: net.planned_queue(),
-        era: net.era,
+        era: net.eras.latest(),
         retry_after: net.cluster.settings.retry_after(),
     }
 }

@@ -183,7 +183,11 @@ pub(super) fn begin_dating(cx: &mut Context) {
         return;
     }
     // If any turn has run, it may have been one.
-    let has_run = cx.state().actors.values().any(|actor| actor.started || actor.latch_version > 0);
+    let has_run = cx
+        .state()
+        .actors
+        .iter()
+        .any(|(&slot, actor)| cx.state().has_started(slot) || actor.latch_version > 0);
     let undated = has_run.then(|| ClosingTurn::by(cx.shard, cx.now));
     cx.log.record(Op::Guard(GuardChange::BeginDating { undated }));
 }

@@ -26,6 +26,7 @@ use crate::{
 pub(in crate::leader) fn note_restore(cx: &mut Context) {
     cx.log.record(recorder::of_restore(&cx.host));
     topics::note_restore(cx);
+    cx.log.record(Op::OweRestored);
     note_going_back(cx);
 }
 

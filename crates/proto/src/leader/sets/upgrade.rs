@@ -74,7 +74,7 @@ fn with_undated_stops(view: View) -> BTreeSet<u32> {
             |kind| recorded.contains(&(slot, kind)) || ring.start().next > 0 && actor.latch_version > 0;
         kinds.iter().any(|&kind| may_have_had(kind) && is_unpaired(slot, kind, Part::Latch))
             // Not every ordinary stop had a record or a date.
-            || actor.started
+            || view.state.has_started(slot)
                 && rules.named_stops().any(|kind| is_unpaired(slot, kind, Part::Body))
     });
     stopped.map(|(&slot, _)| slot).collect()

@@ -1,0 +1,107 @@
+//! Which [restore](tidegate_link::RestoreId) a node's data is from, and what the node does when others have another.
+//!
+//! A node with no data follows the others. One with data never changes its restore: if the cluster has had a later one,
+//! the node stops, and does not start on that data again. Its data may be newer than the backup, so it is kept.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tidegate_link::{Descent, Link, RestoreId};
+use tidegate_proto::{Node, observe::Trouble};
+use tidegate_store::{OpenError, Record, Replacement};
+
+use crate::Error;
+
+const RESTORES_DIFFER: Trouble = Trouble::condition(
+    "restores_differ",
+    "restore the nodes that were left out, with the same file and `--id`; or, if one node was restored by mistake, \
+     start it with an empty directory",
+);
+
+/// The restore that this directory is from. Its node may be running.
+pub fn restore_of(data_dir: &Path) -> Result<RestoreId, Error> {
+    Ok(read(data_dir, Replacement::RESTORE_RECORD)?.unwrap_or_default())
+}
+
+/// Says in a directory that it is from this restore.
+pub fn restore_record(restore: RestoreId) -> Record {
+    Record::new(Replacement::RESTORE_RECORD, format!("{restore}\n"))
+}
+
+fn read(data_dir: &Path, name: &'static str) -> Result<Option<RestoreId>, Error> {
+    let path = data_dir.join(name);
+    if !path.exists() {
+        return Ok(None);
+    }
+    let record = Record::peek(data_dir, name).map_err(|why| Error::Open(Arc::new(why)))?;
+    let restore = record.text.trim().parse().ok().filter(|_| record.is_verified);
+    restore.map(Some).ok_or_else(|| Error::Open(Arc::new(OpenError::DamagedRecord(path))))
+}
+
+pub(crate) struct RestoreWatch {
+    data_dir: PathBuf,
+    has_data: bool,
+}
+
+impl RestoreWatch {
+    /// Fails if the node has once heard that it was left out. Call it before the link is used.
+    pub(crate) fn start(data_dir: &Path, link: &mut Link, node: &Node) -> Result<Self, Error> {
+        if let Some(restore) = read(data_dir, Replacement::LEFT_OUT_RECORD)? {
+            return Err(Error::LeftOut { directory: data_dir.into(), restore });
+        }
+        let has_data = node.has_data();
+        link.set_descent(Descent { restore: restore_of(data_dir)?, has_data });
+        Ok(Self { data_dir: data_dir.into(), has_data })
+    }
+
+    /// Call it in each cycle. After an error the node must not go on.
+    #[inline]
+    pub(crate) fn tend(&mut self, link: &mut Link, node: &mut Node) -> Result<(), Error> {
+        if !self.has_data && node.has_data() {
+            self.has_data = true;
+            link.set_descent(Descent { has_data: true, ..link.descent() });
+        }
+        match link.poll_other_restore() {
+            Some((other, theirs)) => self.hear(link, node, other, theirs),
+            None => Ok(()),
+        }
+    }
+
+    #[cold]
+    fn hear(
+        &self,
+        link: &mut Link,
+        node: &mut Node,
+        other: tidegate_proto::NodeId,
+        theirs: Descent,
+    ) -> Result<(), Error> {
+        let (own, heard) = (link.descent().restore, link.heard_restores());
+        if !self.has_data {
+            if let Some(restore) = heard.prevailing().filter(|&it| it != own) {
+                // First, so that no data of that restore is ever on a disk which names another.
+                restore_record(restore).rewrite(&self.data_dir).map_err(|why| Error::Disk(Arc::new(why)))?;
+                let ended = link.set_descent(Descent { restore, has_data: false });
+                ended.into_iter().for_each(|peer| node.handle_session_end(peer));
+            }
+        } else if let Some(restore) = heard.replacing(own) {
+            // Without this it would serve at a later start, if the restored nodes were down or cut off then.
+            let record = Record::new(Replacement::LEFT_OUT_RECORD, format!("{restore}\n"));
+            if let Err(why) = record.rewrite(&self.data_dir) {
+                tracing::error!(%why, "cannot note that this node was left out of a restore");
+            }
+            return Err(Error::LeftOut { directory: self.data_dir.clone(), restore });
+        } else if theirs.has_data {
+            let side = |it: RestoreId| match it.number {
+                0 => "was never restored".into(),
+                _ => format!("is from restore {it}"),
+            };
+            let name =
+                node.cluster().nodes.get(other.0 as usize).map_or("a new node".into(), |it| it.name.clone());
+            let detail = format_args!("it {}, and {name} {}", side(own), side(theirs.restore));
+            node.report_trouble(RESTORES_DIFFER, detail);
+        }
+        Ok(())
+    }
+}

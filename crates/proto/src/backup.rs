@@ -1,0 +1,115 @@
+//! A backup is one *cut*: each shard's state as it was when its leader's node first heard of that cut.
+//!
+//! Every envelope carries its sender's era, through relays and clients too, so that is a logical
+//! clock. A client first *plans* the cut with every leader, under a number that none has reached, and then begins its era.
+//!
+//! # Why it is safe
+//!
+//! A leader copies its state before it acts on any envelope of that era, and logs the era in its next entry. The copy
+//! counts only once that entry is committed. So each later entry that counts was made by a leader in that era, and
+//! whoever holds one is in it too, also after a restart. Whatever rests on such an entry thus arrives with the era, and
+//! lands after its receiver's cut.
+//!
+//! So no shard's copy has an effect whose cause another's lacks. Together they are what a blackout could have left, and
+//! a restore starts from them as from one.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Cluster, NodeId, Position, Rope, ShardId, Snapshot, StoredShard,
+    replication::{Seats, meta_of_restored},
+};
+
+/// What goes with one shard's state in a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ShardCut {
+    pub shard: ShardId,
+    pub position: Position,
+    pub seats: Seats,
+    /// The number of the layout's version at its leader.
+    pub version: u32,
+    /// Of the state.
+    pub bytes: u64,
+}
+
+impl ShardCut {
+    /// What a restore puts on a node's disk. One with no seat only learns where the shard is.
+    pub fn stored_on(&self, node: NodeId, cluster: &Cluster, state: &Rope) -> Option<StoredShard> {
+        let is_seated = self.seats.seated().any(|it| it == node);
+        let has_replica =
+            self.seats.members.contains(&node) || cluster.shard(self.shard)?.members.contains(&node);
+        has_replica.then(|| StoredShard {
+            shard: self.shard,
+            meta: meta_of_restored(self.position, self.seats, is_seated),
+            snapshot: is_seated.then(|| Snapshot { position: self.position, bytes: state.clone() }),
+            ..StoredShard::default()
+        })
+    }
+}
+
+/// What a client that takes a backup is given, in order. Several shards' parts alternate.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Piece {
+    /// Comes first. Only the keys of the cluster that made the cut [accept](crate::Notary::accepts) its proof.
+    Cut {
+        number: u32,
+        proof: u64,
+    },
+    Shard(ShardCut),
+    /// The next bytes of a shard's state.
+    Part(ShardId, crate::Blob),
+    /// Only now are the pieces a backup.
+    End,
+}
+
+/// Why one try at a backup has failed. Its pieces are of no use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum Setback {
+    #[error("takes orders only from an operator's key")]
+    Forbidden,
+    #[error("is in another backup")]
+    Busy,
+    #[error("has lost its leader or its quorum")]
+    Lost,
+    #[error("has no leader that answers")]
+    Silent,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    Plan,
+    /// Only keeps the cut from being dropped.
+    Keep,
+    /// All before this offset has come.
+    Encode {
+        from: u64,
+    },
+    Fetch {
+        ticket: u64,
+        offset: u64,
+        bytes: u32,
+    },
+    Release,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    /// With what the client needs to begin the cut.
+    Planned {
+        proof: u64,
+    },
+    /// Its node has heard of that cut already.
+    Past,
+    Kept,
+    /// The state can be fetched up to `until`.
+    Encoded {
+        about: ShardCut,
+        until: u64,
+    },
+    Part {
+        ticket: u64,
+        offset: u64,
+        bytes: crate::Blob,
+    },
+    Failed(Setback),
+}

@@ -1,0 +1,262 @@
+//! A client's one try at a [backup](crate::backup). It repeats each request, so a replica repeats nothing.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::Client;
+use crate::{
+    Blob, Instant, Lane, NodeId, Peer, Pool, ShardId, Span,
+    backup::{Answer, Piece, Request, Setback},
+    net::{
+        Net,
+        download::{Pacer, ROUND_BYTES},
+        frame::Frame,
+    },
+    operations::Operation,
+};
+
+/// So many nodes are fetched from at once, each as fast as a replica that catches up.
+const SOURCES_MAX: usize = 4;
+const REPEAT_AFTER: Span = Span::millis(100);
+const KEEP_EVERY: Span = Span::millis(500);
+const PATIENCE: Span = Span::secs(5);
+/// Their answers must fit the socket's buffer together.
+const ASKED_PER_TICK: usize = 64;
+/// Nothing more is fetched while the program has yet to take this much.
+const UNTAKEN_BYTES_MAX: usize = 8 << 20;
+/// Nor beyond this much after a part that is missing.
+const AHEAD_BYTES_MAX: u64 = 4 * ROUND_BYTES as u64;
+
+pub(super) struct Backup {
+    number: u32,
+    /// Of that cut, once a leader has planned it.
+    proof: u64,
+    is_cut: bool,
+    unfinished: BTreeMap<ShardId, Source>,
+    slots: [(Pacer, Option<Fetching>); SOURCES_MAX],
+    pieces: VecDeque<Piece>,
+    untaken_bytes: usize,
+    setback: Option<(ShardId, Setback)>,
+}
+
+struct Source {
+    /// The leader that has planned the cut.
+    node: Option<NodeId>,
+    heard: Instant,
+    due: Instant,
+}
+
+struct Fetching {
+    shard: ShardId,
+    node: NodeId,
+    /// `None` until its first portion is encoded.
+    total: Option<u64>,
+    encoded: u64,
+    asked: u64,
+    /// By offset, from the first that is missing.
+    parts: BTreeMap<u64, Part>,
+}
+
+enum Part {
+    Asked { ticket: u64, bytes: usize },
+    Here(Blob),
+}
+
+impl Client {
+    /// Begins a try at a backup, in place of any other.
+    pub fn begin_backup(&mut self, now: Instant) {
+        self.net.set_now(now);
+        self.end_backup();
+        let source = || Source { node: None, heard: now, due: now };
+        self.backup = Some(Box::new(Backup {
+            number: self.net.eras.latest_cut().max(self.last_cut_tried).saturating_add(1),
+            proof: 0,
+            is_cut: false,
+            unfinished: (0..self.net.cluster.shards.len() as u32).map(|it| (ShardId(it), source())).collect(),
+            slots: Default::default(),
+            pieces: VecDeque::new(),
+            untaken_bytes: 0,
+            setback: None,
+        }));
+    }
+
+    /// The try is over after [`Piece::End`] or a setback.
+    pub fn poll_backup(&mut self) -> Option<Result<Piece, (ShardId, Setback)>> {
+        let backup = self.backup.as_mut()?;
+        let next = match (backup.setback, backup.pieces.pop_front()) {
+            (Some(setback), _) => Err(setback),
+            (None, Some(piece)) => Ok(piece),
+            (None, None) => Ok(backup.unfinished.is_empty().then_some(Piece::End)?),
+        };
+        match &next {
+            Ok(Piece::Cut { .. } | Piece::Shard(_)) => {}
+            Ok(Piece::Part(_, bytes)) => backup.untaken_bytes -= bytes.len(),
+            Ok(Piece::End) | Err(_) => self.end_backup(),
+        }
+        Some(next)
+    }
+
+    fn end_backup(&mut self) {
+        let Some(backup) = self.backup.take() else { return };
+        for (&shard, source) in &backup.unfinished {
+            ask(&mut self.net, (shard, source.node), backup.number, Request::Release);
+        }
+        // No answer to this try may pass for one to the next.
+        self.last_cut_tried = backup.number;
+    }
+}
+
+impl Backup {
+    pub(super) fn handle(
+        &mut self,
+        net: &mut Net,
+        (shard, from): (ShardId, NodeId),
+        number: u32,
+        answer: Answer,
+    ) {
+        let now = net.now();
+        let Some(source) = self.unfinished.get_mut(&shard).filter(|_| number == self.number) else { return };
+        if self.is_cut && source.node != Some(from) {
+            return;
+        }
+        source.heard = now;
+        let slot = self.slots.iter_mut().find(|(_, it)| it.as_ref().is_some_and(|it| it.shard == shard));
+        match (answer, slot) {
+            (Answer::Planned { proof }, _) if !self.is_cut => {
+                (self.proof, source.node, source.due) = (proof, Some(from), now + KEEP_EVERY)
+            }
+            (Answer::Past, _) if number == u32::MAX => self.setback = Some((shard, Setback::Lost)),
+            (Answer::Past, _) if !self.is_cut => {
+                self.number = net.eras.latest_cut().max(number).saturating_add(1);
+                self.unfinished.values_mut().for_each(|it| (it.node, it.due) = (None, now));
+            }
+            (Answer::Encoded { about, until }, Some((_, Some(fetching)))) => {
+                fetching.encoded = fetching.encoded.max(until);
+                self.pieces
+                    .extend(fetching.total.replace(about.bytes).is_none().then_some(Piece::Shard(about)));
+            }
+            (Answer::Part { ticket, offset, bytes }, Some((pacer, Some(fetching)))) => {
+                pacer.handle_answer(now, ticket);
+                if let Some(part) = fetching.parts.get_mut(&offset)
+                    && matches!(*part, Part::Asked { bytes: wanted, .. } if wanted == bytes.len())
+                {
+                    *part = Part::Here(bytes);
+                }
+            }
+            (Answer::Failed(setback), _) => self.setback = Some((shard, setback)),
+            _ => {}
+        }
+    }
+
+    pub(super) fn advance(&mut self, net: &mut Net) {
+        let now = net.now();
+        if !self.is_cut && self.unfinished.values().all(|it| it.node.is_some()) {
+            self.is_cut = true;
+            net.eras.begin_cut(self.number, self.proof);
+            self.pieces.push_back(Piece::Cut { number: self.number, proof: self.proof });
+            self.unfinished.values_mut().for_each(|it| it.due = now);
+        }
+        if self.is_cut {
+            (0..SOURCES_MAX).for_each(|at| self.tend_slot(net, at));
+        }
+        if !net.step.on_tick {
+            return;
+        }
+        let mut due = Vec::from_iter(self.unfinished.iter_mut().filter(|(_, it)| it.due <= now));
+        due.sort_by_key(|(_, it)| it.due);
+        for (&shard, source) in due.into_iter().take(ASKED_PER_TICK) {
+            let mut fetchings = self.slots.iter().flat_map(|(_, it)| it);
+            let (request, wait) = match source.node {
+                None => (Request::Plan, REPEAT_AFTER),
+                _ if let Some(next) =
+                    fetchings.find(|it| it.shard == shard).and_then(Fetching::next_portion) =>
+                {
+                    (next, REPEAT_AFTER)
+                }
+                _ => (Request::Keep, KEEP_EVERY),
+            };
+            ask(net, (shard, source.node), self.number, request);
+            source.due = now + wait;
+            if now - source.heard > PATIENCE {
+                self.setback = Some((shard, Setback::Silent));
+            }
+        }
+    }
+
+    fn tend_slot(&mut self, net: &mut Net, at: usize) {
+        if let (pacer, Some(fetching)) = &mut self.slots[at] {
+            let had_parts = !fetching.parts.is_empty();
+            while let Some(first) =
+                fetching.parts.first_entry().filter(|it| matches!(it.get(), Part::Here(_)))
+                && let Part::Here(bytes) = first.remove()
+            {
+                self.untaken_bytes += bytes.len();
+                self.pieces.push_back(Piece::Part(fetching.shard, bytes));
+            }
+            if fetching.total != Some(fetching.asked) || !fetching.parts.is_empty() {
+                if let Some(next) = fetching.next_portion().filter(|_| had_parts) {
+                    self.unfinished.entry(fetching.shard).and_modify(|it| it.due = net.now() + REPEAT_AFTER);
+                    ask(net, (fetching.shard, Some(fetching.node)), self.number, next);
+                } else if self.untaken_bytes < UNTAKEN_BYTES_MAX {
+                    fetching.ask_for_parts(net, pacer, self.number);
+                }
+                return;
+            }
+            ask(net, (fetching.shard, Some(fetching.node)), self.number, Request::Release);
+            self.unfinished.remove(&fetching.shard);
+            self.slots[at].1 = None;
+        }
+        // One shard of a node at a time, since each slot has its own pace.
+        let is_free = |node| self.slots.iter().flat_map(|(_, it)| it).all(|it| it.node != node);
+        let mut sources = self.unfinished.iter().filter_map(|(&shard, it)| Some((shard, it.node?)));
+        if let Some((shard, node)) = sources.find(|&(_, node)| is_free(node)) {
+            self.slots[at].1 =
+                Some(Fetching { shard, node, total: None, encoded: 0, asked: 0, parts: BTreeMap::new() });
+            self.unfinished.entry(shard).and_modify(|it| it.due = net.now() + REPEAT_AFTER);
+            ask(net, (shard, Some(node)), self.number, Request::Encode { from: 0 });
+        }
+    }
+}
+
+impl Fetching {
+    fn next_portion(&self) -> Option<Request> {
+        (self.asked == self.encoded && self.parts.is_empty()).then_some(Request::Encode { from: self.asked })
+    }
+
+    fn ask_for_parts(&mut self, net: &mut Net, pacer: &mut Pacer, number: u32) {
+        pacer.give_up(net);
+        let end = self.encoded.min(self.parts.keys().next().unwrap_or(&self.asked) + AHEAD_BYTES_MAX);
+        loop {
+            let lost = self.parts.iter().find_map(|(&offset, part)| match *part {
+                Part::Asked { ticket, bytes } if !pacer.awaits(ticket) => Some((offset, bytes)),
+                _ => None,
+            });
+            let (offset, least) = lost.unwrap_or((self.asked, 0));
+            if lost.is_none() && offset >= end {
+                return;
+            }
+            let Some((ticket, allowed)) = pacer.ask(net, (self.shard, Pool::Planning), self.node, least)
+            else {
+                return;
+            };
+            let bytes = if lost.is_some() { least } else { allowed.min((self.encoded - offset) as usize) };
+            self.parts.insert(offset, Part::Asked { ticket, bytes });
+            self.asked = self.asked.max(offset + bytes as u64);
+            ask(
+                net,
+                (self.shard, Some(self.node)),
+                number,
+                Request::Fetch { ticket, offset, bytes: bytes as u32 },
+            );
+        }
+    }
+}
+
+fn ask(net: &mut Net, (shard, node): (ShardId, Option<NodeId>), number: u32, request: Request) {
+    let frame = Frame::Operation { shard, what: Box::new(Operation::CutRequest { number, request }) };
+    let send_by = net.step.at_once(Lane::Prompt);
+    if let Some(node) = node {
+        return net.send(Peer::Node(node), send_by, frame);
+    }
+    net.send_to_replicas(shard, send_by, &frame);
+    net.doubt_replicas(shard);
+}

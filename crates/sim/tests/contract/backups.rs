@@ -1,0 +1,152 @@
+//! Backups of large shards, and what a node remembers of a cut or a restore.
+
+use std::{cell::Cell, collections::BTreeSet, rc::Rc};
+
+use tidegate_proto::{history::Gap, *};
+use tidegate_sim::{Conditions, Rng};
+
+use crate::{
+    healing::one_zone,
+    lab::*,
+    seats::{CHANGES, SHARD},
+    topics::{Reader, all_of},
+};
+
+fn era(cut: u32, commits: u32) -> u64 {
+    u64::from(cut) << 32 | u64::from(commits)
+}
+
+#[test]
+fn a_large_shard_is_backed_up_over_a_lossy_link_and_loses_no_stop() {
+    one_zone(1).run(|lab| {
+        lab.fill(12 << 20);
+        let (taker, backup) = lab.begin_backup(Grant::everything());
+        let loss = move |ends: [Peer; 2]| if ends.contains(&Peer::Client(taker)) { 0.01 } else { 0.0 };
+        lab.impair_each(move |from, to| Conditions { loss: loss([from, to]), ..Conditions::PERFECT });
+        let began = lab.now();
+        while !backup.borrow().is_whole {
+            assert!(lab.now() - began < Span::secs(30) && backup.borrow().setbacks.is_empty());
+            lab.expect_service(ms(50));
+        }
+        let mut first = [0; 64];
+        Rng::with_seed(3).fill(&mut first);
+        let backup = backup.take();
+        assert!(backup.shards.values().all(|(cut, state)| cut.bytes == state.len() as u64));
+        assert!(backup.shards.values().any(|(_, state)| state.windows(first.len()).any(|it| it == first)));
+    });
+}
+
+#[test]
+fn nodes_that_all_restart_are_still_in_the_era_of_their_cut() {
+    let mut lab = one_zone(1);
+    let (taker, backup) = lab.begin_backup(Grant::everything());
+    assert!(lab.run_until(Span::secs(5), |_| backup.borrow().is_whole));
+    lab.run_for(ms(500));
+    [taker, lab.client].into_iter().for_each(|client| lab.kill(Peer::Client(client)));
+    lab.nodes().for_each(|node| lab.cut_power(node));
+    let counts = Rc::new(Cell::new([0; 2]));
+    let (counted, mut greeted) = (counts.clone(), BTreeSet::new());
+    lab.tamper(move |from, to, envelope| {
+        let (mut without, mut counts) = (envelope.clone(), counted.get());
+        set_era(&mut without, 0);
+        // A session's first envelope is a greeting, which has no frames.
+        counts[usize::from(without == *envelope)] += u32::from(from == node(0) && !greeted.insert(to));
+        counted.set(counts);
+    });
+    lab.nodes().for_each(|node| lab.restart(node));
+    lab.run_for(ms(500));
+    assert!(matches!(counts.get(), [(1..), 0]), "{counts:?}");
+}
+
+#[test]
+fn an_accepted_loss_is_a_further_restore_though_its_survivor_has_run_since_the_first() {
+    for (missing, new) in [([0, 1], [3, 4]), ([1, 2], [3, 4]), ([0, 1], [3, 1]), ([1, 2], [3, 2])] {
+        let (mut lab, missing, new) = (one_zone(1), missing.map(NodeId), new.map(NodeId));
+        let (_, backup) = lab.begin_backup(Grant::everything());
+        assert!(lab.run_until(Span::secs(5), |_| backup.borrow().is_whole));
+        lab.restore(&backup.borrow());
+        lab.nodes().for_each(|node| lab.restart(node));
+        lab.replace_client();
+        let reader = Reader::start(&mut lab, all_of("*"));
+        let gaps = || Vec::from_iter(reader.stored.borrow().found[&SHARD].iter().map(|(.., found)| *found));
+        lab.run_for(Span::secs(3));
+        assert_eq!(gaps(), [Err(Gap::Restored)]);
+        missing.into_iter().for_each(|node| lab.cut_power(node));
+        lab.run_for(CHANGES);
+        for _ in 0..10 {
+            lab.order_as(lab.client, SHARD, Order::GoOnAlone { missing, new });
+            for node in [new[0], missing[0], missing[1]] {
+                lab.order_as(lab.client, SHARD, Order::GoOnWithout { missing: node, new: node });
+            }
+        }
+        lab.stop_crane();
+        lab.run_for(Span::secs(3));
+        assert_eq!(gaps(), [Err(Gap::Restored); 2], "without {missing:?}, with {new:?}");
+    }
+}
+
+#[test]
+fn a_client_that_has_named_nearly_the_last_era_keeps_no_backup_from_being_taken() {
+    let mut lab = one_zone(1);
+    let broken = Peer::Client(lab.client);
+    lab.tamper(move |from, _, envelope| {
+        if from == broken {
+            set_era(envelope, era(u32::MAX - 1, 0));
+        }
+    });
+    lab.stop_crane();
+    lab.kill(broken);
+    let (taker, first) = lab.begin_backup(Grant::everything());
+    assert!(lab.run_until(Span::secs(5), |_| first.borrow().is_whole));
+    lab.kill(Peer::Client(taker));
+    lab.nodes().for_each(|node| lab.cut_power(node));
+    lab.nodes().for_each(|node| lab.restart(node));
+    let (_, second) = lab.begin_backup(Grant::everything());
+    assert!(lab.run_until(Span::secs(20), |_| second.borrow().is_whole));
+}
+
+#[test]
+fn a_client_that_keeps_naming_later_eras_spoils_no_backup() {
+    for (ahead, commits) in [(0, u32::MAX), (1, 0), (u32::MAX, u32::MAX)] {
+        let (mut lab, taken) = (one_zone(1), Rc::new(Cell::new(0_u32)));
+        let (broken, last_cut) = (Peer::Client(lab.client), taken.clone());
+        lab.tamper(move |from, _, envelope| {
+            if from == broken {
+                set_era(envelope, era(last_cut.get().saturating_add(ahead), commits));
+            }
+        });
+        for cut in 1..=3 {
+            let (_, backup) = lab.begin_backup(Grant::everything());
+            lab.expect_service(Span::secs(1));
+            assert!(
+                backup.borrow().is_whole && backup.borrow().setbacks.is_empty(),
+                "{ahead} ahead of {cut}"
+            );
+            taken.set(cut);
+        }
+    }
+}
+
+#[test]
+fn a_node_takes_a_cut_that_it_has_missed_from_any_client_that_has_heard_of_it() {
+    let mut lab = one_zone(1);
+    let (_, backup) = lab.begin_backup(Grant::everything());
+    assert!(lab.run_until(Span::secs(5), |_| backup.borrow().is_whole));
+    lab.kill(node(0));
+    lab.replace_disk(NodeId(0), Default::default());
+    let carrier = lab.add_client(Grant { operator: false, ..Grant::everything() });
+    lab.impair_each(move |from, to| match [from, to] {
+        ends if ends.contains(&node(0)) && !ends.contains(&Peer::Client(carrier)) => Conditions::CUT,
+        _ => Conditions::PERFECT,
+    });
+    let has_named_it = Rc::new(Cell::new(false));
+    let named = has_named_it.clone();
+    lab.run_for(Span::secs(1));
+    lab.tamper(move |from, _, envelope| {
+        let mut with_cut = envelope.clone();
+        set_era(&mut with_cut, era(1, 0));
+        named.set(named.get() || from == node(0) && with_cut == *envelope);
+    });
+    lab.restart(NodeId(0));
+    assert!(lab.run_until(Span::secs(10), |_| has_named_it.get()));
+}

@@ -1,0 +1,355 @@
+//! `backup` and `restore`, and the nodes, disks and clients that a restore leaves behind.
+
+use std::{ops::Range, time::UNIX_EPOCH};
+
+use tidegate::Attachment;
+
+use super::{applying::status, failing::run_page, restoring::copy, retiring::four_nodes, *};
+
+/// What `history` says of a restore.
+const RESTORED: &str = "goes on from a copy";
+
+/// Sends a note to `crane/0` from a new client, and gives all that the crane has.
+#[track_caller]
+fn notes_with(site: &Site, number: u32) -> Vec<u32> {
+    note(&site.client("operator").unwrap(), number)
+}
+
+/// Leaves the nodes running, with note 1 in the file `backup`, and note 2 after it.
+fn back_up(site: &Site) -> [Running; 3] {
+    let nodes = site.nodes();
+    notes_with(site, 1);
+    assert!(site.run("backup backup").unwrap().contains("5 shards"));
+    notes_with(site, 2);
+    nodes
+}
+
+/// The start of a command for one restore on several machines.
+fn restore_with_id() -> String {
+    format!("restore backup --id {}", UNIX_EPOCH.elapsed().unwrap().as_secs())
+}
+
+fn start(site: &Site, numbers: Range<usize>) -> Vec<Running> {
+    numbers.map(|number| site.node(number)).collect()
+}
+
+/// The node ends by itself, and from then on says why at each start, whether or not any other node runs.
+#[track_caller]
+fn assert_left_out(site: &Site, number: usize, node: &mut Running) {
+    eventually(|| node.child.try_wait().unwrap().is_some_and(|it| !it.success()));
+    site.fails(&format!("node node-{number}"), "restored from a backup");
+}
+
+/// Ends the holds of the restore and of the restart that it took.
+fn release(site: &Site) {
+    eventually(|| site.run("release machines").is_ok());
+    site.run("release restart").unwrap();
+}
+
+fn hoist(client: &Client) -> Attachment {
+    let hoist = client.attach(client.directory().endpoint("hoist/0").unwrap());
+    hoist.blocking_attached().unwrap();
+    hoist
+}
+
+/// Has `crane/0`, which has no trip, command its hoist.
+fn command_lift(client: &Client, container: &str) {
+    let (crane, terms) = (client.directory().nth::<Crane>(0).unwrap(), Terms::control(secs(1)));
+    eventually(|| {
+        _ = client.send(crane, &locked(container), terms).unwrap();
+        client.send(crane, &lift(container), terms).unwrap().blocking_outcome().is_delivered()
+    });
+}
+
+pub(crate) fn the_page_on_backups_runs_as_written(site: &Site) {
+    let log = run_page(site, include_str!("../../../../docs/backups.md"));
+    let history = log.split("+ tidegate history").nth(1).unwrap();
+    assert!(
+        history.contains(RESTORED) && history.contains("crane/0") && !history.contains("crane/1"),
+        "{log}"
+    );
+}
+
+pub(crate) fn a_restore_holds_machines_and_tells_readers_once(site: &Site) {
+    let nodes = back_up(site);
+    site.run("send crane/0 stop --priority safety --within 10s").unwrap();
+    site.run("history --cursor cursor").unwrap();
+    site.fails("restore backup", "stop every node first");
+    drop(nodes);
+    assert!(site.run("restore backup").unwrap().contains("before-restore-"));
+    let _nodes = site.nodes();
+    assert_eq!(notes_with(site, 3), [1, 3]);
+    let news = site.run("history --cursor cursor").unwrap();
+    assert!(news.contains("GAP") && news.matches(RESTORED).count() == 5, "{news}");
+
+    let client = site.client("operator").unwrap();
+    let mut hoist = hoist(&client);
+    command_lift(&client, "before");
+    release(site);
+    command_lift(&client, "after");
+    let command = std::iter::repeat_with(|| hoist.blocking_next()).find_map(|signal| match signal.unwrap() {
+        tidegate::Signal::Command(command) => Some(command),
+        _ => None,
+    });
+    assert_eq!(command.unwrap().message(), Some(lift("after")));
+}
+
+pub(crate) fn a_client_that_runs_through_two_restores_gets_the_answers_of_each(site: &Site) {
+    let (mut nodes, client) = (back_up(site), site.client("operator").unwrap());
+    assert_eq!(note(&client, 3), [1, 2, 3]);
+    for number in [4, 5] {
+        drop(nodes);
+        site.run("restore backup").unwrap();
+        nodes = site.nodes();
+        let (crane, terms) = (client.directory().nth::<Crane>(0).unwrap(), Terms::normal(secs(2)));
+        eventually(|| client.blocking_ask::<Notes, _, _>(crane, &Query, terms).is_ok());
+        assert_eq!(note(&client, number), [1, number]);
+    }
+}
+
+pub(crate) fn a_node_that_ran_through_a_restore_stops_and_empty_disks_catch_up(site: &Site) {
+    let [first, second, mut old] = back_up(site);
+    old.pause();
+    drop((first, second));
+    copy(site, "data/node-0", "old-0");
+    site.fails("restore backup --node node-0", "--id");
+    let restore = restore_with_id();
+    site.run(&format!("{restore} --node node-0")).unwrap();
+    let mut first = site.node(0);
+    eventually(|| site.path("data/node-0/started").exists());
+    site.run(&format!("{restore} --node node-1")).unwrap();
+    let _second = site.node(1);
+    old.signal(Signal::CONT);
+    assert_left_out(site, 2, &mut old);
+
+    fs::rename(site.path("data/node-2"), site.path("old-2")).unwrap();
+    let _third = site.node(2);
+    assert_eq!(notes_with(site, 3), [1, 3]);
+    release(site);
+    // A second disk may go bad only once the first has caught up.
+    eventually(|| site.run("status").is_ok());
+    drop(first);
+    site.fails(&format!("{restore} --node node-0"), "later than");
+    copy(site, "old-0", "data/node-0");
+    first = site.node(0);
+    assert_left_out(site, 0, &mut first);
+    assert_eq!(notes_with(site, 4), [1, 3, 4]);
+
+    // The backup is then only an old disk of the restored cluster.
+    site.run(&format!("{restore} --node node-0")).unwrap();
+    first = site.node(0);
+    first.says("is ready");
+    assert_eq!(notes_with(site, 5), [1, 3, 4, 5]);
+}
+
+/// With copies of directories this is mounts-7, tokens-4 and admitted-10.
+pub(crate) fn one_of_a_pair_that_is_left_out_undoes_no_restore_though_the_third_starts_late(site: &Site) {
+    site.append_fourth_node();
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), file + "[settings]\nreplace_after = '1h'\n").unwrap();
+    let [first, second, third, spare] = four_nodes(site);
+    notes_with(site, 1);
+    drop(third);
+    eventually(|| status(site).contains("to stand in for node-2"));
+    site.run("backup backup").unwrap();
+    notes_with(site, 2);
+    drop((first, second, spare));
+    let restore = restore_with_id();
+    site.run(&format!("{restore} --node node-0 --node node-2 --node node-3")).unwrap();
+    let (_first, mut left_out) = (site.node(0), site.node(1));
+    eventually(|| status(site).contains("restores_differ"));
+    let client = site.client("operator").unwrap();
+    let crane = client.directory().nth::<Crane>(0).unwrap();
+    assert!(client.blocking_ask::<Notes, _, _>(crane, &Query, Terms::normal(secs(2))).is_err());
+    let _late = start(site, 2..4);
+    assert_left_out(site, 1, &mut left_out);
+    site.run(&format!("{restore} --node node-1")).unwrap();
+    let _second = site.node(1);
+    assert_eq!(notes_with(site, 3), [1, 3]);
+}
+
+pub(crate) fn one_node_that_is_restored_alone_undoes_nothing(site: &Site) {
+    let [first, second, third] = back_up(site);
+    drop(third);
+    let restore = restore_with_id() + " --node node-2";
+    site.fails(&restore, "whole or not at all");
+    [&first, &second].into_iter().for_each(Running::pause);
+    site.run(&restore).unwrap();
+    let lone = site.node(2);
+    // This client hears the restored node first.
+    let client = site.client("operator").unwrap();
+    [&first, &second].into_iter().for_each(|node| node.signal(Signal::CONT));
+    assert_eq!(note(&client, 3), [1, 2, 3]);
+    eventually(|| status(site).contains("restores_differ"));
+    drop(lone);
+    fs::remove_dir_all(site.path("data/node-2")).unwrap();
+    let _third = site.node(2);
+    eventually(|| site.run("status").is_ok());
+    assert_eq!(note(&client, 4), [1, 2, 3, 4]);
+}
+
+pub(crate) fn a_zone_that_is_left_out_stops_and_keeps_its_data(site: &Site) {
+    let (port, _ports) = ports::reserve(9);
+    (0..3).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "zone = 'yard'\n"));
+    let yard = "\n[[actors]]\ntype = 'planner'\ncount = 1\nzone = 'yard'\n";
+    fs::write(site.path("cluster.toml"), fs::read_to_string(site.path("cluster.toml")).unwrap() + yard)
+        .unwrap();
+    let (mut quay, yard) = (start(site, 0..3), start(site, 3..6));
+    notes_with(site, 1);
+    site.run("backup backup").unwrap();
+    notes_with(site, 2);
+    drop(yard);
+    quay.iter().for_each(Running::pause);
+    let restore = restore_with_id();
+    site.run(&format!("{restore} --node node-3 --node node-4 --node node-5")).unwrap();
+    let yard = start(site, 3..6);
+    quay.iter().for_each(|node| node.signal(Signal::CONT));
+    quay.iter_mut().enumerate().for_each(|(number, node)| assert_left_out(site, number, node));
+    drop(yard);
+    site.fails("node node-0", "restored from a backup");
+
+    // The restore is called off, and then made after all.
+    (0..3)
+        .for_each(|number| fs::remove_file(site.path(&format!("data/node-{number}/left-out.txt"))).unwrap());
+    let quay = start(site, 0..3);
+    assert_eq!(notes_with(site, 3), [1, 2, 3]);
+    drop(quay);
+    let _yard = start(site, 3..6);
+    site.run(&format!("{restore} --node node-0 --node node-1 --node node-2")).unwrap();
+    let _quay = start(site, 0..3);
+    assert_eq!(notes_with(site, 4), [1, 4]);
+}
+
+pub(crate) fn a_disk_of_an_earlier_restore_has_no_say_after_an_older_backup_is_restored(site: &Site) {
+    let nodes = back_up(site);
+    site.run("backup newer").unwrap();
+    drop(nodes);
+    site.run("restore newer").unwrap();
+    let nodes = site.nodes();
+    assert_eq!(notes_with(site, 3), [1, 2, 3]);
+    drop(nodes);
+    copy(site, "data/node-0", "old-0");
+    site.run("restore backup").unwrap();
+    copy(site, "old-0", "data/node-0");
+    // This client hears the old disk first.
+    let (mut old, client) = (site.node(0), site.client("operator").unwrap());
+    let _others = start(site, 1..3);
+    assert_left_out(site, 0, &mut old);
+    fs::remove_dir_all(site.path("data/node-0")).unwrap();
+    let _first = site.node(0);
+    assert_eq!(note(&client, 4), [1, 4]);
+    hoist(&client);
+}
+
+pub(crate) fn a_damaged_foreign_or_too_new_backup_changes_nothing(site: &Site) {
+    drop(back_up(site));
+    let listing =
+        || Command::new("find").arg(site.path("data")).args(["-printf", "%p %s\n"]).output().unwrap().stdout;
+    let (whole, before) = (fs::read(site.path("backup")).unwrap(), listing());
+    let frame = whole.splitn(2, |&it| it == b'\n').nth(1).unwrap();
+    let plain = zstd::decode_all(frame).unwrap();
+    for name in ["cluster", "operator"] {
+        let key = fs::read_to_string(site.path(&format!("keys/{name}.key"))).unwrap();
+        let secret = key.split('"').find(|it| it.len() == 64).unwrap();
+        assert!(!hex::encode(&plain).contains(secret) && !String::from_utf8_lossy(&plain).contains(secret));
+    }
+    let places = (0..whole.len()).step_by(whole.len() / 8).chain([whole.len() - 1]);
+    let flipped = |at: usize| [&whole[..at], &[!whole[at]], &whole[at + 1..]].concat();
+    let longer = [&whole[..], b"more"].concat();
+    for bytes in places.flat_map(|at| [whole[..at].to_vec(), flipped(at)]).chain([longer]) {
+        fs::write(site.path("bad"), bytes).unwrap();
+        site.fails("backup --verify bad", "cannot use bad");
+        site.fails("restore bad", "cannot use bad");
+    }
+    for line in ["tidegate backup 2, state 9\n", "tidegate backup 1, state 999\n"] {
+        fs::write(site.path("bad"), [line.as_bytes(), frame].concat()).unwrap();
+        site.fails("restore bad", "from a later release");
+    }
+    site.fails("restore cluster.toml", "not a file that `backup` wrote");
+    site.fails("backup cluster.toml", "not an earlier backup");
+    let other = Site::new();
+    drop(back_up(&other));
+    site.fails(&format!("restore {}", other.path("backup").display()), "another cluster");
+    site.fails(&(restore_with_id() + " --node node-0 --data data/node-1"), "holds the data of");
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(
+        site.path("other.toml"),
+        file.replace("count = 3", "count = 4").replace("count = 2", "count = 1"),
+    )
+    .unwrap();
+    site.fails("restore backup -c other.toml", "nothing was restored");
+    assert_eq!(listing(), before);
+    let _nodes = site.nodes();
+    assert_eq!(notes_with(site, 3), [1, 2, 3]);
+    assert!(!site.run("history").unwrap().contains(RESTORED));
+}
+
+pub(crate) fn a_restore_that_was_interrupted_bars_starts_and_loses_no_old_data(site: &Site) {
+    drop(back_up(site));
+    // As a restore leaves a directory if it is killed while it moves the old data.
+    fs::write(site.path("data/node-0/restore.unfinished"), "").unwrap();
+    fs::create_dir(site.path("data/node-0/restore.old")).unwrap();
+    fs::rename(site.path("data/node-0/equipment"), site.path("data/node-0/restore.old/equipment")).unwrap();
+    site.fails("node node-0", "run `restore` again");
+    let restore = restore_with_id();
+    site.run(&restore).unwrap();
+    let nodes = site.nodes();
+    assert_eq!(notes_with(site, 3), [1, 3]);
+    drop(nodes);
+
+    let id = restore.rsplit(' ').next().unwrap();
+    for number in 0..3 {
+        fs::rename(site.path(&format!("data/node-{number}")), site.path(&format!("undone-{number}")))
+            .unwrap();
+        let old = site.path(&format!("undone-{number}/before-restore-{id}"));
+        fs::rename(old, site.path(&format!("data/node-{number}"))).unwrap();
+    }
+    let _nodes = site.nodes();
+    assert_eq!(notes_with(site, 4), [1, 2, 4]);
+}
+
+pub(crate) fn a_backup_is_restored_on_other_machines_while_its_cluster_goes_on(site: &Site) {
+    let (_nodes, other) = (back_up(site), Site::new());
+    let [ours, theirs] = [site, &other].map(|it| fs::read_to_string(it.path("cluster.toml")).unwrap());
+    let [name, other_name] = [&ours, &theirs].map(|it| it.lines().find(|it| it.starts_with("name")).unwrap());
+    fs::write(other.path("cluster.toml"), theirs.replace(other_name, name)).unwrap();
+    let restore = format!("restore {}", site.path("backup").display());
+    other.fails(&restore, "another cluster than that of");
+    for key in ["keys/cluster.key", "keys/operator.key"] {
+        fs::copy(site.path(key), other.path(key)).unwrap();
+    }
+    other.run(&restore).unwrap();
+    let _others = other.nodes();
+    assert_eq!(notes_with(&other, 3), [1, 3]);
+    other.run("backup second").unwrap();
+    assert_eq!(notes_with(site, 4), [1, 2, 4]);
+    site.run("status").unwrap();
+}
+
+/// With copies that are made node by node, changed seats make a shard wait: seats-3.
+pub(crate) fn a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key(site: &Site) {
+    site.append_fourth_node();
+    let nodes = four_nodes(site);
+    site.run("key issue visitor --target crane").unwrap();
+    site.run("drain node-0").unwrap();
+    note(&site.client("visitor").unwrap(), 1);
+    site.fails("backup backup --key keys/visitor.key", "operator's key");
+    site.run("backup backup").unwrap();
+    let keys = fs::read(site.path("keys/cluster.key")).unwrap();
+    site.run("key revoke visitor").unwrap();
+    drop(nodes);
+    fs::write(site.path("keys/cluster.key"), keys).unwrap();
+    fs::remove_dir_all(site.path("data")).unwrap();
+    site.run("restore backup").unwrap();
+    let _nodes = start(site, 0..4);
+    assert_eq!(notes_with(site, 2), [1, 2]);
+    assert!(site.client("visitor").is_err_and(|why| why.to_string().contains("revoked")));
+}
+
+pub(crate) fn a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was(site: &Site) {
+    let [_first, second, third] = back_up(site);
+    let last = fs::read(site.path("backup")).unwrap();
+    drop((second, third));
+    site.fails("backup backup --timeout 0", "no backup was taken");
+    assert!(fs::read(site.path("backup")).unwrap() == last && !site.path("backup.partial").exists());
+}
