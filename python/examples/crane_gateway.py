@@ -8,6 +8,8 @@ The hoist moves only while fresh commands keep coming. On anything else it brake
 
 import argparse
 import sys
+from signal import SIGTERM, default_int_handler
+from signal import signal as handle_signal
 
 import tidegate
 from tidegate import Command, GoSafe, Silence, Trip
@@ -51,16 +53,22 @@ def main() -> None:
     parser.add_argument("--cluster", default="cluster.toml")
     options = parser.parse_args()
 
+    # SIGTERM is a planned end, so it raises KeyboardInterrupt as Ctrl-C does.
+    handle_signal(SIGTERM, default_int_handler)
     hoist = Hoist()
     hoist.brake("this gateway is starting")
     with tidegate.connect(options.cluster, options.key) as client:
         signals = client.attach(options.endpoint, silence_after_ms=SILENCE_MS)
-        print(f"attached as {options.endpoint}", flush=True)
         try:
+            print(f"attached as {options.endpoint}", flush=True)
             for signal in signals:
                 obey(hoist, signal)
+        except KeyboardInterrupt:
+            pass
         finally:
             hoist.brake("this gateway is ending")
+        # Only a planned end comes here. Any other counts as a crash, and the machine then needs a resume.
+        signals.leave()
 
 
 if __name__ == "__main__":

@@ -73,7 +73,9 @@ static tidegate_status serve(tidegate_client client, const char *name) {
             return status;
         }
     }
-    return TIDEGATE_OK;
+    // Only a planned end comes here. Any other counts as a crash, and the machine then needs a resume.
+    brake("this gateway is leaving");
+    return tidegate_detach(hoist);
 }
 
 int main(int argc, char **argv) {
@@ -97,7 +99,7 @@ int main(int argc, char **argv) {
         fprintf(stderr, "error: %s\n", tidegate_error());
         return EXIT_FAILURE;
     }
-    // A gateway that ends without this counts as crashed, and its machine then needs a resume.
+    // This waits until the cluster has heard that the gateway has left.
     tidegate_close(client, PATIENCE_US);
     return EXIT_SUCCESS;
 }

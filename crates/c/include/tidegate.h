@@ -169,9 +169,9 @@ enum tidegate_status tidegate_connect(const char *cluster_file,
 // How many nodes the client has heard in the last four seconds.
 enum tidegate_status tidegate_nodes_connected(struct tidegate_client client, size_t *count);
 
-// Waits until every send is accepted or has an outcome. Then it gives up the client's endpoints, releases its
-// tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT. Of the time that is left, a gateway
-// takes up to a second to be heard leaving.
+// Waits until every send is accepted or has an outcome. Then it releases the client's tickets and endpoints and ends
+// the connection, which it also does after TIDEGATE_TIMEOUT. A gateway that has not called `tidegate_detach` has
+// crashed. One that has takes up to a second of the time that is left to be heard leaving.
 enum tidegate_status tidegate_close(struct tidegate_client client,
                                     int64_t timeout_us);
 
@@ -196,7 +196,9 @@ enum tidegate_status tidegate_next(struct tidegate_endpoint endpoint,
 enum tidegate_status tidegate_descriptor(struct tidegate_endpoint endpoint,
                                          int *fd);
 
-// Gives the endpoint up. Another thread that waits for its next signal gets TIDEGATE_DETACHED.
+// Leaves the endpoint in good order, so that its next gateway costs no resume. Every other end is a crash. It is
+// final, so call it for a planned end such as SIGTERM, and never after the machine has failed. Another thread that
+// waits for its next signal gets TIDEGATE_DETACHED.
 enum tidegate_status tidegate_detach(struct tidegate_endpoint endpoint);
 
 // The clock on which commands expire. No time daemon changes it, and it counts a suspend.

@@ -82,9 +82,9 @@ pub unsafe extern "C" fn tidegate_nodes_connected(
     })
 }
 
-/// Waits until every send is accepted or has an outcome. Then it gives up the client's endpoints, releases its
-/// tickets and ends the connection, which it also does after TIDEGATE_TIMEOUT. Of the time that is left, a gateway
-/// takes up to a second to be heard leaving.
+/// Waits until every send is accepted or has an outcome. Then it releases the client's tickets and endpoints and ends
+/// the connection, which it also does after TIDEGATE_TIMEOUT. A gateway that has not called `tidegate_detach` has
+/// crashed. One that has takes up to a second of the time that is left to be heard leaving.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidegate_close(client: tidegate_client, timeout_us: i64) -> tidegate_status {
     call(|| {

@@ -14,7 +14,7 @@ use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
     io::Errno,
 };
-use tidegate::{Client, Command, Detached, Priority, Signal};
+use tidegate::{Client, Command, Detached, Leaver, Priority, Signal};
 use tidegate_node::host_now;
 
 use self::tidegate_signal_type::*;
@@ -136,6 +136,7 @@ impl Bell {
 struct Machine {
     client: Arc<Connection>,
     signals: Mutex<stream::Boxed<Signal>>,
+    leaver: Leaver,
     bell: Arc<Bell>,
 }
 
@@ -179,14 +180,15 @@ pub unsafe extern "C" fn tidegate_attach(
         let (silence, connection) =
             (limit("silence_us", silence_us)?, handles::get::<Connection>(client.id)?);
         let bell = Bell(eventfd(1, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK).map_err(failed)?);
-        let mut attachment = connection.attach_explicitly(connection.directory().endpoint(name)?);
+        let mut attachment = connection.attach(connection.directory().endpoint(name)?);
         timeout.wait(attachment.attached())??;
         if let Some(silence) = silence {
             attachment = attachment.silence_after(silence);
         }
+        let leaver = attachment.leaver();
         let signals = stream::unfold(attachment, async |mut it| Some((it.next().await.ok()?, it)));
         let machine =
-            Machine { client: connection, signals: signals.fuse().boxed().into(), bell: bell.into() };
+            Machine { client: connection, signals: signals.fuse().boxed().into(), leaver, bell: bell.into() };
         endpoint.id = handles::insert(Some(client), machine)?;
         Ok(())
     })
@@ -225,12 +227,16 @@ pub unsafe extern "C" fn tidegate_descriptor(endpoint: tidegate_endpoint, fd: *m
     })
 }
 
-/// Gives the endpoint up. Another thread that waits for its next signal gets TIDEGATE_DETACHED.
+/// Leaves the endpoint in good order, so that its next gateway costs no resume. Every other end is a crash. It is
+/// final, so call it for a planned end such as SIGTERM, and never after the machine has failed. Another thread that
+/// waits for its next signal gets TIDEGATE_DETACHED.
 #[unsafe(no_mangle)]
 pub extern "C" fn tidegate_detach(endpoint: tidegate_endpoint) -> tidegate_status {
     call(|| {
         let machine = handles::remove::<Machine>(endpoint.id)?;
-        *machine.signals.lock() = stream::empty().boxed();
+        let mut signals = machine.signals.lock();
+        machine.leaver.leave();
+        *signals = stream::empty().boxed();
         machine.bell.ring();
         Ok(())
     })

@@ -161,7 +161,7 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
     loop {
         let mut locked = state.lock();
         if locked.is_stopping {
-            locked.client.detach_all(clock.now());
+            locked.client.abandon_all(clock.now());
         }
         for node in wire.link.take_refusers() {
             locked.client.handle_refusal(clock.now(), node);
@@ -330,7 +330,7 @@ impl<T> ClientHandle<T> {
         self.state.lock().leave_by = time;
     }
 
-    /// Runs one more cycle and ends the I/O thread. A gateway first waits up to a second to be heard leaving.
+    /// Runs one more cycle and ends the I/O thread. A gateway that has left first waits up to a second to be heard.
     pub fn stop(&self) -> Result<(), Error> {
         self.state.lock().is_stopping = true;
         self.alarm.ring(Lane::Prompt);

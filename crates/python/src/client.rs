@@ -10,11 +10,10 @@ use std::{
 
 use futures_lite::{FutureExt, future};
 use pyo3::prelude::*;
-use tidegate::{Address, AskError, Attachment, Broadcast, Group, Json, Signal, crashes, plain};
+use tidegate::{Address, AskError, Attachment, Broadcast, Group, Json, Leaver, Signal, plain};
 
 use crate::{
     encode::encode,
-    ending::Service,
     errors,
     history::{Reader, read_error},
     value_error,
@@ -43,7 +42,6 @@ impl Shared {
 
     fn disconnect(&self) {
         let left = self.client.disconnect().map_err(|why| why.to_string());
-        future::block_on(crashes::retractions());
         _ = self.left.set_blocking(left);
     }
 
@@ -122,14 +120,9 @@ impl Connection {
         let quiet = silence_after_ms.map(|ms| plain::from_ms("silence_after_ms", ms)).transpose();
         let quiet = quiet.map_err(value_error)?.unwrap_or(std::time::Duration::MAX);
         Ok(self.0.wait(|shared| async move {
-            crashes::retractions().await;
             let attachment = shared.client.attach(endpoint).silence_after(quiet);
             attachment.attached().await.map_err(|why| shared.detached(why))?;
-            Ok(Endpoint {
-                shared,
-                service: attachment.service().clone(),
-                attachment: Arc::new(attachment.into()),
-            })
+            Ok(Endpoint { shared, leaver: attachment.leaver(), attachment: Arc::new(attachment.into()) })
         }))
     }
 
@@ -186,7 +179,7 @@ impl Connection {
 
     /// Ends every wait at once. Disconnecting goes on even if its own wait is cancelled.
     fn close(&self, py: Python<'_>) -> Wait {
-        self.end_waits();
+        self.0.open.0.close();
         if !self.0.is_disconnecting.swap(true, SeqCst) {
             // A gateway waits up to a second to be heard leaving, which must hold up no event loop.
             let shared = self.0.clone();
@@ -200,16 +193,8 @@ impl Connection {
         )
     }
 
-    fn end_waits(&self) {
+    fn abandon(&self) {
         self.0.open.0.close();
-    }
-
-    fn is_closed(&self) -> bool {
-        self.0.open.0.is_closed()
-    }
-
-    pub(crate) fn abandon(&self) {
-        self.end_waits();
         self.0.is_disconnecting.store(true, SeqCst);
         _ = self.0.left.set_blocking(Ok(()));
         std::mem::forget(self.0.clone());
@@ -379,16 +364,7 @@ impl Ticket {
 pub(crate) struct Endpoint {
     shared: Arc<Shared>,
     attachment: Arc<async_lock::Mutex<Attachment>>,
-    service: Arc<crashes::Service>,
-}
-
-impl Drop for Endpoint {
-    /// Once the interpreter is ending, the rest is left to the exit status.
-    fn drop(&mut self) {
-        if crate::ending::is_exiting() {
-            std::mem::forget(self.attachment.clone());
-        }
-    }
+    leaver: Leaver,
 }
 
 #[derive(IntoPyObject)]
@@ -400,8 +376,8 @@ enum Heard {
 
 #[pymethods]
 impl Endpoint {
-    fn service(&self) -> Service {
-        Service(self.service.clone())
+    fn leave(&self, py: Python<'_>) {
+        py.detach(|| self.leaver.leave());
     }
 
     fn next(&self) -> PyResult<Wait> {

@@ -6,7 +6,6 @@
 
 mod client;
 mod encode;
-mod ending;
 mod history;
 mod values;
 mod wait;
@@ -34,7 +33,6 @@ mod _native {
     use crate::{
         client::{Connection, Endpoint, Sender, Ticket, connect},
         encode::encode,
-        ending::{OnDrop, Service, begin_exit, finish_exit, is_orderly, retractions},
         history::Reader,
         values::{Command, Report, Terms},
         wait::{Bell, Wait},

@@ -172,6 +172,7 @@ async fn run(trial: Trial, style: Style) -> Result<serde_json::Value, Box<dyn Er
                 style.next(&mut brake).await?;
                 seconds.push(start.elapsed().as_secs_f64());
             }
+            brake.leave();
             Ok(json!(seconds))
         }
     }

@@ -31,6 +31,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             }
         }
         println!("hoist/0 hears nothing, and brakes");
+        hoist.leave();
     });
 
     for (container, pause) in [("fresh", 0), ("stale", 200)] {

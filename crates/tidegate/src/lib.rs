@@ -71,10 +71,9 @@ pub use actor::{
 pub use address::{Addr, Endpoint, Group, Recipient, Set, via};
 pub use app::{App, AppError};
 pub use catalogue::{ActorInfo, Catalogue, HandlerInfo, KindInfo};
-#[doc(hidden)]
-pub use client::crashes;
 pub use client::{
-    AskError, Attachment, Broadcast, Client, Detached, Disconnected, ReadError, ReleaseError, Sender, Sent,
+    AskError, Attachment, Broadcast, Client, Detached, Disconnected, Leaver, ReadError, ReleaseError, Sender,
+    Sent,
 };
 #[cfg(feature = "cli")]
 pub use commands::main;

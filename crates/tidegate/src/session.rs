@@ -186,13 +186,15 @@ impl<'a> Session<'a> {
         })
     }
 
-    /// Gives up an attachment, or the attempt at one.
+    /// [Leaves](crate::Attachment::leave) in good order, or gives up the attempt to attach. Every other end of an
+    /// attachment is a crash.
     pub fn detach(&mut self, endpoint: Endpoint) {
         self.client.detach(self.now, endpoint.0);
     }
 
-    pub(crate) fn mark_failed(&mut self, endpoint: Endpoint) -> bool {
-        self.client.mark_failed(endpoint.0)
+    /// Ends an attachment as a crash.
+    pub(crate) fn abandon(&mut self, endpoint: Endpoint) {
+        self.client.abandon(self.now, endpoint.0);
     }
 
     /// What is next for one endpoint or sender. Taking a command is what makes it `Delivered`.

@@ -34,6 +34,8 @@ mod ports;
 mod proposing;
 #[path = "commands/reaching.rs"]
 mod reaching;
+#[path = "commands/relaying.rs"]
+mod relaying;
 #[path = "api/releases.rs"]
 mod releases;
 #[path = "commands/releasing.rs"]
@@ -84,6 +86,7 @@ use old_layouts::*;
 use outlasting::*;
 use proposing::*;
 use reaching::*;
+use relaying::*;
 use releasing::*;
 use reloading::*;
 use restoring::*;
@@ -134,10 +137,14 @@ fn main() -> ExitCode {
         a_message_without_fields_is_any_object_or_null,
         an_answer_does_not_pass_for_a_brake,
         a_panic_on_another_thread_than_the_attachments_costs_a_resume,
-        a_panic_takes_a_gateways_leave_back,
-        a_failed_exit_takes_a_gateways_leave_back,
-        a_drop_alone_is_no_leave,
-        a_gateway_that_ends_well_costs_no_resume,
+        no_exit_status_is_a_leave,
+        neither_a_disconnect_nor_a_new_attachment_is_a_leave,
+        a_drop_is_a_crash_that_no_leave_undoes,
+        a_gateway_that_leaves_costs_no_resume_whatever_follows,
+        watch_fails_as_soon_as_its_reader_has_gone,
+        watch_calls_no_stop_braked_that_it_could_not_print,
+        watch_leaves_after_its_count_and_at_a_signal,
+        watch_does_not_leave_while_its_reader_is_behind,
         json_may_take_the_whole_limit_and_no_more,
         a_rotated_history_goes_on_in_the_new_file,
         a_follower_outlasts_an_outage_that_it_cannot_tell_of,

@@ -6,8 +6,8 @@ Found by an outside test of [gateways' endings](../../gateway-endings.md) (a mod
 
 Cause: the hook on `ApplyResult._set` fails every gateway, no failure can be undone, and the list of harmless exceptions is gone.
 
-Fix: a `ThreadPool`'s error counts only for gateways that its threads have served. The other three cost a resume by design, as the manual says: each is an exception that a failing driver could have raised, and [an end in doubt is a crash](../../gateway-endings.md). Excusing such exceptions caused [halts-1](halts-1.md) and [halts-5](halts-5.md).
+Fix: [only `leave()` ends a gateway in good order](../../gateway-endings.md), and the hooks are gone. 0.7.0 had mended the `ThreadPool` alone, and kept the other three by design.
 
-Test: the `ThreadPool` ending of `test_only_a_crash_costs_a_resume` in `python/tests/test_leaving.py`.
+Test: `test_a_leave_is_final` in `python/tests/test_leaving.py` has the three orderly endings, and `test_every_end_but_a_leave_costs_a_resume` the hidden error.
 
-Cost: none.
+Cost: a gateway that only closes or exits must now call `leave()`.

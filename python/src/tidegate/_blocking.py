@@ -3,15 +3,14 @@
 from __future__ import annotations
 
 import json
-import sys
 from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, note_closing
+from ._gateway import EndpointBase
 from ._history import Event, ReaderBase, seconds
 from ._native import Command, Report, Terms
-from ._process import FilePath, connections, set_aside, start_connecting
+from ._process import FilePath, connections, start_connecting
 from ._sending import ClientBase, SenderBase
 from ._signals import Silence, signal_of
 
@@ -66,7 +65,7 @@ class Broadcast:
 class Endpoint(EndpointBase):
     """An endpoint's commands, in order and at most once. Iterating calls `next` for ever.
 
-    Dropping it does not give the endpoint up. `leave` does, and so does closing the client or exiting with 0.
+    Only `leave` ends the gateway in good order. Dropping this, closing the client and exiting are crashes.
     """
 
     def next(self, *, timeout_ms: float | None = None) -> Command | Silence:
@@ -74,9 +73,7 @@ class Endpoint(EndpointBase):
 
         Raises `Detached` or `TimeoutError`.
         """
-        heard = self._endpoint.next().block(timeout_ms)
-        self._gateway.note_use()
-        return signal_of(heard)
+        return signal_of(self._endpoint.next().block(timeout_ms))
 
     def __iter__(self) -> Endpoint:
         return self
@@ -138,7 +135,7 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         Returns when every actor that may send to it sends here. Raises `Detached` or `TimeoutError`.
         """
         attached = self._connection.attach(endpoint, silence_after_ms).block(timeout_ms)
-        return Endpoint(self._connection, endpoint, attached)
+        return Endpoint(attached)
 
     def history(
         self,
@@ -181,23 +178,17 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     def close(self) -> None:
         """Waits until every send is accepted or has an outcome. Then whatever still waits raises `Closed`."""
-        self._close(note_closing(self._connection, sys.exc_info()[1]))
-
-    def _close(self, is_staying: bool) -> None:
         try:
             self._connection.flush().block()
         finally:
-            if is_staying:
-                set_aside(self._connection)
-            else:
-                self._connection.close().block()
-                connections.discard(self._connection)
+            self._connection.close().block()
+            connections.discard(self._connection)
 
     def __enter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self
 
-    def __exit__(self, _type: object, raised: BaseException | None, _traceback: object) -> None:
-        self._close(note_closing(self._connection, sys.exc_info()[1] if raised is None else raised))
+    def __exit__(self, *_raised: object) -> None:
+        self.close()
 
 
 def connect(cluster: FilePath, key: FilePath) -> Client:

@@ -10,17 +10,15 @@ Sending is a plain call. Cancelling a wait neither cancels a message nor loses a
 from __future__ import annotations
 
 import json
-import sys
-from collections.abc import Coroutine
 from datetime import datetime
 from typing import Any
 
 from . import _native
-from ._gateway import EndpointBase, Job, current_task, note_closing
+from ._gateway import EndpointBase
 from ._history import Event, ReaderBase, seconds
 from ._loop import finish
 from ._native import Command, Report, Terms
-from ._process import FilePath, connections, set_aside, start_connecting
+from ._process import FilePath, connections, start_connecting
 from ._sending import ClientBase, SenderBase
 from ._signals import Silence, signal_of
 
@@ -66,18 +64,8 @@ class Broadcast:
 
 
 class Endpoint(EndpointBase):
-    def next(self) -> Coroutine[Any, Any, Command | Silence]:
-        # `wait_for` and `shield` run the coroutine in a task of their own, but the caller acts on the signal.
-        return self._next(current_task())
-
-    async def _next(self, caller: Job | None) -> Command | Silence:
-        try:
-            heard = await finish(self._endpoint.next())
-            self._gateway.note_use(caller or current_task())
-        finally:
-            # A cancelled task keeps this frame, and a cycle would keep the endpoint from being dropped.
-            del caller
-        return signal_of(heard)
+    async def next(self) -> Command | Silence:
+        return signal_of(await finish(self._endpoint.next()))
 
     def __aiter__(self) -> Endpoint:
         return self
@@ -120,7 +108,7 @@ class Client(ClientBase[Sent, Broadcast], Sender):
 
     async def attach(self, endpoint: str, *, silence_after_ms: float | None = None) -> Endpoint:
         attached = await finish(self._connection.attach(endpoint, silence_after_ms))
-        return Endpoint(self._connection, endpoint, attached)
+        return Endpoint(attached)
 
     def history(
         self,
@@ -154,25 +142,18 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         found: dict[str, Any] = json.loads(await finish(self._connection.stops()))
         return found
 
-    def close(self) -> Coroutine[Any, Any, None]:
-        # Only the caller sees the exception, and not a task that runs the coroutine for it.
-        return self._close(note_closing(self._connection, sys.exc_info()[1]))
-
-    async def _close(self, is_staying: bool) -> None:
+    async def close(self) -> None:
         try:
             await finish(self._connection.flush())
         finally:
-            if is_staying:
-                set_aside(self._connection)
-            else:
-                await finish(self._connection.close())
-                connections.discard(self._connection)
+            await finish(self._connection.close())
+            connections.discard(self._connection)
 
     async def __aenter__(self) -> Client:  # noqa: PYI034 (`Self` needs Python 3.11)
         return self
 
-    async def __aexit__(self, _type: object, raised: BaseException | None, _traceback: object) -> None:
-        await self._close(note_closing(self._connection, sys.exc_info()[1] if raised is None else raised))
+    async def __aexit__(self, *_raised: object) -> None:
+        await self.close()
 
 
 async def connect(cluster: FilePath, key: FilePath) -> Client:

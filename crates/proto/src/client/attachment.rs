@@ -57,8 +57,6 @@ pub(super) struct Attachment {
     pub heard_at: Option<Instant>,
     /// Its program has been told that it is attached.
     pub is_announced: bool,
-    /// Its program has failed, so its end counts as a crash.
-    pub has_failed: bool,
     receipts: BTreeMap<ActorId, Receipt>,
     /// Trips whose replicas wait to hear that they were handed over.
     unanswered: Vec<(ShardId, NodeId, MessageId)>,

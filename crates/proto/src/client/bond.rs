@@ -17,8 +17,6 @@ pub(super) const ROUND_EVERY: Span = Span::secs(1);
 pub(super) const ASK_AGAIN_AFTER: Span = Span::millis(100);
 /// A gateway that leaves says so this many times, unless it is answered.
 const LEAVES_MAX: u32 = 10;
-/// A report of a crash is repeated for five seconds. A lost leave only costs a resume, but this lets a machine move.
-const REPORTS_MAX: u32 = 51;
 
 /// One shard's view of one attachment, as far as the gateway knows it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -48,7 +46,6 @@ pub(super) struct Bond {
     /// The replicas that owe an answer to its word.
     pub silent: SmallVec<[NodeId; 3]>,
     pub touch: Touch,
-    leaves_max: u32,
     round_at: Instant,
     pub again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -67,19 +64,12 @@ impl Bond {
             earlier: attempts.departure,
             silent: SmallVec::new(),
             touch: Touch::new(now),
-            leaves_max: LEAVES_MAX,
             round_at: now,
             again_at: Instant::NEVER,
             last_words,
             refused: None,
             dissenter: None,
         }
-    }
-
-    /// One that only reports the crash of another client's gateway.
-    pub(super) fn reporting_crash(now: Instant) -> Self {
-        let bond = Self::new(now, 0, Attempts { has_crashed: true, ..Attempts::default() }, Vec::new());
-        Self { stage: Stage::Leaving { tries: 0 }, leaves_max: REPORTS_MAX, ..bond }
     }
 
     /// It first says so `at` this time.
@@ -124,7 +114,7 @@ impl Bond {
     }
 
     pub(super) fn has_given_up(&self) -> bool {
-        self.stage == Stage::Leaving { tries: self.leaves_max }
+        self.stage == Stage::Leaving { tries: LEAVES_MAX }
     }
 
     pub(super) fn is_round_due(&self, now: Instant) -> bool {

@@ -2,7 +2,7 @@
 
 use std::{
     sync::{
-        Arc,
+        Arc, Weak,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     time::Duration,
@@ -12,7 +12,7 @@ use futures_lite::{FutureExt, future::block_on};
 use tidegate_node::host_now;
 use tidegate_proto::Lane;
 
-use super::{Connection, crashes::Service, quiet::Quiet};
+use super::{Connection, hub::Hub, quiet::Quiet};
 use crate::{Endpoint, Signal};
 
 /// The endpoint's commands no longer come here.
@@ -31,7 +31,6 @@ pub(super) struct Post {
     served: AtomicBool,
     detached: AtomicBool,
     ended: AtomicBool,
-    failed: AtomicBool,
     bell: event_listener::Event,
 }
 
@@ -55,30 +54,15 @@ impl Post {
         self.bell.notify(usize::MAX);
     }
 
-    pub(super) fn was_attached(&self) -> bool {
-        self.attached.load(SeqCst)
-    }
-
-    /// Whether it is the endpoint's gateway, and may still leave in good order.
-    pub(super) fn may_leave(&self) -> bool {
-        self.was_attached() && ![&self.detached, &self.ended, &self.failed].iter().any(|it| it.load(SeqCst))
-    }
-
-    /// False if it had failed already.
-    pub(super) fn fail(&self) -> bool {
-        !self.failed.swap(true, SeqCst)
-    }
-
-    pub(super) fn check(&self) -> Result<(), Detached> {
+    fn check(&self) -> Result<(), Detached> {
         if self.detached.load(SeqCst) { Err(Detached) } else { Ok(()) }
     }
 }
 
 /// The receiving end of an endpoint. A command is `Delivered` when [`next`](Self::next) returns it.
 ///
-/// Dropping it does not give the endpoint up, since an error drops it too. The gateway ends in good order only by
-/// [`leave`](Self::leave), by [`disconnect`](crate::Client::disconnect), or if the process exits with 0 after the drop.
-/// If anything attaches before that, or any thread panics, it has crashed, and its machine needs a resume.
+/// Only [`leave`](Self::leave) ends the gateway in good order. Every other end is a crash, after which the machine
+/// needs a resume: a drop, a disconnect, the end of the process, or another gateway that attaches.
 ///
 /// ```no_run
 /// # #[derive(serde::Serialize, serde::Deserialize)] struct Hoist;
@@ -100,9 +84,7 @@ pub struct Attachment {
     connection: Arc<Connection>,
     endpoint: Endpoint,
     post: Arc<Post>,
-    service: Arc<Service>,
     quiet: Quiet,
-    pub(super) leaves_when_dropped: bool,
 }
 
 impl Attachment {
@@ -114,16 +96,15 @@ impl Attachment {
             }
             if let Some(earlier) = hub.endpoints.insert(endpoint, post.clone()) {
                 if earlier.served.load(SeqCst) {
-                    earlier.fail();
-                    session.mark_failed(endpoint);
+                    session.abandon(endpoint);
+                } else {
+                    post.attached.store(earlier.attached.load(SeqCst), SeqCst);
                 }
-                post.attached.store(earlier.attached.load(SeqCst) && !earlier.failed.load(SeqCst), SeqCst);
                 earlier.detach();
             }
             session.attach(endpoint);
         });
-        let service = Service::new(&connection, endpoint, post.clone());
-        Self { connection, endpoint, post, service, quiet: Quiet::new(host_now), leaves_when_dropped: false }
+        Self { connection, endpoint, post, quiet: Quiet::new(host_now) }
     }
 
     /// Asks for a [`Signal::Silence`] when no command has come for this long, so that equipment that is
@@ -155,15 +136,29 @@ impl Attachment {
     ///
     /// If the connection ends, a silence that was asked for is told at once, before `Detached`.
     pub async fn next(&mut self) -> Result<Signal, Detached> {
+        self.next_passed_to(|_| true).await
+    }
+
+    /// Like [`next`](Self::next), but no replica hears that a signal was taken until `pass_on` has returned true for
+    /// it. If that gives false, the gateway has crashed. It runs under the client's lock, so it must not wait.
+    pub(crate) async fn next_passed_to(
+        &mut self,
+        mut pass_on: impl FnMut(&Signal) -> bool,
+    ) -> Result<Signal, Detached> {
         loop {
             let bell = self.post.bell.listen();
             self.post.check()?;
             // Waking the I/O thread for a command that is not yet released would have it ring again at once.
             let taken = self.connection.with(Lane::Lazy, |hub, session| {
-                // A binding's handle outlasts its leave, and must not take the signals of the client's next attachment.
+                // One that has left must not take the signals of the client's next attachment.
                 let is_replaced =
                     hub.endpoints.get(&self.endpoint).is_some_and(|it| !Arc::ptr_eq(it, &self.post));
-                if is_replaced { None } else { session.take_signal(self.endpoint) }
+                let signal = if is_replaced { None } else { session.take_signal(self.endpoint) }?;
+                if !pass_on(&signal) && remove(hub, self.endpoint, &self.post) {
+                    session.abandon(self.endpoint);
+                    self.post.detach();
+                }
+                Some(signal)
             });
             if let Some(signal) = taken {
                 // Its receipt is to leave now.
@@ -172,7 +167,7 @@ impl Attachment {
                 if is_command {
                     self.quiet.restart();
                 }
-                self.post.served.fetch_or(is_command || self.post.was_attached(), SeqCst);
+                self.post.served.fetch_or(is_command || self.post.attached.load(SeqCst), SeqCst);
                 return Ok(signal);
             }
             let has_ended = self.post.ended.load(SeqCst);
@@ -185,15 +180,19 @@ impl Attachment {
         }
     }
 
-    /// Gives the endpoint up in good order, so that its next gateway costs no resume. It does not wait to be heard.
+    /// Gives the endpoint up in good order, so that its next gateway costs no resume. That is final, so call it for a
+    /// planned end such as SIGTERM, and never after the machine or its driver has failed.
+    ///
+    /// It returns once the word has been sent, and waits for no answer. The client repeats the word for up to a
+    /// second, which [`disconnect`](crate::Client::disconnect) waits for.
     pub fn leave(self) {
-        self.service.leave();
+        self.leaver().leave();
     }
 
-    /// For bindings: where to record that the code that serves this attachment has failed.
-    #[doc(hidden)]
-    pub fn service(&self) -> &Arc<Service> {
-        &self.service
+    /// Lets another thread leave, while this one waits for a signal.
+    pub fn leaver(&self) -> Leaver {
+        let connection = Arc::downgrade(&self.connection);
+        Leaver { connection, endpoint: self.endpoint, post: self.post.clone() }
     }
 
     /// Blocks for [`attached`](Self::attached).
@@ -209,10 +208,46 @@ impl Attachment {
 
 impl Drop for Attachment {
     fn drop(&mut self) {
-        if self.leaves_when_dropped || !self.post.served.load(SeqCst) {
-            self.service.leave();
-        } else {
-            self.service.stay();
+        self.connection.release(Lane::Prompt, |hub, session| {
+            if !remove(hub, self.endpoint, &self.post) {
+                return;
+            }
+            match self.post.served.load(SeqCst) {
+                true => session.abandon(self.endpoint),
+                false => session.detach(self.endpoint),
+            }
+        });
+    }
+}
+
+/// [Leaves](Attachment::leave) for an attachment that another thread or task holds.
+#[derive(Clone)]
+pub struct Leaver {
+    connection: Weak<Connection>,
+    endpoint: Endpoint,
+    post: Arc<Post>,
+}
+
+impl Leaver {
+    /// The attachment then gives a silence, if that was asked for, and [`Detached`].
+    ///
+    /// It does nothing once the attachment has ended, so it cannot undo a crash.
+    pub fn leave(&self) {
+        // A forked child has no attachment of its own, and may find the client's lock held for ever.
+        let Some(connection) = self.connection.upgrade().filter(|it| !it.handle.is_forked()) else { return };
+        let has_left = connection.with(Lane::Prompt, |hub, session| {
+            remove(hub, self.endpoint, &self.post).then(|| session.detach(self.endpoint)).is_some()
+        });
+        if has_left {
+            // The attachment's thread may exit the process as soon as it wakes, so the word goes first.
+            block_on(connection.transmit());
+            self.post.end();
         }
     }
+}
+
+/// Takes an attachment off the hub. False if it has ended or been replaced already.
+fn remove(hub: &mut Hub, endpoint: Endpoint, post: &Arc<Post>) -> bool {
+    hub.endpoints.get(&endpoint).is_some_and(|it| Arc::ptr_eq(it, post))
+        && hub.endpoints.remove(&endpoint).is_some()
 }

@@ -1,7 +1,6 @@
 //! A program outside the cluster: it sends, awaits outcomes, and may stand for equipment.
 
 mod attachment;
-pub mod crashes;
 mod hub;
 mod inquiries;
 mod layouts;
@@ -20,7 +19,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-pub use attachment::{Attachment, Detached};
+pub use attachment::{Attachment, Detached, Leaver};
 use futures_lite::{FutureExt, future::block_on};
 pub(crate) use inquiries::Inquiries;
 pub use inquiries::ReadError;
@@ -72,16 +71,20 @@ pub struct Client {
 /// What a client's handles share.
 struct Connection {
     handle: ClientHandle<Hub>,
-    /// Dropped after the handle, and so after the connection's thread has ended.
-    has_thread: Arc<()>,
     layout: Layout,
-    key: ClientKey,
     open: async_channel::Receiver<Infallible>,
 }
 
 impl Connection {
     async fn ended(&self) {
         _ = self.open.recv().await;
+    }
+
+    /// Waits until the I/O thread has sent all that the client has to say now, or has ended.
+    async fn transmit(&self) {
+        let (done, is_done) = async_channel::bounded::<Infallible>(1);
+        self.handle.flush(done);
+        async { _ = is_done.recv().await }.or(self.ended()).await;
     }
 
     /// Runs on the caller's thread under the client's lock, so `act` must be brief.
@@ -152,16 +155,12 @@ impl Client {
     /// Starts connecting, and does not wait.
     pub(crate) fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
         let rereading = Rereading::new(layout.clone(), key.clone());
-        let setup = ClientSetup {
-            cluster: layout.cluster().clone(),
-            network: layout.network(),
-            key: key.clone(),
-            faults: None,
-        };
+        let setup =
+            ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
         let (closer, open) = async_channel::bounded(1);
         let handle =
             tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), rereading, closer))?;
-        let connection = Connection { handle, has_thread: Arc::default(), layout: layout.clone(), key, open };
+        let connection = Connection { handle, layout: layout.clone(), open };
         Ok(Self { first: Sender::new(Arc::new(connection)) })
     }
 
@@ -208,18 +207,7 @@ impl Client {
     ///
     /// An earlier gateway that has not [left](Attachment::leave) counts as crashed, even if it is this client's.
     pub fn attach(&self, endpoint: Endpoint) -> Attachment {
-        crashes::fail_after_panic(self.connection(), Some(endpoint));
-        let attachment = Attachment::new(self.connection().clone(), endpoint);
-        attachment.service().watch_process();
-        attachment
-    }
-
-    /// For bindings in which only an explicit call drops an attachment. So that leaves, and the exit status has no say.
-    #[doc(hidden)]
-    pub fn attach_explicitly(&self, endpoint: Endpoint) -> Attachment {
-        let mut attachment = Attachment::new(self.connection().clone(), endpoint);
-        attachment.leaves_when_dropped = true;
-        attachment
+        Attachment::new(self.connection().clone(), endpoint)
     }
 
     /// How long a command may still be acted on: the actuator's own last check. `None` if it has expired.
@@ -233,9 +221,7 @@ impl Client {
     /// have been taken, which they would otherwise hear of as `Unconfirmed`.
     pub async fn flush(&self) {
         self.flush_sends().await;
-        let (done, is_done) = async_channel::bounded::<Infallible>(1);
-        self.connection().handle.flush(done);
-        async { _ = is_done.recv().await }.or(self.connection().ended()).await;
+        self.connection().transmit().await;
     }
 
     /// For bindings: the part of [`flush`](Self::flush) that disconnecting does not do.
@@ -257,12 +243,11 @@ impl Client {
     ///
     /// A message with no outcome yet may still run, so it is reported `Unconfirmed` at its deadline, for
     /// good. Other waits end now: endpoints are [`Detached`]. Later sends are refused as `Disconnected`.
-    /// Its gateways [leave](Attachment::leave), also those whose attachments have been dropped.
+    ///
+    /// A gateway that has not [left](Attachment::leave) has crashed. For one that has, this waits up to a second
+    /// until its shards have heard so, as dropping the last handle does.
     pub fn disconnect(&self) -> Result<(), Error> {
-        crashes::fail_after_panic(self.connection(), None);
-        let stopped = self.connection().handle.stop();
-        crashes::release(self.connection());
-        Ok(stopped?)
+        Ok(self.connection().handle.stop()?)
     }
 
     /// For bindings: [`disconnect`](Self::disconnect), but a gateway waits at most this long to be heard leaving.

@@ -109,7 +109,7 @@ impl Standard {
     /// Runs the command. On failure it prints why, and returns exit code 1.
     pub fn run(self, app: &App) -> ExitCode {
         if ending::is_first_process() && !matches!(self, Self::Up(_) | Self::Node(_) | Self::Watch(_)) {
-            ending::obey_signals().expect("a process that has just started can take signals");
+            ending::obey_signals(|_| ()).expect("a process that has just started can take signals");
         }
         let result = match self {
             Self::Init(command) => command.run(app),

@@ -158,12 +158,13 @@ fn an_endpoint_gets_commands_then_silence_and_yields_to_its_successor() {
 }
 
 #[test]
-fn a_gateway_that_disconnects_goes_on_saying_so_while_nobody_answers() {
+fn a_gateway_that_leaves_goes_on_saying_so_while_nobody_answers() {
     let (mut cluster, client) = Cluster::start();
     let hoist = client.attach(client.directory().endpoint("hoist/0").unwrap());
     hoist.blocking_attached().unwrap();
     cluster.nodes.drain(..).for_each(|node| node.stop().unwrap());
     let began = Instant::now();
+    hoist.leave();
     client.disconnect().unwrap();
     assert!(began.elapsed() > millis(800));
 }
@@ -179,8 +180,9 @@ fn it_does_not_if_its_binding_has_no_time_left() {
     });
     cluster.nodes.drain(..).for_each(|node| node.stop().unwrap());
     // A busy machine may stall one of them.
-    let waits = gateways.each_ref().map(|(gateway, _)| {
+    let waits = gateways.each_ref().map(|(gateway, hoist)| {
         let began = Instant::now();
+        hoist.leaver().leave();
         assert!(block_on(poll_once(gateway.flush_sends())).is_some());
         gateway.disconnect_within(Duration::ZERO).unwrap();
         began.elapsed()

@@ -1,0 +1,181 @@
+//! `watch`: an endpoint's commands as JSON.
+
+mod reader;
+
+use std::{
+    convert::Infallible,
+    io::{self, Write},
+    panic,
+    path::PathBuf,
+    pin::pin,
+    sync::{Arc, OnceLock},
+    task::Poll,
+    thread,
+    time::Duration,
+};
+
+use futures_lite::{
+    FutureExt,
+    future::{block_on, poll_fn},
+};
+use humantime_serde::re::humantime::parse_duration;
+use miette::{IntoDiagnostic, WrapErr, miette};
+use serde::Serialize;
+use signal_hook::consts::SIGINT;
+
+use self::reader::{Reader, State};
+use super::{Access, ClusterOption};
+use crate::{
+    Attachment, Client, Error, Leaver, Priority, Signal, observe::printable_json, plain::PlainCommand,
+};
+
+#[derive(Debug, clap::Args)]
+pub struct Watch {
+    #[command(flatten)]
+    cluster: ClusterOption,
+    /// The endpoint. Its commands come here and no longer reach its gateway, stops included
+    #[arg(long = "as", value_name = "ENDPOINT")]
+    endpoint: String,
+    // No default: the operator's key would let a slip take the stops away from any machine.
+    /// A key that may attach as this endpoint
+    #[arg(long, value_name = "FILE")]
+    key: PathBuf,
+    /// Print a `silence` event when no command has come for this long, such as 200ms
+    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    silence_after: Option<Duration>,
+    /// Exit after this many commands
+    #[arg(long)]
+    count: Option<u64>,
+}
+
+#[derive(Serialize)]
+#[serde(tag = "event", rename_all = "snake_case")]
+enum Event<'a> {
+    Attached,
+    Command(PlainCommand<'a>),
+    Trip { age_ms: Option<f64> },
+    GoSafe { stands_for: Option<PlainCommand<'a>> },
+    Silence,
+}
+
+impl Watch {
+    pub(super) fn run(self) -> miette::Result<()> {
+        let reader = Reader::of_stdout().into_diagnostic()?;
+        let gateway = Arc::<OnceLock<(Client, Leaver)>>::default();
+        let ending = super::ending::obey_signals({
+            let gateway = gateway.clone();
+            move |signal| {
+                let Some((client, leaver)) = gateway.get() else { return };
+                // Ctrl-C ends the reader too. One that had gone before has ended the attachment already.
+                match (reader.state(), signal) {
+                    (State::Ready, _) | (State::Gone, SIGINT) => leaver.leave(),
+                    _ => return,
+                }
+                _ = client.disconnect();
+            }
+        })
+        .into_diagnostic()?;
+        let (layout, key) = Access { cluster: self.cluster, key: Some(self.key) }.load()?;
+        let endpoint = layout.directory().endpoint(&self.endpoint).map_err(Error::from)?;
+        let client = Client::blocking_connect(&layout, key)?;
+        let mut attachment = client.attach(endpoint);
+        if let Some(quiet) = self.silence_after {
+            attachment = attachment.silence_after(quiet);
+        }
+        gateway.get_or_init(|| (client.clone(), attachment.leaver()));
+        let attached = attachment.blocking_attached().into_diagnostic();
+        let relayed = attached.and_then(|()| {
+            beside_reader(reader, |gone| {
+                block_on(relay(&client, &mut attachment, reader, self.count).or(async {
+                    _ = gone.recv().await;
+                    Err(reader_gone())
+                }))
+            })
+        });
+        ending.yield_to_signal();
+        relayed?;
+        attachment.leave();
+        Ok(client.disconnect()?)
+    }
+}
+
+/// Runs `work` on another thread, with a channel that is closed as soon as the reader has gone.
+///
+/// The main thread must call this. Linux hands it a signal, so it knows of a Ctrl-C before it sees the reader's end.
+fn beside_reader(
+    reader: Reader,
+    work: impl FnOnce(async_channel::Receiver<Infallible>) -> miette::Result<()> + Send,
+) -> miette::Result<()> {
+    let ((ended, working), (present, gone)) = (io::pipe().into_diagnostic()?, async_channel::bounded(1));
+    thread::scope(|scope| {
+        let worker = thread::Builder::new().spawn_scoped(scope, move || {
+            let _working = working;
+            work(gone)
+        });
+        let worker = worker.into_diagnostic()?;
+        reader.await_end(&ended);
+        drop(present);
+        worker.join().unwrap_or_else(|why| panic::resume_unwind(why))
+    })
+}
+
+/// Prints signals until `count` commands have come.
+async fn relay(
+    client: &Client,
+    attachment: &mut Attachment,
+    reader: Reader,
+    count: Option<u64>,
+) -> miette::Result<()> {
+    print(&Event::Attached)?;
+    let mut commands = 0;
+    while count != Some(commands) {
+        let mut printed = None;
+        // A signal that brakes counts as taken only once it is printed. An ordinary command may be too long to
+        // print under the client's lock.
+        let pass_on = |signal: &Signal| {
+            matches!(signal, Signal::Command(command) if command.priority != Priority::Safety)
+                || printed.insert(print_signal(client, reader, signal)).is_ok()
+        };
+        let signal = while_ready(reader, attachment.next_passed_to(pass_on)).await?.into_diagnostic()?;
+        printed.unwrap_or_else(|| print_signal(client, reader, &signal))?;
+        commands += u64::from(matches!(signal, Signal::Command(_)));
+    }
+    Ok(())
+}
+
+/// Polls `next` only while the output has room. So nothing is taken for a reader that is stuck, and `status` calls
+/// the gateway hung.
+async fn while_ready<T>(reader: Reader, next: impl Future<Output = T>) -> miette::Result<T> {
+    let mut next = pin!(next);
+    poll_fn(|cx| match reader.await_room() {
+        State::Ready => next.as_mut().poll(cx).map(Ok),
+        State::Behind | State::Gone => Poll::Ready(Err(reader_gone())),
+    })
+    .await
+}
+
+fn print_signal(client: &Client, reader: Reader, signal: &Signal) -> miette::Result<()> {
+    // The first write to a TCP peer that has closed succeeds.
+    if reader.state() == State::Gone {
+        return Err(reader_gone());
+    }
+    print(&match signal {
+        Signal::Command(command) => Event::Command(PlainCommand::new(command, client).into_diagnostic()?),
+        Signal::Trip(trip) => Event::Trip { age_ms: trip.age.map(|age| age.as_secs_f64() * 1e3) },
+        Signal::GoSafe(go_safe) => {
+            let stands_for = go_safe.stands_for().and_then(|it| PlainCommand::new(it, client).ok());
+            Event::GoSafe { stands_for }
+        }
+        Signal::Silence => Event::Silence,
+    })
+}
+
+fn print(event: &Event<'_>) -> miette::Result<()> {
+    let line = printable_json(&serde_json::to_string(event).into_diagnostic()?) + "\n";
+    let written = io::stdout().write_all(line.as_bytes());
+    written.into_diagnostic().wrap_err("cannot write the output, so this gateway counts as crashed")
+}
+
+fn reader_gone() -> miette::Report {
+    miette!("the program that reads the output has gone, so this gateway counts as crashed")
+}

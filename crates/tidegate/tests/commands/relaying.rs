@@ -1,0 +1,119 @@
+//! `watch` stands for the program that reads its output, and is no sounder than that.
+
+use std::{
+    io::{BufRead, BufReader, PipeWriter, Read, Write, pipe},
+    net::{Shutdown, TcpListener, TcpStream},
+    os::{
+        fd::OwnedFd,
+        unix::{net::UnixStream, process::ExitStatusExt},
+    },
+    process::{Child, ExitStatus},
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    process::{Pid, Signal, kill_process},
+};
+use tidegate::prelude::*;
+
+use super::{Site, crashing::is_successor_stopped, eventually};
+
+struct Watch(Child);
+
+impl Watch {
+    /// Returns once it has printed its first two lines.
+    fn start(site: &Site, options: &str, reader: impl Read, writer: impl Into<OwnedFd>) -> Self {
+        let line = format!("watch --as hoist/0 --key keys/operator.key{options}");
+        let watch = Self(site.command(&line).stdout(writer.into()).spawn().unwrap());
+        assert!(BufReader::new(reader).lines().any(|line| line.unwrap().contains("go_safe")));
+        watch
+    }
+
+    fn end_by(mut self, signal: Signal) {
+        kill_process(Pid::from_child(&self.0), signal).unwrap();
+        assert_eq!(self.status().signal(), Some(signal.as_raw()));
+    }
+
+    fn status(&mut self) -> ExitStatus {
+        eventually(|| self.0.try_wait().unwrap().is_some());
+        self.0.wait().unwrap()
+    }
+}
+
+impl Drop for Watch {
+    fn drop(&mut self) {
+        _ = (self.0.kill(), self.0.wait());
+    }
+}
+
+/// The reader's end of each kind of output, and the writer's.
+fn outputs() -> [(Box<dyn Read>, OwnedFd); 3] {
+    let (piped, unix) = (pipe().unwrap(), UnixStream::pair().unwrap());
+    // As systemd does for the journal.
+    unix.1.shutdown(Shutdown::Read).unwrap();
+    let server = TcpListener::bind("127.0.0.1:0").unwrap();
+    let tcp = TcpStream::connect(server.local_addr().unwrap()).unwrap();
+    [
+        (Box::new(piped.0), piped.1.into()),
+        (Box::new(unix.0), unix.1.into()),
+        (Box::new(server.accept().unwrap().0), tcp.into()),
+    ]
+}
+
+fn fill(mut pipe: PipeWriter) {
+    while poll(&mut [PollFd::new(&pipe, PollFlags::OUT)], Some(&Timespec::default())) == Ok(1) {
+        pipe.write_all(&[b'\n'; 4096]).unwrap();
+    }
+}
+
+pub(crate) fn watch_fails_as_soon_as_its_reader_has_gone(_: &Site) {
+    for (mut reader, writer) in outputs() {
+        let site = Site::of("looking-back");
+        let _up = site.up();
+        let mut watch = Watch::start(&site, "", &mut reader, writer);
+        drop(reader);
+        assert_eq!(watch.status().code(), Some(1));
+        assert!(is_successor_stopped(&site.client("operator").unwrap(), secs(30)));
+    }
+}
+
+pub(crate) fn watch_calls_no_stop_braked_that_it_could_not_print(_: &Site) {
+    let site = Site::of("looking-back");
+    let (_up, (mut reader, writer)) = (site.up(), pipe().unwrap());
+    let _watch = Watch::start(&site, "", &mut reader, writer.try_clone().unwrap());
+    fill(writer);
+    let sent = site.command("send crane/0 stop --priority safety --within 2s --braked").output().unwrap();
+    let said = String::from_utf8(sent.stdout).unwrap();
+    assert!(said.contains(r#""not_braked":["crane/0"]"#), "{said}");
+    eventually(|| {
+        String::from_utf8(site.command("status").output().unwrap().stdout).unwrap().contains("hung")
+    });
+}
+
+pub(crate) fn watch_leaves_after_its_count_and_at_a_signal(_: &Site) {
+    let site = Site::of("looking-back");
+    let _up = site.up();
+    for signal in [Signal::TERM, Signal::INT] {
+        for (mut reader, writer) in outputs() {
+            Watch::start(&site, "", &mut reader, writer).end_by(signal);
+        }
+    }
+    let (mut reader, writer) = pipe().unwrap();
+    let mut watch = Watch::start(&site, " --count 1", &mut reader, writer);
+    site.run("send crane/0 resume --priority safety --within 20s").unwrap();
+    // The reader ends with the last line, as `head` does.
+    assert!(BufReader::new(reader).lines().any(|line| line.unwrap().contains(r#""event":"command""#)));
+    assert!(watch.status().success());
+    let history = site.run("history").unwrap();
+    assert_eq!(history.matches("left hoist/0").count(), 7, "{history}");
+    assert!(!is_successor_stopped(&site.client("operator").unwrap(), secs(1)));
+}
+
+pub(crate) fn watch_does_not_leave_while_its_reader_is_behind(_: &Site) {
+    let site = Site::of("looking-back");
+    let (_up, (mut reader, writer)) = (site.up(), pipe().unwrap());
+    let watch = Watch::start(&site, "", &mut reader, writer.try_clone().unwrap());
+    fill(writer);
+    watch.end_by(Signal::TERM);
+    assert!(is_successor_stopped(&site.client("operator").unwrap(), secs(30)));
+}
