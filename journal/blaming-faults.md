@@ -27,8 +27,13 @@ The report charged each failed stop to the latest fault. On a network that loses
 
 `stops_failed` and `stop_outage_ms` are unchanged, since targets are judged by them and they must not get more lenient.
 
+## Damage that lasts
+
+A shard whose three disks are wiped stays down after the fault has ended, and [a later pause was charged with that](bugs/0.7.0/signs-3.md). Letting every wipe reach to the end of the run would charge it with any later stall, and miss other lasting damage. So the evidence decides. After a fault's second of recovery, the operations that no fault reaches are cut into stretches of at least a second and 20 operations. The fault reaches on while each stretch fails more often than those before it did, if chance would give all of that in under one run of 1,000. Faults that destroy data are tried first, and then the earliest.
+
 ## Left
 
+- A harmless fault that ends just before another does lasting damage can be taken for its cause, unless that other destroys data.
 - A fault that reaches every operation of a run leaves nothing to compare with. If it can take time, it is charged with all failures.
 - Two faults that strike the same zone at the same moment cannot be told apart, and the later in the list is charged.
 - Other traffic is counted by the timeline's moments, without zones. Its failures come in bursts, so a stall of the machine during a fault is charged to that fault.

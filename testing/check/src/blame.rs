@@ -3,6 +3,8 @@
 //! That an operation failed after a fault shows nothing: on a lossy network it might have failed anyway. So operations
 //! are sorted by the faults that can have reached them, and a fault is charged only with the failures beyond the rate
 //! of those that met the same faults but it. The rest pass to those other faults, and in the end to none.
+//!
+//! A fault reaches on past its end for as long as failures go on without a break, as after a shard has lost its disks.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +20,9 @@ const ONSET: Nanos = 250 * MILLISECOND;
 const CHANCE_MAX: [f64; 2] = [0.1, 0.001];
 /// Fewer operations than this, none of which failed, are too few to show that any would fail without a fault.
 const COMPARED_MIN: u64 = 30;
+/// Damage has ended with the first stretch that has no more failures than usual, of at least this time and this
+/// many operations.
+const STRETCH_MIN: (Nanos, u64) = (1000 * MILLISECOND, 20);
 
 /// One stop. Its due time counts from the start of the warm-up.
 pub(crate) struct Stop {
@@ -39,10 +44,18 @@ enum FaultPhase {
     Recovery,
 }
 
-/// Operations by their suspects.
 struct Samples<'a> {
     run: &'a Run,
-    groups: BTreeMap<Suspects, Sample>,
+    batches: Vec<Batch>,
+}
+
+/// Operations that were under way together.
+struct Batch {
+    from: Nanos,
+    until: Nanos,
+    /// The faults that struck their zones or their senders, at whatever time.
+    near: Vec<usize>,
+    sample: Sample,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -73,7 +86,7 @@ pub(crate) fn fault_figures<'a>(
     let [of_stops, of_brakes] = [&stops, &all_brakes].map(|stops| costs_to_stops(plan, run, stops));
     let mut of_others = vec![Cost::default(); run.faults.len()];
     for (traffic, figures) in others {
-        let mut samples = Samples { run, groups: BTreeMap::new() };
+        let mut samples = Samples { run, batches: Vec::new() };
         for moment in &figures.timeline {
             let from = run.epoch + plan.measured().start + (moment.at_s * 1e9) as Nanos;
             let sample = Sample { due: moment.valid, failed: moment.valid - moment.on_time, outage: 0 };
@@ -142,7 +155,7 @@ fn outages_after(
 }
 
 fn costs_to_stops(plan: &Plan, run: &Run, stops: &[(Stop, Option<Nanos>)]) -> Vec<Cost> {
-    let mut samples = Samples { run, groups: BTreeMap::new() };
+    let mut samples = Samples { run, batches: Vec::new() };
     for (stop, outage) in stops {
         let reaches = |fault: &FaultEvent| {
             let mut zones = stop.zones.iter().filter(|&&(_, on_time)| outage.is_none() || !on_time);
@@ -166,40 +179,92 @@ fn takes_no_time(fault: &FaultEvent) -> bool {
     matches!(fault.effect, Effect::ClockStep { .. } | Effect::ClockDrift { .. } | Effect::Add)
 }
 
+fn destroys_data(fault: &FaultEvent) -> bool {
+    matches!(fault.effect, Effect::Wipe | Effect::StaleDisk { .. } | Effect::CorruptLog)
+}
+
 impl Samples<'_> {
     /// Of operations that were under way between these times.
-    fn add(&mut self, (from, until): (Nanos, Nanos), reaches: impl Fn(&FaultEvent) -> bool, more: Sample) {
+    fn add(&mut self, (from, until): (Nanos, Nanos), reaches: impl Fn(&FaultEvent) -> bool, sample: Sample) {
+        let near = (0..self.run.faults.len()).filter(|&at| reaches(&self.run.faults[at])).collect();
+        self.batches.push(Batch { from, until, near, sample });
+    }
+
+    /// `ends` says until when each fault reaches.
+    fn suspects(&self, batch: &Batch, ends: &[Nanos]) -> Suspects {
         let faults = &self.run.faults;
-        let is_suspect =
-            |it: &FaultEvent| it.from <= until && from < it.until.saturating_add(RECOVERY) && reaches(it);
-        let suspects = faults.iter().enumerate().filter(|(_, it)| is_suspect(it));
-        let phase = |it: &FaultEvent| match from {
-            _ if from >= it.until => FaultPhase::Recovery,
-            _ if from >= it.from + ONSET => FaultPhase::Lasting,
+        let suspects =
+            batch.near.iter().filter(|&&at| faults[at].from <= batch.until && batch.from < ends[at]);
+        let phase = |it: &FaultEvent| match batch.from {
+            from if from >= it.until => FaultPhase::Recovery,
+            from if from >= it.from + ONSET => FaultPhase::Lasting,
             _ => FaultPhase::Onset,
         };
-        let mut suspects: Suspects = suspects.map(|(at, it)| (at, phase(it))).collect();
+        let mut suspects: Suspects = suspects.map(|&at| (at, phase(&faults[at]))).collect();
         suspects.sort_by_key(|&(at, _)| (!takes_no_time(&faults[at]), faults[at].from));
-        self.groups.entry(suspects).or_default().add(more);
+        suspects
+    }
+
+    /// Until when each fault reaches. Of two that could have done lasting damage, one that destroys data is taken
+    /// for the cause, or else the earlier.
+    fn ends(&self) -> Vec<Nanos> {
+        let faults = &self.run.faults;
+        let mut ends: Vec<_> = faults.iter().map(|it| it.until.saturating_add(RECOVERY)).collect();
+        let mut order: Vec<_> = (0..faults.len()).filter(|&at| !takes_no_time(&faults[at])).collect();
+        order.sort_by_key(|&at| (!destroys_data(&faults[at]), faults[at].from));
+        for fault in order {
+            ends[fault] = self.end_of_damage(fault, &ends).unwrap_or(ends[fault]);
+        }
+        ends
+    }
+
+    /// None unless failures go on after this fault's recovery, far above their rate before it.
+    fn end_of_damage(&self, fault: usize, ends: &[Nanos]) -> Option<Nanos> {
+        let quiet =
+            self.batches.iter().filter(|it| it.near.contains(&fault) && self.suspects(it, ends).is_empty());
+        let (before, after): (Vec<_>, Vec<_>) = quiet.partition(|it| it.from < ends[fault]);
+        let [mut usual, mut damage, mut stretch] = [Sample::default(); 3];
+        before.iter().for_each(|it| usual.add(it.sample));
+        let (mut began, mut end) = (after.first()?.from, Nanos::MAX);
+        for batch in after {
+            if batch.from - began >= STRETCH_MIN.0 && stretch.due >= STRETCH_MIN.1 {
+                if stretch.excess_over(usual) == 0 {
+                    end = began;
+                    break;
+                }
+                damage.add(std::mem::take(&mut stretch));
+                began = batch.from;
+            }
+            stretch.add(batch.sample);
+        }
+        if end == Nanos::MAX {
+            damage.add(stretch);
+        }
+        // The evidence must be as strong as against a fault that should cost nothing.
+        (damage.due > 0 && damage.stands_out(usual, true)).then_some(end)
     }
 
     /// By fault.
-    fn costs(self) -> Vec<Cost> {
+    fn costs(mut self) -> Vec<Cost> {
+        self.batches.sort_by_key(|it| it.from);
+        let (ends, mut groups) = (self.ends(), BTreeMap::<Suspects, Sample>::new());
+        for batch in &self.batches {
+            groups.entry(self.suspects(batch, &ends)).or_default().add(batch.sample);
+        }
         let mut costs = vec![Cost::default(); self.run.faults.len()];
-        for (suspects, sample) in &self.groups {
+        for (suspects, sample) in &groups {
             suspects.iter().for_each(|&(fault, _)| costs[fault].due += sample.due);
         }
         // The longest lists first, so each group has had what they leave to it.
         let mut open: BTreeMap<_, _> =
-            self.groups.iter().map(|(key, &it)| ((key.len(), key.clone()), it)).collect();
+            groups.iter().map(|(key, &it)| ((key.len(), key.clone()), it)).collect();
         while let Some(((_, last), _)) = open.last_key_value()
             && let [ref others @ .., (fault, _)] = last.clone()[..]
         {
             let of = |phase| (others.len() + 1, [others, &[(fault, phase)]].concat());
             let phases = [FaultPhase::Onset, FaultPhase::Lasting, FaultPhase::Recovery];
             let samples = phases.map(|phase| open.remove(&of(phase)).unwrap_or_default());
-            let mut without =
-                (0..=others.len()).rev().filter_map(|length| self.groups.get(&others[..length]));
+            let mut without = (0..=others.len()).rev().filter_map(|length| groups.get(&others[..length]));
             let usual = without.find(|it| it.due > 0).copied().unwrap_or_default();
             let (is_harmless, mut all) = (takes_no_time(&self.run.faults[fault]), Sample::default());
             samples.iter().for_each(|&sample| all.add(sample));

@@ -306,6 +306,9 @@ impl Case<'_> {
             self.tally.on_time_messages += u64::from(latency.is_some());
         }
         if id.is_resume() {
+            let has_failed =
+                messages.iter().any(|it| self.latency(it, true).is_none() && !it.is_superseded());
+            self.tally.traffic[traffic].add(Count::ResumeFailed, has_failed.into());
             return self.tally.traffic[traffic].add(Count::Resumed, slowest.is_some().into());
         }
         self.tally.traffic[traffic].add_reasons(messages);

@@ -219,6 +219,10 @@ impl Ledger {
 }
 
 impl Message {
+    pub(crate) fn is_superseded(&self) -> bool {
+        self.refused.or(self.missed) == Some(Why::Superseded)
+    }
+
     /// Whether it was reported as refused or missed.
     pub(crate) fn failed(&self) -> bool {
         self.refused.or(self.missed).is_some()

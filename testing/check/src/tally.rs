@@ -69,6 +69,7 @@ pub(crate) enum Count {
     HandedOver,
     SupersededByStop,
     Resumed,
+    ResumeFailed,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -267,6 +268,7 @@ impl TrafficTally {
             handed_over: count(Count::HandedOver),
             superseded_by_stops: count(Count::SupersededByStop),
             resumed: count(Count::Resumed),
+            resumes_failed: count(Count::ResumeFailed),
             latency: percentiles(&mut self.latencies.concat()),
             reasons: self.reasons.iter().map(reason).collect(),
             causes: self.causes,

@@ -133,6 +133,9 @@ pub struct TrafficFigures {
     pub superseded_by_stops: u64,
     /// Stops whose resume was delivered to every recipient.
     pub resumed: u64,
+    /// Resumes that were not confirmed in time for some recipient, unless a stop had superseded them there.
+    #[serde(default)]
+    pub resumes_failed: u64,
     /// Of stops, with gateways.
     #[serde(flatten)]
     pub brakes: Option<BrakeFigures>,
@@ -164,6 +167,9 @@ pub struct BrakeFigures {
     /// The stops that every gateway had in time, with none left out. The summary and the page go by this.
     #[serde(default)]
     pub wholly_braked: u64,
+    /// When each of the others was due, in seconds after the warm-up.
+    #[serde(default)]
+    pub not_braked_at_s: Vec<f64>,
     /// All their gateways were left out, so they are neither braked nor timed.
     pub stops_without_gateways: u64,
     /// From when the stop was due until the last gateway had it. `None` is a failure.
@@ -226,7 +232,7 @@ pub struct FaultFigures {
     /// The same count at the gateways, if there are any.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub stops_not_braked: Option<u64>,
-    /// The stops that it can have reached, until a second after its end.
+    /// The stops that it can have reached, until a second after its end, or for as long as its damage lasted.
     pub stops_due: u64,
     /// Their failures, beyond what would have failed without it. None is charged to two faults.
     pub stops_charged: u64,

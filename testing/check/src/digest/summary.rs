@@ -348,6 +348,11 @@ impl Reader<'_> {
         let tally = &mut summary.traffic[id.traffic()];
         if id.is_resume() {
             summary.on_time_messages += messages.iter().filter(|it| it.turn.is_some()).count() as u64;
+            let is_in_time =
+                |it: &Message| it.waited(due, is_client).is_some_and(|waited| waited <= deadline);
+            let has_failed =
+                |it: &Message| it.first_report.is_some() && !is_in_time(it) && !it.is_superseded();
+            tally.add(Count::ResumeFailed, messages.iter().any(has_failed).into());
             return tally.add(Count::Resumed, messages.iter().all(|it| it.receipt.is_some()).into());
         }
         tally.add_reasons(messages);

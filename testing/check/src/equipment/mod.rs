@@ -163,7 +163,10 @@ impl Equipment {
             let zones = zones.into_iter().map(|(zone, braked)| (zone, braked && slowest.is_some()));
             let sender = plan.sender(id).expect("it is in the plan");
             self.stops.push(Stop { due, deadline, sender, zones: zones.collect() });
-            figures.wholly_braked += u64::from(whole.values().all(|&braked| braked));
+            match whole.values().all(|&braked| braked) {
+                true => figures.wholly_braked += 1,
+                false => figures.not_braked_at_s.push((due - plan.measured().start) as f64 / 1e9),
+            }
             self.whole_stops.push(Stop { due, deadline, sender, zones: whole.into_iter().collect() });
             let Some((took, target)) = slowest else {
                 figures.stops_without_gateways += 1;

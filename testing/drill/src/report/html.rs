@@ -23,7 +23,7 @@ th, td { padding: 0.25rem 1rem 0.25rem 0; text-align: left } tbody tr > * { bord
 }
 .chart { padding: 0 16px 0 58px } .chart > svg { width: 100%; height: 180px; overflow: visible }
 text { font-size: 11px; fill: #586374 } path { fill: none; stroke-width: 1.5; vector-effect: non-scaling-stroke }
-.kept { color: #17753b } .failed { color: #c4261d; fill: #c4261d } .fault { color: #a86a00; fill: #f0a020 }
+.kept { color: #17753b } .failed { color: #c4261d; fill: #c4261d } .fault { color: #8f5a00; fill: #f0a020 }
 rect.fault { opacity: 0.2 } .grid { stroke: #e1e5ea } .deadline { stroke: #c4261d; stroke-dasharray: 5 4 }
 .p50 { stroke: #1f5fbf; color: #1f5fbf } .p99 { stroke: #12968a; color: #12968a } .max { stroke: #8a8f98; color: #6b7078 }
 ";
@@ -43,7 +43,7 @@ impl Report {
         let (conclusion, strikes) = (self.conclusion(), &self.verdict.faults);
         let [late, unbraked, _] = self.failed_stops();
         let tone = match conclusion {
-            Conclusion::PromisesKept if late + unbraked == 0 => "kept",
+            Conclusion::PromisesKept if late + unbraked + self.failed_resumes() == 0 => "kept",
             Conclusion::PromisesKept => "fault",
             _ => "failed",
         };
@@ -71,7 +71,8 @@ impl Report {
                     "Latency by the time at which operations were due: "
                     b.p50 { "median" } ", " b.p99 { "99th percentile" } " and " b.max { "slowest" } ". "
                     b.fault { "Shading" } " is a fault, with its number in the table below. A " b.failed { "red mark" }
-                    " shows where some were not on time; a line breaks off where its percentile failed."
+                    " shows where some were not on time, and a " b.failed { "red dot" }
+                    " where a stop did not brake every machine in time. A line breaks off where its percentile failed."
                 }
                 @for (traffic, figures) in self.traffic() {
                     h2 {
@@ -80,7 +81,7 @@ impl Report {
                     }
                     p { (terms_and_times(traffic, figures)) }
                     @if let Some(failures) = failures_in_words(figures) {
-                        p.why { @if figures.on_time < figures.valid { "Not on time: " } (failures) }
+                        p.why { @if figures.on_time < figures.valid || !not_braked_at_s(figures).is_empty() { "Not on time: " } (failures) }
                     }
                     div.chart { (Chart::new(traffic, figures, self.seconds).draw(strikes)) }
                 }
@@ -118,6 +119,10 @@ fn terms_and_times(traffic: &Traffic, figures: &TrafficFigures) -> String {
     format!("{priority}, deadline {deadline:?}. Median {p50}, p99 {p99}, p99.9 {p999}, slowest {max}.")
 }
 
+fn not_braked_at_s(figures: &TrafficFigures) -> &[f64] {
+    figures.brakes.as_ref().map_or(&[], |brakes| &brakes.not_braked_at_s)
+}
+
 fn percent(x: f64) -> String {
     format!("{x:.1}%")
 }
@@ -125,6 +130,7 @@ fn percent(x: f64) -> String {
 /// Time across, and latency upward on a scale of decades.
 struct Chart<'a> {
     moments: &'a [Moment],
+    not_braked_at_s: &'a [f64],
     deadline_ms: f64,
     seconds: f64,
     decades: (i32, i32),
@@ -136,7 +142,13 @@ impl<'a> Chart<'a> {
         let medians = figures.timeline.iter().filter_map(|moment| moment.latency.p50_ms);
         let least = medians.fold(deadline_ms / 10.0, f64::min).max(deadline_ms / 1e5);
         let decades = (least.log10().floor() as i32, deadline_ms.log10().ceil() as i32);
-        Self { moments: &figures.timeline, deadline_ms, seconds, decades }
+        Self {
+            moments: &figures.timeline,
+            not_braked_at_s: not_braked_at_s(figures),
+            deadline_ms,
+            seconds,
+            decades,
+        }
     }
 
     fn x(&self, seconds: f64) -> f64 {
@@ -221,6 +233,11 @@ impl<'a> Chart<'a> {
                     @let (from, until) = self.extent(moment);
                     rect.failed x=(percent(from)) y=(TOP - 10.0) width=(percent((until - from).max(0.6))) height="5" {
                         title { (moment.valid - moment.on_time) " of " (moment.valid) " not on time" }
+                    }
+                }
+                @for stops in self.not_braked_at_s.chunk_by(|a, b| self.x(*a) == self.x(*b)) {
+                    circle.failed cx=(percent(self.x(stops[0]))) cy=(TOP + 2.0) r="3" {
+                        title { (stops.len()) " did not brake" }
                     }
                 }
             }

@@ -81,12 +81,14 @@ impl Report {
             0 => "-".into(),
             _ => format!("{} of {}", HumanCount(charged), HumanCount(due)),
         };
-        let mut rows = vec![row("fault|nodes|at|stops failed|longest outage|not braked|others failed")];
+        let mut rows =
+            vec![row("fault|nodes|at|lasted|stops failed|longest outage|not braked|others failed")];
         rows.extend(faults.iter().map(|fault| {
             vec![
                 fault.action.clone(),
                 node_list(&fault.nodes),
                 format!("{:.1} s", fault.at_s),
+                format!("{:.2} s", fault.until_s - fault.at_s),
                 of_due(fault.stops_charged, fault.stops_due),
                 // Stops only sample an outage, which may have ended long before the next.
                 fault.charged_outage_ms.map_or("-".into(), |ms| format!("≤ {:.0} ms", ms.ceil())),
@@ -108,11 +110,12 @@ impl Report {
         let unclear = [0, 1, 2].map(|column| faults.iter().map(|it| it.unclear[column]).sum::<u64>());
         if unclear != [0; 3] {
             let [stops, brakes, others] = unclear.map(HumanCount);
-            rows.push(row(&format!("unknown|||{stops}||{brakes}|{others}")));
+            rows.push(row(&format!("unknown||||{stops}||{brakes}|{others}")));
         }
         rows.extend((!faults.is_empty()).then(|| {
             vec![
                 "no fault".into(),
+                String::new(),
                 String::new(),
                 String::new(),
                 rest(all, late, |it| it.stops_charged + it.unclear[0]),
@@ -122,7 +125,7 @@ impl Report {
             ]
         }));
         if self.gateways.is_none() {
-            rows.iter_mut().for_each(|row| _ = row.remove(5));
+            rows.iter_mut().for_each(|row| _ = row.remove(6));
         }
         rows
     }
@@ -265,7 +268,16 @@ impl Report {
             (_, 0) => format!(" Of {all} stops, {late} were NOT confirmed in time."),
             _ => format!(" Of {all} stops, {unbraked} did NOT brake and {late} were not confirmed in time."),
         };
-        format!("{}{stops}", self.conclusion().in_words())
+        let resumes = match self.failed_resumes() {
+            0 => String::new(),
+            count => format!(" Resumes that were not confirmed in time: {}.", HumanCount(count)),
+        };
+        format!("{}{stops}{resumes}", self.conclusion().in_words())
+    }
+
+    /// The live page counts these with the failed stops.
+    pub(super) fn failed_resumes(&self) -> u64 {
+        self.traffic().map(|(_, figures)| figures.resumes_failed).sum()
     }
 }
 
@@ -278,8 +290,10 @@ pub(super) fn failures_in_words(figures: &TrafficFigures) -> Option<String> {
     let (failed, superseded) = (figures.valid - figures.on_time, figures.superseded_by_stops);
     let unfit = (figures.offered - figures.valid).saturating_sub(superseded);
     let invalid = list(&[("stale or unconfirmed on purpose", unfit), ("superseded by a stop", superseded)]);
+    let unbraked = figures.brakes.as_ref().map_or(0, |brakes| brakes.not_braked_at_s.len() as u64);
     let parts = [
         (failed > 0).then(|| format!("{} in all: {}.", HumanCount(failed), list(&figures.all_causes()))),
+        (unbraked > 0).then(|| format!("{} did not brake every machine in time.", HumanCount(unbraked))),
         (!invalid.is_empty()).then(|| format!("Not valid, and so not counted: {invalid}.")),
     ];
     parts.into_iter().flatten().reduce(|first, second| format!("{first} {second}"))

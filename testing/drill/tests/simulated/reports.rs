@@ -141,3 +141,50 @@ fn an_early_fault_is_charged_with_what_fails_only_after_it() {
         assert_eq!(report.verdict.faults[0].others_charged, lifts.valid - lifts.on_time, "{report}");
     }
 }
+
+#[test]
+fn damage_that_lasts_is_charged_to_its_cause_and_not_to_a_later_fault() {
+    let moves = r#"{ name = "move", kind = "message", from = "client", to = "equipment", rate = 100, priority = "control", deadline = "100ms" }, "#;
+    let terminal = TERMINAL.replace("6s", "16s").replace("traffic = [", &format!("traffic = [{moves}"));
+    let report = run(
+        &terminal,
+        "{ at = '3s', do = 'wipe', nodes = [0, 1, 2], lasts = '500ms' },
+         { at = '12s', do = 'pause', nodes = [4], lasts = '30ms' }",
+    );
+    let (moves, [wipe, pause]) = (&report.verdict.traffic["move"], &report.verdict.faults[..]) else {
+        panic!()
+    };
+    assert!(moves.timeline[14].on_time < moves.timeline[14].valid, "the damage has ended: {report}");
+    assert!(failed(&report) > 100 && wipe.stops_charged * 100 >= failed(&report) * 95, "{report}");
+    assert!(wipe.others_charged * 100 >= (moves.valid - moves.on_time) * 95, "{report}");
+    assert_eq!((pause.stops_charged, pause.others_charged), (0, 0), "{report}");
+}
+
+#[test]
+fn a_stop_that_was_confirmed_but_did_not_brake_is_marked_as_not_on_time() {
+    let report = drill("{ at = '4s', do = 'kill-gateway', nodes = [0, 1] }");
+    let (stops, page) = (&report.verdict.traffic["stop"], report.to_html());
+    let brakes = stops.brakes.as_ref().unwrap();
+    let unbraked = stops.offered - brakes.wholly_braked;
+    assert!(failed(&report) == 0 && unbraked > 10, "{report}");
+    assert!(brakes.not_braked_at_s.iter().all(|&at| (3.9..6.0).contains(&at)), "{brakes:?}");
+    assert!(
+        page.contains(&format!("Not on time: {unbraked} did not brake every machine in time.")),
+        "{page}"
+    );
+    assert!(page.matches("<circle").count() > 10 && !drill("").to_html().contains("<circle"));
+}
+
+#[test]
+fn a_report_tells_of_resumes_that_failed_though_every_stop_was_on_time() {
+    let terminal = TERMINAL.replace("rate = 50", "rate = 5, stop = '1s', resume_after = '2s'");
+    let report = run(&terminal, "{ at = '1500ms', do = 'pause', nodes = 'all', lasts = '2s' }");
+    let resumes = report.verdict.traffic["stop"].resumes_failed;
+    assert!(failed(&report) == 0 && resumes > 0, "{report}");
+    assert!(report.to_string().ends_with(&format!("Resumes that were not confirmed in time: {resumes}.")));
+    assert!(!report.to_html().contains("class=\"kept\""));
+    // At this rate stops supersede many resumes, and rightly.
+    let report = run(&TERMINAL.replace("rate = 50", "rate = 50, resume_after = '20ms'"), "");
+    let stops = &report.verdict.traffic["stop"];
+    assert!(stops.resumed < stops.offered && stops.resumes_failed == 0, "{report}");
+}
