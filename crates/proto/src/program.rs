@@ -312,6 +312,16 @@ impl Kind {
         let own = OWN.iter().find(|name| name_hash(&format!("tidegate/{name}")) == self.0);
         own.map_or_else(|| format!("{:08x}", self.0), |name| name.replace('-', "_"))
     }
+
+    /// The name that a JSON payload gives this kind. The protocol's own marks may come before the JSON.
+    pub(crate) fn name_in(self, payload: &[u8]) -> Option<&str> {
+        const KEY: &[u8] = br#"{"kind":""#;
+        const HEAD_BYTES: usize = 512;
+        let head = &payload[..payload.len().min(HEAD_BYTES)];
+        let start = head.windows(KEY.len()).position(|it| it == KEY)? + KEY.len();
+        let name = head[start..].split(|&byte| byte == b'"').next()?;
+        str::from_utf8(name).ok().filter(|name| name_hash(name) == self.0)
+    }
 }
 
 /// A message as people read it.
@@ -323,10 +333,11 @@ pub struct Shown {
 
 impl Shown {
     pub(crate) fn of(program: &dyn Program, kind: Kind, payload: Option<&[u8]>) -> Self {
+        let name = || program.kind_name(kind).or_else(|| kind.name_in(payload?));
         let payload = payload.filter(|payload| payload.len() <= SHOWN_BYTES_MAX);
         let shown = payload.and_then(|payload| guarded(|| Ok(program.show(kind, payload))).ok()?);
         shown.unwrap_or_else(|| Self {
-            kind: program.kind_name(kind).map_or_else(|| kind.unlisted_name(), Into::into),
+            kind: name().map_or_else(|| kind.unlisted_name(), Into::into),
             json: None,
         })
     }

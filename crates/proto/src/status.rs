@@ -40,6 +40,8 @@ pub struct ShardStatus {
     pub learner: Option<NodeId>,
     /// A seat is changing hands, which needs this replica for a moment.
     pub is_reseating: bool,
+    /// Two of its members share a failure domain, and it has yet to move back to nodes that do not.
+    pub is_to_spread: bool,
     /// The member that leads whenever it can.
     pub home: NodeId,
     pub role: Role,

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 
-use super::holds::Holds;
+use super::{attention::Attention, holds::Holds};
 use crate::{
     ActorId, ClientId, Instant, Moment, NodeId, Peer, ShardId, Span, UpperTime,
     brake::{
@@ -24,8 +24,6 @@ const OUTCOMES_KEPT_MIN: usize = 16;
 /// A repeat that comes sooner after its answer has probably crossed that.
 const CROSSES_WITHIN: Span = Span::millis(10);
 const OUTCOMES_SENT_MAX: usize = 128;
-/// Less than a round, so the second call that finds a signal waiting says so.
-const HUNG_AFTER: Span = Span::millis(500);
 
 /// Where a word came from.
 #[derive(Clone, Copy, Debug)]
@@ -66,8 +64,7 @@ pub(super) struct Attachment {
     tripper: Option<(ShardId, NodeId, Instant)>,
     /// A replica is [waiting](crate::brake::answers) for what is owed.
     is_awaited: bool,
-    /// When a call first found a signal waiting, unless the program has taken one since.
-    pub untaken_since: Option<Instant>,
+    pub attention: Attention,
     /// What each shard had sent when a call last found nothing waiting.
     taken_until: BTreeMap<ShardId, UpperTime>,
 }
@@ -83,7 +80,6 @@ impl Attachment {
 
     /// For a call to this shard.
     pub(super) fn intake(&mut self, now: Instant, shard: ShardId) -> Intake {
-        self.untaken_since = self.gate.has_signal().then(|| self.untaken_since.unwrap_or(now));
         if self.gate.has_begun() && !self.gate.has_signal() {
             self.taken_until.insert(shard, self.gate.received_until(shard));
         } else if let Some(oldest) = self.gate.oldest_waiting(shard) {
@@ -93,7 +89,7 @@ impl Attachment {
         Intake {
             taken_until: self.taken_until.get(&shard).copied(),
             is_tripped: self.gate.has_taken_trip(),
-            is_hung: self.untaken_since.is_some_and(|since| now - since >= HUNG_AFTER),
+            is_hung: self.attention.is_hung(now, self.gate.has_signal()),
         }
     }
 

@@ -100,11 +100,14 @@ impl Traces {
     pub(super) fn count_rejected(
         &mut self,
         log: &LogWriter,
-        priority: Priority,
+        id: MessageId,
         count: u32,
+        message: Option<&Message>,
         status: &Status,
     ) -> Option<Failure> {
-        let failure = Failure { count: count.into(), ..self.failure(priority, status) };
+        let is_default_stop = is_default_stop(log, id, message);
+        let failure = self.failure(id.stream.track.priority(), status);
+        let failure = Failure { count: count.into(), is_default_stop, ..failure };
         (!self.is_folded(log, &failure)).then_some(failure)
     }
 
@@ -120,6 +123,7 @@ impl Traces {
         if let Some((message, cost, hold)) = refused {
             let part = if failure.priority == Priority::Safety { Part::Latch } else { Part::Body };
             failure.route = Some(self.inbound_route(log, id, message));
+            failure.kind_name = name_of(message);
             failure.trace = Some(Trace { hold, ..self.trace(log, schedule, message, part, cost) });
         }
         let sent = refused.map_or(log.now().upper, |(message, ..)| message.sent.upper);
@@ -142,6 +146,7 @@ impl Traces {
         let delivered = failure.fate == Fate::Late;
         failure.is_stale_resume = failure.reason == Some(Reason::Superseded)
             && rules.resumes(ActorId { shard: self.shard, slot: item.slot }, message.kind);
+        failure.is_default_stop = is_default_stop(log, id, Some(message));
         if !delivered && self.is_folded(log, &failure) {
             return;
         }
@@ -156,7 +161,7 @@ impl Traces {
             .ran
             .filter(|_| delivered)
             .map(|(started, ended)| [started, ended].map(|at| (at.upper, item.slot)));
-        if is_default_stop(&failure) {
+        if failure.is_default_stop {
             self.counted.extend(turn.into_iter().flatten());
         }
         let pending = Pending { turn, ..pending(log, sent, failure) };
@@ -197,7 +202,9 @@ impl Traces {
                         Some(self.inbound_route(log, id, &message)),
                         Some(self.trace(log, schedule, &message, Part::Latch, Span::ZERO)),
                     );
-                    let failure = Failure { route, trace, ..self.bare(Priority::Safety, Fate::Late) };
+                    let is_default_stop = is_default_stop(log, id, Some(&message));
+                    let failure =
+                        Failure { route, trace, is_default_stop, ..self.bare(Priority::Safety, Fate::Late) };
                     let pending = pending(log, sent.upper, failure);
                     self.stops.push_back(pending);
                 }
@@ -210,26 +217,30 @@ impl Traces {
         &mut self,
         log: &LogWriter,
         slot: u32,
-        (to, kind): (Address, Kind),
+        (to, kind, payload): (Address, Kind, &[u8]),
         terms: &Terms,
         reason: &Reason,
     ) {
         let failure = Failure { reason: Some(reason.clone()), ..self.bare(terms.priority, Fate::Refused) };
         let from = Party::Shard(self.shard).address(slot);
-        self.note_at_sender(log, failure, self.route(log, from, to, kind, terms.deadline, terms.release));
+        let route = self.route(log, from, to, kind, terms.deadline, terms.release);
+        self.note_at_sender(log, failure, route, payload);
     }
 
     /// A try at a timer, hook, report or alarm has failed. Some change must be logged next.
     pub(super) fn note_missed(
         &mut self,
-        log: &LogWriter,
+        (log, rules): (&LogWriter, &Rules),
         (from, to, kind): (Address, Address, Kind),
         part: Part,
         reason: &Reason,
     ) {
         let priority = if part == Part::Latch { Priority::Safety } else { Priority::Control };
-        let failure = Failure { reason: Some(reason.clone()), ..self.bare(priority, Fate::Missed) };
-        self.note_at_sender(log, failure, self.route(log, from, to, kind, Span::ZERO, Span::ZERO));
+        let is_stale_resume =
+            *reason == Reason::Superseded && matches!(to, Address::Actor(to) if rules.resumes(to, kind));
+        let failure =
+            Failure { reason: Some(reason.clone()), is_stale_resume, ..self.bare(priority, Fate::Missed) };
+        self.note_at_sender(log, failure, self.route(log, from, to, kind, Span::ZERO, Span::ZERO), &[]);
     }
 
     /// Call it before logging this outcome of some sends. It notes the failures that no other shard does.
@@ -250,7 +261,8 @@ impl Traces {
             let (from, to) = (Party::Shard(self.shard).address(sender), first.stream.party.address(target));
             let failure =
                 Failure { count: seq + 1 - std::mem::replace(&mut noted, seq + 1), ..failure.clone() };
-            self.note_at_sender(log, failure, self.route(log, from, to, kind_of(message), deadline, release));
+            let route = self.route(log, from, to, kind_of(message), deadline, release);
+            self.note_at_sender(log, failure, route, &message.payload);
         }
     }
 
@@ -263,14 +275,17 @@ impl Traces {
         let (from, to) = (Party::Shard(self.shard).address(line.slot), Address::Endpoint(line.endpoint));
         let route = Some(self.route(log, from, to, kind_of(command), command.deadline, Span::ZERO));
         // It is folded with no other, since each has its own turn.
-        let (failure, turn) = (Failure { route, ..failure }, Some([(command.sent.upper, line.slot); 2]));
+        let (failure, turn) = (
+            Failure { route, kind_name: name_of(command), ..failure },
+            Some([(command.sent.upper, line.slot); 2]),
+        );
         self.failures.push(Pending { index: log.index(), sent: log.now().upper, failure, turn });
     }
 
     pub(super) fn publish(&mut self, log: &LogWriter, observer: &mut Observer) {
         let (committed, local, now) = (log.committed(), log.step().now, log.now().upper);
         let mut publish = |Pending { sent, mut failure, turn, .. }| {
-            if is_default_stop(&failure) || turn.iter().flatten().any(|at| self.counted.contains(at)) {
+            if failure.is_default_stop || turn.iter().flatten().any(|at| self.counted.contains(at)) {
                 observer.failures.repeats += failure.count;
             }
             self.counted.extend(turn.into_iter().flatten());
@@ -296,9 +311,10 @@ impl Traces {
     }
 
     /// Its change is yet to be logged, at the earliest in the open entry.
-    fn note_at_sender(&mut self, log: &LogWriter, failure: Failure, route: Route) {
+    fn note_at_sender(&mut self, log: &LogWriter, failure: Failure, route: Route, payload: &[u8]) {
         if !self.is_folded(log, &failure) {
-            let failure = Failure { route: Some(route), ..failure };
+            let kind_name = route.kind.name_in(payload).map(Into::into);
+            let failure = Failure { route: Some(route), kind_name, ..failure };
             let pending = Pending { index: log.index(), sent: log.now().upper, failure, turn: None };
             self.failures.push(pending);
         }
@@ -311,6 +327,7 @@ impl Traces {
         let is_alike = |it: &Failure| {
             it.sort() == sort
                 && it.is_stale_resume == failure.is_stale_resume
+                && it.is_default_stop == failure.is_default_stop
                 && it.is_at_client == failure.is_at_client
         };
         let alike = failures.iter_mut().rev().take_while(|_| is_full).find(|last| is_alike(&last.failure));
@@ -327,8 +344,10 @@ impl Traces {
             fate,
             reason,
             route,
+            kind_name: None,
             trace,
             is_stale_resume: false,
+            is_default_stop: false,
             is_at_client: false,
             memberships: Vec::new(),
             count: 1,
@@ -406,8 +425,20 @@ fn hold(log: &LogWriter, is_busy: bool, item: &Item, message: &Message, reason: 
 }
 
 /// A gateway sends one for a stop whose command it has missed, so that stop has been counted.
-fn is_default_stop(failure: &Failure) -> bool {
-    matches!(failure.route, Some(Route { from: Address::Client { sender: DEFAULT_STOP_SENDER, .. }, .. }))
+///
+/// A safety message that never arrived is taken for one if it is from a gateway. Were it a stop of the gateway's own
+/// program, its client would tell a node of the failure.
+fn is_default_stop(log: &LogWriter, id: MessageId, message: Option<&Message>) -> bool {
+    let Party::Client(client) = id.stream.party else { return false };
+    let is_gateway = || log.state().added.gateways.iter().any(|(_, (_, it))| it.client == Some(client));
+    let is_its_sender = |it: &Message| {
+        id.stream.party.address(it.sender) == Address::Client { client, sender: DEFAULT_STOP_SENDER }
+    };
+    id.stream.track.is_safety() && message.map_or_else(is_gateway, is_its_sender)
+}
+
+fn name_of(message: &Message) -> Option<Box<str>> {
+    kind_of(message).name_in(&message.payload).map(Into::into)
 }
 
 fn kind_of(message: &Message) -> Kind {

@@ -37,10 +37,15 @@ pub struct Failure {
     pub reason: Option<Reason>,
     /// `None` if the message itself never arrived.
     pub route: Option<Route>,
+    /// What its payload calls its kind. No program lists the kind of a command that only gateways take.
+    pub kind_name: Option<Box<str>>,
     /// `None` if it was not decided at its target.
     pub trace: Option<Trace>,
     /// A resume that was not surely sent after the latest stop. It was right to miss it, and no stop has failed.
     pub is_stale_resume: bool,
+    /// A gateway sent it for a stop that has been counted already. Only the node needs it.
+    #[serde(skip)]
+    pub is_default_stop: bool,
     /// It was a command or a reply, and the client that it was for decided it.
     pub is_at_client: bool,
     /// Whether its target was in each set that it had ever joined or left. Only the node needs it.
@@ -215,7 +220,8 @@ impl Failures {
         // A safety turn's reply that nobody takes is no failed stop, and alerts go by the counts of that priority.
         let is_counted = !(failure.is_at_client && failure.priority == Priority::Safety);
         if failure.is_stale_resume {
-            self.stale_resumes += failure.count;
+            // They are taken off the failed stops, among which no ordinary resume is.
+            self.stale_resumes += if failure.priority == Priority::Safety { failure.count } else { 0 };
         } else if is_counted
             && failure.priority == Priority::Safety
             && failure.reason != Some(Reason::NotAMember)
@@ -283,23 +289,41 @@ impl Failures {
 mod tests {
     use super::*;
 
+    fn missed(priority: Priority, reason: Reason) -> Failure {
+        Failure {
+            shard: ShardId(0),
+            priority,
+            fate: Fate::Missed,
+            reason: Some(reason),
+            route: None,
+            kind_name: None,
+            trace: None,
+            is_stale_resume: false,
+            is_default_stop: false,
+            is_at_client: false,
+            memberships: Vec::new(),
+            count: 1,
+            ago: Span::ZERO,
+        }
+    }
+
+    #[test]
+    fn an_ordinary_resume_hides_no_failed_stop() {
+        let mut failures = Failures::default();
+        for priority in [Priority::Control, Priority::Safety] {
+            failures.record(
+                Instant(0),
+                Failure { is_stale_resume: true, ..missed(priority, Reason::Superseded) },
+            );
+        }
+        assert_eq!(failures.stale_resumes, 1);
+    }
+
     #[test]
     fn missed_replies_push_out_no_failed_stop() {
         let mut failures = Failures::default();
         for number in 0..KEPT_MAX * 3 {
-            let failure = Failure {
-                shard: ShardId(0),
-                priority: Priority::Safety,
-                fate: Fate::Missed,
-                reason: Some(Reason::Expired),
-                route: None,
-                trace: None,
-                is_stale_resume: false,
-                is_at_client: number > 0,
-                memberships: Vec::new(),
-                count: 1,
-                ago: Span::ZERO,
-            };
+            let failure = Failure { is_at_client: number > 0, ..missed(Priority::Safety, Reason::Expired) };
             failures.record(Instant(0), failure);
         }
         let kept = &failures.tallies[0].kept;

@@ -17,7 +17,7 @@ pub enum Contact {
     Silent,
     /// It calls, and says that it has had no answer for three seconds.
     Deaf,
-    /// It calls and is answered, but its program takes nothing of what waits for it.
+    /// It calls and is answered, but its program takes nothing of what waits for it, or has let a command expire.
     Hung,
     /// It calls, and is answered.
     Heard,

@@ -48,7 +48,7 @@ pub struct Observation {
     pub started: Instant,
     pub now: Instant,
     pub failures: Vec<FailureCount>,
-    /// How many of those are [stale resumes](Failure::is_stale_resume).
+    /// How many of the safety messages among those are [stale resumes](Failure::is_stale_resume).
     pub stale_resumes: u64,
     /// How many are of the commands or default stops of a stop that has been counted already.
     pub repeats: u64,

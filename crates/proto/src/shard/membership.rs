@@ -338,6 +338,14 @@ impl Shard {
         host.net.send(from, host.net.step.at_once(Lane::Prompt), here);
     }
 
+    pub(super) fn is_to_spread(&self, cluster: &crate::Cluster) -> bool {
+        let wishes = self.wishes();
+        let is_usable = |node: &NodeId| !wishes.drained.contains(node) && !cluster.retired.contains(node);
+        cluster.fatal_domain(self.replica.members()).is_some()
+            && cluster.fatal_domain(wishes.places).is_none()
+            && wishes.places.iter().all(is_usable)
+    }
+
     pub(super) fn is_reseating(&self, now: Instant) -> bool {
         now - self.membership.needed_at < RESEATING_FOR
     }

@@ -59,7 +59,7 @@ pub(crate) struct Intake {
     pub taken_until: Option<UpperTime>,
     /// It has taken a trip that is still open.
     pub is_tripped: bool,
-    /// A signal has waited since an earlier call, and it has taken none.
+    /// It has taken nothing since it let a command expire, or since an earlier call found a signal waiting.
     pub is_hung: bool,
 }
 

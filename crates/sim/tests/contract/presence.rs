@@ -166,3 +166,49 @@ fn a_stop_fails_once_whatever_becomes_of_its_command_and_default_stops() {
         });
     }
 }
+
+#[test]
+fn default_stops_that_never_arrived_are_no_failed_stops() {
+    at_quay(1, true, |quay| {
+        [1, 2].into_iter().for_each(|number| quay.lab.kill(node(number)));
+        quay.press(STOP);
+        quay.lab.run_for(Span::secs(15));
+        [1, 2].into_iter().for_each(|number| quay.lab.restart(NodeId(number)));
+        quay.lab.run_for(Span::secs(5));
+        let seen = [0, 1, 2].map(|node| observation(quay.lab, NodeId(node)));
+        let all: u64 = seen.iter().flat_map(|it| &it.failures).map(|it| it.count).sum();
+        let repeats: u64 = seen.iter().map(|it| it.repeats).sum();
+        assert!(all > 10 && all - repeats <= 1, "{all} failures, of which {repeats} are repeats");
+    });
+}
+
+#[test]
+fn a_program_that_lets_a_command_expire_is_hung_until_it_takes_one() {
+    for deadline_ms in [30, 100, 2_000] {
+        at_quay(1, true, |quay| {
+            quay.hold(true);
+            quay.drive(deadline_ms);
+            assert!((0..3).all(|node| known(quay, node).contacts == [(GATEWAY, Contact::Hung)]));
+            quay.hold(false);
+            assert_eq!(known(quay, 0).contacts, [(GATEWAY, Contact::Hung)]);
+            assert!(quay.drives());
+            assert_eq!(known(quay, 0).contacts, [(GATEWAY, Contact::Heard)]);
+        });
+    }
+}
+
+#[test]
+fn a_program_is_not_hung_for_a_command_that_its_gate_held_back() {
+    at_quay(1, true, |quay| {
+        // The next gateway's commands wait until this one has expired.
+        quay.lab.kill(Peer::Client(quay.gateway));
+        quay.drive(3_000);
+        quay.lab.run_for(ms(50));
+        quay.gateway = quay.lab.attach_gateway();
+        quay.lab.run_for(ms(500));
+        quay.press(RESUME);
+        quay.lab.run_for(ms(100));
+        assert!(!quay.drives());
+        assert_eq!(known(quay, 0).contacts, [(GATEWAY, Contact::Heard)]);
+    });
+}

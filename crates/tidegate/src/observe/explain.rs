@@ -93,7 +93,8 @@ impl Findings {
 impl Explanation {
     fn new(layout: &Layout, catalogue: &Catalogue, node: NodeId, failure: &Failure) -> Self {
         let kind = |route: Route| {
-            catalogue.kind(route.kind).map_or_else(|| route.kind.unlisted_name(), |it| it.name.clone())
+            let name = catalogue.kind(route.kind).map(|it| &*it.name).or(failure.kind_name.as_deref());
+            name.map_or_else(|| route.kind.unlisted_name(), Into::into)
         };
         Self {
             ago_s: seconds(failure.ago),

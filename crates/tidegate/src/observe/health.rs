@@ -115,6 +115,7 @@ mod tests {
             out: None,
             learner: None,
             is_reseating: false,
+            is_to_spread: false,
             home: members[0],
             role: Role::Recovering,
             program: ProgramStanding::Adopted,

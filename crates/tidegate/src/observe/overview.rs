@@ -378,7 +378,9 @@ pub(super) fn shard_view(
                  are gone for good run `{command}`"
             ),
         }),
-        (Some(_), 0) => None,
+        (Some((_, it)), 0) => cluster.fatal_domain(members).filter(|_| it.is_to_spread).map(|domain| {
+            format!("serving with two members in {domain}, whose loss would halt it, until it has moved back")
+        }),
         (Some(_), _) if silent.is_empty() => Some(format!("serving, while {all} catches up")),
         (Some(_), _) if !has_spare => Some(format!("serving on two nodes; start {all} before another fails")),
         (Some(_), _) if let Some(learner) = &learner => {

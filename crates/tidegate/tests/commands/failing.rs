@@ -98,4 +98,21 @@ pub(crate) fn failure_domains_are_kept_by_a_move_and_shown_by_check_and_status(s
     assert!(!status(site).contains("two members"));
     site.run("drain node-2").unwrap();
     eventually(|| status(site).contains("two members are in rack-1"));
+    // No better seat will come by itself, so a drain holds up no work that waits for `status`.
+    eventually(|| site.run("status").is_ok());
+}
+
+pub(crate) fn status_fails_after_a_racks_return_until_its_shards_have_moved_back(site: &Site) {
+    let in_rack = |file: String, number: usize| {
+        let name = format!("name = \"node-{number}\"\n");
+        file.replace(&name, &format!("{name}domain = \"rack-{}\"\n", [0, 1, 2, 1][number]))
+    };
+    let mut nodes = four_nodes(site, |file| (0..4).fold(file, in_rack));
+    nodes[2].signal(Signal::KILL);
+    nodes[2].child.wait().unwrap();
+    eventually(|| status(site).contains("two members are in rack-1"));
+    nodes[2] = site.node(2);
+    eventually(|| {
+        site.run("status").inspect(|healthy| assert!(!healthy.contains("two members"), "{healthy}")).is_ok()
+    });
 }

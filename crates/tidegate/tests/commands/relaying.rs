@@ -100,12 +100,14 @@ pub(crate) fn watch_leaves_after_its_count_and_at_a_signal(_: &Site) {
     }
     let (mut reader, writer) = pipe().unwrap();
     let mut watch = Watch::start(&site, " --count 1", &mut reader, writer);
-    site.run("send crane/0 resume --priority safety --within 20s").unwrap();
+    site.run("send crane/0 stop --priority safety --within 20s").unwrap();
     // The reader ends with the last line, as `head` does.
     assert!(BufReader::new(reader).lines().any(|line| line.unwrap().contains(r#""event":"command""#)));
     assert!(watch.status().success());
     let history = site.run("history").unwrap();
     assert_eq!(history.matches("left hoist/0").count(), 7, "{history}");
+    assert!(!history.contains("crashed"), "{history}");
+    site.run("send crane/0 resume --priority safety --within 20s").unwrap();
     assert!(!is_successor_stopped(&site.client("operator").unwrap(), secs(1)));
 }
 

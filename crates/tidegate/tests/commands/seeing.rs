@@ -81,6 +81,22 @@ pub(crate) fn explain_names_the_rule_and_keeps_text_as_text(site: &Site) {
     site.fails("explain --reason slow", "deadline_too_short");
 }
 
+pub(crate) fn explain_names_kinds_that_its_program_does_not_list(site: &Site) {
+    let _nodes = site.nodes();
+    // With no gateway attached, the crane's commands fail.
+    let client = site.client("operator").unwrap();
+    let crane = client.directory().nth::<Crane>(0).unwrap();
+    eventually(|| {
+        client.send(crane, &crate::terminal::locked("A"), Terms::control(secs(1))).unwrap();
+        client.send(crane, &lift("A"), Terms::control(secs(1))).unwrap().blocking_outcome().is_delivered()
+    });
+    site.run("send crane/0 stop --priority safety --within 20s").unwrap();
+    site.fails("send crane/0 lfit --within 20s", "");
+    let explain = || site.command("explain").env(crate::AS_BINARY, "calling").output().unwrap().stdout;
+    let lines = [": lift from crane/0 to hoist/0", ": stop from crane/0 to hoist/0", ": lfit from client"];
+    eventually(|| lines.iter().all(|line| String::from_utf8(explain()).unwrap().contains(line)));
+}
+
 pub(crate) fn send_tells_an_actor_that_it_has_taken_the_answer(site: &Site) {
     let _nodes = site.nodes();
     for _ in 0..3 {

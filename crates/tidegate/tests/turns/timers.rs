@@ -177,6 +177,19 @@ fn a_resume_by_timer_does_not_undo_a_stop_that_came_after_it_was_set() {
 }
 
 #[test]
+fn a_resume_timer_that_a_stop_has_superseded_is_no_failed_stop() {
+    let mut site = Site::new("trips = [{ message = 'stop', resume = 'resume' }]");
+    // The machines' first stops found no gateways, and that trouble stands for a minute.
+    site.sim.run_for(secs(65));
+    site.run(0, &[Step::ResumeIn(200)]);
+    assert!(site.sim.deliver(site.at[0], &Stop {}, safety()).is_delivered());
+    site.sim.run_for(secs(1));
+    let seen = Vec::from_iter((0..3).filter_map(|node| site.sim.world().observation(tidegate::NodeId(node))));
+    assert!(seen.iter().all(|it| it.troubles.iter().all(|trouble| !trouble.stands)), "{seen:?}");
+    assert_eq!(seen.iter().map(|it| it.stale_resumes).sum::<u64>(), 1);
+}
+
+#[test]
 fn no_accepted_message_misses_behind_an_avalanche_of_timers() {
     let mut site = Site::new("");
     site.run(0, &[Step::Many { count: 30_000, after: 1000 }]);

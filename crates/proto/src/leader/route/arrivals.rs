@@ -443,7 +443,7 @@ impl Router {
         status: &Status,
     ) {
         let priority = id.stream.track.priority();
-        let Some(failure) = cx.traces.count_rejected(&cx.log, priority, count, status) else {
+        let Some(failure) = cx.traces.count_rejected(&cx.log, id, count, message, status) else {
             return;
         };
         let refused = message.map(|message| {

@@ -14,6 +14,7 @@ export const sum = (items, pick) => items.reduce((total, item) => total + pick(i
 export const bound = (ms) => (ms < 1000 ? `≤ ${ms} ms` : "> 250 ms");
 export const some = (names) => names.slice(0, NAMED_MAX).join(", ") + (names.length > NAMED_MAX ? ` and ${count(names.length - NAMED_MAX)} more` : "");
 export const hasFailed = ({ outcome, reason }) => outcome !== "delivered" && !INTENDED.includes(reason);
+const inWords = ({ count: times, priority, outcome, reason }) => `${count(times)} ${priority} ${outcome}${reason === "none" ? "" : `: ${reason.replaceAll("_", " ")}`}`;
 
 // All that the page knows of these zones.
 export function survey(state, zones) {
@@ -46,6 +47,7 @@ export function survey(state, zones) {
     isUndeclared: !isUnread && zones.some((zone) => zone.stops.delivered && !equipment.zones_with_stops.includes(zone.name)),
     failed,
     hasFailures,
+    otherFailures: zones.flatMap((zone) => zone.outcomes).filter((it) => it.priority !== "safety" && hasFailed(it)),
     isComplete: zones.every((zone) => zone.is_complete),
     slowestMs: Math.max(0, ...zones.map((zone) => zone.stops.max_ms ?? 0)),
     brakes: { ...brakes, missed: brakes.late + brakes.not_handed, timed: brakes.in_time + brakes.late + brakes.not_handed },
@@ -64,13 +66,14 @@ const OF_ZONES = [
   ["warn", "Held for an operator", "held", (it) => it.holds.map(({ what, command }) => `${what}; check the yard, then run: ${command}`).join(". ")],
   ["warn", "It is unknown whether machines have braked", "brakes unknown", (it) => some(it.unsure)],
   ["warn", `Stops took over ${STOP_LIMIT_MS} ms`, "stops slow", (it) => it.slowestMs > STOP_LIMIT_MS && `slowest ${bound(it.slowestMs)}`],
-  ["warn", "Degraded", "degraded", (it) => it.troubles.length > 0 || it.shards.length > 0 || some(it.nodes.filter((node) => node.state !== "ready").map((node) => node.name))],
+  ["warn", "Degraded", "degraded", (it) => some(it.nodes.filter((node) => node.state !== "ready").map((node) => `${node.name} is ${node.state}`)) || it.troubles.length > 0 || it.shards.length > 0],
   ["warn", "Machines without a gateway cannot be braked", "no gateway", (it) => some(it.endpoints("absent"))],
   ["warn", "Machines are tripped, and no stop has counted", "tripped", (it) => some(it.gateways.filter((gateway) => gateway.is_tripped).map((gateway) => gateway.endpoint))],
   ["warn", "Gateways are unknown", "gateways unknown", (it) => some(it.endpoints(null))],
   ["warn", "Stops may have failed unseen", "stops unknown", (it) => !it.isComplete],
   ["warn", "Brakes are unknown", "brakes unknown", (it) => it.lacksBrakes],
   ["warn", "Stopped machines are unknown", "no trips", (it) => it.isUndeclared && "no trip is declared"],
+  ["warn", "Messages were refused or missed", "messages failed", (it) => it.otherFailures.length && `${some(it.otherFailures.map(inWords))}; \`tidegate explain\` names the actors`],
 ];
 
 export function concernsOf(zoneSurvey) {
@@ -81,10 +84,8 @@ export function concernsOf(zoneSurvey) {
 export function allConcerns(state, surveys) {
   const found = surveys.flatMap((it, at) => concernsOf(it).map((concern) => ({ ...concern, at })));
   const ofZones = OF_ZONES.map(([tone, text]) => ({ tone, text, zones: found.filter((concern) => concern.text === text) }));
-  const others = sum(state.outcomes.filter((it) => it.priority !== "safety" && hasFailed(it)), (it) => it.count);
   const ofCluster = [
     [!state.healthy && !found.length, "Degraded"],
-    [others, "Messages were refused or missed"],
     [state.equipment.lacks_withheld, "Withheld messages are not all known"],
   ];
   return [...ofZones.filter(({ zones }) => zones.length), ...ofCluster.filter(([holds]) => holds).map(([, text]) => ({ tone: "warn", text, zones: [] }))];

@@ -145,7 +145,8 @@ impl History {
                 ((now - *ended).as_millis() as u64, stops.p50_ms, stops.max_ms, stops.failed, gain.takeovers)
             });
             let is_complete = present[zone].is_complete && self.gaps[zone].is_none_or(|at| now - at > WINDOW);
-            json!({ "name": name, "is_complete": is_complete, "stops": sum.stops(), "points": points.collect::<Vec<_>>() })
+            let outcomes: Vec<_> = sum.outcomes().filter(|it| it.count > 0).collect();
+            json!({ "name": name, "is_complete": is_complete, "stops": sum.stops(), "outcomes": outcomes, "points": points.collect::<Vec<_>>() })
         });
         let recent_s = self.recent.len() as f64 * PERIOD.as_secs_f64();
         let recent = Totals::sum(self.recent.iter().map(|(_, gains)| gains));

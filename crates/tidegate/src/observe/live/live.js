@@ -254,9 +254,11 @@ function troubles(state, concerns) {
     ...[...Map.groupBy(state.troubled_shards.filter((shard) => (shard.leader ? "warn" : "bad") === wanted), (shard) => shard.trouble)].map(([trouble, shards]) =>
       html("li", { "data-key": trouble, class: wanted }, `Shard${shards.length > 1 ? "s" : ""} ${shards.map((shard) => shard.shard).join(", ")}: ${trouble}`),
     ),
+    ...[...Map.groupBy(state.troubles.filter(({ name }) => (name.startsWith("stop_") ? "bad" : "warn") === wanted), ({ detail, advice }) => `${detail}; ${advice}`)].map(([text, all]) =>
+      html("li", { "data-key": [all[0].node, all[0].name], class: wanted }, `${all.map(({ node }) => node).join(", ")}: ${text}`),
+    ),
   ]);
-  const ofNodes = state.troubles.map(({ node, name, detail, advice }) => html("li", { "data-key": [node, name], class: name.startsWith("stop_") ? "bad" : "warn" }, `${node}: ${detail}; ${advice}`));
-  return [...bad, ...warn, ...ofNodes];
+  return [...bad, ...warn];
 }
 
 function showHealth(tone, text, more = "") {
