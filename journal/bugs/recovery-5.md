@@ -1,6 +1,6 @@
 # recovery-5: waiting messages were lost if the host that kept its boot had been voted out
 
-Status: open, for a member that starts late
+Status: limit, for a member that starts late
 
 Found by independent tests of recovery and of stops (models). The second find is losses-10. Its node got its SIGTERM first, or had died long before, and only the other two hosts booted. See `testing/bugs/recovery/time-lost-first-stopped.py` and `testing/bugs/losses/time-lost-node-long-dead.py`.
 
@@ -39,4 +39,4 @@ Take two runs. In both, an actor's message with 9 s left is waiting, the third m
 
 Until the third returns, the pair has the same disks and packets in both runs, and clocks that began at the boot. Wall clocks may show anything. So it does the same in both, and breaks the promise of one. Each proposal above either adds an assumption or chooses the other promise. The runtime keeps the report, since a sender that is told can act, and `docs/restarts.md` says so.
 
-`restarts::a_pair_that_has_booted_reports_as_soon_after_a_short_outage_as_after_one_past_the_deadline` has both outages. The bug stays listed while the contract asks for both, and `an_actors_message_survives_if_the_member_that_kept_the_time_returns_late` is expected to fail.
+`restarts::a_pair_that_has_booted_reports_as_soon_after_a_short_outage_as_after_one_past_the_deadline` has both outages. Since 0.8.0 the contract counts only the hosts of members that take part in the restart. `an_actors_message_survives_if_the_member_that_kept_the_time_returns_late` is expected to fail.

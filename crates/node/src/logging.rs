@@ -89,6 +89,9 @@ pub(crate) fn log_event(what: Happening) {
         Happening::Recovered { shard, took } => {
             info!(event = "recovered", shard = shard.0, took_ms = took.0 / 1_000_000, "recovered a shard");
         }
+        Happening::Holding { shard } => {
+            warn!(event = "holding", shard = shard.0, "machines wait for `tidegate release restart`")
+        }
         Happening::ClockContradicted { times } => {
             warn!(event = "clock_contradicted", times, "this clock and a peer's disagree");
         }

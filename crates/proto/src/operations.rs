@@ -155,6 +155,8 @@ pub(crate) enum Operation {
         number: u32,
         answer: crate::backup::Answer,
     },
+    /// The sender has given up a running copy of the shard, whose log ended there.
+    RanBeside(crate::Position),
 }
 
 /// What a replica says of its program.

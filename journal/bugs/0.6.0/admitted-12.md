@@ -1,6 +1,6 @@
 # admitted-12: a zone that is ordered to start ignores a closed interlock
 
-Status: open
+Status: limit, since the operator has told the zone not to ask
 
 Found by an outside test of admitted bugs (a model). A second `enter` was delivered, in 4 of 4 runs.
 
@@ -21,3 +21,5 @@ The script fails if the turn is delivered, whether or not a command follows. It 
 Test, expected to fail: `rule_edits::a_new_zone_that_is_ordered_to_start_alone_obeys_it_at_once` in `crates/tidegate/tests/api`.
 
 Cost: none.
+
+Since 0.8.0 all its machines are also [held](../../restart-hold.md) until a second order.

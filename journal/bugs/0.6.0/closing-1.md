@@ -1,6 +1,6 @@
 # closing-1: two late mounts halt a busy shard
 
-Status: partly fixed
+Status: limit, for two deaths within 0.1 s of a move and then two late mounts
 
 Found by an outside check of clients' records (a model), and shown on real nodes in 4 of 4 runs. Both followers start on bare mount points, and then again on their intact volumes. The leader runs on, and gets one message meanwhile. With all three up, stops stayed unconfirmed until `go-on-without FOLLOWER --accept-loss`.
 
@@ -17,3 +17,5 @@ A shard that has just moved to a node is still listed by the thread. If the node
 Tests: `two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_them` in `crates/tidegate/tests/commands`, on real processes. `a_volume_that_comes_late_is_a_copy_only_in_the_shards_that_were_held_elsewhere` and the five after it in `crates/store/tests/continuity.rs` add repeated bare starts, the upgrade, crashes, and volumes that must not pass.
 
 Cost: after a node has changed directories, its first entry of each shard waits for one sync in `layouts/`.
+
+What is left makes the shard wait for an order, and loses nothing. The manual lists it among the ways in which a shard halts.

@@ -1,6 +1,6 @@
 # history-5: a zone's stop was called braked, yet its set forgot it and a joiner drove in
 
-Status: open
+Status: limit, for a stop that was never accepted
 
 Found by an outside check of a record under faults (a model). Only one replica received a set's stop, during a cut. That node and the tripped gateway were restarted before the cut ended. A joiner then drove, in 4 of 4 runs.
 
@@ -19,3 +19,5 @@ Cost: two small writes for a set's stop that is that slow. The replica's note gr
 It stays open for the time before that write ends, and no fix exists that keeps joins going with one node down. Take two runs in which a node and a gateway die together. In one, they had just had a stop, whose sender is gone. All who are left have had the same inputs in both runs, so they admit a joiner in both or in neither. For an empty set there is no gateway, so every death of a node would have to stop every set that it serves. Writing at once would only shorten the time, at the price of a write on each replica for each stop.
 
 `witnessed_stops::a_stop_outlasts_a_witness_that_dies_before_its_write` is expected to fail.
+
+The argument was checked again for 0.8.0, and holds. The hold after a restart does not apply, since the other two replicas ran on. The manual now says to repeat a stop until it is `Delivered`.

@@ -1,6 +1,6 @@
 # tokens-1: a volume that is rolled back to a snapshot of a running node goes unnoticed
 
-Status: partly fixed
+Status: limit, since it takes two bad disks
 
 Found by an outside test of the fixes for restores (a model). **A stop from after the snapshot is lost, and its machine drives,** unless the directory is marked by hand. It is the rest of admitted-1.
 
@@ -15,3 +15,5 @@ Left: a snapshot from the last second before a power cut still matches. A stop i
 Tests: `a_volume_that_went_back_within_one_run_is_in_doubt`, which failed before, and the three after it in `crates/store/tests/continuity.rs`.
 
 Cost: two syncs of one sector each second, and up to twenty while stops come. One more thread, which wakes and writes 16 bytes for each frame with a safety entry. No entry waits for either.
+
+Since 0.8.0 the machines are then [held](../../restart-hold.md) until an order, as after any restart, and that test passes. The turns are still lost. One such volume loses nothing.

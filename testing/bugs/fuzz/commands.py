@@ -53,7 +53,7 @@ class Machine(Gateway):
 
 class Load:
     def __init__(self, seed):
-        self.rng, self.c = random.Random(seed), Cluster(ENTRIES, RULES, "aaabbbab"[: len(NODES)])
+        self.rng, self.c = random.Random(seed), Cluster(ENTRIES, RULES, "aaabbbab"[: len(NODES)]).attend()
         shutil.copytree("python/src/tidegate", self.c.dir + "/python/tidegate")
         os.symlink(RELEASE + "/lib_native.so", self.c.dir + "/python/tidegate/_native.so")
         self.keys = {it: self.c.key(f"g{n}", "--endpoint", it) for n, it in enumerate(ENDPOINTS)}

@@ -16,7 +16,7 @@ def test():
     count, big = R.choice([4, 4, 5]), R.choice([0, 12])
     c = Cluster(
         rigs(1 + big, 'node = "n0"') + MOTORS, TRIP, ("main",) * count, '[settings]\nreplace_after = "3s"\n'
-    )
+    ).attend()
     b, lines, is_on = Button(c), [], True
     for n in range(big):
         b.until_delivered(f"rig/{n + 1}", "slow", {"then": f"grow {3 << 20}"}, "control", 3000)

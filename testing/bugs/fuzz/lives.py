@@ -48,7 +48,7 @@ def test():
     spare = len(cells) + 1
     c = Cluster(
         rigs(spare + len(cells) + 16) + MOTORS + changing("quay", '"rig"') + changing("yard", '"rig/0"'), TRIP
-    )
+    ).attend()
     b, first, lines, _behind, wide = Button(c), Button(c), {}, {}, {}
     thread = threading.Thread(target=faults, args=(c, now() + 5 * FAULTS))
     thread.start()

@@ -43,7 +43,7 @@ class Terminal:
         sets = changing("quay", '"rig/0", "rig/1", "rig/2"', more=KEPT)
         sets += changing("yard", '"rig/3", "rig/4"', more='kept_by = ["rig/3", "rig/0"]')
         head = '[settings]\nreplace_after = "3s"\n'
-        self.c = Cluster(rigs(6) + MOTORS + sets, rules(), ("main",) * count, head, start=False)
+        self.c = Cluster(rigs(6) + MOTORS + sets, rules(), ("main",) * count, head, start=False).attend()
         self.live, self.total, self.rigs, self.drained = list(range(count)), count, 6, set()
         self.m, self.backup_of, self.b, self.gateways, self.all_gateways = Model(), None, None, {}, []
         self.follower, self.is_old, self.lane = None, bool(OLD), "lane"

@@ -23,7 +23,7 @@ for zone, first in zip(ZONES, (RIGS[:2], RIGS[2:])):
 
 class Load:
     def __init__(self, seed):
-        self.rng, self.c = random.Random(seed), Cluster(ENTRIES, RULES, zones="aaabbb")
+        self.rng, self.c = random.Random(seed), Cluster(ENTRIES, RULES, zones="aaabbb").attend()
         self.keys = [self.c.key(f"g{n}", "--endpoint", f"motor/{n}") for n in range(4)]
         self.gateways = [[Gateway(self.c, f"motor/{n}", key=self.keys[n])] for n in range(4)]
         self.driver, self.resumer = Button(self.c), Button(self.c)

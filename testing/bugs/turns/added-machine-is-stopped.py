@@ -22,6 +22,7 @@ def test():
             cluster.edit("cluster.toml", 'sets = ["yard"]', "")
         cluster.write("cluster.toml", edit, "a")
         cluster.up()
+        cluster.release()
     button, gateway = Button(cluster), Gateway(cluster, "winch")
 
     def drives():

@@ -20,6 +20,7 @@ def test():
         for n in cluster.nodes:
             cluster.copy(f"{source}/n{n}", f"{target}/n{n}")
         cluster.up()
+        cluster.release()
     button, gateway = Button(cluster), Gateway(cluster, "motor/0")
 
     def moves():

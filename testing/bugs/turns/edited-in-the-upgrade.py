@@ -104,6 +104,7 @@ def upgrade(name, file=None, *edits):
         cluster.edit(file, old, new)
     cluster.start(0, 1, 2)
     wait_for("leaders", lambda: (said := cluster.status()) and all(it["leader"] for it in said["shards"]), 40)
+    cluster.release()
     return cluster, Button(cluster)
 
 

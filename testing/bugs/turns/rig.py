@@ -194,6 +194,21 @@ class Cluster:
             self.start(n)
         self.healthy()
 
+    def release(self):
+        """The operator's order after a restart."""
+        wait_for("release", lambda: self.run("release", "restart").returncode == 0, 40)
+
+    def attend(self):
+        """From now on an operator releases each shard within a second or two of its restart."""
+
+        def operate():
+            while self in CLUSTERS:
+                self.run("release", "restart", "--timeout", "2")
+                sleep(0.5)
+
+        threading.Thread(target=operate, daemon=True).start()
+        return self
+
     def pause(self, *ns):
         for n in ns:
             self.nodes[n].send_signal(signal.SIGSTOP)

@@ -64,6 +64,7 @@ impl Owner {
             handlers: Default::default(),
             blocked: Default::default(),
             steadiness: Default::default(),
+            second_copies: Vec::new(),
             resigned: false,
         })
     }

@@ -11,10 +11,16 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use super::context::Context;
+use super::{
+    context::{Context, View},
+    group::wide_sends::Settled,
+};
 use crate::{
-    Instant, ShardId, Span, Term,
-    state::{Fact, Op, SetChange, State, StreamChange},
+    Address, Instant, Priority, Reason, ShardId, Span, Term,
+    history::STOP,
+    sets,
+    state::{Alarm, AlarmSort, Fact, Op, Raisings, SetChange, State, StreamChange},
+    stream::{MessageId, Status},
 };
 
 const TELL_EVERY: Span = Span::millis(50);
@@ -22,6 +28,9 @@ const TELL_EVERY: Span = Span::millis(50);
 const TOLD_AT_ONCE_MAX: usize = 4;
 /// A shard may be away for long.
 const REPEAT: Span = Span::millis(500);
+
+/// How urgent each try of a stop is that found its number taken.
+const STOP_WITHIN: Span = Span::millis(20);
 
 #[derive(Debug, Default)]
 pub(super) struct Losses {
@@ -83,4 +92,53 @@ pub(super) fn note_all_untold(cx: &mut Context) {
 
 pub(super) fn note_told(cx: &mut Context, shard: ShardId) {
     cx.log.record(Op::Set(SetChange::Fact { fact: Fact::Untold(shard), at: None }));
+}
+
+/// A message that is sent before its receiver has answered can find its number taken, and is refused. A stop must not
+/// end so. It is raised as an alarm, which is tried until it counts, and its sender is told that it may yet run.
+#[inline]
+pub(super) fn repeat_displaced_stops(cx: &mut Context, settled: Vec<Settled>) -> Vec<Settled> {
+    let is_displaced = |status: &Status| matches!(status, Status::Refused(why) if **why == Reason::Restored);
+    if !settled.iter().any(|(.., status)| is_displaced(status)) {
+        return settled;
+    }
+    let mut told = Vec::new();
+    for (first, count, status) in settled {
+        if !is_displaced(&status) {
+            told.push((first, count, status));
+            continue;
+        }
+        for id in (first.seq..first.seq + u64::from(count)).map(|seq| MessageId { seq, ..first }) {
+            let alarm = alarm_for_stop(cx.view(), id);
+            told.push((
+                id,
+                1,
+                if alarm.is_some() { Status::Unconfirmed { last: true } } else { status.clone() },
+            ));
+            alarm.into_iter().for_each(|alarm| cx.log.record(alarm.raise(Raisings::once(cx.now))));
+        }
+    }
+    told
+}
+
+/// None unless the message is a stop to an actor, and no more. A member of a group may not run alone.
+fn alarm_for_stop(view: View, id: MessageId) -> Option<Alarm> {
+    let message = &view.state.outbox.item(id.stream, id.seq)?.as_ref()?.outgoing.message;
+    let to @ Address::Actor(target) = id.stream.party.address(message.target) else { return None };
+    let (member_of, kind, payload) = match sets::unwrap(message.kind, &message.payload) {
+        Some((set, kind, payload)) => (Some(set), kind, payload),
+        None => (None, message.kind, &message.payload[..]),
+    };
+    let (rules, true_kind) = (view.host.rules, view.host.program.true_kind(kind, payload));
+    let is_stop = rules.only_stops(target, true_kind) || true_kind == STOP && !rules.resumes(target, STOP);
+    (is_stop && message.group.is_none()).then(|| Alarm {
+        from: view.actor(message.sender),
+        to,
+        member_of,
+        kind,
+        payload: payload.into(),
+        priority: id.stream.track.priority(),
+        deadline: if id.stream.track.priority() == Priority::Safety { STOP_WITHIN } else { message.deadline },
+        sort: AlarmSort::Rule,
+    })
 }

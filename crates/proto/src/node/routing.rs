@@ -119,7 +119,7 @@ impl Node {
             }
             Frame::Briefing(briefing) => {
                 let Peer::Node(node) = from else { return };
-                self.briefings.hear(&mut self.host, node, briefing);
+                self.briefings.hear(&mut self.host, &self.shards, node, briefing);
                 // A first start could come before the next tick.
                 self.shards.iter_mut().for_each(|shard| shard.share_run(self.host.register_mut()));
                 let held = self.briefings.take_held().into_iter();

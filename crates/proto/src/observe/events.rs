@@ -49,6 +49,10 @@ pub enum Happening {
         name: String,
         detail: String,
     },
+    /// It leads a shard whose machines wait for `tidegate release restart`.
+    Holding {
+        shard: ShardId,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, strum::IntoStaticStr)]

@@ -44,6 +44,8 @@ pub(super) struct Rivals {
     given_up: Vec<(Seats, Ancestry)>,
     /// An operator's order comes many times, and must not pass it back and forth.
     is_order_new: bool,
+    /// The end of a history in which it was running when it met one that serves, until its shard has been told.
+    ran_beside: Option<Position>,
 }
 
 impl Rivals {
@@ -69,6 +71,11 @@ impl Replica {
         if self.outvoters().is_some() {
             self.rest_of_zone().into_iter().flatten().for_each(|node| self.ask_for_roll(node));
         }
+    }
+
+    /// Where its log ended, if it has just given up a history that may have been serving beside the present one.
+    pub(crate) fn take_ran_beside(&mut self) -> Option<Position> {
+        self.rivals.ran_beside.take()
     }
 
     /// An operator gives a new order, which may undo the last.
@@ -127,6 +134,9 @@ impl Replica {
             && claim.weight() > self.claim().weight()
             && !self.is_ahead_of(claim)
         {
+            if self.health == Health::Healthy {
+                self.rivals.ran_beside = Some(self.log.last());
+            }
             self.give_way(claim.clone());
         } else {
             self.count_votes();

@@ -66,6 +66,9 @@ impl Shard {
     }
 
     pub(super) fn reseat(&mut self, host: &mut Host, emptied: bool) {
+        if let Some(last) = self.replica.take_ran_beside() {
+            host.note_second_copy(self.id, last);
+        }
         let Some(spec) = host.net.cluster.shard(self.id) else { return };
         let now = host.net.now();
         let has_moved = self.membership.reseat(now, self.replica.members());

@@ -64,6 +64,7 @@ impl Swarm {
             Site::Crane => (crane_lab(seed), vec![GATEWAY, TROLLEY]),
             _ => (Lab::new(seed, |_| {}), vec![GATEWAY]),
         };
+        lab.operator_delay = ms([0, 300, 1_500, 4_000][seed as usize / 3 % 4]);
         let machine =
             |endpoint| Machine { endpoint, gateway: start_gateway(&mut lab, endpoint), handed: Vec::new() };
         let machines = endpoints.into_iter().map(machine).collect();
@@ -310,6 +311,7 @@ impl Swarm {
     }
 
     fn check_recovery(&mut self) {
+        self.lab.operator_delay = Span::ZERO;
         // A gateway that ran on through a restore is replaced at the next safety command.
         let brake = self.lab.letter(Address::Endpoint(GATEWAY), BRAKE, 4);
         self.order((MACHINE, STOP), terms(Priority::Safety, 100), &brake, terms(Priority::Safety, 100));
@@ -317,9 +319,12 @@ impl Swarm {
             // The first may be refused for a restore.
             for _ in 0..2 {
                 self.run_for(ms(500));
-                if self.was_restored {
-                    let order = self.lab.release_order(MACHINE.shard, "machines").unwrap_or(Order::Report);
-                    self.lab.order_as(self.lab.client, MACHINE.shard, order);
+                // Either shard's hold keeps the other's commands from the belt.
+                for shard in
+                    [MACHINE, carrier(1, 0)].map(|it| it.shard).into_iter().filter(|_| self.was_restored)
+                {
+                    let order = self.lab.release_order(shard, "machines").unwrap_or(Order::Report);
+                    self.lab.order_as(self.lab.client, shard, order);
                 }
                 let drive = self.lab.letter(Address::Endpoint(self.machines[machine].endpoint), MOVE, 4);
                 self.order((MACHINE, MOVE), control(100), &drive, control(400));

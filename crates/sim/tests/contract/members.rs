@@ -66,28 +66,49 @@ fn former_members_that_are_restored_from_old_copies_start_no_second_copy() {
     }
 }
 
+/// Gives the cut between the two copies.
+fn order_a_second_copy(lab: &mut Lab) -> tidegate_sim::Impairment {
+    lab.keep_stopping(0, ms(100));
+    let copies: Vec<_> = (0..3).map(NodeId).map(|node| (node, lab.copy_disk(node).restored())).collect();
+    (0..3).for_each(|dead| lab.replace_dead(dead));
+    let cut = lab.impair(Ends::only((0..3).map(node)), Ends::only((3..6).map(node)), false, Conditions::CUT);
+    lab.restore(copies);
+    lab.run_for(CHANGES);
+    let operator = lab.add_client(Grant::everything());
+    lab.impair(Ends::only([Peer::Client(operator)]), Ends::only((3..6).map(node)), false, Conditions::CUT);
+    lab.run_for(Span::secs(1));
+    let order = Order::GoOnWithout { missing: NodeId(3), new: NodeId(3) };
+    lab.with_client(operator, |it, now| it.order(now, SHARD, order));
+    lab.run_for(CHANGES);
+    cut
+}
+
 #[test]
 #[should_panic(expected = "admitted-9")]
 fn an_order_to_skip_the_roll_call_starts_no_second_copy() {
     in_one_zone(|lab| {
-        lab.keep_stopping(0, ms(100));
-        let copies: Vec<_> = (0..3).map(NodeId).map(|node| (node, lab.copy_disk(node).restored())).collect();
-        (0..3).for_each(|dead| lab.replace_dead(dead));
-        lab.impair(Ends::only((0..3).map(node)), Ends::only((3..6).map(node)), false, Conditions::CUT);
-        lab.restore(copies);
-        lab.run_for(CHANGES);
-        let operator = lab.add_client(Grant::everything());
-        lab.impair(
-            Ends::only([Peer::Client(operator)]),
-            Ends::only((3..6).map(node)),
-            false,
-            Conditions::CUT,
-        );
-        lab.run_for(Span::secs(1));
-        let order = Order::GoOnWithout { missing: NodeId(3), new: NodeId(3) };
-        lab.with_client(operator, |it, now| it.order(now, SHARD, order));
-        lab.run_for(CHANGES);
+        order_a_second_copy(lab);
         assert_eq!(lab.leaders(SHARD).len(), 1, "admitted-9");
+    });
+}
+
+#[test]
+fn when_two_running_copies_meet_the_one_that_goes_on_says_so_and_is_held_once() {
+    in_one_zone(|lab| {
+        let cut = order_a_second_copy(lab);
+        assert_eq!(lab.leaders(SHARD).len(), 2);
+        lab.has_operator = false;
+        lab.heal(cut);
+        lab.run_for(Span::secs(3));
+        assert_eq!(lab.leaders(SHARD).len(), 1);
+        let seen =
+            Vec::from_iter(lab.nodes().filter_map(|node| lab.observation(node)).flat_map(|it| it.troubles));
+        assert!(seen.iter().any(|it| it.stands && it.name == "shard_ran_twice"), "{seen:?}");
+        assert!(lab.release_order(SHARD, "restart").is_some());
+        let client = lab.client;
+        lab.release(client, SHARD, "restart");
+        lab.run_for(Span::secs(3));
+        assert!(lab.release_order(SHARD, "restart").is_none(), "a repeat of the word has undone the release");
     });
 }
 

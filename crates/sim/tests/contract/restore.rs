@@ -198,9 +198,9 @@ fn cut_zones(lab: &mut Lab) -> tidegate_sim::Impairment {
     lab.impair(near, far, false, tidegate_sim::Conditions::CUT)
 }
 
+/// A stop is raised again instead: see `restarts` in the tests of turns.
 #[test]
-#[should_panic(expected = "vaults-4")]
-fn nor_one_that_it_sends_before_the_receiver_has_answered() {
+fn one_that_it_sends_before_the_receiver_has_answered_is_refused_and_does_not_run() {
     let (mut lab, backup) = send_after_a_backup();
     let cut = cut_zones(&mut lab);
     restore(&mut lab, &backup);
@@ -210,8 +210,8 @@ fn nor_one_that_it_sends_before_the_receiver_has_answered() {
     lab.run_for(ms(20));
     lab.heal(cut);
     lab.run_for(Span::secs(10));
-    assert!(lab.turn_of(&trigger).is_some());
-    assert!(lab.turn_of(&letter).is_some(), "vaults-4");
+    assert!(lab.turn_of(&trigger).is_some() && lab.turn_of(&letter).is_none());
+    assert_eq!(lab.reports_to(SENDER).pop().expect("a report").2, Outcome::Refused(Reason::Restored));
 }
 
 #[test]
@@ -240,7 +240,8 @@ fn a_gateway_that_ran_through_a_restore_is_handed_what_is_reported_delivered() {
         handed
     };
     assert!(command(&mut lab));
-    let backup = back_up(&mut lab, 0..3);
+    // A restart now would send the gateway a "go safe", whose loss would show the rollback and detach it.
+    let backup = Vec::from_iter((0..3).map(NodeId).map(|node| (node, lab.copy_disk(node))));
     assert!(command(&mut lab) && command(&mut lab) && command(&mut lab));
     restore(&mut lab, &backup);
     command(&mut lab);

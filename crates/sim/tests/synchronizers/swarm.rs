@@ -155,6 +155,7 @@ fn trial_with(seed: u64, is_applied: bool, tally: &mut Tally) {
     let (rules, all) = (spec::compile(&specs).unwrap(), [specs.clone(), next].concat());
     let mut trial = Trial::with(seed, rules.clone(), &all, mix);
     trial.cast.backstage().record.has_second_stop = has_second_stop;
+    trial.world.operator_delay = Span::millis([0, 50, 300][(seed % 3) as usize]);
     trial.traffic(&all, STORM, true);
     if has_outage {
         let lasts = Span::secs(2) + up_to(rng, Span::secs(13));

@@ -76,6 +76,7 @@ pub(super) fn happening(what: &Happening) -> (bool, String, Option<ShardId>) {
         Happening::LeftLead { shard, willingly: false } => (true, "lost the lead of {}", Some(shard)),
         Happening::Recovering { shard } => (false, "began recovering {}", Some(shard)),
         Happening::Recovered { shard, .. } => (false, "recovered {}", Some(shard)),
+        Happening::Holding { shard } => (false, "holds the machines of {}", Some(shard)),
         Happening::ClockContradicted { .. } => (true, "saw its clock and a peer's disagree", None),
         Happening::ClockSuspect => (true, "distrusts its clock, and gives up its leads", None),
         Happening::ClockTrusted => (false, "trusts its clock again", None),

@@ -3,7 +3,7 @@
 use super::Router;
 use crate::{
     Lane, Peer, Priority, Span,
-    leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled},
+    leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled, losses},
     net::frame::Receipt,
     state::Op,
     stream::Status,
@@ -80,7 +80,7 @@ impl Router {
     }
 
     fn settle(&mut self, cx: &mut Context, settled: Vec<Settled>) {
-        for (first, count, status) in settled {
+        for (first, count, status) in losses::repeat_displaced_stops(cx, settled) {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
                 cx.log.seal_by(cx.host.net.step.within(Span::ZERO));

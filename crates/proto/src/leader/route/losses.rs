@@ -2,7 +2,7 @@
 
 use super::Router;
 use crate::{
-    Lane, ShardId,
+    Lane, NodeId, Position, ShardId,
     group::GroupMessage,
     leader::{commits::AfterCommit, context::Context, disagreements, losses, sets},
     net::frame::{Leadership, Stamp, Submit},
@@ -17,6 +17,12 @@ impl Router {
             cx.tell(shard, message(cx, Loss::WentBack), true);
         }
         disagreements::report(cx);
+    }
+
+    pub(crate) fn hear_of_second_copy(&mut self, cx: &mut Context, node: NodeId, last: Position) {
+        sets::note_second_copy(cx, node, last);
+        self.answer_restore(cx);
+        self.route(cx);
     }
 
     /// A floor that comes before its sender's answer would wipe out the sign of lost messages.

@@ -18,10 +18,17 @@ use super::{
     warden::{fact, note_fact},
 };
 use crate::{
-    ShardId,
+    NodeId, Position, ShardId,
     leader::{context::Context, disagreements, losses, recorder, topics},
+    observe::Trouble,
     state::{Fact, Lack, Life, Op},
 };
+
+const SHARD_RAN_TWICE: Trouble = Trouble::event(
+    "shard_ran_twice",
+    "what that copy confirmed is lost, so the machines are stopped and held; check the yard and the actors' states, \
+     then give the orders that `status` lists",
+);
 
 pub(in crate::leader) fn note_restore(cx: &mut Context) {
     cx.log.record(recorder::of_restore(&cx.host));
@@ -43,6 +50,20 @@ fn note_going_back(cx: &mut Context) {
 pub(in crate::leader) fn note_witness(cx: &mut Context) {
     if !has_gone_back(cx) {
         note_going_back(cx);
+    }
+}
+
+/// This node has given up a copy that ran beside this one. Each of that copy's members says so, and many times.
+pub(in crate::leader) fn note_second_copy(cx: &mut Context, node: NodeId, last: Position) {
+    let met = Fact::RanBeside(last.term.stem());
+    if fact(cx.view(), met).is_none() {
+        note_fact(cx, met, Some(cx.now));
+        cx.log.record(recorder::of_restore(&cx.host));
+        note_going_back(cx);
+        let cluster = cx.host.net.cluster.clone();
+        let name = cluster.nodes.get(node.0 as usize).map_or("another node", |spec| &spec.name);
+        let detail = format_args!("shard {} also ran on {name}, up to entry {}", cx.shard.0, last.index);
+        cx.host.report_trouble(SHARD_RAN_TWICE, detail);
     }
 }
 
