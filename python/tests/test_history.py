@@ -36,6 +36,8 @@ def test_inspect_and_history_can_be_awaited(site: Site) -> None:
             assert carrier["latch"]["value"] == {"on": True}
             kinds = [it["kind"] async for it in client.history(actor="carrier/2") if it["event"] == "message"]
             assert kinds == ["stop"]
+            standing = (await client.stops())["stops"]
+            assert any(it["from"] == "key operator" and "carrier/2" in it["actors"] for it in standing)
 
     asyncio.run(main())
 
@@ -48,6 +50,9 @@ def test_reading_fails_clearly(site: Site, client: tidegate.Client) -> None:
     site.run("key", "issue", "planner", "--any-target").check_returncode()
     with tidegate.connect(site.cluster, site.key("planner")) as planner, pytest.raises(tidegate.Forbidden):
         planner.history().next()
+    with tidegate.connect(site.cluster, site.key("planner")) as planner, pytest.raises(tidegate.Forbidden):
+        planner.stops()
+    assert client.stops()["unreached"] == []
 
 
 def test_a_follower_saves_its_place_past_what_its_filter_leaves_out(

@@ -149,6 +149,7 @@ pub struct Turn<'a> {
     pub(crate) now: Moment,
     /// The tightest that its rules and its group set.
     pub(crate) limit: UpperTime,
+    pub(crate) is_replay: bool,
     /// The reading of `clock` that `now` was made from.
     pub(crate) started: Instant,
     pub(crate) latch: &'a [u8],
@@ -206,6 +207,11 @@ impl Effect {
 impl Turn<'_> {
     pub fn actor(&self) -> ActorId {
         self.actor
+    }
+
+    /// Whether its message is a set's standing stop, which the runtime gives this actor in the sender's name.
+    pub fn is_replay(&self) -> bool {
+        self.is_replay
     }
 
     /// The start of this turn on the shard's timeline, which never goes backwards.

@@ -24,7 +24,7 @@ use crate::{
     job::Cause,
     rules::{Rules, Ties},
     sets::as_written,
-    state::{AlarmSort, Latching, LineChange, Note, Op, SafetyCommand, State, Told},
+    state::{Latching, LineChange, Note, Op, SafetyCommand, State, Told},
     wire::{
         Message, MessageId, Party, Status,
         line::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
@@ -87,14 +87,11 @@ pub(crate) fn note_turn(
         Cause::Timer { kind, payload, .. } => {
             (Source::Timer, contents(*kind, unless_safety, payload), Span::ZERO)
         }
-        Cause::Alarm { from, kind, payload } => {
-            let replayed = is_safety.then(|| replay_source(state, actor, *from, payload)).flatten();
-            (
-                replayed.unwrap_or_else(|| alarm_source(*from)),
-                contents(*kind, unless_safety, payload),
-                Span::ZERO,
-            )
-        }
+        Cause::Alarm { from, kind, payload, is_replay } => (
+            alarm_source(host, state, *from, *is_replay),
+            contents(*kind, unless_safety, payload),
+            Span::ZERO,
+        ),
         Cause::Start { .. } | Cause::Report(_) => return None,
     };
     let latch = is_safety.then(|| latching(recorder, host, state, actor, letter.kind)).flatten();
@@ -203,7 +200,9 @@ impl Recorder {
         let priority = if part == Part::Latch { Priority::Safety } else { Priority::Control };
         let (from, kind, payload) = match cause {
             Cause::Timer { kind, payload, .. } => (Source::Timer, kind, payload),
-            Cause::Alarm { from, kind, payload } => (alarm_source(*from), kind, payload),
+            Cause::Alarm { from, kind, payload, is_replay } => {
+                (alarm_source(host, log.state(), *from, *is_replay), kind, payload)
+            }
             _ => return,
         };
         if !self.take_ration(host, priority) {
@@ -452,20 +451,12 @@ fn ending(status: &Status) -> Ending {
     }
 }
 
-fn alarm_source(from: Address) -> Source {
-    if let Address::Actor(from) = from { Source::Alarm(from) } else { Source::StoppedSet }
-}
-
-/// Whose stop an alarm gives to this actor, if it does.
-fn replay_source(state: &State, to: ActorId, sender: Address, payload: &Blob) -> Option<Source> {
-    let mut own =
-        state.added.alarms.values().map(|it| &it.alarm).filter(|it| it.from == to && it.payload == *payload);
-    own.find_map(|alarm| match &alarm.sort {
-        AlarmSort::Replay { from, .. } if from.address() == sender => {
-            Some(Source::Replay(from.source().into()))
-        }
-        _ => None,
-    })
+fn alarm_source(host: &Services, state: &State, from: Address, is_replay: bool) -> Source {
+    match from {
+        _ if is_replay => Source::Replay(source(host, state, from).into()),
+        Address::Actor(from) => Source::Alarm(from),
+        _ => Source::StoppedSet,
+    }
 }
 
 fn source(host: &Services, state: &State, from: Address) -> Source {

@@ -127,6 +127,10 @@ impl Alarm {
         }
     }
 
+    pub(crate) fn is_replay(&self) -> bool {
+        matches!(self.sort, AlarmSort::Replay { .. })
+    }
+
     /// Whether it makes up for a stop that its recipient has missed.
     pub(crate) fn is_missed_stop(&self) -> bool {
         self.sort != AlarmSort::Rule

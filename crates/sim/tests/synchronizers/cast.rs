@@ -242,6 +242,10 @@ impl Live for Player {
             Input::Message { from, kind, payload } => {
                 run.from = if let Address::Actor(from) = from { Some(number_of(from)) } else { None };
                 stage.identify(&mut run, kind, payload);
+                // Like a default stop, it is the runtime's own, and no sender is told of it.
+                if turn.is_replay() {
+                    (run.note, run.sent) = (DEFAULT_STOP_NOTE, [Span::ZERO, started]);
+                }
             }
             Input::Report(report) => {
                 run.kind = REPORT.0;

@@ -235,6 +235,12 @@ impl<'a> Turn<'a> {
         self.sender.map(|(address, _)| address)
     }
 
+    /// Whether this turn's stop was sent to a set earlier, and is given to this actor now because it still stands.
+    /// Its sender was told no outcome of this turn.
+    pub fn is_replay(&self) -> bool {
+        self.raw.borrow().view().is_replay()
+    }
+
     /// Sends a message to an actor, an endpoint or a client.
     pub fn send<M: Message, Via>(&self, to: impl Recipient<M, Via>, message: &M, terms: Terms) -> Ticket {
         self.post(Parcel::one(to.into(), message, None), terms)

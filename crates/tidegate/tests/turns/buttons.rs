@@ -204,6 +204,20 @@ fn an_edit_that_pairs_stops_otherwise_keeps_them() {
     assert_eq!(zone.latch(1).stops, ["1"]);
 }
 
+/// That is also how release 0.7.0 leaves a stopped set.
+#[test]
+fn a_stop_from_before_the_rules_paired_any_ends_with_any_resume() {
+    for is_resumed in [false, true] {
+        let mut zone = stopped_twice(EMPTY_YARD, Pairing::None);
+        zone.edit(EMPTY_YARD, Pairing::Sender);
+        if is_resumed {
+            zone.resume(2, "yard");
+        }
+        zone.join(1, "yard");
+        assert_eq!(zone.moves(1, 0), is_resumed);
+    }
+}
+
 #[test]
 fn a_shard_that_is_restored_gets_the_stops_that_it_lost() {
     let mut zone = Zone::new(YARD, Pairing::Sender);

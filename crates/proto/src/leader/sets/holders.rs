@@ -38,7 +38,7 @@ pub(super) fn wall_time(view: View) -> crate::history::WallTime {
 pub(super) fn note_turn(
     view: View,
     (slot, set): (u32, Option<SetId>),
-    message: KeptStop,
+    (message, is_replay): (KeptStop, bool),
     sent: Moment,
     ops: &mut Vec<Op>,
 ) -> bool {
@@ -51,7 +51,10 @@ pub(super) fn note_turn(
         let sets = match message.from {
             // A default stop names no set. It stands for the stop of each that the actor is noted to be under.
             Stopper::Nobody => news::stopped_in(view, slot, message.kind),
-            _ => Vec::from_iter(set.filter(|&set| is_in(view, slot, set))),
+            // A resume can pass by one that is still entering. It is given a stop again only once that cannot be.
+            _ => Vec::from_iter(
+                set.filter(|&it| is_in(view, slot, it) || is_replay && news::is_entering(view, slot, it)),
+            ),
         };
         let (holder, own) = (Mark::digest(&marks), sets.is_empty().then_some(None));
         for set in sets.into_iter().map(Some).chain(own) {
@@ -148,28 +151,30 @@ pub(super) fn unknown_stop(view: View, kind: Kind) -> KeptStop {
     KeptStop { kind, from: Stopper::Nobody, payload: Default::default(), since: wall_time(view) }
 }
 
-/// Whether a member needs a set's stop that was `sent` then: it has not had it, nor a later resume of its holder.
-pub(super) fn lacks(view: View, (slot, set): (u32, SetId), stop: &KeptStop, sent: Moment) -> bool {
+/// Whether a set's stop that was `sent` then is for this member still: it has had no later resume of its holder.
+pub(super) fn is_due(view: View, (slot, set): (u32, SetId), stop: &KeptStop, sent: Moment) -> bool {
     let marks = holders(view).marks(slot, stop);
     let holder = Mark::digest(&marks);
     let ends_it = |it: &ActorResume| {
         it.holder == holder && it.set.is_none_or(|of| of == set) && !sent_before(it.sent, sent, view.now)
     };
-    let is_owed = || view.state.added.alarms.contains_key(&replay_of(view, (slot, Some(set)), stop).key());
+    let is_resumed = view.state.added.actor_stops.get(&slot).is_some_and(|it| it.resumes.iter().any(ends_it));
     // One that no rule pairs is freed by any resume, so it is given a stop only if it has had none since.
-    let has_had_any = || news::has_news_since(view, (slot, set, stop.kind), sent);
-    let has_had = |all: &crate::state::ActorStops| {
-        all.resumes.iter().any(ends_it)
-            || all.stops.iter().any(|it| (it.holder, it.set) == (holder, Some(set)))
-    };
-    !(view.state.added.actor_stops.get(&slot).is_some_and(has_had)
-        || marks.is_empty() && has_had_any()
-        || is_owed())
+    !(is_resumed || marks.is_empty() && news::has_news_since(view, (slot, set, stop.kind), sent))
 }
 
-/// Owes an actor a stop as its holder sent it, if the actor has that trip. Its ordinary turns wait behind that.
+/// Whether the actor is under this holder's stop of the set already, or is about to be.
+fn has(view: View, to @ (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> bool {
+    let holder = Mark::digest(&holders(view).marks(slot, stop));
+    set.is_some() && view.state.actor_stops(slot).iter().any(|it| (it.holder, it.set) == (holder, set))
+        || view.state.added.alarms.contains_key(&replay_of(view, to, stop).key())
+}
+
+/// Owes an actor a stop as its holder sent it, if it has that trip and lacks the stop. Its ordinary turns wait behind that.
 pub(super) fn replay(cx: &mut Context, to @ (slot, _): (u32, Option<SetId>), stop: &KeptStop) {
-    if cx.host.rules.trips().tripped_by(cx.view().actor(slot), stop.kind).next().is_none() {
+    if cx.host.rules.trips().tripped_by(cx.view().actor(slot), stop.kind).next().is_none()
+        || has(cx.view(), to, stop)
+    {
         return;
     }
     if let (Stopper::Key(name), Address::Client { client, .. }) = (&stop.from, stop.from.address())

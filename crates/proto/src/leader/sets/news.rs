@@ -251,7 +251,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
         }
         (Some(false), Some(set)) => {
             ops.extend(owe(view, Chore::Tell { set, kind, is_stop: false }, sent));
-            if let Some(KeptStop { from, payload, .. }) = &message {
+            if let Some((KeptStop { from, payload, .. }, _)) = &message {
                 standing::tell_resume(view, set, (kind, from, payload), (HolderNews::Resumed, sent), ops);
             }
         }
@@ -278,23 +278,18 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
     }
 }
 
-/// A turn's message, timer or alarm as the rules see it, if they do.
-fn as_kept(view: View, item: &Item) -> Option<KeptStop> {
-    let (from, message) = item.work.seen()?;
-    let since = match item.work {
-        Work::Alarm { key, .. }
-            if let AlarmSort::Replay { since, .. } = view.state.added.alarms.get(&key)?.alarm.sort =>
-        {
-            since
-        }
-        _ => holders::wall_time(view),
+/// A turn's message, timer or alarm as the rules see it, if they do, and whether it is a set's stop that is given again.
+fn as_kept(view: View, item: &Item) -> Option<(KeptStop, bool)> {
+    let (from, Message { kind, payload, .. }) = item.work.seen()?;
+    let owed = if let Work::Alarm { key, .. } = item.work { view.state.added.alarms.get(&key) } else { None };
+    let (since, is_replay) = match owed.map(|it| &it.alarm.sort) {
+        Some(&AlarmSort::Replay { since, .. }) => (since, true),
+        _ => (holders::wall_time(view), false),
     };
-    Some(KeptStop {
-        kind: message.kind,
-        from: holders(view).stopper(from)?,
-        payload: message.payload.clone(),
-        since,
-    })
+    Some((
+        KeptStop { kind: *kind, from: holders(view).stopper(from)?, payload: payload.clone(), since },
+        is_replay,
+    ))
 }
 
 /// The fields of the stop that a gateway asks for by this message. If it stands for a set's stop, that is noted.

@@ -186,7 +186,7 @@ impl Sets {
         for slot in Vec::from_iter(members) {
             for SetStop { holder, stop, sent, .. } in stops {
                 if has_trip(cx.view(), set, cx.view().actor(slot), *holder)
-                    && holders::lacks(cx.view(), (slot, set), stop, *sent)
+                    && holders::is_due(cx.view(), (slot, set), stop, *sent)
                 {
                     holders::replay(cx, (slot, Some(set)), stop);
                 }

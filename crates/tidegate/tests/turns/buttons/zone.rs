@@ -29,6 +29,7 @@ pub(super) enum Pairing {
     Sender,
     /// A stop holds only the drives with its own key.
     Key,
+    None,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -171,6 +172,7 @@ fn deploy(yard: &str, pairing: Pairing, scope: &str) -> Deployment {
         Pairing::Field => "paired_by = 'by'",
         Pairing::Sender => "paired_by = '@sender'",
         Pairing::Key => "key = 'by'",
+        Pairing::None => "paired_by = '@anyone'",
     };
     let rules = format!(
         "[[synchronizer]]\nname = 'zone'\nscope = [{scope}]
