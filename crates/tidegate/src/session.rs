@@ -167,11 +167,6 @@ impl<'a> Session<'a> {
         parcel.ledger(|set| self.client.recipients(self.now, set).len())
     }
 
-    /// Whether it has reached every node that it has a use for, and knows the members of every set.
-    pub(crate) fn is_settled(&self) -> bool {
-        self.client.has_reached_all() && self.client.has_rolls(self.now)
-    }
-
     /// Asks for what actors send to this endpoint.
     pub fn attach(&mut self, endpoint: Endpoint) {
         self.client.attach(self.now, endpoint.0);

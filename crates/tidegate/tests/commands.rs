@@ -4,6 +4,8 @@
 mod applying;
 #[path = "commands/backing_up.rs"]
 mod backing_up;
+#[path = "commands/buttons.rs"]
+mod buttons;
 #[path = "commands/calling.rs"]
 mod calling;
 #[path = "commands/crashing.rs"]
@@ -71,6 +73,7 @@ use std::{
 
 use applying::*;
 use backing_up::*;
+use buttons::*;
 use calling::*;
 use crashing::*;
 use deploying::*;
@@ -188,6 +191,9 @@ fn main() -> ExitCode {
         a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
         a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key,
         a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was,
+        a_new_button_does_not_wait_for_a_zone_that_its_stop_does_not_touch,
+        a_stop_that_waited_for_its_nodes_runs_and_is_reported_late,
+        stops_inspect_status_and_the_page_agree_on_who_is_left,
         go_on_without_takes_each_node_whose_history_status_doubts,
         a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_stays_attached,
         a_stopped_node_gets_a_new_address_and_running_processes_follow,

@@ -2,7 +2,8 @@
 
 use super::{Client, contacts::Contacts};
 use crate::{
-    ActorId, ChangingSet, ClientId, Instant, Kind, Lane, SetId, Span, Terms, Ticket, Together,
+    ActorId, ChangingSet, ClientId, Instant, Kind, Lane, NodeId, Peer, SetId, ShardId, Span, Terms, Ticket,
+    Together,
     group::scatter,
     net::frame::Frame,
     sets::{self, LEASE, Listing},
@@ -22,6 +23,8 @@ pub(super) struct Roll {
     /// Counts through the keepers.
     keeper: usize,
     unanswered: bool,
+    /// The keeper whose replica was reached first.
+    first_keeper: Option<ShardId>,
 }
 
 impl Roll {
@@ -34,7 +37,15 @@ impl Roll {
         let (candidates, listed) = listed_first(spec, |at| spec.is_founder(spec.candidates[at]));
         let keeper = scatter((client, set), spec.keepers.len() as u64) as usize;
         let never = Instant::LONG_AGO;
-        Self { candidates, listed, good_until: never, ask_at: never, keeper, unanswered: false }
+        Self {
+            candidates,
+            listed,
+            good_until: never,
+            ask_at: never,
+            keeper,
+            unanswered: false,
+            first_keeper: None,
+        }
     }
 }
 
@@ -103,12 +114,27 @@ impl Client {
             (roll.keeper, roll.ask_at) = (roll.keeper + usize::from(is_overdue), now + PATIENCE);
             let keepers = &self.net.cluster.changing_sets[&set].keepers;
             let shard = keepers[roll.keeper % keepers.len()];
-            let call = Frame::RollCall { shard, set, asked: now };
+            let call = Frame::RollCall { shard, set, asked: now, is_first: false };
             self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Lazy), &call);
             if is_overdue {
                 // Only a leader answers, and that may be a node that this client does not know to hold the shard.
                 self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Lazy), &Frame::Where(shard));
                 self.net.search_for(shard);
+            }
+        }
+    }
+
+    /// A new client asks a keeper as soon as it reaches one. Without a roll, its first stop would go to all who may join,
+    /// and have no outcome from those in a zone that is down.
+    pub(super) fn ask_first_rolls(&mut self, node: NodeId) {
+        for (&set, roll) in self.rolls.iter_mut().filter(|(_, roll)| roll.good_until == Instant::LONG_AGO) {
+            let mut keepers = self.net.cluster.changing_sets[&set].keepers.iter().copied();
+            let is_here = |&shard: &ShardId| self.net.replicas(shard).into_iter().any(|it| it == node);
+            roll.first_keeper = roll.first_keeper.or_else(|| keepers.find(is_here));
+            if let Some(shard) = roll.first_keeper.filter(|it| is_here(it) && roll.is_wanted(&self.contacts))
+            {
+                let call = Frame::RollCall { shard, set, asked: self.net.now(), is_first: true };
+                self.net.send(Peer::Node(node), self.net.step.at_once(Lane::Prompt), call);
             }
         }
     }

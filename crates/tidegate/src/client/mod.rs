@@ -1,6 +1,7 @@
 //! A program outside the cluster: it sends, awaits outcomes, and may stand for equipment.
 
 mod attachment;
+mod connecting;
 mod hub;
 mod inquiries;
 mod layouts;
@@ -11,15 +12,10 @@ mod rereading;
 mod sender;
 mod sent;
 
-use std::{
-    convert::Infallible,
-    ops::Deref,
-    path::Path,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, ops::Deref, path::Path, sync::Arc, time::Duration};
 
 pub use attachment::{Attachment, Detached, Leaver};
+pub(crate) use connecting::Purpose;
 use futures_lite::{FutureExt, future::block_on};
 pub(crate) use inquiries::Inquiries;
 pub use inquiries::ReadError;
@@ -34,17 +30,7 @@ use tidegate_node::{
 use tidegate_proto::{self as proto, Lane};
 
 use self::{hub::Hub, rereading::Rereading};
-use crate::{
-    ActorId, ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, layout::seeds_in, millis,
-    secs,
-};
-
-/// How long `connect` waits for its first node.
-const FIRST_NODE: Duration = secs(5);
-/// How long it then waits for each further one, since some may be down.
-const NEXT_NODE: Duration = millis(500);
-/// Or this long, once it has the nodes that a waiting stop needs.
-const NEXT_NODE_FOR_STOP: Duration = millis(20);
+use crate::{ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, layout::seeds_in};
 
 /// A connection to a cluster. It sends as its first [`Sender`].
 ///
@@ -119,37 +105,10 @@ impl Client {
     }
 
     /// Returns when every node that answers is connected, and fails if none does within five seconds, or all refuse.
-    /// Nodes that come up later are connected then.
+    /// A node that is down costs 50 ms, or up to half a second if the others are slow too. Nodes that come up later
+    /// are connected then.
     pub async fn connect(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
-        Self::connect_to_stop(layout, key, &[]).await
-    }
-
-    /// A stop for these actors does not wait for nodes that it can do without.
-    pub(crate) async fn connect_to_stop(
-        layout: &Layout,
-        key: ClientKey,
-        actors: &[ActorId],
-    ) -> Result<Self, Error> {
-        let client = Self::start(layout, key)?;
-        let (mut connected, mut give_up) = (0, Instant::now() + FIRST_NODE);
-        let can_stop = |it: &mut proto::Client, _| actors.iter().all(|actor| it.can_stop(actor.shard));
-        let is_settled = || client.connection().with(Lane::Lazy, |_, session| session.is_settled());
-        while (connected == 0 || !is_settled()) && Instant::now() < give_up {
-            async_io::Timer::after(millis(2)).await;
-            let count = client.nodes_connected();
-            if count > connected {
-                (connected, give_up) = (count, Instant::now() + NEXT_NODE);
-            } else if client.connection().handle.refusal().is_some() {
-                give_up = give_up.min(Instant::now() + NEXT_NODE);
-            }
-            if !actors.is_empty() && client.with_protocol(Lane::Lazy, can_stop) {
-                give_up = give_up.min(Instant::now() + NEXT_NODE_FOR_STOP);
-            }
-        }
-        if connected == 0 {
-            return Err(Error::unreachable(client.connection().handle.refusal()));
-        }
-        Ok(client)
+        Self::connect_for(layout, key, Purpose::Unknown, || None).await
     }
 
     /// Starts connecting, and does not wait.

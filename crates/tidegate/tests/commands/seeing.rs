@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The whole response.
-fn get(port: u16, host: &str, path: &str) -> String {
+pub(super) fn get(port: u16, host: &str, path: &str) -> String {
     let (mut stream, mut response) = (TcpStream::connect(("127.0.0.1", port)).unwrap(), String::new());
     write!(stream, "GET {path} HTTP/1.1\r\nHost: {host}\r\nConnection: close\r\n\r\n").unwrap();
     stream.read_to_string(&mut response).unwrap();
@@ -24,7 +24,7 @@ fn get(port: u16, host: &str, path: &str) -> String {
 }
 
 /// Null if it printed none.
-fn json_of(site: &Site, line: &str) -> Value {
+pub(super) fn json_of(site: &Site, line: &str) -> Value {
     serde_json::from_slice(&site.command(line).output().unwrap().stdout).unwrap_or_default()
 }
 

@@ -35,7 +35,12 @@ impl OperatorOptions {
     }
 
     pub(super) fn connect_to(&self, layout: &Layout, key: ClientKey) -> miette::Result<Operator> {
-        let client = Client::blocking_connect(layout, key)?;
+        let client = futures_lite::future::block_on(Client::connect_for(
+            layout,
+            key,
+            crate::client::Purpose::Operating,
+            || None,
+        ))?;
         let (layout, patience) = (client.layout(), Duration::from_secs(self.timeout));
         Ok(Operator { client, layout, patience, heard: BTreeMap::new() })
     }

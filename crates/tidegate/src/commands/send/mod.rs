@@ -6,7 +6,7 @@ use std::{
     io::{self, BufRead, Read, Write},
     sync::mpsc::{self, Receiver, Sender, TryRecvError},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use futures_lite::future::{self, block_on, poll_once};
@@ -19,6 +19,7 @@ use self::request::{Request, Response};
 use super::Access;
 use crate::{
     Client, Priority,
+    client::Purpose,
     observe::printable_json,
     plain::{self, PlainCommand, PlainReport},
 };
@@ -36,7 +37,7 @@ const EXAMPLES: &str = r#"Examples:
   send crane/0 where --ask --within 200ms
   echo '{"to": "crane/0", "kind": "resume", "priority": "safety", "within_ms": 20}' | send
 
-The exit code is 0 only if everything was delivered."#;
+The exit code is 0 only if everything was delivered, and each safety message in time."#;
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -71,7 +72,8 @@ pub struct Send {
 /// For sends that do not state their own.
 #[derive(Debug, clap::Args)]
 struct DefaultTerms {
-    /// The deadline, such as 100ms, counted from when the message is read and the client is connected
+    /// The deadline, such as 100ms, counted from when the message is read and the client is connected. A safety
+    /// message is also reported as late if the wait for the nodes took it past that
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     within: Option<Duration>,
     /// safety, control, normal or bulk
@@ -116,15 +118,30 @@ impl Window {
 impl Send {
     pub(super) fn run(self) -> miette::Result<()> {
         let (layout, key) = self.access.load()?;
-        let client = block_on(Client::connect_to_stop(&layout, key, &self.stopped(layout.directory())))?;
-        let listener = client.clone();
+        let (asked, directory) = (Instant::now(), layout.directory());
+        // The first line may be a stop, so it is read while the client connects.
+        let (reading, mut first) = (self.to.is_none().then(read_first_line), None);
+        let learn = || {
+            let line: &Line = first.insert(reading.as_ref()?.try_recv().ok()?).as_ref().ok()?;
+            Some(Request::parse(line.text()).ok()?.purpose(directory, &self.terms))
+        };
+        let purpose = self.request().map_or(Purpose::Unknown, |it| it.purpose(directory, &self.terms));
+        let client = block_on(Client::connect_for(&layout, key, purpose, learn))?;
+        let (connected, listener) = (Instant::now(), client.clone());
         let replies = thread::spawn(move || print_replies(&listener));
 
         let ((opened, open), (close, closed)) = (mpsc::channel(), mpsc::channel());
         let window = Window { opened, closed, lines_left: self.window, bytes: 0 };
         let (read, printed) = thread::scope(|scope| {
             let printer = scope.spawn(|| print_responses(&client, open, close));
-            (self.post_all(&client, window), printer.join().expect("printing does not panic"))
+            let posted = match reading {
+                None => self.post_one(&client, window, asked),
+                Some(reading) => {
+                    let first = first.unwrap_or_else(|| reading.recv().expect("reading does not panic"));
+                    self.post_lines(&client, window, (first, connected))
+                }
+            };
+            (posted, printer.join().expect("printing does not panic"))
         });
         // Sends are still open if nobody reads the output.
         client.blocking_flush();
@@ -138,35 +155,37 @@ impl Send {
         Ok(())
     }
 
-    /// The actors that its one safety message may go to.
-    fn stopped(&self, directory: &crate::Directory) -> Vec<crate::ActorId> {
-        match self.to.as_deref().filter(|_| self.terms.priority == Priority::Safety && !self.ask) {
-            Some(set) if self.broadcast => {
-                directory.set(set).map_or(&[][..], |set| directory.members(set)).into()
-            }
-            name => name.and_then(|name| directory.actor(name).ok()).into_iter().collect(),
-        }
+    /// The send that the arguments describe.
+    fn request(&self) -> Option<Request<'_>> {
+        let (to, kind) = self.to.as_ref().zip(self.kind.as_ref())?;
+        Some(Request::one(to, kind, &self.message, self.broadcast, self.ask).with_id(self.id.as_deref()))
     }
 
-    fn post_all(&self, client: &Client, mut window: Window) -> miette::Result<()> {
-        if let (Some(to), Some(kind)) = (&self.to, &self.kind) {
-            let request =
-                Request::one(to, kind, &self.message, self.broadcast, self.ask).with_id(self.id.as_deref());
-            let response = request.post(client, client, &self.terms).map_err(miette::Report::msg)?;
-            window.push(Open { line: 1, bytes: 0, response });
-            return Ok(());
-        }
-        let (mut input, mut line) = (io::stdin().lock(), Vec::new());
-        for number in 1.. {
-            let read =
-                read_line(&mut input, &mut line).into_diagnostic().wrap_err("cannot read the input")?;
-            let sender = client.timed_from_now();
-            let text = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&line).trim_ascii();
-            let posted = match read {
+    fn post_one(&self, client: &Client, mut window: Window, asked: Instant) -> miette::Result<()> {
+        let request = self.request().expect("a recipient requires a kind");
+        let response =
+            request.post(client, (client, Some(asked)), &self.terms).map_err(miette::Report::msg)?;
+        window.push(Open { line: 1, bytes: 0, response });
+        Ok(())
+    }
+
+    fn post_lines(
+        &self,
+        client: &Client,
+        mut window: Window,
+        (first, connected): (io::Result<Line>, Instant),
+    ) -> miette::Result<()> {
+        let mut input = io::stdin().lock();
+        let lines = std::iter::once(first).chain(std::iter::repeat_with(|| Line::read(&mut input)));
+        for (number, line) in (1..).zip(lines) {
+            let line = line.into_diagnostic().wrap_err("cannot read the input")?;
+            let (sender, text) = (client.timed_from_now(), line.text());
+            let asked = (line.read < connected).then_some(line.read);
+            let posted = match line.bytes.len() as u64 {
                 0 => break,
                 LINE_BYTES_MAX.. => Err(format!("the line is longer than {LINE_BYTES_MAX} bytes").into()),
                 _ if text.is_empty() => continue,
-                _ => Request::parse(text).and_then(|request| request.post(client, &sender, &self.terms)),
+                _ => Request::parse(text).and_then(|it| it.post(client, (&sender, asked), &self.terms)),
             };
             let response = posted.unwrap_or_else(|why| Box::pin(future::ready(Response::Error(why))));
             if window.push(Open { line: number, bytes: text.len(), response }).is_none() {
@@ -177,14 +196,32 @@ impl Send {
     }
 }
 
-/// Gives the length that it kept, and drops the rest of a line that is too long.
-fn read_line(input: &mut impl BufRead, line: &mut Vec<u8>) -> io::Result<u64> {
-    line.clear();
-    let read = input.take(LINE_BYTES_MAX).read_until(b'\n', line)? as u64;
-    if read == LINE_BYTES_MAX && !line.ends_with(b"\n") {
-        input.skip_until(b'\n')?;
+/// One line of the input. It is empty at the end.
+struct Line {
+    bytes: Vec<u8>,
+    read: Instant,
+}
+
+impl Line {
+    /// Drops the rest of a line that is too long.
+    fn read(input: &mut impl BufRead) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        let kept = input.take(LINE_BYTES_MAX).read_until(b'\n', &mut bytes)? as u64;
+        if kept == LINE_BYTES_MAX && !bytes.ends_with(b"\n") {
+            input.skip_until(b'\n')?;
+        }
+        Ok(Self { bytes, read: Instant::now() })
     }
-    Ok(read)
+
+    fn text(&self) -> &[u8] {
+        self.bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&self.bytes).trim_ascii()
+    }
+}
+
+fn read_first_line() -> Receiver<io::Result<Line>> {
+    let (read, first) = mpsc::channel();
+    thread::spawn(move || read.send(Line::read(&mut io::stdin().lock())));
+    first
 }
 
 /// Prints in the order of the input. Gives the number of sends, and of those that failed.
@@ -219,24 +256,28 @@ enum Entry<'a> {
     Answer(PlainCommand<'a>),
     Reply(PlainCommand<'a>),
     Error(String),
+    #[serde(rename = "late_ms")]
+    Late(f64),
     #[serde(rename = "not_braked")]
     NotBraked(Vec<&'a str>),
     #[serde(untagged)]
     Report(PlainReport<'a>),
 }
 
-/// Returns whether the send succeeded.
-fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Response) -> io::Result<bool> {
+fn write_entry(output: &mut Vec<u8>, line: u64, entry: Entry<'_>) -> io::Result<()> {
     #[derive(Serialize)]
     struct Numbered<'a> {
         line: u64,
         #[serde(flatten)]
         entry: Entry<'a>,
     }
-    let mut write = |entry: Entry<'_>| -> io::Result<()> {
-        output.write_all(printable_json(&serde_json::to_string(&Numbered { line, entry })?).as_bytes())?;
-        writeln!(output)
-    };
+    output.write_all(printable_json(&serde_json::to_string(&Numbered { line, entry })?).as_bytes())?;
+    writeln!(output)
+}
+
+/// Returns whether the send succeeded.
+fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Response) -> io::Result<bool> {
+    let mut write = |entry: Entry<'_>| write_entry(output, line, entry);
     match response {
         Response::Reports(reports) => {
             for report in &reports {
@@ -248,6 +289,10 @@ fn write_response(output: &mut Vec<u8>, client: &Client, line: u64, response: Re
             let names = not_braked.iter().filter_map(|&to| client.directory().name(to));
             write(Entry::NotBraked(names.collect()))?;
             Ok(write_response(output, client, line, *response)? && not_braked.is_empty())
+        }
+        Response::Late(response, by) => {
+            write_response(output, client, line, *response)?;
+            write_entry(output, line, Entry::Late(by.as_secs_f64() * 1e3)).map(|()| false)
         }
         Response::Answer(answer) => match PlainCommand::new(&answer, client) {
             Ok(answer) => write(Entry::Answer(answer)).map(|()| true),

@@ -1,6 +1,9 @@
 //! One line of `send`'s input.
 
-use std::borrow::Cow;
+use std::{
+    borrow::Cow,
+    time::{Duration, Instant},
+};
 
 use futures_lite::future::{self, block_on, poll_once};
 use serde::Deserialize;
@@ -8,7 +11,8 @@ use serde_json::value::RawValue;
 
 use super::DefaultTerms;
 use crate::{
-    Address, AskError, Broadcast, Client, Command, Group, Json, Priority, Report, Sender, Terms, plain,
+    Address, AskError, Broadcast, Client, Command, Directory, Group, Json, Outcome, Priority, Report, Sender,
+    Terms, client::Purpose, plain,
 };
 
 type Mistake = Box<dyn std::error::Error + Send + Sync>;
@@ -18,6 +22,8 @@ pub(super) enum Response {
     Reports(Vec<Report>),
     /// With the recipients that are not known to be braked.
     Stop(Box<Response>, Vec<Address>),
+    /// A safety message's turn may have ended this long after its deadline, as counted from the request.
+    Late(Box<Response>, Duration),
     Answer(Command),
     Error(Mistake),
 }
@@ -72,11 +78,32 @@ impl<'a> Request<'a> {
         Self { id: id.map(Into::into), ..self }
     }
 
+    fn is_safety(&self, defaults: &DefaultTerms) -> bool {
+        self.priority.unwrap_or(defaults.priority) == Priority::Safety
+    }
+
+    /// What a client must have reached to send it.
+    pub(super) fn purpose(&self, directory: &Directory, defaults: &DefaultTerms) -> Purpose {
+        let actor = self.to.as_ref().or(self.ask.as_ref()).and_then(|name| directory.actor(name).ok());
+        match (actor, self.broadcast.as_ref().and_then(|name| directory.set(name).ok())) {
+            _ if !self.is_safety(defaults) => Purpose::Unknown,
+            (Some(actor), _) => Purpose::Stop(vec![actor], None),
+            (None, Some(set)) => {
+                let is_changing = directory.cluster().changing_sets.contains_key(&set.0);
+                Purpose::Stop(directory.members(set).into(), is_changing.then_some(set.0))
+            }
+            (None, None) => Purpose::Unknown,
+        }
+    }
+
     /// Sends it now, whenever the response is awaited.
+    ///
+    /// A safety message that was `asked` for before the client had connected still gets its whole deadline, since a stop that has expired would
+    /// set no latch. The response says if that made it late.
     pub(super) fn post(
         &self,
         client: &Client,
-        sender: &Sender,
+        (sender, asked): (&Sender, Option<Instant>),
         defaults: &DefaultTerms,
     ) -> Result<future::Boxed<Response>, Mistake> {
         let (terms, directory) = (self.terms(defaults)?, client.directory());
@@ -106,12 +133,17 @@ impl<'a> Request<'a> {
             }
             _ => return Err("give exactly one of `to`, `broadcast`, `ask`, `atomic` and `ordered`".into()),
         };
-        if defaults.braked {
-            return Ok(Box::pin(async move {
-                Response::Stop(Response::Reports(sent.outcomes().await).into(), sent.not_braked().await)
-            }));
-        }
-        Ok(Box::pin(async move { Response::Reports(sent.outcomes().await) }))
+        let (within, braked) = ((terms.0.deadline - terms.0.backdate).to_duration(), defaults.braked);
+        let due = asked.filter(|_| self.is_safety(defaults)).and_then(|asked| asked.checked_add(within));
+        Ok(Box::pin(async move {
+            let reports = sent.outcomes().await;
+            let late = due.and_then(|due| last_turn(&reports)?.checked_duration_since(due));
+            let response = match late {
+                Some(by) => Response::Late(Response::Reports(reports).into(), by),
+                None => Response::Reports(reports),
+            };
+            if braked { Response::Stop(response.into(), sent.not_braked().await) } else { response }
+        }))
     }
 
     fn terms(&self, defaults: &DefaultTerms) -> Result<Terms, Mistake> {
@@ -136,6 +168,12 @@ impl<'a> Request<'a> {
         }
         Ok(group)
     }
+}
+
+/// By when the turns had ended whose reports have just come. `None` if some had no turn, which is a failure anyway.
+fn last_turn(reports: &[Report]) -> Option<Instant> {
+    let age = |it: &Report| if let Outcome::Delivered(age) = it.outcome { Some(age.least) } else { None };
+    Instant::now().checked_sub(reports.iter().map(age).min()??.to_duration())
 }
 
 fn json<'a>(kind: &'a str, message: Option<&'a RawValue>) -> Json<'a> {
