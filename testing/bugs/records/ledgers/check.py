@@ -308,7 +308,10 @@ class Judge:
             is_unseen = (
                 by and (turn["part"], by["part"]) == ("body", "latch") and self.places[by["run"]] > seen
             )
-            if (is_unseen or sent <= sent_at(stop)[1]) and sent_at(stop)[0] <= told:
+            # An ordinary turn's declared stop leaves when that turn counts, behind what a safety turn sent meanwhile.
+            is_overtaken = by and (turn["part"], by["part"]) == ("latch", "body") and sent <= by["t1"] + 50 * MS
+            is_overtaken = is_overtaken and stop["kind"] in ("stop", "revoke")
+            if (is_unseen or is_overtaken or sent <= sent_at(stop)[1]) and sent_at(stop)[0] <= told:
                 return True
         kinds = zip(a["to"], a.get("kinds") or [a["kind"]] * len(a["to"]))
         return any(

@@ -188,7 +188,7 @@ class Brakes:
                     stop = t
                 elif stop and (s := self.sends.get(t.id)):
                     sent = self.counted[s.run].t1 if s.run else s.hi
-                    self.require(sent >= stop.t1, "stale_resume", s, t, stop)
+                    self.require(sent >= stop.t1 or self.is_planned(stop, t), "stale_resume", s, t, stop)
 
     def stopped_zones(self):
         """A zone is surely stopped if a stop reached a member, and no resume was sent from then until the join."""

@@ -37,8 +37,12 @@ class Restarts:
         """Whether it may have been decided after that closing. One sender's sends are decided in their order."""
         a, b = self.sends.get(closing.id), self.sends.get(opening.id)
         in_order = a and b and a.by == b.by and "timer" not in (a.how, b.how) and a.hi <= b.hi
-        is_planned = a and b and a.how == b.how == "timer" and a.run == b.run and a.release < b.release
-        return in_order or is_planned or self.decision(opening).t1 >= closing.lo
+        return in_order or self.is_planned(closing, opening) or self.decision(opening).t1 >= closing.lo
+
+    def is_planned(self, closing, opening):
+        """Whether one turn set timers for both, and the opening's for the later time."""
+        a, b = self.sends.get(closing.id), self.sends.get(opening.id)
+        return a and b and a.how == b.how == "timer" and a.run == b.run and a.release < b.release
 
     def restarts(self):
         """Each move needs an opening that follows the latest closing."""
