@@ -309,7 +309,9 @@ class Judge:
                 by and (turn["part"], by["part"]) == ("body", "latch") and self.places[by["run"]] > seen
             )
             # An ordinary turn's declared stop leaves when that turn counts, behind what a safety turn sent meanwhile.
-            is_overtaken = by and (turn["part"], by["part"]) == ("latch", "body") and sent <= by["t1"] + 50 * MS
+            is_overtaken = (
+                by and (turn["part"], by["part"]) == ("latch", "body") and sent <= by["t1"] + 50 * MS
+            )
             is_overtaken = is_overtaken and stop["kind"] in ("stop", "revoke")
             if (is_unseen or is_overtaken or sent <= sent_at(stop)[1]) and sent_at(stop)[0] <= told:
                 return True

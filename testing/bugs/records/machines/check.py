@@ -144,6 +144,7 @@ class Judge:
 
     def restarts_hold(self) -> None:
         for restart in self.record["restarts"]:
+            self.need("hold_unlisted", {*restart["listed"]} == {*restart["zones"]}, restart)
             for endpoint in (it for it, owner in OWNERS.items() if ZONES[owner] in restart["zones"]):
                 ordered = self.ordered("restart", ZONES[OWNERS[endpoint]], restart["started"])
                 early = [

@@ -209,6 +209,9 @@ class Faults:
     def release(self, zones: list[str], may_be_lost: bool) -> None:
         """The operator comes late. Meanwhile nodes fail again, and orders are given that must not end the hold."""
         world, rng = self.world, self.rng
+        sleep(0.3)
+        holds = self.cluster.status().get("holds", [])
+        world.record["restarts"][-1]["listed"] = [it["zone"] for it in holds if it["name"] == "restart"]
         for zone in rng.sample(zones, len(zones)):
             for _ in range(rng.choice([1, 1, 2])):
                 sleep(rng.uniform(0.2, 1.5))

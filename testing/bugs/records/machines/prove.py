@@ -37,6 +37,7 @@ CHANGES: dict[str, Callable[[Fields], object]] = {
     "move_overtakes_brake": forget_brakes,
     "stop_never_brakes": forget_brakes,
     "moves_before_order": delay_orders,
+    "hold_unlisted": lambda it: it["restarts"][0]["listed"].clear(),
     "moves_after_restore": lambda it: forget_resumes(it, lambda _: True),
     "moves_after_crash": lambda it: forget_resumes(it, lambda _: True),
     "moves_while_stopped": lambda it: forget_resumes(it, lambda holder: holder != "default"),

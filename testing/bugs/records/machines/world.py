@@ -167,8 +167,8 @@ class World:
             yield
 
     def order(self, what: str, zone: str | None = None, seconds: int = 20) -> bool:
-        near, since = ["--near", f"n{self.rng.choice(NODES[zone])}"] if zone else [], now()
-        done = self.cluster.run("release", what, *near, "--timeout", str(seconds))
+        only, since = ["--zone", zone] if zone else [], now()
+        done = self.cluster.run("release", what, *only, "--timeout", str(seconds))
         said = (done.stdout + done.stderr)[-300:]
         self.record["orders"].append(dict(what=what, zone=zone, since=since, until=now(), said=said))
         return done.returncode == 0

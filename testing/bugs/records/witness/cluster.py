@@ -132,7 +132,8 @@ class Cluster:
         """The operator's order after nodes were down together. 0.7.0 has no such order, and needs none."""
         self.is_order_due, since = False, now()
         if not self.is_old:
-            self.command("release", "restart", "--timeout", "40")  # They may have been of different shards.
+            code, text = self.command("release", "restart", "--timeout", "40")
+            self.expect(not code, "recovery", f"release restart: {text}")
         self.note("order", since=since)
 
     def reboot(self, *nodes):

@@ -73,8 +73,16 @@ class Restarts:
                 cause = any(t is not setter and since <= t.t1 and t.t0 <= end for t in rivals)
                 own = (o for o in self.by_sender[s.by] if o.priority == "safety" and s.lo <= o.lo <= end)
                 overtaken = not is_timer and any(crane in o.to for o in own if o is not s)
-                self.require(cause or overtaken, "needless_supersession", s)
+                is_held = s.kind in RESUMES and s.run and self.is_held_after_loss(s.lo, end)
+                self.require(cause or overtaken or is_held, "needless_supersession", s)
             self.figures[f"{s.how}_openings_{'superseded' if ends else 'ran' if s.turns else 'other'}"] += 1
+
+    def is_held_after_loss(self, since, until):
+        """From a restore until the order, no actor's resume counts."""
+        return any(
+            d.since < until and not any(d.since < o.since and o.at < since for o in self.r["order"])
+            for d in self.r["in_doubt"]
+        )
 
     def starts(self):
         """At the first start and after a restore, each crane and zone waits for a resume. So does an added member."""
