@@ -42,13 +42,14 @@ WITNESS = [
     "--rate 150 --faults none",
 ]
 BRIEF = "--faults kill,term,pause,stutter,handover,overlap,cut,mute,deaf,link,loss,narrow,two,reboot,blackout,calm"
-FAULTS = f"{BRIEF},restore,restore,old_disk,flip,full_stop,wipe"
+FAULTS = f"{BRIEF},restore,restore,old_disk,flip,full_stop,wipe,backup"
 COPIES = "--nodes 5 --stretch 2 --faults second,second,broken_drain,handover,narrow,wipe,copy,old_disk"
-LAYOUTS = "--faults apply,apply,apply,revoke,revoke,seeds,wipe,restore,old_disk"
+LAYOUTS = "--faults apply,apply,apply,revoke,revoke,seeds,wipe,restore,old_disk,backup"
 FEEDS = "--jobs 15 --readers"
 LEDGERS = [
     f"all --rate 80 {FEEDS} {FAULTS}",
     f"restarts --rate 80 {FAULTS},power,edit",
+    f"all --rate 80 {FEEDS} --nodes 5 --faults backup,backup,backup,kill,old_disk,wipe,handover",
     f"heavy --rate 30 --cranes 20 {FEEDS} {COPIES}",
     f"all --rate 60 --nodes 4 {LAYOUTS}",
     f"timers --rate 80 {FEEDS} {FAULTS}",
@@ -77,6 +78,7 @@ MACHINES = [
     "buttons --pairing field",
     "buttons --pairing sender",
     "buttons --pairing key",
+    "restarts --pairing sender",
     "restarts --pairing key",
 ]
 LISTS = {

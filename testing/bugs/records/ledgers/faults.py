@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -48,6 +49,8 @@ class Faults(World):
     def fault(self, name):
         if self.args.upgrade_from and len(self.faults) >= 10 and not self.is_nested:
             name = "upgrading"
+        elif self.args.upgrade_from and name == "backup":
+            name = "restore"
         if name == "calm":
             return time.sleep(4)
         if name in BAD_DISKS:
@@ -57,10 +60,10 @@ class Faults(World):
         getattr(self, name)(n, random.choice([0.05, 0.2, 0.5, 1.5]) * self.args.stretch)
         self.is_nested = was_nested
         self.ready()
-        if name == "restore":
+        if name in ("restore", "backup"):
             self.reopen()
         self.faults.append((name, n, since, now()))
-        time.sleep(CAUGHT_UP_S if name in {"restore", *BAD_DISKS} else random.uniform(0, 0.6))
+        time.sleep(CAUGHT_UP_S if name in {"restore", "backup", *BAD_DISKS} else random.uniform(0, 0.6))
 
     def reopen(self):
         """The operator comes late, and releases the interlock. Its holders are right, since all went back together."""
@@ -307,6 +310,68 @@ class Faults(World):
                     for n in everyone:
                         self.boot(n)
                 self.start_all()
+
+    def backup(self, n: int, span: float) -> None:
+        """Takes a backup while a node fails, runs on, and restores it over whatever the disks then have."""
+        since, words = now(), [self.lab, "backup", "backup"]
+        command = subprocess.Popen(words, cwd=self.dir, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
+        with ThreadPoolExecutor() as pool:
+            ended = pool.submit(lambda: (command.communicate()[1], now()))
+            time.sleep(random.choice([0.02, 0.05, 0.3]) * random.random())
+            random.choice([self.kill, self.pause, self.cut, self.link, self.loss, lambda *_: None])(n, span)
+        said, ended = ended.result()
+        if command.returncode:
+            return self.troubles.append(("no_backup", said.decode()[-500:]))
+        self.ready()
+        for name in random.sample(MEANWHILE, random.randrange(3)):
+            self.fault(name)
+        self.stop_all()
+        with self.lock:
+            self.end_clients()
+            self.try_damaged_backup()
+            left_out = random.choice([None, None, n])
+            self.restore_all_but(left_out)
+            self.cuts.append((since, ended, now()))
+            self.faults.append(("power", 0, since, now()))  # Nobody knows the time across a restore.
+            self.start_all()
+        if left_out is not None:
+            self.replace_left_out(left_out)
+
+    def try_damaged_backup(self) -> None:
+        """It must be refused, and change nothing."""
+        content = bytearray(Path(self.dir, "backup").read_bytes())
+        at = random.randrange(len(content))
+        content[at:] = random.choice([b"", bytes([content[at] ^ 1]) + content[at + 1 :]])
+        Path(self.dir, "damaged").write_bytes(content)
+        before = [self.save(n) for n in range(self.args.nodes)]
+        done = subprocess.run([self.lab, "restore", "damaged"], cwd=self.dir, capture_output=True)
+        if done.returncode != 1 or before != [self.save(n) for n in range(self.args.nodes)]:
+            self.troubles.append(("damaged_backup_taken", f"at {at}: {done}"))
+
+    def restore_all_but(self, left_out: int | None) -> None:
+        nodes = [n for n in range(self.args.nodes) if n != left_out]
+        for n in random.sample(nodes, random.choice([0, 1, len(nodes)])):
+            shutil.rmtree(self.data(n))
+        if left_out is None:
+            self.command("restore", "backup")
+        else:
+            identity = str(int(time.time()))
+            for n in nodes:
+                self.command("restore", "backup", "--node", f"node-{n}", "--id", identity)
+        self.copies.clear()  # A node that is given a disk from before the restore stops.
+        for old in Path(self.dir).glob("data/*/before-restore-*"):
+            shutil.rmtree(old)
+
+    def replace_left_out(self, n: int) -> None:
+        """It must stop by itself, and an empty directory must then do."""
+        try:
+            self.nodes[n].wait(20)
+        except subprocess.TimeoutExpired:
+            self.troubles.append(("left_out_node_runs", n))
+            self.nodes[n].kill()
+        self.nodes.pop(n).wait()
+        shutil.rmtree(self.data(n))
+        self.start(n)
 
     def upgrading(self, *_):
         self.stop_all()

@@ -365,6 +365,7 @@ macro_rules! program {
                         let m = Fields { by: self.0.by, fuel: u8::from(self.0.by > 0), ..Fields::default() };
                         run(self, "start", &m, cx, json!({}))
                     }
+                    fn restored(&mut self, cx: &mut Context<Self>) -> Handled { run(self, "restored", &Fields::default(), cx, json!({})) } // Not in 0.7.0.
                     fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
                         let about = None $(.or_else(|| report.message::<$M>().map(|m| ($name, m.0))))* $(.or_else(|| report.message::<$S>().map(|m| ($sname, m.0))))*;
                         let (of, m) = about.unwrap_or_default();

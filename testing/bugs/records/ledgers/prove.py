@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """run.py, and then one change to its record for each check of plain messages, ids and topics, which that check must notice.
 
-Use it as `prove.py streams --rate 20 --jobs 30 --readers --seconds 10 --faults none`.
+Use it as `prove.py streams --rate 20 --jobs 30 --readers --seconds 10 --faults none`. With `--faults backup` it
+changes the record for the checks of backups instead.
 """
 
 import sys
@@ -81,12 +82,33 @@ def changes(j):
     }
 
 
+def changes_of_cuts(j):
+    began, *_ = j.record["cuts"][-1]
+    sends = [it for it in j.record["sends"] if (it["id"], it["to"][0]) in j.got and it["at"] < began]
+    kept = [it for it in sends if it["results"] and it["sender"] == sends[-1]["sender"]][-2]
+
+    def lose(**doubt):
+        kept.update(doubt)
+        del j.got[kept["id"], kept["to"][0]]
+
+    return {
+        "false_outcome": lose,
+        "cut_lacks_cause": lambda: lose(in_doubt=[dict(outcome="delivered", at=0)]),
+        "restore_untold": lambda: [it.update(kind="run") for it in j.kinds["restored"]],
+        "false_restored": lambda: j.kinds["restored"][0].update(t1=0),
+        "uncounted_record": lambda: [
+            it.update(reason="restored") for it in j.lines["read-steady"] if "reason" in it
+        ],
+    }
+
+
 def prove(path):
     unnoticed, sound = [], check.Judge(path).judge()
-    for name in changes(sound):
-        changes(judge := check.Judge(path))[name]()
+    make = changes_of_cuts if sound.record["cuts"] else changes
+    for name in make(sound):
+        make(judge := check.Judge(path))[name]()
         unnoticed += [name] * (len(judge.judge().failed[name]) <= len(sound.failed[name]))
-    print(len(changes(sound)), "changes; not noticed:", unnoticed)
+    print(len(make(sound)), "changes; not noticed:", unnoticed)
     return bool(unnoticed)
 
 

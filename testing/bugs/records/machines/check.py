@@ -14,7 +14,7 @@ from pathlib import Path
 sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[2] / "turns"))
 from people import STOPS
-from world import CARRIERS, NODES, OWNERS, ZONES, Fields
+from world import CARRIERS, HOLDERS, NODES, OWNERS, ZONES, Fields
 
 FOREVER = float("inf")
 # The manual gives a gateway 100 ms to stop handing a command over, and up to 400 more if confirmations are slow.
@@ -44,7 +44,9 @@ class Judge:
         ]
         self.latest_after_stop = 0.0
         for name, *evidence in record["troubles"]:
-            self.need(name or "stuck", not name, *evidence)
+            self.need(name, False, *evidence)
+        for probe in record["probes"]:
+            self.need("stuck", not probe["unmoved"], *probe.values())
         for gateway in record["gateways"]:
             self.nothing_older_follows(gateway)
             self.every_stop_brakes(gateway)
@@ -53,6 +55,9 @@ class Judge:
         self.restarts_hold()
         self.restores_stop()
         self.stops_stand()
+        self.other_resumes_free_nothing()
+        self.late_members_stop()
+        self.lists_are_true()
 
     def need(self, name: str, holds: object, *evidence: object) -> None:
         self.cases[name] += 1
@@ -188,6 +193,63 @@ class Judge:
                         stop, {ZONES[machine]} if is_member else {*NODES}, drive["at"]
                     )
                     self.need("moves_while_stopped" if is_member else "joiner_moves", holds, stop, drive)
+
+    def stands(self, stop: Fields, machine: str, until: float) -> bool:
+        is_resumed = self.is_resumed(stop["by"], machine, stop["sent"], until)
+        return not is_resumed and not self.is_lost(stop, {*NODES}, until)
+
+    def is_calm(self, since: float, until: float) -> bool:
+        return not any(it["since"] < until and since < it["until"] + 2 for it in self.record["faults"])
+
+    def other_resumes_free_nothing(self) -> None:
+        """Once another holder has resumed, a standing stop bars every command but a stop's, under a rule or not."""
+        for machine in CARRIERS if self.record["pairing"] != "key" else []:
+            moves = [it for it in self.moves if it["actor"] == machine and it["cause"] not in STOPS]
+            resumes = [
+                it
+                for it in self.resumes
+                if it["kind"] == "resume" and it["outcomes"].get(machine) == "delivered"
+            ]
+            for stop in (it for it in self.delivered(machine) if it["kind"] == "stop"):
+                resumed = min((it["done"] for it in resumes if it["sent"] > stop["done"]), default=FOREVER)
+                later = sorted((it for it in moves if it["began"] > resumed), key=lambda it: it["began"])
+                for move in later[:1]:
+                    self.need("moves_between_resumes", not self.stands(stop, machine, move["at"]), stop, move)
+
+    def late_members_stop(self) -> None:
+        """A member that a zone's stop has passed by gets it soon after its shard can reach the keeper."""
+        for stop in (it for it in self.stops if it["to"] in NODES and "delivered" in it["outcomes"].values()):
+            for machine in (it for it, outcome in stop["outcomes"].items() if outcome != "delivered"):
+                drives = (
+                    it
+                    for it in self.drives(machine)
+                    if it["place"] and it["place"]["zone"] == stop["to"] and it["began"] > stop["done"] + 1
+                    if self.is_calm(it["began"] - 1, it["began"])
+                    if self.record["pairing"] != "key" or it["by"] == stop["by"]
+                )
+                for drive in sorted(drives, key=lambda it: it["began"])[:1]:
+                    self.need(
+                        "missed_member_moves", not self.stands(stop, machine, drive["began"]), stop, drive
+                    )
+
+    def lists_are_true(self) -> None:
+        """`stops` names each machine that a button surely holds, and no button that all have surely seen released."""
+        for listed in self.record["lists"]:
+            for holder in HOLDERS:
+                own = [it for it in self.sends if it["by"] == holder and it["sent"] < listed["until"]]
+                stops = [it for it in own if it["kind"] == "stop"]
+                rows = [it for it in listed["stops"] if holder in " ".join(it["holder"].values())]
+                if not stops or self.rollbacks() or own[-1]["done"] > listed["since"] - 0.5:
+                    continue
+                if own[-1] is stops[-1]:
+                    held = {it for it, outcome in own[-1]["outcomes"].items() if outcome == "delivered"}
+                    self.need(
+                        "stop_unlisted", held <= {it for row in rows for it in row["actors"]}, own[-1], listed
+                    )
+                elif self.is_calm(stops[-1]["sent"], listed["until"]):
+                    resumes = own[own.index(stops[-1]) + 1 :]
+                    if all({*it["outcomes"].values()} <= {"delivered"} for it in resumes):
+                        self.need("ended_stop_listed", not rows, stops[-1], resumes, rows, listed["since"])
 
     def report(self, shown: int = 2) -> bool:
         """Prints the verdict, and says whether a check failed."""

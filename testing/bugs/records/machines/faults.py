@@ -1,7 +1,7 @@
 """What happens to nodes and gateways. Each fault undoes itself before it returns."""
 
 import signal
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from random import Random
@@ -10,7 +10,7 @@ from rig import nft, now, sleep, udp_ports
 from world import NODES, OWNERS, World
 
 SINGLE = ["kill", "term", "pause", "cut", "wipe", "old_disk", "split"]
-RESTARTS = ["blackout", "two", "rollback", "two_back", "restore"]
+RESTARTS = ["blackout", "two", "rollback", "two_back", "copies", "restore"]
 CAUGHT_UP_S = 2.5
 
 
@@ -171,15 +171,27 @@ class Faults:
         self.put_back(nodes, True)
         self.restart(zones, nodes, dead, lost_since=copied)
 
-    def restore(self, _: str) -> None:
+    def copies(self, _: str) -> None:
         """From copies of every node's directory, as the manuals up to 0.7.0 taught."""
-        copied = self.snapshot(nodes := [*self.cluster.nodes])
+        nodes = [*self.cluster.nodes]
+        self.go_on_from(self.snapshot(nodes), lambda: self.put_back(nodes, False))
+
+    def restore(self, zone: str) -> None:
+        """From a backup that was taken under load. 0.7.0 has no such command."""
+        if self.cluster.run("backup", "--help").returncode:
+            return self.copies(zone)
+        since = now()
+        self.cluster.run("backup", "backup", check=True)
+        self.go_on_from(since, lambda: self.cluster.run("restore", "backup", check=True))
+
+    def go_on_from(self, copied: float, put_back: Callable[[], object]) -> None:
+        nodes = [*self.cluster.nodes]
         sleep(self.rng.uniform(0.3, 2))
         self.world.is_checking_yard = True
         with self.world.quiet():
             self.world.end_clients()
             dead = self.down(nodes)
-            self.put_back(nodes, False)
+            put_back()
             self.start([*NODES], nodes, dead, lost_since=copied, is_restore=True)
             self.world.start_clients()
         self.release([*NODES], True)

@@ -1,7 +1,9 @@
 """What drivers, buttons and the operator do. Each function takes one step, and says how long to wait."""
 
+import json
 from random import Random
 
+from rig import now
 from world import CARRIERS, CRANES, HOLDERS, HOMES, NODES, Fields, World, endpoints
 
 SAFETY_KINDS = {"stop", "halt", "resume", "kick"}
@@ -63,6 +65,13 @@ def operate(world: World, rng: Random) -> float:
         if world.profile == "restarts":
             world.send("default", rng.choice(CARRIERS), "kick", resume_after_ms=rng.choice([2000, 4000]))
     return rng.uniform(0.3, 2)
+
+
+def list_stops(world: World, rng: Random) -> float:
+    since, done = now(), world.cluster.run("stops", "--json")
+    if done.returncode == 0:
+        world.record["lists"].append(dict(since=since, until=now(), stops=json.loads(done.stdout)["stops"]))
+    return rng.uniform(0.3, 1.5)
 
 
 class Holder:

@@ -26,9 +26,15 @@ def forget_resumes(record: Fields, holders: Callable[[str], bool]) -> None:
     ]
 
 
-def delay_orders(record: Fields) -> None:
-    for order in record["orders"]:
-        order["since"] += 5
+def forget_own_resumes(record: Fields) -> None:
+    """Only the operator's resumes stay, which end no button's stop."""
+    forget_resumes(record, lambda holder: holder != "default")
+
+
+def list_every_stop_always(record: Fields) -> None:
+    rows = [row for it in record["lists"] for row in it["stops"]]
+    for listed in record["lists"]:
+        listed["stops"] = rows
 
 
 CHANGES: dict[str, Callable[[Fields], object]] = {
@@ -36,12 +42,16 @@ CHANGES: dict[str, Callable[[Fields], object]] = {
     "moves_after_stop": repeat_first_move,
     "move_overtakes_brake": forget_brakes,
     "stop_never_brakes": forget_brakes,
-    "moves_before_order": delay_orders,
+    "moves_before_order": lambda it: it["orders"].clear(),
     "hold_unlisted": lambda it: it["restarts"][0]["listed"].clear(),
     "moves_after_restore": lambda it: forget_resumes(it, lambda _: True),
     "moves_after_crash": lambda it: forget_resumes(it, lambda _: True),
-    "moves_while_stopped": lambda it: forget_resumes(it, lambda holder: holder != "default"),
-    "joiner_moves": lambda it: forget_resumes(it, lambda holder: holder != "default"),
+    "moves_while_stopped": forget_own_resumes,
+    "moves_between_resumes": forget_own_resumes,
+    "missed_member_moves": forget_own_resumes,
+    "stop_unlisted": lambda record: [it["stops"].clear() for it in record["lists"]],
+    "ended_stop_listed": list_every_stop_always,
+    "joiner_moves": forget_own_resumes,
 }
 
 

@@ -36,7 +36,7 @@ PROFILES = {
 
 
 def start_people(world: World) -> None:
-    steps = [people.drive, people.cross, people.operate, people.resume_one]
+    steps = [people.drive, people.cross, people.operate, people.resume_one, people.list_stops]
     steps += [people.stop_one] * (world.profile != "buttons")
     steps += map(people.Holder, HOLDERS if world.profile == "buttons" else HOLDERS[::3])
     count = 4 if world.profile == "stops" else 1

@@ -19,6 +19,7 @@ CARRIERS, CRANES = [*HOMES][:4], [*HOMES][4:]
 OWNERS = {it.replace("carrier", part): it for it in CARRIERS for part in ("wheels", "hoist")}
 OWNERS |= {it.replace("crane", "boom"): it for it in CRANES}
 HOLDERS = [f"{zone}-{n}" for zone in NODES for n in range(3)]
+PEOPLE = [*HOLDERS, "default", "local", "driver", "kicker"]
 PAIRINGS = {"field": 'paired_by = "by"', "sender": 'paired_by = "@sender"', "key": 'key = "by"'}
 
 
@@ -82,9 +83,14 @@ class World:
         self.profile, self.rng = profile, random.Random(seed)
         scopes = self.rng.choice([["carrier"], [*NODES]])
         self.record: Fields = dict(profile=profile, pairing=pairing, scopes=scopes)
-        self.record |= dict(sends=[], gateways=[], restarts=[], orders=[], faults=[], troubles=[])
+        self.record |= dict(
+            sends=[], gateways=[], restarts=[], orders=[], faults=[], lists=[], probes=[], troubles=[]
+        )
         zones = [zone for zone, nodes in NODES.items() for _ in nodes]
         self.cluster = Cluster(entries(), rules(pairing, scopes), zones, start=False)
+        self.keys = {
+            it: self.cluster.key(it, "--any-target", "--any-kind", "--priority", "safety") for it in PEOPLE
+        }
         self.buttons: dict[str, Button] = {}
         self.gateways: dict[str, Gateway] = {}
         self.locks: list[threading.Lock] = []
@@ -110,7 +116,7 @@ class World:
             raise
 
     def start_clients(self) -> None:
-        self.buttons = {it: Button(self.cluster) for it in [*HOLDERS, "default", "local", "driver", "kicker"]}
+        self.buttons = {it: Button(self.cluster, key=self.keys[it]) for it in PEOPLE}
         for endpoint in OWNERS:
             self.attach(endpoint)
 
@@ -186,9 +192,8 @@ class World:
                 self.post(OWNERS[endpoint], "drive", by=HOLDERS[0], commands=[command])
             sleep(0.3)
             unmoved = [it for it in unmoved if not self.has_driven(it, since)]
-        if unmoved:
-            self.record["troubles"].append(["stuck", when, unmoved, self.cluster.run("status").stdout])
-        self.record["troubles"].append(["", when])
+        status = self.cluster.run("status").stdout if unmoved else ""
+        self.record["probes"].append(dict(when=when, unmoved=unmoved, status=status))
 
     def has_driven(self, endpoint: str, since: float) -> bool:
         acts = (it["more"] for it in self.gateways[endpoint].record["signals"] if it["what"] == "command")
