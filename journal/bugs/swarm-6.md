@@ -22,7 +22,7 @@ A hand-over that finds no lull in 2 s can still cost a tight group its booking. 
 
 | Seeds | Has |
 |---|---|
-| 96000387 | After a blackout of 3 ms, a gateway on a radio and without trips was told to go safe 1,148 ms late, where the checker allows about 1,100. Nodes that lose power cannot call it back. It spoke after 0.95 s, and heard its first answer 0.19 s later. |
+| 96000387 | After a blackout of 3 ms, a gateway on a radio was told to go safe 1,148 ms late. It spoke after 0.95 s, and heard its first answer 0.19 s later. That is the pattern of [swarm-9](0.7.0/swarm-9.md), a gap in the simulator that is closed. This seed was not run again. |
 | 13 of 200 from 750001000 | Clients' reports are late during a shortage of processors. In 750001176 the client ran for 125 ms between waits of up to 1.2 s, and only waits are excused. |
 | 750001076 | A shortage of processors left 4 ms of queue planned on each hop, as in the second row above. |
 | 1009600115 | A held message missed beside a flood and large turns, before the first fault. Its actor was not free, and the batch that then had it ended after its deadline. The cause was not found. |

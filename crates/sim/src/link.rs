@@ -98,6 +98,10 @@ impl Links {
         let link = self.0.entry(packet.from).or_default();
         let mut verdict = Verdict::default();
         if packet.to_run.is_some_and(|run| run != own_run) || packet.from_run < link.newest {
+            // A real node answers on every lane. A gateway's round needs only this one, and so the clients' own search
+            // for a node that has restarted is still put to the test.
+            let is_question = matches!((packet.from, packet.lane), (Peer::Client(_), Lane::Safety));
+            verdict.answer = (is_question && packet.from_run >= link.newest).then_some(Body::Unknown);
             return verdict;
         }
         match packet.body {

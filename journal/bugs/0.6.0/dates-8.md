@@ -1,6 +1,6 @@
 # dates-8: a heartbeat ends a declared stop that was sent in a group
 
-Status: partly fixed
+Status: limit. A group of stops is fixed, and a group that mixes a stop with a move is all or nothing
 
 Suspected by an outside test of the fixes for stops (a model), and then shown in the simulator. It is [history-1](history-1.md) for a group.
 
@@ -24,4 +24,4 @@ A turn sends a group with a stop for one actor and a move for another. Before it
 | Undo the turn, and run it after the safety turn | A heartbeat that is faster than the turn undoes it for ever. A second run can miss its deadline, and lose the stops that it sends alone. A turn that has voted in a group cannot be undone. |
 | **End the group, and tell its sender** | The stop does not run, as when any other member of its group fails. |
 
-Test, expected to fail: `standing_stops::ordinary::a_heartbeat_for_a_groups_move_ends_no_stop_in_that_group`.
+So `Missed(Superseded)` is the true outcome of what the sender asked for, and a stop that is sent by itself is never ended so. The manual says to keep a stop out of any group that has a move. The test that demanded the stop is deleted: the one above demands the opposite of the same turns.

@@ -1,6 +1,6 @@
 # known-7: a cut-off gateway can hand over a command up to 100 ms after a stop withdrew it
 
-Status: open
+Status: limit. No gateway can tell a cut link from a quiet one
 
 The manual has said so since commands could be withdrawn. No fix exists for its core.
 
@@ -13,6 +13,8 @@ A second reading found no gap in this proof.
 
 What was fixed: slow confirmations could add any time to the 100 ms. They now add at most 400 ms, and nothing is handed over more than 100 ms after the last one came. See [gateways-3](gateways-3.md). `braked` never claims such a machine.
 
-Test: `older_moves::a_gateway_that_is_cut_off_hands_over_nothing_after_a_stop_is_delivered` in `crates/sim/tests/contract` is expected to fail.
+Until [lasts-5](../0.7.0/lasts-5.md) was fixed, the bound did not hold for safety commands at all. It now holds for all but a stop's own. A third reading, made then, found no gap either: asking the shard before each hand-over is a lease of one round trip, and is the first way out.
+
+Test: `swarm_of_stops` in `crates/tidegate/tests/turns` holds gateways that are cut off to the bound. The test that demanded no hand-over at all is deleted, since the proof shows that it cannot pass.
 
 Cost: none.

@@ -139,14 +139,9 @@ impl Shard {
     }
 
     /// Whether a gateway's program has taken a stopped actor's last command, or something in its place. None if
-    /// this replica cannot tell.
+    /// this replica cannot tell. Every stop commands each of its actor's lines, so the last command is the stop's or later.
     fn is_braked(&self, now: Instant, line: Line) -> Option<bool> {
         let (added, (number, last)) = (&self.state.added, self.state.last_issued(line)?);
-        // The turn of a stop that no trip names need not send a command.
-        let is_of_stop = last.command.stop.is_some()
-            // Then every command but a stop's becomes "go safe".
-            || added.actor_stops.get(&line.slot).is_some_and(|it| it.is_partly_resumed)
-            || added.stop_entries.get(&line.slot).is_some_and(|&entry| entry <= last.index);
         let (ended, call) = (last.command.ended.upper, self.last_call(line.endpoint));
         let intake = call.map(|call| call.intake).unwrap_or_default();
         let fresh = call.filter(|call| now - call.at < GATEWAY_SILENT_AFTER);
@@ -160,8 +155,6 @@ impl Shard {
         let is_taken = |until| call.is_some_and(|it| is_successor(it.epoch)) || is_received && ended <= until;
         if fresh.is_some() && intake.is_tripped {
             Some(true)
-        } else if !is_of_stop {
-            None
         } else if self.presence.handed.get(&line) == Some(&CommandId { number, ended })
             || intake.taken_until.is_some_and(is_taken)
         {

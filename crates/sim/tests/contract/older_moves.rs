@@ -151,21 +151,3 @@ fn confirmations_that_two_fades_held_back_pass_no_move_long_after_a_stop() {
         assert!(last_move(quay) - stop.at <= ms(500));
     });
 }
-
-/// No gateway can tell a cut from a quiet link at once, so only a stop that waited for its gateways could pass this.
-#[test]
-#[should_panic(expected = "a move followed a delivered stop")]
-fn a_gateway_that_is_cut_off_hands_over_nothing_after_a_stop_is_delivered() {
-    at_quay(1, true, |quay| {
-        let (trigger, drive) = (quay.lab.note(MACHINE), quay.lab.command());
-        quay.lab.relay(&trigger, &drive, window(70, 200));
-        quay.lab.send(&trigger, control(20));
-        quay.lab.run_for(ms(40));
-        quay.lab.partition([Peer::Client(quay.gateway)]);
-        let (stop, _) = quay.press(STOP);
-        quay.lab.expect_on_time(&stop);
-        assert_eq!(quay.handed(), []);
-        quay.lab.run_for(ms(200));
-        assert!(quay.handed().is_empty(), "a move followed a delivered stop");
-    });
-}

@@ -240,18 +240,6 @@ fn a_safety_turn_ends_a_group_only_for_a_member_that_is_no_stop() {
 }
 
 #[test]
-#[should_panic(expected = "dates-8")]
-fn a_heartbeat_for_a_groups_move_ends_no_stop_in_that_group() {
-    let (mut sim, [from, parked, _]) = carts(DECLARED);
-    sim.session(|it| it.sender(5).send(from, &Task::Group { drives: true }, control(3000).unbatched()))
-        .unwrap();
-    sim.run_for(millis(50));
-    assert!(sim.deliver(from, &Beat(Some(2)), safety()).is_delivered());
-    sim.run_for(secs(2));
-    assert_eq!(sim.state(parked).turns, ["park"], "dates-8");
-}
-
-#[test]
 fn an_old_timer_for_an_ordinary_resume_undoes_no_stop() {
     for stop in ["none", "safety", "ordinary"] {
         let (mut sim, [cart, ..]) = carts(DECLARED);

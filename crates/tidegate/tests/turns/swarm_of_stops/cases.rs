@@ -1,6 +1,7 @@
 //! Single stories on the swarm's site.
 
 use tidegate::{NodeId, Span, prelude::*};
+use tidegate_sim::Conditions;
 
 use super::{
     Faults, TRIP,
@@ -84,5 +85,28 @@ fn a_second_trip_waits_for_nothing() {
             }
             assert_eq!(judge(&record, Faults::OfNodes.bounds()).broken, []);
         }
+    }
+}
+
+/// The nodes have lost their lists of clients, and the gateway still takes its link to be slow.
+#[test]
+fn a_gateway_finds_restarted_replicas_in_one_round() {
+    for phase in (0..1000).step_by(125) {
+        let mut site = attached(phase, "");
+        site.sim.run_for(millis(phase));
+        let jitter = Conditions { jitter: Span::millis(200), ..Conditions::PERFECT };
+        let spell = site.sim.world().impair_each(move |_, _| jitter);
+        for _ in 0..40 {
+            site.send(0, Sort::Beat, plan(0, &[(0, Way::Safety)]), None);
+            site.sim.run_for(millis(10));
+        }
+        site.sim.world().heal(spell);
+        site.sim.run_for(millis(300));
+        (0..3).for_each(|number| site.sim.world().cut_power(NodeId(number)));
+        (0..3).for_each(|number| site.sim.world().restart(NodeId(number)));
+        let before = site.record().handed[0].len();
+        site.sim.run_for(millis(1100));
+        // A shard that has restarted brakes its machines.
+        assert!(site.record().handed[0][before..].iter().any(|(_, told)| *told == Told::GoSafe), "{phase}");
     }
 }
