@@ -70,6 +70,27 @@ def test_status_names_a_gateway_whose_program_takes_nothing(client: Client, site
     await_status("heard", "braked")
 
 
+def test_status_names_a_gateway_whose_program_lets_a_command_expire(client: Client, site: Site) -> None:
+    def await_contact(wanted: str) -> None:
+        end = time.monotonic() + 60
+        while True:
+            gateways = json.loads(site.run("status", "--json").stdout)["gateways"]
+            if {"endpoint": "drive/1", "contact": wanted}.items() <= gateways[3].items():
+                return
+            assert time.monotonic() < end, gateways
+
+    drive = client.attach("drive/1")
+    assert isinstance(next(drive), GoSafe)
+    with repeating(lambda: client.send("carrier/1", "bring", bring("box"), PATIENT)):
+        await_contact("hung")
+        assert isinstance(next(drive), Command)
+    # It goes on asking, so no command that was still on its way expires.
+    with suppress(TimeoutError):
+        while True:
+            drive.next(timeout_ms=2_000)
+    await_contact("heard")
+
+
 def test_a_second_client_takes_the_endpoint_over(client: Client, site: Site) -> None:
     hoist = client.attach("hoist/0")
     assert isinstance(hoist.next(), GoSafe)

@@ -112,10 +112,13 @@ static void bad_arguments_are_named_and_send_nothing(void) {
     INVALID(tidegate_wait(ticket, 0, 0, &reports, &count), "no stage");
     INVALID(tidegate_wait(ticket, TIDEGATE_UNTIL_OUTCOME, 0, NULL, &count), "`reports` is null");
     CHECK(count == 0);
+    // A later test needs this hoist to lift.
+    OK(tidegate_detach(hoist));
+    const tidegate_endpoint drive = attached(client, "drive/5", TIDEGATE_FOREVER);
     OK(tidegate_close(client, PATIENCE));
     INVALID(tidegate_close(client, 0), "not an open client");
     INVALID(tidegate_release(ticket), "not an open ticket");
-    INVALID(tidegate_next(hoist, 0, &signal), "not an open endpoint");
+    INVALID(tidegate_next(drive, 0, &signal), "not an open endpoint");
     CHECK(signal.type == TIDEGATE_GO_SAFE);
 }
 
@@ -191,6 +194,22 @@ static void a_command_wakes_poll_and_then_expires(void) {
     CHECK(tidegate_time_left_us(&signal) == 0 && tidegate_now_us() > signal.expires_us);
     OK(tidegate_close(client, PATIENCE));
     CHECK(!strcmp(signal.kind, "lift"));
+}
+
+static void only_a_detach_leaves_in_good_order(void) {
+    tidegate_client client = connected();
+    tidegate_signal signal;
+    OK(tidegate_detach(attached(client, "drive/0", TIDEGATE_FOREVER)));
+    OK(tidegate_close(client, PATIENCE));
+
+    client = connected();
+    CHECK(tidegate_next(attached(client, "drive/0", TIDEGATE_FOREVER), 500000, &signal) == TIDEGATE_TIMEOUT);
+    OK(tidegate_close(client, PATIENCE));
+
+    client = connected();
+    OK(tidegate_next(attached(client, "drive/0", TIDEGATE_FOREVER), PATIENCE, &signal));
+    CHECK(!strcmp(signal.kind, "stop"));
+    OK(tidegate_close(client, PATIENCE));
 }
 
 static void a_stop_trips_the_gateway_and_names_those_without_one(void) {
@@ -382,6 +401,7 @@ int main(void) {
     a_repeat_gets_the_first_outcome();
     outcomes_say_why();
     a_command_wakes_poll_and_then_expires();
+    only_a_detach_leaves_in_good_order();
     a_stop_trips_the_gateway_and_names_those_without_one();
     status_names_a_gateway_whose_program_takes_nothing();
     silence_is_told_once();

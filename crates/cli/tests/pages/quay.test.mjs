@@ -133,7 +133,7 @@ test("a quay", { timeout: 600_000 }, async (t) => {
 
   await t.test("a machine whose gateway's program hangs is not braked, until that program goes on", async () => {
     await Promise.all(ENDPOINTS.slice(1).map(attach));
-    // `watch` blocks once the pipe to its reader is full.
+    // `watch` takes nothing once the pipe to its reader is full.
     execFileSync("mkfifo", [`${directory}/pipe`]);
     const pipe = openSync(`${directory}/pipe`, constants.O_RDWR | constants.O_NONBLOCK);
     const untilBlocked = (step) => assert.throws(() => { for (;;) step(); }, { code: "EAGAIN" });
