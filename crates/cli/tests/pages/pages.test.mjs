@@ -188,6 +188,23 @@ test("the demo's pages", async (t) => {
     }
   });
 
+  await t.test("the list of troubles has the red ones first, and names dead nodes and failing zones", async () => {
+    const base = well(state);
+    const outcomes = [{ priority: "control", outcome: "missed", reason: "handler_failed", count: 3 }];
+    const zones = base.zones.map((zone, at) => ({ ...zone, outcomes: at === 1 ? outcomes : [] }));
+    const nodes = base.nodes.map((node, at) => ({ ...node, state: at < 2 ? "silent" : "ready" }));
+    const trouble = (at, name, detail) => ({ node: nodes[at].name, name, detail, advice: "look" });
+    const troubles = [trouble(0, "node_silent", "no answer"), trouble(1, "node_silent", "no answer"), trouble(2, "stop_failed", "it was late")];
+    await page.route("**/state", (route) => route.fulfill({ json: { ...base, healthy: false, outcomes, zones, nodes, troubles } }));
+    const rows = page.locator("#troubles li");
+    await see(rows, `Messages were refused or missed: ${zones[1].name} (3 control missed: handler failed)`);
+    await see(rows, /Degraded.*node-0 is silent, node-1 is silent/);
+    await see(rows, "node-0, node-1: no answer");
+    const tones = await rows.evaluateAll((all) => all.map((row) => row.className));
+    assert.deepEqual(tones, tones.toSorted());
+    await shoot(page, "live-troubles");
+  });
+
   await t.test("counts that lack some records say so, and long names keep to their card", async () => {
     const brakes = { [state.zones[0].name]: brakesOf(16, 0, 3) };
     const equipment = { ...state.equipment, unknown_shards: 0, brakes, zones_lacking_brakes: [state.zones[0].name], lacks_withheld: true };

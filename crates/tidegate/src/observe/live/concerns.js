@@ -47,7 +47,6 @@ export function survey(state, zones) {
     isUndeclared: !isUnread && zones.some((zone) => zone.stops.delivered && !equipment.zones_with_stops.includes(zone.name)),
     failed,
     hasFailures,
-    otherFailures: zones.flatMap((zone) => zone.outcomes).filter((it) => it.priority !== "safety" && hasFailed(it)),
     isComplete: zones.every((zone) => zone.is_complete),
     slowestMs: Math.max(0, ...zones.map((zone) => zone.stops.max_ms ?? 0)),
     brakes: { ...brakes, missed: brakes.late + brakes.not_handed, timed: brakes.in_time + brakes.late + brakes.not_handed },
@@ -73,7 +72,6 @@ const OF_ZONES = [
   ["warn", "Stops may have failed unseen", "stops unknown", (it) => !it.isComplete],
   ["warn", "Brakes are unknown", "brakes unknown", (it) => it.lacksBrakes],
   ["warn", "Stopped machines are unknown", "no trips", (it) => it.isUndeclared && "no trip is declared"],
-  ["warn", "Messages were refused or missed", "messages failed", (it) => it.otherFailures.length && `${some(it.otherFailures.map(inWords))}; \`tidegate explain\` names the actors`],
 ];
 
 export function concernsOf(zoneSurvey) {
@@ -84,9 +82,12 @@ export function concernsOf(zoneSurvey) {
 export function allConcerns(state, surveys) {
   const found = surveys.flatMap((it, at) => concernsOf(it).map((concern) => ({ ...concern, at })));
   const ofZones = OF_ZONES.map(([tone, text]) => ({ tone, text, zones: found.filter((concern) => concern.text === text) }));
+  const failedOthers = ({ outcomes = [] }) => outcomes.filter((it) => it.priority !== "safety" && hasFailed(it));
+  const failing = state.zones.map((zone, at) => ({ at, detail: some(failedOthers(zone).map(inWords)) })).filter(({ detail }) => detail);
   const ofCluster = [
     [!state.healthy && !found.length, "Degraded"],
+    [failedOthers(state).length, "Messages were refused or missed", failing, "`tidegate explain` names their actors"],
     [state.equipment.lacks_withheld, "Withheld messages are not all known"],
   ];
-  return [...ofZones.filter(({ zones }) => zones.length), ...ofCluster.filter(([holds]) => holds).map(([, text]) => ({ tone: "warn", text, zones: [] }))];
+  return [...ofZones.filter(({ zones }) => zones.length), ...ofCluster.filter(([holds]) => holds).map(([, text, zones = [], advice]) => ({ tone: "warn", text, zones, advice }))];
 }

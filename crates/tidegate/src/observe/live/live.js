@@ -250,7 +250,7 @@ function troubles(state, concerns) {
   if (state.unreachable) return html("li", { class: "bad" }, state.unreachable);
   const place = ({ at, detail }, number) => [number ? "; " : ": ", html("a", { href: `#zone-${at}` }, state.zones[at].name), detail === true ? "" : ` (${detail})`];
   const [bad, warn] = ["bad", "warn"].map((wanted) => [
-    ...concerns.filter(({ tone }) => tone === wanted).map(({ text, zones }) => html("li", { "data-key": text, class: wanted }, html("b", {}, text), zones.flatMap(place))),
+    ...concerns.filter(({ tone }) => tone === wanted).map(({ text, zones, advice }) => html("li", { "data-key": text, class: wanted }, html("b", {}, text), zones.flatMap(place), advice ? `; ${advice}` : "")),
     ...[...Map.groupBy(state.troubled_shards.filter((shard) => (shard.leader ? "warn" : "bad") === wanted), (shard) => shard.trouble)].map(([trouble, shards]) =>
       html("li", { "data-key": trouble, class: wanted }, `Shard${shards.length > 1 ? "s" : ""} ${shards.map((shard) => shard.shard).join(", ")}: ${trouble}`),
     ),
