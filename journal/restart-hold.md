@@ -50,6 +50,7 @@ The price: a shared endpoint takes no move until each of its equipment shards ha
 
 - **The hold's "go safe" counts as no stop.** Its gateway is seldom back within the 50 ms, so it raised a false `stop_failed`. A longer life would not help a gateway that never returns. It is still logged, since it supersedes the commands from before the outage, and since the gateway's answer shows a rollback before the order is given.
 - **Actors' resumes are superseded until a found loss is released.** With the hold alone, the backup's timer still ended the default stop, and the machine drove after the order. After a mere power cut they count, since no stop is known to be missing. A timer that fires after the order counts too.
+- **A second election at a first start is no restart.** A member that misses the first entry asks for one, and an outside test (a model) saw a new cluster held for that in 1 of about 15 starts on busy cores. The first winner now remembers the other members' processes, and holds nothing while those are the same. "No turn has run yet" would be the wrong test, since disks can go back to just that state.
 - **The simulator plays an operator.** Without one, 88 of about 1,300 simulated tests fail, since they restart shards to test other things.
 
 ## The fault model

@@ -41,6 +41,11 @@ impl Replica {
         self.rank(node).is_some_and(|rank| trusted[rank].is_none() || trusted[rank] != in_session[rank])
     }
 
+    /// The runs of the other members that it trusts, by rank.
+    pub(crate) fn trusted_runs(&self) -> [Option<u64>; 3] {
+        self.runs.trusted
+    }
+
     /// What a leader sends a stranger in place of entries, so that it shows how it stands.
     pub fn challenge() -> Message {
         Message::Probe { term: Term::default(), is_lost: false }
