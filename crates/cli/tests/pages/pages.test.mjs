@@ -144,6 +144,7 @@ test("the demo's pages", async (t) => {
       [{}, "Healthy", "0", "good"],
       [{ healthy: false, troubles }, "Stops or resumes have failed", "1 or more", "bad"],
       [{ equipment: late }, "Brakes were late", "0", "good"],
+      [{ holds: [{ zone: state.zones[0].name, what: "machines wait", command: "tidegate release restart" }] }, "Held for an operator", "0", "good"],
       [{ zones: zones(false) }, "may have failed unseen", "unknown", "warn"],
       [{ healthy: false, zones: zones(false), troubles: [{ ...troubles[0], name: "disk_short" }] }, "Degraded", "unknown", "warn"],
       [{ healthy: false, zones: zones(false), nodes: nodes.map((node) => ({ ...node, state: "silent" })) }, "No node answers", "unknown", "warn"],
