@@ -25,13 +25,27 @@ impl<'a> Source<'a> {
             let line = line_of(&newlines, error.span().map_or(0, |span| span.start));
             let fix =
                 "the file is TOML: use plain spaces and line ends, and straight quotes as in within = \"150ms\"";
-            Error::new(line, error.message(), fix)
+            Error::new(line, syntax_problem(text, &error), fix)
         })?;
         Ok(Self { root: root.into_inner(), newlines })
     }
 
     pub(crate) fn root(&self) -> Table<'_> {
         Table { entries: &self.root, newlines: &self.newlines, what: "the file", line: 1 }
+    }
+}
+
+/// What is wrong with this TOML. The parser takes a space that is no plain one for text that lacks its quotes.
+pub fn syntax_problem(text: &str, error: &toml::de::Error) -> String {
+    // An empty span points at the character that follows it.
+    let blamed = error
+        .span()
+        .and_then(|span| text.get(span.start..text.ceil_char_boundary(span.end.max(span.start + 1))));
+    match blamed.unwrap_or_default().chars().find(|it| it.is_whitespace() && !it.is_ascii()) {
+        Some(space) => {
+            format!("this line has the special space U+{:04X}; type a plain one there", u32::from(space))
+        }
+        None => error.message().into(),
     }
 }
 

@@ -289,6 +289,10 @@ impl Deployment {
             (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
         let (id, program) = (setup.id, setup.program.manifest().digest());
         let (agreed, own) = (self.stored(&directory, &setup.outside)?.agreed, self.version());
+        // Data from before 0.6.0 has no agreed version to say which zones have run.
+        if agreed.is_some() || !directory.join(record::LAYOUT).exists() {
+            self.layout.check_zone_spelling(agreed.as_ref().map(|it| &**it.head()))?;
+        }
         let is_vetted = matches!(self.source, LayoutSource::Agreed(_))
             || record::check_keepers(&directory, &cluster, &rules).is_err()
                 && agreed.as_ref().is_some_and(|known| self.has_agreed_keepers(known, &setup.keys));

@@ -24,6 +24,7 @@ fn values_that_cannot_be_read() {
     rejects(&within("150"), 4, "with its unit");
     rejects(&within("'150'"), 4, "with its unit");
     rejects(&within("150ms"), 4, "straight quotes");
+    rejects(&within("\u{a0}'150ms'"), 4, "special space U+00A0");
     rejects(&within("'0ms'"), 4, "more than zero");
     rejects(&within("'9000years'"), 4, "at most 365 days");
     rejects("interlock = { message = 'Lift', after = 'Lift', until = 'Lower', at_most = 0 }", 4, "from 1 up");

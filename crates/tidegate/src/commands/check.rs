@@ -58,6 +58,8 @@ impl Check {
         };
         let (readable, unread): (Vec<_>, Vec<_>) =
             directories.iter().partition(|it| !it.exists() || fs::read_dir(it).is_ok());
+        let agreed = readable.iter().find_map(|it| read_stored_layout(it).ok()?.agreed);
+        file.layout.check_zone_spelling(agreed.as_ref().map(|it| &**it.head())).map_err(Error::from)?;
         let compared = readable.into_iter().map(|directory| self.compare(&file, &deployment, directory));
         let old = compared.collect::<miette::Result<Vec<_>>>()?;
         let unread = unread.iter().map(|it| {

@@ -27,7 +27,7 @@ const PORTS: u16 = 3;
 
 type Checked<T = ()> = Result<T, PlanError>;
 
-fn wrong(key: &'static str, problem: impl Into<String>, fix: impl Into<String>) -> PlanError {
+pub(super) fn wrong(key: &'static str, problem: impl Into<String>, fix: impl Into<String>) -> PlanError {
     PlanError { entry: None, key, problem: problem.into(), fix: fix.into() }
 }
 

@@ -229,7 +229,8 @@ fn locate(text: &str, entry: Option<Range<usize>>, key: &str) -> Option<Range<us
 }
 
 fn syntax_error(source: Source<'_>, error: &toml::de::Error) -> FileError {
-    const FIXES: [(&str, &str); 7] = [
+    const FIXES: [(&str, &str); 8] = [
+        ("special space", "a word processor or a web page puts those in; retype the spaces of this line"),
         (
             "unknown field",
             "use one of those keys; any that is not part of an entry goes above the first `[...]` line",
@@ -247,7 +248,7 @@ fn syntax_error(source: Source<'_>, error: &toml::de::Error) -> FileError {
         ),
         ("duplicate key", "keep one; each entry starts with a `[[...]]` line of its own"),
     ];
-    let problem = error.message();
+    let problem = tidegate_rules::syntax_problem(source.text, error);
     let fix = FIXES.iter().find(|(sign, _)| problem.contains(sign)).map(|&(_, fix)| fix);
     let toml = "write TOML: text goes in straight double quotes; numbers, `true` and `false` go without";
     source.error(error.span(), problem, fix.unwrap_or(toml))

@@ -24,6 +24,7 @@ mod placement;
 mod plan;
 pub(crate) mod record;
 pub(crate) mod seeds;
+mod spelling;
 pub(crate) mod strays;
 
 use std::{

@@ -14,7 +14,7 @@ use tidegate_proto::{ActorId, Cluster, Manifest, Misfit, NodeId, ShardId, ShardS
 
 use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
 
-const LAYOUT: &str = "layout.txt";
+pub(crate) const LAYOUT: &str = "layout.txt";
 const KEEPERS: &str = "keepers.txt";
 const PROGRAM: &str = "last program: ";
 const ZONE: &str = "one zone: nodes ";

@@ -58,6 +58,9 @@ fn each_mistake_gets_its_line_and_a_fix() {
     // The nodes take lines 1 to 12.
     let cases = [
         ("[[actors]]\ntype = 'crane'\ncuont = 3", 15, "use one of those keys"),
+        ("[[actors]]\ntype =\u{a0}'crane'\ncount = 3", 14, "retype the spaces"),
+        ("[[actors]]\ntype = 'crane'\ncount\u{a0}= 3", 15, "retype the spaces"),
+        ("[[actors]]\ntype = 'crane'\ncount =\u{202f}3", 15, "retype the spaces"),
         ("[[actors]]\ntype = 'crane'", 13, "add that key"),
         ("[[actors]]\ntype = 'crane'\ncount = '3'", 15, "go without"),
         ("[[actors]]\ntype = 'crane'\ncount = 4000000000", 15, "fewer"),

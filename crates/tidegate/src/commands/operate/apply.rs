@@ -50,6 +50,7 @@ impl Apply {
         let mut operator = self.options.connect_to(&block_on(file.layout.fetch_running(&key))?, key)?;
         let (client, patience) = (operator.client.clone(), operator.patience);
         let (parent, stances) = Amender::new(&client, patience).newest()?;
+        file.layout.check_zone_spelling(Some(parent.head())).map_err(Error::from)?;
         let (changes, number) = (parent.changes_to(&files), parent.id().number);
         let note_files = || {
             seen.add(|seen| {
