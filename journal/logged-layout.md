@@ -18,7 +18,7 @@ The design was an ordinary shard that logs the layout. It was dropped after read
 
 Changes are rare, so each is one round of Paxos with no standing leader. The command proposes, which spares an upload and a relay. A node that has accepted a version settles it if the command falls silent for a second.
 
-Paxos assumes that disks keep their votes, and ours may be old or empty. [`proposal.rs`](../crates/layout/src/proposal.rs) has the two rules for that. The price is that three nodes, of which one is dead and another has restarted since, agree on nothing.
+Paxos assumes that disks keep their votes, and ours may be old or empty. [`proposal.rs`](../crates/layout/src/proposal.rs) has the two rules for that. The price is that three nodes, of which one is dead and another has booted since, [agree on nothing](bugs/0.6.0/known-21.md).
 
 Unanswered: with half of the nodes out of reach, a revocation still needs the key file and a SIGHUP. Revocations only grow, so they could spread with no vote.
 

@@ -75,7 +75,7 @@ impl Follower {
                     self.hear(now, node, &word);
                     overhear(node, word);
                 }
-                LayoutNews::Word { .. } | LayoutNews::Abandoned(_) => {}
+                LayoutNews::Word { .. } | LayoutNews::Abandoned(_) | LayoutNews::Read => {}
             }
         }
         if let Some(version) = download::finish(&mut self.agreed, now, &mut mail) {

@@ -32,6 +32,7 @@ pub struct Lookup {
     known: Option<Version>,
     stances: BTreeMap<NodeId, Stance>,
     first_answer: Option<Instant>,
+    has_heard_of_agreed: bool,
     ask_at: Instant,
     download: Option<(NodeId, Download)>,
     found: Option<(Version, bool)>,
@@ -48,6 +49,7 @@ impl Lookup {
             known,
             stances,
             first_answer,
+            has_heard_of_agreed: false,
             ask_at: Instant::LONG_AGO,
             download,
             found,
@@ -62,6 +64,11 @@ impl Lookup {
     /// Of the nodes that have answered.
     pub fn stances(&self) -> &BTreeMap<NodeId, Stance> {
         &self.stances
+    }
+
+    /// Whether any node has said that it has an agreed version, even one that has then not supplied it.
+    pub fn has_heard_of_agreed(&self) -> bool {
+        self.has_heard_of_agreed
     }
 
     /// Whether a node is supplying a version.
@@ -89,6 +96,7 @@ impl Errand for Lookup {
         if let (&Word::Answer { stance, .. }, true) = (word, self.nodes.contains(&from)) {
             self.stances.insert(from, stance);
             self.first_answer.get_or_insert(now);
+            self.has_heard_of_agreed |= stance.agreed.is_some();
         }
     }
 

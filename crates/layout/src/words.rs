@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
-use tidegate_proto::{Blob, Client, Instant, NodeId, Peer};
+use tidegate_proto::{Blob, Client, Instant, NodeId, Peer, Span};
 
 use crate::{VersionId, version::encode};
 
@@ -76,6 +76,19 @@ pub enum Word {
     },
     /// These client keys are shut out, whatever the agreed version says.
     Revoked(BTreeSet<String>),
+    /// The sender wants to let clients read. If it `is_borrowing`, the receiver is to get a lease that it can share.
+    AskLease {
+        round: u64,
+        is_borrowing: bool,
+    },
+    /// Answers that, with what is left of the sender's own lease.
+    Lease {
+        round: u64,
+        stance: Stance,
+        /// Whether it has accepted a version after its agreed one, on its disk or not.
+        has_accepted: bool,
+        left: Span,
+    },
 }
 
 impl Word {
@@ -126,8 +139,8 @@ pub struct Stance {
     pub(crate) revoked: u64,
     /// `None` while its disk lacks any of this.
     pub(crate) vote: Option<Vote>,
-    /// It has heard enough others since its start to know that it has forgotten no vote.
-    pub(crate) is_sure: bool,
+    /// It knows that it has forgotten no vote, since it has heard enough others or can trust its disk.
+    pub is_sure: bool,
     pub(crate) run: u64,
 }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::{Grant, Kinds};
+use tidegate_proto::{CLUSTER_KEY_PREFIX, Grant, Kinds};
 
 use crate::{
     crypto::{Key, Purpose},
@@ -150,6 +150,12 @@ impl NodeKeys {
         Ok(ClientKey { key: self.current()?.client_key(&claim), claim })
     }
 
+    /// A key for the holder of these keys, to use and not to keep. It allows everything, and reads even from a node that
+    /// is cut off. `purpose` names it in logs.
+    pub fn own_client_key(&self, purpose: &str) -> Result<ClientKey, KeyError> {
+        self.issue(&format!("{CLUSTER_KEY_PREFIX}{purpose}"), Grant::everything())
+    }
+
     pub fn load(path: &Path) -> Result<Self, KeyError> {
         let keys: Self = decode(read(path)?, path)?;
         keys.current().map_err(|error| KeyError::Invalid { path: path.into(), why: error.to_string() })?;
@@ -193,7 +199,19 @@ impl ClientKey {
 
     /// Refuses a file from an early release that does not record what its key may do.
     pub fn load(path: &Path) -> Result<Self, KeyError> {
-        let file = read(path)?;
+        Self::of_file(read(path)?, path)
+    }
+
+    /// Likewise, but the cluster's key file gives [a key for this purpose](NodeKeys::own_client_key). The file is read
+    /// once, since it may be a pipe.
+    pub fn load_or_derive(path: &Path, purpose: &str) -> Result<Self, KeyError> {
+        match read(path)? {
+            file if file.contains_key("secrets") => decode::<NodeKeys>(file, path)?.own_client_key(purpose),
+            file => Self::of_file(file, path),
+        }
+    }
+
+    fn of_file(file: toml::Table, path: &Path) -> Result<Self, KeyError> {
         let has = |part| file.get("client").and_then(|it| it.get("grant")?.get(part)).is_some();
         let (has_kinds, has_names) = (has("kinds"), has("endpoint_names"));
         let key: Self = decode(file, path)?;

@@ -21,7 +21,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 /// Names this boot. It is the same for two processes only if their clocks have the same origin.
 ///
 /// A node that cannot read it does not start, since it would find out only at a restart what that has lost.
-fn read_boot() -> Result<u128, Error> {
+pub(crate) fn read_boot() -> Result<u128, Error> {
     static BOOT: LazyLock<Result<u128, Error>> = LazyLock::new(|| boot_in(Path::new("/proc")));
     BOOT.clone()
 }

@@ -26,6 +26,8 @@ pub(crate) enum Notice {
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),
     Layout(Box<Renewal>),
+    /// On the host's clock.
+    ReadableUntil(tidegate_proto::Instant),
     LayoutRemark(Option<String>),
     LayoutWords(Vec<(Peer, Blob)>),
     Trouble(Trouble, String),

@@ -84,21 +84,8 @@ pub(crate) struct Renewal {
     pub(crate) edition: Edition,
     /// If they differ.
     pub(crate) rules: Option<Arc<Rules>>,
-    pub(crate) restraint: Restraint,
+    pub(crate) is_held: bool,
     pub(crate) number: u64,
-}
-
-/// What a node must not do yet.
-pub(crate) struct Restraint {
-    is_held: bool,
-    withholds_reads: bool,
-}
-
-impl Restraint {
-    pub(crate) fn impose(&self, node: &mut Node) {
-        node.hold(self.is_held);
-        node.withhold_reads(self.withholds_reads);
-    }
 }
 
 pub(crate) struct LayoutKeeping {
@@ -116,9 +103,13 @@ pub(crate) struct LayoutKeeping {
     rules: Vec<Digest>,
     /// As the I/O thread was last told.
     is_held: bool,
+    readable_until: Instant,
     renewals: u64,
+    /// Whether it has started with the very vote that it last [noted](OutsideFiles::note_vote).
+    is_vote_noted: bool,
     saver: Option<JoinHandle<()>>,
-    unsaved: Option<Stored>,
+    /// With whether the node was sure of it.
+    unsaved: Option<(Stored, bool)>,
     /// `None` while the saver is at work.
     save_at: Option<Instant>,
 }
@@ -175,6 +166,7 @@ impl LayoutKeeping {
             LayoutSource::Merged { files, .. } => (files, Origin::Files(files.clone())),
         };
         let stored = setup.outside.read_layout(&setup.data_dir, given.head())?;
+        let is_vote_noted = setup.outside.has_noted_vote(&stored);
         let mut registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, version, origin);
         registrar.revoke(host_now(), &setup.keys.revoked);
         if setup.awaits_call {
@@ -196,17 +188,24 @@ impl LayoutKeeping {
             revoked,
             compiler: setup.compiler.clone(),
             rules,
+            readable_until: Instant::LONG_AGO,
             renewals: 0,
+            is_vote_noted,
             saver: None,
             unsaved: None,
             save_at: Some(host_now()),
         })
     }
 
-    pub(crate) fn restraint(&self) -> Restraint {
-        Restraint {
-            is_held: self.is_held || self.registrar.awaits_call_before_first_start(),
-            withholds_reads: self.registrar.awaits_call(),
+    /// Whether the node must take no part in any shard.
+    pub(crate) fn is_held(&self) -> bool {
+        self.is_held || self.registrar.awaits_call()
+    }
+
+    /// Call it if the data directory is the one that the node last ran on.
+    pub(crate) fn trust_noted_vote(&mut self) {
+        if self.is_vote_noted {
+            self.registrar.trust_disk();
         }
     }
 
@@ -232,6 +231,11 @@ impl LayoutKeeping {
             self.registrar.advance(host_now());
             if self.registrar.take_change() {
                 self.install(inbox);
+            }
+            // After the revocations that it rests on.
+            let until = self.registrar.readable_until();
+            if std::mem::replace(&mut self.readable_until, until) != until {
+                inbox.post(Lane::Prompt, Notice::ReadableUntil(until));
             }
             self.registrar.vet(|version| {
                 let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
@@ -315,10 +319,10 @@ impl LayoutKeeping {
             tracing::warn!(event = "not_ready", why, "waiting for the other nodes to agree on its files");
         }
         self.is_held = is_held;
-        let restraint = self.restraint();
+        let is_held = self.is_held();
         inbox.post(
             Lane::Prompt,
-            Notice::Layout(Renewal { head, before, cluster, edition, rules, restraint, number }.into()),
+            Notice::Layout(Renewal { head, before, cluster, edition, rules, is_held, number }.into()),
         );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
     }
@@ -347,7 +351,7 @@ impl LayoutKeeping {
     /// On yet another thread, since no revocation may wait for the disk.
     fn save(&mut self, own: &mpsc::SyncSender<Input>) {
         let (now, Some(at)) = (host_now(), self.save_at) else { return };
-        let news = self.registrar.take_unsaved();
+        let news = self.registrar.take_unsaved().map(|stored| (stored, self.registrar.stance().is_sure));
         if news.is_none() && now < at {
             return;
         }
@@ -356,7 +360,10 @@ impl LayoutKeeping {
         let (file, outside, own) = (self.file.clone(), self.outside.clone(), own.clone());
         let save = move || {
             outside.keep_layout(&stored);
-            _ = own.send(Input::Saved(unsaved.map(|stored| file.write(&stored.encode()))));
+            let write = |(stored, is_sure): (Stored, bool)| {
+                file.write(&stored.encode()).and_then(|()| outside.note_vote(&stored, is_sure))
+            };
+            _ = own.send(Input::Saved(unsaved.map(write)));
         };
         self.saver = spawn("tidegate-layout", Rank::Background, save).ok();
         self.save_at = self.saver.is_none().then_some(now + SAVE_AGAIN);

@@ -97,7 +97,7 @@ impl Starting {
         mut setup: NodeSetup,
         check: impl FnOnce(&Opening) -> Result<(T, Option<usize>), E>,
     ) -> Result<(Self, T), E> {
-        let keeping = LayoutKeeping::new(&mut setup)?;
+        let mut keeping = LayoutKeeping::new(&mut setup)?;
         let NodeSetup {
             id,
             cluster_name,
@@ -150,7 +150,11 @@ impl Starting {
             node.doubt_first_start();
         }
         node.set_layout(cluster, keeping.edition());
-        keeping.restraint().impose(&mut node);
+        node.hold(keeping.is_held());
+        node.allow_reads_until(tidegate_proto::Instant::LONG_AGO);
+        if opening.shards_in_doubt().is_none() {
+            keeping.trust_noted_vote();
+        }
         node.set_revoked(revoked);
         node.set_notary(keys);
         let restores = RestoreWatch::start(&data_dir, &mut wire.link, &node)?;

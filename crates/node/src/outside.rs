@@ -5,18 +5,21 @@
 
 use std::{
     fs,
+    io::ErrorKind,
     path::{Path, PathBuf},
     sync::Arc,
 };
 
 use tidegate_layout::{Head, Stored, Version};
+use tidegate_link::Digest;
 use tidegate_proto::observe::Trouble;
 use tidegate_store::{Anchor, DiskError, LayoutFile, LayoutsOwner, Writing};
 
-use crate::{Error, device::is_in_memory};
+use crate::{Error, device::is_in_memory, host::read_boot};
 
 pub(crate) const COPY: &str = "version";
 pub(crate) const TOKEN: &str = "token";
+const VOTE: &str = "vote";
 const LAYOUT_UNCOPIED: Trouble = Trouble::condition(
     "layout_uncopied",
     "its next start would count as a restore, and with an old disk it would forget the newest layout; let it write \
@@ -109,6 +112,28 @@ impl OutsideFiles {
         }
     }
 
+    /// Notes what the data directory now has of the layout, before the node tells anyone of its vote.
+    ///
+    /// These files go back only with their whole machine, which then boots. So within one boot, a match shows that the
+    /// node has forgotten no vote. This fails only while an older note of this boot may stand, and prove the wrong thing.
+    pub(crate) fn note_vote(&self, stored: &Stored, is_sure: bool) -> Result<(), DiskError> {
+        let path = self.file(VOTE);
+        let may_stand = || match fs::read(&path) {
+            Ok(old) => old.starts_with(&boot()),
+            Err(why) => !matches!(
+                why.kind(),
+                ErrorKind::NotFound | ErrorKind::NotADirectory | ErrorKind::PermissionDenied
+            ),
+        };
+        let written = self.owner.keep(&path, &vote_note(stored, is_sure), Writing::InPlace);
+        written.or_else(|why| if may_stand() { Err(why) } else { Ok(()) })
+    }
+
+    /// Whether the node last noted just this, in this boot, and was sure then that it had forgotten no vote.
+    pub(crate) fn has_noted_vote(&self, stored: &Stored) -> bool {
+        fs::read(self.file(VOTE)).is_ok_and(|note| note == vote_note(stored, true))
+    }
+
     /// Release 0.7.0 left up to 10 MiB here that nothing uses.
     pub(crate) fn free_reserve(&self) {
         _ = fs::remove_file(self.directory.join("reserve"));
@@ -149,6 +174,15 @@ impl OutsideFiles {
             )
         })
     }
+}
+
+/// No node starts without it.
+fn boot() -> [u8; 16] {
+    read_boot().unwrap_or_default().to_le_bytes()
+}
+
+fn vote_note(stored: &Stored, is_sure: bool) -> Vec<u8> {
+    [&boot()[..], &Digest::of(&(stored.encode(), is_sure)).brief().to_le_bytes()].concat()
 }
 
 /// What a data directory alone has, which may be old. Its node may be running.

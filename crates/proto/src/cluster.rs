@@ -237,6 +237,12 @@ impl RuleFiles {
     }
 }
 
+/// Begins the name of a client that holds the cluster key. No name that `key issue` takes has a space.
+pub const CLUSTER_KEY_PREFIX: &str = "cluster key: ";
+
+/// A node lets client keys read for this long after it has heard that it lacks no revocation.
+pub const READ_LEASE: Span = Span::secs(10);
+
 /// What a client's key allows.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Grant {

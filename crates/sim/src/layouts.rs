@@ -76,7 +76,12 @@ impl World {
         let stored = stored.unwrap_or_default();
         let started = stored.edit(&files).or(stored.agreed.clone()).expect("first files are an edit");
         let cluster = started.cluster().expect("files are whole");
-        let registrar = Registrar::new(now, node, self.rng.u64(..), stored, started, Origin::Files(files));
+        let is_vote_noted = machine.vote_note == Some((machine.boots, stored.encode()));
+        let mut registrar =
+            Registrar::new(now, node, self.rng.u64(..), stored, started, Origin::Files(files));
+        if is_vote_noted {
+            registrar.trust_disk();
+        }
         let cluster = registrar.running().head().renew(&cluster);
         Some(Box::new((registrar, cluster)))
     }
@@ -100,12 +105,14 @@ impl World {
                     node.set_revoked(registrar.revoked().cloned().collect());
                     node.remark_on_layout(registrar.remark());
                 }
+                node.allow_reads_until(registrar.readable_until());
                 registrar
                     .take_mail()
                     .iter()
                     .for_each(|(to, word)| node.send_layout_word(now, *to, word.encode()));
                 let (unsaved, wake) = (registrar.take_unsaved(), registrar.next_wake());
-                unsaved.into_iter().for_each(|stored| self.save_layout(index, stored));
+                let is_sure = registrar.stance().is_sure;
+                unsaved.into_iter().for_each(|stored| self.save_layout(index, stored, is_sure));
                 wake
             }
             (Core::Client(client, _), _) => {
@@ -121,7 +128,7 @@ impl World {
         }
     }
 
-    fn save_layout(&mut self, index: usize, stored: Stored) {
+    fn save_layout(&mut self, index: usize, stored: Stored, is_sure: bool) {
         let (machine, latency) = (&self.machines[index], self.setup.hardware.sync_latency);
         // The file and its directory are each synced.
         let done = machine.disk.stalled_until.max(self.now()) + (latency + machine.disk.extra_latency) * 2;
@@ -130,6 +137,7 @@ impl World {
             let machine = &mut world.machines[index];
             if let Some(process) = machine.process.as_mut().filter(|_| machine.run == run) {
                 machine.disk.synced.layout = stored.encode();
+                machine.vote_note = is_sure.then(|| (machine.boots, stored.encode()));
                 process.layouts.registrar.iter_mut().for_each(|it| it.0.handle_saved());
                 world.wake_by(index, done);
             }

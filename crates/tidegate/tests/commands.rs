@@ -228,6 +228,8 @@ fn main() -> ExitCode {
         layouts_that_fail_under_a_running_node_are_a_trouble_until_they_are_mended,
         layouts_follow_no_key_into_memory_and_are_a_trouble_there,
         layouts_that_are_given_a_new_place_bring_their_files_along,
+        a_zone_that_differs_from_another_only_in_case_is_refused,
+        a_node_that_has_only_restarted_votes_though_another_is_dead,
         check_and_layout_know_what_a_restored_node_knows,
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,

@@ -1,8 +1,6 @@
-//! A starting node may have been retired, which it learns only when a node in service calls it.
+//! A starting node with no layout may belong to a new cluster, or may have been retired and have lost everything.
 //!
-//! One with no layout may belong to a new cluster, or may have lost everything. It joins no shard until such a call would
-//! have come. One with an old layout may not know that a key is revoked. It lets none read until then, or until a node
-//! answers it.
+//! It learns the second only when a node in service calls it. So it joins no shard until such a call would have come.
 
 use tidegate_proto::{Instant, Span};
 
@@ -11,35 +9,20 @@ use super::Registrar;
 /// The nodes in service reach a retired one well within this.
 const CALL_COMES_WITHIN: Span = Span::secs(1);
 
-#[derive(Clone, Copy)]
-pub(super) struct AwaitedCall {
-    pub until: Instant,
-    is_first_start: bool,
-}
-
 impl Registrar {
     /// Call it before any input, where retired nodes are called.
     pub fn await_call(&mut self, now: Instant) {
-        let is_first_start = self.stored.agreed.is_none();
-        self.call = Some(AwaitedCall { until: now + CALL_COMES_WITHIN, is_first_start });
+        self.call_due = self.stored.agreed.is_none().then_some(now + CALL_COMES_WITHIN);
     }
 
-    /// Whether the node must let no client read its shards yet.
+    /// Whether the node must take no part in any shard yet.
     pub fn awaits_call(&self) -> bool {
-        self.call.is_some()
-    }
-
-    /// Whether it must also take no part in them.
-    pub fn awaits_call_before_first_start(&self) -> bool {
-        self.call.is_some_and(|call| call.is_first_start)
+        self.call_due.is_some()
     }
 
     pub(super) fn tend_call(&mut self, now: Instant, has_heard_node: bool) {
         // Nodes that have lost everything answer each other, and agree on a first version.
-        let is_known = self.agreed().is_some_and(|id| id.number > 1);
-        let is_over = |call: &mut AwaitedCall| {
-            call.until <= now || has_heard_node && (is_known || !call.is_first_start)
-        };
-        self.is_uninstalled |= self.call.take_if(is_over).is_some();
+        let is_known = has_heard_node && self.agreed().is_some_and(|id| id.number > 1);
+        self.is_uninstalled |= self.call_due.take_if(|due| *due <= now || is_known).is_some();
     }
 }

@@ -2,6 +2,7 @@
 
 mod awaiting;
 mod editing;
+mod lease;
 mod revoking;
 
 use std::collections::BTreeSet;
@@ -9,7 +10,7 @@ use std::collections::BTreeSet;
 use tidegate_link::Digest;
 use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
 
-use self::{awaiting::AwaitedCall, editing::Edit};
+use self::{editing::Edit, lease::Lease};
 use crate::{
     Extent, Mail, Stance, Stored, Version, VersionId, Word,
     download::{self, Download},
@@ -85,7 +86,9 @@ pub struct Registrar {
     propose_at: Instant,
     /// A command has drained a node for the next version and fallen silent. Any version ends that drain.
     is_drain_abandoned: bool,
-    call: Option<AwaitedCall>,
+    /// Until then it [awaits a call](Self::awaits_call).
+    call_due: Option<Instant>,
+    lease: Lease,
     handout: Handout,
     mail: Mail,
 }
@@ -122,7 +125,8 @@ impl Registrar {
             proposal: None,
             propose_at: now,
             is_drain_abandoned: false,
-            call: None,
+            call_due: None,
+            lease: Lease::NONE,
             handout: Handout::new(now),
             mail: Mail::new(),
         };
@@ -132,6 +136,12 @@ impl Registrar {
         }
         registrar.follow(now);
         registrar
+    }
+
+    /// The node is known to have forgotten no vote: it was [sure](Stance::is_sure) at its last save, and has started with
+    /// what that saved. Call it before any input.
+    pub fn trust_disk(&mut self) {
+        self.witnesses = None;
     }
 
     fn agreed(&self) -> Option<VersionId> {
@@ -193,6 +203,7 @@ impl Registrar {
             }
             LayoutNews::Newer(_) if self.news.is_some() => {}
             LayoutNews::Newer(node) => self.mail.push((Peer::Node(node), Word::tell(self.agreed()))),
+            LayoutNews::Read => self.want_lease(now),
             LayoutNews::Word { from, rights, bytes } => {
                 Word::decode(&bytes).iter().for_each(|word| self.hear(now, from, rights, word))
             }
@@ -209,7 +220,7 @@ impl Registrar {
         }
         match (word, from) {
             (&Word::Ask { round, request }, _) => {
-                if rights == Rights::Change {
+                if rights >= Rights::Change {
                     let is_busy = |it: &Self| (it.changes, it.news.is_some(), it.offer.is_some());
                     let before = is_busy(self);
                     self.obey(now, from, request);
@@ -222,10 +233,10 @@ impl Registrar {
             (Word::Answer { stance, .. }, Peer::Node(node)) if node != self.me => {
                 self.compare(now, node, stance)
             }
-            (&Word::Vet(version), _) if rights == Rights::Change && self.trial.is_none() => {
+            (&Word::Vet(version), _) if rights >= Rights::Change && self.trial.is_none() => {
                 self.trial = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)))
             }
-            (Word::Revoked(names), _) if rights == Rights::Change => {
+            (Word::Revoked(names), _) if rights >= Rights::Change => {
                 self.revoke(now, names);
                 if let Peer::Node(node) = from
                     && self.untold.insert(node)
@@ -234,13 +245,24 @@ impl Registrar {
                     self.tell_at = self.tell_at.min(now + TELL_GAP_MIN);
                 }
             }
+            (&Word::AskLease { round, is_borrowing }, Peer::Node(_)) => {
+                self.answer_about_lease(now, from, round, is_borrowing)
+            }
+            (&Word::Lease { round, ref stance, has_accepted, left }, Peer::Node(node)) => {
+                if node != self.me {
+                    self.compare(now, node, stance);
+                }
+                self.hear_of_lease(now, node, round, (stance, has_accepted), left)
+            }
             (Word::Fetch { .. }, _) => {
+                if matches!(rights, Rights::Read | Rights::Change) {
+                    self.want_lease(now);
+                }
                 let Stored { agreed, accepted, .. } = &self.stored;
                 let offered = self.proposal.as_ref().and_then(|(proposal, _)| proposal.offered());
                 let versions = agreed.iter().chain(accepted.iter().map(|it| &it.1)).chain(offered);
                 let edit = self.edit.as_ref().map(|edit| &edit.version);
-                // Nodes that start from seeds ask with an operator's rights, and must not wait after a blackout.
-                let may_read = rights == Rights::Change || rights == Rights::Read && self.call.is_none();
+                let may_read = rights == Rights::All || rights >= Rights::Read && now < self.readable_until();
                 let allowed = if may_read { Extent::Whole } else { Extent::Actors };
                 self.handout.hear(from, word, allowed, versions.chain([&self.running]).chain(edit));
             }
@@ -308,6 +330,8 @@ impl Registrar {
             let voters = self.voters();
             let heard = voters.iter().filter(|node| witnesses.contains(node)).count();
             self.witnesses = (heard < blocking(voters.len())).then_some(witnesses);
+            // The next save records that it is sure.
+            self.changes += u64::from(self.witnesses.is_none());
         }
         if is_level && stance.revoked != self.digest_of_revoked() {
             // Even an empty list makes that node compare in its turn.
@@ -344,6 +368,7 @@ impl Registrar {
         loop {
             self.finish_downloads(now);
             self.propose(now);
+            self.ask_for_lease(now);
             self.handout.advance(now, &mut self.mail);
             if self.tell_at <= now {
                 (self.tell_at, self.tell_gap) = (now + self.tell_gap, TELL_GAP_MAX.min(self.tell_gap * 2));
@@ -359,7 +384,7 @@ impl Registrar {
             if own.is_empty() {
                 return;
             }
-            own.iter().for_each(|(_, word)| self.hear(now, me, Rights::Change, word));
+            own.iter().for_each(|(_, word)| self.hear(now, me, Rights::All, word));
         }
     }
 
@@ -429,7 +454,8 @@ impl Registrar {
         downloads
             .chain(proposal.or(has_motion.then_some(self.propose_at)))
             .chain((!self.untold.is_empty()).then_some(self.tell_at))
-            .chain(self.call.map(|call| call.until))
+            .chain(self.call_due)
+            .chain(self.lease.next_wake())
             .fold(self.handout.next_wake(), Instant::min)
     }
 

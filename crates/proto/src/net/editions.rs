@@ -18,13 +18,15 @@ const SHORT_WORD_BYTES: usize = 256;
 const TELL_OF_NEWER_EVERY: Span = Span::millis(50);
 
 /// What a peer may do with the layout.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Rights {
     /// Read all that a client needs.
     Follow,
     /// Read its files too.
     Read,
     Change,
+    /// It holds the cluster key, which cannot be revoked. So it may read even from a node that is cut off.
+    All,
 }
 
 /// For whoever keeps a process's layout.
@@ -39,6 +41,8 @@ pub enum LayoutNews {
     },
     /// The command that drained a node for the version after this one has fallen silent.
     Abandoned(u32),
+    /// A client reads, and the time for which the node may let it is over or will soon be.
+    Read,
 }
 
 #[derive(Default)]
@@ -142,7 +146,7 @@ impl Net {
     }
 
     pub(crate) fn hear_layout_word(&mut self, from: Peer, rights: Rights, bytes: Blob) {
-        if rights == Rights::Change || bytes.len() <= SHORT_WORD_BYTES {
+        if rights >= Rights::Change || bytes.len() <= SHORT_WORD_BYTES {
             self.add_news(LayoutNews::Word { from, rights, bytes });
         }
     }

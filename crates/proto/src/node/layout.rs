@@ -4,8 +4,22 @@ use std::sync::Arc;
 
 use super::Node;
 use crate::{
-    Blob, Cluster, Edition, Instant, LayoutNews, Peer, StartError, founding::Founding, rules::Rules,
+    Blob, Cluster, Edition, Instant, LayoutNews, Peer, READ_LEASE, Rights, Span, StartError,
+    founding::Founding, rules::Rules,
 };
+
+const TELL_OF_READS_EVERY: Span = Span::millis(100);
+
+/// Until when client keys may read, and when a read is next worth telling of.
+pub(super) struct Reads {
+    until: Instant,
+    tell_at: Instant,
+}
+
+impl Reads {
+    /// For a node that keeps no layout, and so knows of no revocations that it could lack.
+    pub(super) const ALWAYS: Self = Self { until: Instant::NEVER, tell_at: Instant::LONG_AGO };
+}
 
 impl Node {
     /// Takes a cluster that differs at most by further or retired nodes, and by [live settings](crate::Settings::with_live).
@@ -24,9 +38,22 @@ impl Node {
         self.is_held = is_held;
     }
 
-    /// Meanwhile it ignores clients that ask for its history or its actors' states. They ask again.
-    pub fn withhold_reads(&mut self, withholds_reads: bool) {
-        self.withholds_reads = withholds_reads;
+    /// From then on it ignores clients that ask for its history, its actors' states or its topics, unless they hold the
+    /// cluster key. They ask again. A read in the last half of the [lease](READ_LEASE), or after it, is [news](LayoutNews::Read).
+    pub fn allow_reads_until(&mut self, until: Instant) {
+        self.reads.until = until;
+    }
+
+    pub(super) fn admits_read(&mut self, from: Peer) -> bool {
+        let now = self.host.net.now();
+        if now + READ_LEASE / 2 < self.reads.until || self.host.rights_of(from) == Rights::All {
+            return true;
+        }
+        if self.reads.tell_at <= now {
+            self.reads.tell_at = now + TELL_OF_READS_EVERY;
+            self.host.net.add_news(LayoutNews::Read);
+        }
+        now < self.reads.until
     }
 
     /// Each shard that it leads is handed over, so that a new term takes these rules up. If they have no file in common

@@ -31,6 +31,11 @@ impl Node {
             let arrived = self.host.handle_detour(from, detour);
             return arrived.into_iter().for_each(|(from, frame)| self.route(from, frame));
         }
+        if matches!(&frame, Frame::Operation { what, .. } if matches!(**what, Operation::Inquiry(_)))
+            && !self.admits_read(from)
+        {
+            return;
+        }
         let net = &mut self.host.net;
         let is_unread = |party| self.unread.iter().any(|shard| Party::Shard(shard.id) == party);
         let to = match &frame {
@@ -56,11 +61,6 @@ impl Node {
                 if matches!(**what, Operation::Invite { .. }) && !is_unread(Party::Shard(*shard)) =>
             {
                 return self.host.answer_invitation(from, *shard, what);
-            }
-            Frame::Operation { what, .. }
-                if self.withholds_reads && matches!(**what, Operation::Inquiry(_)) =>
-            {
-                return;
             }
             Frame::WhenSent { stream, .. } => stream.from,
             Frame::SendTimes(answer) => answer.stream.to,

@@ -8,7 +8,7 @@ use tidegate_sim::{Conditions, DiskImage, Rng, Setup, World, files_of};
 
 use crate::{lab::*, puppet::Puppets};
 
-fn restart_with(world: &mut World, nodes: impl IntoIterator<Item = u32>, files: &Cluster) {
+pub(crate) fn restart_with(world: &mut World, nodes: impl IntoIterator<Item = u32>, files: &Cluster) {
     let files = files_of(files);
     for number in nodes {
         world.kill(node(number));
@@ -75,7 +75,6 @@ fn propose_as(
 }
 
 #[test]
-#[should_panic(expected = "known-21")]
 fn two_of_three_nodes_agree_though_one_has_restarted_since_the_third_died() {
     let world = &mut bare_world(1, 3, |_| {});
     world.kill(node(2));
@@ -87,8 +86,38 @@ fn two_of_three_nodes_agree_though_one_has_restarted_since_the_third_died() {
     assert_eq!(agreed(world, 0).map(|it| it.number), Some(2), "known-21");
 }
 
-/// Commands race to revoke keys, and die at any point. One disk at a time is emptied or put back.
-fn storm(seed: u64) -> usize {
+/// The two that run cannot tell this from a mere power cut of node 1, so they must wait after that too.
+#[test]
+fn a_machine_that_has_booted_makes_no_majority_with_a_node_that_ran_on() {
+    for has_gone_back in [false, true] {
+        let world = &mut bare_world(1, 3, |_| {});
+        world.run_for(Span::secs(1));
+        let (first, old) = (running(world, 0), world.copy_disk(NodeId(1)));
+        let cut = world.partition([node(0)]);
+        if has_gone_back {
+            let (client, _) = propose(world, &first, first.revoking("kept"));
+            await_version(world, 1..3, 2);
+            world.kill(Peer::Client(client));
+        }
+        world.kill(node(2));
+        world.cut_power(NodeId(1));
+        world.replace_disk(NodeId(1), old);
+        world.restart(NodeId(1));
+        world.heal(cut);
+        let (client, rival) = propose(world, &first, first.revoking("rival"));
+        world.run_for(Span::secs(10));
+        assert_eq!(rival.borrow().progress(), Progress::Asking(vec![NodeId(2)]));
+        world.kill(Peer::Client(client));
+        world.restart(NodeId(2));
+        world.run_for(Span::secs(10));
+        assert!((0..3).all(|it| running(world, it).head().revoked.contains("kept") == has_gone_back));
+    }
+}
+
+/// Commands race to revoke keys, and die at any point. One disk at a time is emptied or put back. A node's machine
+/// `boots` whenever its process ends, or else never.
+fn storm(seed: u64, boots: bool) -> usize {
+    let end = |world: &mut World, it| if boots { world.cut_power(it) } else { world.kill(Peer::Node(it)) };
     let mut rng = Rng::with_seed(seed);
     let nodes = [3, 3, 4, 5][rng.usize(..4)];
     let (loss, jitter) = ([0.0, 0.05, 0.2][rng.usize(..3)], ms([0, 5, 40][rng.usize(..3)]));
@@ -113,10 +142,10 @@ fn storm(seed: u64) -> usize {
             2 if !commands.is_empty() => {
                 world.kill(Peer::Client(commands.swap_remove(rng.usize(..commands.len())).0))
             }
-            3 => world.cut_power(NodeId(victim)),
+            3 => end(world, NodeId(victim)),
             4 | 5 => {
                 let node = *forgetful.get_or_insert(NodeId(victim));
-                world.cut_power(node);
+                end(world, node);
                 let old = copies[node.0 as usize].clone();
                 world.replace_disk(node, if rng.u32(..4) == 0 { DiskImage::default() } else { old });
                 world.restart(node);
@@ -171,14 +200,24 @@ pub(crate) fn seeds(count: u64) -> std::ops::Range<u64> {
     first..first + read("LAYOUT_SEEDS", count)
 }
 
-fn cut_if(is_cut: bool) -> Conditions {
+pub(crate) fn cut_if(is_cut: bool) -> Conditions {
     Conditions { loss: f64::from(u8::from(is_cut)), ..Conditions::PERFECT }
 }
 
 #[test]
 fn no_two_versions_have_one_number_and_no_confirmed_revocation_is_lost() {
     let seeds = seeds(40);
-    let confirmed: usize = seeds.clone().inspect(|seed| eprintln!("seed {seed}")).map(storm).sum();
+    let confirmed: usize =
+        seeds.clone().inspect(|seed| eprintln!("seed {seed}")).map(|seed| storm(seed, true)).sum();
+    eprintln!("{confirmed} revocations were confirmed");
+    assert!(confirmed > seeds.count());
+}
+
+#[test]
+fn nor_where_only_processes_end_and_so_may_trust_their_votes() {
+    let seeds = seeds(40);
+    let confirmed: usize =
+        seeds.clone().inspect(|seed| eprintln!("seed {seed}")).map(|seed| storm(seed, false)).sum();
     eprintln!("{confirmed} revocations were confirmed");
     assert!(confirmed > seeds.count());
 }

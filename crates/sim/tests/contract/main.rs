@@ -31,6 +31,7 @@ mod keys;
 mod lab;
 mod late_orders;
 mod layouts;
+mod leases;
 mod links;
 mod lossy;
 mod lost_files;

@@ -254,24 +254,7 @@ fn retired_nodes_that_have_lost_everything_start_no_cluster_while_they_are_cut_o
 }
 
 #[test]
-#[should_panic(expected = "applying-5")]
-fn a_node_that_was_retired_while_down_refuses_a_revoked_key_while_it_is_cut_off() {
-    let mut files = Files::new(4);
-    let world = &mut files.start_world(1, 0.0);
-    files.cluster.retired = [NodeId(3)].into();
-    let parent = amend(world, &agreed(world, 0), &files.version());
-    world.partition([node(3)]);
-    propose(world, &parent, parent.revoking("lost"));
-    await_version(world, 0..3, 3);
-    assert!(
-        world.registrar(NodeId(3)).unwrap().revoked().eq(["lost"]),
-        "applying-5: it takes the revoked key"
-    );
-}
-
-#[test]
-#[should_panic(expected = "applying-14")]
-fn a_rule_that_a_command_took_out_comes_back_with_files_that_never_lost_it() {
+fn a_rule_that_a_command_took_out_stays_out_after_a_restart_with_files_that_never_lost_it() {
     let first = Files::new(3);
     let world = &mut first.start_world(1, 0.0);
     let (parent, without) = (agreed(world, 0), Files { rules: [None; 3], ..first.clone() });
@@ -283,5 +266,8 @@ fn a_rule_that_a_command_took_out_comes_back_with_files_that_never_lost_it() {
         .fold(parent, |parent, step| amend(world, &parent, step));
     (0..3).for_each(|number| first.restart(world, number));
     world.run_for(Span::secs(10));
-    assert_eq!(running(world, 0).head().content(), first.content(), "applying-14: the rule is not back");
+    assert_eq!(running(world, 0).head().content(), without.content());
+    assert!(
+        world.registrar(NodeId(0)).unwrap().remark().unwrap().contains("has files that are not in force")
+    );
 }

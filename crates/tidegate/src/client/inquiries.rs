@@ -30,7 +30,9 @@ pub enum ReadError {
     Pattern(String),
     /// None of its replicas answered for three seconds, or only one that cannot know whether the actor lives.
     #[error("no replica of shard {0} answered")]
-    #[diagnostic(help("`status` says what the shard is waiting for"))]
+    #[diagnostic(help(
+        "`status` says what the shard is waiting for. A node that hears under half of the nodes answers only the cluster key"
+    ))]
     Silent(u32),
     /// The text is not a cursor of this cluster.
     #[error("{0}")]

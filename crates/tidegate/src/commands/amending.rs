@@ -1,6 +1,7 @@
 //! How a command reads the newest version of the layout, and has the nodes agree on the next.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     thread,
     time::{Duration, Instant},
@@ -27,6 +28,8 @@ pub(super) struct Amender<'a> {
     patience: Duration,
     /// Whether a node has a version only once it has taken up its rules.
     pub awaits_rules: bool,
+    /// When it first knew that a version which it proposed was agreed.
+    pub agreed_at: Cell<Option<Instant>>,
 }
 
 pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
@@ -37,7 +40,7 @@ pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
 
 impl<'a> Amender<'a> {
     pub(super) fn new(client: &'a Client, patience: Duration) -> Self {
-        Self { client, began: Instant::now(), patience, awaits_rules: false }
+        Self { client, began: Instant::now(), patience, awaits_rules: false, agreed_at: Cell::new(None) }
     }
 
     pub(super) fn extend_patience(&mut self, by: Duration) {
@@ -48,13 +51,22 @@ impl<'a> Amender<'a> {
         self.began.elapsed() >= self.patience
     }
 
+    /// The nodes that answer with no wait for stragglers.
+    pub(super) fn promptly_answering(&self) -> Vec<NodeId> {
+        let (nodes, began) = (self.client.nodes_in_service(), Instant::now());
+        let mut lookup = Lookup::new(nodes.clone(), Wanted::Nothing, Extent::Head, None);
+        self.client
+            .run_errand(&mut lookup, |it| it.stances().len() == nodes.len() || began.elapsed() > millis(200));
+        lookup.stances().keys().copied().collect()
+    }
+
     /// The newest agreed version, and how the nodes that answer stand.
     pub(super) fn newest(&self) -> miette::Result<(Version, BTreeMap<NodeId, Stance>)> {
         loop {
             let (nodes, mut has_said) = (self.client.nodes_in_service(), false);
             let mut lookup = Lookup::new(nodes.clone(), Wanted::Newest, Extent::Whole, None);
             self.client.run_errand(&mut lookup, |it| {
-                if it.stances().values().all(|it| it.agreed.is_none())
+                if !it.has_heard_of_agreed()
                     && self.began.elapsed() > REMINDER
                     && !std::mem::replace(&mut has_said, true)
                 {
@@ -85,6 +97,10 @@ impl<'a> Amender<'a> {
                 }
                 Some((version, _)) => return Ok((version.clone(), lookup.stances().clone())),
                 None if !self.is_late() => {}
+                None if lookup.has_heard_of_agreed() => bail!(
+                    help = "start half of the nodes. To read meanwhile, give `--key` the cluster's key file",
+                    "nothing was changed, since too few nodes answer, and those that do give a client key no files"
+                ),
                 None if lookup.stances().is_empty() => {
                     return Err(Error::unreachable(self.client.refusal()).into());
                 }
@@ -127,6 +143,9 @@ impl<'a> Amender<'a> {
         let (number, mut said, mut said_at) = (version.id().number, None, Instant::now());
         self.client.run_errand(&mut amendment, |it| {
             let progress = it.progress();
+            if matches!(progress, Progress::Agreed(_)) && self.agreed_at.get().is_none() {
+                self.agreed_at.set(Some(Instant::now()));
+            }
             let (nodes, what) = match &progress {
                 Progress::Asking(nodes) | Progress::Offering(nodes) => {
                     (nodes, "Too few nodes have voted.".into())
@@ -165,7 +184,7 @@ impl<'a> Amender<'a> {
 
 pub(super) fn too_few(head: &Head, silent: &[NodeId]) -> miette::Report {
     miette::miette!(
-        help = "a change needs over half of the nodes, and one more while any that has restarted has not heard enough others",
+        help = "a change needs over half of the nodes, and one more while any whose machine has booted has not heard enough others",
         "nothing was changed, since too few nodes answer. No vote came from {}",
         names(head, silent)
     )

@@ -13,7 +13,6 @@ use tidegate_node::{
     link::{ClientKey, KeyError, NodeKeys},
     read_stored_layout,
 };
-use tidegate_proto::Grant;
 
 use crate::{App, Client, Deployment, Error, Layout, layout::seeds, millis, secs};
 
@@ -61,8 +60,7 @@ pub(super) fn fetch(
     let (stored, mut tries) = (last.map(|last| last.version), 0);
     let (seeds, patience) = (seeds::split(seeds), if is_in_hurry { PATIENCE_WITH_LAYOUT } else { PATIENCE });
     seeds::parse(&seeds)?;
-    let mut try_seeds =
-        || ask(&seeds, &read_keys()?.issue("a starting node", Grant::everything())?, patience);
+    let mut try_seeds = || ask(&seeds, &read_keys()?.own_client_key("a starting node")?, patience);
     let (version, is_agreed) = loop {
         tries += 1;
         match (try_seeds(), &stored) {

@@ -1,14 +1,20 @@
 //! `key`: who may join the cluster, and what they may do.
 
-use std::{fs::File, path::PathBuf};
+use std::{
+    fs::File,
+    path::{Path, PathBuf},
+    thread,
+    time::Instant,
+};
 
 use futures_lite::future::block_on;
 use miette::{IntoDiagnostic, WrapErr, ensure, miette};
 use tidegate_node::{
     FileLock,
+    layout::Revocation,
     link::{NodeKeys, Secret},
 };
-use tidegate_proto::{Grant, Kinds, Priority, name_hash};
+use tidegate_proto::{Grant, Kinds, Priority, READ_LEASE, name_hash};
 
 use super::{
     Access, ClusterOption,
@@ -116,6 +122,11 @@ impl Key {
     }
 }
 
+/// A command takes a client's key, or the cluster's.
+pub(super) fn load(path: &Path) -> Result<ClientKey, Error> {
+    Ok(ClientKey::load_or_derive(path, "a command")?)
+}
+
 fn change_keys<T>(
     cluster: &ClusterOption,
     change: impl FnOnce(&mut NodeKeys) -> miette::Result<T>,
@@ -145,7 +156,7 @@ impl Revoke {
             return self.spread(&layout, key);
         }
         let (file, key) = change_keys(&cluster, |keys| {
-            let key = keys.issue("key revoke", Grant::everything()).map_err(Error::from)?;
+            let key = keys.own_client_key("key revoke").map_err(Error::from)?;
             keys.revoked.insert(name.clone());
             Ok(key)
         })?;
@@ -164,34 +175,53 @@ impl Revoke {
         let client = Client::start(if fits { layout } else { &running }, key)?;
         let amender = Amender::new(&client, secs(self.timeout));
         loop {
-            let (parent, _) = amender.newest()?;
-            // That needs no vote, for which too few nodes may run.
-            let nodes = parent.head().in_service().collect();
-            client.run_errand(
-                &mut tidegate_node::layout::Revocation { name: self.name.clone(), nodes },
-                |_| true,
+            // That needs no vote, for which too few nodes may run. Those would not give a client key the version either.
+            let tell =
+                |nodes| client.run_errand(&mut Revocation { name: self.name.clone(), nodes }, |_| true);
+            tell(amender.promptly_answering());
+            let newest = amender.newest();
+            tell(
+                newest
+                    .as_ref()
+                    .map_or_else(|_| client.nodes_in_service(), |it| it.0.head().in_service().collect()),
             );
-            let is_known = parent.head().revoked.contains(&self.name);
-            let version = if is_known { parent.clone() } else { parent.revoking(&self.name) };
-            let amended = amender.amend(&parent, &version, |_| true).map_err(|why| {
+            let unagreed = |why| {
                 miette!(
                     help = "they pass that on to the others. Run the command again to see that",
                     "the nodes that run were told to shut {} out, but no version says so yet: {}",
                     self.name,
                     reason_of(&why)
                 )
-            });
-            let Some(lacking) = amended? else { continue };
+            };
+            let (parent, _) = newest.map_err(unagreed)?;
+            let is_known = parent.head().revoked.contains(&self.name);
+            let version = if is_known { parent.clone() } else { parent.revoking(&self.name) };
+            let Some(lacking) = amender.amend(&parent, &version, |_| true).map_err(unagreed)? else {
+                continue;
+            };
             ensure!(
                 lacking.is_empty(),
                 help = "each does as soon as it hears another. Run the command again to see that",
-                "these nodes have not said that they shut {} out: {}",
+                "these nodes have not said that they shut {} out: {}. {}",
                 self.name,
-                names(version.head(), &lacking)
+                names(version.head(), &lacking),
+                self.outlast_leases(amender.agreed_at.get().unwrap_or_else(Instant::now))
             );
             say!("All {} nodes have shut {} out.", version.head().in_service().count(), self.name);
             return Ok(());
         }
+    }
+
+    /// A node that lacks the revocation lets the key read until its lease is over. This waits for that if the timeout is
+    /// as long, and says how it stands.
+    fn outlast_leases(&self, agreed_at: Instant) -> String {
+        let lease = READ_LEASE.to_duration();
+        let left = lease.saturating_sub(agreed_at.elapsed());
+        if secs(self.timeout) < lease && !left.is_zero() {
+            return format!("It may read from them for {} s more", left.as_secs() + 1);
+        }
+        thread::sleep(left);
+        format!("{} s have passed, so it can read from none of them", lease.as_secs())
     }
 }
 

@@ -156,7 +156,7 @@ impl ClusterOption {
 struct Access {
     #[command(flatten)]
     cluster: ClusterOption,
-    /// The client's key [default: operator.key, beside the nodes' key file or in keys/]
+    /// A client's key, or the cluster's [default: operator.key, beside the nodes' key file or in keys/]
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
 }
@@ -164,7 +164,7 @@ struct Access {
 impl Access {
     fn load(&self) -> Result<(Layout, ClientKey), Error> {
         if crate::layout::seeds_in(&self.cluster.path).is_some() {
-            let key = ClientKey::load(self.key.as_deref().unwrap_or("keys/operator.key".as_ref()))?;
+            let key = key::load(self.key.as_deref().unwrap_or("keys/operator.key".as_ref()))?;
             return Ok((futures_lite::future::block_on(Layout::open(&self.cluster.path, &key))?, key));
         }
         let file = self.cluster.load()?;
@@ -173,6 +173,6 @@ impl Access {
     }
 
     fn key_for(&self, file: &ClusterFile) -> Result<ClientKey, Error> {
-        Ok(ClientKey::load(&self.key.clone().unwrap_or_else(|| file.keys.with_file_name("operator.key")))?)
+        key::load(&self.key.clone().unwrap_or_else(|| file.keys.with_file_name("operator.key")))
     }
 }

@@ -100,7 +100,7 @@ impl Layout {
     /// The newest version that the nodes at this layout's addresses have agreed on, for one that is starting.
     pub(crate) fn fetch_agreed(&self, keys: &tidegate_node::link::NodeKeys) -> Result<Version, Error> {
         const PATIENCE: Duration = crate::secs(2);
-        let key = keys.issue("a starting node", tidegate_proto::Grant::everything())?;
+        let key = keys.own_client_key("a starting node")?;
         let found = self.addresses().iter().filter(|address| !address.ip().is_unspecified());
         let places = Vec::from_iter(found.map(ToString::to_string));
         let seeds = Vec::from_iter(places.iter().map(String::as_str));

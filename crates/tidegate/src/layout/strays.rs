@@ -15,7 +15,7 @@ use tidegate_node::{
     layout::{Amendment, Extent, Lookup, Progress, Version, Wanted},
     link::{ClientKey, NodeKeys},
 };
-use tidegate_proto::{Grant, NodeId};
+use tidegate_proto::NodeId;
 
 use super::{Layout, seeds};
 use crate::{Client, Error, client::run_errand, millis, secs};
@@ -48,7 +48,7 @@ pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
 }
 
 fn call(agreed: &Version, keys: &NodeKeys, lasts: Duration) -> Result<(), Error> {
-    let key = &keys.issue("a node in service", Grant::everything())?;
+    let key = &keys.own_client_key("a node in service")?;
     let retired = agreed.head().entries().filter(|(_, entry)| entry.is_retired);
     let (nodes, places): (Vec<_>, Vec<_>) = retired.map(|(node, entry)| (node, entry.place())).unzip();
     let visitor = seeds::visit(&seeds::parse(&Vec::from_iter(places.iter().map(String::as_str)))?, key)?;

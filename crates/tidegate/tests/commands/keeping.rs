@@ -40,7 +40,7 @@ pub(crate) fn files_that_are_deleted_from_layouts_come_back_and_no_reserve_with_
     let (nodes, layouts) = (site.nodes(), site.path("keys/layouts"));
     site.run("key revoke lost --key keys/operator.key --timeout 30").unwrap();
     let count = |kind: &str| files_in(&layouts).iter().filter(|name| name.ends_with(kind)).count();
-    eventually(|| [".version", ".token", ".token-stop", ".rotations.json"].map(count) == [3; 4]);
+    eventually(|| [".version", ".token", ".token-stop", ".vote", ".rotations.json"].map(count) == [3; 5]);
     let files = files_in(&layouts);
     assert!(files.iter().all(|name| name.starts_with("node-")), "{files:?}");
 
@@ -99,4 +99,28 @@ pub(crate) fn layouts_that_are_given_a_new_place_bring_their_files_along(site: &
     assert!(!read(site, "log").contains("is a copy"), "{}", read(site, "log"));
     assert_eq!(own("elsewhere"), files);
     assert!(!own("keys/layouts").contains(&"node-0.token".into()));
+}
+
+pub(crate) fn a_node_that_has_only_restarted_votes_though_another_is_dead(site: &Site) {
+    let [_first, mut second, third] = site.nodes();
+    await_version(site, 1);
+    // This returns once every node has voted and saved, long after each has heard the others.
+    site.run("key revoke early --timeout 30").unwrap();
+    drop(third);
+    for (name, signal) in [("lost", Signal::TERM), ("stolen", Signal::KILL)] {
+        second.signal(signal);
+        second.child.wait().unwrap();
+        second = site.node(1);
+        let line = format!("key revoke {name} --key keys/operator.key --timeout 3");
+        eventually(|| {
+            site.run(&line).unwrap_err().contains(&format!("shut {name} out: node-2. It may read"))
+        });
+    }
+
+    // A copy of its directory may lack a vote, even if the note of that was put back with it.
+    second.ends_well_on(Signal::TERM);
+    copy(site, "data/node-1", "copy");
+    copy(site, "copy", "data/node-1");
+    let _second = site.node(1);
+    site.fails("key revoke late --key keys/operator.key --timeout 3", "no version says so yet");
 }

@@ -253,10 +253,19 @@ pub(crate) fn a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_l
     assert!(began.elapsed() >= secs(1));
     site.run("apply").unwrap();
     drop(nodes);
-    for command in ["layout", "inspect crane/0"] {
-        let (began, _alone) = (std::time::Instant::now(), site.node(0));
-        let line = format!("{command} -c tidegate://127.0.0.1:{} --key keys/reader.key", site.port);
-        eventually(|| !site.command(&line).output().unwrap().stdout.is_empty());
-        assert!(began.elapsed() >= secs(1), "{command}");
-    }
+    let _alone = site.node(0);
+    let ask = |command, key| {
+        let line = format!("{command} -c tidegate://127.0.0.1:{} --key keys/{key}.key", site.port);
+        !site.command(&line).output().unwrap().stdout.is_empty()
+    };
+    std::thread::scope(|scope| {
+        for command in ["layout", "inspect crane/0"] {
+            eventually(|| ask(command, "cluster"));
+            for key in ["reader", "operator"] {
+                scope.spawn(move || assert!(!ask(command, key), "{command} with {key}.key"));
+            }
+        }
+    });
+    let _second = site.node(1);
+    eventually(|| ask("layout", "reader") && ask("inspect crane/0", "reader"));
 }

@@ -21,10 +21,7 @@ use anyhow::{Context, Result, bail};
 pub(crate) use loopback::PORTS_PER_NODE;
 pub use party::serve;
 pub use process::PARTY_SUBCOMMAND;
-use tidegate::{
-    Grant,
-    observe::{LiveOptions, Server, Watcher},
-};
+use tidegate::observe::{LiveOptions, Server, Watcher};
 use tidegate_check::{Plan, Run};
 use tidegate_node::link::NodeKeys;
 use tidegate_scenario::Scenario;
@@ -116,7 +113,7 @@ pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Re
 
 fn watcher(stage: &Stage) -> Result<Watcher> {
     let layout = keelhaven::layout(&stage.scenario, |node| stage.addresses[node as usize])?;
-    let key = stage.keys.issue("live-page", Grant::everything())?;
+    let key = stage.keys.own_client_key("the live page")?;
     Ok(Watcher::start(&layout, key)?)
 }
 
