@@ -63,7 +63,14 @@ impl Backup {
         let (client, mut said) = (Client::start(&block_on(layout.fetch_running(&key))?, key)?, None);
         let mut first_setback = None;
         let (shards, state_bytes) = loop {
-            let version = Amender::new(&client, secs(10)).newest()?.0;
+            let (version, _) = Amender::new(&client, secs(10)).newest().map_err(|why| {
+                let help = "`status` says what each shard needs";
+                miette::miette!(
+                    help = help,
+                    "no backup was taken, since {}",
+                    super::amending::reason_of(&why)
+                )
+            })?;
             let header =
                 Header { taken: SystemTime::now(), tag: fastrand::u32(..), layout: version.to_bytes() };
             let tried = draft.writer(&header).and_then(|writer| try_once(&client, &version, writer));
