@@ -4,8 +4,8 @@
 //!
 //! One disk at most is bad. So a log that disagrees with another is that one if it is known to be old or damaged. So
 //! is one that disagrees with two that are not, unless it only has entries that never counted. A member that has voted for
-//! one side counts with it, as it would had that side's first entry reached it. Otherwise either may hold what the other
-//! lacks, and the shard waits for an operator. No election begins while any disagree.
+//! one side counts with it, as it would had that side's first entry reached it. If it has voted for both, its later vote
+//! counts. Otherwise either may hold what the other lacks, and the shard waits for an operator. No election begins while any disagree.
 //!
 //! It also waits if one member is a copy, another is a copy or empty, and the third has entries that both lack. That may be
 //! the only disk with confirmed turns. Or it was left out of a restore, and would bring back turns that other shards have
@@ -29,8 +29,8 @@ impl Replica {
             let has_survived =
                 is_pair && own.healthy && all.iter().all(|(.., it)| it.log.last <= own.log.last);
             let witnesses = against().filter(|(.., other)| other.is_sound()).count();
-            let has_voter = all.iter().any(|(.., it)| it.has_voted_for(&own.log));
-            against().next().map(|_| ((own.is_sound(), Reverse(witnesses), has_survived, has_voter), *node))
+            let vote = all.iter().filter_map(|(.., it)| it.vote_for(&own.log)).max();
+            against().next().map(|_| ((own.is_sound(), Reverse(witnesses), has_survived, vote), *node))
         };
         let mut disputed: Vec<_> = all.iter().filter_map(weigh).collect();
         disputed.sort_unstable();

@@ -18,6 +18,8 @@ pub(super) struct Meta {
     /// From 0.8.0 on: the stem of the election that took this disk for part of a restore. See
     /// [`Replica::may_lack_commits`].
     pub weighed_in: Option<u64>,
+    /// From 0.8.0 on: the stems of its votes before the last that it has had no entry of, though the last candidate had.
+    pub earlier_votes: Vec<u64>,
 }
 
 /// Follows the rest from state version 4 on.
@@ -67,6 +69,7 @@ impl Meta {
             is_copy: false,
             since_8: Since8::default(),
             weighed_in: None,
+            earlier_votes: Vec::new(),
         };
         Self::decode(&stored.meta, older).unwrap_or(unread)
     }
@@ -81,13 +84,15 @@ impl Meta {
         let (tenure, rest) = postcard::take_from_bytes(rest).unwrap_or((Some(seats), &[]));
         let (is_copy, rest) = postcard::take_from_bytes(rest).unwrap_or((false, &[]));
         let (since_8, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
-        let weighed_in = postcard::from_bytes(rest).unwrap_or_default();
-        Some(Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in })
+        let (weighed_in, rest) = postcard::take_from_bytes(rest).unwrap_or_default();
+        let earlier_votes = postcard::from_bytes(rest).unwrap_or_default();
+        Some(Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in, earlier_votes })
     }
 
     fn encode(&self) -> Blob {
-        let Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in } = self;
-        codec::exactly(&(epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in))
+        let Self { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in, earlier_votes } =
+            self;
+        codec::exactly(&(epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in, earlier_votes))
     }
 
     pub(super) fn write(&self) -> Write {
@@ -116,9 +121,11 @@ impl Replica {
         self.renew_tenure();
         let (since_4, since_5) = (self.kept.clone(), self.history.clone());
         let Self { seats, tenure, is_copy, past: since_8, weighed_in, .. } = *self;
+        let earlier_votes = self.earlier_votes.clone();
         self.write(
             what,
-            Meta { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in }.write(),
+            Meta { epoch, seats, since_4, since_5, tenure, is_copy, since_8, weighed_in, earlier_votes }
+                .write(),
         );
     }
 }
@@ -134,6 +141,7 @@ pub(crate) fn meta_of_restored(last: Position, seats: Seats, is_seated: bool) ->
         is_copy: true,
         since_8: Since8::default(),
         weighed_in: None,
+        earlier_votes: Vec::new(),
     };
     meta.encode()
 }

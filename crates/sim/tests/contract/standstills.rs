@@ -9,11 +9,12 @@ use tidegate_sim::{Conditions, DiskImage, Ends, World};
 use crate::{lab::*, seats::*};
 
 /// Node 0 loses the end of its log, and an election goes on without it. Before node 2 has an entry of the new term,
-/// node 0 is given a copy that has that end. Two logs then disagree, and the third agrees with both.
+/// node 0 is given a copy that has that end. Two logs then disagree, and the third agrees with both. Node 2 may restart
+/// meanwhile, or all may, again and again, each time just as it has voted in a further election.
 #[test]
 fn an_end_that_never_counted_gives_way_to_the_election_that_went_on_without_it() {
-    let mut ties = [0; 2];
-    for (seed, restarts) in (1..=20).flat_map(|seed| [(seed, false), (seed, true)]) {
+    let mut ties = [0; 4];
+    for (seed, restarts) in (1..=20).flat_map(|seed| (0..4).map(move |restarts| (seed, restarts))) {
         let mut lab = Lab::new(seed, |_| {});
         let short = lab.copy_disk(NodeId(0));
         lab.stop_crane();
@@ -35,15 +36,22 @@ fn an_end_that_never_counted_gives_way_to_the_election_that_went_on_without_it()
             continue;
         }
         lab.kill(node(1));
-        lab.replace_disk(NodeId(0), long);
         lab.heal(cut);
-        if restarts {
+        if restarts > 0 {
             lab.kill(node(2));
         }
+        for _ in 1..restarts {
+            let before = epoch(&lab);
+            (0..3).for_each(|number| lab.kill(node(number)));
+            (0..3).for_each(|number| lab.restart(NodeId(number)));
+            assert!(lab.run_until(CHANGES, |world| epoch(world) > before), "node 2 did not vote again");
+            (0..3).for_each(|number| lab.cut_power(NodeId(number)));
+        }
+        lab.replace_disk(NodeId(0), long);
         (0..3).for_each(|number| lab.restart(NodeId(number)));
         lab.run_for(CHANGES * 2);
         assert_eq!(lab.leaders(SHARD).len(), 1, "seed {seed}: {:?}", lab.waits());
-        ties[usize::from(restarts)] += 1;
+        ties[restarts] += 1;
     }
     assert!(!ties.contains(&0), "{ties:?}");
 }
@@ -138,10 +146,8 @@ fn after_any_restarts_a_shard_has_a_leader_and_two_of_its_three_deliver_a_stop()
 }
 
 #[test]
-#[ignore = "the open bug ties-2 shows in one seed of 1,000"]
-#[should_panic(expected = "History")]
 fn so_it_does_on_links_of_one_megabit() {
-    (1_000..11_000).for_each(|seed| restart_again_and_again(seed, narrow_links));
+    seeds().for_each(|seed| restart_again_and_again(seed, narrow_links));
 }
 
 /// Each node sends 1 Mbit/s, and drops what would wait for over 100 ms.
