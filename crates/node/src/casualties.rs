@@ -21,12 +21,10 @@ use crate::{
     inbox::{Inbox, Notice},
     meter::{self, LOOK_EVERY, Meter},
     scales::{Reading, Scale, Taker, Weight},
-    sys::{Crash, LastWords, Pulse, Rank, contain, spawn, stray_halt},
+    sys::{Crash, HALTED_MAX, LastWords, Pulse, Rank, contain, spawn, stray_halt},
 };
 
-/// Each halted thread keeps its stack and what its job had allocated. With this many, the node starts afresh.
-const HALTED_MAX: u32 = 512;
-/// One that has filled its stack counts as this many.
+/// A halted thread that has filled its stack counts as this many.
 const OVERFLOW_WEIGHT: u32 = 8;
 /// A job's memory is watched once it has run this long, and then this often.
 const WEIGHED_EVERY: Span = Span::millis(5);
@@ -51,6 +49,8 @@ struct Watch {
     /// Halted ones, until the lookout has weighed them.
     unweighed: Vec<Arc<Watched>>,
     halted: u32,
+    /// A handler has called exit. Libraries may have cleaned up, and the thread holds the process's right to exit.
+    has_exited: bool,
     /// What the halted threads' turns are known to have taken, and what was left after the last.
     leaked: Option<Weight>,
     findings: Findings,
@@ -62,8 +62,8 @@ pub(crate) struct Findings {
     pub(crate) failed: Vec<JobResult>,
     /// Why the node must hand over and stop.
     pub(crate) fatal: Option<&'static str>,
-    /// Halted threads hold so much that it should, once its shards can spare it.
-    pub(crate) is_worn: bool,
+    /// Why it should, once its shards can spare it.
+    pub(crate) worn: Option<&'static str>,
 }
 
 pub(crate) struct Casualties {
@@ -122,6 +122,7 @@ impl Casualties {
             watch.halted += if crash == Crash::Overflow { OVERFLOW_WEIGHT } else { 1 };
             watch.blame(&job, job.turn.load(Relaxed), describe(crash));
             watch.findings.fatal = watch.findings.fatal.or((!crash.is_survivable()).then(|| describe(crash)));
+            watch.has_exited |= crash == Crash::Exit;
             watch.unweighed.push(job);
             self.lookout.unpark();
         }
@@ -140,7 +141,9 @@ impl Casualties {
             }
         }
         let is_worn = watch.halted >= HALTED_MAX || watch.leaked.is_some_and(|it| it.taken / 3 > it.left);
-        Findings { is_worn, ..std::mem::take(&mut watch.findings) }
+        const WORN: &str = "crashed, and such crashes now hold too many threads or too much memory";
+        let worn = watch.has_exited.then(|| describe(Crash::Exit)).or(is_worn.then_some(WORN));
+        Findings { worn, ..std::mem::take(&mut watch.findings) }
     }
 
     /// The node has stopped, which halted threads must not take for a deadlock.

@@ -157,6 +157,8 @@ pub(crate) enum Operation {
     },
     /// The sender has given up a running copy of the shard, whose log ended there.
     RanBeside(crate::Position),
+    /// The sender is about to [restart](crate::host::restarting), so the receiver should not.
+    Restarting,
 }
 
 /// What a replica says of its program.

@@ -17,9 +17,15 @@ struct Quit {
     raw: bool,
     by_shell: bool,
 }
+/// Ends the process or the thread after some work, as a library might that meets an error.
+#[derive(Serialize, Deserialize)]
+struct GiveUp {
+    how: String,
+    after_ms: u64,
+}
 #[derive(Serialize, Deserialize)]
 struct Stop;
-messages!(Add = "add", Grow = "grow", Quit = "quit", Stop = "stop");
+messages!(Add = "add", Grow = "grow", Quit = "quit", GiveUp = "give-up", Stop = "stop");
 
 #[derive(Default, Serialize, Deserialize)]
 struct Desk {
@@ -43,7 +49,11 @@ macro_rules! on {
 }
 unsafe extern "C" {
     fn syscall(number: i64, ...) -> i64;
+    safe fn exit(code: i32) -> !;
+    safe fn _exit(code: i32) -> !;
+    fn pthread_exit(value: usize) -> !;
 }
+const EXIT_THREAD: i64 = if cfg!(target_arch = "x86_64") { 60 } else { 93 };
 const EXIT_GROUP: i64 = if cfg!(target_arch = "x86_64") { 231 } else { 94 };
 on!(Add, |me, it, _| me.ids.push(it.id));
 on!(Grow, |_, it, _| {
@@ -59,6 +69,19 @@ on!(Quit, |_, it, _| if it.by_shell {
     }
 } else {
     std::process::exit(7)
+});
+on!(GiveUp, |_, it, _| {
+    eprintln!("the handler runs");
+    std::thread::sleep(millis(it.after_ms));
+    match &*it.how {
+        "rust" => std::process::exit(7),
+        "exit" => exit(7),
+        "_exit" => _exit(7),
+        "abort" => std::process::abort(),
+        "pthread_exit" => unsafe { pthread_exit(0) },
+        "thread" => _ = unsafe { syscall(EXIT_THREAD, 0) },
+        how => panic!("no such way: {how}"),
+    }
 });
 
 #[derive(Default, Serialize, Deserialize)]
@@ -79,6 +102,7 @@ impl HandleSafety<Stop> for Crane {
 static HEAP: tidegate::Heap = tidegate::Heap;
 
 fn main() -> std::process::ExitCode {
-    let desk = ActorDef::<Desk>::default().handles::<Add>().handles::<Grow>().handles::<Quit>();
+    let desk =
+        ActorDef::<Desk>::default().handles::<Add>().handles::<Grow>().handles::<Quit>().handles::<GiveUp>();
     tidegate::main(App::new().actor(desk).actor(ActorDef::<Crane>::default().handles_safety::<Stop>()))
 }

@@ -42,6 +42,9 @@ const NAP: Duration = Duration::from_millis(500);
 /// For this many naps in a row the node may stand still, or take to stop after a crash that it cannot outlive.
 /// Naps are counted, not timed, so that a pause of the whole process is not held against it.
 const NAPS_MAX: u32 = 6;
+/// Each halted thread keeps its stack and what its job had allocated. With this many, the node starts afresh. Each that
+/// calls exit uses up a hook, so there are as many of those.
+pub(crate) const HALTED_MAX: u32 = 512;
 
 /// How a handler would have ended the process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +67,7 @@ impl Crash {
 
     /// Whether the rest of the process is sound.
     pub(crate) fn is_survivable(self) -> bool {
-        matches!(self, Self::Overflow | Self::Abort | Self::Greed)
+        matches!(self, Self::Overflow | Self::Abort | Self::Exit | Self::Greed)
     }
 }
 
@@ -262,8 +265,10 @@ impl Process {
                 libc::sigaction(signal, &action, &mut before);
                 before
             });
-            libc::atexit(on_exit);
-            at_quick_exit(on_exit);
+            for _ in 0..HALTED_MAX {
+                libc::atexit(on_exit);
+                at_quick_exit(on_exit);
+            }
             let abort_message = libc::dlsym(libc::RTLD_DEFAULT, c"__abort_msg".as_ptr()).expose_provenance();
             let allocator = libc::dlsym(libc::RTLD_DEFAULT, c"malloc".as_ptr()).addr();
             let library = mapped_code().into_iter().find(|code| code.contains(&allocator));
@@ -299,7 +304,11 @@ unsafe extern "C" {
 
 pub(super) extern "C" fn on_exit() {
     match PROCESS.get().filter(|process| process.is_this_one()) {
-        Some(_) if CONTAINED.get().is_some() => halt(Crash::Exit),
+        Some(_) if CONTAINED.get().is_some() => {
+            halt(Crash::Exit);
+            // The handler's own status may say that all went well.
+            end_process(1)
+        }
         Some(_) => linger(),
         None => {}
     }
@@ -308,6 +317,10 @@ pub(super) extern "C" fn on_exit() {
 /// Stands in for `_exit` and `_Exit`, which have no hook.
 extern "C" fn exit_at_once(code: c_int) -> ! {
     on_exit();
+    end_process(code)
+}
+
+fn end_process(code: c_int) -> ! {
     loop {
         // SAFETY: it touches no memory.
         unsafe { libc::syscall(libc::SYS_exit_group, code, 0, 0, 0, 0, super::exits::PASS) };
@@ -448,7 +461,12 @@ fn halt(crash: Crash) {
     while naps < NAPS_MAX {
         let before = pulse.0.load(SeqCst);
         thread::sleep(NAP);
-        let is_well = before == Pulse::ENDED || before != pulse.0.load(SeqCst);
+        // Rust lets only one thread exit, so the program's own would wait for this one for ever.
+        let must_end = crash == Crash::Exit && before == Pulse::ENDED;
+        if must_end && NODES.load(SeqCst) == 0 {
+            return;
+        }
+        let is_well = !must_end && (before == Pulse::ENDED || before != pulse.0.load(SeqCst));
         naps = if is_well && crash.is_survivable() { 0 } else { naps + 1 };
     }
 }

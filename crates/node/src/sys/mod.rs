@@ -7,7 +7,9 @@ mod heap;
 mod priority;
 mod socket;
 
-pub(crate) use crash::{Crash, LastWords, Pulse, contain, last_halt, stack_mapped_bytes, stray_halt};
+pub(crate) use crash::{
+    Crash, HALTED_MAX, LastWords, Pulse, contain, last_halt, stack_mapped_bytes, stray_halt,
+};
 #[cfg(test)]
 pub(crate) use heap::map_for_good;
 pub use heap::refuse_unasked_huge_pages;

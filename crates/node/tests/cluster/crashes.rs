@@ -7,7 +7,7 @@ use rustix::{
     process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit},
 };
 use tidegate_node::{Error, NodeHandle};
-use tidegate_proto::{ActorId, Outcome, Pool, Reason, Span, Terms};
+use tidegate_proto::{ActorId, Outcome, Pool, Reason, ShardId, Span, Terms};
 
 use crate::fixture::*;
 
@@ -23,6 +23,7 @@ fn recurse(depth: u64, each: fn()) -> u64 {
 #[allow(unsafe_code)]
 unsafe extern "C" {
     safe fn _exit(code: c_int) -> !;
+    safe fn exit(code: c_int) -> !;
     safe fn quick_exit(code: c_int) -> !;
     safe fn raise(signal: c_int) -> c_int;
 }
@@ -72,6 +73,7 @@ pub(crate) fn misbehave(how: &[u8]) {
         b"another thread" => _ = std::thread::spawn(|| recurse(0, || ())).join(),
         b"block" => std::thread::sleep(std::time::Duration::from_secs(1)),
         b"exit" => std::process::exit(3),
+        b"exit as C does" => exit(0),
         b"exit at once" => _exit(3),
         b"exit quickly" => quick_exit(3),
         b"exit from a library" => exit_as_a_library_would(),
@@ -210,6 +212,39 @@ fn so_it_is_if_the_handler_goes_round_the_c_library() {
         "exit by a raised kill",
     ];
     pass_in_children("after_a_fault_or_an_exit_the_turn_is_failed_and_only_its_node_stops", &ways);
+}
+
+/// Each node leads a shard whose handler ends the process, twice.
+#[test]
+fn nodes_whose_handlers_all_exit_stop_one_at_a_time() {
+    if let Ok(how) = std::env::var(AS_CHILD) {
+        let site = Site::at_home(Vec::from_iter((0..3).map(|home| (Pool::Equipment, 1, home))));
+        let (nodes, client) = (site.start_all(), site.client());
+        let actors = [0, 1, 2].map(|shard| ActorId { shard: ShardId(shard), slot: 0 });
+        actors.into_iter().for_each(|actor| assert_eq!(client.count_of(actor, 0), 1));
+        let send = |sender| actors.map(|actor| client.send_to(actor, sender, CRASH, how.as_bytes()));
+        for ticket in [1, 2].map(send).concat() {
+            assert!(matches!(client.outcome(ticket), Outcome::Missed(Reason::HandlerFailed(_))));
+        }
+        eventually("a node stops", || nodes.iter().any(|node| node.status().is_none()));
+        let stopped_at = std::time::Instant::now();
+        actors.into_iter().for_each(|actor| assert_eq!(client.count_of(actor, 0), 2));
+        // A node that has begun to stop takes up to a second, and the next turn comes after three.
+        std::thread::sleep(std::time::Duration::from_millis(1_300).saturating_sub(stopped_at.elapsed()));
+        assert_eq!(nodes.iter().filter(|node| node.status().is_none()).count(), 1);
+        println!("{PASSED}");
+        loop {
+            std::thread::park();
+        }
+    }
+    pass_in_children("nodes_whose_handlers_all_exit_stop_one_at_a_time", &["exit as C does", "exit at once"]);
+}
+
+/// A node cannot wait after a fault. See sockets-3 in the journal.
+#[test]
+#[should_panic(expected = "fault")]
+fn so_do_nodes_whose_handlers_all_fault() {
+    pass_in_children("nodes_whose_handlers_all_exit_stop_one_at_a_time", &["fault"]);
 }
 
 /// This is what is left of recovery-6.

@@ -127,11 +127,16 @@ impl Site {
 
     /// With how many actors each shard has.
     pub(crate) fn with(shards: &[(Pool, usize)]) -> Self {
+        Self::at_home(Vec::from_iter(shards.iter().map(|&(pool, count)| (pool, count, 0))))
+    }
+
+    /// And which node leads it.
+    pub(crate) fn at_home(shards: Vec<(Pool, usize, u32)>) -> Self {
         let node = |at| NodeSpec { name: format!("node{at}"), zone: "quay".into(), domain: None };
         let actor = ActorSpec { name: "counter".into(), actor_type: ActorType(1) };
-        let shard = |&(pool, count)| ShardSpec {
+        let shard = |&(pool, count, home): &(Pool, usize, u32)| ShardSpec {
             pool,
-            members: [0, 1, 2].map(NodeId),
+            members: [0, 1, 2].map(|rank| NodeId((home + rank) % 3)),
             actors: vec![actor.clone(); count],
         };
         let shards = shards.iter().map(shard).collect();

@@ -63,6 +63,7 @@ impl Owner {
             permits: Permits::default(),
             handlers: Default::default(),
             blocked: Default::default(),
+            restarting: Default::default(),
             steadiness: Default::default(),
             second_copies: Vec::new(),
             resigned: false,
