@@ -12,6 +12,14 @@ Fix, for the copy: a [learner](../learner.md) makes it while the old member stil
 
 Open: both members that stay are still needed from the entry until the newcomer has recovered. That takes 5 ms in the simulator, whatever the shard's size. On an overloaded machine, one of nine kills that were aimed at a drain's changes still halted a shard. Closing it needs joint consensus. Going on without an order is not safe, since the survivor cannot tell a dead member from one that is cut off with a newcomer that has caught up.
 
+A way without joint consensus has been designed, and not built. The newcomer starts lost, and so needs both others. But the member that leaves is alive, and knows what its seat has promised:
+
+1. The leader logs that the newcomer will take the seat. The old member still counts. Any recovery that finds this entry must also hear the newcomer.
+2. Once both members that stay have that on disk, the old member stops for good. It sends its term and its last position to one run of the newcomer.
+3. The newcomer is healthy as soon as its log holds that position.
+
+Any one death then leaves two that can serve. That replaces the first and third of the four rules in `replication/seats.rs`, on which the roll call and tenures rest too, so it must hold in `testing/model` first. The bug costs time, and no answer is wrong.
+
 Tests: `moves::a_shard_that_one_death_halts_during_a_move_names_that_node_and_goes_on_without_it_on_an_order` in `crates/sim/tests/contract` kills either member at 32 moments of a move. It requires that some of them halt the shard. `healing::no_death_during_a_copy_loses_a_stop` covers the copy.
 
 The swarm finds it too, as a late report: seed 1009100257 at 9d3b4184 ([swarm-4](swarm-4.md)).
