@@ -15,9 +15,9 @@ use super::{
 };
 use crate::{
     Address, EndpointId, FIRST_SPAWNED_SLOT, Letter, Moment, UpperTime,
-    brake::{Line, Stop},
+    brake::{GO_SAFE, Line, Stop},
     program::Effect,
-    state::{Author, LineChange, Op, SafetyCommand},
+    state::{Author, LineChange, Op, SafetyCommand, State},
 };
 
 /// A turn that is a stop, or that a rule has permitted, or both.
@@ -72,6 +72,14 @@ pub(super) fn mark_stop(ops: &mut [Op]) {
             **change = LineChange::IssueForStop { line, author, command: Arc::new(command) };
         }
     }
+}
+
+/// Whether a "go safe" that found no gateway is no failure: it answers no trip that was sent, and its endpoint has never
+/// had a gateway to move. A new set's own stop sends one before any can attach.
+pub(super) fn is_needless(state: &State, line: Line, command: &SafetyCommand) -> bool {
+    command.outgoing.message.kind == GO_SAFE
+        && command.stop == Some(Stop { id: None })
+        && state.gateway(line.endpoint).is_none()
 }
 
 /// Notes that an actor commands this endpoint. That is logged at once, since its turn may count after a stop's.

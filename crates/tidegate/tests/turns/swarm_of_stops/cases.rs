@@ -1,14 +1,15 @@
 //! Single stories on the swarm's site.
 
-use tidegate::{NodeId, Span, prelude::*};
-use tidegate_sim::Conditions;
+use tidegate::{ClusterFile, Deployment, NodeId, Span, prelude::*};
+use tidegate_sim::{Conditions, Setup, World};
 
 use super::{
     Faults, TRIP,
-    cast::{ENDPOINTS, Plan, Sort, Way},
+    cast::{ENDPOINTS, Plan, Runs, Sort, Way, app},
     judge::judge,
     site::{Site, Told},
 };
+use crate::site::synchronizer;
 
 fn attached(seed: u64, trips: &str) -> Site {
     let mut site = Site::new(seed, trips);
@@ -109,4 +110,25 @@ fn a_gateway_finds_restarted_replicas_in_one_round() {
         // A shard that has restarted brakes its machines.
         assert!(site.record().handed[0][before..].iter().any(|(_, told)| *told == Told::GoSafe), "{phase}");
     }
+}
+
+#[test]
+fn a_new_sets_own_stop_has_not_failed_before_any_gateway_attaches() {
+    let node = |n: u32| format!("{{ name = 'n{n}', address = '10.0.0.{}:7000' }},", n + 1);
+    let file = format!(
+        "node = [{}]
+         actors = [{{ type = 'cart', count = 1, equipment = true }}]
+         endpoint = [{{ name = 'motor', each = 'cart' }}]
+         set = [{{ name = 'yard', members = ['cart/0'], may_join = ['cart'] }}]",
+        String::from_iter((0..3).map(node))
+    );
+    let (layout, runs) = (ClusterFile::parse("cluster.toml", &file).unwrap().layout, Runs::default());
+    let deployment = Deployment::new(layout, &app(&runs), &synchronizer("brake", "cart", TRIP)).unwrap();
+    let cluster = deployment.layout().directory().cluster().clone();
+    let setup = Setup::new(0, cluster, deployment.program().clone());
+    let mut world = World::new(Setup { rules: deployment.rules().clone(), ..setup });
+    world.run_for(Span::secs(5));
+    assert!(runs.lock().1.iter().any(|run| run.sort == Sort::Halt));
+    let troubles = world.nodes().flat_map(|node| world.observation(node).unwrap().troubles);
+    assert!(!format!("{:?}", Vec::from_iter(troubles)).contains("stop_failed"));
 }
