@@ -1,6 +1,6 @@
 //! Single stories on the swarm's site.
 
-use tidegate::{ClusterFile, Deployment, NodeId, Span, prelude::*};
+use tidegate::{ClusterFile, Deployment, NodeId, Span, prelude::*, proto::Peer};
 use tidegate_sim::{Conditions, Setup, World};
 
 use super::{
@@ -131,4 +131,26 @@ fn a_new_sets_own_stop_has_not_failed_before_any_gateway_attaches() {
     assert!(runs.lock().1.iter().any(|run| run.sort == Sort::Halt));
     let troubles = world.nodes().flat_map(|node| world.observation(node).unwrap().troubles);
     assert!(!format!("{:?}", Vec::from_iter(troubles)).contains("stop_failed"));
+}
+
+#[test]
+fn a_slow_turns_safety_move_waits_for_every_shard_that_may_have_stopped_it() {
+    let gate = ENDPOINTS.len() - 1;
+    for stops in [false, true] {
+        let mut site = attached(0, "");
+        site.send(0, Sort::Work, plan(0, &[(gate, Way::Control)]), None);
+        site.send(2, Sort::Work, plan(300, &[(gate, Way::Safety)]), None);
+        site.sim.run_for(millis(50));
+        if stops {
+            let gateway = Peer::Client(site.gateways[gate].unwrap());
+            site.sim.world().impair_each(move |from, to| match from {
+                Peer::Node(NodeId(..3)) if to == gateway => Conditions::CUT,
+                _ => Conditions::PERFECT,
+            });
+            site.send(0, Sort::Halt, plan(0, &[]), None);
+        }
+        site.sim.run_for(secs(1));
+        let is_move = |told| matches!(told, Told::Order(order) if order.way == Way::Safety);
+        assert_eq!(site.record().handed[gate].iter().any(|&(_, told)| is_move(told)), !stops);
+    }
 }
