@@ -168,9 +168,8 @@ impl GroupMessage {
 
     pub(crate) fn stamp_mut(&mut self) -> Option<&mut Stamp> {
         match self {
-            Self::Vote { stamp, .. }
-            | Self::Rule { stamp, .. }
-            | Self::SetStop(StopWord::News { stamp, .. } | StopWord::Seen { stamp, .. }) => Some(stamp),
+            Self::Vote { stamp, .. } | Self::Rule { stamp, .. } => Some(stamp),
+            Self::SetStop(word) => word.stamp_mut(),
             Self::Vouched(vouched) => Some(&mut vouched.stamp),
             _ => None,
         }

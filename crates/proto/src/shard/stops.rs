@@ -33,11 +33,20 @@ impl Inspector {
         let listed = all.len();
         for stop in history::stops(&self.state.added.history, &*self.program, of) {
             if !all[..listed].iter().any(|it| is_same(&it.stop, &stop)) {
-                all.push(Standing { set: None, holder: Vec::new(), stop });
+                all.push(Standing { set: self.set_of(&stop), holder: Vec::new(), stop });
             }
         }
         all.sort_by_key(|it| (it.stop.at, it.stop.slot));
         all
+    }
+
+    /// A changing set under whose stop of this kind the actor is.
+    fn set_of(&self, stop: &Told) -> Option<SetId> {
+        let (slot, kind) = (stop.slot?, stop.what.as_ref()?.contents()?.kind);
+        let is_under = |&set: &SetId| {
+            self.state.added.set_holds.get(&(slot, set, kind)).is_some_and(|it| it.1.stopped.is_some())
+        };
+        self.cluster.changing_sets.keys().copied().find(is_under)
     }
 
     /// Those of the changing sets that this shard is the warden of.

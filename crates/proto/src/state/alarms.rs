@@ -298,3 +298,17 @@ impl State {
 fn is_hopeless(why: &Reason) -> bool {
     matches!(why, Reason::Retired | Reason::NoSuchTarget | Reason::Forbidden | Reason::TooLarge { .. })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec::exactly;
+
+    #[test]
+    fn the_sorts_of_earlier_releases_keep_their_bytes() {
+        assert_eq!(
+            [AlarmSort::Rule, AlarmSort::DefaultStop].map(|it| exactly(&it)),
+            [false, true].map(|it| exactly(&it))
+        );
+    }
+}

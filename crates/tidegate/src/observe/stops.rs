@@ -112,6 +112,12 @@ fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> 
         view.actors.extend(actor);
     }
     let mut all = Vec::from_iter(all.into_values());
+    // A warden knows no sender of a stop that has no holder, but its members do.
+    let named = all.iter().filter(|it| it.holder.is_empty() && !it.actors.is_empty());
+    let named = BTreeSet::from_iter(named.map(|it| (it.set.clone(), it.kind.clone())));
+    all.retain(|it| {
+        !(it.holder.is_empty() && it.actors.is_empty() && named.contains(&(it.set.clone(), it.kind.clone())))
+    });
     for view in &mut all {
         view.actors.sort_by(|a, b| (type_in(a), index_in(a), a).cmp(&(type_in(b), index_in(b), b)));
         view.actors.dedup();

@@ -122,6 +122,11 @@ pub(crate) fn stops_inspect_status_and_the_page_agree_on_who_is_left(_: &Site) {
                 && json_of(&site, "status --json")["gateways"][0]["braked"] == braked
         });
     };
+    // With no holder, the set and its members are still one line.
+    eventually(|| {
+        let all = json_of(&site, "stops --json");
+        matches!(all["stops"].as_array().map(Vec::as_slice), Some([it]) if it["set"] == "yard" && it["actors"][1] == "crane/1")
+    });
     // The set starts stopped, and its members may get their default stops after the first resume.
     eventually(|| {
         press("operator", "resume");

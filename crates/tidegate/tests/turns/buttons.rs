@@ -84,19 +84,23 @@ fn one_button_that_has_stopped_two_sets_must_resume_both() {
     assert!(zone.moves(3, 0));
 }
 
+/// A reboot sets the clock of the warden's host far from that of the member's. No earlier resume may pass for a later one.
 #[test]
 fn a_member_that_a_stop_has_passed_by_gets_it_from_the_set() {
-    for pairing in ALL {
-        let mut zone = Zone::new(YARD, pairing);
-        zone.join(0, "yard");
-        let cut = zone.cut_off(1, 0..3);
+    for (pairing, (rig, warden)) in ALL.into_iter().flat_map(|it| [(it, (0, 3)), (it, (3, 0))]) {
+        let yard = format!("members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/{warden}']");
+        let mut zone = Zone::new(&yard, pairing);
+        zone.reboot(warden);
+        zone.resume(1, "yard");
+        let cut = zone.cut_off(1, rig..rig + 3);
         zone.stop(1, "yard");
         zone.sim.run_for(secs(1));
-        zone.sim.world().heal(cut);
         zone.resume(0, "yard");
-        assert!(!zone.moves(0, 1), "{pairing:?}");
+        assert!(!zone.moves(rig, 1), "{pairing:?} {rig}");
+        zone.sim.world().heal(cut);
+        zone.sim.run_for(secs(2));
         zone.resume(1, "yard");
-        assert!(zone.moves(0, 1), "{pairing:?}");
+        assert!(zone.moves(rig, 1), "{pairing:?} {rig}");
     }
 }
 
@@ -105,8 +109,8 @@ fn members_that_have_had_a_stop_do_not_get_it_again() {
     let mut zone = stopped_twice(YARD, Pairing::Field);
     let before = zone.latch(3).stops;
     zone.resume_alone(1, 3);
-    zone.take_over(3);
-    zone.take_over(4);
+    zone.reboot(3);
+    zone.reboot(4);
     assert_eq!(zone.latch(3).stops, before);
 }
 

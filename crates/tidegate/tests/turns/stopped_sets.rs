@@ -139,6 +139,28 @@ fn nor_by_a_recall_for_an_earlier_stop() {
     }
 }
 
+/// A reboot sets the clock of the warden's host far from that of the joiner's.
+#[test]
+fn a_recall_stops_a_joiner_whose_last_resume_was_before_the_stop() {
+    for (rig, warden) in [(0, 3), (3, 0)] {
+        let yard = format!("members = ['rig/4', 'rig/5'], may_join = ['rig'], kept_by = ['rig/{warden}']");
+        let mut port = Port::new(&yard, &trip());
+        port.sim.world().cut_power(NodeId(warden));
+        port.start(warden..warden + 1);
+        port.enter(rig);
+        assert_eq!(port.broadcast("yard", &Resume::default(), urgent()), 3);
+        port.tell(rig, [leave("yard")]);
+        port.sim.run_for(secs(2));
+        let (button, yard) = (port.as_client(Grant::everything(), |_| {}), port.sim.set("yard"));
+        let cut = port.sim.world().partition([button]);
+        port.act_as(button, |it| _ = it.broadcast(yard, &Stop::default(), Terms::safety(secs(9))));
+        assert_eq!(port.enter(rig), FREE);
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(3));
+        assert_eq!(port.flags(rig), STOPPED, "{rig}");
+    }
+}
+
 #[test]
 fn resumes_that_keep_coming_in_vain_hold_up_no_join_for_good() {
     let mut port = stopped(YARD, &trip());

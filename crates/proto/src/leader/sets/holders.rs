@@ -71,17 +71,14 @@ fn resume(view: View, (slot, set): (u32, Option<SetId>), opened: &[Mark], sent: 
     let mut ended = Vec::new();
     for stop in view.state.actor_stops(slot) {
         let marks = holders.marks(slot, &stop.stop);
-        // One holder may have stopped two sets that the actor is in, and each needs its own resume.
-        let is_for_other_set = stop.set.zip(set).is_some_and(|(own, resumed)| own != resumed);
-        let is_its_own = || {
-            stop.set.is_none() || marks.iter().any(|it| it.is_closed(cells)) || {
-                let is_opened = |mark: &Mark| opened.iter().any(|it| it.is_same(mark));
-                marks.is_empty() || marks.iter().any(is_opened)
-            }
-        };
+        let is_opened = marks.iter().any(|mark| opened.iter().any(|it| it.is_same(mark)));
+        // One holder may have stopped two sets that the actor is in, and each needs its own resume. That cannot be
+        // asked once an edit or a new program has changed what the rules read of the stop.
+        let awaits_its_set = stop.set.is_some_and(|own| !is_opened || set.is_some_and(|it| it != own))
+            && Mark::digest(&marks) == stop.holder;
         if marks.iter().any(stays) {
             left.extend(marks.into_iter().filter(|it| it.is_whole && stays(it)));
-        } else if !marks.is_empty() && (is_for_other_set || !is_its_own()) {
+        } else if awaits_its_set {
             left.extend(marks.into_iter().filter(|it| it.is_whole));
         } else {
             ended.push((stop.holder, stop.set));
@@ -104,18 +101,18 @@ pub(super) fn refusal(view: View, slot: u32, ops: &[Op]) -> Option<Reason> {
 }
 
 fn is_barred(view: View, slot: u32, ops: &[Op]) -> bool {
-    let by_this_turn = ops.iter().rev().find_map(|op| match op {
+    let holds_all = |mark: &Mark| mark.binds && mark.is_whole;
+    let is_held = holders(view).whole_marks(slot).iter().any(|it| holds_all(&it.1))
+        || holders(view).standing(slot).any(|it| it.1.iter().any(holds_all));
+    let by_this_turn = |op: &Op| match op {
         Op::Set(SetChange::Holders(it)) if let HolderChange::ResumeActor { is_barred, .. } = **it => {
             Some(is_barred)
         }
         _ => None,
-    });
-    by_this_turn.unwrap_or_else(|| {
-        let (holders, holds_all) = (holders(view), |mark: &Mark| mark.binds && mark.is_whole);
-        view.state.added.actor_stops.get(&slot).is_some_and(|it| it.is_partly_resumed)
-            && (holders.whole_marks(slot).iter().any(|it| holds_all(&it.1))
-                || holders.standing(slot).any(|it| it.1.iter().any(holds_all)))
-    })
+    };
+    let was_partly_resumed =
+        || view.state.added.actor_stops.get(&slot).is_some_and(|it| it.is_partly_resumed);
+    is_held && ops.iter().rev().find_map(by_this_turn).unwrap_or_else(was_partly_resumed)
 }
 
 pub(super) fn note_leaver(cx: &mut Context, slot: u32, set: SetId) {

@@ -178,15 +178,12 @@ fn trial(seed: u64) -> Result<usize, String> {
                 trial.tell(rig, Step::Leave(set));
             }
             16..18 if has_faults => trial.strike(),
-            _ => trial.zone.sim.release_restart(),
+            _ => {}
         }
         let pause = [trial.rng.u64(..20), trial.rng.u64(..300), trial.rng.u64(..1200)][trial.rng.usize(..3)];
         trial.run_for(millis(pause));
     }
-    for _ in 0..3 {
-        trial.run_for(secs(3));
-        trial.zone.sim.release_restart();
-    }
+    trial.run_for(secs(9));
     let (judged, fail) =
         (trial.moves.len(), |what| Err(format!("seed {seed}, {pairing:?}, scope {scope}: {what}")));
     trial.judge().map_or(Ok(0), fail)?;

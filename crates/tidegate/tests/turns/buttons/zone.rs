@@ -323,8 +323,8 @@ impl Zone {
         })
     }
 
-    pub(super) fn take_over(&mut self, number: u32) {
-        self.sim.world().kill(node(number));
+    pub(super) fn reboot(&mut self, number: u32) {
+        self.sim.world().cut_power(NodeId(number));
         self.sim.run_for(secs(2));
         self.start(number..number + 1);
     }
@@ -332,9 +332,7 @@ impl Zone {
     fn start(&mut self, nodes: Range<u32>) {
         nodes.for_each(|it| self.sim.world().restart(NodeId(it)));
         assert!(self.sim.world().settle(Span::secs(30)));
-        self.sim.run_for(secs(1));
-        self.sim.release_restart();
-        self.sim.run_for(secs(4));
+        self.sim.run_for(secs(5));
     }
 
     pub(super) fn black_out(&mut self) {
