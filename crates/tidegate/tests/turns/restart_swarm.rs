@@ -1,6 +1,6 @@
 //! No machine restarts by itself: random outages, rollbacks and late orders, against what the gateways are handed.
 //!
-//! Which shards must be held follows from the faults and orders alone. The runtime's word on that is never asked.
+//! Which shards must be held follows from the faults and orders. The runtime's word on that is never asked.
 
 use std::ops::Range;
 
@@ -142,8 +142,13 @@ impl Swarm {
         (motors, belt)
     }
 
-    fn is_belt_held(&self) -> bool {
-        HAULERS.iter().any(|&rig| self.rigs[rig as usize].is_held)
+    /// A shard that still waits for an operator to choose among its disks has not restarted, and the other commands
+    /// the belt until its gateway is out of touch.
+    fn is_belt_held(&mut self) -> bool {
+        HAULERS.into_iter().any(|rig| {
+            let shard = self.yard.rig(rig).id().shard;
+            self.rigs[rig as usize].is_held && !self.yard.0.world().leaders(shard).is_empty()
+        })
     }
 
     fn probe(&mut self) {
