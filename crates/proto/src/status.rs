@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{EndpointId, Held, NodeId, Pool, ShardId, Span};
+use crate::{EndpointId, NodeId, Order, Pool, ShardId, Span, name_hash};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeStatus {
@@ -127,4 +127,31 @@ pub struct Boot {
     pub id: u128,
     /// How far this process's clock is ahead of the host's. Only injected faults make them differ.
     pub ahead: Span,
+}
+
+/// Something that a shard keeps from going on until an operator releases it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Held {
+    /// One of the names below, or a shared rule's. That has a slash, so it is none of them.
+    pub name: String,
+    /// Tells this hold from every earlier and later one of the same name.
+    pub mark: u64,
+    /// It has stood for at least this long.
+    pub age: Span,
+}
+
+impl Held {
+    /// All the shard's machines, since it has restarted or has found that it lost turns.
+    pub const RESTART: &str = "restart";
+    /// Machines with no trip that may have missed a stop.
+    pub const MACHINES: &str = "machines";
+    /// The finding that the shard lacks messages which another knows of.
+    pub const SHARDS: &str = "shards";
+    /// Joins of a set that has had more stops at once than it can remember.
+    pub const STOPS: &str = "stops";
+
+    /// The order that ends this hold, and no later one, however late it arrives.
+    pub fn release(&self) -> Order {
+        Order::Release { name: name_hash(&self.name), mark: self.mark }
+    }
 }

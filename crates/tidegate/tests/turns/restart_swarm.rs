@@ -5,7 +5,7 @@
 use std::ops::Range;
 
 use tidegate::{NodeId, prelude::*};
-use tidegate_proto::{ClientId, Grant, Order, Peer};
+use tidegate_proto::{ClientId, Grant, Order, Peer, Role};
 use tidegate_sim::{Conditions, DiskImage, Rng};
 
 use crate::restarts::{Drive, Haul, NODES, Pause, Resume, Stop, TRIP, Yard};
@@ -146,8 +146,10 @@ impl Swarm {
     /// the belt until its gateway is out of touch.
     fn is_belt_held(&mut self) -> bool {
         HAULERS.into_iter().any(|rig| {
-            let shard = self.yard.rig(rig).id().shard;
-            self.rigs[rig as usize].is_held && !self.yard.0.world().leaders(shard).is_empty()
+            let (shard, world) = (self.yard.rig(rig).id().shard, self.yard.0.world());
+            let replicas = world.nodes().filter_map(|node| world.status(node)).flat_map(|it| it.shards);
+            let running = replicas.filter(|it| it.shard == shard && it.role != Role::Recovering);
+            self.rigs[rig as usize].is_held && running.count() >= 2
         })
     }
 
