@@ -438,6 +438,10 @@ class Judge:
         """An opening that was decided at `since` gives way to a later closing, but not to the turn that set it."""
         is_edited = any(it[0] in ("edit", "apply") for it in self.record["faults"])
         closers = (CLOSERS | SHARED_CLOSERS).get(kind, set()) | EDITED_CLOSERS.get(is_edited and kind, set())
+        # An edit can give `arm` a revocation that its rule has not heard, which then takes its own start for one.
+        edits = (it for it in self.record["faults"] if it[0] in ("edit", "apply"))
+        if kind == "arm" and any(it[2] < until and since < it[3] for it in edits):
+            return True
         any_key = ANY_KEY[kind] | ({"halt"} if is_edited else set()) if kind in ANY_KEY else set()
         return (kind in ANY_KEY and self.meets_restore(since, until)) or any(
             turn is not setter

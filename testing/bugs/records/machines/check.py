@@ -57,6 +57,7 @@ class Judge:
         self.stops_stand()
         self.other_resumes_free_nothing()
         self.late_members_stop()
+        self.each_zone_needs_its_resume()
         self.lists_are_true()
 
     def need(self, name: str, holds: object, *evidence: object) -> None:
@@ -142,16 +143,18 @@ class Judge:
     def drives(self, machine: str) -> list[Fields]:
         return [it for it in self.moves if it["actor"] == machine and it["cause"] == "drive"]
 
-    def ordered(self, what: str, zone: str, since: float) -> float:
-        """When the first such order began that a shard which was started at that time may have taken."""
+    def ordered(self, what: str, zone: str, restart: Fields) -> float:
+        """When the first such order began that may end this restart's hold. One from before it may not."""
         orders = (it for it in self.record["orders"] if it["what"] == what and it["zone"] in (None, zone))
-        return min((it["since"] for it in orders if it["until"] > since), default=FOREVER)
+        later = (it for it in orders if it["since"] > restart["dead"] and it["until"] > restart["started"])
+        return min((it["since"] for it in later), default=FOREVER)
 
     def restarts_hold(self) -> None:
         for restart in self.record["restarts"]:
-            self.need("hold_unlisted", {*restart["listed"]} == {*restart["zones"]}, restart)
+            if "listed" in restart:
+                self.need("hold_unlisted", {*restart["listed"]} == {*restart["zones"]}, restart)
             for endpoint in (it for it, owner in OWNERS.items() if ZONES[owner] in restart["zones"]):
-                ordered = self.ordered("restart", ZONES[OWNERS[endpoint]], restart["started"])
+                ordered = self.ordered("restart", ZONES[OWNERS[endpoint]], restart)
                 early = [
                     it
                     for it in self.moves
@@ -169,7 +172,7 @@ class Judge:
                 for move in sorted(later, key=lambda it: it["began"])[:1]:
                     holds = self.is_default_resumed(machine, restore["dead"], move["began"])
                     if machine not in CARRIERS:
-                        holds = holds or self.ordered("machines", zone, restore["started"]) < move["at"]
+                        holds = holds or self.ordered("machines", zone, restore) < move["at"]
                     self.need("moves_after_restore", holds, restore, move)
 
     def stops_stand(self) -> None:
@@ -193,6 +196,29 @@ class Judge:
                         stop, {ZONES[machine]} if is_member else {*NODES}, drive["at"]
                     )
                     self.need("moves_while_stopped" if is_member else "joiner_moves", holds, stop, drive)
+
+    def each_zone_needs_its_resume(self) -> None:
+        """One holder's stops of two zones are two stops."""
+        own = [it for it in self.resumes if it["by"] == "terminal"]
+        for stop in (
+            it for it in self.stops if it["by"] == "terminal" and "delivered" in it["outcomes"].values()
+        ):
+            ends = (
+                it["sent"] for it in own if it["to"] in (stop["to"], *CARRIERS) and it["sent"] > stop["sent"]
+            )
+            ended = min(ends, default=FOREVER)
+            for machine in CARRIERS:
+                is_member = stop["outcomes"].get(machine) == "delivered"
+                early = [
+                    it
+                    for it in self.drives(machine)
+                    if it["place"]
+                    and it["place"]["zone"] == stop["to"]
+                    and stop["done"] < it["began"] < ended
+                    if is_member or (machine not in stop["outcomes"] and it["place"]["joined"] > stop["done"])
+                    if not self.is_lost(stop, {*NODES}, it["at"])
+                ]
+                self.need("moves_on_other_zones_resume", not early, stop, early[:1])
 
     def stands(self, stop: Fields, machine: str, until: float) -> bool:
         is_resumed = self.is_resumed(stop["by"], machine, stop["sent"], until)

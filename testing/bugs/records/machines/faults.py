@@ -2,6 +2,7 @@
 
 import signal
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from pathlib import Path
 from random import Random
@@ -218,6 +219,16 @@ class Faults:
             if "different histories" in self.cluster.run("status").stdout:
                 self.cluster.run("go-on-without", f"n{n}", "--accept-loss", "--timeout", "5")
 
+    def restart_during_order(self, zone: str) -> None:
+        """An order that was given for one hold must not end the next."""
+        nodes = self.rng.sample(NODES[zone], self.rng.choice([2, 3]))
+        with ThreadPoolExecutor() as pool:
+            pool.submit(self.world.order, "restart", zone, 8)
+            sleep(self.rng.uniform(0, 0.1))
+            dead = self.down(nodes)
+            sleep(1)  # By now the command has read the holds, or has found that it cannot.
+            self.start([zone], nodes, dead)
+
     def release(self, zones: list[str], may_be_lost: bool) -> None:
         """The operator comes late. Meanwhile nodes fail again, and orders are given that must not end the hold."""
         world, rng = self.world, self.rng
@@ -227,11 +238,15 @@ class Faults:
         for zone in rng.sample(zones, len(zones)):
             for _ in range(rng.choice([1, 1, 2])):
                 sleep(rng.uniform(0.2, 1.5))
-                meanwhile = rng.choice(["", "", "kill", "term", "pause", "wipe", "machines", "elsewhere"])
+                meanwhile = rng.choice(
+                    ["", "", "kill", "term", "pause", "wipe", "two", "machines", "elsewhere"]
+                )
                 if meanwhile == "machines" and not world.is_checking_yard:
                     world.order("machines", seconds=3)
                 elif meanwhile == "elsewhere" and len(zones) == 1:
                     world.order("restart", next(it for it in NODES if it != zone))
+                elif meanwhile == "two":
+                    self.restart_during_order(zone)
                 elif meanwhile in SINGLE:
                     self.strike(meanwhile, zone)
             world.order("restart", rng.choice([zone, zone, None]))

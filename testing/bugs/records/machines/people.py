@@ -88,3 +88,22 @@ class Holder:
         self.is_pressed = True
         world.send(self.name, self.name.split("-")[0], "stop")
         return rng.choice([0.02, 0.3, 0.3, 1, 2, 5])
+
+
+class TerminalButton:
+    """One holder that stops both zones, and resumes one long before the other."""
+
+    def __init__(self) -> None:
+        self.stopped: list[str] = []
+
+    def __call__(self, world: World, rng: Random) -> float:
+        if not self.stopped:
+            self.stopped = rng.sample([*NODES], len(NODES))
+            for zone in self.stopped:
+                world.send("terminal", zone, "stop")
+            return rng.uniform(0, 1.5)
+        world.send("terminal", self.stopped.pop(), "resume")
+        if self.stopped:
+            return rng.uniform(1, 4)
+        world.resume_everywhere("terminal")
+        return rng.expovariate(1 / 6)

@@ -48,6 +48,7 @@ CHANGES: dict[str, Callable[[Fields], object]] = {
     "moves_after_crash": lambda it: forget_resumes(it, lambda _: True),
     "moves_while_stopped": forget_own_resumes,
     "moves_between_resumes": forget_own_resumes,
+    "moves_on_other_zones_resume": forget_own_resumes,
     "missed_member_moves": forget_own_resumes,
     "stop_unlisted": lambda record: [it["stops"].clear() for it in record["lists"]],
     "ended_stop_listed": list_every_stop_always,

@@ -39,6 +39,8 @@ def start_people(world: World) -> None:
     steps = [people.drive, people.cross, people.operate, people.resume_one, people.list_stops]
     steps += [people.stop_one] * (world.profile != "buttons")
     steps += map(people.Holder, HOLDERS if world.profile == "buttons" else HOLDERS[::3])
+    # Under a key, one holder's stops of two sets close the same cell of the rule.
+    steps += [people.TerminalButton()] * (world.profile == "buttons" and world.record["pairing"] != "key")
     count = 4 if world.profile == "stops" else 1
     steps += [partial(upset_gateway, endpoints=[*OWNERS][n::count]) for n in range(count)]
     for step in steps:
@@ -57,6 +59,7 @@ def one_round(args: argparse.Namespace) -> bool:
     world.prove_all_move("at the first start")
     start_people(world)
     (usual, gap), end, deck = PROFILES[args.profile], now() + args.seconds, []
+    gap = args.gap or gap
     names = [it for it in args.faults.split(",") if it != "none"] if args.faults else usual
     while sleep(world.rng.uniform(gap / 4, gap)) or now() < end:
         if deck := deck or world.rng.sample(names, len(names)):
@@ -82,6 +85,7 @@ if __name__ == "__main__":
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--pairing", choices=PAIRINGS, default="field", help="how the rules pair stops")
     parser.add_argument("--faults", help=f"'none', or some of {','.join(SINGLE + RESTARTS)}")
+    parser.add_argument("--gap", type=float, help="the most seconds between two faults")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--seconds", type=float, default=60)
     parser.add_argument("--prove", action="store_true", help="then corrupt the record for each check")

@@ -19,7 +19,7 @@ CARRIERS, CRANES = [*HOMES][:4], [*HOMES][4:]
 OWNERS = {it.replace("carrier", part): it for it in CARRIERS for part in ("wheels", "hoist")}
 OWNERS |= {it.replace("crane", "boom"): it for it in CRANES}
 HOLDERS = [f"{zone}-{n}" for zone in NODES for n in range(3)]
-PEOPLE = [*HOLDERS, "default", "local", "driver", "kicker"]
+PEOPLE = [*HOLDERS, "terminal", "default", "local", "driver", "kicker"]
 PAIRINGS = {"field": 'paired_by = "by"', "sender": 'paired_by = "@sender"', "key": 'key = "by"'}
 
 
@@ -146,7 +146,7 @@ class World:
 
     def resume_everywhere(self, holder: str) -> None:
         """A carrier that has left a stopped zone gets no resume from there, so each also gets its own."""
-        for zone in (it for it in NODES if holder == "default" or holder.startswith(it)):
+        for zone in (it for it in NODES if holder not in HOLDERS or holder.startswith(it)):
             any(self.send(holder, zone, "resume") for _ in range(3))
         for carrier in CARRIERS:
             self.send(holder, carrier, "resume")
@@ -185,7 +185,7 @@ class World:
         while unmoved and now() < since + 25:
             for endpoint in (it for it in unmoved if self.gateways[it].proc.poll() is not None):
                 self.attach(endpoint)
-            for holder in [*HOLDERS, "local", "default"]:
+            for holder in [*HOLDERS, "terminal", "local", "default"]:
                 self.resume_everywhere(holder)
             for endpoint in unmoved:
                 command = dict(to=endpoint, priority="control", release_ms=0, within_ms=2000, brakes=False)
