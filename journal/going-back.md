@@ -19,6 +19,14 @@ Now going back deletes `layouts/`. No newer layout is then left anywhere, the ea
 
 With the same `layouts/`, 0.7.0 carries the token on. So there is nothing to refuse: it was a restore under the newer layout, or under the data's if 0.7.0 could not read the copy.
 
+Three ways were run once each with the real 0.7.0, on three nodes, with a rule applied under 0.8.0 in between:
+
+| `layouts/` | 0.7.0 after going back | The next upgrade |
+|---|---|---|
+| Deleted, as the manual says | A restore, with its own rules | No restore, same rules |
+| Kept, and shared by both releases | A restore, with the newer rule | No restore, with the newer rule |
+| Moved at the upgrade, and left behind | A restore, with its own rules | Refused. Once it was deleted: no restore, same rules. |
+
 0.7.0 had built a refusal first, and dropped it because the cluster then had to be started under 0.6.0 once more. Deleting `layouts/` needs no such start. That was unsafe then, since it hid the restore ([mounts-9](bugs/0.6.0/mounts-9.md)). Now every machine waits for an order after any restart.
 
 The cost: revocations that were made between the upgrade and going back must be made again, unless the key file has them.

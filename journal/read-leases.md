@@ -32,4 +32,6 @@ The cluster key cannot be revoked, so its holder needs no lease. A node knows su
 
 A read that finds no lease is dropped, and its client repeats it after 40 ms. Holding it for the round trip would save that, at the price of a queue.
 
+**Wrong guess:** that a command could tell the cluster's key file from a client's by trying to load it as each. A key may come through a pipe, which can be read only once, and the second try hung. It is now read once.
+
 The cost is in outages: a zone that is cut off with under half of the nodes serves its machines, but its history and topics need the cluster key until it is back.
