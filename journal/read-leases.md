@@ -14,7 +14,7 @@ A node that is cut off cannot hear that a key is revoked, so the key went on rea
 | A lease that each node gets from a quorum when it is read | With a thousand nodes that are all read, each would ask a thousand every 5 s. |
 | **Likewise, but the first three voters lend theirs** | Built. A node borrows what is left of a lender's lease, and asks all voters itself only after 0.4 s. |
 
-With 100 simulated nodes that are all read without a pause, the leases take 235 bytes a second for each node, and none once the reads end (`leases::the_leases_of_many_nodes`).
+In the simulator, with every node read without a pause, the leases take 235 bytes a second for each of 100 nodes, and 242 for each of 1,000. They take none once the reads end (`LAYOUT_NODES`, `leases::the_leases_of_many_nodes`, one run each).
 
 ## Why it is safe
 

@@ -29,4 +29,6 @@ Revocations hold without a vote. For any other change, the way out is to start C
 
 Tests: `layouts::two_of_three_nodes_agree_though_one_has_restarted_since_the_third_died`, and `a_node_that_has_only_restarted_votes_though_another_is_dead` on real processes. `layouts::nor_where_only_processes_end_and_so_may_trust_their_votes` is the storm of old disks with no boots. `layouts::a_machine_that_has_booted_makes_no_majority_with_a_node_that_ran_on` plays both pasts.
 
+Runs: seeds 1000 to 1599 of both storms had no fork, and lost none of 7,082 and 7,926 confirmed revocations.
+
 Cost: one more synced write of 24 bytes for each vote, and one more save at a start.
