@@ -21,30 +21,40 @@ pub(crate) struct Inbound {
     pub priority: Priority,
     /// It is not called accepted: it may not fit beside a group, or it is a member, whose decider does the accepting.
     pub waitlisted: bool,
-    /// How old a client's ordinary message was on arrival, by that client's word. It counts toward no `not_before`, also
-    /// not of a rule that comes while the message waits.
+    /// How old a client's ordinary message was on arrival, by that client's word. Zero stands for at most [`USUAL_AGE`].
     pub claimed_age: Span,
 }
 
+/// Most messages are no older on arrival, so their ages are not logged. A rule that comes later holds them this much longer.
+const USUAL_AGE: Span = Span::millis(100);
+
 impl Inbound {
-    /// For a message that has just arrived.
+    /// For a message that has just arrived. With `has_terms`, a rule may already go by its age.
     #[inline]
     pub(crate) fn new(
         (from, message): (Party, Message),
         priority: Priority,
         waitlisted: bool,
-        now: LowerTime,
+        (now, has_terms): (LowerTime, bool),
     ) -> Self {
-        let claimed_age =
-            if priority == Priority::Safety { Span::ZERO } else { Self::claimed_age(from, &message, now) };
-        Self { message, priority, waitlisted, claimed_age }
+        let age = Self::claimed_age(from, &message, now);
+        let is_logged = priority != Priority::Safety && (has_terms || age > USUAL_AGE);
+        Self { message, priority, waitlisted, claimed_age: if is_logged { age } else { Span::ZERO } }
+    }
+
+    /// The part of its age that counts toward no `not_before`, also not of a rule that has come while it waits.
+    pub(crate) fn unproven_age(&self, from: Party) -> Span {
+        match from {
+            Party::Client(_) if self.claimed_age == Span::ZERO => USUAL_AGE,
+            _ => self.claimed_age,
+        }
     }
 
     /// Nothing shows that a client had sent a message before it arrived.
     #[inline]
     pub(crate) fn claimed_age(from: Party, message: &Message, now: LowerTime) -> Span {
         match from {
-            Party::Client(_) => (now - message.sent.lower).max(Span::ZERO),
+            Party::Client(_) => (now - message.sent.lower).max(Span(1)),
             Party::Shard(_) => Span::ZERO,
         }
     }

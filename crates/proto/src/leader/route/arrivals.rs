@@ -243,7 +243,8 @@ impl Router {
                 return false;
             }
         };
-        let inbound = Arc::new(Inbound::new((party, message), priority, waitlisted, cx.now.lower));
+        let arrival = (cx.now.lower, self.rules.has_terms(message.kind));
+        let inbound = Arc::new(Inbound::new((party, message), priority, waitlisted, arrival));
         let large = self.call(cx, |it, cx| {
             if !is_in_order {
                 stops::fence_earlier(cx, party, &inbound.message, u64::MAX);

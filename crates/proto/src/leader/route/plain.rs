@@ -46,7 +46,8 @@ impl Router {
         });
         let Some(takes) = takes else { return Some(message) };
         let waitlisted = !claims::is_promised(cx.view(), &self.schedule, &message, &claim);
-        let inbound = Arc::new(Inbound::new((id.stream.party, message), priority, waitlisted, cx.now.lower));
+        let inbound =
+            Arc::new(Inbound::new((id.stream.party, message), priority, waitlisted, (cx.now.lower, false)));
         self.set_pace_for(cx, &inbound);
         self.executor.plain.add(PlainMessage { id, inbound, cost, takes, ran: None });
         None
