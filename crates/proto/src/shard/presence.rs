@@ -153,9 +153,8 @@ impl Shard {
         let is_replaced = self.state.attached(line.endpoint).is_some_and(|(_, epoch)| is_successor(epoch));
         let is_received = added.open_lines.get(&line).is_none_or(|&received| received >= number);
         let is_taken = |until| call.is_some_and(|it| is_successor(it.epoch)) || is_received && ended <= until;
-        if fresh.is_some() && intake.is_tripped {
-            Some(true)
-        } else if self.presence.handed.get(&line) == Some(&CommandId { number, ended })
+        if fresh.is_some() && intake.is_tripped
+            || self.presence.handed.get(&line) == Some(&CommandId { number, ended })
             || intake.taken_until.is_some_and(is_taken)
         {
             Some(true)

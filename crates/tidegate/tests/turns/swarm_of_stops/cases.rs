@@ -154,3 +154,16 @@ fn a_slow_turns_safety_move_waits_for_every_shard_that_may_have_stopped_it() {
         assert_eq!(site.record().handed[gate].iter().any(|&(_, told)| is_move(told)), !stops);
     }
 }
+
+#[test]
+fn a_stop_bars_a_running_turn_from_an_endpoint_that_its_actor_has_never_commanded() {
+    let gate = ENDPOINTS.len() - 1;
+    for stops in [false, true] {
+        let mut site = attached(0, "");
+        site.send(0, Sort::Work, plan(300, &[(gate, Way::Control)]), None);
+        site.sim.run_for(millis(50));
+        site.send(0, if stops { Sort::Halt } else { Sort::Beat }, plan(0, &[]), None);
+        site.sim.run_for(secs(1));
+        assert_eq!(site.record().handed[gate].iter().any(|(_, told)| matches!(told, Told::Order(_))), !stops);
+    }
+}
