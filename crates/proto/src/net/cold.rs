@@ -120,7 +120,11 @@ impl Net {
 
 /// The time that a frame's last message has left, and whether it is being sent for the first time.
 fn slack_of(frame: &Frame) -> (Span, bool) {
-    let Frame::Submit(submit) = frame else { return (Span::ZERO, false) };
+    let submit = match frame {
+        Frame::Submit(submit) => submit,
+        Frame::Fan(fan) if let Some(submit) = fan.submit() => submit,
+        _ => return (Span::ZERO, false),
+    };
     let left = submit.items.last().map(|item| item.message.expires() - submit.stamp.moment.upper);
     (left.unwrap_or_default(), left.is_some() && submit.path == Path::All)
 }

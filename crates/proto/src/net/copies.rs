@@ -14,7 +14,7 @@ use crate::wire::Message;
 /// Bounds how much memory a few bytes from the wire can claim.
 const COPIES_MAX: usize = 15;
 
-fn differ_only_in_target(first: &Item, other: &Item) -> bool {
+pub(super) fn differ_only_in_target(first: &Item, other: &Item) -> bool {
     let Item { message, after, large } = first;
     let Message { sender, target: _, kind, payload, sent, deadline, release, group, send_id } = message;
     let theirs = &other.message;

@@ -69,6 +69,7 @@ impl Patience {
                 ToGateway::Trips(_) => brake,
                 _ => Self::on(lane),
             },
+            (Lane::Safety, Frame::Fan(fan)) if fan.submit().is_some() => brake,
             (Lane::Safety, Frame::Submit(submit))
                 if submit.path == Path::All
                     && submit.items.iter().any(|it| it.message.kind != DEFAULT_STOP) =>

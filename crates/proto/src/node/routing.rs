@@ -31,6 +31,17 @@ impl Node {
             let arrived = self.host.handle_detour(from, detour);
             return arrived.into_iter().for_each(|(from, frame)| self.route(from, frame));
         }
+        let frame = match frame {
+            Frame::Fan(fan) => match self.host.handle_fan(from, *fan) {
+                Some(arrived) => arrived,
+                None => return,
+            },
+            Frame::Submit(ref submit) => {
+                self.host.net.note_unfanned(from, submit.stream);
+                frame
+            }
+            _ => frame,
+        };
         if matches!(&frame, Frame::Operation { what, .. } if matches!(**what, Operation::Inquiry(_)))
             && !self.admits_read(from)
         {
@@ -133,6 +144,7 @@ impl Node {
             | Frame::Ping
             | Frame::Pong
             | Frame::Detour(_)
+            | Frame::Fan(_)
             | Frame::Seek(_)
             | Frame::Found(_)
             | Frame::Braked { .. }

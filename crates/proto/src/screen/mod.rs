@@ -6,7 +6,10 @@ use crate::{
     Address, Cluster, ENVELOPE_BYTES_MAX, GROUP_MEMBERS_MAX, HORIZON, Peer, Reason,
     brake::FromGateway,
     group::{GroupMembership, GroupMessage},
-    net::frame::{Download, Frame, Item, Run, StreamId, Submit},
+    net::{
+        fan::Fan,
+        frame::{Download, Frame, Item, Run, StreamId, Submit},
+    },
     operations::Operation,
     stream::{Party, SEQ_MAX, Sieve, Status, Track},
 };
@@ -42,6 +45,16 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
         Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Layout(_) => true,
         Frame::Operation { what, .. } => {
             matches!(**what, Operation::Order(_) | Operation::Inquiry(_) | Operation::CutRequest { .. })
+        }
+        Frame::Fan(fan) => {
+            let Fan::Out { pass, stops } = &**fan else { return false };
+            pass.relays.iter().all(|relay| (relay.0 as usize) < cluster.nodes.len())
+                && stops.is_well_formed()
+                && stops
+                    .clone()
+                    .into_submits()
+                    .iter()
+                    .all(|(_, it)| sends(&it.stream) && is_sound(it, cluster))
         }
         // What it carries is screened where it arrives.
         Frame::Detour(detour) => {

@@ -87,4 +87,5 @@ mod topics;
 mod uneven;
 mod vacating;
 mod wide_groups;
+mod wide_stops;
 mod witnesses;

@@ -1,0 +1,218 @@
+//! A stop to many shards goes through two relays in each zone.
+
+use std::{cell::Cell, rc::Rc, sync::Arc};
+
+use tidegate_proto::{rules::Rules, *};
+use tidegate_sim::Conditions;
+
+use crate::{lab::*, puppet::*};
+
+const ZONE: u32 = 8;
+const ALL: u32 = 9 * ZONE;
+/// The one with a gateway. None of its replicas is a relay.
+const MACHINE: ActorId = ActorId { shard: ShardId(2 * (ZONE + 4)), slot: 0 };
+/// Of its zone.
+const RELAYS: [u32; 2] = [ZONE, ZONE + 1];
+
+/// No shard has both of a zone's first two nodes.
+fn zoned(nodes: u32) -> Cluster {
+    let mut cluster = cluster(nodes);
+    (0..)
+        .zip(&mut cluster.nodes)
+        .for_each(|(node, spec): (u32, _)| spec.zone = format!("zone-{}", node / ZONE));
+    for (home, shard) in (0..).map(|shard: u32| shard / 2).zip(&mut cluster.shards) {
+        shard.members = [0, 2, 6].map(|step| NodeId(home / ZONE * ZONE + (home + step) % ZONE));
+    }
+    cluster
+}
+
+fn in_terminal(test: impl Fn(&mut Lab)) {
+    let lab = Lab::new(1, |setup| {
+        let mut cluster = zoned(ALL);
+        (cluster.endpoints[0].shards, cluster.endpoints[0].actor) = (vec![MACHINE.shard], Some(MACHINE));
+        let (default, sets) = ([0; 4][..].into(), Vec::new());
+        let trip = TripSpec {
+            actor: MACHINE,
+            endpoint: GATEWAY,
+            stop: STOP,
+            default,
+            has_default: false,
+            resume: RESUME,
+            sets,
+        };
+        setup.rules = Arc::new(Rules::default().with_trips([trip].into_iter().collect()));
+        setup.cluster = Arc::new(cluster);
+    });
+    lab.run(|lab| {
+        lab.run_for(Span::secs(2));
+        test(lab)
+    });
+}
+
+fn machines() -> impl Iterator<Item = ActorId> {
+    (0..ALL).map(|home| carrier(home, 0))
+}
+
+fn braked(lab: &Lab, sent: &Sent) -> bool {
+    lab.journal(lab.client)
+        .braked
+        .iter()
+        .any(|&(at, braked)| braked == (sent.ticket, MACHINE) && at <= sent.at + ms(20))
+}
+
+fn cut(lab: &mut Lab, is_cut: impl Fn(Peer, Peer) -> bool + 'static) -> tidegate_sim::Impairment {
+    lab.impair_each(move |from, to| Conditions { loss: f64::from(is_cut(from, to)), ..Conditions::PERFECT })
+}
+
+#[test]
+fn its_sender_speaks_to_two_nodes_of_each_zone_and_hears_who_has_braked() {
+    in_terminal(|lab| {
+        lab.attach_gateway();
+        let (client, sent_by_client) = (Peer::Client(lab.client), Rc::new(Cell::new(0)));
+        let is_no_relay = |peer| matches!(peer, Peer::Node(node) if node.0 % ZONE >= 2);
+        let others =
+            cut(lab, move |from, to| from == client && is_no_relay(to) || to == client && is_no_relay(from));
+        let count = sent_by_client.clone();
+        lab.tamper(move |from, _, bytes| {
+            count.set(count.get() + u32::from(from == client && bytes.len() > 64))
+        });
+        let sent = lab.send_stop(machines());
+        lab.expect_on_time(&sent);
+        lab.run_to(sent.at + ms(20));
+        assert!(braked(lab, &sent));
+        assert_eq!(sent_by_client.get(), 2 * ALL / ZONE);
+        lab.heal(others);
+    });
+}
+
+#[test]
+fn a_machine_whose_gateway_is_cut_off_is_not_said_to_have_braked() {
+    in_terminal(|lab| {
+        let gateway = lab.attach_gateway();
+        lab.partition([Peer::Client(gateway)]);
+        let sent = lab.send_stop(machines());
+        lab.expect_on_time(&sent);
+        lab.run_for(ms(100));
+        assert!(lab.journal(lab.client).braked.is_empty());
+    });
+}
+
+#[test]
+fn it_is_on_time_though_either_relay_or_both_have_just_died() {
+    for dead in [&RELAYS[..1], &RELAYS[1..], &RELAYS] {
+        in_terminal(|lab| {
+            lab.attach_gateway();
+            dead.iter().for_each(|&relay| lab.kill(node(relay)));
+            for _ in 0..3 {
+                let sent = lab.send_stop(machines());
+                lab.expect_on_time(&sent);
+                lab.run_for(ms(150));
+                assert!(braked(lab, &sent), "{dead:?}");
+            }
+        });
+    }
+}
+
+#[test]
+fn it_is_on_time_though_its_sender_hears_no_relay() {
+    in_terminal(|lab| {
+        let client = Peer::Client(lab.client);
+        let deaf = cut(lab, move |from, to| to == client && RELAYS.map(node).contains(&from));
+        let sent = lab.send_stop(machines());
+        lab.expect_on_time(&sent);
+        lab.heal(deaf);
+    });
+}
+
+#[test]
+fn a_zone_that_is_cut_off_is_reported_and_holds_back_no_other() {
+    in_terminal(|lab| {
+        let zone = 2 * ZONE..3 * ZONE;
+        let apart = lab.partition(zone.clone().map(node));
+        let sent = lab.send_stop(machines());
+        lab.run_for(ms(12));
+        for home in (0..ALL).filter(|home| !zone.contains(home)) {
+            assert!(matches!(lab.reports(&sent, home as usize).last(), Some((_, Outcome::Delivered(_)))));
+        }
+        let outcomes = lab.outcomes(&sent);
+        assert!(zone.into_iter().all(|home| matches!(outcomes[home as usize], Outcome::Unconfirmed { .. })));
+        lab.heal(apart);
+        lab.run_for(Span::secs(2));
+    });
+}
+
+#[test]
+fn a_later_message_that_goes_straight_does_not_pass_it() {
+    in_terminal(|lab| {
+        let late = Conditions { delay: ms(1), ..Conditions::PERFECT };
+        lab.impair_each(move |_, to| if RELAYS.map(node).contains(&to) { late } else { Conditions::PERFECT });
+        let before = lab.send_note(carrier(ZONE + 5, 0), control(100));
+        let stop = lab.send_stop(machines());
+        lab.run_for(Span::micros(300));
+        let resume = lab.letter(Address::Actor(MACHINE), STOP, 4);
+        let after = [
+            lab.send(&resume, terms(Priority::Safety, 20)),
+            lab.send_note(carrier(ZONE + 5, 0), control(20)),
+        ];
+        // The lab's audit checks the order of the turns.
+        [before, stop].iter().chain(&after).for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+#[test]
+fn a_copy_that_paused_relays_have_kept_does_not_run_late() {
+    in_terminal(|lab| {
+        let client = Peer::Client(lab.client);
+        let straight =
+            cut(lab, move |from, to| from == client && (ZONE + 2..2 * ZONE).any(|it| node(it) == to));
+        RELAYS.into_iter().for_each(|relay| lab.pause(node(relay)));
+        let sent = lab.send_stop(machines());
+        lab.run_for(ms(25));
+        RELAYS.into_iter().for_each(|relay| lab.resume(node(relay)));
+        let outcome = &lab.outcomes(&sent)[ZONE as usize + 4];
+        assert!(matches!(outcome, Outcome::Refused(_)), "{outcome:?}");
+        lab.heal(straight);
+    });
+}
+
+#[test]
+fn a_relay_lends_a_client_no_rights() {
+    in_terminal(|lab| {
+        let name = |home: u32| lab.cluster().shards[2 * home as usize].actors[0].name.clone();
+        let targets = Some((0..ALL).filter(|&home| carrier(home, 0) != MACHINE).map(name).collect());
+        let button = lab.add_client(Grant { targets, ..Grant::everything() });
+        lab.attach_gateway();
+        lab.run_for(ms(500));
+        let stops: Vec<_> = machines().map(|it| lab.stop(it)).collect();
+        let forbidden = stops[ZONE as usize + 4].clone();
+        lab.with_client(button, |it, now| {
+            it.send(now, 0, stops, Together::Independent, terms(Priority::Safety, 20))
+        });
+        lab.run_for(ms(20));
+        let delivered = lab
+            .journal(button)
+            .reports
+            .iter()
+            .filter(|it| matches!(it.1.outcome, Outcome::Delivered(_)))
+            .count();
+        assert_eq!(delivered, ALL as usize - 1);
+        assert!(lab.turn_of(&forbidden).is_none() && lab.journal(button).braked.is_empty());
+    });
+}
+
+#[test]
+fn an_actor_stops_every_machine_with_copies_of_one_letter() {
+    in_terminal(|lab| {
+        let (alarm, stop) = (lab.stop(carrier(5, 1)), lab.stop(MACHINE));
+        let all = || (0..ALL).flat_map(|home| [carrier(home, 2), carrier(home, 3 + home % 2)]);
+        let copies: Vec<_> = all().map(|to| Letter { to: Address::Actor(to), ..stop.clone() }).collect();
+        let sent = copies.clone();
+        lab.script(&alarm, move |turn, _| {
+            _ = turn.send(sent.clone(), Together::Independent, terms(Priority::Safety, 20))
+        });
+        lab.send(&alarm, terms(Priority::Safety, 20));
+        lab.run_for(ms(200));
+        assert_eq!(lab.reports_to(carrier(5, 1)), []);
+        assert!(copies.iter().all(|copy| lab.turn_of(copy).is_some()));
+    });
+}
