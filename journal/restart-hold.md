@@ -53,6 +53,16 @@ The price: a shared endpoint takes no move until each of its equipment shards ha
 - **A second election at a first start is no restart.** A member that misses the first entry asks for one, and an outside test (a model) saw a new cluster held for that in 1 of about 15 starts on busy cores. The first winner now remembers the other members' processes, and holds nothing while those are the same. "No turn has run yet" would be the wrong test, since disks can go back to just that state.
 - **The simulator plays an operator.** Without one, 88 of about 1,300 simulated tests fail, since they restart shards to test other things.
 
+## The swarm
+
+`restart_swarm.rs` draws outages of two or three nodes, marked and unmarked rollbacks, a third node that missed the last stop, and orders that the network brings again. It fails if a gateway is handed a move between a restart and its order, and, until a disk has gone back, if the order starts a stopped machine or leaves a running one still.
+
+With the hold taken out, which is how 0.7.0 behaves, a machine restarted by itself in 185 of 200 seeds. The test suite keeps a like control, in which each hold ends at once.
+
+It found one bug, in about one seed of 1,000. When the same disks were put back twice and the time was lost, both starts gave their first "go safe" the same number and the same time. The gateway took the second for a repeat, so it did not learn of the hold, and another shard drove a shared belt. The leap of the clock after a blackout now has up to a millisecond that is drawn from the term, and a gateway heeds a hold's "go safe" even if it seems a repeat.
+
+The swarm's first judge was wrong. It failed 33 seeds among the first several hundred, since it counted a shard as held while that still waited for an operator to choose among its disks. Until a shard has restarted, other shards command its shared endpoints for up to 10 s, as in any outage.
+
 ## The fault model
 
 Each counted turn is on two disks. If both go back, nothing in the shard has it, and if an operator says that live nodes are gone, no packet can contradict that. The manuals of etcd, TigerBeetle and TiDB promise no more. So these notes are limits now, each with its proof: [rollbacks-1](bugs/0.6.0/rollbacks-1.md), [tokens-1](bugs/0.6.0/tokens-1.md), [mounts-1](bugs/0.6.0/mounts-1.md), [admitted-9](bugs/0.6.0/admitted-9.md), [admitted-12](bugs/0.6.0/admitted-12.md), [applying-13](bugs/0.6.0/applying-13.md), [history-5](bugs/0.6.0/history-5.md), [recovery-5](bugs/recovery-5.md) and [closing-1](bugs/0.6.0/closing-1.md).

@@ -75,10 +75,10 @@ impl Holds {
     }
 }
 
-/// Whether these commands bring a hold's "go safe", or skip a command that may have been one.
+/// Whether these commands bring a hold's "go safe", or skip a command that may have been one. A number that
+/// the gateway has had counts too, since a shard that has gone back uses it again.
 pub(super) fn may_begin_hold(gate: &Gate, shard: ShardId, word: &Commands) -> bool {
     let next = gate.received(ActorId { shard, slot: word.slot }) + 1;
-    let mut news = (word.first..).zip(&word.commands).filter(|&(number, _)| number >= next);
     word.first > next && word.commands.first().is_none_or(|it| !it.opens_epoch)
-        || news.any(|(_, it)| begins_hold(it.kind, &it.payload))
+        || word.commands.iter().any(|it| begins_hold(it.kind, &it.payload))
 }

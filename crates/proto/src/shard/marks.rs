@@ -16,8 +16,9 @@
 //! between the two entries. So a mark holds its reading with its entry's width taken out, and the winner puts its
 //! own last entry's in.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, hash::BuildHasher};
 
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use super::Shard;
@@ -320,10 +321,12 @@ impl Shard {
         let least = Timeline::new(since, logged, drift_ppm).at(now).lower;
         let readings: Vec<_> =
             self.readings().map(|it| parted(it.timeline(drift_ppm).at(now), width(logged))).collect();
+        // The same disks may be restored twice. Gateways tell safety commands apart by their times, so those must differ.
+        let drawn = Span((FxBuildHasher.hash_one(self.replica.term()) % 1_000_000) as i64);
         match narrowest(&readings, logged, least) {
             Some(moment) => (moment, after_full_stop.then_some(stopped)),
             None => (
-                Moment { upper: logged.upper + BLACKOUT, lower: least },
+                Moment { upper: logged.upper + BLACKOUT + drawn, lower: least },
                 Some(Outages { time_lost: Some(logged), ..stopped }),
             ),
         }
