@@ -1,0 +1,65 @@
+# Checking 0.8.0's rules on records
+
+0.8.0 adds three rules that a machine's safety rests on: every stop brakes and nothing older follows, no machine restarts by itself, and a
+zone is stopped while any of its stops stands. It also adds ids, topics and the online backup. Their authors test them mostly in the
+simulator. A model that wrote none of that code checked them on real processes, from the manual and the public interfaces.
+[The record check's page](../testing/bugs/records/README.md) says which check judges which promise. All runs shared four cores, two to four
+at a time and often beside a build, so nothing here measures speed.
+
+## Why a new list of rounds
+
+The witness already had gateways, so the first plan was to add the three rules to it. Two things spoke against that. Its stop handler always
+sends a brake and its cranes have one endpoint each, which leaves out most of rule 1. And it finds the turns that counted by following each
+actor's last state backwards, which fails once disks go back unnoticed: the very case that rule 2 is for.
+
+So `records/machines` trusts no state. Each command carries the time at which its handler began, and the zone that its carrier had surely
+joined. A command that is handed over comes from a turn that counted, so no trace is needed. A button knows only that its stop ran between the
+send and the outcome. The price is that the checks are looser than the promise:
+
+- An older move fails only 500 ms after the stop's outcome, which is the manual's bound for slow confirmations. Each round also prints the latest that it saw.
+- Any resume that a holder has tried ends its stop for the judge, even one that was refused.
+- A stop that two or three disks have lost no longer counts once the operator has given the order.
+- It has no endpoint that two shards share, and no stop that an actor or an alarm raises. The witness has such stops.
+
+A runtime that moved nothing would pass all that. So each round begins and ends by driving every machine, with no order but those that were due.
+
+## Each rule's test fails on 0.7.0
+
+Seed 1, 60 s each, with the same actors built on 37a9d457. A figure is the cases that failed, of those that were judged.
+
+| profile | on 0.7.0 |
+|---|---|
+| `stops` | `move_overtakes_brake` 141 of 621, `stop_never_brakes` 2 of 41, `moves_after_stop` 10 of 1,240 moves. The latest came 1,356 ms after its stop's outcome. |
+| `restarts` | `moves_before_order` 29 of 44 |
+| `buttons` | `joiner_moves` 3 of 50, `moves_after_crash` 1 of 4 |
+
+`joiner_moves` and `moves_after_crash` went on failing on 0.8.0's code until their rules were written, and have not failed since.
+
+## The old checks had fallen behind
+
+The record check still had 0.6.0's rules. Its first four rounds all failed, and one of them had failed so while 0.7.0's own program ran.
+Each excuse below is a sentence of the manual, and is no wider than it.
+
+| check | what it now allows |
+|---|---|
+| `needless_doubt` | A closed interlock or held machine from a restore until the operator's release, which the rounds now give |
+| `needless_supersession`, `false_superseded` | A safety resume gives way to any stop of its actor, and an actor's to a restore. A permit gives way to an edit of its rule's revocations. |
+| `false_superseded` | An ordinary turn's declared stop may leave behind what a safety turn sent up to 50 ms later, and supersede that. |
+| `moves_on_older_restart`, `moves_on_older_permit`, `lost_opening_untold`, `stale_resume` | One turn may plan a stop and a later resume by two timers. |
+
+Upgrades now begin on 0.7.0 and not on 0.5.0, so the exceptions for the time before an upgrade are gone.
+
+## Finds
+
+| find | how | state |
+|---|---|---|
+| [A first start could be held](bugs/first-start-held.md), until an order that nobody expects to give. | `needless_hold`, then `stuck` | Fixed |
+| A first start with a changing set and no gateway yet was unhealthy, with a `stop_failed` for the set's own default stop. | The `status` that `stuck` prints | Fixed |
+
+Neither moves a machine. Both came from checks that the runtime does not refuse too much, which were written only to keep the others honest.
+
+## Wrong guesses
+
+- A permit was `Missed(Superseded)` in a round that had no revocation at all. An `apply` had given its rule another revocation meanwhile, and the manual says that such a rule takes its own start for one. `PastUnknown` would tell the sender more.
+- After two of a shard's machines went back whole while the third ran on, the shard never served again, which looked like a hang. It had noticed its two histories, and waited for `go-on-without` as the manual says. The round's operator now gives that.
+- Reports of groups came up to a second late after a power cut. The manual allows that where a shard has lost the time.
