@@ -1,6 +1,6 @@
 # seats-3: after a restore of copies that were made node by node, a shard waited, though the manual said that it runs
 
-Status: partly fixed
+Status: fixed by `backup` and `restore`; a limit of copies from earlier releases
 
 An independent test of procedures (a model) left it as a lead. `testing/bugs/procedures/fuzz.py 1 45` repeats it, and the simulator met it in 23 of 600 such restores.
 
@@ -17,3 +17,5 @@ Left: if two members were copied before they had their seats, the shard still wa
 Tests, in `crates/sim/tests/contract`: `pasts::copies_that_were_made_one_by_one_start_by_themselves_if_two_members_have_the_shard` waited in 57 of 1,000 seeds without the fix, and in none with it. `pasts::copies_that_were_made_one_by_one_keep_all_from_before_the_first` has copies that nothing shows to be such. Those may wait, and lose nothing.
 
 Cost: none.
+
+Since 0.8.0 the manual's backup is [one cut](../backups.md), which has one set of seats for each shard, and a restore fills exactly those. `a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key` in `crates/tidegate/tests/commands` restores moved seats with no order. The swarm in `crates/tidegate/tests/turns/backups.rs` takes its cuts while nodes fail, and allows no wait. Copies from earlier releases may still wait, and lose nothing by it, as [the manual says](../../docs/backups.md#copies-from-earlier-releases).

@@ -190,6 +190,8 @@ fn main() -> ExitCode {
         a_restore_that_was_interrupted_bars_starts_and_loses_no_old_data,
         a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
         a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key,
+        a_backup_is_restored_after_a_node_and_actors_were_added,
+        a_backup_is_restored_after_one_of_its_nodes_was_retired,
         a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was,
         a_new_button_does_not_wait_for_a_zone_that_its_stop_does_not_touch,
         a_stop_that_waited_for_its_nodes_runs_and_is_reported_late,

@@ -1,6 +1,6 @@
 # tokens-4: a node that is left out of a restore undoes it, if one of its peers starts empty
 
-Status: partly fixed
+Status: fixed by `backup` and `restore`; a limit of copies from earlier releases
 
 Found by an outside test of the fixes for restores (a model). The shard takes the later log, so **a group can be half done** while `status` is healthy. It is the rest of admitted-10.
 
@@ -15,3 +15,5 @@ Test: `going_back::a_node_that_is_left_out_of_a_restore_makes_its_shard_wait_for
 Cost: a byte in each claim. One copied and one empty disk beside an intact one now halt a shard until an order, where they used to cost only a resume.
 
 The test that is expected to fail is that of [mounts-7](mounts-7.md), `so_it_does_in_a_pair_whose_third_member_starts_late`.
+
+What was left is [mounts-7](mounts-7.md), which the identity of a restore ends. `a_node_that_ran_through_a_restore_stops_and_empty_disks_catch_up` and `a_disk_of_an_earlier_restore_has_no_say_after_an_older_backup_is_restored`, in `crates/tidegate/tests/commands`, leave a node out beside restored and empty ones.

@@ -3,14 +3,28 @@
 use std::{cell::Cell, collections::BTreeSet, rc::Rc};
 
 use tidegate_proto::{history::Gap, *};
-use tidegate_sim::{Conditions, Rng};
+use tidegate_sim::{Backup, Conditions, Rng};
 
 use crate::{
     healing::one_zone,
     lab::*,
     seats::{CHANGES, SHARD},
-    topics::{Reader, all_of},
+    send_ids::{Feed, black_out, turns_of},
+    topics::{Reader, all_of, deliver},
 };
+
+pub(crate) fn back_up(lab: &mut Lab) -> Backup {
+    let (_, backup) = lab.begin_backup(Grant::everything());
+    assert!(lab.run_until(Span::secs(10), |_| backup.borrow().is_whole));
+    backup.take()
+}
+
+/// Ends every client, and starts the nodes without waiting for them.
+pub(crate) fn restore(lab: &mut Lab, backup: &Backup) {
+    lab.restore(backup);
+    lab.nodes().for_each(|node| lab.restart(node));
+    lab.replace_client();
+}
 
 fn era(cut: u32, commits: u32) -> u64 {
     u64::from(cut) << 32 | u64::from(commits)
@@ -62,11 +76,8 @@ fn nodes_that_all_restart_are_still_in_the_era_of_their_cut() {
 fn an_accepted_loss_is_a_further_restore_though_its_survivor_has_run_since_the_first() {
     for (missing, new) in [([0, 1], [3, 4]), ([1, 2], [3, 4]), ([0, 1], [3, 1]), ([1, 2], [3, 2])] {
         let (mut lab, missing, new) = (one_zone(1), missing.map(NodeId), new.map(NodeId));
-        let (_, backup) = lab.begin_backup(Grant::everything());
-        assert!(lab.run_until(Span::secs(5), |_| backup.borrow().is_whole));
-        lab.restore(&backup.borrow());
-        lab.nodes().for_each(|node| lab.restart(node));
-        lab.replace_client();
+        let backup = back_up(&mut lab);
+        restore(&mut lab, &backup);
         let reader = Reader::start(&mut lab, all_of("*"));
         let gaps = || Vec::from_iter(reader.stored.borrow().found[&SHARD].iter().map(|(.., found)| *found));
         lab.run_for(Span::secs(3));
@@ -149,4 +160,41 @@ fn a_node_takes_a_cut_that_it_has_missed_from_any_client_that_has_heard_of_it() 
     });
     lab.restart(NodeId(0));
     assert!(lab.run_until(Span::secs(10), |_| has_named_it.get()));
+}
+
+#[test]
+fn ids_and_records_go_back_to_the_cut_together_with_their_turns() {
+    let mut lab = Lab::new(1, |_| {});
+    let (feed, [early, late]) = (Feed::start(&mut lab), [0, 1].map(|slot| lab.note(planner(0, slot))));
+    feed.deliver(&mut lab, "early", &early);
+    let kept = deliver(&mut lab, planner(0, 0), "moves", 100_000);
+    let backup = back_up(&mut lab);
+    feed.deliver(&mut lab, "late", &late);
+    deliver(&mut lab, planner(0, 0), "moves", 0).unwrap();
+
+    restore(&mut lab, &backup);
+    lab.await_settled(Span::secs(10));
+    assert_eq!([&early, &late].map(|it| turns_of(&mut lab, it)), [1, 0]);
+    let (feed, reader) = (Feed::start(&mut lab), Reader::start(&mut lab, all_of("*")));
+    feed.deliver(&mut lab, "early", &early);
+    feed.deliver(&mut lab, "late", &late);
+    assert_eq!([&early, &late].map(|it| turns_of(&mut lab, it)), [1, 1]);
+    lab.run_for(Span::secs(1));
+    assert_eq!(reader.found(ShardId(1)), [kept, Err(Gap::Restored)]);
+}
+
+#[test]
+fn a_blackout_at_any_moment_of_a_restores_first_election_tells_readers_once() {
+    let mut lab = one_zone(1);
+    let backup = back_up(&mut lab);
+    for micros in (0..6_000).step_by(250) {
+        restore(&mut lab, &backup);
+        assert!(lab.run_until(Span::secs(10), |world| !world.leaders(SHARD).is_empty()));
+        lab.run_for(Span::micros(micros));
+        black_out(&mut lab, ms(10));
+        lab.await_settled(Span::secs(10));
+        let reader = Reader::start(&mut lab, all_of("*"));
+        lab.run_for(ms(300));
+        assert_eq!(reader.found(SHARD), [Err(Gap::Restored)], "{micros} µs after the election");
+    }
 }

@@ -10,6 +10,7 @@ use tidegate_proto::{
 };
 
 use crate::{
+    backups,
     lab::*,
     puppet::*,
     restore::{back_up, restore},
@@ -269,6 +270,43 @@ fn a_reader_gets_each_stop_once_however_often_the_shard_is_restored() {
         }
         assert_eq!(reader.gaps.len(), 3, "{:?}", reader.gaps);
     });
+}
+
+/// The reader cannot say that it shares the first restore, so it goes back there: vaults-3.
+#[test]
+fn a_reader_that_followed_a_restore_which_was_given_up_loses_no_stop_and_is_told_of_repeats() {
+    let lab = &mut Lab::new(1, |_| {});
+    let stop = |lab: &mut Lab| {
+        lab.send_stop([MACHINE]);
+        lab.run_for(ms(100));
+    };
+    let go_back = |lab: &mut Lab, backup| {
+        backups::restore(lab, &backup);
+        lab.await_settled(Span::secs(10));
+        lab.run_for(Span::secs(1));
+    };
+    stop(lab);
+    let sunday = backups::back_up(lab);
+    go_back(lab, sunday);
+    stop(lab);
+    let monday = backups::back_up(lab);
+    stop(lab);
+    let tuesday = backups::back_up(lab);
+    go_back(lab, tuesday);
+    let mut reader = Reader::new(lab);
+    reader.read_on(lab, Freshness::Current);
+    assert_eq!(
+        std::mem::take(&mut reader.happened).iter().filter(|it| matches!(it, Happened::Restored)).count(),
+        2
+    );
+
+    go_back(lab, monday);
+    stop(lab);
+    reader.client = Reader::new(lab).client;
+    reader.read_on(lab, Freshness::Current);
+    let counting = stops_that_count(lab);
+    assert!(counting.len() == 3 && matches!(reader.gaps[..], [Gap::Rewritten(_), ..]), "{counting:?}");
+    assert_eq!(reader.delivered(), counting[1..]);
 }
 
 #[test]

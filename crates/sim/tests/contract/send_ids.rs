@@ -49,7 +49,7 @@ impl Feed {
     }
 
     #[track_caller]
-    fn deliver(self, lab: &mut Lab, id: &str, letter: &Letter) -> Age {
+    pub(crate) fn deliver(self, lab: &mut Lab, id: &str, letter: &Letter) -> Age {
         match self.try_once(lab, id, letter) {
             Outcome::Delivered(age) => age,
             other => panic!("{other:?}"),
@@ -57,7 +57,7 @@ impl Feed {
     }
 }
 
-fn turns_of(lab: &mut Lab, letter: &Letter) -> usize {
+pub(crate) fn turns_of(lab: &mut Lab, letter: &Letter) -> usize {
     let Address::Actor(actor) = letter.to else { unreachable!() };
     let cause = Cause::Message(note_of(&letter.payload));
     lab.history(actor).body.iter().filter(|seen| seen.cause == cause).count()

@@ -80,7 +80,7 @@ impl Reader {
         Self { client, wanted, stored }
     }
 
-    fn found(&self, shard: ShardId) -> Vec<Found> {
+    pub(crate) fn found(&self, shard: ShardId) -> Vec<Found> {
         self.stored.borrow().found.get(&shard).into_iter().flatten().map(|(.., found)| *found).collect()
     }
 }
@@ -97,7 +97,7 @@ fn publishing(lab: &mut Lab, to: ActorId, topic: &'static str, bytes: usize) -> 
     letter
 }
 
-fn deliver(lab: &mut Lab, to: ActorId, topic: &'static str, bytes: usize) -> Found {
+pub(crate) fn deliver(lab: &mut Lab, to: ActorId, topic: &'static str, bytes: usize) -> Found {
     let letter = publishing(lab, to, topic, bytes);
     let sent = lab.send(&letter, control(300));
     lab.expect_delivered(&sent);

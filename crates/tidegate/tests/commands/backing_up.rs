@@ -353,3 +353,53 @@ pub(crate) fn a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was(site: &S
     site.fails("backup backup --timeout 0", "no backup was taken");
     assert!(fs::read(site.path("backup")).unwrap() == last && !site.path("backup.partial").exists());
 }
+
+pub(crate) fn a_backup_is_restored_after_a_node_and_actors_were_added(site: &Site) {
+    drop(back_up(site));
+    site.append_fourth_node();
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), file + "[[actors]]\ntype = 'planner'\ncount = 4\n").unwrap();
+    let nodes = four_nodes(site);
+    assert_eq!(notes_with(site, 3), [1, 2, 3]);
+    drop(nodes);
+    let said = site.run("restore backup").unwrap();
+    assert!(said.contains("node-3 is restored") && said.contains("added since the backup"), "{said}");
+    let _nodes = start(site, 0..4);
+    assert_eq!(notes_with(site, 4), [1, 4]);
+    follow_advice_until_healthy(site);
+}
+
+pub(crate) fn a_backup_is_restored_after_one_of_its_nodes_was_retired(site: &Site) {
+    site.append_fourth_node();
+    let mut nodes = Vec::from(four_nodes(site));
+    notes_with(site, 1);
+    site.run("backup backup").unwrap();
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(
+        site.path("cluster.toml"),
+        file.replace("name = \"node-0\"\n", "name = \"node-0\"\nretired = true\n"),
+    )
+    .unwrap();
+    site.run("apply").unwrap();
+    notes_with(site, 2);
+    nodes.clear();
+    assert!(site.run("restore backup").unwrap().contains("now retired: node-0"));
+    let _nodes = start(site, 1..4);
+    follow_advice_until_healthy(site);
+    assert_eq!(notes_with(site, 3), [1, 3]);
+}
+
+fn follow_advice_until_healthy(site: &Site) {
+    eventually(|| {
+        let status = status(site);
+        let is_order = |it: &&str| it.starts_with("go-on-without node-");
+        if let Some(order) = status.split('`').map(|it| it.trim_start_matches("tidegate ")).find(is_order) {
+            _ = site.run(&format!("{order} --timeout 5"));
+        }
+        ["machines", "restart", "shards"]
+            .into_iter()
+            .for_each(|it| _ = site.run(&format!("release {it} --timeout 1")));
+        eprintln!("{status}");
+        site.run("status").is_ok()
+    });
+}

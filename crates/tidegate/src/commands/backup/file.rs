@@ -7,7 +7,7 @@ use std::{
     fmt,
     fs::{self, File},
     io::{self, BufRead, BufReader, Read, Seek, Write},
-    os::unix::fs::OpenOptionsExt,
+    os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
     time::SystemTime,
 };
@@ -63,7 +63,14 @@ impl Draft {
         let path = target.with_added_extension("partial");
         let file = File::options().create(true).write(true).truncate(false).mode(0o600).open(&path);
         let lock = FileLock::try_take(file.into_diagnostic()?);
-        Ok(Self { path, lock: lock.map_err(|_| miette!("another backup is writing to it"))? })
+        // The other backup may have finished between the opening and the lock.
+        let draft = lock.ok().map(|lock| Self { path, lock }).filter(Self::has_its_name);
+        draft.ok_or_else(|| miette!("another backup is writing to it"))
+    }
+
+    fn has_its_name(&self) -> bool {
+        let inodes = [fs::metadata(&self.path), self.lock.file().metadata()].map(|it| it.map(|it| it.ino()));
+        matches!(inodes, [Ok(named), Ok(own)] if named == own)
     }
 
     /// Begins anew.
@@ -89,7 +96,9 @@ impl Draft {
 
 impl Drop for Draft {
     fn drop(&mut self) {
-        _ = fs::remove_file(&self.path);
+        if self.has_its_name() {
+            _ = fs::remove_file(&self.path);
+        }
     }
 }
 
@@ -204,7 +213,7 @@ impl<'a> Reader<'a> {
             });
             match self.record()? {
                 Piece::Shard(cut) => {
-                    let state = is_wanted(&cut).then(Vec::new);
+                    let state = is_wanted(&cut).then(|| Vec::with_capacity(cut.bytes as usize));
                     unfinished.insert(cut.shard, Unfinished { cut, length: 0, state });
                 }
                 Piece::Part(shard, part) => {
