@@ -63,4 +63,6 @@ A disk counts as a copy until it sees a commit. So a second election just after 
 
 The earlier tree remembered, for each run of a node, the elections that had weighed its copy. A crash between the election and its commit still told actors twice. Now the disk itself notes the stem of the election that took it for part of a restore. If the candidate's log has entries of that stem, the first of them has the restore, and that disk raises no doubt again. Whatever puts the disk in doubt anew clears the note: a start on a copy, damage, a log that is set aside, or an order to go on alone. The swarm is strict again.
 
+A test that cuts the power at each quarter of a millisecond after that election found a halt too. The leader had seen the commit and was no copy any more, while both followers still were, with shorter logs. That looked like a node that was left out of a restore, and the shard waited for an operator. The same note ends it: a disk that this log's own election has weighed only lags.
+
 The actors' hook reuses the first turn: the actor counts as not started. That already holds back plain messages, timers and groups. A timer would have come after some of them.

@@ -60,8 +60,10 @@ impl Replica {
             ((is_copy || is_lost) && last.index < later.log.last.index).then_some(is_copy)
         };
         let seated = all.iter().filter(|(other, ..)| other != node);
-        let seated =
-            seated.map(|(other, _, it)| judge(it.is_copy, self.has_lost_data(*other, it), it.log.last));
+        let seated = seated.map(|(other, _, it)| {
+            judge(it.is_copy, self.has_lost_data(*other, it), it.log.last)
+                .filter(|_| !it.was_weighed_for(&later.log))
+        });
         // One bad disk must not make a pair wait, so the member that is out counts only if it has been heard.
         let out = self.seats.out().map(|node| {
             let &(is_copy, last) = self.rivals.gone_back.get(&node)?;

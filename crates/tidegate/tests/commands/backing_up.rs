@@ -399,7 +399,6 @@ fn follow_advice_until_healthy(site: &Site) {
         ["machines", "restart", "shards"]
             .into_iter()
             .for_each(|it| _ = site.run(&format!("release {it} --timeout 1")));
-        eprintln!("{status}");
         site.run("status").is_ok()
     });
 }
