@@ -63,7 +63,7 @@ impl Backup {
         let (client, mut said) = (Client::start(&block_on(layout.fetch_running(&key))?, key)?, None);
         let mut first_setback = None;
         let (shards, state_bytes) = loop {
-            let (version, _) = Amender::new(&client, secs(10)).newest().map_err(|why| {
+            let (version, _) = Amender::new(&client, patience.max(secs(5))).newest().map_err(|why| {
                 let help = "`status` says what each shard needs";
                 miette::miette!(
                     help = help,
@@ -110,7 +110,7 @@ fn try_once(client: &Client, version: &Version, mut writer: Writer<'_>) -> io::R
     client.with_protocol(Lane::Prompt, |client, now| client.begin_backup(now));
     let (mut shards, mut state_bytes, mut progress) = (0, 0, Progress::new());
     loop {
-        progress.tell(|| format!("Fetching shard {shards} of {all}, {} so far.", size(state_bytes)));
+        progress.tell(|| format!("Fetching: {shards} of {all} shards, {} so far.", size(state_bytes)));
         let piece = match client.with_protocol(Lane::Lazy, |client, _| client.poll_backup()) {
             Some(Ok(piece)) => piece,
             Some(Err((shard, setback))) => return Ok(Try::Failed(format!("shard {} {setback}", shard.0))),
