@@ -33,7 +33,7 @@ def cluster_file(options: argparse.Namespace) -> str:
         f'[[node]]\nname = "node-{number}"\naddress = "127.0.0.1:{options.port + 3 * number}"\n'
         for number in range(options.nodes)
     )
-    return f'version = 1\n{nodes}[[actors]]\ntype = "rig"\ncount = {options.actors}\n'
+    return f'version = 1\n{nodes}[[actors]]\ntype = "rig"\ncount = {options.actors}\nequipment = true\n'
 
 
 def main() -> int:
