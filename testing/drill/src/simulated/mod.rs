@@ -9,7 +9,7 @@ use std::{path::Path, time::Duration};
 
 use anyhow::Result;
 use tidegate_check::{FileSink, Sink};
-use tidegate_proto::{Grant, NodeId, Span};
+use tidegate_proto::{NodeId, Span};
 use tidegate_scenario::{Effect, Incident, Scenario, Step};
 use tidegate_sim::Backup;
 
@@ -63,7 +63,7 @@ fn play(
                     stage.older_disks.insert((index, node), stage.world.copy_disk(NodeId(node)));
                 }
             }
-            Cue::Backup => backups.push(stage.world.begin_backup(Grant::everything()).1),
+            Cue::Backup => backups.push(stage.begin_backup()),
             Cue::Step(Step::Begin(index)) => {
                 let (effect, nodes) = (incidents[index].effect, incidents[index].nodes(|| stage.busiest()));
                 progress.struck(effect, &nodes);
