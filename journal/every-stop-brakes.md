@@ -39,6 +39,8 @@ The price: a stop that sends an endpoint nothing now brakes it, a gentle stop mu
 | [A watchdog's stop](bugs/0.7.0/lasts-8.md) waited behind an older move. | A test expected a move after its shard had restarted, which the hold after a restart now forbids. Its new control has no restart, and the same case with a stop then moved. | Alarms are marked as turns are. |
 | [No gateway](bugs/0.7.0/lasts-9.md) meant no "go safe". | Reading. We had reasoned that the next gateway starts safe, but it must also know which moves are older. | No exception. |
 | A stop in a group was reported late at a prompt gateway. | Reading, and then a test with a partner that takes 200 ms. | Its 50 ms run from the group's deadline. Dating it when the turn counts would be tighter, but that change of state carries no time. |
+| [A slow turn's safety move](bugs/0.7.0/lasts-10.md) outlived another actor's stop. | The swarm below. | Its 100 ms run from the turn's start. |
+| A first start was unhealthy, since a new set's own stop found no gateway. | An outside test (a model). | The runtime's "go safe" is no failure at an endpoint that has never had a gateway, unless it answers a trip that was sent. |
 | `history` showed a late "go safe" as delivered. | Reading. | Old records call every one expired, so one that "expired" within 50 ms is still shown as delivered. |
 
 The table of each stop's first entry went, since a stopped actor's last command on any line is now its stop's or later. The search of all endpoints stays for holds and failed alarms, which are rare. A stop searches only while its actor has no line.
@@ -52,3 +54,37 @@ A gateway that heard nothing for 2 s after a blackout was [the simulator's fault
 `pairs_of_turns` runs 6,450 pairs of turns against gateways that are prompt, busy or cut off. At 37a9d457 it found 1,016 old moves and 930 lost brakes, and with the rule none.
 
 `swarm_of_stops` draws 60 messages for three actors in two zones, with own, neighbours' and shared endpoints, groups, slow turns, held commands and trips. A third of the seeds have no fault. A third have gateways that are busy, paused, cut off, crashed or gone, and the rest also lose nodes and power. Its judge reads only when handlers ran and what gateways were handed, in true time. Both are in `crates/tidegate/tests/turns`.
+
+| Seeds | Result |
+|---|---|
+| 7,000,000 to 7,002,999 | One failed, 7002442. It was a real gap: [lasts-10](bugs/0.7.0/lasts-10.md). |
+| 8,000,000 to 8,002,999, with that fixed | None failed, in 84,443 checks of a stop's brake, 331,994 of older commands, 167,342 that the brake came first, and 14,848 of closings. |
+
+To see that it can fail, we turned parts of the rule off in a scratch build, and ran seeds 0 to 39. It was not run on 37a9d457 itself. With all five off, the runtime acts as that did, but for the first fix of books-6.
+
+| Turned off | Seeds of 40 that failed |
+|---|---|
+| All five parts below | 39, breaking all four promises |
+| "Go safe" first | 39 |
+| A permitted turn's commands are ordinary | 14 |
+| A stop's commands wait behind no others | 3 |
+| Safety commands need confirmation | 3 |
+| A running turn is barred | 0. "Go safe" bars it too, except at an endpoint that the actor has never commanded. That case has a scripted test. |
+
+The older `gateway_swarm` passed seeds 1,000 to 1,089. The thirteen scripts pass on real processes, as do their controls.
+
+### The main job
+
+One real run of `two-zones-equipment` with the first form had 201 stops that did not brake, where 0.7.0 has about 100. A stop counts so if any of its machines' gateways was late, even one that the scenario had killed or paused. So we looked at `braked` in the JSON report, which leaves those gateways out.
+
+| Run | Stops | Did not brake | Of those, at a gateway that was not struck | Slowest other brake |
+|---|---|---|---|---|
+| Simulated, seed 1 | 6,084 | 92 | 0 | not kept |
+| Simulated, seed 2 | 5,992 | 111 | 0 | 4.2 ms |
+| Simulated, seed 3 | 5,980 | 85 | 0 | 4.1 ms |
+| Real, cut to 6 nodes, 30 gateways and only stops and lifts, with the same faults, on 4 cores | 6,084 | 97 | 0 | 11.1 ms |
+| Real and whole, on those 4 cores | 6,084 | 5,726 | thousands | failed |
+
+The last says only that 20 nodes do not fit on 4 cores: it confirmed no stop in time, and had late reports. In the fourth, 10 stops were confirmed late, at a load average near 70 on 32 cores.
+
+So the 201 was not reproduced, and its cause is still unknown. By reading, that scenario's stops are trips, which always had a command, so the rule adds nothing to them. Our guess is a stall of the host, which would fit that run's lost lifts and late reports.
