@@ -312,7 +312,7 @@ fn hold_a_report(meanwhile: impl Fn(&mut Lab)) {
         lab.run_for(Span::secs(2));
         let body = lab.history(carrier(0, 0)).body;
         let told = body.iter().find(|seen| matches!(seen.cause, Cause::Report { .. })).unwrap();
-        let waited = told.held + told.before_takeover;
+        let waited = told.held() + told.before_takeover();
         let arrived = told.started - waited - lab.turn_of(&trigger).unwrap().started;
         assert!((ms(200)..ms(250)).contains(&arrived), "{arrived:?}: {told:?}");
         longest.set(waited.max(longest.get()));

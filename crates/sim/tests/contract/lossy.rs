@@ -40,7 +40,7 @@ fn wait_for_report(history: &[Seen], (trigger, doomed): &(Letter, Letter)) -> Op
     let sent = history.iter().find(|seen| seen.cause == trigger)?;
     let is_report = |seen: &&Seen| matches!(seen.cause, Cause::Report { returned, .. } if returned == doomed);
     let report = history.iter().find(is_report).expect("it was reported");
-    Some((report.started - sent.started, report.held))
+    Some((report.started - sent.started, report.held()))
 }
 
 #[test]

@@ -21,7 +21,7 @@ fn expect_held(lab: &mut Lab, trigger: &Letter, onward: Letter, then: impl FnOnc
     let (began, body) = (lab.turn_of(trigger).unwrap().started, lab.history(actor).body);
     let told = body.iter().find(|seen| matches!(seen.cause, Cause::Report { .. })).unwrap();
     assert!(told.started - began > ms(70), "nothing was held: {told:?}");
-    assert!((ms(-1)..ms(70)).contains(&(told.started - told.held - began)), "{began:?}: {told:?}");
+    assert!((ms(-1)..ms(70)).contains(&(told.started - told.held() - began)), "{began:?}: {told:?}");
 }
 
 #[test]
@@ -87,7 +87,7 @@ fn a_report_says_how_long_it_waited_behind_a_group_though_the_leader_dies_before
         let body = lab.history(actor).body;
         let told = body.iter().find(|seen| matches!(seen.cause, Cause::Report { .. })).unwrap();
         assert!(told.started - sent.at > ms(400), "nothing was held: {told:?}");
-        let arrived = told.started - told.held - told.before_takeover;
+        let arrived = told.started - told.held() - told.before_takeover();
         assert!((ms(100)..ms(180)).contains(&(arrived - sent.at)), "{sent:?}: {told:?}");
     });
 }
@@ -113,7 +113,7 @@ fn a_report_that_only_waited_for_a_new_leader_was_not_held() {
 
         let body = lab.history(actor).body;
         let told = body.iter().find(|seen| matches!(seen.cause, Cause::Report { .. })).unwrap();
-        assert_eq!(told.held, Span::ZERO);
-        assert!(told.before_takeover > ms(40), "{told:?}");
+        assert_eq!(told.held(), Span::ZERO);
+        assert!(told.before_takeover() > ms(40), "{told:?}");
     });
 }

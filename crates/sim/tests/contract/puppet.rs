@@ -58,10 +58,20 @@ pub(crate) struct Seen {
     pub(crate) timeline: UpperTime,
     pub(crate) payload_bytes: usize,
     pub(crate) latched: bool,
+    /// Only a report has these, so other turns spend one byte on them. Thousands of stops must fit in one latch.
+    waits: Option<(Span, Span)>,
+}
+
+impl Seen {
     /// For a report, how long a group kept it waiting.
-    pub(crate) held: Span,
-    /// And how long it waited under earlier leaders.
-    pub(crate) before_takeover: Span,
+    pub(crate) fn held(&self) -> Span {
+        self.waits.unwrap_or_default().0
+    }
+
+    /// For a report, how long it waited under earlier leaders.
+    pub(crate) fn before_takeover(&self) -> Span {
+        self.waits.unwrap_or_default().1
+    }
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -144,9 +154,9 @@ impl Puppet {
 impl Live for Puppet {
     fn run(&mut self, input: Input<'_>, turn: &mut Turn<'_>) -> Result<(), String> {
         let started = self.program.true_clock.now();
-        let (held, before_takeover) = match input {
-            Input::Report(report) => (report.held, report.before_takeover),
-            _ => (Span::ZERO, Span::ZERO),
+        let waits = match input {
+            Input::Report(report) => Some((report.held, report.before_takeover)),
+            _ => None,
         };
         let (cause, payload_bytes) = match input {
             Input::Message { from, kind: QUERY, .. } => {
@@ -186,8 +196,7 @@ impl Live for Puppet {
             timeline,
             payload_bytes,
             latched,
-            held,
-            before_takeover,
+            waits,
         });
         if let Some(script) = script {
             script(turn, &mut self.state);
