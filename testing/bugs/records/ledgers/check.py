@@ -443,7 +443,8 @@ class Judge:
         if kind == "arm" and any(it[2] < until and since < it[3] for it in edits):
             return True
         any_key = ANY_KEY[kind] | ({"halt"} if is_edited else set()) if kind in ANY_KEY else set()
-        return (kind in ANY_KEY and self.meets_restore(since, until)) or any(
+        # A restore supersedes resumes, and drops every permit.
+        return (kind in (*ANY_KEY, "lock", "arm") and self.meets_restore(since, until)) or any(
             turn is not setter
             and (kind in SHARED_CLOSERS or turn["actor"] == actor)
             and (closer in any_key or key in (None, turn["key"]))

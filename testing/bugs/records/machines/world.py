@@ -92,6 +92,9 @@ class World:
             it: self.cluster.key(it, "--any-target", "--any-kind", "--priority", "safety") for it in PEOPLE
         }
         self.buttons: dict[str, Button] = {}
+        self.in_use = {
+            it: threading.Lock() for it in PEOPLE
+        }  # A button pairs outcomes with sends by their order.
         self.gateways: dict[str, Gateway] = {}
         self.locks: list[threading.Lock] = []
         self.threads: list[threading.Thread] = []
@@ -136,7 +139,8 @@ class World:
         record["resume_after"] = message.get("resume_after_ms", 0) / 1000
         self.record["sends"].append(record)
         how, message = "broadcast" if to in NODES else "to", dict(message, kind=kind, by=by)
-        reports = self.buttons[by].send(to, kind, message, priority, 200, how)
+        with self.in_use[by]:
+            reports = self.buttons[by].send(to, kind, message, priority, 200, how)
         record.update(done=now(), outcomes={it["to"]: it["outcome"] for it in reports if "outcome" in it})
         return {*record["outcomes"].values()} <= {"delivered"}
 
