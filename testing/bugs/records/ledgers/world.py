@@ -116,7 +116,7 @@ class World:
         def read():
             for line in process.stdout:
                 result = json.loads(line)
-                if "line" in result:
+                if "line" in result and "late_ms" not in result:
                     lines[result["line"] - 1]["results"].append(result | {"at": now()})
 
         def post(request, **record):
