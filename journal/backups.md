@@ -66,3 +66,32 @@ The earlier tree remembered, for each run of a node, the elections that had weig
 A test that cuts the power at each quarter of a millisecond after that election found a halt too. The leader had seen the commit and was no copy any more, while both followers still were, with shorter logs. That looked like a node that was left out of a restore, and the shard waited for an operator. The same note ends it: a disk that this log's own election has weighed only lags.
 
 The actors' hook reuses the first turn: the actor counts as not started. That already holds back plain messages, timers and groups. A timer would have come after some of them.
+
+## Results
+
+**The swarm** (`crates/tidegate/tests/turns/backups.rs`) takes each backup among kills, pauses, cuts, lossy links and power cuts of a zone, beside groups, chains of messages and a shared interlock. It then restores it. Seeds 1000 to 1499 passed at 698aa45e, with two backups each: 1,000 restores with no torn group, no turn without its cause, no delivered turn lost, no interlock over its limit, no move before a resume, and each actor told once. CI runs four seeds. With the era taken out of envelopes the same swarm finds torn groups, lost causes and a broken interlock, which a second test requires.
+
+**Telling once.** With the note of the election taken out, the readers' swarm and the test of blackouts both fail, the second at 0.75 ms after the election.
+
+**Beside a load.** Four cores could not carry `two-zones-equipment` on real processes: 1.4% of its stops were on time, in one run with 20 nodes on a host at a load of 200. So the whole scenario ran in the simulator, and a smaller one on real processes: 6 nodes, 20 machines, 50 stops a second and 15% of the other traffic, for 60 s on a tmpfs. None had faults. Each row is one run.
+
+| Run | Backups | Each took | Stops on time | Slowest stop | `position` | `proximity` |
+|---|---|---|---|---|---|---|
+| Simulated, whole, 30 s | 30 | | 2,987 of 2,987 | 4.3 ms | 100% | 99.992% |
+| Real, smaller | none | | 2,995 of 2,995 | 7.5 ms | 100% | 99.990% |
+| The same, up to 1.8 MB | 10 | 0.1 s | 2,995 of 2,995 | 6.9 ms | 100% | 99.987% |
+| The same, 102 MB | 3 | 0.8 to 0.9 s | 2,995 of 2,995 | 9.2 ms | 99.951% | 99.985% |
+
+The last row has 2,000 planners and no control run, so its 0.05% of `position` may or may not be the backups'.
+
+A wrong guess: both real runs with backups had only 62% of their lifts on time, and the control had all. That looked like the backups' doing. Four short runs then showed it once with a backup and once without. It fits a first start that was held by mistake, a bug of that build which was fixed meanwhile; the runs were not repeated on the fix.
+
+Under `peak`, with 200 nodes on one disk, five of seven backups failed then, and that load also collapsed with no backup. That was not run again.
+
+**Sizes and times** are in [the manual](../docs/backups.md#taking-one). A restore of 600 MB in six shards took 555 MB, which is its bound of five shards, so that run does not show the bound's gain.
+
+## Found on the way
+
+- The largest envelope left no room for the proof in its header. Found by reading.
+- A restored directory had no `token.txt`, so its node took it for data of 0.6.0 and kept a former layout. Found by listing a directory after a trial by hand.
+- [vaults-3](bugs/0.6.0/vaults-3.md) was expected to end with the identity, and does not.

@@ -23,6 +23,7 @@ use crate::{
     lock::FileLock,
     roster,
     store::{POOLS, create_directory, name_of},
+    token_files::{INSIDE_FILE, Inside},
 };
 
 /// While it is there, some of the data may be old and some new.
@@ -43,7 +44,7 @@ const FILES: [&str; 12] = [
     "shapes.txt",
     "keepers.txt",
     "appended.txt",
-    "token.txt",
+    INSIDE_FILE,
     STARTED_FILE,
     CREATED_FILE,
     Replacement::RESTORE_RECORD,
@@ -100,6 +101,8 @@ impl Replacement {
         }
         self.add_shard(Pool::Planning, StoredShard { shard: ShardId::REGISTER, ..StoredShard::default() })?;
         mark_copy(&self.draft())?;
+        // Without this file the data would pass for that of 0.6.0.
+        draft.replace(INSIDE_FILE, &Inside { tokens: [None; 2], name: None }.encode(), &[])?;
         identity::claim(&draft, identity)
     }
 

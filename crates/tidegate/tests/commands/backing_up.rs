@@ -79,6 +79,7 @@ pub(crate) fn a_restore_holds_machines_and_tells_readers_once(site: &Site) {
     assert!(site.run("restore backup").unwrap().contains("before-restore-"));
     let _nodes = site.nodes();
     assert_eq!(notes_with(site, 3), [1, 3]);
+    assert!(!site.path("data/node-0/former-layout.txt").exists(), "it was taken for the data of 0.6.0");
     let news = site.run("history --cursor cursor").unwrap();
     assert!(news.contains("GAP") && news.matches(RESTORED).count() == 5, "{news}");
 
