@@ -46,7 +46,9 @@ pub enum Refusal {
     WrongNode,
     #[error("the node has too many sessions")]
     Full,
-    #[error("the cluster has been restored from a backup, and that node was left out or restored alone")]
+    #[error(
+        "the cluster has been restored from a backup, and the nodes have not all answered from the same restore"
+    )]
     OtherRestore,
 }
 
