@@ -69,7 +69,7 @@ The actors' hook reuses the first turn: the actor counts as not started. That al
 
 ## Results
 
-**The swarm** (`crates/tidegate/tests/turns/backups.rs`) takes each backup among kills, pauses, cuts, lossy links and power cuts of a zone, beside groups, chains of messages and a shared interlock. It then restores it. Seeds 1000 to 1499 passed at 698aa45e, with two backups each: 1,000 restores with no torn group, no turn without its cause, no delivered turn lost, no interlock over its limit, no move before a resume, and each actor told once. CI runs four seeds. With the era taken out of envelopes the same swarm finds torn groups, lost causes and a broken interlock, which a second test requires.
+**The swarm** (`crates/tidegate/tests/turns/backups.rs`) takes each backup among kills, pauses, cuts, lossy links and power cuts of a zone, beside groups, chains of messages and a shared interlock. It then restores it. Seeds 1000 to 1499 passed at 698aa45e, with two backups each: 1,000 restores with no torn group, no turn without its cause, no delivered turn lost, no interlock over its limit, no move before a resume, and each actor told once. Seeds 2000 to 2039 passed after the later fix to the election. CI runs four seeds. With the era taken out of envelopes the same swarm finds torn groups, lost causes and a broken interlock, which a second test requires.
 
 **Telling once.** With the note of the election taken out, the readers' swarm and the test of blackouts both fail, the second at 0.75 ms after the election.
 
