@@ -1,5 +1,6 @@
 //! Virtual drills in which work takes time.
 
+use rayon::prelude::*;
 use tidegate_drill::{report::Report, simulated};
 use tidegate_scenario::Scenario;
 
@@ -52,12 +53,14 @@ fn handlers_and_the_runtime_share_the_cores_with_other_threads() {
 #[test]
 #[should_panic(expected = "drill-8")]
 fn a_node_that_keeps_losing_its_core_accepts_nothing_that_then_misses() {
-    let mut missed = Vec::new();
-    for (seed, busy_loops) in (0..3).flat_map(|seed| [1, 2, 4, 8].map(|loops| (seed, loops))) {
+    let runs: Vec<_> = (0..12).flat_map(|seed| [1, 2, 4, 8].map(|loops| (seed, loops))).collect();
+    let misses_of = |(seed, busy_loops)| {
         let report = seeded(seed, &format!("cores = 1\nbusy_loops = {busy_loops}"));
-        missed.push(report.verdict.traffic["position"].accepted_then_missed);
-        assert!(percent_on_time(&report) >= 50 && missed.iter().all(|&it| it < 20), "{busy_loops}: {report}");
-    }
+        let missed = report.verdict.traffic["position"].accepted_then_missed;
+        assert!(percent_on_time(&report) >= 50 && missed < 20, "{busy_loops}: {report}");
+        missed
+    };
+    let missed: Vec<_> = runs.into_par_iter().map(misses_of).collect();
     assert!(missed.iter().all(|&it| it == 0), "drill-8: {missed:?}");
 }
 
