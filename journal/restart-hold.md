@@ -50,6 +50,7 @@ The price: a shared endpoint takes no move until each of its equipment shards ha
 
 - **The hold's "go safe" counts as no stop.** Its gateway is seldom back within the 50 ms, so it raised a false `stop_failed`. A longer life would not help a gateway that never returns. It is still logged, since it supersedes the commands from before the outage, and since the gateway's answer shows a rollback before the order is given.
 - **Actors' resumes are superseded until a found loss is released.** With the hold alone, the backup's timer still ended the default stop, and the machine drove after the order. After a mere power cut they count, since no stop is known to be missing. A timer that fires after the order counts too.
+- **That "go safe" is marked as a stop's brake.** At first it was a plain one, and waited its turn on the line. An outside test (a model) then saw a safety move from before the outage handed over ahead of it, 1.6 s after the restart. The swarm had missed that, since its moves are ordinary commands.
 - **A second election at a first start is no restart.** A member that misses the first entry asks for one, and an outside test (a model) saw a new cluster held for that in 1 of about 15 starts on busy cores. The first winner now remembers the other members' processes, and holds nothing while those are the same. "No turn has run yet" would be the wrong test, since disks can go back to just that state.
 - **The simulator plays an operator.** Without one, 88 of about 1,300 simulated tests fail, since they restart shards to test other things.
 
@@ -57,7 +58,7 @@ The price: a shared endpoint takes no move until each of its equipment shards ha
 
 `restart_swarm.rs` draws outages of two or three nodes, marked and unmarked rollbacks, a third node that missed the last stop, and orders that the network brings again. It fails if a gateway is handed a move between a restart and its order, and, until a disk has gone back, if the order starts a stopped machine or leaves a running one still.
 
-With the hold taken out, which is how 0.7.0 behaves, a machine restarted by itself in 185 of 200 seeds. The test suite keeps a like control, in which each hold ends at once.
+With the hold taken out, which is how 0.7.0 behaves, a machine restarted by itself in 185 of 200 seeds. With it, seeds 300000 to 302999 all pass. The test suite keeps a like control, in which each hold ends at once.
 
 It found one bug, in about one seed of 1,000. When the same disks were put back twice and the time was lost, both starts gave their first "go safe" the same number and the same time. The gateway took the second for a repeat, so it did not learn of the hold, and another shard drove a shared belt. The leap of the clock after a blackout now has up to a millisecond that is drawn from the term, and a gateway heeds a hold's "go safe" even if it seems a repeat.
 
