@@ -23,3 +23,7 @@ Our first version still failed. A client learns a set's members by a lazy call t
 | Give it its whole deadline, and report it as late | Chosen. The command fails, with `late_ms`, if the last turn may have ended after the deadline as counted from the request. |
 
 The count begins once the command has read its files. A library call needs none of this, since its deadline always ran from the call.
+
+## Result
+
+With the other zone dead, the fastest of five stops from the command line reached the crane after 5 ms, where it had taken 510 ms. With every node up it took 6 ms. On cores that other work kept full, the two took 33 and 13 ms.

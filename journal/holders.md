@@ -53,6 +53,26 @@ Whether a stop still binds is read from the interlock's own cell. A second copy 
 
 A list takes 20 KiB, so that a shard's news, its members' stops and the warden's answer each fit one frame. Once a stop finds no room, nobody can say when the last has ended. A default stop would be ended by anyone, so joins wait for an operator instead. Resumes are forgotten beyond 256 for a set and 16 for an actor, which can only leave something stopped.
 
+A handler can tell a stop that is given again from the broadcast's own turn. Our first version hid that, and the swarm of rules rightly objected: to its judge, a message that was reported `Missed` had run, outside its window.
+
+## The check
+
+`buttons/swarm.rs` draws three buttons, two sets, one of three pairings, joins, leaves, cuts, pauses and blackouts. Its rigs have a latch of one flag and try to move all the while. A stop binds a rig once it has had the stop, if it asked to join after the stop had counted, or after 5 s without a fault.
+
+| Code | Seeds | Failed |
+|---|---|---|
+| 0.7.0 (37a9d457) | 1000..1040 | 33, each with a machine that moved |
+| The first version | 400, from 1000 | 1 (seed 1144) |
+| With that fixed | 10000..13000 | 0, with 2,606,740 moves judged |
+
+In seed 1144 the list's stamp was not moved to the receiver's clock, so after a reboot an old resume passed for a later one. Recalls had the same mistake in 0.7.0 ([lost-recall](bugs/lost-recall.md)). Our first two tests for it passed without the fix, since the simulator's hosts have nearly the same uptime until one is rebooted.
+
+On real processes, `records/machines/run.py buttons` passed 40 s with each pairing (seed 7). We also upgraded a directory of the real 0.7.0 by hand, with two buttons pressed. Both holders were listed, and after the first had resumed, a member that an edit added was stopped until the second did.
+
+The swarm draws no edits, restores or crashes of gateways. Edits and restores have single tests in `buttons.rs`.
+
 ## What it cannot know
 
 A stop that only a follower received is written to its disk without its fields, so it has no holder. Its sender was not told `Delivered`.
+
+Release 0.7.0 kept no fields of a stop either. A joiner that finds members under such stops gets the default stop, and under a rule that pairs by sender any later resume ends that.
