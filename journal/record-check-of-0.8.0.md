@@ -43,7 +43,7 @@ Each excuse below is a sentence of the manual, and is no wider than it.
 | check | what it now allows |
 |---|---|
 | `needless_doubt` | A closed interlock or held machine from a restore until the operator's release, which the rounds now give |
-| `needless_supersession`, `false_superseded` | A safety resume gives way to any stop of its actor, and an actor's to a restore. A permit gives way to an edit of its rule's revocations. |
+| `needless_supersession`, `false_superseded` | A safety resume gives way to any stop of its actor, and an actor's to a restore. A permit gives way to a restore, and to an edit of its rule's revocations. |
 | `false_superseded` | An ordinary turn's declared stop may leave behind what a safety turn sent up to 50 ms later, and supersede that. |
 | `moves_on_older_restart`, `moves_on_older_permit`, `lost_opening_untold`, `stale_resume` | One turn may plan a stop and a later resume by two timers. |
 
@@ -55,11 +55,19 @@ Upgrades now begin on 0.7.0 and not on 0.5.0, so the exceptions for the time bef
 |---|---|---|
 | [A first start could be held](bugs/first-start-held.md), until an order that nobody expects to give. | `needless_hold`, then `stuck` | Fixed |
 | A first start with a changing set and no gateway yet was unhealthy, with a `stop_failed` for the set's own default stop. | The `status` that `stuck` prints | Fixed |
+| [A move that a safety turn sent before a restart was handed over during the hold](bugs/hold-passes-old-move.md), at a gateway that had been cut off. | `moves_before_order`, once in 111 restarts, then a script that always shows it | See its file |
+| A node said `handler_hung`, "actor 4.0 is paused", though no handler of this program works for over 40 ms. It came two seconds after that node's restart, on starved cores. | Reading the logs of one kept round | Not traced, and not seen again. No outcome was wrong. |
 
-Neither moves a machine. Both came from checks that the runtime does not refuse too much, which were written only to keep the others honest.
+The third moves a machine, and random rounds find it only by luck. Restarts now often cut every gateway off across the outage, but 26 such restarts
+on the unfixed code did not show it again. So its script is the test that counts.
+
+The first two move none. Both came from checks that the runtime does not refuse too much, which were written only to keep the others honest.
 
 ## Wrong guesses
 
 - A permit was `Missed(Superseded)` in a round that had no revocation at all. An `apply` had given its rule another revocation meanwhile, and the manual says that such a rule takes its own start for one. `PastUnknown` would tell the sender more.
 - After two of a shard's machines went back whole while the third ran on, the shard never served again, which looked like a hang. It had noticed its two histories, and waited for `go-on-without` as the manual says. The round's operator now gives that.
+- A move seemed to overtake a stop's brake. Two threads shared one `send`, and the stop had been given the other's outcome.
+- A safety message seemed to have two outcomes. The second line was `late_ms`, which `send` now prints.
+- Rules seemed broken in a round of `crossed` with `apply`. That fault takes the crossed rules out, so the two must not be mixed.
 - Reports of groups came up to a second late after a power cut. The manual allows that where a shard has lost the time.

@@ -3,9 +3,10 @@
 import signal
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from random import Random
+from threading import Thread, get_ident
 
 from rig import nft, now, sleep, udp_ports
 from world import NODES, OWNERS, World
@@ -141,7 +142,19 @@ class Faults:
         zones = self.rng.choice([[zone], [zone], [*NODES]])
         return zones, [n for it in zones for n in NODES[it]]
 
+    def cut_gateways(self, seconds: float) -> None:
+        ports = [0]
+        for gateway in [*self.world.gateways.values()]:
+            with suppress(OSError):  # It may just be ending.
+                ports += udp_ports(gateway.proc.pid)
+        listed = "{" + ",".join(map(str, {*ports})) + "}"
+        with dropping(f"gateways{get_ident()}", f"udp dport {listed}", f"udp sport {listed}"):
+            sleep(seconds)
+
     def down(self, nodes: list[int]) -> float:
+        if self.rng.random() < 0.5:  # Commands are then under way at the outage, and some outlast it.
+            Thread(target=self.cut_gateways, args=[self.rng.uniform(1.5, 3.5)], daemon=True).start()
+            sleep(0.5)
         self.cluster.pause(*nodes)  # So that they go together, and no pair forms.
         self.cluster.kill(*nodes)
         return now()

@@ -29,7 +29,7 @@ def drive(world: World, rng: Random) -> float:
     """Some machines get far more than others, and the load comes in bursts."""
     machine = rng.choices([*HOMES], [4, 1, 2, 1, 3, 1])[0]
     kinds = ["drive"] * (2 if world.profile == "stops" else 12) + ["nudge", "nudge", "haul", "kick"]
-    kind = rng.choice(kinds)
+    kind = rng.choice(kinds + ["kick"] * 5 * (world.profile == "restarts"))
     steps = commands(rng, machine, kind, rng.choice([1, 1, 2]))
     spend = rng.randrange(40) if kind == "haul" else 0
     world.post(machine, kind, by=rng.choice(HOLDERS), commands=steps, spend_ms=spend)
