@@ -71,3 +71,34 @@ The first two move none. Both came from checks that the runtime does not refuse 
 - A safety message seemed to have two outcomes. The second line was `late_ms`, which `send` now prints.
 - Rules seemed broken in a round of `crossed` with `apply`. That fault takes the crossed rules out, so the two must not be mixed.
 - Reports of groups came up to a second late after a power cut. The manual allows that where a shard has lost the time.
+
+## The runs
+
+`soak.py --minutes M --seed S`, with the second rounds of the witness, the ledgers and the streams beginning on 0.7.0 where it says so.
+
+| commit | lists | M, S | rounds | failed |
+|---|---|---|---|---|
+| 062553ff | witness, ledgers, upgrades | 4, 0 | 4 | All four, by 0.6.0's rules |
+| 6968b99e | the same | 6, 0 | 8 | 3 `stale_resume` and 1 `false_superseded`, by those rules too. 1 late report after a power cut. |
+| 7ec4747d | ledgers | 4.7, 4 | 3 | |
+| dd264208 | witness | 5, 4 | 3 | |
+| dd264208 | streams | 3.4, 0 | 2 | 1 `false_superseded`, the permit of the first wrong guess |
+| d2376a1a | all, upgrades | 9, 0 | 22 | 1 late report after a power cut. 9 late or missed while threads waited for a core. |
+| db86abdf | all, upgrades | 9, 7 | 21 | 91 late or missed while threads waited for a core |
+
+About thirty further rounds of `machines` ran by themselves once all three rules were written. One showed the held first start, one the move during
+the hold, and one the shared `send`. Four could not be judged, through a mistake in the judge, and held when run again. No older move came over 8 ms after
+its stop's outcome. Nine further rounds of the ledgers were mostly backups. Seven held, and two are among the wrong guesses.
+
+After the last fix, at b899329d, its script passed, and so did one round each of `restarts`, `stops` and the ledgers with backups. On 0.7.0 the final `machines`
+failed in all three profiles with seed 2, where `buttons --pairing sender` had 62 `moves_between_resumes` and 5 `moves_on_other_zones_resume`.
+
+## Each new check notices a corrupted record
+
+| prover | corruptions that were noticed |
+|---|---|
+| `machines/run.py --prove` | One for each of its 14 checks of the record. A round tries those that had a case. |
+| `witness/run.py --prove` | 99 checks, with the new `moves_before_order` and `needless_hold`. It has none for six older checks. |
+| `ledgers/prove.py` | 25, of which 10 are for ids and topics, and 5 more with `--faults backup` |
+
+`stuck` has none, but failed on the first find. `garbled_record`, `no_backup`, `damaged_backup_taken` and `left_out_node_runs` have none either.
