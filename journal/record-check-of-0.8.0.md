@@ -97,7 +97,7 @@ failed in all three profiles with seed 2, where `buttons --pairing sender` had 6
 
 | prover | corruptions that were noticed |
 |---|---|
-| `machines/run.py --prove` | One for each of its 14 checks of the record. A round tries those that had a case. |
+| `machines/run.py --prove` | One for each of its 15 checks of the record. A round tries those that had a case. |
 | `witness/run.py --prove` | 99 checks, with the new `moves_before_order` and `needless_hold`. It has none for six older checks. |
 | `ledgers/prove.py` | 25, of which 10 are for ids and topics, and 5 more with `--faults backup` |
 
