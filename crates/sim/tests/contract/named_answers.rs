@@ -120,25 +120,28 @@ fn a_receipt_from_before_a_restore_does_not_pass_for_that_of_a_new_stop() {
     }
 }
 
+/// In the backup the actor has never commanded this shared endpoint, so no "go safe" ends the gateway before the stop.
 #[test]
 fn a_lone_replica_s_warning_counts_although_a_restore_has_made_it_use_a_number_again() {
     for lost_stops in 1..=3 {
-        at_restorable_quay(1, |quay| {
-            let backup = quay.lab.swap_disks(0..3, &[]);
-            for _ in 0..lost_stops {
-                quay.press(STOP);
-                quay.lab.run_for(ms(50));
-            }
-            quay.lab.swap_disks(0..3, &backup);
-            let cut = quay.lab.partition([Peer::Client(quay.gateway)]);
-            let (stop, _) = quay.press(STOP);
-            quay.lab.expect_delivered(&stop);
-            quay.lab.run_for(ms(5));
-            (0..3).for_each(|number| quay.lab.kill(node(number)));
-            quay.lab.restart(NodeId(1));
-            quay.lab.heal(cut);
-            quay.lab.run_for(Span::secs(2));
-            assert!(has_braked_or_ended(quay, stop.at), "{lost_stops}");
-        });
+        let lab = &mut Lab::new(1, |_| {});
+        let gateway = lab.attach_gateway();
+        let quay = &mut Quay { lab, gateway };
+        let backup = Vec::from_iter((0..3).map(|number| quay.lab.copy_disk(NodeId(number))));
+        for _ in 0..lost_stops {
+            quay.press(STOP);
+            quay.lab.run_for(ms(50));
+        }
+        quay.lab.swap_disks(0..3, &backup);
+        let cut = quay.lab.partition([Peer::Client(quay.gateway)]);
+        let (stop, _) = quay.press(STOP);
+        quay.lab.expect_delivered(&stop);
+        quay.lab.run_for(ms(5));
+        (0..3).for_each(|number| quay.lab.kill(node(number)));
+        quay.lab.restart(NodeId(1));
+        assert!(!has_braked_or_ended(quay, stop.at), "{lost_stops}");
+        quay.lab.heal(cut);
+        quay.lab.run_for(Span::secs(2));
+        assert!(has_braked_or_ended(quay, stop.at), "{lost_stops}");
     }
 }

@@ -228,24 +228,44 @@ fn a_receiver_that_is_older_than_its_sender_takes_new_messages() {
     assert_eq!(lab.history(target).body.len(), 21);
 }
 
+/// Sends a command, and says whether the gateway was handed it. Its sender must have been told the same.
+fn is_handed(lab: &mut Lab, gateway: ClientId) -> bool {
+    let (letter, before) = (lab.command(), lab.handed_to(gateway).len());
+    let told = relay(lab, std::slice::from_ref(&letter));
+    let handed = lab.handed_to(gateway)[before..].contains(&note_of(&letter.payload));
+    let is_held =
+        matches!(&told[..], [Outcome::Refused(Reason::Constraint { rule, .. })] if &**rule == "machines");
+    assert_eq!(if is_held { 0 } else { count_delivered(&told) }, usize::from(handed), "{told:?}");
+    handed
+}
+
 #[test]
 fn a_gateway_that_ran_through_a_restore_is_handed_what_is_reported_delivered() {
     let mut lab = Lab::new(1, |_| {});
     let gateway = lab.attach_gateway();
-    let command = |lab: &mut Lab| {
-        let (letter, before) = (lab.command(), lab.handed_to(gateway).len());
-        let told = relay(lab, std::slice::from_ref(&letter));
-        let handed = lab.handed_to(gateway)[before..].contains(&note_of(&letter.payload));
-        assert_eq!(count_delivered(&told), usize::from(handed), "{told:?}");
-        handed
-    };
-    assert!(command(&mut lab));
-    // A restart now would send the gateway a "go safe", whose loss would show the rollback and detach it.
+    assert!(is_handed(&mut lab, gateway));
+    // A restart now would send the gateway a "go safe", as in the next test.
     let backup = Vec::from_iter((0..3).map(NodeId).map(|node| (node, lab.copy_disk(node))));
-    assert!(command(&mut lab) && command(&mut lab) && command(&mut lab));
+    assert!((0..3).all(|_| is_handed(&mut lab, gateway)));
     restore(&mut lab, &backup);
-    command(&mut lab);
-    assert!(command(&mut lab));
+    is_handed(&mut lab, gateway);
+    assert!(is_handed(&mut lab, gateway));
+}
+
+#[test]
+fn one_that_had_a_lost_go_safe_is_detached_and_its_successor_is_handed_commands_after_the_release() {
+    let mut lab = Lab::new(1, |_| {});
+    let gateway = lab.attach_gateway();
+    assert!(is_handed(&mut lab, gateway));
+    let backup = back_up(&mut lab, 0..3);
+    assert!((0..3).all(|_| is_handed(&mut lab, gateway)));
+    restore(&mut lab, &backup);
+    assert!(!is_handed(&mut lab, gateway) && lab.journal(gateway).detached.len() == 1);
+    let (successor, operator) = (lab.attach_gateway(), lab.client);
+    assert!(!is_handed(&mut lab, successor));
+    (0..3).for_each(|node| lab.release(operator, carrier(node, 0).shard, "machines"));
+    lab.run_for(ms(500));
+    assert!(is_handed(&mut lab, successor));
 }
 
 #[test]

@@ -243,7 +243,9 @@ impl Live for Player {
                 run.from = if let Address::Actor(from) = from { Some(number_of(from)) } else { None };
                 stage.identify(&mut run, kind, payload);
                 // Like a default stop, it is the runtime's own, and no sender is told of it.
-                if turn.is_replay() {
+                // Only a set's stop may be given again, so anything else is still judged as its sender's message.
+                let is_set_stop = |it: &Post| matches!(it.way, Way::Broadcast(_)) && it.kind != RESUME;
+                if turn.is_replay() && stage.record.post(run.note).is_none_or(is_set_stop) {
                     (run.note, run.sent) = (DEFAULT_STOP_NOTE, [Span::ZERO, started]);
                 }
             }

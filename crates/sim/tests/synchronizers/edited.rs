@@ -338,12 +338,11 @@ fn a_permit_that_was_sent_before_a_revocation_is_void_under_any_new_rule() {
             assert!(yard.passes(0, "C", 0));
             files[1..].iter().for_each(|file| yard.edit(file));
             yard.wait(9000);
-            // An edit that starts the rule empty forgets which key was revoked.
-            let outcome = yard.trial.outcome(old);
-            assert!(
-                matches!(outcome, Outcome::Missed(Reason::Superseded | Reason::PastUnknown { .. })),
-                "{outcome:?}"
-            );
+            // This edit starts the rule empty, and so forgets which key was revoked.
+            let is_forgotten = *files[0] == by_another && !yard.by_apply;
+            let unknown = Reason::PastUnknown { rule: "lock/requires".into() };
+            let reason = if is_forgotten { unknown } else { Reason::Superseded };
+            assert_eq!(yard.trial.outcome(old), Outcome::Missed(reason));
             assert!(!yard.passes(0, "A", 0) && yard.passes(0, "B", 0) && yard.passes(0, "A", 0));
         });
     }

@@ -210,6 +210,8 @@ class Judge:
         for turn in self.turns:
             if turn["kind"] == "outcome" and not turn["note"]["is_timer"]:
                 reports[turn["actor"], turn["note"]["ticket"]].append(turn)
+        tries = (it for it in self.runs.values() if it["kind"] == "outcome")
+        doubted = {(it["actor"], it["note"]["ticket"]) for it in tries if "Unconf" in it["note"]["outcome"]}
         sends = [a for a in self.acts.values() if "to" in a] + self.record["sends"]
         self.stops, self.words = defaultdict(list), {}
         for a in sends:
@@ -261,9 +263,10 @@ class Judge:
                             )
                 final = [word for word in words if not word.startswith("Unconfirmed")]
                 self.words[a["id"]] = final
-                # After the deadline, a success may replace an `Unconfirmed` that still waits for its turn.
-                if "unreported" in a and own and own[0]["t1"] < sent[0] + a["within"] * MS:
-                    self.need("unasked_success", not "".join(words).startswith("Deliv"), a, words)
+                # A success that was not asked for comes first only after a failed try at an `Unconfirmed`.
+                if "unreported" in a and own:
+                    is_due = own[0]["t1"] >= sent[0] + a["within"] * MS and (by, a["ticket"]) in doubted
+                    self.need("unasked_success", is_due or not words[0].startswith("Deliv"), a, words)
                 self.need("two_outcomes", len(final) <= 1 and len(set(words)) == len(words), a, words)
                 self.need("final_first", not final or words[-1] == final[-1], a, words)
                 if by not in self.retired and a["do"] != "answer" and not a.get("killed"):

@@ -1,0 +1,106 @@
+# The tests that 0.8.0 changed
+
+When a fault test fails, the system is fixed. If the test itself is wrong, it is replaced by one as strict, and someone who did not write
+the change checks that. A model that wrote none of these changes did so here, and every verdict is model-labelled. It read the whole
+difference from 37a9d457 to c8c3e7bb in tests, test modules, checkers, scripts, scenarios, mutant lists and the simulator, and did not rely on the authors' lists.
+A verdict is from reading, unless it names a run. Only one of the listed mutants was run.
+
+`bench/budgets.toml` is unchanged, and no mutant was removed. Mere additions and renames are left out.
+
+## Weaker, and now restored
+
+Each stricter test passes, so none of these hid a bug.
+
+| Test | Change | Verdict | Why, and what was done |
+|---|---|---|---|
+| `reused_numbers::a_voucher_for_a_reused_number_gets_no_old_receipt` | It accepted a detachment from before its stop. | Weaker | The restart's "go safe" detached the gateway, so the stop and the stalled disks tested nothing. It now uses a shared endpoint, and asserts that the stop itself shows the loss. With [hatches-1](bugs/hatches-1.md) planted again, in the gateway and the leader, this form fails. The restart alone, now a test of its own, still passes then. |
+| `restore::a_gateway_that_ran_through_a_restore_is_handed_what_is_reported_delivered` | It copied running disks, and no longer restarted. | Weaker | The old workload was gone. It is back as the next test: reports still match hand-overs, the gateway is detached, and its successor works after the release. |
+| `edited::a_permit_that_was_sent_before_a_revocation_is_void_under_any_new_rule` | Any case could give either of two reasons. | Weaker | Only one of its twelve gives `PastUnknown`. Each now has its exact reason. |
+| `uncounted::a_later_resume_follows_the_brake_or_is_superseded` | It counted one "go safe", in place of asserting "park" and then "go". | Weaker | The order was lost, so a brake after the move would pass. It asserts the order again, to within 50 µs. |
+| The synchronizers' `cast.rs` | Any turn that the runtime calls a replay was exempt from its message's window and outcome. | Weaker | The runtime could excuse any message so. Of messages that were sent, only a broadcast that is no resume is now exempt. |
+| The ledgers' `unasked_success` | None, but [known-14](bugs/0.6.0/known-14.md) became a limit. | Wider than the limit | It allowed any success after the deadline. It now also demands a try at an `Unconfirmed` of the same send. |
+
+## Unchanged, but no longer testing their bugs
+
+A restart now sends a "go safe", which detaches a gateway that has had lost commands. Two tests accept "braked or detached", so they passed
+before their stops were sent. No difference shows that. It came out when a mutant survived, so **others may survive too, until all are run.**
+
+| Test | Verdict | What was done |
+|---|---|---|
+| `named_answers::a_lone_replica_s_warning_counts_...` | Weaker | It uses a shared endpoint, and asserts that nothing has braked or ended before the lone replica is heard. It passes. |
+| `named_answers::a_receipt_from_before_a_restore_...` | Weaker, and left so | Its case needs a command in the backup, so the "go safe" always comes first. The mutant `a-receipt-names-no-command` survived it, and now names the new test in `restore`, which kills it. |
+
+## Weaker, and left so
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| The ledgers' `was_superseded` | Any `Superseded` of a shared permit is allowed beside any edit or `apply`. | Weaker | The manual allows it only if the edit changed that rule's revocations, and the record does not say which edit it was. No move is excused. The reason is also untrue, since nothing was revoked: it should be `PastUnknown`. |
+| The ledgers' `gave_way` | A safety turn's send may be superseded by an ordinary turn's stop that ended up to 50 ms earlier. | Weaker, as the manual is | The manual has the case. The 50 ms is the checker's guess at the time to count. It excuses a miss, never a move. |
+| Every simulated test | By default an operator ends each restart's hold at once. Real drills with faults, and five fuzzers, have one too. | An operator's step, with a blind spot | These tests cannot see a needless hold. `restarts`, `restart_swarm` and the record check's `stuck` and `needless_hold` look for that. |
+| `standstills::so_it_does_on_links_of_one_megabit` | It was ignored and expected to fail on 10,000 seeds. CI now runs 50. | Narrower search | Its bug showed in one seed of 1,000, so 50 would miss it. Two direct cases and a mutant guard the fix. Seeds 1000 to 4999, which had three failures, passed in this review. |
+| The record check's upgrade | It begins on 0.7.0, and not on 0.5.0. | Other coverage | Its excuses for the time before an upgrade are gone. Older data is now opened only from the archives, with no load. |
+
+## As strict
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| `stored`, `applying`, `gateway_swarm`, the rules' swarm, four scripts in `testing/bugs/turns`, the witness and the ledgers | They give the order after a restart, or release what a restore has closed. | As strict | An operator's step. The swarms' operator is also late, which is new. |
+| `added_members`, `restores`, `restore`, `going_back`, `holds` | A release names the hold that it ends. | As strict | The same order in its new form |
+| Three tests of `holds` | They resume the crane before a clerk drives its belt. | Stricter | One asserts the refusal before that. |
+| `going_back::a_gateway_that_has_had_a_lost_command_...`, `a_zone_that_has_had_a_lost_message_...` | The first sends no stop, and the second detaches its gateway. | As strict | Each still has the witness that its name gives, and the same assertions. |
+| Two tests of `shared_gate` | Their controls no longer expect a move after a restart. | As strict | The hold forbids that move. The cases with a stop are unchanged, and a control still moves. |
+| The simulator's links | A restarted node answers an old session on the safety lane. | As strict | The model was harsher than the real link, which answers on every lane and has a test of that. No bound changed. See [swarm-9](bugs/0.7.0/swarm-9.md). |
+| The synchronizers' `zones` | A button's runs share a key. | As strict | Two tests had relied on a stranger's resume, which was the bug. |
+| `groups::hold_a_report`, `own_turns`, the drill's actors, the overload rig | They use `held + before_takeover`. | As strict | That is the old `held`, with the same bounds. The record check still subtracts only `held`, which is stricter. |
+| `decided::a_revocation_whose_key_is_forgotten_counts_for_every_key` | The reason is exactly `PastUnknown`. | As strict | Still nothing drives. |
+| `uncounted-stops.py` | It waits 0.5 s more before it reads the last word. | As strict | A "go safe" now comes first, and the last word must still be the stop's. A late move has longer to show. |
+| `crashing`, `api/client`, `client.c`, `test_leaving.py` | Only `leave` ends a gateway in good order. | Test of the new rule | No ending that cost a resume is free unless it calls `leave`. Python keeps 12 shapes, without those that probed hooks which are gone. |
+| `test_retracting.py` | Deleted | Test of the new rule | A leave is no longer taken back. `test_a_leave_is_final` asserts that. |
+| `own_files::a_second_upgrade_...`, two tests of `old_layouts`, the store's `going_back.rs` | Deleted | Test of the refusal | An upgrade after going back is refused. Three tests assert that, and two of them that no file changes. |
+| `guarding::a_stop_button_cannot_resume_...`, `open::trust` on old keys | A key of 0.3.0 is refused. | Test of the refusal | The key that replaces it still stops and cannot resume. `earlier_releases` has real old keys. |
+| `own_files::a_node_that_was_retired_while_down_...`, `proposing::a_starting_node_leaves_time_...` | Replaced by tests of read leases | Stricter | A lone node answers no client key, where it only had to wait a second. |
+| `applying::a_revocation_that_gets_no_vote_...` | It deletes a vote's note. | As strict | It had its missing vote from a bug that is now fixed. |
+| The ledgers' `needless_doubt`, `follows`, `ANY_KEY` and permits at a restore; the witness's `is_planned`, `is_held_after_loss` and `needless_doubt` | New excuses | As strict as the manual | Each is a documented rule. Only a pause that one turn has planned by two timers excuses a move. |
+| The ledgers' `killed`, and their wait for rest | A killed client's later sends are excused behind one that is pending. The wait covers timers. | As strict | `send` prints in the order of its input. A longer rest judges more. |
+| The ledgers' clients | They skip the line `late_ms`. | As strict | It is a notice beside the outcome. |
+| `blame.rs` | A fault is charged with damage that lasts. | As strict | It moves failures between a report's rows. No verdict reads it. |
+| `terminal-stop.toml`, `terminal-stop-200.toml` | Both have gateways. The first has load and faults. The second runs longer, and lost its comparison with stops by zone. | Harder | No test asserts on them. Their figures cannot be compared with 0.7.0's. |
+| `processors::a_node_that_keeps_losing_its_core_...` | Twelve seeds in place of three | Stricter | It is expected to fail for drill-8. The old seeds are among the twelve, and each run keeps its bounds. Three alone no longer show the bug, which does not mean that it is fixed. |
+| The contract's puppet | Its record of a turn has the two waits only for a report. | As strict | A new field had made thousands of records too large for one latch. No assertion changed. |
+| Mutants | Eight follow the code. | As strict | Each plants the same bug. |
+| Tests of known-12, known-13, known-21, admitted-15, rollbacks-1 and windows-1 | They are no longer expected to fail. | Stricter | The same assertions or tighter ones. That of rollbacks-1 has no operator, which is the point of its fix. |
+| Tests of admitted-19, applying-14, dates-6 and vaults-4 | They now assert the limit. | Follows the limit | See below. |
+| Tests of known-7, known-8, dates-8 and rests-5; `time-lost-first-stopped.py --late` | Expected failures were deleted, or left `bugs.toml`. | Follows the limit | None could pass. known-7's bound is asserted in `older_moves` and `swarm_of_stops`. |
+
+## Bugs that were closed without a fix
+
+The manual states each of these limits. It had known-8 only for clocks that freeze together, and now has the leader's alone too.
+
+**These could be fixed, and lie within the faults that 0.7.0 assumed.**
+
+| Bug | Verdict |
+|---|---|
+| [applying-13](bugs/0.6.0/applying-13.md) | **A wrong answer that can move a stopped machine.** 0.7.0 allowed any partition, and any disk on a former member. It was closed by adding an assumption about operators. Its own file names the fix, an order at every first start, and rejects it for its cost. That is a trade, and no proof. It takes three wiped nodes, an old file and a gateway that is cut off with them. |
+| [applying-14](bugs/0.6.0/applying-14.md) | **A rule in every node's file is not in force, with no fault at all,** and a lift that it forbids is delivered. For a file that is the old one byte for byte, the proof holds. A file whose text was never in force could be refused at the start, as `check` refuses it. That would also refuse a stale file that a tool has stamped with a date, which is why it is a trade. |
+| [vaults-3](bugs/0.6.0/vaults-3.md) | Repeats, after a gap that says so, and with the same ids. The case that was found is fixable by naming one more restore. Only the general case is not. Nothing is lost. |
+| [closing-1](bugs/0.6.0/closing-1.md) | A halt, and no wrong answer. A wait for one note would end it, at a cost to stops in a failover. |
+
+**These have no fix, but a promise of 0.7.0 was narrowed to say so.**
+
+| Bug | Verdict |
+|---|---|
+| [recovery-5](bugs/recovery-5.md) | The proof holds: the report's bound and the message's survival conflict. The outcome is true. |
+| [rests-5](bugs/rests-5.md) | The proof holds. No group is torn. |
+| [history-5](bugs/0.6.0/history-5.md) | The proof holds. It is within the assumed faults, and a joiner can enter a zone whose stop has braked. The sender was never told `Delivered`. |
+
+**The other arguments hold.**
+
+| Bugs | Why |
+|---|---|
+| known-7, known-21, admitted-19 | Two runs look alike and need different answers. The last two only wait. |
+| dates-6, admitted-15, dates-8, vaults-4 | The message fails on the safe side, and says why. In dates-8 that is a stop in a group with a move. vaults-4 is fixed only for stops. |
+| known-14 | The report is true. |
+| known-8, rollbacks-1, tokens-1, tokens-2, tokens-3, mounts-1 | Frozen clocks, or two bad disks: outside the assumed faults. |
+| admitted-9, admitted-12 | The operator has said what is not so, or told the zone not to ask. |
+| admitted-7, admitted-10, mounts-7, tokens-4, seats-3 | Fixed only for those who use `backup`. Copies of nodes still have each, and their tests are still expected to fail. |
+| bids-1, known-41 | Called fixed, but neither was ever reproduced on released code, and no test shows a fix. "Not reproduced" is the true status. |
