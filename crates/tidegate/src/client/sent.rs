@@ -250,6 +250,7 @@ impl Sent {
     }
 
     /// Blocks for [`accepted`](Self::accepted).
+    #[expect(clippy::result_large_err, reason = "moving a report costs nothing beside the wait for it")]
     pub fn blocking_accepted(&self) -> Result<(), Report> {
         block_on(self.accepted())
     }
