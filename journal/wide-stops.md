@@ -22,7 +22,7 @@ With two paths to each of 100 zones the least is 200 packets, of which the first
 
 ## Results
 
-All figures are from the tree of commit 60e17934, where this was first built.
+The first figures are from the tree of commit 60e17934, where this was first built.
 
 `terminal-stop-200` at each size, simulated with two cores a host, 250 to 500 µs a hop and 50,000 packets a second. Medians in ms, of 4 to 19 stops.
 
@@ -35,6 +35,18 @@ All figures are from the tree of commit 60e17934, where this was first built.
 So relays start at 64 shards. The straight runs on 1,000 nodes also had `broken_admission` three times and once, which was not traced.
 
 `terminal-stop` adds all of `thousand`'s traffic, 25,000 packets a second, a dead relay and a paused node. In its one run, of 20 minutes, all 31 stops braked all 6,300 machines: after 12.8 ms at the median, and 17.0 at most. 26 were confirmed within 20 ms. Two wide groups were accepted and missed in the warm-up.
+
+### On 0.8.0
+
+A simulated second of 1,000 nodes takes over two minutes of one core, even with a tenth of `thousand`'s traffic. So these runs have that tenth, and there are two seeds and not five. In each a relay dies, and in the first a node pauses too. The second has [deputies](dead-zones.md).
+
+| `terminal-stop` | Seed | Braked in 20 ms | Median, slowest | Confirmed in 20 ms | Zone stops' brakes: median, slowest |
+|---|---|---|---|---|---|
+| 3 s | 70101 | 16 of 16 | 9.6, 13.4 ms | 15 | 1.8, 5.1 ms |
+| 0.6 s | 80211 | 6 of 6 | 8.4, 13.3 ms | 6 | 1.8, 2.7 ms |
+| the same on 37a9d457 | 80211 | 0 of 6, with 39,939 default stops | never | 0 | 1.9, 3.1 ms |
+
+`terminal-stop-200`, with the hosts and links of the first table, braked 16 of 16 stops after 2.9 ms at the median and 3.8 at most. It confirmed them after 5.4 ms. A stop to fewer than 64 shards takes the path that it always took.
 
 ## On one machine the sender is not the limit
 

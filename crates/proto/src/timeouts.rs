@@ -61,3 +61,6 @@ impl Settings {
         self.report_bound * 6 / 10
     }
 }
+
+/// A gateway calls its deputies this often. That is well within the 30 s for which firewalls usually remember a flow.
+pub(crate) const DEPUTIES_CALLED_EVERY: Span = Span::secs(8);

@@ -194,6 +194,7 @@ fn main() -> ExitCode {
         a_backup_is_restored_after_one_of_its_nodes_was_retired,
         a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was,
         a_new_button_does_not_wait_for_a_zone_that_its_stop_does_not_touch,
+        one_command_brakes_every_machine_even_in_a_zone_that_is_down,
         a_stop_that_waited_for_its_nodes_runs_and_is_reported_late,
         stops_inspect_status_and_the_page_agree_on_who_is_left,
         go_on_without_takes_each_node_whose_history_status_doubts,

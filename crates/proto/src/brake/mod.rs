@@ -3,6 +3,7 @@
 //! A stop reaches a gateway in two ways, and either is enough to brake.
 //!
 //! - A *trip* is passed on by any replica that receives the stop ([`relay`]). It needs no leader, disk or quorum.
+//!   While all of them are down, a node of another zone does so ([`deputy`]).
 //! - A *safety command* is what the stop's turn sent. It is numbered on its *line*, which joins one actor and one
 //!   endpoint, and stays in the shard's state until the gateway has it. Any replica may send it ([`courier`]).
 //!
@@ -12,6 +13,7 @@
 
 pub(crate) mod answers;
 pub(crate) mod courier;
+pub(crate) mod deputy;
 pub(crate) mod gate;
 mod progress;
 pub(crate) mod relay;

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::touch::Touch;
+use super::{deputies::DeputyCalls, touch::Touch};
 use crate::{
     Instant, NodeId, ShardId, Span,
     brake::{AttachmentEpoch, Departure, FromGateway},
@@ -46,6 +46,7 @@ pub(super) struct Bond {
     /// The replicas that owe an answer to its word.
     pub silent: SmallVec<[NodeId; 3]>,
     pub touch: Touch,
+    pub deputies: DeputyCalls,
     round_at: Instant,
     pub again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -64,6 +65,7 @@ impl Bond {
             earlier: attempts.departure,
             silent: SmallVec::new(),
             touch: Touch::new(now),
+            deputies: DeputyCalls::NONE,
             round_at: now,
             again_at: Instant::NEVER,
             last_words,
@@ -88,6 +90,7 @@ impl Bond {
         }
         (self.stage, self.round_at, self.again_at) = (stage, at, Instant::NEVER);
         (self.silent, self.refused) = Default::default();
+        self.deputies = DeputyCalls::NONE;
     }
 
     pub(super) fn hear(&mut self, node: NodeId) {

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use crate::{
-    ActorType, Cluster, Grant, Instant, Lane, NodeId, Peer, ShardId, Span, name_hash,
+    ActorType, Cluster, Grant, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, name_hash,
     net::{ASK_EACH_FOR, Net},
 };
 
@@ -29,6 +29,9 @@ pub(super) struct Contacts {
     /// The first `kept` are kept fresh here, and the rest by attachments.
     nodes: Vec<NodeId>,
     kept: usize,
+    /// Those that pass its stops on if a zone is down. It does not wait for them, and their clocks need not be fresh.
+    deputies: Vec<NodeId>,
+    may_stop: bool,
     list_at: Instant,
     next_warmed: usize,
     next_opened: usize,
@@ -48,6 +51,8 @@ impl Contacts {
             is_gateway: false,
             nodes: Vec::new(),
             kept: 0,
+            deputies: Vec::new(),
+            may_stop: grant.priority == Priority::Safety,
             list_at: now,
             next_warmed: 0,
             next_opened: 0,
@@ -96,6 +101,7 @@ impl Contacts {
         if self.list_at <= now {
             self.list_at = now + LIST_EVERY;
             self.list(net, attached);
+            self.deputies.iter().for_each(|&node| net.keep_warm(node));
             self.call_afar(net);
         }
         // The cluster file only says where shards began, and all those nodes may have gone.
@@ -111,13 +117,13 @@ impl Contacts {
             net.keep_fresh(self.nodes[self.next_warmed]);
         }
         if self.open_at <= now && !self.nodes.is_empty() {
-            let rounds = self.nodes.len().div_ceil(LANES_OPENED_TOGETHER);
+            let rounds = (self.nodes.len() + self.deputies.len()).div_ceil(LANES_OPENED_TOGETHER);
             self.open_at = now + OPEN_ALL_WITHIN / rounds as i64;
             let lane = [Lane::Safety, Lane::Lazy][self.next_opened / rounds % 2];
-            let nodes = self.nodes.chunks(LANES_OPENED_TOGETHER).nth(self.next_opened % rounds);
+            let nodes = self.nodes.iter().chain(&self.deputies);
             nodes
-                .into_iter()
-                .flatten()
+                .skip(self.next_opened % rounds * LANES_OPENED_TOGETHER)
+                .take(LANES_OPENED_TOGETHER)
                 .for_each(|&node| net.hurry_to(Peer::Node(node), net.step.at_once(lane)));
             self.next_opened += 1;
         }
@@ -142,7 +148,7 @@ impl Contacts {
         self.granted.iter().flatten().chain(attachable).copied()
     }
 
-    fn list(&mut self, net: &Net, attached: impl Iterator<Item = ShardId>) {
+    fn list(&mut self, net: &mut Net, attached: impl Iterator<Item = ShardId>) {
         let attached: BTreeSet<_> = attached.flat_map(|shard| net.replicas(shard)).collect();
         let mut nodes: BTreeSet<_> = self.shards().flat_map(|shard| net.replicas(shard)).collect();
         // A key that may do nothing else is for watching.
@@ -150,6 +156,10 @@ impl Contacts {
             let all = (0..net.cluster.nodes.len() as u32).map(NodeId);
             nodes.extend(all.filter(|node| !net.cluster.retired.contains(node)));
         }
+        let stopped = self.granted.iter().flatten().filter(|_| self.may_stop);
+        let deputies: BTreeSet<_> = stopped.flat_map(|&shard| net.deputies(shard)).collect();
+        self.deputies =
+            deputies.into_iter().filter(|it| !nodes.contains(it) && !attached.contains(it)).collect();
         self.nodes = nodes.difference(&attached).copied().collect();
         self.kept = self.nodes.len();
         self.nodes.extend(attached);

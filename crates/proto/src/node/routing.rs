@@ -40,6 +40,15 @@ impl Node {
                 self.host.net.note_unfanned(from, submit.stream);
                 frame
             }
+            Frame::ForDeputy(submit) => return self.host.pass_stops_to(&mut self.deputy, &submit),
+            Frame::FromGateway(ref said) if self.deputy.serves(said) => {
+                self.host.pass_gateway_to(&mut self.deputy, from, said);
+                // A node that has become a replica since may be both.
+                if !self.shards.iter().any(|shard| shard.id == said.shard) {
+                    return;
+                }
+                frame
+            }
             _ => frame,
         };
         if matches!(&frame, Frame::Operation { what, .. } if matches!(**what, Operation::Inquiry(_)))
@@ -145,6 +154,7 @@ impl Node {
             | Frame::Pong
             | Frame::Detour(_)
             | Frame::Fan(_)
+            | Frame::ForDeputy(_)
             | Frame::Seek(_)
             | Frame::Found(_)
             | Frame::Braked { .. }

@@ -46,6 +46,9 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
         Frame::Operation { what, .. } => {
             matches!(**what, Operation::Order(_) | Operation::Inquiry(_) | Operation::CutRequest { .. })
         }
+        Frame::ForDeputy(submit) => {
+            sends(&submit.stream) && submit.stream.track.is_safety() && is_sound(submit, cluster)
+        }
         Frame::Fan(fan) => {
             let Fan::Out { pass, stops } = &**fan else { return false };
             pass.relays.iter().all(|relay| (relay.0 as usize) < cluster.nodes.len())

@@ -4,10 +4,12 @@
 //!
 //! A canvass begins when a joiner first asks, and has a name that no other has had. An answer repeats that name, and
 //! carries all that its shard still owes the warden, so it covers every stop which that shard had logged when the
-//! joiner asked. The joiner is answered only once all shards have. Nothing is logged: a new leader starts afresh.
+//! joiner asked. The joiner is let off a stop only once all shards have answered. Nothing is logged: a new leader starts afresh.
 //!
 //! There are two rounds. The first shows that every shard can log, and a pause then lets those that have just come back
 //! hear of the stops that they missed.
+//!
+//! A shard that is down may never answer. So a canvass is given up in the end, and the joiner then gets every stop.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -16,6 +18,8 @@ use crate::{ActorId, Moment, SetId, ShardId, Span, Term};
 
 /// A joiner that has not asked for this long has called its join off, or will start another canvass.
 const ABANDONED_AFTER: Span = Span::secs(10);
+/// A zone that only restarts is back by then, and so costs no joiner a resume.
+const GIVEN_UP_AFTER: Span = Span::secs(10);
 /// What a stop that was sent before the first round is given to reach a log.
 const NEWS_WITHIN: Span = Span::millis(150);
 
@@ -65,6 +69,12 @@ impl Canvasses {
             (canvass.id, canvass.round, canvass.unheard) = (id, Round::Second, shards);
         }
         canvass
+    }
+
+    /// Gives this join's canvass if some shard has kept it waiting for too long.
+    pub(crate) fn give_up(&mut self, set: SetId, actor: ActorId, now: Moment) -> Option<Canvass> {
+        let is_overdue = |it: &Canvass| !it.unheard.is_empty() && now.since(it.began).least >= GIVEN_UP_AFTER;
+        self.open.get(&(set, actor)).is_some_and(is_overdue).then(|| self.open.remove(&(set, actor)))?
     }
 
     /// Gives the canvass once this was its last answer.

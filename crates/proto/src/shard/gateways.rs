@@ -104,6 +104,7 @@ impl Shard {
                 self.relay.listen(endpoint, client);
                 true
             }
+            FromGateway::StandBy { .. } => false,
             FromGateway::Attach { .. }
             | FromGateway::Leave { .. }
             | FromGateway::Waiting

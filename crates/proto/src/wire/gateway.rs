@@ -49,6 +49,8 @@ pub(crate) enum FromGateway {
     Waiting,
     /// It keeps other shards' commands back until this one says that it holds no machine for an operator.
     IsHeld { asked: Instant },
+    /// To a deputy: this attachment wants the trips that come there.
+    StandBy { epoch: AttachmentEpoch },
 }
 
 /// What a gateway's program has taken. Its client goes on receiving and calling while that program hangs.
@@ -124,6 +126,8 @@ pub(crate) enum ToGateway {
     Free {
         asked: Instant,
     },
+    /// The answer to [`FromGateway::StandBy`].
+    StandingBy,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

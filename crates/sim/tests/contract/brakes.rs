@@ -8,7 +8,7 @@ use tidegate_sim::{Conditions, Ends, World};
 use crate::{lab::*, puppet::*};
 
 pub(crate) const MACHINE: ActorId = ActorId { shard: ShardId(0), slot: 0 };
-const DEFAULT_NOTE: u32 = 9_000_000;
+pub(crate) const DEFAULT_NOTE: u32 = 9_000_000;
 pub(crate) const BRAKE: Kind = Kind(21);
 
 /// One machine, whose gateway is attached.
@@ -569,7 +569,7 @@ fn a_gateway_that_waits_for_its_cluster_seldom_wakes_or_repeats() {
 }
 
 #[test]
-fn an_idle_gateway_talks_only_to_its_own_replicas() {
+fn an_idle_gateway_talks_only_to_its_own_replicas_and_seldom_to_two_deputies() {
     at_quay(1, true, |quay| {
         quay.lab.run_for(Span::secs(2));
         let (gateway, counts) = (quay.gateway_peer(), Rc::new(Cell::new([0; 2])));
@@ -582,7 +582,8 @@ fn an_idle_gateway_talks_only_to_its_own_replicas() {
         });
         quay.lab.run_for(Span::secs(10));
         let [own, foreign] = counts.get();
-        assert!((60..=200).contains(&own) && foreign == 0, "{own} {foreign}");
+        // One call to each deputy, and its answer.
+        assert!((60..=200).contains(&own) && foreign == 4, "{own} {foreign}");
     });
 }
 

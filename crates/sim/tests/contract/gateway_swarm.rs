@@ -55,6 +55,7 @@ struct Swarm {
     stops: Vec<(ClientId, Sent)>,
     backup: Vec<DiskImage>,
     was_restored: bool,
+    loses_zones: bool,
 }
 
 impl Swarm {
@@ -79,6 +80,7 @@ impl Swarm {
             stops,
             backup,
             was_restored,
+            loses_zones: false,
         }
     }
 
@@ -219,6 +221,35 @@ impl Swarm {
         (0..3).for_each(|number| self.lab.restart(NodeId(number)));
     }
 
+    /// The other zone passes the crane's trips on, while gateways come and go and that zone's nodes restart.
+    fn lose_zone(&mut self, machine: usize) {
+        // By then a gateway that faults have kept from its deputies has called them again.
+        self.run_for(ms(9_000));
+        let apart = self.rng.bool().then(|| self.lab.partition((0..3).map(node)));
+        (0..3).filter(|_| apart.is_none()).for_each(|number| self.lab.kill(node(number)));
+        let brake = self.lab.letter(Address::Endpoint(GATEWAY), BRAKE, 4);
+        let urgent = terms(Priority::Safety, TURN_MS);
+        let stop = self.order((MACHINE, STOP), urgent, &brake, urgent);
+        self.lab.run_for(ms(TURN_MS));
+        for machine in 0..self.machines.len() {
+            (0..4).for_each(|_| self.take(machine));
+            let is_tripped = self.machines[machine].handed.iter().any(|it| it.1 == Handed::Trip(stop.ticket));
+            assert!(is_tripped, "a stop at {:?} did not brake while its zone was down", stop.at);
+        }
+        self.stops.push((self.lab.client, stop));
+        for _ in 0..self.rng.u8(..4) {
+            match self.rng.u32(..6) {
+                0..3 => self.change_gateway(machine),
+                number => self.lab.restart(NodeId(number)),
+            }
+            self.work_for(ms(400));
+        }
+        match apart {
+            Some(apart) => self.lab.heal(apart),
+            None => (0..3).for_each(|number| self.lab.restart(NodeId(number))),
+        }
+    }
+
     fn back_up_or_restore(&mut self) {
         if self.backup.is_empty() {
             return self.backup = (0..3).map(|number| self.lab.copy_disk(NodeId(number))).collect();
@@ -238,6 +269,7 @@ impl Swarm {
             match self.rng.u8(..8) {
                 0 => self.change_gateway(machine),
                 1 | 2 => self.lose_quorum(machine),
+                3..6 if self.loses_zones => self.lose_zone(machine),
                 3..6 if self.site == Site::RestoredBelt => self.back_up_or_restore(),
                 _ => self.harm_link(machine),
             }
@@ -344,11 +376,21 @@ fn start_gateway(world: &mut World, endpoint: EndpointId) -> ClientId {
 }
 
 /// `GATEWAY_SEEDS="100 3100"` searches further.
-#[test]
-fn what_the_cluster_says_of_a_machine_agrees_with_what_its_gateways_were_handed() {
+fn run_each(swarm: fn(u64) -> Swarm) {
     let seeds = std::env::var("GATEWAY_SEEDS").unwrap_or("0 18".into());
     let (first, end) = seeds.split_once(' ').expect("two numbers");
     let seeds = first.parse().unwrap()..end.parse().unwrap();
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| Swarm::new(seed).run()).is_err();
+    let fails = |&seed: &u64| std::panic::catch_unwind(|| swarm(seed).run()).is_err();
     assert_eq!(seeds.filter(fails).collect::<Vec<_>>(), [], "these seeds failed");
+}
+
+#[test]
+fn what_the_cluster_says_of_a_machine_agrees_with_what_its_gateways_were_handed() {
+    run_each(Swarm::new);
+}
+
+/// Every third seed has the crane, which alone has trips.
+#[test]
+fn it_agrees_too_where_the_machine_s_whole_zone_is_lost() {
+    run_each(|seed| Swarm { loses_zones: true, ..Swarm::new(3 * seed + 2) });
 }

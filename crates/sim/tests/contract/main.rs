@@ -8,6 +8,7 @@ mod blame;
 mod bookings;
 mod brakes;
 mod catch_up;
+mod dead_zones;
 mod decided_groups;
 mod delivery;
 mod disks;

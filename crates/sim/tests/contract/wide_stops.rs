@@ -3,7 +3,7 @@
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use tidegate_proto::{rules::Rules, *};
-use tidegate_sim::Conditions;
+use tidegate_sim::{Conditions, World};
 
 use crate::{lab::*, puppet::*};
 
@@ -111,6 +111,23 @@ fn it_is_on_time_though_either_relay_or_both_have_just_died() {
             }
         });
     }
+}
+
+#[test]
+fn it_brakes_the_machines_of_a_zone_that_has_just_died() {
+    in_terminal(|lab| {
+        lab.attach_gateway();
+        lab.run_for(ms(500));
+        (ZONE..2 * ZONE).for_each(|number| lab.kill(node(number)));
+        for _ in 0..3 {
+            // The lab's audit would ask the dead zone's actors.
+            let (stops, button) = (Vec::from_iter(machines().map(|it| lab.stop(it))), lab.client);
+            let ticket = World::send(lab, button, stops, Together::Independent, terms(Priority::Safety, 20));
+            lab.run_for(ms(20));
+            assert!(lab.journal(button).braked.iter().any(|(_, it)| *it == (ticket, MACHINE)));
+            lab.run_for(ms(130));
+        }
+    });
 }
 
 #[test]

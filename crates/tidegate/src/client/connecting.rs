@@ -36,24 +36,27 @@ impl Purpose {
     /// How long to wait for the next node. `None` if nothing more is needed.
     fn patience(
         &self,
-        client: &proto::Client,
+        client: &mut proto::Client,
         now: proto::Instant,
         first_took: Duration,
     ) -> Option<Duration> {
         if client.has_reached_all() && client.has_rolls(now) {
             return None;
         }
+        let usual = (first_took * NEXT_NODE_FACTOR).clamp(NEXT_NODE_MIN, NEXT_NODE_MAX);
         match self {
             Self::Unknown if client.lacks_layout() => Some(NEXT_NODE_MAX),
-            Self::Unknown => Some((first_took * NEXT_NODE_FACTOR).clamp(NEXT_NODE_MIN, NEXT_NODE_MAX)),
+            Self::Unknown => Some(usual),
             #[cfg(feature = "cli")]
             Self::Operating => Some(NEXT_NODE_MAX),
             #[cfg(feature = "cli")]
             Self::Stop(actors, set) => {
                 // A roll leaves out those who only may join, wherever they are.
-                let recipients = set.map_or(&actors[..], |set| client.recipients(now, set));
+                let recipients = set.map_or(&actors[..], |set| client.recipients(now, set)).to_vec();
                 match recipients.iter().filter(|it| client.can_stop(it.shard)).count() {
                     all if all == recipients.len() => None,
+                    // Their zone seems to be down, and nodes of another can brake its machines.
+                    0 if recipients.iter().all(|it| client.can_only_trip(it.shard)) => Some(usual),
                     0 => Some(NEXT_NODE_MAX),
                     _ => Some(first_took.clamp(NEXT_NODE_FOR_STOP, NEXT_NODE_MAX)),
                 }

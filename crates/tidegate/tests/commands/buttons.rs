@@ -62,6 +62,33 @@ pub(crate) fn a_new_button_does_not_wait_for_a_zone_that_its_stop_does_not_touch
     });
 }
 
+pub(crate) fn one_command_brakes_every_machine_even_in_a_zone_that_is_down(_: &Site) {
+    let (site, (port, _ports)) = (Site::of("looking-back"), ports::reserve(9));
+    (0..3).for_each(|n| append_node(&site, 3 + n, port + 3 * n as u16, "zone = 'rail'"));
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    let file = file.replace("equipment = true", "equipment = true\nzone = 'main'");
+    let rail = "[[actors]]\ntype = 'crane'\ncount = 2\nequipment = true\nzone = 'rail'
+                [[set]]\nname = 'terminal'\nmembers = ['crane']\n";
+    // An endpoint is made for each actor above it.
+    let hoists = "[[endpoint]]\nname = \"hoist\"\neach = \"crane\"\n";
+    fs::write(site.path("cluster.toml"), file.replace(hoists, "") + rail + hoists).unwrap();
+    let mut nodes = Vec::from_iter((0..6).map(|number| site.node(number)));
+    nodes.iter_mut().for_each(|node| node.says("is ready"));
+    let watch = |number| site.spawn(&format!("watch --as hoist/{number} --key keys/operator.key"));
+    let mut gateways = Vec::from_iter((0..5).map(watch));
+    gateways.iter_mut().for_each(|gateway| gateway.says("go_safe"));
+    nodes.truncate(3);
+
+    // The dead zone's stops stay unconfirmed, so the command fails. Its gateways may have yet to call their deputies.
+    eventually(|| {
+        let line = "send terminal stop --broadcast --braked --priority safety --within 500ms";
+        let output = site.command(line).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stdout).unwrap().contains(r#""not_braked":[]"#)
+    });
+    gateways.iter_mut().for_each(|gateway| gateway.says("trip"));
+}
+
 pub(crate) fn a_stop_that_waited_for_its_nodes_runs_and_is_reported_late(site: &Site) {
     let nodes = site.nodes();
     for (arguments, input) in [("crane/0 stop ", ""), ("", r#"{"to": "crane/0", "kind": "stop"}"#)] {

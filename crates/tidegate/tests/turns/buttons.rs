@@ -95,6 +95,8 @@ fn a_member_that_a_stop_has_passed_by_gets_it_from_the_set() {
         let cut = zone.cut_off(1, rig..rig + 3);
         zone.stop(1, "yard");
         zone.sim.run_for(secs(1));
+        // A deputy has tripped it. Only the button's own stop is to hold it here.
+        zone.end_default_stops();
         zone.resume(0, "yard");
         assert!(!zone.moves(rig, 1), "{pairing:?} {rig}");
         zone.sim.world().heal(cut);

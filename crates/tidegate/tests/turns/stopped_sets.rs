@@ -389,6 +389,10 @@ fn a_member_that_joins_again_gets_the_stop_that_it_has_missed() {
     let mut port =
         Port::new("members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/3']", &trip());
     assert_eq!(port.enter(0), FREE);
+    // With a gateway it would miss nothing, since a deputy would trip that.
+    let motor = port.directory.endpoint("motor/0").unwrap();
+    port.sim.session(|it| it.detach(motor));
+    port.sim.run_for(secs(1));
     (0..3).for_each(|it| port.sim.world().kill(node(it)));
     assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 1);
     port.sim.run_for(secs(12));

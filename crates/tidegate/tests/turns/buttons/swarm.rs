@@ -2,7 +2,7 @@
 //!
 //! No machine moves inside a set while any of its stops stands, and each moves once all have ended.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, ops::Range};
 
 use fastrand::Rng;
 use tidegate::{Address, NodeId, Span, Ticket, prelude::*};
@@ -30,6 +30,8 @@ struct Trial {
     /// When each fault began and ended.
     faults: Vec<(Duration, Duration)>,
     leavers: BTreeSet<u32>,
+    /// The rigs of each zone that was wholly down or cut off, and when.
+    outages: Vec<(Range<u32>, Range<Duration>)>,
 }
 
 impl Trial {
@@ -62,6 +64,7 @@ impl Trial {
         }
         self.faults.push((now, now + lasts));
         let (sort, over) = (self.rng.u8(..6), Span::from(now + lasts));
+        self.outages.extend(matches!(sort, 2 | 5).then(|| (zone.clone(), now..now + lasts)));
         let cut = (sort == 0).then(|| self.zone.cut_off(self.rng.usize(..BUTTONS), zone.clone()));
         let world = self.zone.sim.world();
         let cut = cut.or_else(|| (sort == 1).then(|| world.partition([node(number)])));
@@ -149,6 +152,13 @@ impl Trial {
             (0..BUTTONS).for_each(|button| self.zone.resume_alone(button, rig));
             self.zone.sim.deliver(self.zone.rig(rig), &Resume { by: "default".into() }, urgent());
         }
+        // For a button with no list, deputies trip all of a lost zone who may have joined. No set resumes the others.
+        for (rigs, lost) in self.outages.clone() {
+            let meets = |it: &Press| it.is_stop && it.sent < lost.end && lost.start < it.sent + secs(1);
+            for rig in rigs.filter(|_| self.presses.iter().any(meets)) {
+                self.zone.sim.deliver(self.zone.rig(rig), &Resume { by: "default".into() }, urgent());
+            }
+        }
     }
 }
 
@@ -158,8 +168,8 @@ fn trial(seed: u64) -> Result<usize, String> {
     let pairing = [Pairing::Field, Pairing::Sender, Pairing::Key][rng.usize(..3)];
     let (yard, scope) = ([YARD, EMPTY_YARD][rng.usize(..2)], ["'yard', 'quay'", "'rig'"][rng.usize(..2)]);
     let (zone, has_faults) = (Zone::under(yard, pairing, scope, seed), rng.u8(..4) > 0);
-    let (presses, moves, faults, leavers) = Default::default();
-    let mut trial = Trial { zone, rng, presses, moves, faults, leavers };
+    let (presses, moves, faults, leavers, outages) = Default::default();
+    let mut trial = Trial { zone, rng, presses, moves, faults, leavers, outages };
     trial.zone.end_default_stops();
     // So that the first members know where they are.
     [(2, "quay"), (3, "yard"), (4, "yard")].into_iter().take(if yard == YARD { 3 } else { 1 }).for_each(

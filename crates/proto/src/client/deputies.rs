@@ -1,0 +1,70 @@
+//! A gateway's calls to the [deputies](crate::brake::deputy) of its machine's shard.
+
+use smallvec::SmallVec;
+
+use crate::{Instant, NodeId, ShardId, Span, net::Net, timeouts::DEPUTIES_CALLED_EVERY};
+
+/// A gateway wakes twice a second anyway, so a call leaves at the first wake-up that is this close to its time.
+const LEEWAY: Span = Span::millis(250);
+/// An unanswered call is repeated after this long, and then ever more slowly.
+const REPEAT_AFTER: Span = Span::millis(125);
+
+#[derive(Debug)]
+pub(super) struct DeputyCalls {
+    round_at: Instant,
+    /// Those that owe an answer.
+    silent: SmallVec<[NodeId; 2]>,
+    repeat_at: Instant,
+    /// How long the next repeat waits. It starts afresh once all have answered.
+    back_off: Span,
+}
+
+impl DeputyCalls {
+    /// For a gateway that no shard has welcomed, or whose endpoint is no actor's own and so has no trips.
+    pub(super) const NONE: Self = Self {
+        round_at: Instant::NEVER,
+        silent: SmallVec::new_const(),
+        repeat_at: Instant::NEVER,
+        back_off: REPEAT_AFTER,
+    };
+
+    /// The attachment's own packets go ahead of the first call.
+    pub(super) fn new(now: Instant) -> Self {
+        Self { round_at: now + LEEWAY, ..Self::NONE }
+    }
+
+    pub(super) fn next_wake(&self) -> Instant {
+        self.repeat_at
+    }
+
+    pub(super) fn hear(&mut self, node: NodeId) {
+        self.silent.retain(|other| *other != node);
+        if self.silent.is_empty() {
+            (self.repeat_at, self.back_off) = (Instant::NEVER, REPEAT_AFTER);
+        }
+    }
+
+    /// A node has started. If it is a deputy, it knows of no gateway yet.
+    pub(super) fn greet(&mut self, net: &mut Net, shard: ShardId, node: NodeId) {
+        if self.round_at != Instant::NEVER && net.deputies(shard).contains(&node) {
+            self.silent.retain(|other| *other != node);
+            self.silent.push(node);
+            (self.repeat_at, self.back_off) = (net.now() + REPEAT_AFTER, REPEAT_AFTER);
+        }
+    }
+
+    /// The nodes to call now.
+    pub(super) fn due(&mut self, net: &mut Net, shard: ShardId) -> SmallVec<[NodeId; 2]> {
+        let now = net.now();
+        if now < self.round_at.min(self.repeat_at) {
+            return SmallVec::new();
+        }
+        self.silent.iter().for_each(|&node| net.doubt(node));
+        if self.round_at <= now {
+            (self.silent, self.round_at) = (net.deputies(shard), now + DEPUTIES_CALLED_EVERY - LEEWAY);
+        }
+        self.repeat_at = if self.silent.is_empty() { Instant::NEVER } else { now + self.back_off };
+        self.back_off = (self.back_off * 2).min(DEPUTIES_CALLED_EVERY);
+        self.silent.clone()
+    }
+}
