@@ -188,6 +188,7 @@ fn main() -> ExitCode {
         a_disk_of_an_earlier_restore_has_no_say_after_an_older_backup_is_restored,
         a_damaged_foreign_or_too_new_backup_changes_nothing,
         a_restore_that_was_interrupted_bars_starts_and_loses_no_old_data,
+        a_second_try_says_where_the_first_put_the_old_data,
         a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
         a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key,
         a_backup_is_restored_after_a_node_and_actors_were_added,

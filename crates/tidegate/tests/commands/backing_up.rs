@@ -309,6 +309,17 @@ pub(crate) fn a_restore_that_was_interrupted_bars_starts_and_loses_no_old_data(s
     assert_eq!(notes_with(site, 4), [1, 2, 4]);
 }
 
+pub(crate) fn a_second_try_says_where_the_first_put_the_old_data(site: &Site) {
+    drop(back_up(site));
+    let restore = restore_with_id();
+    // As far as a restore of all has come if it is killed after its first node.
+    site.run(&format!("{restore} --node node-0")).unwrap();
+    let said = site.run("restore backup").unwrap();
+    let earlier = Vec::from_iter(said.lines().filter(|it| it.contains("an earlier restore")));
+    let old = format!("node-0/before-restore-{}.", restore.rsplit(' ').next().unwrap());
+    assert!(matches!(earlier[..], [line] if line.ends_with(&old)), "{said}");
+}
+
 pub(crate) fn a_backup_is_restored_on_other_machines_while_its_cluster_goes_on(site: &Site) {
     let (_nodes, other) = (back_up(site), Site::new());
     let [ours, theirs] = [site, &other].map(|it| fs::read_to_string(it.path("cluster.toml")).unwrap());

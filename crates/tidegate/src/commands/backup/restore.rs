@@ -5,6 +5,7 @@
 
 use std::{
     collections::BTreeSet,
+    fs, io,
     path::{Path, PathBuf},
     time::{Instant, SystemTime},
 };
@@ -27,6 +28,8 @@ use crate::{
 
 /// An id is a time, so that a later restore has a greater one even on machines that never saw the last.
 const ID_AGE_SECONDS_MAX: u64 = 7 * 24 * 3600;
+/// The start of the name of each directory that a node's old data is moved to.
+const ASIDE: &str = "before-restore-";
 
 #[derive(Debug, clap::Args)]
 pub struct Restore {
@@ -84,13 +87,18 @@ impl Restore {
             self.draft(&site, &backup, app).wrap_err("nothing was restored")?;
         let unfinished = "the restore is unfinished; mend that, and run it again";
         targets.iter().try_for_each(|it| it.directory.bar_starts()).into_diagnostic().wrap_err(unfinished)?;
-        let aside = format!("before-restore-{}", restore.number);
+        let aside = format!("{ASIDE}{}", restore.number);
         for Target { name, directory, .. } in &targets {
+            let earlier = set_aside_in(directory.path()).into_diagnostic().wrap_err(unfinished)?;
             match directory.install(&aside).into_diagnostic().wrap_err(unfinished)? {
                 Some(old) => {
                     say!("{name} is restored. What it had is in {}, until you delete that.", old.display())
                 }
                 None => say!("{name} is restored."),
+            }
+            // After an interrupted try, the node's real data is there, and this try has moved only that try's files.
+            for path in earlier {
+                say!("What {name} had before an earlier restore or try is in {}.", path.display());
             }
         }
         say!("Restore {} has {backup}. It took {:.1} s.", restore.number, began.elapsed().as_secs_f64());
@@ -259,6 +267,13 @@ impl Restore {
         }
         Ok(())
     }
+}
+
+/// Where restores have put a node's old data, oldest first.
+fn set_aside_in(directory: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let entries = fs::read_dir(directory)?.collect::<io::Result<Vec<_>>>()?;
+    let aside = entries.iter().filter(|it| it.file_name().to_string_lossy().starts_with(ASIDE));
+    Ok(aside.map(|it| it.path()).collect())
 }
 
 /// Fails if nodes from before this restore answer.
