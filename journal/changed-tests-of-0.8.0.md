@@ -2,8 +2,8 @@
 
 When a fault test fails, the system is fixed. If the test itself is wrong, it is replaced by one as strict, and someone who did not write
 the change checks that. A model that wrote none of these changes did so here, and every verdict is model-labelled. It read the whole
-difference from 37a9d457 to c8c3e7bb in tests, test modules, checkers, scripts, scenarios, mutant lists and the simulator, and did not rely on the authors' lists.
-A verdict is from reading, unless it names a run. Only one of the listed mutants was run.
+difference from 37a9d457 to 218abc89 in tests, test modules, checkers, scripts, scenarios, mutant lists and the simulator, and did not rely on the authors' lists.
+A verdict is from reading, unless it names a run. Nine of the 199 listed mutants were run.
 
 `bench/budgets.toml` is unchanged, and no mutant was removed. Mere additions and renames are left out.
 
@@ -23,7 +23,8 @@ Each stricter test passes, so none of these hid a bug.
 ## Unchanged, but no longer testing their bugs
 
 A restart now sends a "go safe", which detaches a gateway that has had lost commands. Two tests accept "braked or detached", so they passed
-before their stops were sent. No difference shows that. It came out when a mutant survived, so **others may survive too, until all are run.**
+before their stops were sent. No difference shows that. It came out when a mutant survived, so others may survive too.
+Eight more, of restores, sets and gateways, were planted for that reason. Their tests killed each, and pass without them.
 
 | Test | Verdict | What was done |
 |---|---|---|
@@ -36,6 +37,7 @@ before their stops were sent. No difference shows that. It came out when a mutan
 |---|---|---|---|
 | The ledgers' `was_superseded` | Any `Superseded` of a shared permit is allowed beside any edit or `apply`. | Weaker | The manual allows it only if the edit changed that rule's revocations, and the record does not say which edit it was. No move is excused. The reason is also untrue, since nothing was revoked: it should be `PastUnknown`. |
 | The ledgers' `gave_way` | A safety turn's send may be superseded by an ordinary turn's stop that ended up to 50 ms earlier. | Weaker, as the manual is | The manual has the case. The 50 ms is the checker's guess at the time to count. It excuses a miss, never a move. |
+| The swarm of `buttons` | After a stop that met a lost zone, it resumes each of that zone's machines before it checks that all move. | Weaker for liveness | Deputies trip machines that only may have joined, and the manual says that those need a resume of their own. The swarm resumes members too, so it no longer shows that a set's resume frees them there. Its check that nothing moves is unchanged. |
 | Every simulated test | By default an operator ends each restart's hold at once. Real drills with faults, and five fuzzers, have one too. | An operator's step, with a blind spot | These tests cannot see a needless hold. `restarts`, `restart_swarm` and the record check's `stuck` and `needless_hold` look for that. |
 | `standstills::so_it_does_on_links_of_one_megabit` | It was ignored and expected to fail on 10,000 seeds. CI now runs 50. | Narrower search | Its bug showed in one seed of 1,000, so 50 would miss it. Two direct cases and a mutant guard the fix. Seeds 1000 to 4999, which had three failures, passed in this review. |
 | The record check's upgrade | It begins on 0.7.0, and not on 0.5.0. | Other coverage | Its excuses for the time before an upgrade are gone. Older data is now opened only from the archives, with no load. |
@@ -65,7 +67,9 @@ before their stops were sent. No difference shows that. It came out when a mutan
 | The ledgers' clients | They skip the line `late_ms`. | As strict | It is a notice beside the outcome. |
 | `blame.rs` | A fault is charged with damage that lasts. | As strict | It moves failures between a report's rows. No verdict reads it. |
 | `terminal-stop.toml`, `terminal-stop-200.toml` | Both have gateways. The first has load and faults. The second runs longer, and lost its comparison with stops by zone. | Harder | No test asserts on them. Their figures cannot be compared with 0.7.0's. |
-| `processors::a_node_that_keeps_losing_its_core_...` | Twelve seeds in place of three | Stricter | It is expected to fail for drill-8. The old seeds are among the twelve, and each run keeps its bounds. Three alone no longer show the bug, which does not mean that it is fixed. |
+| `processors::a_node_that_keeps_losing_its_core_...` | Twelve seeds in place of three | Stricter | It is expected to fail for drill-8. The old seeds are among the twelve, and each run keeps its bounds. Three alone no longer show the bug. But on the twelve, [the misses rose from 10 to 62](bugs/drill-8.md), and that was not traced. |
+| `brakes::an_idle_gateway_talks_only_to_its_own_replicas_...` | It expects four packets with other nodes, and not none. | As strict | An exact count of the calls to its deputies |
+| `stopped_sets::a_member_that_joins_again_...`, `restarts::an_order_that_comes_late_...`, `buttons::a_member_that_a_stop_has_passed_by_...` | They detach a gateway, or end its default stops. | As strict | A second cause of the stop or hold is taken away, so only the one under test can pass them. |
 | The contract's puppet | Its record of a turn has the two waits only for a report. | As strict | A new field had made thousands of records too large for one latch. No assertion changed. |
 | Mutants | Eight follow the code. | As strict | Each plants the same bug. |
 | Tests of known-12, known-13, known-21, admitted-15, rollbacks-1 and windows-1 | They are no longer expected to fail. | Stricter | The same assertions or tighter ones. That of rollbacks-1 has no operator, which is the point of its fix. |
@@ -82,6 +86,7 @@ The manual states each of these limits. It had known-8 only for clocks that free
 |---|---|
 | [applying-13](bugs/0.6.0/applying-13.md) | **A wrong answer that can move a stopped machine.** 0.7.0 allowed any partition, and any disk on a former member. It was closed by adding an assumption about operators. Its own file names the fix, an order at every first start, and rejects it for its cost. That is a trade, and no proof. It takes three wiped nodes, an old file and a gateway that is cut off with them. |
 | [applying-14](bugs/0.6.0/applying-14.md) | **A rule in every node's file is not in force, with no fault at all,** and a lift that it forbids is delivered. For a file that is the old one byte for byte, the proof holds. A file whose text was never in force could be refused at the start, as `check` refuses it. That would also refuse a stale file that a tool has stamped with a date, which is why it is a trade. |
+| [history-5](bugs/0.6.0/history-5.md), with deputies | **A joiner can enter a zone whose stop was called braked.** The proof covers only the time of one disk write. A deputy writes nothing, so the gap now lasts until its zone is back, if every tripped gateway dies meanwhile. A write like a replica's would narrow it again. The sender is told `Unconfirmed`, and 0.7.0 braked nothing there. |
 | [vaults-3](bugs/0.6.0/vaults-3.md) | Repeats, after a gap that says so, and with the same ids. The case that was found is fixable by naming one more restore. Only the general case is not. Nothing is lost. |
 | [closing-1](bugs/0.6.0/closing-1.md) | A halt, and no wrong answer. A wait for one note would end it, at a cost to stops in a failover. |
 
@@ -91,7 +96,7 @@ The manual states each of these limits. It had known-8 only for clocks that free
 |---|---|
 | [recovery-5](bugs/recovery-5.md) | The proof holds: the report's bound and the message's survival conflict. The outcome is true. |
 | [rests-5](bugs/rests-5.md) | The proof holds. No group is torn. |
-| [history-5](bugs/0.6.0/history-5.md) | The proof holds. It is within the assumed faults, and a joiner can enter a zone whose stop has braked. The sender was never told `Delivered`. |
+| [history-5](bugs/0.6.0/history-5.md) | For a replica, the proof holds. It is within the assumed faults, and a joiner can enter a zone whose stop has braked. The sender was never told `Delivered`. |
 
 **The other arguments hold.**
 
