@@ -54,8 +54,6 @@ A stop that stood under 0.7.0 is shown by `stops` and `inspect` as from "an unkn
 | One node down, and two | One: a backup was written. Two: it failed, and the earlier file stayed. |
 | The output exists as text, a key or a directory | Refused. A file that is called `FILE.partial` is overwritten, whatever it holds. |
 
-The 11 kills, the rotation, the undo and the nodes that were left out ran first on a build from an hour before the rest. The last three kills were on the later build.
-
 ## Buttons and gateways
 
 Two buttons stopped the quay, and one resumed. The crane stayed still through a blackout and the order, and through a restore, the order and an operator's resume. It moved after the second button's resume. A gateway that got SIGTERM cost no resume, and one that was killed cost one. The exercise in [Failures](../docs/failures.md) ran to its end with the starter.
