@@ -2,10 +2,10 @@
 
 When a fault test fails, the system is fixed. If the test itself is wrong, it is replaced by one as strict, and someone who did not write
 the change checks that. A model that wrote none of these changes did so here, and every verdict is model-labelled. It read the whole
-difference from 37a9d457 to 218abc89 in tests, test modules, checkers, scripts, scenarios, mutant lists and the simulator, and did not rely on the authors' lists.
+difference from 37a9d457 to 708368bd in tests, test modules, checkers, scripts, scenarios, mutant lists and the simulator, and did not rely on the authors' lists.
 A verdict is from reading, unless it names a run. Nine of the 199 listed mutants were run.
 
-`bench/budgets.toml` is unchanged, and no mutant was removed. Mere additions and renames are left out.
+No mutant was removed. Mere additions and renames are left out.
 
 ## Weaker, and now restored
 
@@ -18,6 +18,7 @@ Each stricter test passes, so none of these hid a bug.
 | `edited::a_permit_that_was_sent_before_a_revocation_is_void_under_any_new_rule` | Any case could give either of two reasons. | Weaker | Only one of its twelve gives `PastUnknown`. Each now has its exact reason. |
 | `uncounted::a_later_resume_follows_the_brake_or_is_superseded` | It counted one "go safe", in place of asserting "park" and then "go". | Weaker | The order was lost, so a brake after the move would pass. It asserts the order again, to within 50 µs. |
 | The synchronizers' `cast.rs` | Any turn that the runtime calls a replay was exempt from its message's window and outcome. | Weaker | The runtime could excuse any message so. Of messages that were sent, only a broadcast that is no resume is now exempt. |
+| The budget of `stop` | Raised from 234,000 instructions to 236,500 | Weaker | The recorded count, 231,737, fits the old budget, which is back. It was not counted again. |
 | The ledgers' `unasked_success` | None, but [known-14](bugs/0.6.0/known-14.md) became a limit. | Wider than the limit | It allowed any success after the deadline. It now also demands a try at an `Unconfirmed` of the same send. |
 
 ## Unchanged, but no longer testing their bugs
@@ -35,6 +36,7 @@ Eight more, of restores, sets and gateways, were planted for that reason. Their 
 
 | Test | Change | Verdict | Why |
 |---|---|---|---|
+| The budget of `peak` | Raised from 42,700 instructions to 44,000 | Weaker | The old one fails: a message costs 5.9% more than in 0.7.0. The budgets' rule allows a raise with [its reason](cost-of-0.8.0.md), but the cost is real, and no trimming was tried. |
 | The ledgers' `was_superseded` | Any `Superseded` of a shared permit is allowed beside any edit or `apply`. | Weaker | The manual allows it only if the edit changed that rule's revocations, and the record does not say which edit it was. No move is excused. The reason is also untrue, since nothing was revoked: it should be `PastUnknown`. |
 | The ledgers' `gave_way` | A safety turn's send may be superseded by an ordinary turn's stop that ended up to 50 ms earlier. | Weaker, as the manual is | The manual has the case. The 50 ms is the checker's guess at the time to count. It excuses a miss, never a move. |
 | The swarm of `buttons` | After a stop that met a lost zone, it resumes each of that zone's machines before it checks that all move. | Weaker for liveness | Deputies trip machines that only may have joined, and the manual says that those need a resume of their own. The swarm resumes members too, so it no longer shows that a set's resume frees them there. Its check that nothing moves is unchanged. |

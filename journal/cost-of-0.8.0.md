@@ -34,4 +34,4 @@ Each step, entry and commit now looks at a few more things: holds, holders, cuts
 |---|---|
 | Trim 1% here and there, to fit the old budget | Inlining alone moves single functions by more than that, so such a gain would not last. Not tried. |
 | Let a step run only the parts that have work | The right cure, and it would pay back more than this. It is a redesign of the step, and is still to do. |
-| Raise the budgets, and say so | Taken. They now stand 2% over the counts, and no longer 5%, so that the next growth is seen sooner. |
+| Raise the budget, and say so | Taken for `peak`. It now stands 2% over the count, and no longer 5%, so that the next growth is seen sooner. `stop` still fits its own, by 1%. |
