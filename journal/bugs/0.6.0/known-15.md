@@ -13,3 +13,5 @@ Found by an outside test of the pages in a browser (a model).
 **Test.** `a_stop_that_sent_no_command_is_not_known_to_have_braked` in `crates/sim/tests/contract/presence.rs`.
 
 Cost: one number in the state for each actor that was ever stopped. A stop with no trip from before 0.7.0 is unknown until its resume.
+
+Since 0.8.0 [every stop brakes](../../every-stop-brakes.md), and we removed that number as needless. That was wrong: the test then showed a machine as braked on the strength of its last resume's command. The history also lists stops that sent no "go safe": one from before 0.8.0, and a `stop` that the rules do not count as one. So the number is back. `a_declared_stop_that_sent_no_command_has_braked_only_once_go_safe_is_taken` covers the usual case.

@@ -139,9 +139,14 @@ impl Shard {
     }
 
     /// Whether a gateway's program has taken a stopped actor's last command, or something in its place. None if
-    /// this replica cannot tell. Every stop commands each of its actor's lines, so the last command is the stop's or later.
+    /// this replica cannot tell.
     fn is_braked(&self, now: Instant, line: Line) -> Option<bool> {
         let (added, (number, last)) = (&self.state.added, self.state.last_issued(line)?);
+        // A stop from before 0.8.0 need not have sent a command, nor need a `stop` that the rules do not count as one.
+        let is_of_stop = last.command.stop.is_some()
+            // Then every command but a stop's becomes "go safe".
+            || added.actor_stops.get(&line.slot).is_some_and(|it| it.is_partly_resumed)
+            || added.stop_entries.get(&line.slot).is_some_and(|&entry| entry <= last.index);
         let (ended, call) = (last.command.ended.upper, self.last_call(line.endpoint));
         let intake = call.map(|call| call.intake).unwrap_or_default();
         let fresh = call.filter(|call| now - call.at < GATEWAY_SILENT_AFTER);
@@ -153,8 +158,11 @@ impl Shard {
         let is_replaced = self.state.attached(line.endpoint).is_some_and(|(_, epoch)| is_successor(epoch));
         let is_received = added.open_lines.get(&line).is_none_or(|&received| received >= number);
         let is_taken = |until| call.is_some_and(|it| is_successor(it.epoch)) || is_received && ended <= until;
-        if fresh.is_some() && intake.is_tripped
-            || self.presence.handed.get(&line) == Some(&CommandId { number, ended })
+        if fresh.is_some() && intake.is_tripped {
+            Some(true)
+        } else if !is_of_stop {
+            None
+        } else if self.presence.handed.get(&line) == Some(&CommandId { number, ended })
             || intake.taken_until.is_some_and(is_taken)
         {
             Some(true)

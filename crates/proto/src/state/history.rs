@@ -150,7 +150,18 @@ impl super::State {
     }
 
     pub(super) fn apply_note(&mut self, index: u64, note: &Note) {
-        if let Some(Latching::Seam) = note.latch {
+        if let (Some(slot), Some(Latching::Stop(resume))) = (note.slot, &note.latch)
+            && slot < crate::FIRST_SPAWNED_SLOT
+            && !self.added.history.awaits(slot, *resume)
+        {
+            let first = self.added.stop_entries.get(&slot).map_or(index, |&first| first.max(index));
+            self.added.stop_entries.set(index, slot, Some(first));
+        } else if let (Some(slot), Some(Latching::Resumes(_))) = (note.slot, &note.latch)
+            && slot < crate::FIRST_SPAWNED_SLOT
+        {
+            // A resume's command must not pass for that of a stop in the same entry.
+            self.added.stop_entries.set(index, slot, Some(index + 1));
+        } else if let Some(Latching::Seam) = note.latch {
             let ends = Ring::ALL.map(|ring| self.added.history.ring(ring).end().next);
             self.added.seams.set(index, ends, Some(note.at));
         }

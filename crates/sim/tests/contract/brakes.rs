@@ -35,23 +35,24 @@ fn at_quay_in(adjust: impl FnOnce(&mut Cluster), seed: u64, trips: bool, test: i
 }
 
 pub(crate) fn quay_lab(adjust: impl FnOnce(&mut Cluster), seed: u64, trips: bool) -> Lab {
-    let default =
-        Letter { to: Address::Actor(MACHINE), kind: STOP, payload: DEFAULT_NOTE.to_le_bytes()[..].into() };
+    let spec = TripSpec {
+        actor: MACHINE,
+        endpoint: GATEWAY,
+        stop: STOP,
+        default: DEFAULT_NOTE.to_le_bytes()[..].into(),
+        has_default: false,
+        resume: RESUME,
+        sets: Vec::new(),
+    };
+    quay_lab_with(adjust, seed, Rules::default().with_trips(trips.then_some(spec).into_iter().collect()))
+}
+
+pub(crate) fn quay_lab_with(adjust: impl FnOnce(&mut Cluster), seed: u64, rules: Rules) -> Lab {
     Lab::new(seed, |setup| {
         adjust(Arc::make_mut(&mut setup.cluster));
         let endpoint = &mut Arc::make_mut(&mut setup.cluster).endpoints[0];
         (endpoint.shards, endpoint.actor) = (vec![MACHINE.shard], Some(MACHINE));
-        let default = default.payload.clone();
-        let spec = TripSpec {
-            actor: MACHINE,
-            endpoint: GATEWAY,
-            stop: STOP,
-            default,
-            has_default: false,
-            resume: RESUME,
-            sets: Vec::new(),
-        };
-        setup.rules = Arc::new(Rules::default().with_trips(trips.then_some(spec).into_iter().collect()));
+        setup.rules = Arc::new(rules);
     })
 }
 

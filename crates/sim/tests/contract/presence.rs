@@ -1,6 +1,6 @@
 //! Operators are told which machines can be braked, which have not been, and which shards commit nothing.
 
-use tidegate_proto::{observe::*, *};
+use tidegate_proto::{observe::*, rules::Rules, *};
 use tidegate_sim::{Conditions, Ends};
 
 use crate::{brakes::*, lab::*, observing::observation, puppet::*};
@@ -101,6 +101,7 @@ fn a_machine_is_braked_only_once_its_program_has_taken_the_stop() {
     }
 }
 
+/// These rules do not count it as a stop, so it sends no "go safe". Nor did any before 0.8.0.
 #[test]
 fn a_stop_that_sent_no_command_is_not_known_to_have_braked() {
     for has_line in [true, false] {
@@ -113,6 +114,53 @@ fn a_stop_that_sent_no_command_is_not_known_to_have_braked() {
             quay.lab.send(&stop, terms(Priority::Safety, 20));
             assert_eq!(known(quay, 0).unsure, LINE);
         });
+    }
+}
+
+/// The stop's handler sends no command, so only the runtime's "go safe" can brake the machine.
+#[test]
+fn a_declared_stop_that_sent_no_command_has_braked_only_once_go_safe_is_taken() {
+    #[derive(Clone, Copy, Debug, PartialEq)]
+    enum Gateway {
+        Well,
+        Hung,
+        CutOff,
+    }
+    for gateway in [Gateway::Well, Gateway::Hung, Gateway::CutOff] {
+        for has_line in [true, false] {
+            let rules = Rules::default().with_directions(vec![NAMED_STOP], Vec::new(), Vec::new());
+            quay_lab_with(|_| (), 1, rules).run(|lab| {
+                let quay = &mut Quay { gateway: lab.attach_gateway(), lab };
+                quay.lab.run_for(ms(100));
+                if has_line {
+                    quay.press(RESUME);
+                    quay.lab.run_for(ms(100));
+                }
+                quay.hold(gateway == Gateway::Hung);
+                let far_end = Ends::only([quay.gateway_peer()]);
+                let cut = (gateway == Gateway::CutOff)
+                    .then(|| quay.lab.impair(Ends::all(), far_end, false, Conditions::CUT));
+                let at = quay.lab.now();
+                let stop = quay.lab.letter(Address::Actor(MACHINE), NAMED_STOP, 4);
+                quay.lab.send(&stop, terms(Priority::Safety, 20));
+                if gateway != Gateway::Well {
+                    // All this ends before a gateway that is out of touch brakes by itself.
+                    while quay.lab.now() < at + Span::secs(1) {
+                        quay.lab.run_for(ms(20));
+                        for node in (0..3).map(NodeId) {
+                            let shards = observation(quay.lab, node).gateways;
+                            assert!(shards.iter().all(|it| it.braked.is_empty()), "{gateway:?}: {shards:?}");
+                        }
+                    }
+                    assert_eq!(known(quay, 0).unbraked, LINE, "{gateway:?}");
+                    assert_eq!(quay.braked_after(at), None, "{gateway:?}");
+                }
+                quay.hold(false);
+                cut.into_iter().for_each(|cut| quay.lab.heal(cut));
+                assert!((0..3).all(|node| known(quay, node).braked == LINE), "{gateway:?}");
+                assert!(quay.braked_after(at).is_some(), "{gateway:?}");
+            });
+        }
     }
 }
 
