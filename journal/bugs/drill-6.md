@@ -124,3 +124,11 @@ Each workload is in `testing/drill/tests/workloads/`, and failed before these fi
 | 3,000 from 2003010000 | with all but the last row above | 3 |
 
 The rate has again not measurably fallen. Left: in 2003011218 a group that lost a round was booked past its deadline, and 2003012472 has late reports at five times a worker's load.
+
+## Cheap turns that pass when a hold ends
+
+`sequences-beside-a-backlog` failed again after unrelated changes. A sequence gave way for an accepted turn of 1.9 ms, and freed five actors 6.3 ms before its deadline. Each actor's cheap turns were then made due at once, to get them ahead of its next hold. Each actor's limit of 0.5 ms held, but together they took 2.6 ms, behind a batch of 2 ms, although most had a second left. The turn ended 0.25 ms late.
+
+Now, when a hold ends on a worker with no time to spare, an accepted cheap message that can wait keeps its place. The actor's next word to go still hurries it, and so does the end of a hold if that word has come already.
+
+We considered two other ways, and built neither. Hurrying the waiting turn too would put it ahead of earlier deadlines. Testing the plan at the word to go as well would keep a busy actor's cheap turns from running between its holds, which admission counts on.

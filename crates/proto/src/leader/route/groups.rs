@@ -275,7 +275,7 @@ impl Router {
                 Action::Expect => self.executor.expect_pressing(step.now),
                 Action::Run(member) => {
                     let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
-                    self.let_pass(cx, slot);
+                    self.let_pass(cx, slot, true);
                     self.schedule.visit(now, member);
                     self.schedule.postpone(now, member, now + cost);
                     self.schedule.pin(
@@ -323,7 +323,10 @@ impl Router {
     }
 
     /// Has the actor's cheap turns run before its next hold.
-    fn let_pass(&mut self, cx: &mut Context, slot: u32) {
+    ///
+    /// A group frees many actors at once, and their cheap turns together can take the time of a message that has waited
+    /// for it. So on a worker with no time to spare, accepted ones keep their places until the next word to go.
+    fn let_pass(&mut self, cx: &mut Context, slot: u32, is_last_chance: bool) {
         let (now, mut work) = (cx.now.upper, Span::ZERO);
         let around = self.around(cx);
         let promised = around.promises(slot, None).take_while(|(_, it)| it.own <= CHEAP);
@@ -339,7 +342,9 @@ impl Router {
         // What they take along must leave the worker's held messages their time.
         let mut spare = ((self.schedule.rigid_must_start(slot) - now) / 2).max(CHEAP);
         for number in promised.chain(parked.filter(is_cheap)).collect::<Vec<_>>() {
-            if let Some(along) = self.around(cx).taken_along(number).filter(|&along| along <= spare) {
+            if let Some(along) = self.around(cx).taken_along(number).filter(|&along| along <= spare)
+                && (is_last_chance || !self.schedule.should_keep_its_place(now, number, along))
+            {
                 spare = spare - along;
                 self.schedule.visit(now, number);
                 self.schedule.lend(now, Some(number), now);
@@ -360,14 +365,15 @@ impl Router {
         if let Some(turn) = cx.state().provisionals.get(&id).filter(|_| counts) {
             self.executor.late_sends.note(cx.now, slot, turn.started.upper, &turn.ops);
         }
+        let is_last_chance = self.participant.has_begun_another(slot, number);
         if counts {
-            self.let_pass(cx, slot);
+            self.let_pass(cx, slot, is_last_chance);
             self.log_deliveries(cx, vec![Op::Resolve { id, counts }], &[number]);
         } else {
             self.log_deliveries(cx, vec![Op::Resolve { id, counts }], &[]);
             self.schedule.put_back(cx.now.upper, number);
             self.schedule.set_alarm(number, expires, false);
-            self.let_pass(cx, slot);
+            self.let_pass(cx, slot, is_last_chance);
         }
         self.executor.set_holder(slot, None, None);
         self.rules.on_released(cx, slot);

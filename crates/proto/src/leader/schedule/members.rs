@@ -63,6 +63,18 @@ impl Schedule {
             <= worker.plan.latest_start_before((item.due, 0))
     }
 
+    /// Whether this is an accepted message that can wait, and would make other work late by running now.
+    /// `along` is the work ahead of it in its queue.
+    pub(in crate::leader) fn should_keep_its_place(&self, now: UpperTime, number: u64, along: Span) -> bool {
+        self.get(number).is_some_and(|item| {
+            let worker = &self.workers[item.place.worker.at()];
+            let ends = now.max(worker.busy_until) + worker.plan.stretched(along + item.place.takes);
+            item.message().is_some_and(|(_, it)| it.is_promised())
+                && ends + worker.plan.due_by(now) > worker.plan.latest_start(now + Span(1))
+                && ends + worker.plan.due_by(item.due) <= item.due
+        })
+    }
+
     /// By when a member that has been told to go can be due, from `wanted` on. It passes only what can wait.
     pub(in crate::leader) fn soonest(&self, now: UpperTime, number: u64, wanted: UpperTime) -> UpperTime {
         let is_in_the_way = |item: &&Item| !self.can_go_first(now, number, item.place.takes);

@@ -362,6 +362,11 @@ impl Participant {
         !self.parts.is_empty() && self.calendars.get(&actor).is_some_and(|calendar| calendar.len() > 0)
     }
 
+    /// Whether a member of this actor, other than this one, has been told to go.
+    pub(crate) fn has_begun_another(&self, actor: u32, member: u64) -> bool {
+        self.calendars.get(&actor).is_some_and(|calendar| calendar.has_begun_another(member))
+    }
+
     /// How much of its window an actor's holds may take from a message. `None` if one is overdue, so nobody can say.
     pub fn delay(&self, actor: u32, promise: &Promise, at: &Present) -> Option<Span> {
         let calendar = self.calendars.get(&actor);
