@@ -1,6 +1,6 @@
 # A flooded leader refuses stale messages in runs
 
-**This is not in 0.8.0.** The code, its tests, the manual's lines and a load program are in [stale-frames.patch](stale-frames.patch), which applies to the commit that added it. It softens the collapse, but misses its target, one test near it failed, and others were not run. The patch also has the bug's file, overload-12, which needs a row in the README.
+**This is not in 0.8.0.** The code, its tests, the manual's lines and a load program are in [stale-frames.patch](stale-frames.patch), which applies to the commit that added it. It softens the collapse, but misses its target, and not all of the tests near it were run. The patch also has the bug's file, overload-12, which needs a row in the README.
 
 ## The problem
 
@@ -53,7 +53,7 @@ In every run each send had exactly one final outcome, and each counter had as ma
 
 ## What was run, and what is left
 
-These passed with it: the 111 contract tests that match `overload`, `backlogs`, `uneven`, `floods`, `plain`, `send_ids`, `order`, `step_work` and `slices`; the drill's `processors` and `flood`; and `tuning` and `workloads` but for one each. **`workloads::nothing_that_is_accepted_misses` failed.** Its output was lost, and the cause was not traced. The new test at twice the capacity asserts what the table shows to fail without the patch. The one at ten times is expected to fail.
+These passed with it: the 111 contract tests that match `overload`, `backlogs`, `uneven`, `floods`, `plain`, `send_ids`, `order`, `step_work` and `slices`; the drill's `processors` and `flood`; and `tuning` and `workloads` but for one each. **`workloads::nothing_that_is_accepted_misses` failed.** It also fails in the same build with the refusal switched off, where one accepted message misses. The output with it on was lost, so the two were not compared. The new test at twice the capacity asserts what the table shows to fail without the patch. The one at ten times is expected to fail.
 
 - Trace that failure. Run `tuning::a_stop_passes_large_payloads_on_any_seed`, which was stopped unfinished, and the other tests, Clippy and the budgets. `bench/bare` was compiled with `rustc` alone, so its manifest is untried.
 - Test bursts, stalls, takeovers, the order of priorities, and the four flaws.
