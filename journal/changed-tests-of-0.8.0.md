@@ -111,3 +111,7 @@ The manual states each of these limits. It had known-8 only for clocks that free
 | admitted-9, admitted-12 | The operator has said what is not so, or told the zone not to ask. |
 | admitted-7, admitted-10, mounts-7, tokens-4, seats-3 | Fixed only for those who use `backup`. Copies of nodes still have each, and their tests are still expected to fail. |
 | bids-1, known-41 | Called fixed, but neither was ever reproduced on released code, and no test shows a fix. "Not reproduced" is the true status. |
+
+## After that review
+
+`tuning::a_stop_passes_large_payloads_on_any_seed` was expected to fail for [known-30](bugs/0.6.0/known-30.md), and no longer did. It must now pass, with the same seeds, workload and assertion.

@@ -1,6 +1,6 @@
 # A flooded leader refuses stale messages in runs
 
-**This is not in 0.8.0.** The code, its tests, the manual's lines and a load program are in [stale-frames.patch](stale-frames.patch), which applies to the commit that added it. It softens the collapse, but misses its target, and not all of the tests near it were run. The patch also has the bug's file, overload-12, which needs a row in the README.
+**This is not in 0.8.0.** The code, its tests, the manual's lines and a load program are in [stale-frames.patch](stale-frames.patch), which applies to the commit that added it. It softens the collapse, but misses its target, and not all of the tests near it were run. The open bug is [overload-12](bugs/overload-12.md).
 
 ## The problem
 

@@ -15,6 +15,6 @@ Our guess for the large payloads was that a stop's entry waits behind slices for
 | the slices ahead of a stop's entry go first | 6 |
 | and they pass the window too | 13 |
 
-Test, expected to fail: `a_stop_passes_large_payloads_on_any_seed` in `testing/drill/tests/tuning.rs`.
-
 With [the fixes for links](../../link-fixes.md), 1 of 40 seeds has a late stop beside large payloads, where 4 had. An entry now also waits for the first job of stops that begins while it is open. Before, a successor could get an accepted stop without its turn. That was seen on one seed of the refused work, and has no test of its own.
+
+With 0.8.0 none of seeds 1 to 320 has a late stop beside large payloads. 0.7.0 had one in seeds 201 to 320. No change was aimed at it, so the bug may only have shifted, and it stays open. The test `a_stop_passes_large_payloads_on_any_seed` was expected to fail, and must now pass on the same 200 seeds. The case of heavy loss has no test.

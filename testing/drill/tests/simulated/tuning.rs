@@ -1,5 +1,6 @@
 //! Cases for the ways in which a sender adapts to delay, loss and narrow links.
 
+use rayon::prelude::*;
 use tidegate_drill::{
     report::{Conclusion, Report},
     simulated,
@@ -110,15 +111,14 @@ const LARGE_PAYLOADS: &str = r#"
         { name = "large", kind = "message", from = "planner", to = "planner", rate = 40, priority = "normal", deadline = "2s", bytes = 100000 },
     ]"#;
 
-/// About one seed in ten shows this open bug, and the search ends at the first.
+/// It takes many seeds, since known-30 showed in about one of a hundred.
 #[test]
-#[should_panic(expected = "known-30")]
 fn a_stop_passes_large_payloads_on_any_seed() {
     let scenario = Scenario::parse("test", &format!("{TERMINAL}{LARGE_PAYLOADS}")).unwrap();
-    for seed in 1..=200 {
+    (1..=200).into_par_iter().for_each(|seed| {
         let report = simulated::run(&Scenario { seed, ..scenario.clone() }, None).unwrap();
         assert_eq!(share_on_time(&[report], "stop"), 1.0, "known-30, seed {seed}");
-    }
+    });
 }
 
 #[test]
