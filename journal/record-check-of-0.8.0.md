@@ -102,3 +102,19 @@ failed in all three profiles with seed 2, where `buttons --pairing sender` had 6
 | `ledgers/prove.py` | 25, of which 10 are for ids and topics, and 5 more with `--faults backup` |
 
 `stuck` has none, but failed on the first find. `garbled_record`, `no_backup`, `damaged_backup_taken` and `left_out_node_runs` have none either.
+
+## After the last fixes
+
+The same check ran again on the code of 1845dac1, with deputies and relays: `soak.py --minutes 9 --seed 0`, with upgrades from 0.7.0. All 22 rounds were judged, and none had a wrong answer. One round of the witness, which had restores and power cuts, had three late reports to actors, of up to 2.3 s. They were not traced. The witness subtracts only `held`, which no longer has the wait under an earlier leader, so that may be the cause.
+
+The three swarms of the rules for stops, restarts and buttons each passed 1,000 more fresh seeds on that code, 900,000 to 900,999.
+
+The scripts of 0.6.0's gravest bugs ran unchanged on b4cb4575, and 49 of 59 passed:
+
+| scripts | result | why |
+|---|---|---|
+| admitted-7, 9, 12 and 19 | show their bugs | The first copies nodes one by one, and the others are limits. |
+| earlier-4 | shows a bug | Its stop is delivered, but [half a second late](bugs/slow-button-2.md), which `send` now says. |
+| admitted-6, admitted-24, history-3 | could not run | No machine drove. Each restarts a shard and gives no order, which is the likely cause. They need porting. |
+| gateways-1 | could not run | Its undeclared stop became "go safe" while the gateway was cut off, so the script never saw it. It needs porting. |
+| admitted-22 | could not run | Its cluster never became healthy. That was not traced. |
