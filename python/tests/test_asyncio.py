@@ -82,10 +82,13 @@ def test_closing_a_gateway_whose_shard_is_gone_leaves_the_loop_running(idle_site
             client = await aio.connect(idle_site.cluster, idle_site.key())
             drive = await client.attach("drive/0")
             await drive.next()
-        closing, command = asyncio.create_task(client.close()), asyncio.create_task(drive.next())
+            hoist = await client.attach("hoist/0")
+            await hoist.next()
+        drive.leave()
+        closing, command = asyncio.create_task(client.close()), asyncio.create_task(hoist.next())
         with pytest.raises(tidegate.Closed):
             await command
-        # It now says ten times that it leaves, and nobody answers.
+        # The client now says ten times that the drive leaves, and nobody answers.
         assert not closing.done()
         closing.cancel()
         await client.close()

@@ -31,7 +31,8 @@ use serde::{Deserialize, Serialize};
 pub use sink::{FileSink, MemorySink, RecordFiles, Sink};
 use tidegate_scenario::Effect;
 pub use verdict::{
-    BrakeFigures, Excused, FaultFigures, Moment, Percentiles, TrafficFigures, Verdict, Violation,
+    BrakeFigures, Excused, FaultFigures, Moment, Percentiles, Phase, PhaseFigures, TrafficFigures, Verdict,
+    Violation,
 };
 
 use crate::{

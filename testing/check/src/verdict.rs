@@ -183,6 +183,39 @@ pub struct BrakeFigures {
     pub default_stops: u64,
     /// The first few stops that were not braked, each with its slowest gateway.
     pub late_brakes: Vec<String>,
+    /// Where the stops' time went, among the gateways that were not left out.
+    #[serde(default)]
+    pub phases: BTreeMap<Phase, PhaseFigures>,
+}
+
+/// A point that each machine of a stop passes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Its gateway has the stop in any form, which is mostly the trip.
+    Brake,
+    /// Its actor's turn begins.
+    Turn,
+    /// Its gateway has that turn's command, which leaves once two nodes hold the turn.
+    Command,
+}
+
+impl Phase {
+    pub const ALL: [Self; 3] = [Self::Brake, Self::Turn, Self::Command];
+}
+
+/// How long after a stop was due its machines had passed one phase, as percentiles over the stops. Times beyond the
+/// deadline are given too: `None` means never.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PhaseFigures {
+    pub half: Percentiles,
+    /// Nine machines in ten.
+    pub most: Percentiles,
+    pub all: Percentiles,
+    /// From `most` to `all`.
+    pub tail: Percentiles,
+    /// Over the slowest 1% of the stops: how often the last machine had its home on each node.
+    pub last_in_slowest: BTreeMap<u32, u64>,
 }
 
 /// Over valid operations, rounded up to a microsecond. `None` is a failure, or no operation at all.

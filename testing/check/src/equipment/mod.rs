@@ -6,6 +6,7 @@
 
 mod deafness;
 mod machine;
+mod phases;
 
 use std::collections::BTreeMap;
 
@@ -17,6 +18,7 @@ use tidegate_scenario::Kind;
 use self::{
     deafness::Deafness,
     machine::{Fates, Machine},
+    phases::{Phases, Progress},
 };
 use crate::{
     BrakeFigures, MessageId, Nanos, Operation, Plan, Run, Signal,
@@ -144,10 +146,11 @@ impl Equipment {
         let mut stops: Vec<_> =
             plan.operations(traffic).filter(|it| plan.measured().contains(&it.due)).collect();
         stops.sort_unstable();
+        let mut phases = Phases::default();
         for Operation { due, id } in stops {
             plan.targets(id, &mut targets);
             let (deadline, mut zones, mut slowest) = (plan.deadline(id), BTreeMap::new(), None);
-            let mut whole = BTreeMap::new();
+            let (mut whole, mut progress) = (BTreeMap::new(), Vec::new());
             for &target in &targets {
                 let (fates, deafness) = &machines[target as usize];
                 let took = fates.braked_at.get(&id).map_or(Nanos::MAX, |at| at - run.epoch - due);
@@ -159,7 +162,10 @@ impl Equipment {
                 }
                 *braked &= took <= deadline;
                 slowest = slowest.max(Some((took, target)));
+                let took = fates.phases_of(id).map(|at| Some(at? - run.epoch - due));
+                progress.push(Progress { home: plan.roster.home(target), took });
             }
+            phases.add_stop(&progress);
             let zones = zones.into_iter().map(|(zone, braked)| (zone, braked && slowest.is_some()));
             let sender = plan.sender(id).expect("it is in the plan");
             self.stops.push(Stop { due, deadline, sender, zones: zones.collect() });
@@ -188,6 +194,7 @@ impl Equipment {
         let latency = percentiles(&mut latencies);
         (figures.brake_p50_ms, figures.brake_p99_ms) = (latency.p50_ms, latency.p99_ms);
         (figures.brake_p999_ms, figures.brake_max_ms) = (latency.p999_ms, latency.max_ms);
+        figures.phases = phases.figures();
         self.brakes.insert(traffic, figures);
     }
 }
