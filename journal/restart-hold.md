@@ -66,4 +66,4 @@ The swarm's first judge was wrong. It failed 33 seeds among the first several hu
 
 ## The fault model
 
-Each counted turn is on two disks. If both go back, nothing in the shard has it, and if an operator says that live nodes are gone, no packet can contradict that. The manuals of etcd, TigerBeetle and TiDB promise no more. So these notes are limits now, each with its proof: [rollbacks-1](bugs/0.6.0/rollbacks-1.md), [tokens-1](bugs/0.6.0/tokens-1.md), [mounts-1](bugs/0.6.0/mounts-1.md), [admitted-9](bugs/0.6.0/admitted-9.md), [admitted-12](bugs/0.6.0/admitted-12.md), [applying-13](bugs/0.6.0/applying-13.md), [history-5](bugs/0.6.0/history-5.md), [recovery-5](bugs/recovery-5.md) and [closing-1](bugs/0.6.0/closing-1.md).
+Each counted turn is on two disks. If both go back, nothing in the shard has it, and if an operator says that live nodes are gone, no packet can contradict that. The manuals of etcd, TigerBeetle and TiDB promise no more. So these notes are limits now, each with its proof: [rollbacks-1](bugs/0.6.0/rollbacks-1.md), [tokens-1](bugs/0.6.0/tokens-1.md), [mounts-1](bugs/0.6.0/mounts-1.md), [admitted-9](bugs/0.6.0/admitted-9.md), [admitted-12](bugs/0.6.0/admitted-12.md), [history-5](bugs/0.6.0/history-5.md), [recovery-5](bugs/recovery-5.md) and [closing-1](bugs/0.6.0/closing-1.md).

@@ -33,4 +33,4 @@ pub use registrar::{Origin, Registrar};
 pub use stored::Stored;
 pub use version::{Extent, Texts, Version, VersionId};
 pub use vetting::Vetting;
-pub use words::{Errand, Mail, Revocation, Stance, Word, post};
+pub use words::{Errand, Founding, Mail, Revocation, Stance, Word, post};

@@ -18,6 +18,8 @@ pub struct Stored {
     pub(crate) accepted: Option<(Ballot, Version)>,
     /// Names of revoked keys that the agreed version lacks.
     pub(crate) revoked: BTreeSet<String>,
+    /// Of the text of the node's own rules, when every synchronizer in that was last in force.
+    pub(crate) enforced_rules: Option<Digest>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +65,7 @@ impl Stored {
             agreed: self.agreed.clone(),
             files: self.files,
             revoked: self.revoked.clone(),
+            enforced_rules: self.enforced_rules,
             ..Self::default()
         }
     }
@@ -89,7 +92,10 @@ impl Stored {
         let accepted = self.accepted.as_ref().map(|(ballot, version)| (*ballot, version.parts().clone()));
         let agreed = self.agreed.as_ref().map(|version| version.parts().clone());
         let fields: Fields = (agreed, self.files, self.promised, accepted);
-        let bytes = encode(&(fields, &self.revoked));
+        let bytes = match self.enforced_rules {
+            Some(text) => encode(&(fields, &self.revoked, text)),
+            None => encode(&(fields, &self.revoked)),
+        };
         encode(&(Digest::of(&bytes), bytes))
     }
 
@@ -98,12 +104,14 @@ impl Stored {
         let (digest, bytes): (Digest, Blob) = postcard::from_bytes(file).ok()?;
         let ((agreed, files, promised, accepted), rest): (Fields, _) =
             postcard::take_from_bytes(Some(&bytes).filter(|bytes| Digest::of(bytes) == digest)?).ok()?;
-        // Release 0.6.0 wrote only the fields.
-        let revoked = if rest.is_empty() { BTreeSet::new() } else { postcard::from_bytes(rest).ok()? };
+        // Release 0.6.0 wrote only the fields, and 0.7.0 nothing after the revocations.
+        let (revoked, rest) =
+            if rest.is_empty() { (BTreeSet::new(), rest) } else { postcard::take_from_bytes(rest).ok()? };
+        let enforced_rules = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
         let whole =
             |parts: Parts| Version::from_parts(parts).filter(|it| it.parts().len() == Extent::Whole as usize);
         let agreed = agreed.map_or(Some(None), |parts| whole(parts).map(Some))?;
         let accepted = accepted.map_or(Some(None), |(ballot, parts)| Some(Some((ballot, whole(parts)?))))?;
-        Some(Self { agreed, files, promised, accepted, revoked })
+        Some(Self { agreed, files, promised, accepted, revoked, enforced_rules })
     }
 }

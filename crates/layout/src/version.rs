@@ -224,6 +224,10 @@ impl Version {
         Some(Arc::new(Cluster { shards, endpoints, sets, changing_sets, ..listed }))
     }
 
+    pub(crate) fn digest_of_rules_texts(&self) -> Digest {
+        self.head.parts[2]
+    }
+
     pub(crate) fn rules_texts(&self) -> Vec<Arc<str>> {
         self.texts().unwrap_or_default().rules
     }

@@ -44,6 +44,17 @@ impl Errand for Revocation {
     }
 }
 
+/// Tells nodes once that their cluster is new. Those that have a layout take no notice.
+pub struct Founding(pub Vec<NodeId>);
+
+impl Errand for Founding {
+    fn hear(&mut self, _: Instant, _: NodeId, _: &Word) {}
+
+    fn advance(&mut self, _: Instant, mail: &mut Mail) {
+        mail.extend(self.0.drain(..).map(|node| (Peer::Node(node), Word::Found)));
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Word {
     Ask {
@@ -89,6 +100,8 @@ pub enum Word {
         has_accepted: bool,
         left: Span,
     },
+    /// An operator says that the cluster is new.
+    Found,
 }
 
 impl Word {

@@ -6,7 +6,7 @@ use std::{
     thread::JoinHandle,
 };
 
-use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version};
+use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version, in_brief};
 use tidegate_link::{Digest, NodeKeys};
 use tidegate_proto::{
     Cluster, Edition, Instant, Lane, LayoutNews, Node, Span, observe::Trouble, rules::Rules,
@@ -26,6 +26,12 @@ const LAYOUT_UNSAVED: Trouble = Trouble::condition(
     "layout_unsaved",
     "mend its disk; until then it votes on no change, and a restart makes it fetch the layout again",
 );
+
+const RULES_IGNORED: Trouble = Trouble::condition(
+    "rules_ignored",
+    "run `apply` to bring them back, or give the node the file that `layout --rules` prints",
+);
+const REPORT_EVERY: Span = Span::millis(500);
 
 /// What a node's cluster, network and rules were made from.
 #[derive(Clone)]
@@ -112,6 +118,8 @@ pub(crate) struct LayoutKeeping {
     unsaved: Option<(Stored, bool)>,
     /// `None` while the saver is at work.
     save_at: Option<Instant>,
+    /// The detail of [`RULES_IGNORED`] while that stands, and when it is next reported.
+    ignored_rules: Option<(String, Instant)>,
 }
 
 /// The thread, which ends when this is dropped.
@@ -194,12 +202,18 @@ impl LayoutKeeping {
             saver: None,
             unsaved: None,
             save_at: Some(host_now()),
+            ignored_rules: None,
         })
     }
 
     /// Whether the node must take no part in any shard.
     pub(crate) fn is_held(&self) -> bool {
-        self.is_held || self.registrar.awaits_call()
+        self.is_held || self.registrar.awaits_word()
+    }
+
+    /// Call it if the node has no log.
+    pub(crate) fn await_founding(&mut self) {
+        self.registrar.await_founding();
     }
 
     /// Call it if the data directory is the one that the node last ran on.
@@ -251,7 +265,12 @@ impl LayoutKeeping {
             if !words.is_empty() {
                 inbox.post(Lane::Prompt, Notice::LayoutWords(words));
             }
-            let wake = self.save_at.into_iter().fold(self.registrar.next_wake(), Instant::min);
+            if let Some((detail, at)) = self.ignored_rules.as_mut().filter(|(_, at)| *at <= host_now()) {
+                *at = host_now() + REPORT_EVERY;
+                inbox.post(Lane::Lazy, Notice::Trouble(RULES_IGNORED, detail.clone()));
+            }
+            let due = self.save_at.into_iter().chain(self.ignored_rules.as_ref().map(|(_, at)| *at));
+            let wake = due.fold(self.registrar.next_wake(), Instant::min);
             let first = inputs.recv_timeout((wake - host_now()).max(Span::ZERO).to_duration()).ok();
             for input in first.into_iter().chain(inputs.try_iter().take(INPUTS_MAX)) {
                 if !self.take(inbox, input) {
@@ -319,12 +338,29 @@ impl LayoutKeeping {
             tracing::warn!(event = "not_ready", why, "waiting for the other nodes to agree on its files");
         }
         self.is_held = is_held;
+        self.note_ignored_rules();
         let is_held = self.is_held();
         inbox.post(
             Lane::Prompt,
             Notice::Layout(Renewal { head, before, cluster, edition, rules, is_held, number }.into()),
         );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
+    }
+
+    fn note_ignored_rules(&mut self) {
+        let ignored = self.registrar.ignored_rules();
+        let detail = (!ignored.is_empty()).then(|| {
+            format!("its rules file has {}, which a later version has replaced", in_brief(&ignored))
+        });
+        if let Some(why) = detail.as_ref().filter(|_| self.renewals == 1) {
+            tracing::warn!(
+                event = "rules_ignored",
+                why,
+                "not enforcing these; only `apply` brings them back"
+            );
+        }
+        let standing = detail.filter(|_| self.registrar.has_started_with_rewritten_rules());
+        self.ignored_rules = standing.map(|detail| (detail, host_now()));
     }
 
     /// The running version's rules, if the node lacks them. Those that it started with are recorded only once they are

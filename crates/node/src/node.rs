@@ -41,6 +41,8 @@ pub struct NodeSetup {
     pub listen: Option<IpAddr>,
     /// Whether it first waits a moment to hear if it has been retired.
     pub awaits_call: bool,
+    /// Whether, with no layout and no data, it waits for an operator to say that its cluster is new.
+    pub awaits_founding: bool,
     pub keys: NodeKeys,
     pub rules: Arc<Rules>,
     /// Without one, the node keeps those rules for life.
@@ -110,6 +112,7 @@ impl Starting {
             program,
             data_dir,
             faults,
+            awaits_founding,
             ..
         } = setup;
         static IS_WARM: AtomicBool = AtomicBool::new(false);
@@ -148,6 +151,9 @@ impl Starting {
         let readings = unread.into_iter().filter_map(set_aside).collect();
         if !has_log && (predates_tokens || outside.has_run_under_another_key(address.port())) {
             node.doubt_first_start();
+        }
+        if awaits_founding && !has_log {
+            keeping.await_founding();
         }
         node.set_layout(cluster, keeping.edition());
         node.hold(keeping.is_held());

@@ -30,6 +30,11 @@ impl World {
         self.machines[node.0 as usize].files = Some(files);
     }
 
+    /// From then on, a node that starts with files and no layout waits for the order that founds its cluster.
+    pub fn demand_founding(&mut self) {
+        self.machines.iter_mut().for_each(|machine| machine.awaits_founding = true);
+    }
+
     /// `None` unless the node runs, and has [files](Self::give_files).
     pub fn registrar(&self, node: NodeId) -> Option<&Registrar> {
         Some(&self.machines[node.0 as usize].process.as_ref()?.layouts.registrar.as_ref()?.0)
@@ -82,6 +87,9 @@ impl World {
         if is_vote_noted {
             registrar.trust_disk();
         }
+        if self.machines[node.0 as usize].awaits_founding {
+            registrar.await_founding();
+        }
         let cluster = registrar.running().head().renew(&cluster);
         Some(Box::new((registrar, cluster)))
     }
@@ -101,7 +109,7 @@ impl World {
                 if registrar.take_change() {
                     *cluster = registrar.running().head().renew(cluster);
                     node.set_layout(cluster.clone(), registrar.edition());
-                    node.hold(registrar.is_held());
+                    node.hold(registrar.is_held() || registrar.awaits_word());
                     node.set_revoked(registrar.revoked().cloned().collect());
                     node.remark_on_layout(registrar.remark());
                 }

@@ -188,6 +188,7 @@ pub(crate) struct Machine {
     /// What its next process runs, if not the world's.
     pub(crate) program: Option<Arc<dyn Program>>,
     pub(crate) files: Option<tidegate_layout::Version>,
+    pub(crate) awaits_founding: bool,
     /// The boot and the saved layout of which the node was last sure. A real node notes that outside its data.
     pub(crate) vote_note: Option<(u32, tidegate_proto::Blob)>,
     pub(crate) handler_slowdown: f64,
@@ -214,6 +215,7 @@ impl Machine {
             disk: Disk::default(),
             program: None,
             files: None,
+            awaits_founding: false,
             vote_note: None,
             clock_read_until: Span::ZERO,
             wanted_drift: None,

@@ -204,7 +204,8 @@ impl Deployment {
     /// A start that is refused changes no file.
     ///
     /// If the nodes have agreed on a later layout since this node first had this one, it runs the later one.
-    /// It keeps a copy of that in a directory `layouts` beside `data_dir`, or in [another](Self::with_layouts).
+    /// A new cluster that is not on loopback serves nothing until `tidegate found`.
+    /// It keeps a copy of the layout in a directory `layouts` beside `data_dir`, or in [another](Self::with_layouts).
     pub fn start_node(
         &self,
         id: NodeId,
@@ -213,7 +214,7 @@ impl Deployment {
     ) -> Result<NodeHandle, Error> {
         let data_dir = data_dir.into();
         let own = self.brought_up_to(&self.stored(&data_dir, &self.beside(&data_dir, id, &keys))?)?;
-        own.start(own.node_setup(id, keys, data_dir))
+        own.start(NodeSetup { awaits_founding: true, ..own.node_setup(id, keys, data_dir) })
     }
 
     fn beside(&self, data_dir: &Path, id: NodeId, keys: &NodeKeys) -> OutsideFiles {
@@ -406,6 +407,7 @@ impl Deployment {
             faults: None,
             listen: None,
             awaits_call: false,
+            awaits_founding: false,
             cluster_name: self.layout.name().into(),
         }
     }

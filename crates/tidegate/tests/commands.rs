@@ -235,6 +235,7 @@ fn main() -> ExitCode {
         a_zone_that_differs_from_another_only_in_case_is_refused,
         a_node_that_has_only_restarted_votes_though_another_is_dead,
         check_and_layout_know_what_a_restored_node_knows,
+        a_rule_that_is_put_back_in_every_file_is_a_trouble_until_it_is_applied,
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,
         a_dry_run_says_that_a_new_trip_can_stop_a_changing_set,

@@ -1,6 +1,6 @@
 # applying-14: a rule that was put back in every file was not in force
 
-Status: limit
+Status: fixed
 
 Found by an outside test of changing a cluster (a model). It was known before as known-36. `apply` had taken the rule out. After a full stop `check` listed it, and an unlocked lift was delivered.
 
@@ -8,9 +8,9 @@ Cause: the nodes' files had never lost the rule, so they were the same as old on
 
 Fix: in part. `check`, which is the manual's first step, now fails if a node would ignore a synchronizer, and says to use `apply`.
 
-No fix exists for the rest, which [the manual](../../../docs/applying.md#by-an-edit-and-a-restart) states as a limit. A start with no `check` still ignores the rule, and `status` only names the files. The same bytes on the same disks are also a power cut after an `apply`, which must change nothing. Going by a changed comment or date would let any late copy of an old file undo an `apply`.
+Since 0.8.0 [the start says so too](../../founding-order.md#a-rule-that-is-put-back), in the log and in `status`, which fails if the file was rewritten. The rule still comes back only by `apply`: the same bytes on the same disks are also a power cut after an `apply`, which must change nothing.
 
-Test: `check_and_layout_know_what_a_restored_node_knows`. `own_files::a_rule_that_a_command_took_out_stays_out_after_a_restart_with_files_that_never_lost_it` plays the steps, which are also those of the power cut.
+Test: `a_rule_that_is_put_back_in_every_file_is_a_trouble_until_it_is_applied`, and `check_and_layout_know_what_a_restored_node_knows`. `own_files::a_rule_that_a_command_took_out_stays_out_after_a_restart_with_files_that_never_lost_it` plays the steps, which are also those of the power cut.
 
 Runs: The finder's script and its control each passed once on real processes.
 

@@ -38,6 +38,7 @@ def test():
             f"{enter[zone]} sh -c 'ip address add {c.ip(n)}/24 dev quay && ip link set quay up && ip link set lo up'"
         )
         c.start(n, prefix=enter[zone].split())
+    c.run("found")
     c.healthy()
     button = Button(c, prefix=[] if TUNED else ["env", f"LD_PRELOAD={c.dir}/cap.so"])
 

@@ -1,6 +1,10 @@
 //! A starting node with no layout may belong to a new cluster, or may have been retired and have lost everything.
 //!
-//! It learns the second only when a node in service calls it. So it joins no shard until such a call would have come.
+//! Nothing that it has tells the two apart, since any file that began the cluster can be given to it again. So it joins
+//! no shard and proposes no first version until an operator says that the cluster is new, or a node gives it a version.
+//!
+//! Nodes on loopback serve no other machine, and the nodes in service call those that are retired. So there it is enough
+//! to wait until such a call would have come.
 
 use tidegate_proto::{Instant, Span};
 
@@ -15,9 +19,19 @@ impl Registrar {
         self.call_due = self.stored.agreed.is_none().then_some(now + CALL_COMES_WITHIN);
     }
 
+    /// Call it before any input, if the node has no log.
+    pub fn await_founding(&mut self) {
+        let is_reachable = !self.running.head().nodes[self.me.0 as usize].address.ip().is_loopback();
+        self.awaits_founding = self.stored.agreed.is_none() && is_reachable;
+    }
+
     /// Whether the node must take no part in any shard yet.
-    pub fn awaits_call(&self) -> bool {
-        self.call_due.is_some()
+    pub fn awaits_word(&self) -> bool {
+        self.call_due.is_some() || self.awaits_founding
+    }
+
+    pub(super) fn stop_awaiting_founding(&mut self) {
+        self.is_uninstalled |= std::mem::take(&mut self.awaits_founding);
     }
 
     pub(super) fn tend_call(&mut self, now: Instant, has_heard_node: bool) {

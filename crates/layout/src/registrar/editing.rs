@@ -32,6 +32,8 @@ pub(super) struct Wait {
 
 impl Registrar {
     pub(super) fn start_with(&mut self, now: Instant, files: Version) {
+        let text = files.digest_of_rules_texts();
+        self.rewritten_rules = self.stored.enforced_rules.is_some_and(|last| last != text).then_some(text);
         self.note_files(Some(files.clone()));
         self.edit = self.edit_by(files, Some(Wait { since: now, dissenters: BTreeSet::new() }));
     }
@@ -86,6 +88,26 @@ impl Registrar {
         if let Some(files) = self.files.as_ref().filter(|it| self.stored.edit(it).is_none()) {
             self.settle_files(Files::of(files.head()));
         }
+        if let Some((files, agreed)) = self.files.as_ref().zip(self.stored.agreed.as_ref())
+            && files.synchronizers_missing_from(agreed).is_empty()
+        {
+            let text = Some(files.digest_of_rules_texts());
+            self.changes += u64::from(std::mem::replace(&mut self.stored.enforced_rules, text) != text);
+            self.rewritten_rules = None;
+        }
+    }
+
+    /// The synchronizers of the node's own files that it neither enforces nor proposes, in words.
+    pub fn ignored_rules(&self) -> Vec<String> {
+        let wanted = self.edit.as_ref().map(|edit| &edit.version).or(self.stored.agreed.as_ref());
+        let missing = self.files.as_ref().zip(wanted).map(|(files, it)| files.synchronizers_missing_from(it));
+        missing.unwrap_or_default()
+    }
+
+    /// Whether someone has written to its rules file and then started it, and so may count on the
+    /// [ignored rules](Self::ignored_rules). An untouched file is just what a power cut leaves.
+    pub fn has_started_with_rewritten_rules(&self) -> bool {
+        self.files.as_ref().is_some_and(|files| self.rewritten_rules == Some(files.digest_of_rules_texts()))
     }
 
     fn settle_files(&mut self, files: Files) {
@@ -166,6 +188,11 @@ impl Registrar {
 
     /// How the node or its files differ from the agreed version, if they do.
     pub fn remark(&self) -> Option<String> {
+        if self.awaits_founding {
+            return Some(
+                "serves nothing until it hears its cluster. If that is new, run `tidegate found`".into(),
+            );
+        }
         let Some(agreed) = &self.stored.agreed else {
             return Some("runs its own files, until most nodes have started with the same".into());
         };
@@ -192,7 +219,7 @@ impl Registrar {
             Some("has files that cannot be read, and would not start with them".into())
         } else {
             let changes = in_brief(&agreed.changes_to(self.files.as_ref().filter(|files| differs(files))?));
-            Some(format!("has files that are not in force, and would {changes}"))
+            Some(format!("has files that are not in force, and would {changes} if given to `apply`"))
         }
     }
 }

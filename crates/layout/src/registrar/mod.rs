@@ -86,8 +86,12 @@ pub struct Registrar {
     propose_at: Instant,
     /// A command has drained a node for the next version and fallen silent. Any version ends that drain.
     is_drain_abandoned: bool,
-    /// Until then it [awaits a call](Self::awaits_call).
+    /// Until then it [awaits a call](Self::await_call).
     call_due: Option<Instant>,
+    /// It has no layout, and no operator has said that its cluster is new.
+    awaits_founding: bool,
+    /// The rules text that it started with, if that has changed since the node last enforced all of its own.
+    rewritten_rules: Option<Digest>,
     lease: Lease,
     handout: Handout,
     mail: Mail,
@@ -126,6 +130,8 @@ impl Registrar {
             propose_at: now,
             is_drain_abandoned: false,
             call_due: None,
+            awaits_founding: false,
+            rewritten_rules: None,
             lease: Lease::NONE,
             handout: Handout::new(now),
             mail: Mail::new(),
@@ -156,6 +162,7 @@ impl Registrar {
         let before = self.stored.agreed.replace(version.clone());
         self.stored.drop_agreed_revocations();
         self.is_drain_abandoned = false;
+        self.stop_awaiting_founding();
         self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
         (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
         self.changes += 1;
@@ -236,6 +243,7 @@ impl Registrar {
             (&Word::Vet(version), _) if rights >= Rights::Change && self.trial.is_none() => {
                 self.trial = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)))
             }
+            (Word::Found, _) if rights >= Rights::Change => self.stop_awaiting_founding(),
             (Word::Revoked(names), _) if rights >= Rights::Change => {
                 self.revoke(now, names);
                 if let Peer::Node(node) = from
@@ -428,7 +436,7 @@ impl Registrar {
     }
 
     fn propose(&mut self, now: Instant) {
-        if self.proposal.is_none() && self.propose_at <= now {
+        if self.proposal.is_none() && self.propose_at <= now && !self.awaits_founding {
             let (nonce, parent) = (self.random.u64(..), self.stored.agreed.clone());
             self.proposal =
                 self.motion().map(|(own, motion)| (Proposal::new(now, nonce, parent, own, motion), now));
@@ -452,7 +460,7 @@ impl Registrar {
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads
-            .chain(proposal.or(has_motion.then_some(self.propose_at)))
+            .chain(proposal.or((has_motion && !self.awaits_founding).then_some(self.propose_at)))
             .chain((!self.untold.is_empty()).then_some(self.tell_at))
             .chain(self.call_due)
             .chain(self.lease.next_wake())

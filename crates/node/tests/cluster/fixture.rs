@@ -176,6 +176,7 @@ impl Site {
             network: self.network.clone(),
             listen: None,
             awaits_call: false,
+            awaits_founding: false,
             keys: self.keys.clone(),
             rules: Arc::default(),
             program: self.program.clone(),

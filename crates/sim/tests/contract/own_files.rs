@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidegate_layout::{Progress, Texts, Version};
+use tidegate_layout::{Progress, Texts, Version, Word};
 use tidegate_link::Digest;
 use tidegate_proto::*;
 use tidegate_sim::{DiskImage, Rng, Setup, World, files_of};
@@ -234,13 +234,13 @@ fn a_revocation_reaches_every_running_node_with_no_vote_and_outlasts_a_power_cut
 }
 
 #[test]
-#[should_panic(expected = "applying-13")]
 fn retired_nodes_that_have_lost_everything_start_no_cluster_while_they_are_cut_off() {
     let mut files = Files::new(6);
     let world = &mut files.start_world(1, 0.0);
     files.cluster.retired = (0..3).map(NodeId).collect();
     amend(world, &agreed(world, 0), &files.version());
     world.partition((0..3).map(node));
+    world.demand_founding();
     for number in 0..3 {
         world.kill(node(number));
         world.replace_disk(NodeId(number), DiskImage::default());
@@ -249,8 +249,39 @@ fn retired_nodes_that_have_lost_everything_start_no_cluster_while_they_are_cut_o
     world.run_for(Span::secs(10));
     assert!(
         world.registrar(NodeId(0)).unwrap().stance().agreed.is_none(),
-        "applying-13: they have begun a second cluster"
+        "they have begun a second cluster"
     );
+    assert!((0..3).all(|number| world.registrar(NodeId(number)).unwrap().awaits_word()));
+}
+
+#[test]
+fn a_new_cluster_runs_no_shard_until_it_is_founded_and_a_wiped_node_needs_no_second_order() {
+    let (new, files) = (cluster(3), files_of(&cluster(3)));
+    let world = &mut World::new(Setup::new(1, Arc::new(new), Arc::new(Puppets::default())));
+    world.demand_founding();
+    let wipe = |world: &mut World, number| {
+        world.kill(node(number));
+        world.replace_disk(NodeId(number), DiskImage::default());
+        world.give_files(NodeId(number), files.clone());
+        world.restart(NodeId(number));
+    };
+    let leads = |world: &World, number| {
+        world.status(NodeId(number)).unwrap().shards.iter().any(|it| it.role == Role::Leader)
+    };
+    (0..3).for_each(|number| wipe(world, number));
+    world.run_for(Span::secs(10));
+    assert!((0..3).all(|number| !leads(world, number)));
+    assert!(world.registrar(NodeId(0)).unwrap().remark().unwrap().contains("tidegate found"));
+
+    world.with_registrar(NodeId(2), |registrar, now| {
+        let (from, bytes) = (Peer::Client(ClientId(1)), Word::Found.encode());
+        registrar.take_news(now, LayoutNews::Word { from, rights: Rights::Read, bytes: bytes.clone() });
+        assert!(registrar.awaits_word(), "only an operator founds a cluster");
+        registrar.take_news(now, LayoutNews::Word { from, rights: Rights::Change, bytes });
+    });
+    await_that(world, |world| (0..3).all(|number| leads(world, number)));
+    wipe(world, 0);
+    await_that(world, |world| leads(world, 0));
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl<'a> Amender<'a> {
                     return Err(Error::unreachable(self.client.refusal()).into());
                 }
                 None => bail!(
-                    help = "they do once most of them have started with the same files; `status` says which have not",
+                    help = "they do once most of them have started with the same files, and after `found`; `status` says more",
                     "the nodes have not agreed on a layout yet"
                 ),
             }

@@ -72,6 +72,8 @@ pub enum Standard {
     Up(up::Up),
     /// Run one node. SIGTERM hands its actors over first; SIGHUP reloads its keys and files
     Node(node::Node),
+    /// Tell the nodes of a new cluster to begin
+    Found(operate::Found),
     /// Change the running cluster to what the cluster file says
     Apply(operate::Apply),
     /// Print the cluster file that is in force
@@ -116,6 +118,7 @@ impl Standard {
             Self::Check(command) => command.run(app),
             Self::Up(command) => command.run(app),
             Self::Node(command) => command.run(app),
+            Self::Found(command) => command.run(),
             Self::Apply(command) => command.run(),
             Self::Layout(command) => command.run(),
             Self::Backup(command) => command.run(),

@@ -113,6 +113,7 @@ impl Node {
             listen: self.listen,
             outside: outside.clone(),
             awaits_call: true,
+            awaits_founding: true,
             ..setup
         })?);
         // One that stays, on a read-only mount, counts only if the new token is lost too.
@@ -237,10 +238,13 @@ fn reload_keys(
 fn becomes_ready(node: &NodeHandle, cluster: &Cluster) -> bool {
     let mut reminded = Instant::now();
     while let Some(status) = node.status() {
-        let hindrances = hindrances(cluster, &(status.node, status.observation));
+        // With no layout, all else that it lacks follows from that.
+        let remark = status.observation.layout_remark.clone().filter(|_| status.observation.layout == 0);
+        let mut hindrances = hindrances(cluster, &(status.node, status.observation));
         if hindrances.is_empty() {
             return true;
         }
+        hindrances.extend(remark.map(|remark| format!("it {remark}")));
         if reminded.elapsed() > REMINDER {
             reminded = Instant::now();
             tell_service_manager(&[NotifyState::Status(&hindrances.join("; "))]);

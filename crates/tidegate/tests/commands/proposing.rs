@@ -162,6 +162,28 @@ pub(crate) fn check_and_layout_know_what_a_restored_node_knows(site: &Site) {
     site.fails("check", "node 3: node-3");
 }
 
+pub(crate) fn a_rule_that_is_put_back_in_every_file_is_a_trouble_until_it_is_applied(site: &Site) {
+    let nodes = site.nodes();
+    await_version(site, 1);
+    assert!(site.run("found").unwrap().contains("founded already"));
+    site.run("layout --rules").unwrap();
+    write(site, "none.toml", NO_RULES);
+    apply(site, |file| file.replace("rules.toml", "none.toml")).unwrap();
+    drop(nodes);
+    let nodes = site.nodes();
+    eventually(|| {
+        site.run("status").is_ok_and(|it| it.contains("add synchronizer twistlock if given to `apply`"))
+    });
+    drop(nodes);
+
+    write(site, "rules.toml", format!("# Put back.\n{}", terminal::RULES));
+    let _nodes = site.nodes();
+    eventually(|| status(site).contains("its rules file has synchronizer twistlock"));
+    site.run("status").unwrap_err();
+    site.run("apply --base 3").unwrap();
+    eventually(|| site.run("status").is_ok());
+}
+
 pub(crate) fn apply_fails_while_a_silent_zone_may_serve_under_the_old_rules(site: &Site) {
     let (port, _ports) = ports::reserve(12);
     (0..4).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "zone = 'far'\n"));

@@ -61,6 +61,7 @@ class Cluster:
         if ctypes.CDLL(None).unshare(0x40000000) != 0:  # CLONE_NEWNET
             give_up("a network namespace is needed: run as root")
         shell("ip link set lo up", f"ip address add {ADDRESS}/32 dev lo")
+        self.is_founded = False
         self.dir = Path(tempfile.mkdtemp(prefix=f"witness-{name}-", dir="/dev/shm"))
         (self.dir / "records").mkdir()
         self.numbers, self.running, self.rules, self.lock = itertools.count(1), {}, [], threading.Lock()
@@ -127,6 +128,10 @@ class Cluster:
         self.down -= {*nodes}
         for node in nodes:
             self.launch(node, "node", node)
+        if not self.is_old and not self.down and not self.is_founded:
+            code, text = self.command("found")
+            self.expect(not code, "recovery", f"found: {text}")
+            self.is_founded = True
 
     def release_restart(self):
         """The operator's order after nodes were down together. 0.7.0 has no such order, and needs none."""
