@@ -3,3 +3,57 @@
 ## The question for 200 machines
 
 One 32-core machine carries a quarter to two fifths of `peak-equipment`, so there every node waits for a processor, and that hides all else. Only a host for each node can show what a stop waits for at the full load when processors are to spare, and why its last machines are last. The job has 200 nodes, so no smaller cluster runs it at its size.
+
+## Method
+
+One whole run of [`peak-equipment`](../scenarios/peak-equipment.toml): 310 s, eight faults, plain release build. 200 virtual machines with two AMD EPYC cores, ext4 and an MTU of 1,500. Their packets pass through tunnels that run on those same cores, and the least round trip was 2 ms.
+
+- **The limit** is measured, not derived. A bare probe ran on the same hosts at the same time, ten stops a second in each of two shapes. It sends only the packets, and makes only the syncs, that such a stop needs: to three replicas and on to 63 gateways, or to ten leaders, their followers' disks and back. It never repeats a packet or fails over, so a protocol can beat its tail.
+- **Phases** are the drill's `phases`. They compare two hosts' clocks, which are bounded to within 7.3 ms and mostly much nearer. Confirmations are on one clock.
+- **Shares of time** are from `bench/time_shares.py` on every host, for the last 30 s, in which no fault stands. The host's own figure includes the tunnels, the probe, the gateways and that script.
+
+## f52c1c4b, before any work on speed
+
+| | measured | the limit | |
+|---|---|---|---|
+| messages on time a second | 381,466 | 400,000 offered | 95.4% |
+| cores | 52.7, or 138 µs a message | 5.4, from the 13.6 µs of a bare probe on one faster machine | 10 times |
+| last machine braked: median; p99, ms | 7.9; 46.9 | 8.0; 50.8 | 1.0; 0.9 |
+| stops not braked in 20 ms | 7.0% | 6.7% | 1.05 |
+| confirmed: median, ms | 11.8 | 8.0 | 1.5 |
+| stops not confirmed in 20 ms | 11.6% | 10.2% | 1.14 |
+| bulk; normal; 50 ms control | 89.5%; 97.9%; 99.7% | | |
+| groups of 4; of 300; lifts | 89.5%; 36.0%; 99.8% | | |
+| takeovers; hand-overs | 3,447; 3,111 | about 16 of each, for eight faults | 200 times |
+| promises broken | 62 accepted misses, 2 late reports | 0 | |
+
+Each cell below is the typical stop, and then the slowest 1%, in ms after the button.
+
+| phase | half of its 63 machines | 90% | the last | the tail, 90% to last |
+|---|---|---|---|---|
+| brake at the gateway | 4.4; 12.1 | 6.7; 26.2 | 7.9; 46.9 | 0.8; 26.8 |
+| the actor's turn begins | 2.3; 9.7 | 3.2; 17.2 | 3.6; never | 0.1; never |
+| its command at the gateway | 9.8; 22.4 | 13.6; 89.7 | 15.7; never | 0.9; never |
+| sender holds every receipt | | | 11.8; late | |
+
+| of each second, over 200 nodes | mean | 90% of nodes | most |
+|---|---|---|---|
+| computing | 13.4% | 18.7% | 25.5% |
+| sending; receiving | 2.2%; 0.5% | 3.0%; 0.8% | 3.9%; 1.1% |
+| writing and syncing, on a processor | 1.7% | 2.2% | 3.0% |
+| falling asleep and waking; other kernel | 2.8%; 1.9% | 3.7%; 2.8% | 4.9%; 4.2% |
+| the I/O thread queued for a processor | 4.4% | 7.4% | 18.3% |
+| the I/O thread waiting for packets or timers | 77.8% | 92.7% | 100% |
+| the busiest log blocked on the disk, beside that | 14.2% | 18.3% | 29.8% |
+| times scheduled: the I/O thread; all others | 800; 830 | 1,094; 982 | 1,369; 1,133 |
+| the host's two cores: busy; stolen | 41%; 4.6% | 75%; 10.6% | 91%; 58% |
+
+**Why the last were last: slower machines.** In the 313 slowest brakes, the last gateway was 231 times on one of the 20 hosts that lost most time to their hypervisor, 23% on average. The first two lost 58% and 57%, and ended 77. Steal was sampled in the last 30 s only, so this probably understates it. The eight faults cost no brake. Turns and commands are last for another reason: over 1% of stops never ran on some machine, mostly refused as `deadline_too_short` (262) or `clock_too_uncertain` (134), or left unconfirmed (290). Their gateways then sent 9,750 default stops.
+
+### What follows from it
+
+1. **Brakes are at the limit.** The tail is the gateway's own host, which no protocol can route around. Nothing is to be won there but by loading those hosts less.
+2. **Nodes mostly wait, so the losses are in coordination.** 5.29 of the 5.35 million failed messages were refused as `overloaded` by nodes that were idle three quarters of the time. So were 4,058 of 4,680 failed groups. [Delay must not pass for overload](noise.md).
+3. **Leaders move 200 times more than faults explain,** and each move is a chance for a stop to be refused or unconfirmed.
+4. **A packet costs more than the node sees.** A host is busy for 0.83 of a core, and its node for 0.23. Much of the rest is probably the tunnel, though it was not measured apart. Fewer datagrams, now 1.31 a message, would then count several times.
+5. **On one machine the nodes are busy,** and must have less to do: 60% of their processor time is computing.
