@@ -20,7 +20,7 @@ Only the last was built. The other figures are counts, not measurements.
 
 ## The design
 
-- **A deputy is a replica that is alone, with an empty log.** It uses the same `Relay`, and the gate cannot tell the difference. So the argument for trips holds unchanged: only a turn of the machine's own shard closes one, and no resume does. Nothing new is logged or stored.
+- **A deputy is a replica that is alone, with an empty log.** It uses the same `Relay`, and the gate cannot tell the difference. So the argument for trips holds unchanged: only a turn of the machine's own shard closes one, and no resume does. Nothing new is logged. A set's stop is [written](#a-sets-stop-outlasts-its-gateways).
 - **Only welcomed gateways call.** A replica writes a note when it trips a gateway that is still asking, because the shard does not know of that one. A deputy has no such note. A welcomed gateway that crashes costs its successor a default stop anyway.
 - **Deputies belong to zones, not to shards.** A zone's button then keeps two more links, and not twenty, and its repeats to ten shards share a packet. They come from the zones on either side in the file, and from the front of each, so adding a node moves nobody's.
 - **The sender's sign is silence since the send.** Any repeat would be simpler, but on a slow disk every stop is repeated, and deputies would add their trips to a zone that is already late. Followers say `Braked` before that. After eight unanswered repeats deputies are used anyway, since a node that is reading its disk answers and passes no trip.
@@ -48,6 +48,20 @@ By count, an idle gateway sends 6.25 datagrams a second in place of 6. The drill
 At first a sender turned to the deputies at its first repeat if it had heard nothing, after about 5 ms, and from its fourth in any case. Where ten nodes shared a link of 6,000 packets a second, a stop's own queue then looked like a dead zone, and five stops cost 13 default stops in place of none. So replicas that spoke lately now get 8 ms, plus any queue that the sender knows of.
 
 Deputies also act when the zone is well and only the sender is cut off from it. The machine then brakes, which it did not before, but its shard runs a default stop and not the button's own. Two tests of paired buttons found that. A deputy could pass the stop on to the replicas too, and so often save that default stop. That is not built.
+
+## A set's stop outlasts its gateways
+
+At first a deputy stored nothing, and that was filed as a limit of [history-5](bugs/0.6.0/history-5.md). It moved a machine. A yard's zone was down, a button stopped the yard through the deputies and ended, and the one tripped gateway crashed. When the zone was back, a carrier joined the yard with no stop. The simulator shows that in each run, and no timing is needed.
+
+| Option | Verdict |
+|---|---|
+| Stop every set of a machine whose gateway has crashed | One crash would keep all joiners out of its zone. |
+| Have the deputy repeat the stop itself | It cannot speak for the sender's stream, and the stop has expired. |
+| Make the deputy a witness, with the replicas' own `Untold` | Chosen. The leader already takes that word from any node, and dates it against later resumes. |
+
+A deputy has no shard on its disk. Its note is the only entry of the node's register, so no format changed. It costs two small writes for each set's stop that reaches a deputy, and one frame to each of the three replicas every 50 ms while the zone is down. `witnessed_stops::deputies_tell_of_the_stop_when_its_zone_is_back_even_if_they_have_restarted` kills both deputies or cuts their power during the outage. It fails without the change.
+
+The zone may admit a joiner in the 50 ms before it hears the deputy. The warden then recalls that joiner, as for a replica's late word.
 
 ## Left open
 

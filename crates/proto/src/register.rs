@@ -1,8 +1,10 @@
 //! What a node keeps on its disk about shards, apart from their own files: that they have run.
 //!
 //! Three empty replicas look like a new shard. A node that remembers otherwise keeps them from starting it.
+//!
+//! The register's only entry is the note of the node's [deputy](crate::brake::deputy).
 
-use crate::{Blob, Lane, Output, Pool, ShardId, StoredShard, Write};
+use crate::{Blob, Entry, Lane, Output, Pool, Position, ShardId, StoredShard, Write};
 
 impl ShardId {
     /// The store keeps a node's register as the meta of a shard with this number.
@@ -23,6 +25,8 @@ pub(crate) struct Register {
     bits: Vec<u8>,
     is_unwritten: bool,
     writes: u64,
+    /// As the disk had it at the start.
+    note: Blob,
 }
 
 impl Register {
@@ -30,6 +34,7 @@ impl Register {
     pub(crate) fn read(stored: Option<&StoredShard>, shards: usize) -> Self {
         let mut register =
             Self { bits: stored.map_or_else(Vec::new, |stored| stored.meta.to_vec()), ..Self::default() };
+        register.note = stored.and_then(|it| Some(it.entries.first()?.bytes.clone())).unwrap_or_default();
         if register.bits.pop_if(|last| *last == DAMAGED).is_some() {
             (0..shards as u32).for_each(|shard| register.note_run(ShardId(shard)));
             register.is_unwritten = true;
@@ -65,14 +70,22 @@ impl Register {
     }
 
     pub(crate) fn write(&mut self) -> Output {
-        (self.is_unwritten, self.writes) = (false, self.writes + 1);
-        let write = Write::Meta(Blob::from(self.bits.clone()));
-        Output::Write {
-            shard: ShardId::REGISTER,
-            pool: Pool::Planning,
-            number: self.writes,
-            lane: Lane::Lazy,
-            write,
-        }
+        self.is_unwritten = false;
+        self.output(Lane::Lazy, Write::Meta(Blob::from(self.bits.clone())))
+    }
+
+    /// The deputy's, from an earlier run.
+    pub(crate) fn take_note(&mut self) -> Blob {
+        std::mem::take(&mut self.note)
+    }
+
+    pub(crate) fn write_note(&mut self, bytes: Blob) -> Output {
+        let position = Position { index: 1, ..Position::default() };
+        self.output(Lane::Prompt, Write::Entry(Entry { position, bytes }))
+    }
+
+    fn output(&mut self, lane: Lane, write: Write) -> Output {
+        self.writes += 1;
+        Output::Write { shard: ShardId::REGISTER, pool: Pool::Planning, number: self.writes, lane, write }
     }
 }

@@ -145,6 +145,11 @@ pub struct Moment {
 }
 
 impl Moment {
+    /// With each clock moved away from the other by this much.
+    pub(crate) fn parted(self, by: Span) -> Self {
+        Self { upper: self.upper + by, lower: self.lower - by }
+    }
+
     /// How long ago `earlier` truly was.
     pub fn since(self, earlier: Moment) -> Age {
         Age { least: self.lower - earlier.lower, most: self.upper - earlier.upper }

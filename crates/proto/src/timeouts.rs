@@ -64,3 +64,5 @@ impl Settings {
 
 /// A gateway calls its deputies this often. That is well within the 30 s for which firewalls usually remember a flow.
 pub(crate) const DEPUTIES_CALLED_EVERY: Span = Span::secs(8);
+/// Two processes may reckon a host's suspended time this differently.
+pub(crate) const BOOT_DOUBT: Span = Span::micros(200);

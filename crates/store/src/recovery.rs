@@ -124,7 +124,7 @@ impl Recovered {
     /// The shards that have an entry or a snapshot here.
     pub(crate) fn logged(&self) -> ShardBits {
         let checkpoints = self.shards.iter().map(|found| &found.checkpoint);
-        checkpoints.filter(|it| it.has_log()).map(|it| it.shard).collect()
+        checkpoints.filter(|it| it.shard != ShardId::REGISTER && it.has_log()).map(|it| it.shard).collect()
     }
 
     /// Whether some shard has this lineage, and ends before this serial.
@@ -160,7 +160,8 @@ impl Recovered {
                 stored => self.stored.push(stored?),
             }
         }
-        self.stored.retain(|stored| stored.shard != ShardId::REGISTER || !stored.meta.is_empty());
+        self.stored
+            .retain(|it| it.shard != ShardId::REGISTER || !it.meta.is_empty() || !it.entries.is_empty());
         self.stored.sort_by_key(|stored| stored.shard);
         Ok(())
     }

@@ -108,7 +108,7 @@ impl Renewal {
             let count = bits.last().map_or(0, |last| 8 * bits.len() - last.leading_zeros() as usize);
             self.written.registered.fetch_max(count, Relaxed);
         }
-        if !matches!(write, Write::Meta(_)) {
+        if shard != ShardId::REGISTER && !matches!(write, Write::Meta(_)) {
             if self.whole_elsewhere.may_have(shard) {
                 // This waits too, once for each shard, or the other directory could pass for whole after a crash.
                 let mut files = self.files.lock();

@@ -19,3 +19,5 @@ Tests: `two_nodes_that_start_before_their_volumes_need_no_order_once_they_have_t
 Cost: after a node has changed directories, its first entry of each shard waits for one sync in `layouts/`.
 
 What is left makes the shard wait for an order, and loses nothing. The manual lists it among the ways in which a shard halts.
+
+Checked once more: this is a trade, and no proof. A learner could wait for the note before it is seated, which would hold up no stop. That was not built, since the halt takes four faults, two of them within 0.1 s of a move.

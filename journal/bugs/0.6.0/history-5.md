@@ -21,3 +21,5 @@ It stays open for the time before that write ends, and no fix exists that keeps 
 `witnessed_stops::a_stop_outlasts_a_witness_that_dies_before_its_write` is expected to fail.
 
 The argument was checked again for 0.8.0, and holds. The hold after a restart does not apply, since the other two replicas ran on. The manual now says to repeat a stop until it is `Delivered`.
+
+Deputies at first wrote nothing, which widened the gap to a zone's whole outage. They are now [witnesses too](../../dead-zones.md#a-sets-stop-outlasts-its-gateways).

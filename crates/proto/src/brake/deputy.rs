@@ -8,6 +8,9 @@
 //!
 //! Only gateways that their shard has welcomed call a deputy, so the shard knows of each that may owe it a default
 //! stop. They name their epochs, and only the word of the latest counts as braked.
+//!
+//! A set's stop must outlast the gateways that it tripped, or a joiner would drive in. So a deputy is a
+//! [witness](super::untold) of it, as a replica is.
 
 use std::collections::BTreeMap;
 
@@ -15,16 +18,17 @@ use super::{
     Addressed, AttachmentEpoch, FromGateway, Shift, ToGateway, TripWord,
     answers::Answers,
     relay::{ANSWERED_WITHIN, Logged, Relay, TripCopy, tell_braked},
+    untold::{Untold, Written},
 };
 use crate::{
-    ActorId, EndpointId, Instant, Lane, Priority, Program, ShardId, Span,
+    ActorId, Blob, Boot, EndpointId, Instant, Lane, NodeId, Priority, Program, ShardId, Span, codec,
     net::{
         Net,
         frame::{Frame, Submit},
     },
     permits::Permit,
     rules::Rules,
-    sets::{self, Listing},
+    sets::Listing,
     stream::{MessageId, Party},
     timeouts::DEPUTIES_CALLED_EVERY,
 };
@@ -40,8 +44,13 @@ const PING_COUNTS_FOR: Span = Span::millis(100);
 #[derive(Debug)]
 pub(crate) struct Deputy {
     shards: BTreeMap<ShardId, Served>,
+    /// The sets' stops of each shard that has had any.
+    untold: BTreeMap<ShardId, Untold>,
     wake: Instant,
 }
+
+/// What a deputy has on its disk, behind the id of the host's boot.
+type Note = (u128, Vec<(ShardId, Written)>);
 
 #[derive(Debug)]
 struct Served {
@@ -54,7 +63,21 @@ struct Served {
 
 impl Deputy {
     pub(crate) fn new() -> Self {
-        Self { shards: BTreeMap::new(), wake: Instant::NEVER }
+        Self { shards: BTreeMap::new(), untold: BTreeMap::new(), wake: Instant::NEVER }
+    }
+
+    /// Takes up the last note that [`advance`](Self::advance) gave to an earlier run.
+    pub(crate) fn recall(&mut self, now: Instant, boot: Boot, note: &[u8]) {
+        let (written_in, shards): Note = postcard::from_bytes(note).unwrap_or_default();
+        for (shard, written) in shards {
+            self.untold.entry(shard).or_default().recall(now, boot, written_in, written);
+            self.wake = now;
+        }
+    }
+
+    /// The shard's log has these stops.
+    pub(crate) fn hear_noted(&mut self, shard: ShardId, noted: &[(MessageId, bool)]) {
+        self.untold.entry(shard).and_modify(|untold| untold.hear_noted(noted));
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
@@ -107,15 +130,12 @@ impl Deputy {
         else {
             return;
         };
-        let Some(served) = self.shards.get_mut(&shard) else { return };
+        let served = self.shards.entry(shard).or_insert_with(|| Served::new(shard, now));
         let shift =
             Shift { theirs: submit.stamp.timeline(net.drift_ppm()).at(now), ours: Relay::moment(net) };
-        for ((seq, item), &ticket) in submit.range().zip(&submit.items).zip(&submit.tickets) {
-            let (id, message) = (MessageId { stream, seq }, &item.message);
-            let (to, sent) = (ActorId { shard, slot: message.target }, shift.moment(message.sent));
-            let (set, kind, payload) = sets::unwrap(message.kind, &message.payload)
-                .map_or((None, message.kind, &message.payload[..]), |it| (Some(it.0), it.1, it.2));
-            let kind = program.true_kind(kind, payload);
+        for (at, message) in submit.items.iter().map(|item| &item.message).enumerate() {
+            let Some(trip) = served.relay.new_trip((submit, at), shift, program) else { continue };
+            let (to, TripWord { set, kind, .. }) = (ActorId { shard, slot: trip.slot }, trip);
             let mut endpoints =
                 rules.trips().tripped_by(to, kind).map(|spec| (spec.endpoint, None)).peekable();
             let Some(actor_type) = net.cluster.actor(to).map(|actor| actor.actor_type) else { continue };
@@ -127,11 +147,18 @@ impl Deputy {
             let may_join = |set| {
                 net.cluster.changing_sets.get(&set).is_some_and(|it| it.candidates.binary_search(&to).is_ok())
             };
-            if endpoints.peek().is_none()
-                || !has_right
-                || !set.is_none_or(may_join)
-                || served.relay.has_seen(id, sent, shift.ours)
-            {
+            if endpoints.peek().is_none() {
+                continue;
+            }
+            let stops_set = |set| {
+                net.cluster.changing_sets.contains_key(&set)
+                    && (has_right || permit.is_some_and(|it| it.may_tell_set(set, kind, true)))
+            };
+            if set.is_some_and(stops_set) {
+                self.untold.entry(shard).or_default().add(now, trip.as_seen(false));
+                self.wake = now;
+            }
+            if !has_right || !set.is_none_or(may_join) {
                 continue;
             }
             let is_meant = match Listing::of(message.kind) {
@@ -145,18 +172,6 @@ impl Deputy {
                 }
             };
             if is_meant {
-                let (from, expires) = (stream.party.address(message.sender), shift.upper(message.expires()));
-                let trip = TripWord {
-                    id,
-                    epoch: submit.epoch,
-                    slot: to.slot,
-                    kind,
-                    set,
-                    from,
-                    ticket,
-                    sent,
-                    expires,
-                };
                 if served.relay.handle_stop((net, &served.answers), TripCopy::First, trip, endpoints) {
                     tell_braked(net, shard, &trip, now);
                 }
@@ -165,16 +180,29 @@ impl Deputy {
         }
     }
 
-    /// Sends the trips that are due.
+    /// Sends the trips that are due, and tells of the stops that it is a witness of. Gives a new note for the disk.
     #[inline]
-    pub(crate) fn advance(&mut self, net: &mut Net) {
-        if self.wake <= net.now() {
-            self.wake = Instant::NEVER;
-            for Served { relay, answers, .. } in self.shards.values_mut() {
-                relay.advance(net, answers, |_| Logged::Nothing);
-                self.wake = self.wake.min(relay.next_wake());
-            }
+    pub(crate) fn advance(&mut self, net: &mut Net, me: NodeId, boot: Option<Boot>) -> Option<Blob> {
+        if net.now() < self.wake {
+            return None;
         }
+        let mut wants_write = false;
+        self.wake = Instant::NEVER;
+        for Served { relay, answers, .. } in self.shards.values_mut() {
+            relay.advance(net, answers, |_| Logged::Nothing);
+            self.wake = self.wake.min(relay.next_wake());
+        }
+        for (&shard, untold) in &mut self.untold {
+            if untold.is_due(net.now()) {
+                wants_write |= untold.wants_write(net, |_| false);
+                untold.tell(net, shard, me);
+            }
+            self.wake = self.wake.min(untold.due_at());
+        }
+        let written = |(&shard, untold): (_, &mut Untold)| Some((shard, untold.for_disk(net, boot, true)?));
+        let shards = wants_write.then(|| self.untold.iter_mut().filter_map(written).collect())?;
+        let note: Note = (boot?.id, shards);
+        Some(codec::exactly(&note))
     }
 }
 

@@ -20,6 +20,7 @@ pub(crate) mod relay;
 mod signal;
 #[cfg(test)]
 mod stories;
+pub(crate) mod untold;
 mod words;
 
 pub(crate) use crate::wire::line::{AttachmentEpoch, CommandId};

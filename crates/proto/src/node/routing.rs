@@ -8,6 +8,7 @@ use crate::{
     operations::Operation,
     replication::Message,
     screen,
+    sets::StopWord,
     shard::Shard,
     stream::Party,
 };
@@ -88,6 +89,10 @@ impl Node {
             Frame::Chunk { what: Download::Payload { stream, .. }, .. } => stream.to,
             Frame::Group { to, message: GroupMessage::Vote { vote, leader, .. }, .. } => {
                 net.learn_leader(Party::Shard(vote.shard), Some(*leader));
+                Party::Shard(*to)
+            }
+            Frame::Group { to, message: GroupMessage::SetStop(StopWord::Noted(noted)), .. } => {
+                self.deputy.hear_noted(*to, noted);
                 Party::Shard(*to)
             }
             &Frame::Replicate(Replicate { shard, message: Message::Roll { round }, .. }) => {

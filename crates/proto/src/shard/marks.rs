@@ -23,20 +23,16 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use crate::{
-    Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline,
-    brake::relay::Relay,
-    codec,
+    Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline, codec,
     host::Host,
     net::frame::{Frame, OldMark, Stamp},
     operations::Operation,
     state::{Outages, Record},
-    timeouts::BLACKOUT,
+    timeouts::{BLACKOUT, BOOT_DOUBT},
 };
 
 /// An older mark would add over 2 ms of doubt for the entries since.
 const MARK_EVERY: Span = Span::secs(1);
-/// Two processes may reckon a host's suspended time this differently.
-const BOOT_DOUBT: Span = Span::micros(200);
 /// How long after its start one of a pair waits for the marks of the member that is out, if it has none itself.
 const ABSENT_MARKS_WITHIN: Span = Span::millis(250);
 
@@ -62,10 +58,6 @@ pub(super) struct Marks {
     before_loss: [Option<ClockMark>; 2],
     /// The members that have none from before a loss, and which loss.
     lacking: BTreeMap<NodeId, Moment>,
-}
-
-fn parted(moment: Moment, by: Span) -> Moment {
-    Moment { upper: moment.upper + by, lower: moment.lower - by }
 }
 
 fn width(moment: Moment) -> Span {
@@ -115,16 +107,12 @@ impl Shard {
         else {
             return;
         };
-        if let Ok(Some((Stamp { at, moment }, stops))) = postcard::from_bytes(rest) {
-            let stamp = match at + boot.ahead {
-                at if id == boot.id && at <= now => Stamp { at, moment: parted(moment, BOOT_DOUBT) },
-                _ => Stamp { at: now, moment: Moment { upper: moment.upper + BLACKOUT, ..moment } },
-            };
-            self.untold.recall(stamp, stops);
+        if let Ok(Some(written)) = postcard::from_bytes(rest) {
+            self.untold.recall(now, boot, id, written);
         }
         [self.marks.latest, self.marks.settled] = marks.map(|mark| {
             let mut mark = mark?.shifted(boot.ahead);
-            mark.reading.moment = parted(mark.reading.moment, BOOT_DOUBT);
+            mark.reading.moment = mark.reading.moment.parted(BOOT_DOUBT);
             Some(mark).filter(|mark| id == boot.id && mark.reading.at <= now)
         });
     }
@@ -158,7 +146,7 @@ impl Shard {
         {
             return;
         }
-        let reading = Stamp { at: now, moment: parted(timeline.at(now), Span::ZERO - width(time)) };
+        let reading = Stamp { at: now, moment: timeline.at(now).parted(Span::ZERO - width(time)) };
         let has_jumped = |old: ClockMark| {
             let age = reading.moment.since(old.reading.timeline(host.net.drift_ppm()).at(now));
             old.is_narrow() && age.least.max(age.most) > HORIZON
@@ -183,20 +171,15 @@ impl Shard {
         self.write_note(host, false);
     }
 
-    /// Writes the marks and the [untold stops](super::untold), whose times both rest on the host's boot.
+    /// Writes the marks and the [untold stops](crate::brake::untold), whose times both rest on the host's boot.
     pub(super) fn write_note(&mut self, host: &Host, is_for_stops: bool) {
-        let stops = self.untold.for_disk(&host.net, is_for_stops);
+        let stops = self.untold.for_disk(&host.net, host.boot(), is_for_stops);
         let marks = &mut self.marks;
         marks.has_kept_settled = marks.settled.is_some();
         if let Some(Boot { id, ahead }) = host.boot() {
             let kept =
                 [marks.latest, marks.settled].map(|mark| mark.map(|it| it.shifted(Span::ZERO - ahead)));
-            let stamp = Stamp { at: host.net.now() - ahead, moment: Relay::moment(&host.net) };
-            self.replica.keep_note(codec::exactly(&(
-                id,
-                kept,
-                (!stops.is_empty()).then_some((stamp, stops)),
-            )));
+            self.replica.keep_note(codec::exactly(&(id, kept, stops)));
         }
     }
 
@@ -265,7 +248,7 @@ impl Shard {
             return;
         }
         let mark = mark.filter(|&(entry, _, is_settled)| self.replica.log().descends_from(entry, is_settled));
-        let old_time = mark.map(|(_, it, _)| Stamp { moment: parted(it.moment, width(lost)), ..it });
+        let old_time = mark.map(|(_, it, _)| Stamp { moment: it.moment.parted(width(lost)), ..it });
         if old_time.is_none() {
             self.marks.lacking.insert(from, lost);
         }
@@ -320,7 +303,7 @@ impl Shard {
         let since = if self.opened.1 == last { self.opened.0 } else { now };
         let least = Timeline::new(since, logged, drift_ppm).at(now).lower;
         let readings: Vec<_> =
-            self.readings().map(|it| parted(it.timeline(drift_ppm).at(now), width(logged))).collect();
+            self.readings().map(|it| it.timeline(drift_ppm).at(now).parted(width(logged))).collect();
         // The same disks may be restored twice. Gateways tell safety commands apart by their times, so those must differ.
         let drawn = Span((FxBuildHasher.hash_one(self.replica.term()) % 1_000_000) as i64);
         match narrowest(&readings, logged, least) {

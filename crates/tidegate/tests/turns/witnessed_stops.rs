@@ -1,4 +1,4 @@
-//! A set's stop that only one replica received outlasts whatever then happens to that replica and to the gateways.
+//! A set's stop that only one replica or deputy received outlasts whatever then happens to that node and to the gateways.
 
 use tidegate::{Grant, NodeId, prelude::*, proto::Peer};
 use tidegate_sim::World;
@@ -37,6 +37,41 @@ fn a_replica_that_restarts_still_tells_of_the_stop() {
             port.sim.run_for(secs(5));
             assert_eq!(port.enter(1), [""], "through node {witness}");
         }
+    }
+}
+
+/// The yard's zone is down while a button stops it. The button and the tripped gateway then end.
+fn stop_through_deputies(port: &mut Port) {
+    let (yard, motor) = (port.sim.set("yard"), port.sim.directory().endpoint("motor/3").unwrap());
+    let button = port.as_client(Grant::everything(), |_| {});
+    let gateway = port.as_client(Grant::everything(), |it| it.attach(motor));
+    port.sim.run_for(secs(1));
+    port.broadcast("yard", &Resume::default(), urgent());
+    (3..6).for_each(|it| port.sim.world().kill(node(it)));
+    port.act_as(button, |it| _ = it.broadcast(yard, &Stop::default(), urgent()));
+    port.sim.run_for(millis(40));
+    let Peer::Client(client) = gateway else { unreachable!() };
+    assert_eq!(port.sim.world().journal(client).trips.len(), 1);
+    [button, gateway].into_iter().for_each(|it| port.sim.world().kill(it));
+}
+
+#[test]
+fn deputies_tell_of_the_stop_when_its_zone_is_back_even_if_they_have_restarted() {
+    for (set, fault) in SETS.into_iter().flat_map(|set| FAULTS.map(|fault| (set, fault))) {
+        let mut port = Port::new(set, &trip());
+        stop_through_deputies(&mut port);
+        for deputy in (0..2).map(NodeId) {
+            fault(port.sim.world(), deputy);
+            port.sim.world().restart(deputy);
+            port.sim.run_for(secs(10));
+        }
+        port.start(3..6);
+        assert_eq!(port.enter(1), [""]);
+        // They forget it once it is logged, or their next start would stop the set again.
+        port.broadcast("yard", &Resume::default(), urgent());
+        port.sim.world().cut_power(NodeId(0));
+        port.start(0..1);
+        assert!(port.enter(2).is_empty());
     }
 }
 

@@ -1,16 +1,22 @@
-//! The stops that a replica is a witness of, until its shard's log has them.
+//! The stops that a replica or a deputy is a witness of, until their shard's log has them.
 //!
 //! A stop can brake by its trip and then expire before any leader has seen it. Its set is stopped all the same. And if
-//! the gateway was only asking to attach, no entry says that its successor owes a default stop. So the replica keeps
-//! such a stop on its disk, and tells each leader until that is committed, even after it has lost its seat.
+//! the gateway was only asking to attach, no entry says that its successor owes a default stop. So the witness keeps
+//! such a stop on its disk, and tells each leader until that is committed, whether or not it has a seat.
 
 use std::collections::BTreeMap;
 
+use super::{Shift, TripWord, relay::Relay};
 use crate::{
-    Instant, Kind, SetId, Span,
-    brake::{Shift, relay::Relay},
-    net::{Net, frame::Stamp},
-    sets::SeenStop,
+    Boot, Instant, Kind, Lane, Moment, NodeId, SetId, ShardId, Span,
+    group::GroupMessage,
+    net::{
+        Net,
+        frame::{Frame, Stamp},
+    },
+    sets::{SeenStop, StopWord},
+    stream::MessageId,
+    timeouts::{BLACKOUT, BOOT_DOUBT},
 };
 
 /// The log has nearly every stop sooner than this.
@@ -18,6 +24,16 @@ const REPEAT: Span = Span::millis(50);
 /// Two logs have nearly every stop sooner than this, so it seldom costs a write of its own.
 const KEEP_AFTER: Span = Span::millis(10);
 const TOLD_AT_ONCE_MAX: usize = 512;
+
+/// Stops as the disk has them, with the timeline of their times on the clock of the host's boot.
+pub(crate) type Written = (Stamp, Vec<SeenStop>);
+
+impl TripWord {
+    pub(crate) fn as_seen(self, needs_latch: bool) -> SeenStop {
+        let Self { id, slot, set, kind, sent, .. } = self;
+        SeenStop { id, slot, set, kind, sent, needs_latch }
+    }
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Witnessed {
@@ -28,7 +44,7 @@ struct Witnessed {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Untold {
+pub(crate) struct Untold {
     /// The latest of each kind for each actor.
     stops: BTreeMap<(u32, Option<SetId>, Kind), Witnessed>,
     /// What an earlier run left on the disk, with the timeline of its times.
@@ -40,7 +56,7 @@ pub(super) struct Untold {
 }
 
 impl Untold {
-    pub(super) fn add(&mut self, now: Instant, stop: SeenStop) {
+    pub(crate) fn add(&mut self, now: Instant, stop: SeenStop) {
         let new = Witnessed { stop, came: now, is_on_disk: false };
         let known = self.stops.entry((stop.slot, stop.set, stop.kind)).or_insert(new);
         let is_later = match known.stop.id.stream == stop.id.stream {
@@ -54,22 +70,39 @@ impl Untold {
         }
     }
 
-    pub(super) fn recall(&mut self, stamp: Stamp, stops: Vec<SeenStop>) {
+    /// Takes up what was written in the boot `written_in`. After another boot, nobody knows how old the stops are.
+    pub(crate) fn recall(&mut self, now: Instant, boot: Boot, written_in: u128, (stamp, stops): Written) {
+        let Stamp { at, moment } = stamp;
+        let stamp = match at + boot.ahead {
+            at if written_in == boot.id && at <= now => Stamp { at, moment: moment.parted(BOOT_DOUBT) },
+            _ => Stamp { at: now, moment: Moment { upper: moment.upper + BLACKOUT, ..moment } },
+        };
         self.recalled = Some((stamp, stops));
     }
 
-    pub(super) fn is_due(&self, now: Instant) -> bool {
-        (!self.stops.is_empty() || self.is_disk_stale || self.recalled.is_some()) && self.look_at <= now
+    /// When it next has something to write or to tell.
+    pub(crate) fn due_at(&self) -> Instant {
+        let has_any = !self.stops.is_empty() || self.is_disk_stale || self.recalled.is_some();
+        if has_any { self.look_at } else { Instant::NEVER }
     }
 
-    pub(super) fn forget(&mut self, is_logged: impl Fn(&SeenStop) -> bool) {
+    pub(crate) fn is_due(&self, now: Instant) -> bool {
+        self.due_at() <= now
+    }
+
+    /// Takes the leader's answer.
+    pub(crate) fn hear_noted(&mut self, noted: &[(MessageId, bool)]) {
+        self.forget(|stop| noted.contains(&(stop.id, stop.needs_latch)));
+    }
+
+    pub(crate) fn forget(&mut self, is_logged: impl Fn(&SeenStop) -> bool) {
         for (_, logged) in self.stops.extract_if(.., |_, it| is_logged(&it.stop)) {
             self.is_disk_stale |= logged.is_on_disk;
         }
     }
 
     /// Whether the disk should be written now. A stop that `may_count` already is given longer to do so.
-    pub(super) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&SeenStop) -> bool) -> bool {
+    pub(crate) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&SeenStop) -> bool) -> bool {
         self.take_up_recalled(net);
         self.look_at = net.now() + KEEP_AFTER / 2;
         let is_overdue =
@@ -78,22 +111,28 @@ impl Untold {
     }
 
     /// What is about to be written to the disk.
-    pub(super) fn for_disk(&mut self, net: &Net, wanted: bool) -> Vec<SeenStop> {
+    pub(crate) fn for_disk(&mut self, net: &Net, boot: Option<Boot>, wanted: bool) -> Option<Written> {
         self.take_up_recalled(net);
         // A write for another cause takes no new stop along, since taking that off again would cost another.
         let takes_all = std::mem::take(&mut self.is_disk_stale) || wanted;
         self.stops.values_mut().for_each(|it| it.is_on_disk |= takes_all);
-        self.stops.values().filter(|it| it.is_on_disk).map(|it| it.stop).collect()
+        let stops = Vec::from_iter(self.stops.values().filter(|it| it.is_on_disk).map(|it| it.stop));
+        let stamp = Stamp { at: net.now() - boot?.ahead, moment: Relay::moment(net) };
+        (!stops.is_empty()).then_some((stamp, stops))
     }
 
-    /// Those that the leader should be told of now.
-    pub(super) fn overdue(&mut self, now: Instant) -> Vec<SeenStop> {
+    /// Tells the shard's leader of those that are overdue.
+    pub(crate) fn tell(&mut self, net: &mut Net, shard: ShardId, by: NodeId) {
+        let now = net.now();
         let overdue = self.stops.values().filter(|it| self.tell_at <= now && now - it.came >= REPEAT);
-        let overdue: Vec<_> = overdue.map(|it| it.stop).take(TOLD_AT_ONCE_MAX).collect();
-        if !overdue.is_empty() {
+        let stops: Vec<_> = overdue.map(|it| it.stop).take(TOLD_AT_ONCE_MAX).collect();
+        if !stops.is_empty() {
             self.tell_at = now + REPEAT;
+            let stamp = Stamp { at: now, moment: Relay::moment(net) };
+            let message = GroupMessage::SetStop(StopWord::Seen { stops, stamp, by });
+            let frame = Frame::Group { to: shard, forwarded: true, message };
+            net.send_to_replicas(shard, net.step.at_once(Lane::Prompt), &frame);
         }
-        overdue
     }
 
     fn take_up_recalled(&mut self, net: &Net) {
