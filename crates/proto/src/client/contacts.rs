@@ -104,6 +104,11 @@ impl Contacts {
             self.deputies.iter().for_each(|&node| net.keep_warm(node));
             self.call_afar(net);
         }
+        // A retired node never answers, and a new button's stop must not wait to find that out.
+        if self.nodes[..self.kept].iter().any(|node| net.cluster.retired.contains(node)) {
+            self.list_at = now;
+            self.shards().for_each(|shard| net.search_if_retired(shard));
+        }
         // The cluster file only says where shards began, and all those nodes may have gone.
         if self.search_at <= now {
             self.search_at = now + ASK_EACH_FOR;

@@ -52,6 +52,24 @@ fn a_new_button_finds_its_shard_before_it_sends_though_that_borrows_nodes() {
 }
 
 #[test]
+fn a_new_button_does_not_wait_for_nodes_that_are_retired() {
+    for renewed in [&[0, 1, 2][..], &[0, 2]] {
+        after_renewal(
+            |_| {},
+            renewed,
+            |lab| {
+                let retired = renewed.iter().copied().map(NodeId).collect();
+                let layout = Arc::new(Cluster { retired, ..lab.cluster().clone() });
+                let button = lab.add_client(key_for("Equipment-0-0"));
+                lab.with_client(button, |client, _| client.set_layout(layout, Edition::default()));
+                lab.run_for(ms(25));
+                assert!(lab.with_client(button, |client, _| client.can_stop(SHARD)), "{renewed:?}");
+            },
+        );
+    }
+}
+
+#[test]
 fn a_reader_finds_a_shard_that_its_key_does_not_name() {
     after_renewal(
         |_| {},
