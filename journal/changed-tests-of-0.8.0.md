@@ -115,3 +115,7 @@ The manual states each of these limits. It had known-8 only for clocks that free
 ## After that review
 
 `tuning::a_stop_passes_large_payloads_on_any_seed` was expected to fail for [known-30](bugs/0.6.0/known-30.md), and no longer did. It must now pass, with the same seeds, workload and assertion.
+
+A second reader (a model) checked that edit. It drops `should_panic` and runs the seeds in parallel. The seeds, the scenario and the assertion are the same, and a panic in any of Rayon's threads fails the test, so it is stricter. It now runs all 200 seeds where it ended at the first failure. Since the bug showed in about one seed of a hundred and no change was aimed at it, an unrelated change may make it fail again. That would be known-30, and no flaw of the test.
+
+`named_answers::a_receipt_from_before_a_restore_...` could not be made to judge its stop. With one to four lost commands, the gateway had always ended before the stop was sent, even with the shard's check of receipts taken out. It sees for itself that the restart's "go safe" has a used number. That check had no mutant. So the test now judges it, as `a_gateway_that_has_had_lost_commands_ends_before_any_new_stop_...`: a gateway that no node hears ends exactly if it has had a lost command, and otherwise brakes for the next stop. It kills the new mutant `a-gateway-takes-a-used-number-for-a-repeat`.

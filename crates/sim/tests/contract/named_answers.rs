@@ -90,9 +90,10 @@ fn has_braked_or_ended(quay: &Quay<'_>, since: Span) -> bool {
     quay.braked_after(since).is_some() || !quay.lab.journal(quay.gateway).detached.is_empty()
 }
 
+/// Its receipt for a lost command could otherwise pass for that of a new stop. The restart's "go safe" has an old number.
 #[test]
-fn a_receipt_from_before_a_restore_does_not_pass_for_that_of_a_new_stop() {
-    for seed in 1..=3 {
+fn a_gateway_that_has_had_lost_commands_ends_before_any_new_stop_though_no_receipt_of_its_arrives() {
+    for (seed, lost_stops) in (1..=3).flat_map(|seed| (0..=3).map(move |lost| (seed, lost))) {
         at_restorable_quay(seed, |quay| {
             // The backup has a command whose answer was lost.
             let mute = quay.lab.mute([Peer::Client(quay.gateway)]);
@@ -100,22 +101,27 @@ fn a_receipt_from_before_a_restore_does_not_pass_for_that_of_a_new_stop() {
             quay.lab.run_for(ms(50));
             let backup: Vec<_> = (0..3).map(|number| quay.lab.copy_disk(NodeId(number))).collect();
             quay.lab.heal(mute);
-            quay.press(STOP);
-            quay.lab.run_for(ms(200));
+            for _ in 0..lost_stops {
+                quay.press(STOP);
+                quay.lab.run_for(ms(200));
+            }
             (0..).zip(backup).for_each(|(number, copy)| quay.lab.replace_disk(NodeId(number), copy));
             (0..2).for_each(|number| quay.lab.restart(NodeId(number)));
             quay.lab.run_for(Span::secs(2));
-            let mute = quay.lab.mute([Peer::Client(quay.gateway)]);
+            assert!(quay.lab.journal(quay.gateway).detached.is_empty());
+            let (mute, restarted) = (quay.lab.mute([Peer::Client(quay.gateway)]), quay.lab.now());
             quay.lab.restart(NodeId(2));
             quay.lab.client = quay.lab.add_client(Grant::everything());
             quay.lab.run_for(Span::secs(3));
-            // The gateway answers the old command while the new one waits for its commit.
-            (0..3).for_each(|number| quay.lab.stall_disk(NodeId(number), ms(150)));
-            let (stop, _) = quay.press(STOP);
-            quay.lab.run_for(ms(5));
+            let has_ended = !quay.lab.journal(quay.gateway).detached.is_empty();
+            assert_eq!(has_ended, lost_stops > 0, "{lost_stops}");
+            assert!(has_braked_or_ended(quay, restarted));
             quay.lab.heal(mute);
-            quay.lab.run_for(Span::secs(1));
-            assert!(has_braked_or_ended(quay, stop.at));
+            if !has_ended {
+                let (stop, _) = quay.press(STOP);
+                quay.lab.run_for(ms(20));
+                assert!(quay.braked_after(stop.at).is_some());
+            }
         });
     }
 }

@@ -47,8 +47,13 @@ pub fn record_report(report: &Report, names: &Directory, id: u64, run: u64, at: 
         Outcome::Missed(_) => ("missed", 0, 0),
         Outcome::Unconfirmed { .. } => ("unconfirmed", 0, 0),
     };
+    let waits = [
+        report.held,
+        report.before_takeover, // Not in 0.7.0.
+    ];
+    let held: i64 = waits.iter().map(|it| it.as_nanos() as i64).sum();
     record(json!({"is": "report", "id": id, "run": run, "ticket": report.ticket, "at": at, "age": age,
-        "to": spelt(report.to, names), "outcome": outcome, "held": report.held.as_nanos() as i64,
+        "to": spelt(report.to, names), "outcome": outcome, "held": held,
         "final": report.outcome.is_final(), "most": most, "text": report.failure().map(|why| why.to_string()),
         "why": report.failure().map(<&str>::from)}));
 }
