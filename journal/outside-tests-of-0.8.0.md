@@ -52,7 +52,7 @@ A stop that stood under 0.7.0 is shown by `stops` and `inspect` as from "an unkn
 | A restore while nodes ran, to their directory or another | Refused. |
 | A node left out, one restored alone, or three different ids | Nothing served, and `status` or the node's log said what to do. Restoring the node that was left out completed it. |
 | One node down, and two | One: a backup was written. Two: it failed, and the earlier file stayed. |
-| The output exists as text, a key or a directory | Refused. A file that is called `FILE.partial` is overwritten, whatever it holds. |
+| The output exists as text, a key or a directory | Refused. A file that was called `FILE.partial` was overwritten, whatever it held. It is now refused too, unless a backup began it. |
 
 ## Buttons and gateways
 

@@ -91,6 +91,14 @@ pub struct Standing {
     /// What its resume must have too: each field or `@sender`, with its value. With none, any resume ends it.
     pub holder: Vec<(String, String)>,
     pub stop: Told,
+    /// The interlock that it has closed, if that has left the rules file.
+    pub former_rule: Option<String>,
+}
+
+impl Standing {
+    pub(crate) fn new(set: Option<SetId>, holder: Vec<(String, String)>, stop: Told) -> Self {
+        Self { set, holder, stop, former_rule: None }
+    }
 }
 
 /// The messages of one kind that one rule holds.

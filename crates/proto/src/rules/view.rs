@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{
     Cell, CellKey, Cells, Form, Key, Pages, Role, Rule, RuleId, Rules, Target, Tie, Ties, Touch, page::Phase,
 };
-use crate::{ActorId, ActorType, Cluster, LowerTime, Moment, Program, ShardId, Shown, Span, UpperTime};
+use crate::{ActorId, ActorType, Cluster, Kind, LowerTime, Moment, Program, ShardId, Shown, Span, UpperTime};
 
 /// Those that hold something back come first.
 const KEYS_MAX: usize = 20;
@@ -44,6 +44,19 @@ impl Rules {
         let mut unsettled = Vec::from_iter(unsettled.map(|page| page.rule.id));
         unsettled.sort_unstable();
         self.in_shard((shard, cluster), (pages, &unsettled), |_| false)
+    }
+
+    /// The first kind that closes this interlock, and when it was last closed at this actor, if it has dated that.
+    pub(crate) fn last_closing(
+        &self,
+        id: RuleId,
+        slot: u32,
+        cells: &Cells,
+    ) -> Option<(Kind, Option<Moment>)> {
+        let (_, closer) = self.rule(id)?.patterns.iter().find(|(role, _)| *role == Role::Starts)?;
+        let own = cells.iter().filter(|(key, _)| (key.rule, key.slot) == (id, slot));
+        let dates = own.filter_map(|(_, cell)| Some(cell.date()?.unknown_to(None)?.ended));
+        Some((closer.kind, dates.max_by_key(|it| it.lower)))
     }
 
     /// Whether a rule holds all of its messages, since it has yet to start.

@@ -121,9 +121,9 @@ impl Shard {
                     Finding::Stops { stops, end, are_declared }
                 })
             }
-            Query::Holders => {
-                self.inspecting(host, |it| Finding::Holders([it.set_stops(), it.actor_stops(None)].concat()))
-            }
+            Query::Holders => self.inspecting(host, |it| {
+                Finding::Holders([it.set_stops(), it.actor_stops(None), it.former_interlocks()].concat())
+            }),
             Query::Records(_) => unreachable!("topics are served apart"),
             Query::Held => {
                 let held = self.held(host);

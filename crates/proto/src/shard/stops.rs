@@ -1,10 +1,13 @@
 //! Reads which stops stand, for every inquiry that shows them.
 
+use std::collections::BTreeSet;
+
 use super::{history, inspector::Inspector};
 use crate::{
-    Kind, Moment, Priority, SetId, Shown, Span,
+    ActorId, Kind, Moment, Priority, SetId, Shown, Span,
     history::{Contents, Ending, Happened, Source, Told, WallTime},
     inquiry::Standing,
+    rules::Rule,
     sets::{KeptStop, SetStop},
     state::{Fact, Holders, StopList},
 };
@@ -22,21 +25,45 @@ impl Inspector {
                 let message = (own.stop.kind, &own.stop.from, &own.stop.payload[..]);
                 let holder =
                     holders.with_subject(slot, message, |it| self.file.paired_fields(&*self.program, it));
-                all.push(Standing { set: own.set, holder, stop: self.told(Some(slot), &own.stop) });
+                all.push(Standing::new(own.set, holder, self.told(Some(slot), &own.stop)));
             }
             for (kind, mark) in holders.unlisted(slot) {
                 let at = mark.closed_at(&self.state.cells).map_or(self.wall_time, |it| self.wall_time_of(it));
                 let holder = vec![(mark.paired_by(&self.file).into(), mark.holder().into())];
-                all.push(Standing { set: None, holder, stop: self.unknown(Some(slot), kind, at) });
+                all.push(Standing::new(None, holder, self.unknown(Some(slot), kind, at)));
             }
         }
         let listed = all.len();
         for stop in history::stops(&self.state.added.history, &*self.program, of) {
             if !all[..listed].iter().any(|it| is_same(&it.stop, &stop)) {
-                all.push(Standing { set: self.set_of(&stop), holder: Vec::new(), stop });
+                all.push(Standing::new(self.set_of(&stop), Vec::new(), stop));
             }
         }
         all.sort_by_key(|it| (it.stop.at, it.stop.slot));
+        all
+    }
+
+    /// What holds each actor by an interlock that has left the rules file. The stop that closed it may have been resumed.
+    pub(crate) fn former_interlocks(&self) -> Vec<Standing> {
+        let (cells, mut all) = (&self.state.cells, Vec::new());
+        let is_former = |rule: &Rule| rule.is_interlock() && !self.file.has(rule.id);
+        if !self.state.added.rulebook.pages().values().any(|page| is_former(&page.rule)) {
+            return all;
+        }
+        let closed = cells.iter().filter(|(_, cell)| cell.is_closed());
+        let closed = BTreeSet::from_iter(closed.map(|(key, _)| (key.rule, key.slot)));
+        for (&slot, actor) in self.state.actors.iter() {
+            let own =
+                self.rules.concerning(ActorId { shard: self.shard, slot }, actor.actor_type, &self.state);
+            // A shared one binds its members until its keeper has found it open.
+            for rule in own.filter(|it| is_former(it) && (it.is_shared() || closed.contains(&(it.id, slot))))
+            {
+                let Some((kind, at)) = self.rules.last_closing(rule.id, slot, cells) else { continue };
+                let stop =
+                    self.unknown(Some(slot), kind, at.map_or(self.wall_time, |it| self.wall_time_of(it)));
+                all.push(Standing { former_rule: Some(rule.name), ..Standing::new(None, Vec::new(), stop) });
+            }
+        }
         all
     }
 
@@ -61,7 +88,7 @@ impl Inspector {
                     && listed.iter().all(|it| it.stop.kind != kind)
                 {
                     let stop = self.unknown(None, kind, self.wall_time_of(at));
-                    all.push(Standing { set: Some(set), holder: Vec::new(), stop });
+                    all.push(Standing::new(Some(set), Vec::new(), stop));
                 }
             }
         }
@@ -70,15 +97,11 @@ impl Inspector {
 
     fn of_set(&self, set: SetId, SetStop { holder, stop, .. }: &SetStop) -> Standing {
         if holder.name.is_none() {
-            return Standing {
-                set: Some(set),
-                holder: Vec::new(),
-                stop: self.unknown(None, stop.kind, stop.since),
-            };
+            return Standing::new(Some(set), Vec::new(), self.unknown(None, stop.kind, stop.since));
         }
         let (pair, message) = ((holder.stop, holder.resume), (stop.kind, &stop.from, &stop.payload[..]));
         let holder = self.holders().holder_in_set(&self.cluster, set, pair, message).unwrap_or_default();
-        Standing { set: Some(set), holder, stop: self.told(None, stop) }
+        Standing::new(Some(set), holder, self.told(None, stop))
     }
 
     fn told(&self, slot: Option<u32>, KeptStop { kind, from, payload, since }: &KeptStop) -> Told {

@@ -49,6 +49,9 @@ pub struct StopView {
     pub from: String,
     /// What its resume must have too: each field or `@sender`, with its value. If it is empty, any resume ends the stop.
     pub holder: BTreeMap<String, String>,
+    /// The interlock that it has closed, if that has left the rules file. Only that rule's `until` or `forget` ends it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub former_rule: Option<String>,
     /// Its fields, if they are kept.
     pub message: Option<Box<RawValue>>,
     /// On the wall clock of the node that first had it. In JSON, RFC 3339.
@@ -97,7 +100,7 @@ impl Client {
 /// Makes one view of what a set's warden and each actor's shard say of the same stop.
 fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> {
     let mut all = BTreeMap::<_, StopView>::new();
-    for (shard, Standing { set, holder, stop }) in found {
+    for (shard, Standing { set, holder, stop, former_rule }) in found {
         let set = set.and_then(|set| Some(names.cluster().changing_sets.get(&set)?.name.clone()));
         let value =
             |key: &str, text| if key == "@sender" { super::inspect::sender_named(names, text) } else { text };
@@ -105,8 +108,9 @@ fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> 
             BTreeMap::from_iter(holder.into_iter().map(|(key, text)| (key.clone(), value(&key, text))));
         let Event { time, actor, from, kind, message, .. } = Event::of_stop(names, shard, stop);
         let (kind, from) = (kind.unwrap_or_default(), from.unwrap_or_default());
-        let key = (set.clone(), kind.clone(), holder.clone(), holder.is_empty().then(|| from.clone()));
-        let new = StopView { set, kind, from, holder, message, since: time, actors: Vec::new() };
+        let sender = holder.is_empty().then(|| from.clone());
+        let key = (set.clone(), kind.clone(), holder.clone(), sender, former_rule.clone());
+        let new = StopView { set, kind, from, holder, former_rule, message, since: time, actors: Vec::new() };
         let view = all.entry(key).or_insert(new);
         view.since = view.since.min(time);
         view.actors.extend(actor);
@@ -131,7 +135,11 @@ impl Stops {
     pub(crate) fn text(&self, clock: impl Fn(SystemTime) -> String) -> String {
         let row = |it: &StopView| {
             let holder = Vec::from_iter(it.holder.iter().map(|(key, value)| format!("{key} = {value}")));
-            let resume = if holder.is_empty() { "any".into() } else { holder.join(", ") };
+            let resume = match &it.former_rule {
+                Some(rule) => format!("{rule}, which has left the rules file"),
+                None if holder.is_empty() => "any".into(),
+                None => holder.join(", "),
+            };
             let (named, rest) = it.actors.split_at(it.actors.len().min(ACTORS_NAMED));
             let actors = match rest.len() {
                 _ if named.is_empty() => "-".into(),

@@ -268,6 +268,9 @@ pub(crate) fn a_damaged_foreign_or_too_new_backup_changes_nothing(site: &Site) {
     }
     site.fails("restore cluster.toml", "not a file that `backup` wrote");
     site.fails("backup cluster.toml", "not an earlier backup");
+    fs::write(site.path("notes.partial"), "somebody's notes").unwrap();
+    site.fails("backup notes", "notes.partial is in the way");
+    assert_eq!(fs::read(site.path("notes.partial")).unwrap(), b"somebody's notes");
     let other = Site::new();
     drop(back_up(&other));
     site.fails(&format!("restore {}", other.path("backup").display()), "another cluster");

@@ -40,7 +40,9 @@ pub(crate) fn release_fails_while_a_shard_that_may_be_in_doubt_is_silent(site: &
     eventually(|| site.run("release near/interlock").is_ok());
     nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
     // The nodes may find the first order in their sockets.
-    eventually(|| site.run("release machines").is_err_and(|why| why.contains("machines is not in doubt")));
+    eventually(|| {
+        site.run("release machines").is_err_and(|why| why.contains("no machine waits for this order"))
+    });
 }
 
 pub(crate) fn a_replaced_rules_file_need_not_fit_the_next_release(_: &Site) {

@@ -264,3 +264,14 @@ fn inspect_and_the_list_of_stops_name_each_holder_that_is_left() {
         assert!(zone.holders(1).is_empty() && zone.holders(3).is_empty(), "{pairing:?}");
     }
 }
+
+#[test]
+fn the_list_of_stops_has_an_interlock_that_has_left_the_file_while_it_holds_a_machine() {
+    let mut zone = stopped_twice(YARD, Pairing::Sender);
+    assert!(!zone.has_former_interlock(3));
+    zone.edit(YARD, Pairing::None);
+    zone.resume(0, "yard");
+    assert!(!zone.moves(3, 0) && zone.has_former_interlock(3) && !zone.has_former_interlock(2));
+    zone.resume(1, "yard");
+    assert!(zone.moves(3, 0) && !zone.has_former_interlock(3));
+}

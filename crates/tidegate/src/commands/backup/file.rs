@@ -50,17 +50,24 @@ pub(super) struct Draft {
     lock: FileLock,
 }
 
+/// Fails unless nothing is there, or what an earlier `backup` has written or begun.
+fn check_replaceable(path: &Path) -> miette::Result<()> {
+    if path.exists() {
+        ensure!(path.is_file(), "it is not a plain file");
+        let mut start = Vec::new();
+        File::open(path)
+            .and_then(|it| it.take(TITLE.len() as u64).read_to_end(&mut start))
+            .into_diagnostic()?;
+        ensure!(TITLE.as_bytes().starts_with(&start), "it exists, and is not an earlier backup");
+    }
+    Ok(())
+}
+
 impl Draft {
     pub(super) fn beside(target: &Path) -> miette::Result<Self> {
-        if target.exists() {
-            ensure!(target.is_file(), "it is not a plain file");
-            let mut start = Vec::new();
-            File::open(target)
-                .and_then(|it| it.take(TITLE.len() as u64).read_to_end(&mut start))
-                .into_diagnostic()?;
-            ensure!(TITLE.as_bytes().starts_with(&start), "it exists, and is not an earlier backup");
-        }
         let path = target.with_added_extension("partial");
+        check_replaceable(target)?;
+        check_replaceable(&path).wrap_err_with(|| format!("{} is in the way", path.display()))?;
         let file = File::options().create(true).write(true).truncate(false).mode(0o600).open(&path);
         let lock = FileLock::try_take(file.into_diagnostic()?);
         // The other backup may have finished between the opening and the lock.

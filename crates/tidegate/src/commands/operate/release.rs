@@ -36,13 +36,15 @@ impl Release {
                 say!("no shard waits after a restart");
                 return Ok(());
             }
-            bail!(
-                help = match all.is_empty() {
-                    true => "nothing is held".into(),
-                    false => format!("these are: {}", Vec::from_iter(all).join(", ")),
-                },
-                "{name} is not in doubt"
-            );
+            let mut help = match all.is_empty() {
+                true => "nothing waits for an order".into(),
+                false => format!("these wait for an order: {}", Vec::from_iter(all).join(", ")),
+            };
+            if name == Held::MACHINES {
+                help += ". A machine that has had a stop needs a resume instead, and `tidegate stops` lists those";
+                bail!(help = help, "no machine waits for this order, so it has freed none");
+            }
+            bail!(help = help, "nothing called {name} waits for an order, so nothing was released");
         }
         // A shard that has not answered may have the hold too, unless it is known to keep none of the rule.
         let named = shards.iter().filter_map(|&shard| operator.seating(shard)).flat_map(|it| &it.keepers);

@@ -381,6 +381,16 @@ impl Zone {
         (0..6).for_each(|shard| self.sim.world().release(self.buttons[0], ShardId(shard), "stops"));
     }
 
+    /// Whether `stops` lists an interlock that has left the file for this rig.
+    pub(super) fn has_former_interlock(&mut self, rig: u32) -> bool {
+        let (ActorId { shard, slot }, client) = (self.rig(rig).id(), self.buttons[0]);
+        self.sim.world().with_client(client, |it, _| it.inquire(shard, Query::Holders, Freshness::Current));
+        self.sim.run_for(millis(200));
+        let (_, reply) = self.sim.world().with_client(client, |it, _| it.poll_reply()).unwrap();
+        let Finding::Holders(all) = reply.unwrap().finding else { panic!("that is no list of stops") };
+        all.iter().any(|it| it.former_rule.is_some() && it.stop.slot == Some(slot))
+    }
+
     /// The keys whose stops `inspect` lists.
     pub(super) fn holders(&mut self, rig: u32) -> Vec<String> {
         let (ActorId { shard, slot }, client) = (self.rig(rig).id(), self.buttons[0]);
