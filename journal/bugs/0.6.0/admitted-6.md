@@ -8,7 +8,7 @@ Cause: a receipt gave only a number, and the restored shard had given that numbe
 
 Fix: a command's name is its number and the end of its turn, as its shard logged it. Receipts and each outcome in them carry that name. A replica ignores a name that its log lacks, and a leader detaches that gateway, after a commit. The gate keeps the last 1,024 names of each line. That replaces both its guess from the clocks and the replica's clamp of the number.
 
-Test: `named_answers::a_receipt_from_before_a_restore_does_not_pass_for_that_of_a_new_stop` in `crates/sim/tests/contract`.
+Test: `named_answers::a_gateway_that_has_had_lost_commands_ends_before_any_new_stop_though_no_receipt_of_its_arrives` in `crates/sim/tests/contract`.
 
 Runs: The test fails without the fix. The outside script showed the bug on 0.6.0, and now passes on real processes, as does its control.
 
