@@ -2,6 +2,7 @@
 
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
+use rayon::prelude::*;
 use tidegate_proto::{rules::Rules, *};
 use tidegate_sim::{Conditions, Ends, World};
 
@@ -159,7 +160,8 @@ fn a_stop_brakes_in_time_whenever_its_leader_fails() {
 /// The turn counts if its leader returns before the others have chosen another.
 #[test]
 fn a_command_that_a_mute_leader_logged_is_undone_or_told_in_time_however_patient_its_followers_are() {
-    for (seed, tick) in (1..=32).zip([100, 100, 1_000, 10_000].map(Span::micros).into_iter().cycle()) {
+    let ticks = [100, 100, 1_000, 10_000].map(Span::micros).into_iter().cycle();
+    (1..=32).zip(ticks).par_bridge().for_each(|(seed, tick)| {
         let settings = Settings { tick, takeover_delay: Span::secs(3), ..Settings::default() };
         at_quay_with(settings, seed, false, |quay| {
             quay.lab.keep_stopping(0, ms(50));
@@ -172,7 +174,7 @@ fn a_command_that_a_mute_leader_logged_is_undone_or_told_in_time_however_patient
             let counts = quay.lab.turn_of(&stop.letters[0]).is_some();
             assert!(!counts || took.is_some_and(|took| took <= ms(70)), "{took:?} with a tick of {tick:?}");
         });
-    }
+    });
 }
 
 #[test]

@@ -10,6 +10,7 @@ use std::{
     },
 };
 
+use rayon::prelude::*;
 use tidegate_proto::{observe::Question, *};
 use tidegate_sim::{DiskImage, Rng, up_to};
 
@@ -19,7 +20,8 @@ const SET: SetId = SetId(0);
 
 fn for_each_seed(default_count: u64, test: fn(u64)) {
     let count = std::env::var("FUZZ_SEEDS").map_or(default_count, |count| count.parse().expect("a number"));
-    let failed: Vec<u64> = (0..count).filter(|&seed| catch_unwind(|| test(seed)).is_err()).collect();
+    let failed: Vec<u64> =
+        (0..count).into_par_iter().filter(|&seed| catch_unwind(|| test(seed)).is_err()).collect();
     assert_eq!(failed, [], "these seeds failed");
 }
 

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use fastrand::Rng;
+use rayon::prelude::*;
 use tidegate_proto::{replication::Seats, *};
 use tidegate_sim::DiskImage;
 
@@ -309,7 +310,7 @@ fn copies_that_were_made_one_by_one_keep_all_from_before_the_first() {
 fn copies_that_were_made_one_by_one_start_by_themselves_if_two_members_have_the_shard() {
     let waits_needlessly =
         |&seed: &u64| restore_copies_made_one_by_one(seed, true).is_some_and(|lacking| lacking < 2);
-    let waits = Vec::from_iter((1..=10 * SEEDS).filter(waits_needlessly));
+    let waits: Vec<_> = (1..=10 * SEEDS).into_par_iter().filter(waits_needlessly).collect();
     assert!(waits.is_empty(), "a restored shard waits for an operator in seeds {waits:?}");
 }
 

@@ -1,6 +1,6 @@
 //! Random rules under random traffic and faults: none is broken, and none holds a message for no reason.
 //!
-//! `SEEDS=0..2000` chooses the runs, and `THREADS=8` shares them out.
+//! `SEEDS=0..2000` chooses the runs.
 
 mod books;
 mod cases;
@@ -141,8 +141,7 @@ fn trials(trial: impl Fn(u64, &mut Tally) + Sync) -> Tally {
                 .for_each(|(name, count)| *sum.lock().unwrap().entry(name).or_default() += count);
         }
     };
-    let threads = std::env::var("THREADS").map_or(1, |it| it.parse().expect("THREADS is a number"));
-    std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
+    rayon::scope(|scope| (0..rayon::current_num_threads()).for_each(|_| scope.spawn(|_| work())));
     let sum = sum.into_inner().unwrap();
     println!("{sum:#?}");
     assert_eq!(failed.into_inner().unwrap(), [], "these seeds failed");

@@ -1,5 +1,6 @@
 //! Virtual drills, and a fixed set of the swarm's seeds.
 
+use rayon::prelude::*;
 use tidegate_drill::{
     report::{Conclusion, Report},
     simulated::{self, swarm},
@@ -70,7 +71,7 @@ traffic = [
 
 #[test]
 fn each_fault_of_one_node_forces_a_takeover_and_costs_no_stop() {
-    for fault in [
+    let faults = [
         r#""kill""#,
         r#""power-loss""#,
         r#""wipe""#,
@@ -83,12 +84,13 @@ fn each_fault_of_one_node_forces_a_takeover_and_costs_no_stop() {
         r#""partition"; one_way = true"#,
         r#""slow-link"; delay = "30ms""#,
         r#""slow-disk"; delay = "200ms""#,
-    ] {
+    ];
+    faults.into_par_iter().for_each(|fault| {
         let report = drill(&format!("nodes = \"busiest\"; do = {fault}"), 1);
         assert_eq!(stops_failed(&report), 0, "{report}");
         // With a slow disk the leader can still commit on its two followers.
         assert!(report.counters["takeovers"] > 0 || fault.contains("slow-disk"), "{report}");
-    }
+    });
 }
 
 #[test]
@@ -162,7 +164,7 @@ fn gateways_get_their_stops_and_lifts_through_every_single_fault() {
     let lifts = r#"[[traffic]]; name = "lift"; kind = "lift"; from = "planner"; rate = 100; priority = "control"
         deadline = "100ms"; gap = ["50ms", "60ms"]"#;
     let faults = ["kill", "pause", "power-loss", "partition", "kill-gateway", "pause-gateway"];
-    for (fault, trips) in faults.into_iter().flat_map(|fault| [(fault, true), (fault, false)]) {
+    faults.into_par_iter().flat_map(|fault| [(fault, true), (fault, false)]).for_each(|(fault, trips)| {
         let terminal = TERMINAL
             .replace("planners = 12 }", &format!("planners = 12, gateways = true, trips = {trips} }}"));
         // Node 2 has no crane.
@@ -177,7 +179,7 @@ fn gateways_get_their_stops_and_lifts_through_every_single_fault() {
         assert_eq!(brakes.gateways_left_out > 0, fault.ends_with("gateway"), "{report}");
         // Each crane is stopped a hundred times a second, so a command that lingers is superseded.
         assert!(lifts.valid * 2 > lifts.offered && lifts.on_time * 100 >= lifts.valid * 99, "{report}");
-    }
+    });
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A drill's report claims no more than happened.
 
+use rayon::prelude::*;
 use tidegate_drill::{report::Report, simulated};
 use tidegate_scenario::Scenario;
 
@@ -132,14 +133,14 @@ fn failures_that_are_too_few_to_judge_have_an_unknown_cause() {
 #[test]
 fn an_early_fault_is_charged_with_what_fails_only_after_it() {
     let lifts = r#"[{ name = "lift", kind = "lift", from = "planner", rate = 10, priority = "control", deadline = "100ms" }, "#;
-    for seed in 1..=6 {
+    (1..=6).into_par_iter().for_each(|seed| {
         let terminal =
             format!("seed = {seed}{}", TERMINAL.replace('[', lifts).replace("cranes = 2", "cranes = 4"));
         let report = run(&terminal, "{ at = '500ms', do = 'kill-gateway', nodes = [0, 1] }");
         let lifts = &report.verdict.traffic["lift"];
         assert!(lifts.on_time < lifts.valid, "{report}");
         assert_eq!(report.verdict.faults[0].others_charged, lifts.valid - lifts.on_time, "{report}");
-    }
+    });
 }
 
 #[test]

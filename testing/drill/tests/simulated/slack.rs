@@ -1,5 +1,6 @@
 //! Short deadlines leave room for a lost packet.
 
+use rayon::prelude::*;
 use tidegate_drill::simulated;
 use tidegate_scenario::Scenario;
 
@@ -35,11 +36,11 @@ fn late(sender: &str, (rate, seconds): (u32, u32), loss: f64) -> (u64, u64) {
 
 #[test]
 fn one_lost_packet_costs_no_message_of_25_ms_at_any_rate() {
-    for sender in ["client", "carrier"] {
-        for load in [(3, 200), (10_000, 2)] {
+    ["client", "carrier"].into_par_iter().for_each(|sender| {
+        [(3, 200), (10_000, 2)].into_par_iter().for_each(|load| {
             let (late, sent) = late(sender, load, 0.005);
             // One in 200 would be late if one loss were enough, and more where a clock sample has to go first.
             assert!(late * 2_000 <= sent, "{sender} at {load:?}: {late} of {sent}");
-        }
-    }
+        });
+    });
 }
