@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use super::gauge::TrafficMark;
+use super::{bottleneck::Place, gauge::TrafficMark};
 use crate::{Instant, Peer, Span};
 
 const KEPT_MAX: usize = 4096;
@@ -23,6 +23,10 @@ pub(super) struct Departure {
     pub held: Span,
     /// How long it should wait behind this process's own envelopes.
     pub expected: Span,
+    /// The longest that it can, whatever rate the window keeps to.
+    pub own_max: Span,
+    /// If its burst began with none of this process's envelopes still queued.
+    pub place: Option<Place>,
     /// It is urgent, and the shell or the link may have let it pass what was ahead.
     pub may_overtake: bool,
     /// Once it has been told, and the round trip by which that may be too little.

@@ -71,9 +71,15 @@ impl Net {
     /// Whether it has so lately sent a trip on a shared link, on which stops make queues.
     fn has_tripped_into_queue(&self, within: Span) -> bool {
         self.now() - self.jams.tripped_at < within
-            && self.past_gateway_queue() > Span::ZERO
+            && self.own_gateway_queue() > Span::ZERO
             && !self.load.is_waiting()
             && self.is_shared()
+    }
+
+    /// The longest queue towards gateways in the last seconds, as far as sending less would shorten it. Holding a frame
+    /// back for noise would only make it later still.
+    pub(super) fn own_gateway_queue(&self) -> Span {
+        self.window.bottleneck.own_part(self.now(), self.past_gateway_queue())
     }
 
     /// When a frame should leave for a client.
@@ -81,7 +87,7 @@ impl Net {
         if matches!(frame, Frame::ToGateway(it) if matches!(it.word, ToGateway::Trips(_))) {
             self.jams.note_trip(self.now());
         }
-        let queue = self.past_gateway_queue();
+        let queue = self.own_gateway_queue();
         // Waits for a core can pass for a queue.
         if queue <= Span::ZERO || self.load.is_waiting() {
             return send_by;
@@ -98,7 +104,8 @@ impl Net {
     /// Whether its envelopes now meet a long queue that others have made, or that a stop is making before any peer can
     /// say so. All that is less urgent than a control message sits that out.
     pub(super) fn is_jammed(&self) -> bool {
-        self.waits.others_queue(self.now()) && self.gateway_queue() > JAMMED_FROM
+        self.waits.others_queue(self.now())
+            && self.window.bottleneck.own_part(self.now(), self.gateway_queue()) > JAMMED_FROM
             || self.has_tripped_into_queue(STOP_LASTS)
     }
 

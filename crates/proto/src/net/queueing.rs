@@ -10,7 +10,7 @@ use std::ops::Range;
 use crate::{Peer, Priority, Span, shedder::Pressure};
 
 /// Jitter, and what the window itself lets queue.
-const USUAL: Span = Span::millis(2);
+pub(super) const USUAL: Span = Span::millis(2);
 /// The worst is forgotten in about this time.
 const FADES_IN: Span = Span::millis(500);
 /// What is beyond this is forgotten sooner, so that all is back to normal within 2 s of any queue.

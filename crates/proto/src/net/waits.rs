@@ -9,7 +9,8 @@
 //! - A *thread that loses its core* after stamping an envelope makes that look queued. So samples count only beyond what
 //!   this process's own ticks have lately been late by.
 //!
-//! What is left sets the [window](super::window)'s rate, and the [queue](super::queueing) that timers allow for.
+//! What is left is the [queue](super::queueing) that timers allow for. Only the part that is
+//! [of this process's making](super::bottleneck) sets the [window](super::window)'s rate, and refuses work.
 
 use super::{Net, frame::WAIT_UNIT, gauge::Sample, queueing::faded};
 use crate::{Instant, Peer, Span};
@@ -97,6 +98,10 @@ impl Waits {
         )
     }
 
+    fn is_alone(&self, now: Instant) -> bool {
+        self.last[1].is_none_or(|it| now - it.told >= ALONE_AFTER)
+    }
+
     pub(super) fn others_queue(&self, now: Instant) -> bool {
         self.last_great[1].is_some_and(|it| now - it.told < SURPRISED_FOR)
     }
@@ -117,21 +122,34 @@ impl Net {
             return;
         };
         let (told, jitter_max) = ((told - departure.held).max(Span::ZERO), self.waits.jitter_max());
+        let own_delay = self.queueing.own_delay();
+        link.way.note_word(departure.sent.0, told - own_delay - jitter_max, departure.own_max);
         if matches!(from, Peer::Client(_)) {
             // A client's radio may be slower at any time, and its word must not move what all traffic depends on.
             return self
                 .queueing
                 .observe_wait(from, if self.is_near(from) { told - jitter_max } else { Span::ZERO });
         }
-        let (expected, own_delay) = (departure.expected, self.queueing.own_delay());
+        let expected = departure.expected;
         let waited = link.way.queued(now, told, expected, jitter_max);
-        link.way.compare(told - own_delay, self.waits.others_queue(now));
+        link.way.compare(told - own_delay - jitter_max, self.waits.others_queue(now));
         if link.way.is_beside() {
             self.waits.beside = Some(from);
         }
+        let (bottleneck, is_alone) = (&mut self.window.bottleneck, self.waits.is_alone(now));
+        if link.way.climbs(departure.sent.0, told - own_delay - departure.own_max, jitter_max) {
+            bottleneck.observe_climb(now, from, is_alone);
+        }
+        let is_beside = link.way.is_beside() && bottleneck.is_shared(now);
+        if let Some(place) = departure.place.filter(|_| !is_beside)
+            && let Some(last) = link.way.last.replace((place, told))
+        {
+            bottleneck.compare(now, last, (place, told));
+        }
+        let own_max = if bottleneck.may_be_full(now) { waited } else { waited.min(departure.own_max) };
         // Neighbours would outvote the few peers that see a queue, until they are known to be beside it.
         let is_limited = self.window.is_limit() || self.queueing.stands();
-        if link.way.is_beside() && is_limited || !link.way.has_waited() && self.waits.others_queue(now) {
+        if is_beside && is_limited || !link.way.has_waited() && self.waits.others_queue(now) {
             return;
         }
         let change = waited - expected - std::mem::replace(&mut link.way.surprise, waited - expected);
@@ -145,14 +163,15 @@ impl Net {
         let beyond_own = surprise - own_delay.min(surprise.max(Span::ZERO));
         let (surprise, agreed) = self.waits.agree(now, from, departure.sent.0, beyond_own);
         let jitter = self.waits.jitter();
-        let without_jitter = |surprise: Span| (surprise - jitter).max(Span::ZERO - expected);
+        let without_jitter =
+            |surprise: Span| (surprise - jitter).min(own_max - expected).max(Span::ZERO - expected);
         // A client is seldom what fills a link, and its radio or its route may be slower at any time.
         if let (Some(agreed), Peer::Node(_)) = (agreed, self.me) {
             self.queueing.observe_surprise(without_jitter(agreed));
         }
         let sample = Sample {
             at_most: waited,
-            waited: (waited - jitter).max(Span::ZERO),
+            waited: (waited - jitter).clamp(Span::ZERO, own_max),
             surprise: without_jitter(surprise),
             is_shared: self.is_shared(),
         };
@@ -161,13 +180,34 @@ impl Net {
 
     /// Whether other nodes are on this side of the narrow link.
     pub(crate) fn is_shared(&self) -> bool {
-        self.waits.beside.and_then(|it| self.links.get(&it)).is_some_and(|it| it.way.is_beside())
+        self.window.bottleneck.is_shared(self.now())
+    }
+
+    /// A peer that meets no queue is a neighbour only if most peers do. Otherwise the few that wait are slow themselves.
+    fn judge_sharing(&mut self) {
+        let now = self.now();
+        let Some(beside) = self.waits.beside.and_then(|it| self.links.get(&it)) else { return };
+        if !beside.way.is_beside() {
+            self.waits.beside = None;
+        } else if self.queueing.is_seen()
+            && beside.way.has_long_been_unqueued(now)
+            && self.window.bottleneck.poll_sharing(now)
+        {
+            let wired =
+                self.links.iter().filter(|(peer, _)| matches!(peer, Peer::Node(_)) || self.is_near(**peer));
+            let votes = wired.filter_map(|(_, link)| link.way.is_queued_unlike(&beside.way));
+            if votes.map(|is_queued| if is_queued { 1 } else { -1 }).sum::<i32>() >= 0 {
+                self.window.bottleneck.note_shared(now);
+            }
+        }
     }
 
     /// Sums up a tick that is `late`, and came so long after the last.
     pub(super) fn judge_queues(&mut self, late: Span, elapsed: Span) {
         self.waits.unevenness = self.waits.unevenness.map(|it| faded(it, elapsed, JITTER_FADES_IN));
         self.queueing.observe_tick(late, elapsed, self.step.tick);
+        self.window.bottleneck.pass(elapsed);
+        self.judge_sharing();
         self.judge_jams();
         if !self.is_rate_real() {
             self.queueing.forget_backlog();
@@ -253,7 +293,8 @@ mod tests {
 
     #[test]
     fn a_wait_that_never_changes_is_a_longer_way() {
-        assert!(after(5, |_, _| 12).queueing.stands());
-        assert!(!after(100, |_, _| 12).queueing.stands());
+        assert!(after(5, |_, _| 12).is_queueing());
+        let net = after(100, |_, _| 12);
+        assert!(!net.is_queueing() && !net.queueing.stands());
     }
 }

@@ -1,5 +1,7 @@
-//! What one peer's words show of the way to it: whether it has become longer, and whether it passes the queue by.
+//! What one peer's words show of the way to it: whether it has become longer, whether its waits climb, and whether it
+//! passes the queue by.
 
+use super::bottleneck::Place;
 use crate::{Instant, Lane, Span};
 
 /// A queue's waits differ by more than this, beyond any jitter.
@@ -14,6 +16,24 @@ const BESIDE_WORDS: u32 = 8;
 const OVERTAKERS_MAX: u16 = 256;
 const OVERTAKEN_MAX: Span = Span::millis(100);
 const UNQUEUED: Span = Span::millis(1);
+/// A path is behind a queue if so many of its last eight words have told of a wait.
+const QUEUED_WORDS: u32 = 3;
+/// A neighbour has met no queue for this long, and other paths have, well after it last did.
+const UNQUEUED_FOR: Span = Span::millis(300);
+const QUEUED_AFTER: Span = Span::millis(50);
+/// Waits climb once they have risen so many times by this much beyond any jitter, and never fallen far.
+const CLIMB_STEPS: u8 = 6;
+const CLIMB_STEP: Span = Span::millis(1);
+const CLIMB_FALL_MAX: Span = Span::millis(3);
+/// One burst's envelopes wait ever longer too, so steps must lie this far apart. After a longer pause they begin anew.
+const CLIMB_STEPS_APART: std::ops::Range<Span> = Span::millis(5)..Span::millis(300);
+
+#[derive(Debug, Default)]
+struct Climb {
+    reached: Span,
+    steps: u8,
+    stepped_at: Instant,
+}
 
 #[derive(Debug, Default)]
 pub(super) struct Way {
@@ -24,6 +44,16 @@ pub(super) struct Way {
     unqueued: u32,
     /// For how many more words it counts as having seen a wait.
     has_waited: u32,
+    /// A bit for each of its last words that told of a wait behind others' traffic.
+    waits: u8,
+    /// When the last envelope left that met any queue.
+    waited_at: Instant,
+    /// Its words so far, and when the envelope left that the last told of.
+    words: u8,
+    told_at: Instant,
+    climb: Climb,
+    /// The last envelope that was told of, and its wait.
+    pub last: Option<(Place, Span)>,
     /// By how much the last envelope waited longer than expected.
     pub surprise: Span,
     /// The number, lane and arrival of the last envelope from the peer.
@@ -53,6 +83,42 @@ impl Way {
         let is_later = (1..OVERTAKERS_MAX).contains(&other.wrapping_sub(number));
         (is_later && other_lane >= lane && other_at < at && at - other_at < OVERTAKEN_MAX)
             .then(|| at - other_at)
+    }
+
+    /// Takes the wait of an envelope, and says whether waits have just climbed further.
+    pub(super) fn climbs(&mut self, sent_at: Instant, waited: Span, jitter: Span) -> bool {
+        let climb = &mut self.climb;
+        let apart = sent_at - climb.stepped_at;
+        if apart >= CLIMB_STEPS_APART.end
+            || waited < climb.reached * 3 / 4 - CLIMB_FALL_MAX - jitter
+            || waited <= UNQUEUED
+        {
+            *climb = Climb { reached: waited.max(Span::ZERO), steps: 0, stepped_at: sent_at };
+        } else if apart >= CLIMB_STEPS_APART.start && waited >= climb.reached + CLIMB_STEP + jitter {
+            *climb = Climb { reached: waited, steps: climb.steps.saturating_add(1), stepped_at: sent_at };
+            return climb.steps >= CLIMB_STEPS;
+        }
+        false
+    }
+
+    /// Takes the wait of an envelope, and the most of that which this process can have caused.
+    pub(super) fn note_word(&mut self, sent_at: Instant, waited: Span, own_max: Span) {
+        self.waits = self.waits << 1 | u8::from(waited - own_max > UNQUEUED);
+        (self.words, self.told_at) = (self.words.saturating_add(1), sent_at);
+        if waited > UNQUEUED {
+            self.waited_at = sent_at;
+        }
+    }
+
+    pub(super) fn has_long_been_unqueued(&self, now: Instant) -> bool {
+        now - self.waited_at >= UNQUEUED_FOR
+    }
+
+    /// Whether it has been behind a queue since `other` last waited. `None` if it has said nothing since.
+    pub(super) fn is_queued_unlike(&self, other: &Self) -> Option<bool> {
+        let is_frequent = self.waits.count_ones() * 8 >= QUEUED_WORDS * u32::from(self.words.min(8));
+        let since = other.waited_at + QUEUED_AFTER;
+        (self.told_at > since).then_some(self.waited_at > since && is_frequent)
     }
 
     pub(super) fn compare(&mut self, waited: Span, others_queue: bool) {

@@ -199,6 +199,23 @@ fn jitter_is_not_taken_for_a_narrow_link() {
 }
 
 #[test]
+fn spells_of_delay_on_links_with_no_limit_refuse_nothing() {
+    ["noisy-network", "noisy-hosts"].into_par_iter().for_each(|name| {
+        let report = start_of(name, |it| (it.warmup, it.duration) = (it.duration / 2, it.duration / 2));
+        assert!(on_time(&report, "planning") == 1000 && on_time(&report, "route") >= 999, "{report}");
+    });
+}
+
+#[test]
+fn nor_do_they_on_narrow_links_that_have_room() {
+    let spell = "[[fault]]\nat = '100ms'\ndo = 'slow-link'\nnodes = 'all'\ndelay = '5ms'\nlasts = '150ms'\nevery = '400ms'";
+    let text = TERMINAL.replace("LIMIT", "packets_per_s = 8000").replace("TARGET", "planner") + spell;
+    let text = text.replace("rate = 8000", "rate = 3000").replace("bytes = 2000", "bytes = 500");
+    let report = simulated::run(&Scenario::parse("test", &text).unwrap(), None).unwrap();
+    assert_eq!(on_time(&report, "bulk"), 1000, "{report}");
+}
+
+#[test]
 fn a_gateway_on_a_wire_answers_a_stop_with_one_datagram() {
     let report = start_of("stops-alone", |it| (it.capacity, it.traffic[0].rate) = (Default::default(), 30.0));
     let (stops, gateways) =
