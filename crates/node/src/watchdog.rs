@@ -58,11 +58,20 @@ impl Watchdog {
         if self.wary_until.is_some() && now - self.put_off_at > self.tick * 3 / 4 {
             (self.put_off_at, self.wary_until) = (now, self.wary_until.filter(|&until| now < until));
             let patience = if is_overcrowded { PATIENCE_IN_A_CROWD } else { PATIENCE };
-            let period = timespec(self.wary_until.map_or(Span::ZERO, |_| self.tick + patience));
-            let setting = Itimerspec { it_interval: period, it_value: period };
-            timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting)
-                .expect("a valid timer and period");
+            self.set_period(self.wary_until.map_or(Span::ZERO, |_| self.tick + patience));
         }
+    }
+
+    /// The thread will skip its ticks by choice.
+    pub(crate) fn call_off(&mut self) {
+        if self.wary_until.take().is_some() {
+            self.set_period(Span::ZERO);
+        }
+    }
+
+    fn set_period(&self, period: Span) {
+        let setting = Itimerspec { it_interval: timespec(period), it_value: timespec(period) };
+        timerfd_settime(&self.timer, TimerfdTimerFlags::empty(), &setting).expect("a valid timer and period");
     }
 }
 

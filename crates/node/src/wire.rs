@@ -10,7 +10,7 @@ use std::{
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
 use tidegate_link::{LANES, Link, Network, Received, claimed_session};
-use tidegate_proto::{Cluster, Instant, Lane, Span};
+use tidegate_proto::{Cluster, Instant, Lane, Peer, Span};
 
 use crate::{
     Error, FaultHooks,
@@ -313,9 +313,16 @@ impl Wire {
         if let Some(shaper) = &self.shaper {
             timeout = timeout.min(shaper.next_wake(wake_for_lazy) - began);
         }
+        // Nothing waits for the end of a node's rest, and the kernel is less exact about a long sleep.
+        let is_node_resting = self.is_resting && matches!(self.link.id(), Peer::Node(_));
+        if is_node_resting {
+            self.watchdog.call_off();
+        } else {
+            timeout = sleep_for(timeout, self.tick);
+        }
         let is_behind = self.ports.iter().any(|port| port.is_behind);
         let may_sleep = !is_behind && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);
-        let timeout = if may_sleep { sleep_for(timeout, self.tick) } else { Span::ZERO };
+        let timeout = if may_sleep { timeout } else { Span::ZERO };
 
         let [safety, prompt, lazy] =
             self.ports.each_ref().map(|port| PollFd::new(&port.socket, PollFlags::IN));
@@ -335,7 +342,7 @@ impl Wire {
         self.rest.0 += self.woke - began;
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
-        (may_sleep && overslept >= Span::ZERO).then_some(overslept)
+        (may_sleep && !is_node_resting && overslept >= Span::ZERO).then_some(overslept)
     }
 
     /// For a thread that ticks, after each [`wait`](Self::wait).

@@ -45,6 +45,9 @@ pub const CLIENT_IDLE_MAX: Span = Span::secs(60);
 /// An idle leader is heard this often, so its followers wait longer for it.
 pub(crate) const IDLE_HEARTBEAT: Span = Span::millis(50);
 
+/// The same for one that rests. Each wakes its followers, and their answers wake it.
+pub(crate) const RESTING_HEARTBEAT: Span = Span::millis(200);
+
 impl Settings {
     /// When a sender that was refused as overloaded should try again.
     pub(crate) fn retry_after(&self) -> Span {

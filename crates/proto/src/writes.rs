@@ -128,6 +128,10 @@ impl Writes {
         self.unsynced.is_empty() && self.due == Instant::NEVER
     }
 
+    pub(crate) fn holds_any(&self) -> bool {
+        !self.held.is_empty()
+    }
+
     pub(crate) fn observe_sync(&mut self, took: Span) {
         self.times.observe(took);
     }

@@ -64,6 +64,11 @@ impl Core {
         }
     }
 
+    /// How long a lazy packet may lie unread.
+    pub(crate) fn lazy_wait(&self, tick: Span) -> Span {
+        if matches!(self, Self::Node(node) if node.is_resting()) { Span::ZERO } else { tick }
+    }
+
     pub(crate) fn next_wake(&self) -> Instant {
         match self {
             Self::Node(node) => node.next_wake(),

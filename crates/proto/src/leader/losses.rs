@@ -42,6 +42,10 @@ pub(super) struct Losses {
 }
 
 impl Losses {
+    pub(super) fn is_idle(&self) -> bool {
+        self.untold.is_empty()
+    }
+
     /// Takes up what the log says is untold. Keepers come first, or their rules could close again after a release.
     pub(super) fn resume(&mut self, cx: &Context) {
         let shards = (0..cx.host.net.cluster.shards.len() as u32).map(ShardId);

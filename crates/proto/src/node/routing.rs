@@ -28,6 +28,8 @@ impl Node {
             self.host.counters.malformed_envelopes += 1;
             return;
         }
+        let now = self.host.net.now();
+        self.host.net.rest.note_frame(now, &frame);
         if let Frame::Detour(detour) = frame {
             let arrived = self.host.handle_detour(from, detour);
             return arrived.into_iter().for_each(|(from, frame)| self.route(from, frame));

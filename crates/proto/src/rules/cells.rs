@@ -177,6 +177,11 @@ impl Cells {
         self.buckets.iter().any(|bucket| bucket.lapses <= now)
     }
 
+    /// No cell is due before this.
+    pub(crate) fn first_due(&self) -> UpperTime {
+        self.buckets.iter().map(|bucket| bucket.due).min().unwrap_or(UpperTime::NEVER)
+    }
+
     fn home(&self, key: &CellKey) -> usize {
         if self.buckets.len() <= 1 { 0 } else { self.fold(scatter(key, 1 << 32) as usize) }
     }

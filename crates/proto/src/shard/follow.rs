@@ -81,7 +81,7 @@ impl Shard {
     }
 
     fn try_append(&mut self, host: &mut Host, from: NodeId, message: Message, note: Note) {
-        let (&Message::Append { term, committed, tip, ref entries, .. }, Note::Log { answer, idle, .. }) =
+        let (&Message::Append { term, committed, tip, ref entries, .. }, Note::Log { answer, pace, .. }) =
             (&message, note)
         else {
             return;
@@ -101,7 +101,7 @@ impl Shard {
             self.learning.hear_leader(now);
         }
         host.net.learn_leader(Party::Shard(self.id), self.leadership());
-        self.failover.heard_leader(now, committed, tip, idle);
+        self.failover.heard_leader(now, committed, tip, pace);
         let has_synced_all =
             answer != Lane::Lazy && tip <= self.replica.synced() && self.has_little_uncommitted();
         let following = &mut self.following;

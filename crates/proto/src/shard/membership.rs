@@ -16,7 +16,7 @@ use super::{
 use crate::{
     Instant, Lane, NodeId, Peer, ShardId, Span, Wishes,
     host::{Host, steadiness::NODE_UNSTEADY},
-    net::frame::Frame,
+    net::frame::{Frame, Pace},
     operations::Operation,
     replication::Seats,
     state::Op,
@@ -191,7 +191,7 @@ impl Shard {
             // A stand-in that has lost its disk does not know whom to call.
             self.replica
                 .others()
-                .filter(|node| !self.membership.places.contains(node))
+                .filter(|node| !self.membership.places.contains(node) && self.feed.pace() != Pace::Resting)
                 .for_each(|node| host.net.doubt(node));
             self.tell_zone(host);
             self.membership.afar.tell(&mut host.net, self.id, self.replica.members());

@@ -48,7 +48,9 @@ impl Shard {
         }
         let is_in_touch = match self.replica.role() {
             Role::Leader => self.replica.others().any(|node| self.is_in_quorum(now, node)),
-            Role::Follower => now - self.following.heard_at < IDLE_HEARTBEAT * 4,
+            Role::Follower => {
+                now - self.following.heard_at < IDLE_HEARTBEAT * 4 + self.failover.pace().further_silence()
+            }
             Role::Recovering => false,
         };
         let service = &mut self.service;

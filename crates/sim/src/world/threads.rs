@@ -346,7 +346,7 @@ impl World {
         let process = self.process(index);
         let reads = lane != Lane::Lazy
             || time >= process.io.timer
-            || time >= process.inbox.lazy_since + tick
+            || time >= process.inbox.lazy_since + process.core.lazy_wait(tick)
             || !matches!(&process.core, Core::Node(node) if !node.lacks_lazy_traffic());
         let mut takes = Span::ZERO;
         let inputs = process.inbox.take(lane, |input| match input {
@@ -381,7 +381,8 @@ impl World {
             return io.is_awake;
         }
         let is_unread = !process.inbox.lanes[Lane::Lazy as usize].is_empty();
-        let at = if is_unread { io.timer.min(process.inbox.lazy_since + tick) } else { io.timer };
+        let read_at = process.inbox.lazy_since + process.core.lazy_wait(tick);
+        let at = if is_unread { io.timer.min(read_at) } else { io.timer };
         let at = at + self.wake_latency();
         self.wake_by(index, at);
         false

@@ -225,8 +225,9 @@ fn expect_shunned_until_it_is_well(lab: &mut Lab, why: &str) {
 
 #[test]
 fn a_node_that_hardly_runs_loses_its_seats_and_a_fellows_death_then_loses_no_stop() {
-    for asleep in [30, 200] {
+    for (asleep, rested) in [(30, 0), (200, 0), (30, 12), (200, 12)] {
         one_zone(1).run(|lab| {
+            lab.run_for(Span::secs(rested));
             for _ in 0..15_000 / (asleep + asleep / 6) {
                 lab.pause(node(0));
                 lab.run_for(ms(asleep));

@@ -64,6 +64,7 @@ mod recovery;
 mod repeated_stops;
 mod reports;
 mod restarts;
+mod resting;
 mod restore;
 mod reused_numbers;
 mod room;

@@ -4,7 +4,11 @@ use super::{Edition, FRESH_FOR, FollowerReport, Offered, Transfer, Transfers};
 use crate::{
     Instant, Lane, NodeId, Peer, Pool, Priority, Rope, Snapshot,
     host::Host,
-    net::{Rank, download::CHUNK_BYTES, frame::Stamp},
+    net::{
+        Rank,
+        download::CHUNK_BYTES,
+        frame::{Pace, Stamp},
+    },
     reassembly::Chore,
     replication::{BATCH_BYTES_MAX, Message},
     room::lowest_within,
@@ -146,7 +150,7 @@ impl Shard {
             let Some((progress, timeline)) = self.replica.progress(node).zip(self.timeline) else { continue };
             let is_learner = self.replica.learner() == Some(node);
             if is_learner && let Some(heartbeat) = self.replica.append_up_to(node, None) {
-                self.send(host, node, Lane::Prompt, heartbeat, self.log_note(host, Lane::Lazy, false));
+                self.send(host, node, Lane::Prompt, heartbeat, self.log_note(host, Lane::Lazy, Pace::Busy));
             }
             let is_spared = !is_learner
                 && self.is_short(now, node)
@@ -245,7 +249,7 @@ impl Shard {
                     host.net.pass(Peer::Node(node), entries.iter().map(|entry| entry.bytes.len()).sum());
                 }
             }
-            self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, false));
+            self.send(host, node, Lane::Prompt, append, self.log_note(host, Lane::Lazy, Pace::Busy));
         }
         let transfers = &mut self.snapshots.transfers;
         let grown = self.replica.rank(node).or(is_learner.then_some(3)).map_or(0, |rank| {
