@@ -71,6 +71,7 @@ pub(crate) struct Wire {
     pub(crate) boost: Boost,
     /// No tick will read the lazy lane, however soon the thread wakes.
     pub(crate) is_resting: bool,
+    is_node: bool,
     hosts: Option<Box<crate::hosts::Hosts>>,
     silent_hosts: SilentHosts,
     watchdog: Watchdog,
@@ -118,6 +119,7 @@ impl Wire {
         let watchdog = Watchdog::new(cluster.settings.tick)?;
         Ok(Self {
             shaper: faults.as_ref().map(|faults| faults.shaper(&link.network().nodes)),
+            is_node: matches!(link.id(), Peer::Node(_)),
             hosts: crate::hosts::Hosts::start(&link)?,
             link,
             clock: LocalClock(faults),
@@ -314,7 +316,7 @@ impl Wire {
             timeout = timeout.min(shaper.next_wake(wake_for_lazy) - began);
         }
         // Nothing waits for the end of a node's rest, and the kernel is less exact about a long sleep.
-        let is_node_resting = self.is_resting && matches!(self.link.id(), Peer::Node(_));
+        let is_node_resting = self.is_resting && self.is_node;
         if is_node_resting {
             self.watchdog.call_off();
         } else {

@@ -20,6 +20,8 @@ pub struct Setup {
     pub compares_replicas: bool,
     /// Whether the components' invariants are checked after every step.
     pub checks_invariants: bool,
+    /// Lets shards rest sooner than real ones do. `SIM_RESTS_AFTER_MS` sets it for every world.
+    pub rests_after: Option<Span>,
     /// The world sets it. Give a clone to whatever needs true time, such as handlers that keep a record.
     pub true_clock: TrueClock,
 }
@@ -41,6 +43,9 @@ impl Setup {
             appended: Vec::new(),
             compares_replicas: true,
             checks_invariants: true,
+            rests_after: std::env::var("SIM_RESTS_AFTER_MS")
+                .ok()
+                .map(|millis| Span::millis(millis.parse().expect("SIM_RESTS_AFTER_MS is a number"))),
             true_clock: TrueClock::default(),
         }
     }

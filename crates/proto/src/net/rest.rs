@@ -17,6 +17,8 @@ use crate::{
     wire::gateway::{FromGateway, ToGateway},
 };
 
+/// Work that comes more often keeps the quicker takeover of a shard that ticks.
+const RESTS_AFTER: Span = Span::secs(5);
 /// Longer than the wait for any answer that a deadline depends on.
 const STIRRED_FOR: Span = Span::millis(500);
 /// A node that is kept waiting for this long ticks, since only ticks show whether it is [steady](crate::host::steadiness).
@@ -24,6 +26,8 @@ const LATE: Span = Span::millis(10);
 
 #[derive(Debug)]
 pub(crate) struct Rest {
+    /// A shard that has had no work for this long may rest.
+    pub after: Span,
     is_resting: bool,
     stirred_at: Instant,
     /// When it last sent or heard the heartbeat of a resting shard.
@@ -34,7 +38,7 @@ pub(crate) struct Rest {
 
 impl Rest {
     pub(super) fn new(now: Instant) -> Self {
-        Self { is_resting: false, stirred_at: now, heartbeat_at: now, arrivals: (0, now) }
+        Self { after: RESTS_AFTER, is_resting: false, stirred_at: now, heartbeat_at: now, arrivals: (0, now) }
     }
 
     pub(crate) fn is_resting(&self) -> bool {
@@ -56,7 +60,7 @@ impl Rest {
     pub(crate) fn note_frame(&mut self, now: Instant, frame: &Frame) {
         if matches!(frame, Frame::Replicate(Replicate { note: Note::Log { pace: Pace::Resting, .. }, .. })) {
             self.heartbeat_at = now;
-        } else if !is_routine(frame) {
+        } else if !is_usual_at_rest(frame) {
             self.stirred_at = now;
         }
     }
@@ -76,20 +80,30 @@ impl Rest {
     }
 }
 
+impl Frame {
+    /// Whether it is a gateway's regular call to a replica or a deputy, or the answer to one.
+    #[inline]
+    pub(super) fn is_of_round(&self) -> bool {
+        match self {
+            Self::FromGateway(said) => matches!(said.word, FromGateway::Here { .. } | FromGateway::StandBy { .. }),
+            Self::ToGateway(said) => matches!(said.word, ToGateway::Heard { .. } | ToGateway::StandingBy),
+            _ => false,
+        }
+    }
+}
+
 /// Whether an idle cluster sends such frames too. One tick does all that they need.
 #[inline]
-fn is_routine(frame: &Frame) -> bool {
+fn is_usual_at_rest(frame: &Frame) -> bool {
     match frame {
         Frame::Replicate(replicate) => matches!(replicate.message, Message::Ack { .. }),
-        Frame::FromGateway(said) => matches!(said.word, FromGateway::Here { .. }),
-        Frame::ToGateway(said) => matches!(said.word, ToGateway::Heard { .. }),
         Frame::TryLanes(_)
         | Frame::Route { .. }
         | Frame::Question(_)
         | Frame::Answer(_)
         | Frame::Ping
         | Frame::Pong => true,
-        _ => false,
+        _ => frame.is_of_round(),
     }
 }
 

@@ -7,17 +7,13 @@
 use super::Shard;
 use crate::{Instant, Span, host::Host, net::frame::Pace, timeouts::RESTING_HEARTBEAT};
 
-/// A shard that has logged nothing for this long is idle...
-pub(super) const IDLE_AFTER: Span = Span::secs(1);
-/// ...and after this long it may rest. Work that comes more often keeps the quicker takeover.
-const RESTS_AFTER: Span = Span::secs(5);
 /// For the next heartbeat to tell the followers, or for them to miss it and take over.
 const NOTICE: Span = Span(RESTING_HEARTBEAT.0 * 3);
 
 impl Shard {
     /// For a leader, whose last work was this long ago.
     pub(super) fn may_rest(&self, host: &Host, unused_for: Span) -> bool {
-        let Some(leader) = self.leader.as_ref().filter(|_| unused_for > RESTS_AFTER) else { return false };
+        let Some(leader) = self.leader.as_ref().filter(|_| unused_for > host.net.rest.after) else { return false };
         let (now, last) = (host.net.now(), self.replica.log().last().index);
         let is_in_step = |node| {
             self.replica.progress(node).is_some_and(|it| it.synced >= Some(last))
@@ -32,7 +28,7 @@ impl Shard {
     /// When it next needs a tick. `None` if it needs each one.
     pub(crate) fn rests_until(&self, host: &Host) -> Option<Instant> {
         // A stop that only this replica has seen must reach its disk within milliseconds.
-        if self.snapshots.is_busy() || self.untold.is_due(Instant::NEVER) {
+        if self.snapshots.is_busy() || self.cut.is_some() || self.untold.is_due(Instant::NEVER) {
             None
         } else if self.leader.is_some() {
             let ranks = self.replica.others().filter_map(|node| self.replica.rank(node));
