@@ -26,10 +26,14 @@ pub(crate) enum Type {
     LastPiece,
     /// Of a [long Hello](crate::long_hello).
     HelloPart,
+    /// Like `Whole`, for a [routine](tidegate_proto::is_routine) envelope on the safety lane.
+    Routine,
 }
 
 /// Tells most foreign traffic apart at once.
 const MARK: u8 = 0b1010_0000;
+/// By this a thread with no keys, or the kernel, knows a datagram that is [no part of a stop](tidegate_proto::is_routine).
+pub const ROUTINE_FIRST_BYTE: u8 = Prefix { kind: Type::Routine, lane: Lane::Safety, session: 0 }.encode()[0];
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Prefix {
@@ -44,7 +48,7 @@ impl Prefix {
         Self { kind, lane: Lane::Prompt, session }
     }
 
-    pub(crate) fn encode(self) -> [u8; PREFIX_BYTES] {
+    pub(crate) const fn encode(self) -> [u8; PREFIX_BYTES] {
         let [a, b, c, d] = self.session.to_le_bytes();
         [MARK ^ ((self.kind as u8) << 2 | self.lane as u8), a, b, c, d]
     }
@@ -52,7 +56,7 @@ impl Prefix {
     pub(crate) fn decode(datagram: &[u8]) -> Option<Self> {
         use Type::*;
         let [first, session @ ..] = *datagram.first_chunk::<PREFIX_BYTES>()?;
-        let kind = [Hello, Refusal, Reply, Unknown, Confirm, Whole, Piece, LastPiece, HelloPart];
+        let kind = [Hello, Refusal, Reply, Unknown, Confirm, Whole, Piece, LastPiece, HelloPart, Routine];
         Some(Self {
             kind: *kind.get(usize::from((first ^ MARK) >> 2))?,
             lane: *LANES.get(usize::from(first & 3))?,
@@ -63,8 +67,9 @@ impl Prefix {
 
 /// The session that a sealed datagram claims to be in. Nothing is authenticated.
 pub fn claimed_session(datagram: &[u8]) -> Option<u32> {
-    let is_sealed =
-        |it: &Prefix| matches!(it.kind, Type::Confirm | Type::Whole | Type::Piece | Type::LastPiece);
+    let is_sealed = |it: &Prefix| {
+        matches!(it.kind, Type::Confirm | Type::Whole | Type::Routine | Type::Piece | Type::LastPiece)
+    };
     Prefix::decode(datagram).filter(is_sealed).map(|prefix| prefix.session)
 }
 

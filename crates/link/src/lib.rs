@@ -22,7 +22,7 @@ mod restores;
 mod session;
 mod shares;
 
-pub use datagram::claimed_session;
+pub use datagram::{ROUTINE_FIRST_BYTE, claimed_session};
 pub use handshake::Refusal;
 pub use keys::{ClientKey, KeyError, NodeKeys, Secret};
 pub use link::{ClientSession, Counters, Link, Misrouted, NarrowPath, NewSession, Received, SetupError};

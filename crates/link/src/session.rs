@@ -11,7 +11,7 @@
 use std::{net::SocketAddr, time::UNIX_EPOCH};
 
 use ring::aead::{Aad, LessSafeKey, Nonce};
-use tidegate_proto::{Lane, cache::fetch};
+use tidegate_proto::{Lane, cache::fetch, is_routine};
 
 use crate::{
     Outbox,
@@ -104,7 +104,9 @@ impl Session {
         }
         outbox.push_burst(to, stride, |out| {
             if WHOLE_HEADER_BYTES + envelope.len() + TAG_BYTES <= stride {
-                return self.seal(Type::Whole, lane, salt, &[], envelope, out);
+                let kind =
+                    if lane == Lane::Safety && is_routine(envelope) { Type::Routine } else { Type::Whole };
+                return self.seal(kind, lane, salt, &[], envelope, out);
             }
             let pieces = envelope.chunks(stride - PIECE_HEADER_BYTES - TAG_BYTES);
             let last = pieces.len() - 1;
@@ -148,7 +150,7 @@ impl Session {
         let content = match prefix.kind {
             Type::Confirm if bytes.is_empty() => Content::Confirm,
             Type::Confirm => Content::Probe(postcard::from_bytes(bytes).map_err(|_| Dropped::Malformed)?),
-            Type::Whole => Content::Whole(bytes),
+            Type::Whole | Type::Routine => Content::Whole(bytes),
             _ => {
                 let (index, total) = header[WHOLE_HEADER_BYTES..].split_at(2);
                 let (index, total) = (little_endian(index), little_endian(total) as usize);

@@ -13,7 +13,8 @@
 //! [every sync needs them](crate::device), only a node that has its host to itself raises any.
 //!
 //! The watcher has no keys. It raises for a datagram that names a session in which the I/O thread has lately
-//! opened one, and a forgery makes it forget that session.
+//! opened one, and a forgery makes it forget that session. Gateways' rounds are marked as routine, and the kernel
+//! [puts those aside](crate::sys::Socket::divert), so they do not even wake it.
 
 use std::{
     os::fd::{AsFd, OwnedFd},
@@ -34,7 +35,7 @@ use rustix::{
     process::{Pid, setpriority_process},
     thread::gettid,
 };
-use tidegate_link::claimed_session;
+use tidegate_link::{ROUTINE_FIRST_BYTE, claimed_session};
 use tidegate_proto::{Instant, Lane, Span};
 
 use crate::{
@@ -61,8 +62,8 @@ const RAISED_MAX: Span = Span::millis(46);
 const BREAK: Duration = Duration::from_millis(1);
 /// Sessions that share a slot push each other out. Their stops then wait for the I/O thread to see them.
 const SESSION_SLOTS: usize = 8192;
-/// A datagram of this size holds no frame. It only samples a clock, or keeps a firewall open.
-pub(crate) const EMPTY_BYTES_MAX: usize = 56;
+/// A datagram of this size holds no frame. It only samples a clock.
+const EMPTY_BYTES_MAX: usize = 56;
 /// If one is still unread after this long, a stop may be behind it.
 const EMPTY_PATIENCE: Duration = Duration::from_micros(200);
 
@@ -282,6 +283,11 @@ impl Shared {
             self.ring();
         }
     }
+}
+
+/// For what is sent or received on the safety lane.
+pub(crate) fn looks_like_stop(datagram: &[u8]) -> bool {
+    datagram.len() > EMPTY_BYTES_MAX && datagram[0] != ROUTINE_FIRST_BYTE
 }
 
 /// For a thread that stops wait for, and that the watcher cannot see them coming to.

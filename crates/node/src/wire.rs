@@ -9,13 +9,13 @@ use std::{
 
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
-use tidegate_link::{LANES, Link, Network, Received, claimed_session};
+use tidegate_link::{LANES, Link, Network, ROUTINE_FIRST_BYTE, Received, claimed_session};
 use tidegate_proto::{Cluster, Instant, Lane, Peer, Span};
 
 use crate::{
     Error, FaultHooks,
     alarm::Alarm,
-    boost::{Boost, EMPTY_BYTES_MAX},
+    boost::{Boost, looks_like_stop},
     clock::{LocalClock, timespec},
     hooks::{Direction, Shaper},
     host_now,
@@ -60,6 +60,7 @@ pub struct IoCounters {
 struct Port {
     socket: Socket,
     may_have_more: bool,
+    siding_may_have_more: bool,
     /// Its slice ended before all was read.
     is_behind: bool,
 }
@@ -101,11 +102,17 @@ impl Wire {
             return Err(Error::Addresses { nodes, addresses });
         }
         let port = |lane| match Socket::bind(address_of(lane)) {
-            Ok(socket) => Ok(Port { socket, may_have_more: true, is_behind: false }),
+            Ok(socket) => {
+                Ok(Port { socket, may_have_more: true, siding_may_have_more: false, is_behind: false })
+            }
             Err(cause) => Err(Error::Listen { address: address_of(lane), cause: Arc::new(cause) }),
         };
-        let ports = [port(Lane::Safety)?, port(Lane::Prompt)?, port(Lane::Lazy)?];
+        let mut ports = [port(Lane::Safety)?, port(Lane::Prompt)?, port(Lane::Lazy)?];
         ports[Lane::Safety as usize].socket.expedite();
+        if matches!(link.id(), Peer::Node(_)) {
+            let diverted = ports[Lane::Safety as usize].socket.divert(ROUTINE_FIRST_BYTE);
+            diverted.map_err(Error::system("keep gateways' rounds apart from stops"))?;
+        }
         let capacity = ports[0].socket.capacity().map_err(Error::system("read a socket's buffer size"))?;
         let least = capacity.min(ports[0].socket.send_capacity());
         if least < BUFFER_BYTES_WANTED {
@@ -203,7 +210,8 @@ impl Wire {
         // The slice begins with the first datagram. A thread that loses its core before then must not pass a stop by.
         let mut slice_end = None;
         let mut open = |now, unread, from, datagram: &mut [u8]| {
-            let (session, bytes) = (claimed_session(datagram).filter(|_| lane != Lane::Lazy), datagram.len());
+            let session = claimed_session(datagram).filter(|_| lane != Lane::Lazy);
+            let is_stop = lane == Lane::Safety && looks_like_stop(datagram);
             let forged = self.link.forged_datagrams();
             let received = self.link.receive(now, from, datagram);
             if let Some(session) = session {
@@ -212,7 +220,7 @@ impl Wire {
                 if is_new || !is_authentic {
                     self.boost.note_session(session, is_new);
                 }
-                if lane == Lane::Safety && is_new && bytes > EMPTY_BYTES_MAX {
+                if is_new && is_stop {
                     self.boost.extend();
                 }
             }
@@ -236,7 +244,7 @@ impl Wire {
                 });
                 if let Some(arrived) = through {
                     open(now, host - arrived, from, datagram);
-                } else if lane == Lane::Safety && datagram.len() > EMPTY_BYTES_MAX {
+                } else if lane == Lane::Safety && looks_like_stop(datagram) {
                     // The watcher will not see it come out of the shaper.
                     self.boost.extend();
                 }
@@ -249,6 +257,9 @@ impl Wire {
             } else if port.may_have_more {
                 self.counters.system_calls += 1;
                 port.may_have_more = port.socket.receive();
+            } else if port.siding_may_have_more {
+                self.counters.system_calls += 1;
+                port.siding_may_have_more = port.socket.receive_diverted();
             } else {
                 return host;
             }
@@ -264,7 +275,7 @@ impl Wire {
     /// Sends what the link has sealed for this lane.
     pub(crate) fn flush(&mut self, lane: Lane) {
         let outbox = self.link.outbox(lane);
-        if lane == Lane::Safety && outbox.bursts().any(|burst| burst.bytes.len() > EMPTY_BYTES_MAX) {
+        if lane == Lane::Safety && outbox.bursts().any(|burst| looks_like_stop(burst.bytes)) {
             self.boost.extend();
         }
         if let Some(shaper) = &mut self.shaper
@@ -328,10 +339,15 @@ impl Wire {
 
         let [safety, prompt, lazy] =
             self.ports.each_ref().map(|port| PollFd::new(&port.socket, PollFlags::IN));
-        let mut watched = [safety, prompt, PollFd::new(&*self.alarm, PollFlags::IN), lazy];
+        let siding = self.ports[Lane::Safety as usize].socket.siding();
+        let first = usize::from(siding.is_none());
+        let [siding, alarm] = [siding.unwrap_or(self.alarm.as_fd()), self.alarm.as_fd()]
+            .map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+        let mut watched = [siding, safety, prompt, alarm, lazy];
         // If a signal cuts this short, nothing is marked as ready and the next cycle asks again.
-        let _ = poll(&mut watched[..if wake_for_lazy { 4 } else { 3 }], Some(&timespec(timeout)));
-        let [safety, prompt, alarm, lazy] = watched.map(|watched| !watched.revents().is_empty());
+        let _ = poll(&mut watched[first..if wake_for_lazy { 5 } else { 4 }], Some(&timespec(timeout)));
+        let [siding, safety, prompt, alarm, lazy] = watched.map(|watched| !watched.revents().is_empty());
+        self.ports[Lane::Safety as usize].siding_may_have_more = siding;
         self.alarm.awake(alarm);
         for (port, is_ready) in self.ports.iter_mut().zip([safety, prompt, lazy || !wake_for_lazy]) {
             port.may_have_more = is_ready;

@@ -39,13 +39,16 @@ type Control = [u64; 20];
 
 pub(crate) struct Socket {
     socket: socket2::Socket,
+    /// A second socket on the same port, for what is [diverted](Self::divert).
+    siding: Option<socket2::Socket>,
     send_capacity: usize,
     segmenting: bool,
     has_warned: bool,
     slots: Vec<u8>,
     /// The last batch received, in reverse, less what was taken.
     unread: Vec<Arrival>,
-    overflowed: u32,
+    /// At the socket, and at its siding.
+    overflowed: [u32; 2],
     /// If it listens on all addresses: the one at which each host last called. A stateful firewall passes no answer
     /// from another.
     called_at: HashMap<IpAddr, IpAddr>,
@@ -73,38 +76,56 @@ impl AsFd for Socket {
 
 impl Socket {
     pub(crate) fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
-        socket.set_nonblocking(true)?;
-        socket.set_recv_buffer_size(BUFFER_BYTES)?;
-        socket.set_send_buffer_size(BUFFER_BYTES)?;
-        set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, true).map_err(|why| {
-            io::Error::new(why.kind(), format!("the kernel lacks UDP_GRO, which came with Linux 5.0: {why}"))
-        })?;
-        set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, true)?;
-        set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, true)?;
-        if address.ip().is_unspecified() && address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        // A client, which takes any port, is never called.
-        if address.ip().is_unspecified() && address.port() != 0 {
-            set_option(&socket, libc::IPPROTO_IP, libc::IP_PKTINFO, true)?;
-            if address.is_ipv6() {
-                set_option(&socket, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, true)?;
-            }
-        }
+        let socket = unbound_for(address)?;
         socket.bind(&address.into())?;
         let slots = vec![0; BATCH * SLOT_BYTES];
         let send_capacity = socket.send_buffer_size()?;
         Ok(Self {
             socket,
+            siding: None,
             send_capacity,
             segmenting: true,
             has_warned: false,
             slots,
             unread: Vec::new(),
-            overflowed: 0,
+            overflowed: [0; 2],
             called_at: HashMap::new(),
         })
+    }
+
+    /// Has the kernel queue datagrams with this first byte on a siding, where they wake no thread that watches this socket.
+    ///
+    /// No other node can take the port, since [`bind`](Self::bind) never asks to share one.
+    pub(crate) fn divert(&mut self, first_byte: u8) -> io::Result<()> {
+        let address = self.socket.local_addr()?;
+        let siding = unbound_for(address.as_socket().expect("it is an internet socket"))?;
+        self.socket.set_reuse_port(true)?;
+        siding.set_reuse_port(true)?;
+        siding.bind(&address)?;
+        // The filter gives a socket's place, in the order in which they were bound.
+        let step = |code: u32, jf, k| libc::sock_filter { code: code as u16, jt: 0, jf, k };
+        let mut steps = [
+            step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, 0),
+            step(libc::BPF_JMP | libc::BPF_JEQ | libc::BPF_K, 1, first_byte.into()),
+            step(libc::BPF_RET | libc::BPF_K, 0, 1),
+            step(libc::BPF_RET | libc::BPF_K, 0, 0),
+        ];
+        let filter = libc::sock_fprog { len: steps.len() as u16, filter: steps.as_mut_ptr() };
+        let (name, size) = (libc::SO_ATTACH_REUSEPORT_CBPF, size_of_val(&filter) as _);
+        // SAFETY: the kernel only reads `filter` and its steps, whose sizes are given.
+        if unsafe {
+            libc::setsockopt(siding.as_raw_fd(), libc::SOL_SOCKET, name, (&raw const filter).cast(), size)
+        } != 0
+        {
+            return Err(io::Error::last_os_error());
+        }
+        self.siding = Some(siding);
+        Ok(())
+    }
+
+    /// It is readable when diverted datagrams wait.
+    pub(crate) fn siding(&self) -> Option<BorrowedFd<'_>> {
+        self.siding.as_ref().map(AsFd::as_fd)
     }
 
     /// Puts its datagrams ahead of others in this host's queues, and asks the network to do the same.
@@ -142,7 +163,7 @@ impl Socket {
 
     /// Datagrams that the kernel dropped because the buffer was full, as of the last one received.
     pub(crate) fn overflowed(&self) -> u32 {
-        self.overflowed
+        self.overflowed[0].wrapping_add(self.overflowed[1])
     }
 
     /// The next datagram of the last batch.
@@ -159,6 +180,16 @@ impl Socket {
 
     /// Receives a batch, once the last has been taken. True if more may be waiting.
     pub(crate) fn receive(&mut self) -> bool {
+        self.receive_from(false)
+    }
+
+    /// The same from its siding.
+    pub(crate) fn receive_diverted(&mut self) -> bool {
+        self.receive_from(true)
+    }
+
+    fn receive_from(&mut self, is_diverted: bool) -> bool {
+        let siding = self.siding.as_ref().filter(|_| is_diverted);
         assert!(self.unread.is_empty());
         let mut names: [SockAddrStorage; BATCH] = array::from_fn(|_| SockAddrStorage::zeroed());
         let mut controls = [Control::default(); BATCH];
@@ -179,7 +210,13 @@ impl Socket {
         }
         // SAFETY: every header points to buffers of its own, of the stated sizes, that outlive the call.
         let count = unsafe {
-            libc::recvmmsg(self.socket.as_raw_fd(), headers.as_mut_ptr(), BATCH as _, 0, ptr::null_mut())
+            libc::recvmmsg(
+                siding.unwrap_or(&self.socket).as_raw_fd(),
+                headers.as_mut_ptr(),
+                BATCH as _,
+                0,
+                ptr::null_mut(),
+            )
         };
         // An unconnected UDP socket fails only for want of a datagram or of memory, or by a signal.
         let count = usize::try_from(count).unwrap_or(0);
@@ -187,7 +224,8 @@ impl Socket {
         let clocks = (count > 0).then(|| (nanoseconds(clock_gettime(ClockId::Realtime)), host_now()));
         for (index, (header, name)) in headers[..count].iter().zip(names).enumerate() {
             let notes = read_notes(&header.msg_hdr);
-            self.overflowed = notes.overflowed.unwrap_or(self.overflowed);
+            let overflowed = &mut self.overflowed[usize::from(siding.is_some())];
+            *overflowed = notes.overflowed.unwrap_or(*overflowed);
             // SAFETY: the kernel wrote an address of this length.
             let Some(mut from) = unsafe { SockAddr::new(name, header.msg_hdr.msg_namelen) }.as_socket()
             else {
@@ -307,6 +345,29 @@ impl Socket {
     }
 }
 
+fn unbound_for(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM, None)?;
+    socket.set_nonblocking(true)?;
+    socket.set_recv_buffer_size(BUFFER_BYTES)?;
+    socket.set_send_buffer_size(BUFFER_BYTES)?;
+    set_option(&socket, libc::SOL_UDP, libc::UDP_GRO, true).map_err(|why| {
+        io::Error::new(why.kind(), format!("the kernel lacks UDP_GRO, which came with Linux 5.0: {why}"))
+    })?;
+    set_option(&socket, libc::SOL_SOCKET, libc::SO_RXQ_OVFL, true)?;
+    set_option(&socket, libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, true)?;
+    if address.ip().is_unspecified() && address.is_ipv6() {
+        socket.set_only_v6(false)?;
+    }
+    // A client, which takes any port, is never called.
+    if address.ip().is_unspecified() && address.port() != 0 {
+        set_option(&socket, libc::IPPROTO_IP, libc::IP_PKTINFO, true)?;
+        if address.is_ipv6() {
+            set_option(&socket, libc::IPPROTO_IPV6, libc::IPV6_RECVPKTINFO, true)?;
+        }
+    }
+    Ok(socket)
+}
+
 /// Appends a control message to those that `header` has in `control`.
 fn add_note<T>(header: &mut libc::msghdr, control: &mut Control, (level, kind): (i32, i32), data: T) {
     let (used, size): (usize, _) = (header.msg_controllen as _, size_of::<T>() as u32);
@@ -420,6 +481,31 @@ mod tests {
             }
             socket.send(&outbox, &mut IoCounters::default());
             assert_eq!(caller.recv_from(&mut [0; 16]).unwrap(), (6, called));
+        }
+    }
+
+    #[test]
+    fn a_diverted_datagram_waits_apart_and_the_port_stays_exclusive() {
+        for (mut socket, port) in listeners() {
+            socket.divert(b'r').unwrap();
+            let (caller, address) = (UdpSocket::bind("127.0.0.1:0").unwrap(), ([127, 0, 0, 1], port).into());
+            assert!(Socket::bind(address).is_err_and(|error| error.kind() == io::ErrorKind::AddrInUse));
+            for datagram in [&b"round"[..], b"stop"] {
+                caller.send_to(datagram, address).unwrap();
+            }
+            let mut next = |receive: fn(&mut Socket) -> bool| {
+                let began = host_now();
+                loop {
+                    assert!(host_now() - began < Span::secs(30));
+                    match socket.take() {
+                        Some(it) if it.from == caller.local_addr().unwrap() => return it.datagram.to_vec(),
+                        Some(_) => {}
+                        None => _ = receive(&mut socket),
+                    }
+                }
+            };
+            assert_eq!(next(Socket::receive), b"stop");
+            assert_eq!(next(Socket::receive_diverted), b"round");
         }
     }
 

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
 use tidegate_link::{Digest, Network, NodeKeys, lane_address};
-use tidegate_proto::{Clock, ENVELOPE_BYTES_MAX, NodeId, NodeSpec, Peer, Settings, Transmit};
+use tidegate_proto::{Clock, ENVELOPE_BYTES_MAX, NodeId, NodeSpec, Peer, Settings, Transmit, is_routine};
 
 use super::*;
 use crate::hooks::slow::Slow;
@@ -154,6 +154,21 @@ fn only_the_safety_lane_is_marked_as_urgent() {
         (socket.tos_v4().unwrap() >> 2, socket.priority().unwrap())
     });
     assert_eq!(marks, [(46, 6), (0, 0), (0, 0)]);
+}
+
+#[test]
+fn a_routine_envelope_is_read_without_passing_the_socket_that_stops_are_watched_for() {
+    let mut pair = Pair::new(1500, Span::millis(5));
+    pair.send(Lane::Safety, b"stop");
+    pair.receive(1);
+    let routine = (0..=255).map(|byte| vec![byte; 100]).find(|it| is_routine(it)).unwrap();
+    pair.send(Lane::Safety, &routine);
+    let socket = &pair.receiver.ports[Lane::Safety as usize].socket;
+    let mut watched =
+        [socket.as_fd(), socket.siding().unwrap()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+    poll(&mut watched, Some(&timespec(PATIENCE))).unwrap();
+    assert_eq!(watched.map(|it| !it.revents().is_empty()), [false, true]);
+    assert_eq!(pair.receive(1), [routine]);
 }
 
 #[test]

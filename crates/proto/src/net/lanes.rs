@@ -2,7 +2,7 @@
 
 use super::{
     CONNECT_EVERY, Net,
-    frame::Frame,
+    frame::{Frame, Header},
     link::{LANES, Link},
 };
 use crate::{Lane, NodeId, Peer, Span, Transmit};
@@ -52,7 +52,10 @@ impl Net {
         let (now, drift_ppm) = (self.now(), self.drift_ppm());
         let Some(link) = self.links.get_mut(&to).filter(|link| link.is_open()) else { return };
         let mut bytes = link.header(now, drift_ppm, lane).to_vec();
-        frame.into_iter().for_each(|frame| crate::codec::append(frame, &mut bytes));
+        match frame {
+            Some(frame) => crate::codec::append(frame, &mut bytes),
+            None => Header::mark_as_routine(&mut bytes),
+        }
         self.transmits.push_back(Transmit::Envelope { to, lane, bytes });
     }
 

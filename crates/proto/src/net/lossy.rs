@@ -83,13 +83,7 @@ impl Lossy {
     ) -> impl DoubleEndedIterator<Item = Vec<u8>> + use<> {
         let (header, _) = postcard::take_from_bytes::<Header>(envelope).expect("it was sealed here");
         // What asks for action is heard once, when the envelope is whole.
-        let header = Header {
-            wants_reply: false,
-            contradicted: false,
-            yours_waited: None,
-            lane: Lane::Lazy,
-            ..header
-        };
+        let header = Header { marks: 0, contradicted: false, yours_waited: None, lane: Lane::Lazy, ..header };
         self.sliced = self.sliced.wrapping_add(1);
         let count = if has_parity { usize::MAX } else { envelope.len().div_ceil(slices::SLICE_BYTES) };
         slices::slice(self.sliced, envelope).take(count).map(move |slice| {

@@ -85,7 +85,9 @@ impl Frame {
     #[inline]
     pub(super) fn is_of_round(&self) -> bool {
         match self {
-            Self::FromGateway(said) => matches!(said.word, FromGateway::Here { .. } | FromGateway::StandBy { .. }),
+            Self::FromGateway(said) => {
+                matches!(said.word, FromGateway::Here { .. } | FromGateway::StandBy { .. })
+            }
             Self::ToGateway(said) => matches!(said.word, ToGateway::Heard { .. } | ToGateway::StandingBy),
             _ => false,
         }

@@ -130,7 +130,7 @@ impl Bench {
             yours_waited: None,
             sent: now,
             yours_at_least: Some(now),
-            wants_reply: false,
+            marks: 0,
             contradicted: false,
             lane: crate::Lane::Lazy,
             era: Default::default(),

@@ -13,7 +13,9 @@ const NOTICE: Span = Span(RESTING_HEARTBEAT.0 * 3);
 impl Shard {
     /// For a leader, whose last work was this long ago.
     pub(super) fn may_rest(&self, host: &Host, unused_for: Span) -> bool {
-        let Some(leader) = self.leader.as_ref().filter(|_| unused_for > host.net.rest.after) else { return false };
+        let Some(leader) = self.leader.as_ref().filter(|_| unused_for > host.net.rest.after) else {
+            return false;
+        };
         let (now, last) = (host.net.now(), self.replica.log().last().index);
         let is_in_step = |node| {
             self.replica.progress(node).is_some_and(|it| it.synced >= Some(last))
