@@ -66,6 +66,8 @@ pub struct ClientHandle<T> {
 struct State<T> {
     client: Client,
     task: T,
+    /// When it last asked to run again.
+    task_wake: Instant,
     follower: Follower,
     /// What nodes have said of the layout, while a caller [listens](ClientHandle::exchange_words).
     overheard: Option<Vec<(NodeId, Word)>>,
@@ -97,6 +99,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let state = State {
         client,
         task,
+        task_wake: Instant::NEVER,
         follower,
         overheard: None,
         updates: Vec::new(),
@@ -182,6 +185,7 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
         locked.restore = (wire.link.sessions_opened() > 0).then(|| wire.link.descent().restore);
         wire.is_resting = locked.client.is_resting();
+        wire.may_oversleep = until == Until::Stopped && locked.task_wake == Instant::NEVER && locked.client.only_keeps_in_touch();
         drop(locked);
         refusals.observe(wire.link.refusal());
 
@@ -246,16 +250,16 @@ impl<T: ClientTask> State<T> {
     /// Gives the time of the next cycle.
     fn advance(&mut self, clock: &LocalClock) -> Instant {
         self.client.advance(clock.now());
-        // A timer that fires only after the task has run leaves events for it, so no sleep may follow.
         let timer = self.client.next_wake();
         let now = clock.now();
-        let task_wake = self.task.step(&mut self.client, now);
+        self.task_wake = self.task.step(&mut self.client, now);
         let overhear = |node, word| self.overheard.as_mut().map_or((), |words| words.push((node, word)));
         self.follower.step(now, &mut self.client, &mut self.updates, overhear);
         self.updates
             .extend(self.task.take_layout().map(|head| self.follower.start_over(&mut self.client, &head)));
         self.client.advance(now);
-        self.client.next_wake().min(self.follower.next_wake()).min(task_wake).min(timer)
+        // A timer that has fired only after the task ran leaves events for it, so no sleep may follow.
+        if timer <= now { timer } else { self.client.next_wake().min(self.follower.next_wake()).min(self.task_wake) }
     }
 }
 

@@ -72,7 +72,8 @@ pub(crate) struct Wire {
     pub(crate) boost: Boost,
     /// No tick will read the lazy lane, however soon the thread wakes.
     pub(crate) is_resting: bool,
-    is_node: bool,
+    /// Nothing is late if the next wake-up is, so a long sleep need not end early.
+    pub(crate) may_oversleep: bool,
     hosts: Option<Box<crate::hosts::Hosts>>,
     silent_hosts: SilentHosts,
     watchdog: Watchdog,
@@ -126,7 +127,7 @@ impl Wire {
         let watchdog = Watchdog::new(cluster.settings.tick)?;
         Ok(Self {
             shaper: faults.as_ref().map(|faults| faults.shaper(&link.network().nodes)),
-            is_node: matches!(link.id(), Peer::Node(_)),
+            may_oversleep: false,
             hosts: crate::hosts::Hosts::start(&link)?,
             link,
             clock: LocalClock(faults),
@@ -326,9 +327,7 @@ impl Wire {
         if let Some(shaper) = &self.shaper {
             timeout = timeout.min(shaper.next_wake(wake_for_lazy) - began);
         }
-        // Nothing waits for the end of a node's rest, and the kernel is less exact about a long sleep.
-        let is_node_resting = self.is_resting && self.is_node;
-        if is_node_resting {
+        if self.may_oversleep {
             self.watchdog.call_off();
         } else {
             timeout = sleep_for(timeout, self.tick);
@@ -360,7 +359,7 @@ impl Wire {
         self.rest.0 += self.woke - began;
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
-        (may_sleep && !is_node_resting && overslept >= Span::ZERO).then_some(overslept)
+        (may_sleep && !self.may_oversleep && overslept >= Span::ZERO).then_some(overslept)
     }
 
     /// For a thread that ticks, after each [`wait`](Self::wait).

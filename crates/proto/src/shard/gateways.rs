@@ -127,6 +127,12 @@ impl Shard {
 
     /// Sends the safety commands that are due.
     pub(super) fn send_commands(&mut self, host: &mut Host) {
+        let step = host.net.step;
+        if step.on_tick && self.courier.next_wake() < step.now + step.tick && self.leader.is_none() {
+            // The entries that wait here have usually closed the lines, which saves a wake-up for each stop.
+            self.catch_up();
+            self.courier.forget_closed(&self.state);
+        }
         let standing = KnownLog {
             last: self.replica.log().last().index,
             committed: self.replica.committed(),
