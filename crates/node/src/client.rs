@@ -185,7 +185,9 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
         locked.restore = (wire.link.sessions_opened() > 0).then(|| wire.link.descent().restore);
         wire.is_resting = locked.client.is_resting();
-        wire.may_oversleep = until == Until::Stopped && locked.task_wake == Instant::NEVER && locked.client.only_keeps_in_touch();
+        wire.may_oversleep = until == Until::Stopped
+            && locked.task_wake == Instant::NEVER
+            && locked.client.only_keeps_in_touch();
         drop(locked);
         refusals.observe(wire.link.refusal());
 
@@ -259,7 +261,11 @@ impl<T: ClientTask> State<T> {
             .extend(self.task.take_layout().map(|head| self.follower.start_over(&mut self.client, &head)));
         self.client.advance(now);
         // A timer that has fired only after the task ran leaves events for it, so no sleep may follow.
-        if timer <= now { timer } else { self.client.next_wake().min(self.follower.next_wake()).min(self.task_wake) }
+        if timer <= now {
+            timer
+        } else {
+            self.client.next_wake().min(self.follower.next_wake()).min(self.task_wake)
+        }
     }
 }
 

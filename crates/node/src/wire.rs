@@ -329,6 +329,7 @@ impl Wire {
         }
         if self.may_oversleep {
             self.watchdog.call_off();
+            timeout = timeout.min(SLEEP_MAX);
         } else {
             timeout = sleep_for(timeout, self.tick);
         }

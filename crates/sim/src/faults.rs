@@ -56,6 +56,9 @@ impl World {
         let mut core = Node::new(now, node, cluster, setup.rules.clone(), program, stored)
             .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
         core.set_notary(crate::backups::PlainNotary);
+        if setup.audits_steps {
+            core.audit_steps();
+        }
         setup.rests_after.into_iter().for_each(|idle| core.rest_after(idle));
         unread.into_iter().for_each(|shard| _ = core.set_aside(shard));
         core.note_appended(setup.appended.iter().filter(|it| it.0 == node).map(|it| it.1).collect());

@@ -22,6 +22,8 @@ pub struct Setup {
     pub checks_invariants: bool,
     /// Lets shards rest sooner than real ones do. `SIM_RESTS_AFTER_MS` sets it for every world.
     pub rests_after: Option<Span>,
+    /// Whether nodes [audit their steps](tidegate_proto::Node::audit_steps). `SIM_AUDITS_STEPS` turns that on everywhere.
+    pub audits_steps: bool,
     /// The world sets it. Give a clone to whatever needs true time, such as handlers that keep a record.
     pub true_clock: TrueClock,
 }
@@ -46,6 +48,7 @@ impl Setup {
             rests_after: std::env::var("SIM_RESTS_AFTER_MS")
                 .ok()
                 .map(|millis| Span::millis(millis.parse().expect("SIM_RESTS_AFTER_MS is a number"))),
+            audits_steps: std::env::var_os("SIM_AUDITS_STEPS").is_some(),
             true_clock: TrueClock::default(),
         }
     }

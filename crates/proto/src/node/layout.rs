@@ -67,6 +67,7 @@ impl Node {
                 Some((self.old_groups.map_or(window, |(older, _)| older.max(window)), Instant::NEVER));
         }
         self.host.set_rules(rules);
+        self.shards.stir_all();
         if shared.is_none() {
             self.shards.iter_mut().for_each(|shard| shard.step_down(&mut self.host));
         }

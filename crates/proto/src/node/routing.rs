@@ -168,7 +168,9 @@ impl Node {
             | Frame::Roll { .. }
             | Frame::Answer(_) => return,
         };
-        if let Some(shard) = self.shards.iter_mut().find(|shard| Party::Shard(shard.id) == to) {
+        if let Party::Shard(id) = to
+            && let Some(shard) = self.shards.find_mut(id)
+        {
             shard.handle_frame(&mut self.host, from, frame);
         } else if let Frame::Replicate(Replicate { shard, .. }) = frame
             && !is_unread(to)
