@@ -84,6 +84,8 @@ pub(crate) struct Wire {
     lazy_bytes_read: usize,
     lazy_bytes_max: usize,
     woke: Instant,
+    /// Its last wait ended with something to read.
+    pub(crate) was_roused: bool,
     safety_read: Instant,
 
     /// How long it has slept, and since when.
@@ -142,6 +144,7 @@ impl Wire {
             lazy_bytes_read: 0,
             lazy_bytes_max: capacity / LAZY_SHARE_DIVISOR,
             woke: host_now(),
+            was_roused: false,
             safety_read: host_now(),
 
             rest: (Span::ZERO, host_now()),
@@ -276,12 +279,14 @@ impl Wire {
     /// Sends what the link has sealed for this lane.
     pub(crate) fn flush(&mut self, lane: Lane) {
         let outbox = self.link.outbox(lane);
+        let is_held = |shaper: &dyn Shaper| shaper.next_due(Direction::Outgoing, lane) != Instant::NEVER;
+        if outbox.is_empty() && !self.shaper.as_deref().is_some_and(is_held) {
+            return;
+        }
         if lane == Lane::Safety && outbox.bursts().any(|burst| looks_like_stop(burst.bytes)) {
             self.boost.extend();
         }
-        if let Some(shaper) = &mut self.shaper
-            && (!outbox.is_empty() || shaper.next_due(Direction::Outgoing, lane) != Instant::NEVER)
-        {
+        if let Some(shaper) = &mut self.shaper {
             let now = host_now();
             outbox.retain(|burst| {
                 // A link's faults hold for all of its datagrams or for none.
@@ -349,6 +354,7 @@ impl Wire {
         let [siding, safety, prompt, alarm, lazy] = watched.map(|watched| !watched.revents().is_empty());
         self.ports[Lane::Safety as usize].siding_may_have_more = siding;
         self.alarm.awake(alarm);
+        self.was_roused = siding || safety || prompt || alarm || lazy;
         for (port, is_ready) in self.ports.iter_mut().zip([safety, prompt, lazy || !wake_for_lazy]) {
             port.may_have_more = is_ready;
         }

@@ -3,7 +3,8 @@
 use std::{
     array,
     collections::HashMap,
-    io, mem,
+    io,
+    mem::{self, MaybeUninit},
     net::{IpAddr, SocketAddr},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
     ptr,
@@ -191,8 +192,9 @@ impl Socket {
     fn receive_from(&mut self, is_diverted: bool) -> bool {
         let siding = self.siding.as_ref().filter(|_| is_diverted);
         assert!(self.unread.is_empty());
-        let mut names: [SockAddrStorage; BATCH] = array::from_fn(|_| SockAddrStorage::zeroed());
-        let mut controls = [Control::default(); BATCH];
+        // Most calls bring one datagram or none, and clearing these would touch 70 cold lines.
+        let mut names = [const { MaybeUninit::<libc::sockaddr_storage>::uninit() }; BATCH];
+        let mut controls = [const { MaybeUninit::<Control>::uninit() }; BATCH];
         let mut slots = self.slots.chunks_exact_mut(SLOT_BYTES);
         let mut vectors: [libc::iovec; BATCH] = array::from_fn(|_| libc::iovec {
             iov_base: slots.next().expect("one each").as_mut_ptr().cast(),
@@ -203,7 +205,7 @@ impl Socket {
         for (libc::mmsghdr { msg_hdr: header, .. }, ((name, control), vector)) in
             headers.iter_mut().zip(parts)
         {
-            (header.msg_namelen, header.msg_name) = (name.size_of(), ptr::from_mut(name).cast());
+            (header.msg_namelen, header.msg_name) = (size_of_val(name) as _, ptr::from_mut(name).cast());
             (header.msg_iov, header.msg_iovlen) = (vector, 1);
             (header.msg_control, header.msg_controllen) =
                 (ptr::from_mut(control).cast(), size_of::<Control>() as _);
@@ -222,13 +224,17 @@ impl Socket {
         let count = usize::try_from(count).unwrap_or(0);
         // The kernel stamps by the wall clock. That is read first, so that no arrival seems too early.
         let clocks = (count > 0).then(|| (nanoseconds(clock_gettime(ClockId::Realtime)), host_now()));
-        for (index, (header, name)) in headers[..count].iter().zip(names).enumerate() {
+        for (index, (header, name)) in headers[..count].iter().zip(&names).enumerate() {
             let notes = read_notes(&header.msg_hdr);
             let overflowed = &mut self.overflowed[usize::from(siding.is_some())];
             *overflowed = notes.overflowed.unwrap_or(*overflowed);
-            // SAFETY: the kernel wrote an address of this length.
-            let Some(mut from) = unsafe { SockAddr::new(name, header.msg_hdr.msg_namelen) }.as_socket()
-            else {
+            let (mut whole, len) = (SockAddrStorage::zeroed(), header.msg_hdr.msg_namelen);
+            // SAFETY: the kernel wrote an address of this length, and both hold one of any length.
+            let from = unsafe {
+                ptr::copy_nonoverlapping(name.as_ptr().cast::<u8>(), (&raw mut whole).cast(), len as usize);
+                SockAddr::new(whole, len)
+            };
+            let Some(mut from) = from.as_socket() else {
                 continue;
             };
             if let ip @ IpAddr::V4(_) = from.ip().to_canonical() {
@@ -257,6 +263,9 @@ impl Socket {
 
     /// Sends what the kernel takes. The rest is counted and lost, as it could be anywhere on its way.
     pub(crate) fn send(&mut self, outbox: &Outbox, counters: &mut IoCounters) {
+        if outbox.is_empty() {
+            return;
+        }
         let segmenting = self.segmenting;
         let mut sends = outbox.bursts().flat_map(|burst| {
             let segments =
@@ -307,7 +316,7 @@ impl Socket {
     }
 
     fn send_some(&self, batch: &[(SockAddr, Burst)]) -> io::Result<usize> {
-        let mut controls = [Control::default(); BATCH];
+        let mut controls = [const { MaybeUninit::<Control>::uninit() }; BATCH];
         let mut vectors = [libc::iovec { iov_base: ptr::null_mut(), iov_len: 0 }; BATCH];
         let mut headers = empty_headers();
         let parts = batch.iter().zip(&mut controls).zip(&mut vectors);
@@ -369,9 +378,16 @@ fn unbound_for(address: SocketAddr) -> io::Result<socket2::Socket> {
 }
 
 /// Appends a control message to those that `header` has in `control`.
-fn add_note<T>(header: &mut libc::msghdr, control: &mut Control, (level, kind): (i32, i32), data: T) {
+fn add_note<T>(
+    header: &mut libc::msghdr,
+    control: &mut MaybeUninit<Control>,
+    (level, kind): (i32, i32),
+    data: T,
+) {
     let (used, size): (usize, _) = (header.msg_controllen as _, size_of::<T>() as u32);
-    header.msg_control = ptr::from_mut(control).cast();
+    if used == 0 {
+        header.msg_control = ptr::from_mut(control.write(Control::default())).cast();
+    }
     // SAFETY: `control` is aligned for such messages, each takes a multiple of that, and this one is checked to fit.
     unsafe {
         let end = used + libc::CMSG_SPACE(size) as usize;
