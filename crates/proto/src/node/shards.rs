@@ -8,7 +8,7 @@
 //!
 //! There is no way to change a replica without stirring it, and every tick stirs all. So one that waits for something in
 //! the [`Host`](crate::host::Host), and names no timer, is at most a tick late. The simulator can
-//! [check](super::Node::audit_steps) that none is.
+//! [check](super::audit) that none is.
 
 use std::ops::{Deref, DerefMut};
 
@@ -75,17 +75,17 @@ impl Shards {
         due.for_each(|(mark, shard)| mark.stir(shard));
     }
 
-    /// Those that are stirred, or else those that are not. Call [`stir_due`](Self::stir_due) first.
-    pub(super) fn each(&mut self, is_stirred: bool) -> impl Iterator<Item = &mut Shard> {
+    /// Call [`stir_due`](Self::stir_due) first.
+    pub(super) fn stirred(&mut self) -> impl Iterator<Item = &mut Shard> {
         debug_assert!(!self.is_lent);
         let both = self.marks.iter().zip(&mut self.all);
-        both.filter(move |(mark, _)| mark.is_stirred == is_stirred).map(|(_, shard)| shard)
+        both.filter(|(mark, _)| mark.is_stirred).map(|(_, shard)| shard)
     }
 
     /// The stirred ones have had their step.
     pub(super) fn settle(&mut self) {
         for (mark, shard) in self.marks.iter_mut().zip(&self.all).filter(|(mark, _)| mark.is_stirred) {
-            (mark.is_stirred, mark.has_gap, mark.wake) = (false, shard.has_gap(), shard.next_wake());
+            mark.settle(shard);
         }
     }
 
@@ -117,6 +117,15 @@ impl Shards {
         self.marks.iter_mut().for_each(|mark| mark.is_cold = true);
     }
 
+    /// For an audit. They stay as they are: not stirred.
+    pub(super) fn for_each_unstirred(&mut self, mut step: impl FnMut(&mut Shard)) {
+        self.renew_marks();
+        for (mark, shard) in self.marks.iter_mut().zip(&mut self.all).filter(|(mark, _)| !mark.is_stirred) {
+            step(shard);
+            mark.settle(shard);
+        }
+    }
+
     /// A simulator's look must not stir them, or it would never test a step that leaves one out.
     pub(super) fn take_samples(&mut self) -> impl Iterator<Item = (ShardId, crate::Sample)> {
         self.all.iter_mut().flat_map(|shard| std::iter::repeat(shard.id).zip(shard.take_samples()))
@@ -138,6 +147,10 @@ impl Shards {
 }
 
 impl Mark {
+    fn settle(&mut self, shard: &Shard) {
+        (self.is_stirred, self.has_gap, self.wake) = (false, shard.has_gap(), shard.next_wake());
+    }
+
     fn stir(&mut self, shard: &mut Shard) {
         self.is_stirred = true;
         if std::mem::take(&mut self.is_cold) {
