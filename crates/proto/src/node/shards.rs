@@ -2,7 +2,8 @@
 //!
 //! Between ticks most steps concern one replica, and a look at each of the others would cost a node that has just woken
 //! more than that work. So a replica takes part in a step only if it is *stirred*: it has been lent out to be changed
-//! since its last, or the timer that it then named is due.
+//! since its last, or the timer that it then named is within a tick. Any envelope can change the
+//! round trips that such a timer rests on.
 //!
 //! # Why it is safe
 //!
@@ -69,9 +70,10 @@ impl Shards {
         self.marks.iter_mut().zip(&mut self.all).for_each(|(mark, shard)| mark.stir(shard));
     }
 
-    pub(super) fn stir_due(&mut self, now: Instant) {
+    /// Stirs those with a timer by then.
+    pub(super) fn stir_due(&mut self, by: Instant) {
         self.renew_marks();
-        let due = self.marks.iter_mut().zip(&mut self.all).filter(|(mark, _)| mark.wake <= now);
+        let due = self.marks.iter_mut().zip(&mut self.all).filter(|(mark, _)| mark.wake <= by);
         due.for_each(|(mark, shard)| mark.stir(shard));
     }
 
