@@ -117,11 +117,6 @@ impl Net {
         }
     }
 
-    /// Changes with each frame that is not to wait for a tick.
-    pub(crate) fn urgent_output(&self) -> (Instant, usize) {
-        (self.flush_at, self.transmits.len())
-    }
-
     /// Call it on each tick.
     pub(crate) fn may_rest(&mut self) -> bool {
         if self.load.late() >= LATE {
