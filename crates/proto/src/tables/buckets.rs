@@ -6,7 +6,7 @@
 
 use std::{hash::Hash, sync::Arc};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::{
@@ -31,14 +31,25 @@ pub(crate) struct Buckets<K, V> {
     len: usize,
 }
 
+impl<K, V> Buckets<K, V> {
+    const fn new() -> Self {
+        Self { few: FxHashMap::with_hasher(FxBuildHasher), buckets: Vec::new(), len: 0 }
+    }
+}
+
 impl<K, V> Default for Buckets<K, V> {
     fn default() -> Self {
-        Self { few: FxHashMap::default(), buckets: Vec::new(), len: 0 }
+        Self::new()
     }
 }
 
 impl<K: Hash + Eq, V> Buckets<K, V> {
+    #[inline]
     pub(crate) fn get(&self, key: &K) -> Option<&V> {
+        if self.len == 0 { None } else { self.find(key) }
+    }
+
+    fn find(&self, key: &K) -> Option<&V> {
         self.few.get(key).or_else(|| self.spilled(key))
     }
 
@@ -46,6 +57,7 @@ impl<K: Hash + Eq, V> Buckets<K, V> {
         self.len
     }
 
+    #[inline]
     pub(crate) fn contains_key(&self, key: &K) -> bool {
         self.get(key).is_some()
     }
@@ -76,7 +88,13 @@ fn home(key: &impl Hash) -> usize {
     scatter(key, SPILL_BUCKETS as u64) as usize
 }
 
-impl<K: Hash + Eq + Clone, V: Clone> Map<K, V> for Buckets<K, V> {
+impl<K: Hash + Eq + Clone + 'static, V: Clone + 'static> Map<K, V> for Buckets<K, V> {
+    const EMPTY: &'static Self = &Self::new();
+
+    fn has_no_rows(&self) -> bool {
+        self.len == 0
+    }
+
     fn put(&mut self, key: K, value: Option<V>) -> Option<V> {
         self.len += usize::from(value.is_some());
         let old = if self.few.len() < FEW_MAX && self.spilled(&key).is_none() || self.few.contains_key(&key) {
@@ -112,8 +130,8 @@ impl<K: Hash + Eq + Serialize, V: Serialize> Serialize for Buckets<K, V> {
     }
 }
 
-impl<'de, K: Hash + Eq + Clone + Deserialize<'de>, V: Clone + Deserialize<'de>> Deserialize<'de>
-    for Buckets<K, V>
+impl<'de, K: Hash + Eq + Clone + Deserialize<'de> + 'static, V: Clone + Deserialize<'de> + 'static>
+    Deserialize<'de> for Buckets<K, V>
 {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let mut rows = Self::default();

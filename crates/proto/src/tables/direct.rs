@@ -5,7 +5,7 @@
 
 use std::hash::Hash;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeMap};
 
 use super::journal::shrink;
@@ -68,9 +68,15 @@ pub(crate) struct DirectMap<K, V> {
     hashed: FxHashMap<K, V>,
 }
 
+impl<K, V> DirectMap<K, V> {
+    pub(super) const fn new() -> Self {
+        Self { places: Vec::new(), rows: Vec::new(), hashed: FxHashMap::with_hasher(FxBuildHasher) }
+    }
+}
+
 impl<K, V> Default for DirectMap<K, V> {
     fn default() -> Self {
-        Self { places: Vec::new(), rows: Vec::new(), hashed: FxHashMap::default() }
+        Self::new()
     }
 }
 

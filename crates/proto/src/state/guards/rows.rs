@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, ops::Deref};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::{Guard, Guarded};
@@ -46,6 +46,13 @@ fn places(command: Guarded, guard: Option<&Guard>) -> impl Iterator<Item = Expir
 }
 
 impl Map<Guarded, Guard> for Rows {
+    const EMPTY: &'static Self =
+        &Self { rows: FxHashMap::with_hasher(FxBuildHasher), by_cell: BTreeSet::new() };
+
+    fn has_no_rows(&self) -> bool {
+        self.rows.is_empty()
+    }
+
     fn put(&mut self, command: Guarded, guard: Option<Guard>) -> Option<Guard> {
         let (old, new) = (self.rows.get(&command), guard.as_ref());
         if !places(command, old).eq(places(command, new)) {
