@@ -7,7 +7,7 @@ use tidegate_proto::{ENVELOPE_BYTES_MAX, Instant, Span};
 
 use crate::datagram::Dropped;
 
-/// Beyond this, the sender that holds the most loses its oldest incomplete envelope.
+/// Beyond this, the sender that holds the most loses its oldest incomplete envelope. The latest is not counted.
 const BYTES_MAX: usize = 16 << 20;
 /// What an incomplete envelope is charged on top of its length.
 const BOOKKEEPING_BYTES: usize = 256;
@@ -39,8 +39,27 @@ struct Partial {
     began: Instant,
 }
 
+impl Partial {
+    /// True if that makes it whole. The replay window lets no piece in twice, so counting bytes shows that.
+    fn add(&mut self, piece: &Piece) -> Result<bool, Dropped> {
+        let end = piece.offset + piece.bytes.len();
+        let missing = self.missing.checked_sub(piece.bytes.len()).filter(|_| end <= self.total);
+        self.missing = missing.ok_or(Dropped::Malformed)?;
+        // Pieces mostly come in order, and then nothing need be zeroed first.
+        if piece.offset == self.bytes.len() {
+            self.bytes.extend_from_slice(piece.bytes);
+        } else {
+            self.bytes.resize(self.total, 0);
+            self.bytes[piece.offset..end].copy_from_slice(piece.bytes);
+        }
+        Ok(self.missing == 0)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Reassembly {
+    /// The one that was begun last. An envelope's pieces mostly come together, and then it is never filed in the maps.
+    latest: Option<(Name, Partial)>,
     partial: FxHashMap<Name, Partial>,
     by_age: BTreeSet<(Instant, Name)>,
     charged_bytes: usize,
@@ -49,7 +68,7 @@ pub(crate) struct Reassembly {
 }
 
 impl Reassembly {
-    /// The replay window lets no piece in twice, so counting bytes shows when an envelope is whole.
+    /// Gives the envelope, if this piece makes it whole.
     pub(crate) fn add(
         &mut self,
         now: Instant,
@@ -61,38 +80,26 @@ impl Reassembly {
             return Err(Dropped::Malformed);
         }
         let name = (session, piece.envelope);
-        let partial = self.partial.entry(name).or_insert_with(|| {
-            self.by_age.insert((now, name));
-            self.charged_bytes += piece.total + BOOKKEEPING_BYTES;
-            *self.charged_to.entry(sender).or_default() += piece.total + BOOKKEEPING_BYTES;
-            Partial {
-                sender,
-                bytes: Vec::with_capacity(piece.total),
-                total: piece.total,
-                missing: piece.total,
-                began: now,
-            }
+        if let Some(partial) = self.partial.get_mut(&name) {
+            return Ok(partial.add(&piece)?.then(|| self.remove(name)));
+        } else if self.latest.as_ref().is_some_and(|(latest, _)| *latest != name) {
+            self.trim(now);
+        }
+        let (_, partial) = self.latest.get_or_insert_with(|| {
+            let total = piece.total;
+            (name, Partial { sender, bytes: Vec::with_capacity(total), total, missing: total, began: now })
         });
-        let end = piece.offset + piece.bytes.len();
-        let outcome = match partial.missing.checked_sub(piece.bytes.len()) {
-            Some(missing) if end <= partial.total => {
-                // Pieces mostly come in order, and then nothing need be zeroed first.
-                if piece.offset == partial.bytes.len() {
-                    partial.bytes.extend_from_slice(piece.bytes);
-                } else {
-                    partial.bytes.resize(partial.total, 0);
-                    partial.bytes[piece.offset..end].copy_from_slice(piece.bytes);
-                }
-                partial.missing = missing;
-                Ok((missing == 0).then(|| self.remove(name)))
-            }
-            _ => Err(Dropped::Malformed),
-        };
-        self.trim(now);
-        outcome
+        let is_whole = partial.add(&piece)?;
+        Ok(self.latest.take_if(|_| is_whole).map(|(_, whole)| whole.bytes))
     }
 
     pub(crate) fn trim(&mut self, now: Instant) {
+        if let Some((name, partial)) = self.latest.take() {
+            self.by_age.insert((partial.began, name));
+            self.charged_bytes += partial.total + BOOKKEEPING_BYTES;
+            *self.charged_to.entry(partial.sender).or_default() += partial.total + BOOKKEEPING_BYTES;
+            self.partial.insert(name, partial);
+        }
         while let Some(&(began, name)) = self.by_age.first()
             && (self.charged_bytes > BYTES_MAX || now - began > PATIENCE)
         {
