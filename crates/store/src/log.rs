@@ -60,7 +60,8 @@ impl Frame {
 }
 
 pub(crate) struct Log {
-    shards: BTreeMap<ShardId, Queue>,
+    /// In the order of their ids. Each frame looks at all of them several times, which a tree would make slow.
+    shards: Vec<Queue>,
     /// By pool.
     segments: [Segments; 2],
     arrivals: u64,
@@ -86,7 +87,7 @@ impl Log {
         let [equipment, planning] = POOLS
             .map(|pool| Segments::open(pool, directories.of(pool).clone(), segment_bytes, &found.segments));
         Ok(Self {
-            shards: queues.collect(),
+            shards: BTreeMap::from_iter(queues).into_values().collect(),
             segments: [equipment?, planning?],
             arrivals: 0,
             waiting_bytes: 0,
@@ -100,8 +101,8 @@ impl Log {
     /// A frame looks at every shard, and a node that has slept finds them all cold.
     pub(crate) fn prefetch(&mut self) {
         read_through(self);
-        self.shards.values_mut().for_each(read_through);
-        self.shards.values().for_each(Queue::prefetch);
+        read_through(&mut self.shards[..]);
+        self.shards.iter().for_each(Queue::prefetch);
     }
 
     /// Bounds the frames that a stop may have to wait for. One record always fits.
@@ -124,7 +125,7 @@ impl Log {
 
     fn share_credit(&mut self) {
         let credit = self.credit();
-        self.shards.values_mut().for_each(|queue| queue.lacks_credit = credit[queue.pool as usize] == 0);
+        self.shards.iter_mut().for_each(|queue| queue.lacks_credit = credit[queue.pool as usize] == 0);
     }
 
     pub(crate) fn is_tight(&self) -> bool {
@@ -138,12 +139,12 @@ impl Log {
 
     /// Call it before [`Self::poll_chore`].
     pub(crate) fn overtake(&mut self) -> Result<(), DiskError> {
-        self.shards.values_mut().try_for_each(Queue::overtake)
+        self.shards.iter_mut().try_for_each(Queue::overtake)
     }
 
     /// Whether a stop waits for its frame to begin.
     pub(crate) fn has_stop(&self) -> bool {
-        self.shards.values().any(Queue::has_stop)
+        self.shards.iter().any(Queue::has_stop)
     }
 
     /// A shard must always name the same pool.
@@ -151,7 +152,10 @@ impl Log {
         self.arrivals += 1;
         self.waiting_bytes += request.size();
         let lacks_credit = self.credit()[pool as usize] == 0;
-        let queue = self.shards.entry(id).or_insert_with(|| Queue::new(id, pool, None));
+        let queue = match self.place_of(id) {
+            Ok(at) => &mut self.shards[at],
+            Err(at) => self.shards.insert_mut(at, Queue::new(id, pool, None)),
+        };
         queue.lacks_credit = lacks_credit;
         queue.push(self.arrivals, request);
     }
@@ -177,18 +181,18 @@ impl Log {
     /// Whether [`Self::begin`] has something to do for this pool.
     pub(crate) fn is_ready(&self, pool: Pool) -> bool {
         let goes_there = self.rule_for(pool);
-        self.segments[pool as usize].is_idle() && self.shards.values().any(goes_there)
+        self.segments[pool as usize].is_idle() && self.shards.iter().any(goes_there)
     }
 
     /// Whether every request so far is on disk.
     #[cfg(test)]
     pub(crate) fn is_settled(&self) -> bool {
-        self.shards.values().all(Queue::is_settled)
+        self.shards.iter().all(Queue::is_settled)
     }
 
     /// Likewise, but for those that wait for room.
     pub(crate) fn is_at_rest(&self) -> bool {
-        self.shards.values().all(Queue::is_at_rest)
+        self.shards.iter().all(Queue::is_at_rest)
     }
 
     /// Of the segments that no checkpoint has freed yet. Their entries are in memory too.
@@ -199,14 +203,14 @@ impl Log {
     /// The space that it needs for what it has taken: once in a segment, and once in a checkpoint or stretch. A start
     /// needs no more.
     pub(crate) fn owed_bytes(&self) -> usize {
-        2 * self.waiting_bytes + self.shards.values().map(Queue::unfiled_bytes).sum::<usize>()
+        2 * self.waiting_bytes + self.shards.iter().map(Queue::unfiled_bytes).sum::<usize>()
     }
 
     /// By pool.
     pub(crate) fn debts(&self) -> [Debt; 2] {
         POOLS.map(|pool| {
-            let own = self.shards.iter().filter(|(_, queue)| queue.pool == pool);
-            let shards = own.filter_map(|(&id, it)| Some((id, it.files()?.to_vec(), it.unfiled_bytes())));
+            let own = self.shards.iter().filter(|queue| queue.pool == pool);
+            let shards = own.filter_map(|it| Some((it.id, it.files()?.to_vec(), it.unfiled_bytes())));
             Debt { shards: shards.collect(), taken: self.taken[pool as usize] }
         })
     }
@@ -236,8 +240,8 @@ impl Log {
         if !segments.is_idle() {
             return Ok(None);
         }
-        let witness = Record::witness(&self.shards.values().filter_map(|it| it.reach).collect::<Vec<_>>());
-        let mut ready: Vec<_> = self.shards.values_mut().filter(|queue| goes_there(queue)).collect();
+        let witness = Record::witness(&self.shards.iter().filter_map(|it| it.reach).collect::<Vec<_>>());
+        let mut ready: Vec<_> = self.shards.iter_mut().filter(|queue| goes_there(queue)).collect();
         ready.sort_by_key(|queue| (!queue.has_stop(), queue.ready_since()));
         let full = segments.frame_room().saturating_sub(frame::HEADER_BYTES + witness.size());
         let (any_stop, mut batch) = (ready.first().is_some_and(|queue| queue.has_stop()), Batch::default());
@@ -260,8 +264,8 @@ impl Log {
         batch.records.push(witness);
         let pen = segments.lend_pen(frame::room_for(&batch.records), &batch.serials);
         if pen.starts_segment() {
-            for (&id, queue) in &mut self.shards {
-                if segments.age_of(id) >= CARRY_AGE[pool as usize] {
+            for queue in &mut self.shards {
+                if segments.age_of(queue.id) >= CARRY_AGE[pool as usize] {
                     queue.carry_forward();
                 }
             }
@@ -273,17 +277,18 @@ impl Log {
         self.segments[pool as usize].return_pen(pen);
         let Batch { serials, mut synced, .. } = batch;
         self.waiting_bytes -= synced.bytes;
-        synced.numbers.retain(|&(shard, _)| self.queue(shard).handle_synced(serials[&shard]));
+        let serial_of = |shard| serials.iter().find(|(other, _)| *other == shard).expect("it has a record").1;
+        synced.numbers.retain(|&(shard, _)| self.queue(shard).handle_synced(serial_of(shard)));
         synced
     }
 
     /// With the pool in whose directory it works. Chores may run in any order, or at once.
     pub(crate) fn poll_chore(&mut self) -> Option<(Pool, Chore)> {
         for segments in self.segments.iter().filter(|segments| segments.is_starved()) {
-            let pinning = self.shards.iter_mut().filter(|&(&id, _)| segments.age_of(id) > 0);
-            pinning.for_each(|(_, queue)| queue.carry_forward());
+            let pinning = self.shards.iter_mut().filter(|queue| segments.age_of(queue.id) > 0);
+            pinning.for_each(Queue::carry_forward);
         }
-        let of_shard = self.shards.values_mut().find_map(|queue| {
+        let of_shard = self.shards.iter_mut().find_map(|queue| {
             Some((queue.pool, queue.poll_chore(self.stretch_bytes, self.limits.is_some())?))
         });
         of_shard.or_else(|| {
@@ -291,7 +296,12 @@ impl Log {
         })
     }
 
+    fn place_of(&self, shard: ShardId) -> Result<usize, usize> {
+        self.shards.binary_search_by_key(&shard, |queue| queue.id)
+    }
+
     fn queue(&mut self, shard: ShardId) -> &mut Queue {
-        self.shards.get_mut(&shard).expect("shards are never removed")
+        let at = self.place_of(shard).expect("shards are never removed");
+        &mut self.shards[at]
     }
 }

@@ -13,7 +13,6 @@ use crate::{
     chore::Chore,
     files::{self, Save},
     frame::{self, Change, Reach, Record},
-    segments::Serials,
     stash::Stashed,
     volumes::Shelf,
 };
@@ -77,12 +76,13 @@ impl Synced {
 #[derive(Default)]
 pub(crate) struct Batch {
     pub(crate) records: Vec<Record>,
-    pub(crate) serials: Serials,
+    /// The last of each shard.
+    pub(crate) serials: Vec<(ShardId, u64)>,
     pub(crate) synced: Synced,
 }
 
 pub(crate) struct Queue {
-    id: ShardId,
+    pub(crate) id: ShardId,
     pub(crate) pool: Pool,
     /// With the order of their arrival among all shards.
     requests: VecDeque<(u64, Request)>,
@@ -229,7 +229,7 @@ impl Queue {
         }
         if let Some(last) = self.unsynced[earlier..].last() {
             // With the earlier records too, this frame does not depend on the one that it passes.
-            batch.serials.insert(self.id, last.serial);
+            batch.serials.push((self.id, last.serial));
             batch.records.extend(self.unsynced.iter().cloned());
             self.frames += 1;
         }

@@ -84,7 +84,7 @@ fn mend(directory: &Directory, found: &FoundSegment, bytes: usize) -> Result<usi
 }
 
 /// The last serial of each shard among some records.
-pub(crate) type Serials = BTreeMap<ShardId, u64>;
+type Serials = BTreeMap<ShardId, u64>;
 
 struct Used {
     id: SegmentId,
@@ -211,12 +211,12 @@ impl Segments {
     }
 
     /// For a frame of up to this size, with these records.
-    pub(crate) fn lend_pen(&mut self, bytes: usize, serials: &Serials) -> Pen {
+    pub(crate) fn lend_pen(&mut self, bytes: usize, serials: &[(ShardId, u64)]) -> Pen {
         let mut pen = self.pen.take().expect("a pool has one frame at a time");
         if pen.offset > 0 && pen.offset + bytes > self.segment_bytes {
             self.start_next(&mut pen);
         }
-        self.current.needed.extend(serials);
+        self.current.needed.extend(serials.iter().copied());
         pen
     }
 
