@@ -55,8 +55,8 @@ pub fn main(app: App) -> ExitCode {
 ///
 /// A binary with a command line of its own calls it once, before it starts any thread.
 pub fn prepare_process() {
-    crate::heap::keep_free_pages();
     code::map_in_huge_pages();
+    crate::heap::keep_free_pages();
     tidegate_node::refuse_unasked_huge_pages();
 }
 
