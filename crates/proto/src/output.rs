@@ -7,6 +7,7 @@ use crate::{
 
 /// An action for a node's shell.
 #[derive(Debug)]
+#[allow(clippy::large_enum_variant, reason = "a box would cost each job an allocation")]
 pub enum Output {
     Transmit(Transmit),
     /// Writes of one shard take effect in order. Once this one and those before it are synced, call

@@ -105,6 +105,8 @@ pub struct Counters {
     pub missed: [u64; 4],
     /// Those of the delivered that were plain: they ran in the next batch, and were never logged as accepted.
     pub ran_at_once: u64,
+    /// Those of the delivered that ran straight from their frames, many to a job.
+    pub ran_in_runs: u64,
     /// Single messages that were let in with no promise.
     pub waitlisted: u64,
     pub takeovers: u64,

@@ -42,18 +42,20 @@ fn explain(seed: u64) -> bool {
 
 fn search(seeds: impl Iterator<Item = u64> + Send + Clone) -> bool {
     let (started, faults, messages) = (Instant::now(), AtomicU64::new(0), AtomicU64::new(0));
-    let plain = AtomicU64::new(0);
+    let (plain, in_runs) = (AtomicU64::new(0), AtomicU64::new(0));
     let failed = swarm::search(seeds.clone(), |trial| {
         faults.fetch_add(trial.faults.len() as u64, Relaxed);
         messages.fetch_add(trial.report.as_ref().map_or(0, |it| it.verdict.offered_messages), Relaxed);
-        plain.fetch_add(trial.report.iter().filter_map(|it| it.counters.get("ran_at_once")).sum(), Relaxed);
+        for (sum, name) in [(&plain, "ran_at_once"), (&in_runs, "ran_in_runs")] {
+            sum.fetch_add(trial.report.iter().filter_map(|it| it.counters.get(name)).sum(), Relaxed);
+        }
         if !trial.problems.is_empty() {
             print!("{trial}");
         }
     });
     let (seeds, took) = (seeds.count(), started.elapsed());
     println!(
-        "{} of {seeds} seeds failed, with {faults:?} faults and {messages:?} messages ({plain:?} plain), in {took:.0?}",
+        "{} of {seeds} seeds failed, with {faults:?} faults and {messages:?} messages ({plain:?} plain, {in_runs:?} in runs), in {took:.0?}",
         failed.len()
     );
     failed.is_empty()

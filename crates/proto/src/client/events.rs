@@ -74,6 +74,7 @@ impl Events {
 }
 
 impl Flight {
+    #[inline]
     pub(super) fn report(&self, stream: StreamKey, status: &Status, now: Moment) -> Report {
         let failed = !matches!(status, Status::Accepted | Status::Delivered { .. });
         let (kind, payload) = as_written(self.message.kind, &self.message.payload, failed);

@@ -125,6 +125,8 @@ fn slack_of(frame: &Frame) -> (Span, bool) {
         Frame::Fan(fan) if let Some(submit) = fan.submit() => submit,
         _ => return (Span::ZERO, false),
     };
-    let left = submit.items.last().map(|item| item.message.expires() - submit.stamp.moment.upper);
+    let packed = || submit.packed.as_ref()?.records().last().map(|it| it.sent.upper + it.deadline);
+    let expires = submit.items.last().map(|item| item.message.expires()).or_else(packed);
+    let left = expires.map(|expires| expires - submit.stamp.moment.upper);
     (left.unwrap_or_default(), left.is_some() && submit.path == Path::All)
 }

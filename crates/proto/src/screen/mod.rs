@@ -11,7 +11,7 @@ use crate::{
         frame::{Download, Frame, Item, Run, StreamId, Submit},
     },
     operations::Operation,
-    stream::{Party, SEQ_MAX, Sieve, Status, Track},
+    stream::{Packed, Party, Record, SEQ_MAX, Sieve, Status, Track},
 };
 
 /// A frame that is passed on gets a new header and stamp, which may be longer.
@@ -77,7 +77,12 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
             && message.group.as_deref().is_none_or(|membership| is_own_group(membership, cluster))
             && (message.send_id.is_none() || message.group.is_none() && !submit.stream.track.is_safety())
     };
+    let is_sound_packed = |packed: &Packed| {
+        let is_own = |it: Record| matches!(submit.stream.from.address(it.sender), Address::Client { .. });
+        submit.items.is_empty() && !submit.stream.track.is_safety() && packed.records().all(is_own)
+    };
     submit.stream.track.exists()
+        && submit.packed.as_deref().is_none_or(is_sound_packed)
         && submit.sieve.as_ref().is_none_or(|sieve| sieve.kept.len() <= Sieve::KEPT_MAX)
         && submit.range().end.max(submit.floor.saturating_add(submit.closed)) < SEQ_MAX
         && submit.items.iter().all(is_sound_item)

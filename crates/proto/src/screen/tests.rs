@@ -163,6 +163,7 @@ impl Bench {
             closed: 0,
             skipped: 0,
             items: vec![Item { message, after: Vec::new(), large: 0 }],
+            packed: None,
             tickets: Vec::new(),
             epoch: Default::default(),
             sieve: None,

@@ -2,7 +2,10 @@
 
 use std::{collections::VecDeque, ops::Range};
 
-use super::{Epoch, Message, MessageId, Party, REJECTED_MAX, Seen, Sieve, StreamKey, Track};
+use super::{
+    Epoch, MESSAGE_OVERHEAD, Message, MessageId, Packed, Party, REJECTED_MAX, Record, Seen, Sieve, StreamKey,
+    Track,
+};
 use crate::{
     Blob, Instant, Lane, Moment, Priority, Span, Timeline,
     net::{
@@ -28,6 +31,9 @@ const DOWNLOADS_MAX: usize = 4;
 const DOWNLOAD_STALLS_AFTER: Span = Span::millis(50);
 /// From its first chunk until it is logged, a payload takes about this many times as long as its download.
 const LOGGING_FACTOR: i64 = 3;
+/// With less time left, a packed message could not wait for the run ahead of it and then for its own. To refuse it alone
+/// costs ten times what its turn in a run does, so a leader that did so would never catch up.
+const LATE_FROM: Span = Span::millis(2);
 /// So much doubt about a message's age more likely comes from a stall during a clock sample than from the link.
 const POOR_SAMPLE: Span = Span::millis(50);
 /// A link may really be that slow, so a better sample is sought for only this many times the doubt.
@@ -42,12 +48,20 @@ pub(crate) enum Arrival {
     Expired(u32),
     /// Its payload was not fetched. It would have come too late, and made those behind it late too.
     Outrun(Message),
+    /// It is packed with others, and stays here until a run has [read](Intake::packed_at) it or it is
+    /// [left to admission](Intake::leave_to_admission). Only a leader is told this.
+    Packed,
+    /// This many packed messages have too little time left to be worth unpacking. With the first, on this timeline.
+    Late { count: u32, first: Message, epoch: Epoch },
 }
 
 #[derive(Debug)]
 struct Batch {
     first: u64,
     items: VecDeque<Item>,
+    /// In place of those, until one must be pulled alone.
+    packed: Option<Box<Packed>>,
+    may_run: bool,
     timeline: Timeline,
     epoch: Epoch,
     bytes: usize,
@@ -90,12 +104,52 @@ pub(crate) struct Intake {
     listed: Vec<StreamKey>,
     /// The last few that were refused as overloaded. The latest goes last in its priority, or it would take all there is.
     refused: Vec<StreamKey>,
-    deferred: bool,
+    /// The parties whose safety messages have stood back in this pass.
+    deferred: Vec<Party>,
     /// Bytes that have come since the last check of their total.
     unchecked: usize,
 }
 
 impl Batch {
+    fn range(&self) -> Range<u64> {
+        self.first..self.first + self.packed.as_ref().map_or(self.items.len(), |it| it.count()) as u64
+    }
+
+    /// When the first message from `seq` on was sent, and its deadline.
+    fn terms_from(&self, seq: u64) -> Option<(Moment, Span)> {
+        let place = seq.saturating_sub(self.first) as usize;
+        match &self.packed {
+            Some(packed) => packed.records().nth(place).map(|it| (it.sent, it.deadline)),
+            None => self.items.get(place).map(|it| (it.message.sent, it.message.deadline)),
+        }
+    }
+
+    /// With its times on the timeline on which it is `now`.
+    fn packed_on(&self, local: Instant, now: Moment) -> Option<Packed> {
+        let mut packed = self.packed.as_deref()?.clone();
+        packed.base = now.before(self.timeline.at(local).since(packed.base));
+        Some(packed)
+    }
+
+    /// The packed messages from `seq` on that have used nearly all of their time.
+    fn late(&self, seq: u64, local: Instant, now: Moment) -> Option<Arrival> {
+        let packed = self.packed_on(local, now)?;
+        let is_late = |it: &Record| it.sent.upper + it.deadline - now.upper < LATE_FROM.min(it.deadline / 8);
+        let mut late = packed.records().skip(seq.checked_sub(self.first)? as usize).take_while(is_late);
+        let first = late.next()?.message();
+        Some(Arrival::Late { count: 1 + late.count() as u32, first, epoch: self.epoch })
+    }
+
+    /// Leaves out the messages below `seq`.
+    #[cold]
+    fn unpack_from(&mut self, seq: u64) {
+        if let Some(packed) = self.packed.take() {
+            self.items =
+                packed.records().skip(seq.saturating_sub(self.first) as usize).map(Item::from).collect();
+            self.first = self.first.max(seq);
+        }
+    }
+
     /// Its first message, moved to the timeline on which it is `now`, and that one's predecessors.
     fn pop(&mut self, local: Instant, now: Moment) -> Option<(Message, Vec<(Track, u64)>)> {
         let Item { mut message, after, .. } = self.items.pop_front()?;
@@ -126,7 +180,7 @@ impl Intake {
             flows: DirectMap::default(),
             listed: Vec::new(),
             refused: Vec::new(),
-            deferred: false,
+            deferred: Vec::new(),
             unchecked: 0,
         }
     }
@@ -189,8 +243,10 @@ impl Intake {
     /// from the frame's end all that can wait, and asks for that again. The question and its answer are fresh samples.
     pub(crate) fn turn_back_if_vague(&mut self, net: &mut Net, submit: &mut Submit) {
         let (stream, now) = (submit.stream.at_receiver(), submit.stamp.moment);
-        let Some(first) = submit.items.first().filter(|_| !stream.track.is_safety()) else { return };
-        let width = now.since(first.message.sent).width();
+        let packed = || submit.packed.as_ref().map(|packed| packed.base);
+        let first = submit.items.first().map(|item| item.message.sent).or_else(packed);
+        let Some(sent) = first.filter(|_| !stream.track.is_safety()) else { return };
+        let width = now.since(sent).width();
         if width < POOR_SAMPLE {
             return self.flows.get_mut(&stream).into_iter().for_each(|flow| flow.resampling_since = None);
         }
@@ -202,6 +258,7 @@ impl Intake {
         {
             return;
         }
+        submit.unpack();
         let since = self.flows.get(&stream).and_then(|flow| flow.resampling_since).unwrap_or(net.now());
         let (waited, left) = (net.now() - since, |it: &Message| it.expires() - now.upper);
         let held_for = |it: &Message| (it.opens() - now.lower).max(Span::ZERO);
@@ -229,15 +286,17 @@ impl Intake {
         flow.floor = flow.floor.max(submit.floor);
         flow.closed = flow.closed.max(submit.floor.saturating_add(submit.closed));
         flow.sieve = submit.sieve.take().or(flow.sieve.take());
-        let covered =
-            |batch: &Batch| batch.first <= range.start && range.end <= batch.first + batch.items.len() as u64;
+        let covered = |batch: &Batch| batch.first <= range.start && range.end <= batch.range().end;
         let mut waiting: usize = flow.batches.iter().map(|batch| batch.bytes).sum();
         let fills_gap = flow.batches.iter().all(|batch| batch.first > range.start);
         if !range.is_empty()
             && (waiting < WAITING_BYTES_MAX || fills_gap)
             && !flow.batches.iter().any(covered)
         {
-            let bytes = submit.items.iter().map(|item| item.message.bytes()).sum();
+            let bytes = match &submit.packed {
+                Some(packed) => packed.bytes().len() + packed.count() * MESSAGE_OVERHEAD,
+                None => submit.items.iter().map(|item| item.message.bytes()).sum(),
+            };
             self.unchecked += bytes;
             if waiting + bytes >= BURST_BYTES_MIN {
                 flow.burst_at = Some(net.now());
@@ -249,6 +308,8 @@ impl Intake {
                 Batch {
                     first: range.start,
                     items: submit.items.into(),
+                    packed: submit.packed,
+                    may_run: self.leader.is_some(),
                     timeline,
                     epoch: submit.epoch,
                     bytes,
@@ -340,11 +401,37 @@ impl Intake {
     /// Whether the first message that waits in this stream has over half its time left.
     pub(crate) fn is_patient(&self, stream: StreamKey, now: Instant) -> bool {
         self.flows.get(&stream).and_then(|flow| flow.batches.front()).is_some_and(|batch| {
-            let has_time = |item: &Item| {
-                item.message.expires() - batch.timeline.at(now).upper > item.message.deadline / 2
+            let has_time = |(sent, deadline): (Moment, Span)| {
+                sent.upper + deadline - batch.timeline.at(now).upper > deadline / 2
             };
-            batch.items.front().is_none_or(has_time)
+            batch.terms_from(batch.first).is_none_or(has_time)
         })
+    }
+
+    pub(crate) fn has(&self, id: MessageId) -> bool {
+        self.flows
+            .get(&id.stream)
+            .is_some_and(|flow| flow.batches.iter().any(|it| it.range().contains(&id.seq)))
+    }
+
+    /// If a run may read message `id`: the number of its frame's first, that frame, and its epoch. The frame's times are
+    /// moved to the timeline on which it is `now`.
+    pub(crate) fn packed_at(
+        &self,
+        id: MessageId,
+        local: Instant,
+        now: Moment,
+    ) -> Option<(u64, Packed, Epoch)> {
+        let batch = self.flows.get(&id.stream)?.batches.iter().find(|it| it.range().end > id.seq)?;
+        let packed = batch.packed_on(local, now).filter(|_| batch.may_run && batch.first <= id.seq)?;
+        Some((batch.first, packed, batch.epoch))
+    }
+
+    /// The frames that have any of these messages are pulled one message at a time.
+    pub(crate) fn leave_to_admission(&mut self, stream: StreamKey, range: Range<u64>) {
+        for batch in self.flows.get_mut(&stream).into_iter().flat_map(|flow| &mut flow.batches) {
+            batch.may_run &= batch.range().end <= range.start || range.end <= batch.first;
+        }
     }
 
     /// Counts what was pulled. True each time that a shard has used half of its window.
@@ -360,7 +447,13 @@ impl Intake {
 
     /// Whether a safety message has stood back for one pass over the streams, and must be pulled again.
     pub(crate) fn take_deferred(&mut self) -> bool {
-        std::mem::take(&mut self.deferred)
+        self.deferred.drain(..).count() > 0
+    }
+
+    /// Whether one of this party's has, so that its predecessors must be pulled now or be superseded.
+    #[inline]
+    pub(crate) fn has_deferred(&self, party: Party) -> bool {
+        self.deferred.contains(&party)
     }
 
     /// Message `id`, if it is here and its turn has come. `next` gives the first unseen on each track.
@@ -376,7 +469,7 @@ impl Intake {
             while batch.first < id.seq && batch.items.pop_front().is_some() {
                 batch.first += 1;
             }
-            if !batch.items.is_empty() {
+            if batch.range().end > id.seq {
                 break;
             }
             flow.batches.pop_front();
@@ -389,9 +482,23 @@ impl Intake {
             (flow.listed, flow.missing) = (false, None);
             return None;
         };
-        let item = &mut batch.items[0];
-        item.after.retain(|&(track, seq)| seq >= next(track));
-        let awaited = item.after.iter().find(|(track, _)| track.is_safety() || !id.stream.track.is_safety());
+        if let Some(late) = batch
+            .packed
+            .as_ref()
+            .filter(|_| self.leader.is_some())
+            .and_then(|_| batch.late(id.seq, net.now(), now))
+        {
+            return Some(late);
+        } else if batch.packed.is_some() && !batch.may_run {
+            batch.unpack_from(id.seq);
+        }
+        let record =
+            batch.packed.as_ref().and_then(|it| it.records().nth(id.seq.checked_sub(batch.first)? as usize));
+        let (packed, mut after) = (record.map(|_| Arrival::Packed), Vec::new());
+        after.extend(record.iter().flat_map(Record::after));
+        let after = batch.items.front_mut().map_or(&mut after, |item| &mut item.after);
+        after.retain(|&(track, seq)| seq >= next(track));
+        let awaited = after.iter().find(|(track, _)| track.is_safety() || !id.stream.track.is_safety());
         let missing = match awaited {
             _ if batch.first > id.seq => Some((id.stream.track, id.seq..batch.first)),
             Some(&(track, _)) => Some((track, next(track)..u64::MAX)),
@@ -414,12 +521,17 @@ impl Intake {
                 }
                 other => *other = Some((track, wanted, net.now() + net.step.tick / 4)),
             }
-            return None;
+            // The same run may take its predecessor.
+            return packed;
         }
         flow.missing = None;
+        if packed.is_some() {
+            return packed;
+        }
+        let item = &batch.items[0];
         // Its predecessors may be here already, on a stream that is pulled later.
         if !item.after.is_empty() && flow.deferred.replace(id.seq) != Some(id.seq) {
-            self.deferred = true;
+            self.deferred.push(id.stream.party);
             return None;
         }
         if item.large > 0 {

@@ -20,7 +20,7 @@ pub(crate) mod throttle;
 
 pub(crate) use crate::timeouts::SHORT_DEADLINE_MAX;
 pub use crate::wire::Status;
-pub(crate) use crate::wire::{Epoch, Epochs, Seen, Sieve};
+pub(crate) use crate::wire::{Cursor, Epoch, Epochs, PACKED_MIN, Packed, Record, Seen, Sieve};
 pub(crate) use crate::wire::{
     INLINE_BYTES_MAX, MEMORY_SHARE, MESSAGE_OVERHEAD, Message, MessageId, Party, REJECTED_MAX, SEQ_MAX,
     StreamKey, Track, local_part,

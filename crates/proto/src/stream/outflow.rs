@@ -4,6 +4,7 @@
 //! settled ones behind it in memory. It is never sent again, only asked about.
 
 mod overdue;
+mod tail;
 
 use std::{
     cmp::Reverse,
@@ -13,15 +14,15 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
+pub(super) use self::tail::Tail;
 use super::{
-    Epoch, INLINE_BYTES_MAX, Message, MessageId, Party, Room, Share, Sieve, StreamKey, Track,
-    throttle::Throttle,
+    Epoch, INLINE_BYTES_MAX, Message, Party, Room, Share, Sieve, StreamKey, Track, throttle::Throttle,
 };
 use crate::{
-    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket,
-    cache::{fetch_back, rewind},
+    Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime,
+    cache::{Prefetch, fetch, fetch_back, rewind},
     meter,
-    net::SendBy,
+    net::{SendBy, Step},
     tables::journal::{shrink, shrink_queue},
 };
 
@@ -40,6 +41,10 @@ const JAM_CLEARS_WITHIN: Span = Span::millis(500);
 const ASIDE_AFTER: Span = Span::secs(1);
 const ASIDE_FREES_MIN: usize = 16 << 10;
 const ASIDE_SLICE: u64 = 4096;
+/// A long stream's messages have gone cold by the time that they are answered.
+const FINISHED_AHEAD: usize = 8;
+/// A stream that sends this many at once is busy for a tick.
+const BUSY_MESSAGES: u64 = 64;
 /// A stream is stalled once so many tries in a row have had no answer.
 const STALLED_TRIES: u32 = 2;
 /// Fewer outcomes than this are not worth a frame to have their receiver forget them.
@@ -126,6 +131,8 @@ pub(super) struct Outflow {
     flights: VecDeque<Flight>,
     /// Of `flights`.
     bytes: usize,
+    /// The messages after those, which no cursor has reached.
+    pub tail: Option<Box<Tail>>,
     stragglers: Option<Box<Stragglers>>,
     /// Only while it has many messages.
     blocks: Option<Box<overdue::Blocks>>,
@@ -161,6 +168,10 @@ pub(super) struct Outflow {
     pub throttle: Option<Box<Throttle>>,
     pub send_by: SendBy,
     pub listed: bool,
+    /// Of the most urgent that has been published since it last sent.
+    pub wanted_by: UpperTime,
+    /// It has lately sent many messages at once.
+    pub busy_until: Instant,
     /// No open flight's outcome is overdue before this.
     review_at: LowerTime,
     /// When an overdue one must be reported, and the exact alarm for that.
@@ -187,6 +198,7 @@ impl Outflow {
             base,
             flights: VecDeque::new(),
             bytes: 0,
+            tail: None,
             stragglers: None,
             blocks: None,
             floor: 0,
@@ -210,6 +222,8 @@ impl Outflow {
             throttle: None,
             send_by: SendBy::NONE,
             listed: false,
+            wanted_by: UpperTime::NEVER,
+            busy_until: Instant::LONG_AGO,
             review_at: LowerTime::NEVER,
             give_up_at: LowerTime::NEVER,
             alarm_at: Instant::NEVER,
@@ -245,6 +259,11 @@ impl Outflow {
     /// The lowest number that it has, or else its end.
     pub(super) fn first(&self) -> u64 {
         self.stragglers().aside.first_key_value().map_or(self.base, |(&seq, _)| seq)
+    }
+
+    /// How many have been published and have not left.
+    pub(super) fn unsent(&self) -> u64 {
+        self.published.saturating_sub(self.sent) + self.tail.as_ref().map_or(0, |tail| tail.unsent)
     }
 
     pub(super) fn is_empty(&self) -> bool {
@@ -303,7 +322,7 @@ impl Outflow {
 
     /// Leaves out those set aside.
     #[inline]
-    pub(super) fn range(&self, range: Range<u64>) -> impl Iterator<Item = &Flight> {
+    pub(super) fn range(&self, range: Range<u64>) -> impl Iterator<Item = &Flight> + Clone {
         (range.start.max(self.base)..range.end).map_while(|seq| self.flights.get((seq - self.base) as usize))
     }
 
@@ -341,21 +360,31 @@ impl Outflow {
         self.flight(seq).expect("it is still here")
     }
 
-    /// Notes a final outcome that its sender has been told. Most come in order, and only move the cursors.
+    /// Finishes the first messages below `end` in one pass, as long as `settle` takes them. Gives the number after those.
     #[inline]
-    pub(super) fn finish(&mut self, id: MessageId, room: &mut Room, settings: &Settings) {
-        let is_next = |first: &mut Flight| id.seq == self.base && first.told == Told::Nothing;
-        let Some(flight) = self.flights.pop_front_if(is_next) else {
-            self.mark(id.seq, Told::Final, settings);
-            return;
-        };
-        if (self.unanswered..self.sent).contains(&id.seq) {
-            self.bytes_in_flight = self.bytes_in_flight.saturating_sub(flight.message.window_bytes());
+    pub(super) fn finish_first(
+        &mut self,
+        stream: StreamKey,
+        end: u64,
+        room: &mut Room,
+        mut settle: impl FnMut(u64, &Flight) -> bool,
+    ) -> u64 {
+        let (mut seq, mut landed) = (self.base, 0);
+        while seq < end
+            && let Some(flight) = self.flights.pop_front_if(|it| it.told == Told::Nothing && settle(seq, it))
+        {
+            self.flights.get(2 * FINISHED_AHEAD).into_iter().for_each(fetch);
+            self.flights.get(FINISHED_AHEAD).into_iter().for_each(|it| it.message.payload.prefetch());
+            landed +=
+                if (self.unanswered..self.sent).contains(&seq) { flight.message.window_bytes() } else { 0 };
+            self.bytes -= flight.message.bytes();
+            flight.give_back(stream, room);
+            seq += 1;
         }
-        self.bytes -= flight.message.bytes();
-        self.unsieved += 1;
-        self.raise_cursors(id.seq + 1);
-        flight.give_back(id.stream, room);
+        self.bytes_in_flight = self.bytes_in_flight.saturating_sub(landed);
+        self.unsieved += seq - self.base;
+        self.raise_cursors(seq);
+        seq
     }
 
     /// When something may next have to be asked about or reported.
@@ -380,6 +409,7 @@ impl Outflow {
     /// The latest unanswered message from this sender to this target.
     pub(super) fn latest(&mut self, channel: (u32, u32)) -> Option<u64> {
         self.index_until(self.end());
+        self.index_tail();
         self.latest.get(&channel).copied().filter(|&seq| seq >= self.unanswered)
     }
 
@@ -477,6 +507,14 @@ impl Outflow {
         asks
     }
 
+    /// This many have left at once, and with them all that may.
+    pub(super) fn note_sent(&mut self, step: Step, count: u64) {
+        self.wanted_by = UpperTime::NEVER;
+        if count >= BUSY_MESSAGES {
+            self.busy_until = step.now + step.tick;
+        }
+    }
+
     /// Takes everything unanswered to be lost.
     pub(super) fn rewind(&mut self) {
         self.once_sent = self.once_sent.max(self.sent);
@@ -489,10 +527,12 @@ impl Outflow {
         if self.has_stragglers() {
             self.free_stragglers(stream, room, now);
         }
-        let open = (self.end() - self.unanswered) as usize;
+        if self.unanswered == self.end() {
+            self.resend_at = Instant::NEVER;
+        }
+        let open = (self.next() - self.unanswered) as usize;
         if open == 0 {
             self.latest.clear();
-            self.resend_at = Instant::NEVER;
         } else if self.latest.len() > 2 * open + 64 {
             self.latest.retain(|_, seq| *seq >= self.unanswered);
         }
@@ -591,7 +631,7 @@ impl Outflow {
     /// Whether no frame may follow soon, and the receiver would keep much, or keep it for long.
     pub(super) fn owes_floor(&self, track: Track) -> bool {
         let unsaid = self.floor - self.floor_said;
-        self.flights.is_empty() && unsaid >= if track.is_long() { 1 } else { OUTCOMES_LEFT_MAX }
+        self.base == self.next() && unsaid >= if track.is_long() { 1 } else { OUTCOMES_LEFT_MAX }
     }
 
     fn move_cursors(&mut self) {

@@ -39,24 +39,50 @@ impl Poster<'_> {
         asker: Option<Address>,
     ) -> Result<Posting, Reason> {
         let message = self.message(letter, terms)?;
-        let stream = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
-        let stream = self.outbound.clear_stream(stream, &message);
-        self.outbound.make_room(
-            stream,
-            &message,
-            asker == Some(letter.to),
-            self.at.upper,
-            &self.cluster.settings,
-        )?;
-        self.outbound.book_report(stream, &message, &self.cluster.settings)?;
+        let stream = self.stream_for(letter.to, Track::for_letter(letter, terms), &message, terms, asker)?;
+        Ok(Posting { stream, message })
+    }
+
+    /// Likewise, but takes the payload out of the letter unless it is refused. To share one costs two locked instructions.
+    #[inline]
+    pub(crate) fn take(&mut self, letter: &mut Letter, terms: &Terms) -> Result<Posting, Reason> {
+        let (mut message, track) = (self.without_payload(letter, terms)?, Track::for_letter(letter, terms));
+        message.payload = std::mem::take(&mut letter.payload);
+        match self.stream_for(letter.to, track, &message, terms, None) {
+            Ok(stream) => Ok(Posting { stream, message }),
+            Err(reason) => {
+                letter.payload = message.payload;
+                Err(reason)
+            }
+        }
+    }
+
+    #[inline]
+    fn stream_for(
+        &mut self,
+        to: Address,
+        track: Track,
+        message: &Message,
+        terms: &Terms,
+        asker: Option<Address>,
+    ) -> Result<StreamKey, Reason> {
+        let stream = self.outbound.clear_stream(StreamKey { party: self.party(to)?, track }, message);
+        self.outbound.make_room(stream, message, asker == Some(to), self.at.upper, &self.cluster.settings)?;
+        self.outbound.book_report(stream, message, &self.cluster.settings)?;
         if terms.unbatched && !stream.track.is_safety() {
             self.outbound.urge(stream);
         }
-        Ok(Posting { stream, message })
+        Ok(stream)
     }
 
     /// A letter as a message, which is on no stream yet.
     pub(crate) fn message(&self, letter: &Letter, terms: &Terms) -> Result<Message, Reason> {
+        self.without_payload(letter, terms)
+            .map(|message| Message { payload: letter.payload.clone(), ..message })
+    }
+
+    #[inline]
+    fn without_payload(&self, letter: &Letter, terms: &Terms) -> Result<Message, Reason> {
         check_terms(letter, terms, self.cluster.settings.tick)?;
         let backdate = terms.backdate.max(Span::ZERO);
         let life = if let Address::Endpoint(_) = letter.to { backdate + COMMAND_LIFE_MAX } else { HORIZON };
@@ -67,7 +93,7 @@ impl Poster<'_> {
             sender: local_part(self.from),
             target: local_part(letter.to),
             kind: letter.kind,
-            payload: letter.payload.clone(),
+            payload: Default::default(),
             sent: self.at.before(Age { least: backdate, most: backdate }),
             deadline: terms.deadline.min(life),
             release: terms.release,
@@ -109,6 +135,7 @@ impl Poster<'_> {
         letters.iter().zip(memberships).enumerate().map(post).collect()
     }
 
+    #[inline]
     fn party(&self, to: Address) -> Result<Party, Reason> {
         match (to, self.from) {
             (Address::Actor(actor), _) if self.cluster.shard(actor.shard).is_some() => {
@@ -126,6 +153,7 @@ impl Poster<'_> {
 }
 
 /// Refuses what no receiver could take, whatever its load.
+#[inline]
 pub(crate) fn check_terms(letter: &Letter, terms: &Terms, tick: Span) -> Result<(), Reason> {
     let safety = terms.priority == Priority::Safety;
     let marked = if let Address::Endpoint(_) = letter.to { MARK_BYTES_MAX } else { 0 };

@@ -99,8 +99,10 @@ impl ReportBook {
     }
 
     /// A send has settled.
+    #[inline]
     pub(super) fn cancel(&mut self, settings: &Settings, deadline: Span, expires: UpperTime) {
-        if deadline <= BOOKED_DEADLINE_MAX
+        if self.total > 0
+            && deadline <= BOOKED_DEADLINE_MAX
             && let Some(count) = self.slots.get_mut(self.place(slot(settings.report_bound, expires)))
             && *count > 0
         {

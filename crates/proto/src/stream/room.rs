@@ -11,6 +11,8 @@ use crate::Priority;
 
 /// Until this much is held, nobody is asked who holds it.
 const UNCOUNTED_MAX: usize = 2 << 20;
+/// At a sender, nor until this part of its memory is.
+const UNCOUNTED_ONE_IN: usize = 32;
 /// A message's three owners may together hold this many times what is free. One pair alone gets 8/11 of a share.
 const GREED_MAX: usize = 8;
 /// However small they are, a shard holds no more accepted messages. Its tables would take too long to grow.
@@ -65,6 +67,10 @@ pub(crate) fn within_limits(mut held: [usize; 4], limit: impl Fn(usize) -> usize
     held
 }
 
+fn uncounted_at_sender(memory: usize) -> usize {
+    UNCOUNTED_MAX.max(memory / UNCOUNTED_ONE_IN)
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Room {
     /// By each priority together with those below it.
@@ -105,16 +111,42 @@ impl Room {
 
     /// Says whether its owners were charged, which [`give_back`](Self::give_back) must be told.
     pub(crate) fn take(&mut self, share: Share) -> bool {
+        self.take_beyond(UNCOUNTED_MAX, share)
+    }
+
+    /// Likewise at a sender, whose busy streams hold several megabytes for a few milliseconds each.
+    #[inline]
+    pub(crate) fn take_sent(&mut self, memory: usize, share: Share) -> bool {
+        self.take_beyond(uncounted_at_sender(memory), share)
+    }
+
+    /// Takes this much at a sender, unless its owners would have to be charged.
+    #[inline]
+    pub(crate) fn take_uncharged(&mut self, memory: usize, priority: Priority, bytes: usize) -> bool {
+        let fits = self.held() + bytes <= uncounted_at_sender(memory);
+        if fits {
+            self.held[..=priority as usize].iter_mut().for_each(|held| *held += bytes);
+        }
+        fits
+    }
+
+    pub(crate) fn give_back_uncharged(&mut self, priority: Priority, bytes: usize) {
+        self.held[..=priority as usize].iter_mut().for_each(|held| *held -= bytes);
+    }
+
+    #[inline]
+    fn take_beyond(&mut self, uncounted: usize, share: Share) -> bool {
         let share = self.counted(share);
         self.held.iter_mut().zip(share.by_level()).for_each(|(held, bytes)| *held += bytes);
-        let charged = self.held() > UNCOUNTED_MAX;
+        let charged = self.held() > uncounted;
         if charged {
-            share
-                .owners()
-                .into_iter()
-                .for_each(|owner| *self.owners.entry(owner).or_default() += share.bytes);
+            self.charge(share);
         }
         charged
+    }
+
+    fn charge(&mut self, share: Share) {
+        share.owners().into_iter().for_each(|owner| *self.owners.entry(owner).or_default() += share.bytes);
     }
 
     #[inline]

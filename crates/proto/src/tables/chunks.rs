@@ -27,6 +27,11 @@ struct Rest<T> {
     tail: Vec<T>,
 }
 
+pub(crate) enum Popped<T> {
+    One(T),
+    Chunk(Arc<Vec<T>>),
+}
+
 impl<T> Default for Chunks<T> {
     fn default() -> Self {
         Self { head: VecDeque::new(), rest: None }
@@ -48,16 +53,26 @@ impl<T> Chunks<T> {
 
     #[inline]
     pub(crate) fn get(&self, at: usize) -> Option<&T> {
-        self.head.get(at).or_else(|| self.get_in_rest(at - self.head.len()))
+        self.head.get(at).or_else(|| self.run_in_rest(at - self.head.len())?.first())
     }
 
     #[inline(never)]
-    fn get_in_rest(&self, at: usize) -> Option<&T> {
+    fn run_in_rest(&self, at: usize) -> Option<&[T]> {
         let rest = self.rest.as_ref()?;
         match rest.middle.get(at / CHUNK) {
-            Some(chunk) => chunk.get(at % CHUNK),
-            None => rest.tail.get(at - rest.middle.len() * CHUNK),
+            Some(chunk) => chunk.get(at % CHUNK..),
+            None => rest.tail.get(at - rest.middle.len() * CHUNK..),
         }
+    }
+
+    /// The item at this place, and some that lie next to it in memory.
+    #[inline]
+    pub(crate) fn run(&self, at: usize) -> &[T] {
+        let Some(at) = at.checked_sub(self.head.len()) else {
+            let (front, back) = self.head.as_slices();
+            return if at < front.len() { &front[at..] } else { &back[at - front.len()..] };
+        };
+        self.run_in_rest(at).unwrap_or_default()
     }
 
     pub(crate) fn range(&self, range: Range<usize>) -> impl Iterator<Item = &T> {
@@ -102,6 +117,21 @@ impl<T: Clone> Chunks<T> {
         self.run_mut(at).first_mut()
     }
 
+    /// Whole chunks of these copies share one allocation.
+    pub(crate) fn push_copies(&mut self, item: &T, mut count: usize) {
+        let mut shared = None;
+        while count > 0 {
+            if let Some(rest) = self.rest.as_mut().filter(|rest| rest.tail.is_empty() && count >= CHUNK) {
+                rest.middle
+                    .push_back(shared.get_or_insert_with(|| Arc::new(vec![item.clone(); CHUNK])).clone());
+                count -= CHUNK;
+            } else {
+                self.push_back(item.clone());
+                count -= 1;
+            }
+        }
+    }
+
     #[inline(never)]
     fn refill_head(&mut self) {
         let Some(rest) = &mut self.rest else { return };
@@ -121,11 +151,11 @@ impl<T: Clone> Chunks<T> {
             let (front, back) = self.head.as_mut_slices();
             return if at < front.len() { &mut front[at..] } else { &mut back[at - front.len()..] };
         };
-        self.run_in_rest(at).unwrap_or_default()
+        self.run_in_rest_mut(at).unwrap_or_default()
     }
 
     #[inline(never)]
-    fn run_in_rest(&mut self, at: usize) -> Option<&mut [T]> {
+    fn run_in_rest_mut(&mut self, at: usize) -> Option<&mut [T]> {
         let rest = self.rest.as_mut()?;
         let in_middle = rest.middle.len() * CHUNK;
         match rest.middle.get_mut(at / CHUNK) {
@@ -134,17 +164,32 @@ impl<T: Clone> Chunks<T> {
         }
     }
 
-    /// Takes the first items, as long as they are `wanted`.
+    /// Takes the first items, as long as they are `wanted`, which is told each one's place. Gives their number.
     #[inline]
-    pub(crate) fn pop_front_while(&mut self, mut wanted: impl FnMut(&T) -> bool, mut take: impl FnMut(T)) {
-        while let Some(item) = self.head.pop_front_if(|item| wanted(item)) {
-            take(item);
-            match (self.head.is_empty(), &self.rest) {
-                (true, Some(_)) => self.refill_head(),
+    pub(crate) fn pop_front_while(
+        &mut self,
+        wanted: impl Fn(usize, &T) -> bool,
+        mut take: impl FnMut(Popped<T>),
+    ) -> usize {
+        let mut count = 0;
+        while let Some(item) = self.head.pop_front_if(|item| wanted(count, item)) {
+            take(Popped::One(item));
+            count += 1;
+            match (self.head.is_empty(), &mut self.rest) {
+                (true, Some(rest)) => {
+                    let is_wanted =
+                        |first, chunk: &[T]| (first..).zip(chunk).all(|(at, item)| wanted(at, item));
+                    while let Some(chunk) = rest.middle.pop_front_if(|chunk| is_wanted(count, chunk)) {
+                        take(Popped::Chunk(chunk));
+                        count += CHUNK;
+                    }
+                    self.refill_head();
+                }
                 (true, None) => rewind(&mut self.head),
                 (false, _) => {}
             }
         }
+        count
     }
 
     pub(crate) fn pop_back(&mut self) -> Option<T> {
@@ -198,13 +243,17 @@ mod tests {
             for (step, count) in steps {
                 for item in 0..count {
                     match step {
+                        0 if item == 0 => _ = (chunks.push_copies(&count, count), plain.extend(vec![count; count])),
                         0 | 1 => _ = (chunks.push_back(item), plain.push_back(item)),
                         2 => _ = (chunks.push_front(item), plain.push_front(item)),
                         3 => {
-                            let (mut left, mut taken) = (item % 5, Vec::new());
-                            let wanted = |_: &_| left.checked_sub(1).map(|less| left = less).is_some();
-                            chunks.pop_front_while(wanted, |item| taken.push(item));
-                            prop_assert!(plain.drain(..plain.len().min(item % 5)).eq(taken));
+                            let (most, mut taken) = (if item == 100 { count } else { item % 5 }, Vec::new());
+                            let popped = chunks.pop_front_while(|at, _| at < most, |popped| match popped {
+                                Popped::One(item) => taken.push(item),
+                                Popped::Chunk(items) => taken.extend(&*items),
+                            });
+                            prop_assert_eq!(popped, taken.len());
+                            prop_assert!(plain.drain(..plain.len().min(most)).eq(taken));
                         }
                         4 => prop_assert_eq!(chunks.pop_back(), plain.pop_back()),
                         _ => prop_assert_eq!(

@@ -6,13 +6,14 @@
 use std::{
     collections::{BTreeMap, VecDeque},
     ops::Range,
+    sync::Arc,
 };
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::{
-    chunks::Chunks,
+    chunks::{Chunks, Popped},
     direct::{DirectMap, Numbered},
     journal::{Journal, Journaled, counted, shrink_queue},
 };
@@ -101,9 +102,13 @@ impl<T> Window<T> {
     #[inline]
     pub(crate) fn visit(&self, range: Range<u64>, mut visit: impl FnMut(u64, &T)) {
         let mut from = range.start;
-        while let Some(seq) = self.next_from(from).filter(|&seq| seq < range.end) {
-            visit(seq, self.get(seq).expect("it has that number"));
-            from = seq + 1;
+        while let Some(first) = self.next_from(from).filter(|&seq| seq < range.end) {
+            let items = match first.checked_sub(self.base) {
+                Some(at) => self.items.run(at as usize),
+                None => std::slice::from_ref(self.aside.get(&first).expect("it has that number")),
+            };
+            (first..range.end).zip(items).for_each(|(seq, item)| visit(seq, item));
+            from = first + items.len() as u64;
         }
     }
 
@@ -130,6 +135,7 @@ enum Change {
     Pushed { count: usize },
     Replaced { first: u64, count: usize },
     Popped { count: usize },
+    PoppedChunk,
     Rebased(u64),
     SetAside(u64),
     DroppedAside(u64),
@@ -144,11 +150,15 @@ pub(crate) struct Windows<K, T> {
     /// The items that the journal's changes have replaced or popped, in that order.
     #[serde(skip)]
     displaced: VecDeque<T>,
+    /// Likewise the chunks that they have popped whole.
+    #[serde(skip)]
+    displaced_chunks: VecDeque<Arc<Vec<T>>>,
 }
 
 impl<K, T> Default for Windows<K, T> {
     fn default() -> Self {
-        Self { windows: DirectMap::default(), journal: Journal::default(), displaced: VecDeque::new() }
+        let (displaced, displaced_chunks) = Default::default();
+        Self { windows: DirectMap::default(), journal: Journal::default(), displaced, displaced_chunks }
     }
 }
 
@@ -170,8 +180,9 @@ impl<K: Numbered, T: Clone> Windows<K, T> {
 
     #[inline]
     pub(crate) fn edit(&mut self, index: u64, key: K) -> Editor<'_, K, T> {
-        let Self { windows, journal, displaced } = self;
-        Editor { window: windows.get_or_insert_with(key, Window::default), journal, displaced, index, key }
+        let Self { windows, journal, displaced, displaced_chunks } = self;
+        let window = windows.get_or_insert_with(key, Window::default);
+        Editor { window, journal, displaced, displaced_chunks, index, key }
     }
 
     /// An absent window is the same as an empty one that starts at zero.
@@ -212,6 +223,11 @@ impl<K: Numbered, T: Clone + Prefetch> Journaled for Windows<K, T> {
                     (0..count).for_each(|_| window.items.push_front(old()));
                     window.base -= count as u64;
                 }
+                Change::PoppedChunk => {
+                    let chunk = self.displaced_chunks.pop_back().expect("it was displaced");
+                    chunk.iter().rev().for_each(|item| window.items.push_front(item.clone()));
+                    window.base -= chunk.len() as u64;
+                }
                 Change::Rebased(base) => window.base = base,
                 Change::SetAside(seq) => drop(window.aside.remove(&seq)),
                 Change::DroppedAside(seq) => drop(window.aside.insert(seq, old())),
@@ -227,6 +243,7 @@ impl<K: Numbered, T: Clone + Prefetch> Journaled for Windows<K, T> {
         self.journal.commit(index, |(_, change)| match change {
             Change::Replaced { count, .. } | Change::Popped { count } => gone += count,
             Change::DroppedAside(_) => gone += 1,
+            Change::PoppedChunk => drop(self.displaced_chunks.pop_front()),
             Change::Pushed { .. } | Change::Rebased(_) | Change::SetAside(_) => {}
         });
         if gone > 0 {
@@ -242,6 +259,7 @@ pub(crate) struct Editor<'a, K, T> {
     window: &'a mut Window<T>,
     journal: &'a mut Journal<(K, Change)>,
     displaced: &'a mut VecDeque<T>,
+    displaced_chunks: &'a mut VecDeque<Arc<Vec<T>>>,
     index: u64,
     key: K,
 }
@@ -257,18 +275,30 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     /// Gives the new item's number.
     #[inline]
     pub(crate) fn push(&mut self, item: T) -> u64 {
-        meter::add(1);
+        self.note_pushes(1);
+        self.window.items.push_back(item);
+        self.window.end() - 1
+    }
+
+    pub(crate) fn push_copies(&mut self, item: &T, count: usize) {
+        if count > 0 {
+            self.note_pushes(count);
+            self.window.items.push_copies(item, count);
+        }
+    }
+
+    #[inline]
+    fn note_pushes(&mut self, count: usize) {
+        meter::add(count);
         if self.window.pushed.0 != self.index {
             self.window.pushed = (self.index, self.window.end());
         }
-        self.window.items.push_back(item);
-        self.note(Change::Pushed { count: 1 });
-        self.window.end() - 1
+        self.note(Change::Pushed { count });
     }
 
     /// Replaces the items in this range, but for those that `new` leaves alone.
     pub(crate) fn replace(&mut self, range: Range<u64>, mut new: impl FnMut(u64, &T) -> Option<T>) {
-        let Self { window, journal, displaced, index, key } = self;
+        let Self { window, journal, displaced, index, key, .. } = self;
         // Undoing an item's own entry removes it, whatever it has become.
         let older = if window.pushed.0 == *index { window.pushed.1 } else { u64::MAX };
         let mut from = range.start;
@@ -290,20 +320,25 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     }
 
     pub(crate) fn pop_while(&mut self, done: impl Fn(u64, &T) -> bool) {
-        let (base, keeps) = (self.window.base, self.journal.needs(self.index));
-        let Window { base: next, items, .. } = self.window;
-        let wanted = |item: &T| {
-            let is_done = done(*next, item);
-            *next += u64::from(is_done);
-            is_done
-        };
-        items.pop_front_while(wanted, |old| {
-            if keeps {
-                self.displaced.push_back(old);
+        let Self { window, journal, displaced, displaced_chunks, index, key } = self;
+        let (base, keeps, mut count) = (window.base, journal.needs(*index), 0);
+        let take = |popped| match popped {
+            _ if !keeps => {}
+            Popped::One(item) => {
+                displaced.push_back(item);
+                count += 1;
             }
-        });
-        if self.window.base > base {
-            self.note(Change::Popped { count: (self.window.base - base) as usize });
+            Popped::Chunk(chunk) => {
+                if count > 0 {
+                    note(journal, *index, *key, Change::Popped { count: std::mem::take(&mut count) });
+                }
+                displaced_chunks.push_back(chunk);
+                note(journal, *index, *key, Change::PoppedChunk);
+            }
+        };
+        window.base += window.items.pop_front_while(|at, item| done(base + at as u64, item), take) as u64;
+        if count > 0 {
+            self.note(Change::Popped { count });
         }
     }
 

@@ -104,6 +104,11 @@ impl Track {
         self.0.into()
     }
 
+    /// The inverse of [`number`](Self::number). It may not [exist](Self::exists).
+    pub(super) fn numbered(number: u8) -> Self {
+        Self(number)
+    }
+
     pub(crate) fn exists(self) -> bool {
         self.0 < Self::ASIDE || self.0 < Self::END && !self.is_safety()
     }

@@ -69,6 +69,7 @@ mod restore;
 mod reused_numbers;
 mod room;
 mod ruled_backlogs;
+mod runs;
 mod safety;
 mod saves;
 mod schedule;

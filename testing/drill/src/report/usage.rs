@@ -32,6 +32,7 @@ impl Counts {
             ("clock_contradictions", counters.clock_contradictions),
             ("abandoned_jobs", counters.abandoned_jobs),
             ("ran_at_once", counters.ran_at_once),
+            ("ran_in_runs", counters.ran_in_runs),
         ];
         Self {
             delivered: counters.delivered.iter().sum::<u64>() as f64,

@@ -152,7 +152,12 @@ pub(super) fn fence(cx: &mut Context<'_>, id: MessageId, between: &Message) {
 
 #[inline]
 pub(in crate::leader) fn is_fenced(state: &State, id: MessageId, message: &Message) -> bool {
-    state.fences.get(&channel(id, message)).is_some_and(|fence| id.seq < fence.below)
+    has_fence(state, id, (message.sender, message.target))
+}
+
+#[inline]
+pub(in crate::leader) fn has_fence(state: &State, id: MessageId, (sender, target): (u32, u32)) -> bool {
+    state.fences.get(&Channel { stream: id.stream, sender, target }).is_some_and(|fence| id.seq < fence.below)
 }
 
 /// Whether a message must not start, because a later safety message of its sender has gone ahead.

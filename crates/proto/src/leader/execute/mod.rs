@@ -18,6 +18,7 @@ mod late_sends;
 mod plain;
 mod redo;
 mod results;
+mod runs;
 mod spawns;
 
 pub(super) use self::{
@@ -25,6 +26,7 @@ pub(super) use self::{
     jobs::put_back_running,
     plain::{Plain, PlainMessage, PlainRun},
     results::{Lent, Returned, review_turn},
+    runs::{RunDraft, Runner, Stretch, stretches},
 };
 
 use std::sync::{Arc, atomic::AtomicU32};
@@ -48,6 +50,7 @@ pub(super) struct Executor {
     spawns: spawns::Spawns,
     pub(super) late_sends: late_sends::LateSends,
     pub(super) plain: Plain,
+    pub(super) runner: Runner,
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
     /// For the actors that turns spawn.
@@ -74,6 +77,7 @@ impl Executor {
             spawns: Default::default(),
             late_sends: Default::default(),
             plain: Plain::default(),
+            runner: Runner::default(),
             pressed_at: Instant::LONG_AGO,
             next_slot: Arc::new(first_free_slot.into()),
         }

@@ -11,9 +11,9 @@ use super::{
     plain, spawns,
 };
 use crate::{
-    Address, Instant, Letter, Part, Reason,
+    Address, Instant, Letter, Part, Reason, Span,
     cache::{AHEAD_MAX, Prefetch, fetch},
-    job::{Batch, PlannedTurn, TurnEnd},
+    job::{Batch, PlannedTurn, TurnEnd, run::Run},
     leader::{
         context::{Context, View},
         group::Participant,
@@ -128,6 +128,22 @@ impl Returned {
         self.job.number
     }
 
+    pub(in crate::leader) fn slot_of(&self, batch_actor: u16) -> u32 {
+        self.job.slots[usize::from(batch_actor)]
+    }
+
+    /// Learns from the mean time of each handler in a run.
+    pub(in crate::leader) fn observe_run(&self, cx: &mut Context, costs: &mut Costs, run: &Run) {
+        cx.host.net.load.observe_turns(run.ran);
+        for (handler, &(took, count)) in (0..).zip(&run.took).filter(|(_, it)| it.1 > 0) {
+            let turn = run.plan.turns.iter().find(|it| it.handler == handler).expect("it has run");
+            let (actor, mean) = (&self.batch.actors[usize::from(turn.batch_actor)], took / count.into());
+            if let Some(budget) = costs.observe(actor, turn.kind, mean) {
+                cx.host.handlers.observe(cx.host.net.now(), budget, mean);
+            }
+        }
+    }
+
     /// Whether each handler has returned in time.
     pub(in crate::leader) fn has_run_all(&self) -> bool {
         self.batch.turns.iter().all(|turn| matches!(turn.end, TurnEnd::Ran { .. }))
@@ -187,7 +203,7 @@ impl Bundle {
 }
 
 impl Executor {
-    /// Adds one actor's turns to the changes, if they may count.
+    /// Adds one actor's turns to the changes. False if they may not count.
     #[inline]
     pub(in crate::leader) fn compile_turns(
         &mut self,
@@ -195,7 +211,7 @@ impl Executor {
         lent: Lent,
         returned: &mut Returned,
         turns: Range<usize>,
-    ) {
+    ) -> bool {
         let Returned { job, batch, redos, bundle_bytes, unit, changes, is_crowded_out, .. } = returned;
         let (Lent { schedule, costs, outbound, rules, participant }, turns) = (lent, &batch.turns[turns]);
         let batch_actor = &mut batch.actors[turns[0].batch_actor];
@@ -223,7 +239,7 @@ impl Executor {
                 let actor = self.occupancy(unit.slot);
                 (actor.live[Part::Body as usize], actor.suspect_turns[Part::Body as usize]) =
                     (None, turns.len() as u32);
-                return;
+                return false;
             }
             costs.observe_bytes(&batch.actors[turns[0].batch_actor], turns, unit.bytes());
             if let TurnEnd::Ran { started, .. } = turns[0].end
@@ -233,6 +249,55 @@ impl Executor {
                 self.late_sends.note(cx.now, unit.slot, cx.timeline.at(started).upper, &unit.ops);
             }
             changes.add(unit, batch.turns.len(), *bundle_bytes);
+            return true;
+        }
+        false
+    }
+
+    /// All that a run's turns change, and its size, if they may all count.
+    pub(in crate::leader) fn compile_run(
+        &mut self,
+        cx: &mut Context,
+        Lent { schedule, costs, outbound, rules, participant }: Lent,
+        returned: &mut Returned,
+        run: &Run,
+    ) -> Option<(Vec<Op>, usize)> {
+        let (mut actors, mut bytes) = (0, 0);
+        for actor in returned.batch.actors.iter().filter(|it| it.ran) {
+            // An ordinary turn is ordered before a stop that it did not see, so it must have begun before it.
+            if self.actors.get(&actor.actor.slot)?.stopped_at.is_some_and(|at| at < run.ended) {
+                return None;
+            }
+            (actors, bytes) = (actors + 1, bytes + Op::OVERHEAD + actor.delta.as_ref()?.bytes());
+        }
+        self.runner.observe(run, actors, bytes);
+        let mut are_all_in = true;
+        while are_all_in && let Some(turns) = returned.next_actor() {
+            let lent = Lent { schedule, costs, outbound, rules, participant };
+            are_all_in = self.compile_turns(cx, lent, returned, turns);
+        }
+        let Changes { mut bundles, large, heavy } = std::mem::take(&mut returned.changes);
+        if !are_all_in || !large.is_empty() || !heavy.is_empty() {
+            return None;
+        }
+        let (mut ops, mut bytes) = bundles.pop().map_or_else(Default::default, |it| (it.ops, it.bytes));
+        ops.reserve(actors);
+        for state in returned.batch.actors.iter_mut().filter_map(|it| self.take_state(it, Part::Body, true)) {
+            bytes += state.bytes();
+            ops.push(state);
+        }
+        let recorded =
+            returned.batch.turns.iter().fold(Span::ZERO, |sum, it| sum + it.end.took() + it.shedding);
+        cx.host.counters.handler_time[cx.pool as usize] += run.ended - run.began - recorded;
+        Some((ops, bytes))
+    }
+
+    /// The actors that a run has not reached are as they were, and need not be loaded again.
+    pub(in crate::leader) fn keep_unrun(&mut self, returned: &mut Returned) {
+        for actor in returned.batch.actors.iter_mut().filter(|it| !it.ran) {
+            if let Some(occupancy) = self.actors.get_mut(&actor.actor.slot) {
+                occupancy.live[Part::Body as usize] = actor.live.take().map(|live| (actor.version, live));
+            }
         }
     }
 }

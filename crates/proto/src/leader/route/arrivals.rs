@@ -20,7 +20,7 @@ use crate::{
     net::frame::Stamp,
     observe::Hold,
     state::{FragmentQueue, Op},
-    stream::{Arrival, Inbound, Message, MessageId, Party, Slot, Status, StreamKey, Track},
+    stream::{Arrival, Epoch, Inbound, Message, MessageId, Party, Slot, Status, StreamKey, Track},
 };
 
 /// A stop that overtakes its sender's other messages can take a pass for each recipient.
@@ -79,6 +79,7 @@ impl Router {
         if self.is_open_to(cx, stream)
             && !self.staging.holds_stream(stream)
             && !self.has_lender(stream)
+            && !self.awaits_run(stream)
             && let Some(mut visit) = self.begin_visit(cx, stream, plain_end.is_some())
         {
             if let Some(end) = plain_end {
@@ -112,7 +113,7 @@ impl Router {
     }
 
     /// What a rule may make of a message that this stream holds up. All ahead of that one must be decided at once.
-    fn raised(&self, cx: &Context, stream: StreamKey) -> Option<Priority> {
+    pub(super) fn raised(&self, cx: &Context, stream: StreamKey) -> Option<Priority> {
         let next = |track: Track| cx.state().inbox.end(StreamKey { track, ..stream });
         self.rules.raises_any().then(|| self.intake.raised(stream, next))?
     }
@@ -143,6 +144,18 @@ impl Router {
                     self.route(cx);
                     self.reject(cx, id, visit.pass_expired(count), None, Reason::Expired, cx.now.upper);
                 }
+                Arrival::Late { count, first, epoch } => {
+                    self.hear(cx, id, epoch);
+                    forgetting::extend_horizon(cx, &self.executor, stream, first.deadline);
+                    self.route(cx);
+                    let (count, needed) = (visit.pass_expired(count), admission::refusal_needed(cx, &first));
+                    let reason = claims::too_short(cx.view(), &first);
+                    self.reject(cx, id, count, Some(&first).filter(|_| count == 1), reason, needed);
+                }
+                Arrival::Packed if self.may_run(cx, stream) => {
+                    return self.executor.runner.offer(stream, visit.end());
+                }
+                Arrival::Packed => self.intake.leave_to_admission(stream, id.seq..id.seq + 1),
                 Arrival::Outrun(message) => {
                     visit.pass(&message, false);
                     forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
@@ -150,11 +163,8 @@ impl Router {
                     self.refuse(cx, id, &message, overloaded(cx));
                 }
                 Arrival::Message { message, overtaken, epoch } => {
-                    if heard.replace(epoch) != Some(epoch)
-                        && let Some(op) = cx.state().hearing(id, epoch)
-                    {
-                        self.admit_plain_before(cx, id);
-                        self.record(cx, op);
+                    if heard.replace(epoch) != Some(epoch) {
+                        self.hear(cx, id, epoch);
                     }
                     visit.pass(&message, true);
                     forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
@@ -172,6 +182,14 @@ impl Router {
                     }
                 }
             }
+        }
+    }
+
+    /// Call it before anything is logged of a message with this epoch.
+    fn hear(&mut self, cx: &mut Context, id: MessageId, epoch: Epoch) {
+        if let Some(op) = cx.state().hearing(id, epoch) {
+            self.admit_plain_before(cx, id);
+            self.record(cx, op);
         }
     }
 

@@ -11,7 +11,6 @@ use crate::{
         execute::{Draft, PlainMessage, PlainRun, Returned},
         schedule::{Cost, PlainTimer, WorkerId},
     },
-    state::Op,
     stream::{INLINE_BYTES_MAX, Inbound, Message, MessageId},
 };
 
@@ -73,7 +72,7 @@ impl Router {
         {}
     }
 
-    fn is_clear_for(&self, cx: &Context, slot: u32, kind: Kind) -> bool {
+    pub(super) fn is_clear_for(&self, cx: &Context, slot: u32, kind: Kind) -> bool {
         self.staging.is_idle()
             && !(self.rules.names(kind) || self.holds_body(cx, slot) || self.participant.has_groups(slot))
     }
@@ -171,13 +170,7 @@ impl Router {
     /// Moves their streams past them. Their turns must follow in the same entry.
     pub(super) fn deliver_plain(&mut self, cx: &mut Context) {
         for PlainRun { stream, range, status, expires } in self.executor.plain.runs() {
-            let count = range.end - range.start;
-            cx.host.counters.delivered[stream.track.priority() as usize] += count;
-            assert_eq!(cx.state().inbox.end(stream), range.start, "a stream has moved past a plain message");
-            let weight = admission::weight(cx.state(), stream);
-            cx.log.append(Op::Answer { stream, count: count as u32, status });
-            self.admission.recount(cx.state(), stream, weight);
-            cx.log.report(stream, range, cx.outcome_needed(expires));
+            self.admission.deliver_at_once(cx, stream, range, status, expires);
         }
         cx.host.counters.ran_at_once += self.executor.plain.started().len() as u64;
         let waitlisted = self.executor.plain.started().iter().filter(|it| it.inbound.waitlisted);

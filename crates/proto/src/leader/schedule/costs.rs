@@ -15,6 +15,7 @@ use crate::{
 
 /// The runtime's own share of a turn on the worker.
 const OVERHEAD: Span = Span(400);
+const OVERHEAD_IN_RUN: Span = Span(50);
 /// For turns that declare no budget.
 const DEFAULT_BUDGET: Span = Span::micros(2);
 /// Saving a kibibyte of a type's state takes this long until it has been timed.
@@ -39,6 +40,12 @@ pub(in crate::leader) struct Cost {
 impl Cost {
     pub(super) fn excess(self) -> Span {
         Span::micros(self.excess_micros.into())
+    }
+
+    /// Its time, for a turn of a run.
+    #[inline]
+    pub(in crate::leader) fn in_run(self) -> Span {
+        self.time - OVERHEAD + OVERHEAD_IN_RUN
     }
 
     /// For a turn that shares another's save.

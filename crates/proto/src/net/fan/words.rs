@@ -109,6 +109,7 @@ impl Stops {
             closed,
             skipped,
             ref items,
+            packed: _,
             ref tickets,
             epoch,
             ref sieve,
@@ -154,7 +155,10 @@ impl Stops {
             let (stream, tickets) =
                 (StreamId { to: Party::Shard(shard), ..first.stream }, vec![first.tickets[0]; targets.len()]);
             let (items, sieve, asks) = (targets.into_iter().map(copy).collect(), None, Vec::new());
-            (shard, Submit { stream, floor, closed, skipped, items, tickets, sieve, asks, ..first })
+            (
+                shard,
+                Submit { stream, floor, closed, skipped, items, packed: None, tickets, sieve, asks, ..first },
+            )
         };
         let mut submits: Vec<_> = others.into_iter().map(whole).collect();
         submits.insert(0, (first_shard, first));
@@ -188,6 +192,7 @@ mod tests {
             closed: (shard % 2).into(),
             skipped: (shard % 3).into(),
             items: (shard..shard + 7).map(item).collect(),
+            packed: None,
             tickets: vec![Ticket(5); 7],
             epoch: Default::default(),
             sieve: None,

@@ -21,6 +21,7 @@ const LOOKED_AT_MAX: u64 = 64;
 pub(super) struct OpenGroups(FxHashMap<(u32, Ticket), u16>);
 
 impl OpenGroups {
+    #[inline]
     pub(super) fn note_sent(&mut self, message: &Message) {
         if let Some(group) = &message.group {
             let unsent = self.0.entry((message.sender, group.ticket)).or_insert(group.size);
@@ -28,6 +29,7 @@ impl OpenGroups {
         }
     }
 
+    #[inline]
     pub(super) fn note_ended(&mut self, message: &Message) {
         if let Some(group) = &message.group {
             self.0.remove(&(message.sender, group.ticket));

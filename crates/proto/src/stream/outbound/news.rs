@@ -33,6 +33,8 @@ impl Outbound {
         }
         let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
         let settle_within = net.cluster.settings.settle_within;
+        // The receiver may have forgotten a message this old, and takes it for a new one.
+        let is_forgotten = |flight: &Flight| flight.message.expired() + settle_within <= now.lower;
         let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
         let (closed, mut settled, mut refusers) = (flow.closed, false, Vec::new());
         for mut run in receipt.runs {
@@ -40,11 +42,38 @@ impl Outbound {
             let range = run.range();
             if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::Overloaded { .. }))
             {
+                flow.spill(range.end, &net.cluster.settings);
                 refused = refused.max(Some(range.end));
                 let flights = flow.numbers(range.clone()).filter_map(|seq| flow.flight(seq));
                 refusers.extend(flights.map(|flight| flight.message.target));
             }
-            for seq in flow.numbers(range.start..range.end.min(flow.published)) {
+            let (mut first, end) = (range.start, range.end.min(flow.published));
+            // Most outcomes come in order, and only move the cursors.
+            if first == flow.base && run.status.is_final() && receipt.vouched.is_none() {
+                first = flow.finish_first(stream, end, &mut self.room, |seq, flight| {
+                    let (settings, message) = (&net.cluster.settings, &flight.message);
+                    let is_news = flight.epoch == receipt.seen.epochs.at(seq) && !is_forgotten(flight);
+                    if is_news {
+                        tell(MessageId { stream, seq }, flight, &run.status);
+                        self.reports.cancel(settings, message.deadline, message.expires());
+                        self.open_groups.note_ended(message);
+                        (answered_until, settled) = (seq, true);
+                    }
+                    is_news
+                });
+                if flow.tail.is_some() {
+                    let (room, tell) =
+                        ((&mut self.room, now.lower - settle_within), |seq, flight: &Flight| {
+                            tell(MessageId { stream, seq }, flight, &run.status);
+                            (answered_until, settled) = (seq, true);
+                        });
+                    first = flow.settle_tail((stream, range.end, &run.status), room, tell);
+                }
+            }
+            if flow.end() < range.end.min(flow.next()) {
+                flow.spill(range.end, &net.cluster.settings);
+            }
+            for seq in flow.numbers(first..range.end.min(flow.published)) {
                 let flight = flow.flight_mut(seq).expect("it has that number");
                 let is_another = flight.epoch != receipt.seen.epochs.at(seq);
                 if is_another && receipt.vouched.is_some() {
@@ -62,8 +91,7 @@ impl Outbound {
                         continue;
                     }
                 }
-                // The receiver may have forgotten a message this old, and takes it for a new one.
-                let forgotten = flight.message.expired() + settle_within <= now.lower;
+                let forgotten = is_forgotten(flight);
                 let news = if status.is_final() {
                     flight.told != Told::Final
                 } else {
@@ -77,7 +105,11 @@ impl Outbound {
                         let (settings, message) = (&net.cluster.settings, &flight.message);
                         self.reports.cancel(settings, message.deadline, message.expires());
                         self.open_groups.note_ended(message);
-                        flow.finish(id, &mut self.room, settings);
+                        if seq != flow.base
+                            || flow.finish_first(stream, seq + 1, &mut self.room, |_, _| true) == seq
+                        {
+                            flow.mark(seq, Told::Final, settings);
+                        }
                         settled = true;
                     }
                 }
@@ -91,7 +123,7 @@ impl Outbound {
         }
         self.chores.note(stream, flow, self.leader.is_none());
         flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
-        let (end, answered) = (flow.end(), flow.unanswered - unanswered);
+        let (end, answered) = (flow.next(), flow.unanswered - unanswered);
         if let Some(throttle) = &mut flow.throttle {
             throttle.adjust(net.now(), end, answered, refused);
         } else if refused.is_some() && !stream.track.is_safety() {
@@ -110,6 +142,7 @@ impl Outbound {
             self.list(net.step, stream, net.step.at_once(Lane::Prompt));
         }
         if let Some(wanted) = receipt.wanted {
+            self.spill(stream, wanted.end, &net.cluster.settings);
             self.echoes.note_loss();
             net.retransmissions += 1;
             self.submit(net, stream, wanted, net.step.at_once(Lane::Prompt), Path::Leader, Vec::new());

@@ -1,0 +1,357 @@
+//! Takes packed messages from the intake as a [run](crate::leader::execute::Runner), or leaves them to admission.
+
+use super::Router;
+use crate::{
+    ActorType, Blob, Part, Span,
+    job::{
+        Batch, Crashed,
+        run::{self, MARGIN, Run, RunFrame, RunPlan, RunTurn},
+    },
+    leader::{
+        admission::{self, stops},
+        context::Context,
+        execute::{Lent, Returned, RunDraft, Stretch, stretches},
+        forgetting, link_share, owed,
+        schedule::{Cost, Queue, WorkerId},
+    },
+    meter,
+    sets::Listing,
+    state::Op,
+    stream::{Cursor, Message, MessageId, PACKED_MIN, Packed, Party, Record, Slot, Status, StreamKey, Track},
+    wire::line::DEFAULT_STOP,
+};
+
+/// A run may pass the bytes that it was planned with by this part of them, and still fits one entry.
+const EXCESS_ONE_IN: usize = 3;
+/// So many slices of arrivals get through any run.
+const SLICES_MAX: usize = 32;
+
+/// A stream, while a run is planned.
+struct Source {
+    /// Its next message, and the first that its quota has no room for.
+    next: MessageId,
+    end: u64,
+    frame: Option<OpenFrame>,
+    /// Its next message must be admitted alone, or is not here.
+    is_over: bool,
+}
+
+struct OpenFrame {
+    packed: Packed,
+    /// The number of its first record, and its own place in the plan once it has one.
+    first: u64,
+    place: Option<u16>,
+    cursor: Cursor,
+}
+
+impl Router {
+    /// Whether a stream's packed messages should wait for a run.
+    pub(super) fn may_run(&self, cx: &Context, stream: StreamKey) -> bool {
+        !self.executor.runner.is_paused(cx.host.net.now())
+            && self.schedule.is_nearly_idle()
+            && self.backlog.is_empty()
+            && !self.intake.has_deferred(stream.party)
+            && self.raised(cx, stream).is_none()
+    }
+
+    /// Whether a stream must wait for the run that is out. A stop would supersede its sender's messages there.
+    #[inline]
+    pub(super) fn awaits_run(&mut self, stream: StreamKey) -> bool {
+        if self.executor.runner.holds(stream) && self.intake.has_deferred(stream.party) {
+            self.executor.call_off_run();
+        }
+        self.executor.runner.holds(stream)
+    }
+
+    /// Gives up on a run that is slow to come back.
+    #[inline]
+    pub(super) fn watch_run(&mut self, cx: &Context) {
+        if self.executor.runner.slow_from() <= cx.host.net.now()
+            && let Some(plan) = self.executor.call_off_run()
+        {
+            self.lose_run(cx, &plan, &plan.turns);
+        }
+    }
+
+    /// For any job that is written off.
+    pub(super) fn write_off_run(&mut self, cx: &Context, job: u64) {
+        if let Some((plan, true)) = self.executor.runner.end(job) {
+            self.lose_run(cx, &plan, &plan.turns);
+        }
+    }
+
+    /// Call it after all else that could start.
+    #[inline]
+    pub(super) fn dispatch_run(&mut self, cx: &mut Context) {
+        if let Some(offers) = self.executor.runner.take_offers(cx.host.net.now()) {
+            self.take_offers(cx, offers);
+        }
+    }
+
+    #[inline(never)]
+    fn take_offers(&mut self, cx: &mut Context, offers: Vec<(StreamKey, u64)>) {
+        let (step, is_free) = (cx.host.net.step, self.schedule.is_free(WorkerId::FIRST));
+        let is_idle = self.executor.plain.is_empty() && !self.has_ready();
+        if !is_free || !is_idle || !self.schedule.is_free(WorkerId::SAFETY) {
+            // What is ahead of them must not wait for the tick.
+            let was_lazy = !is_idle && !std::mem::replace(&mut cx.urgency.eager, true);
+            cx.urgency.again_if(self.executor.runner.gives_way(step.now, step.tick) || was_lazy);
+            return;
+        }
+        let source = |(stream, end)| {
+            let next = MessageId { stream, seq: cx.state().inbox.end(stream) };
+            Source { next, end, frame: None, is_over: false }
+        };
+        let mut sources = Vec::from_iter(offers.into_iter().map(source));
+        let bytes_max = link_share::bundle_bytes(cx.view(), Part::Body);
+        let mut draft = self.executor.runner.draft(cx.view(), &self.schedule, bytes_max);
+        self.fill(cx, &mut draft, &mut sources);
+        meter::add(draft.plan.turns.len());
+        let is_barred = |it: &Source| it.is_over && self.intake.has(it.next);
+        // A few turns are not worth a job if admission must go on right behind them.
+        let turns = draft.plan.turns.len();
+        let is_too_short = turns < PACKED_MIN && (draft.is_full || sources.iter().any(is_barred));
+        for Source { next, is_over, .. } in sources {
+            let first = cx.state().inbox.end(next.stream);
+            // One that more urgent streams keep out must be accepted or refused before it is too late.
+            let is_stuck = first == next.seq
+                && (is_over || draft.is_full && !self.intake.is_patient(next.stream, step.now));
+            if is_stuck || is_too_short {
+                self.intake.leave_to_admission(next.stream, first..next.seq + 1);
+                cx.urgency.again();
+            } else if first < next.seq && draft.is_full {
+                self.intake.note_refused(next.stream);
+            }
+        }
+        self.executor.runner.end_wait();
+        if turns > 0 && !is_too_short {
+            let draft = self.executor.seat_run(cx.view(), &self.schedule, draft);
+            self.start_job(cx, draft, false);
+        }
+    }
+
+    /// Takes the streams in turn, each up to a message that waits for another's.
+    fn fill(&mut self, cx: &mut Context, draft: &mut RunDraft, sources: &mut [Source]) {
+        for source in sources.iter_mut() {
+            let priority = source.next.stream.track.priority();
+            source.is_over = !self.may_start_body(cx)
+                || priority > cx.host.net.shedder.acceptable()
+                || !cx.host.room.admits(cx.shard, priority)
+                || link_share::is_lost_on(cx, priority, 1)
+                || !self.schedule.is_open_to(cx.now.upper, priority);
+        }
+        loop {
+            let before = draft.plan.turns.len();
+            for at in 0..sources.len() {
+                while !sources[at].is_over && !draft.is_full && self.fill_from_frame(cx, draft, sources, at) {
+                }
+            }
+            if draft.plan.turns.len() == before {
+                return;
+            }
+        }
+    }
+
+    /// True if it has taken the rest of this source's frame.
+    fn fill_from_frame(
+        &mut self,
+        cx: &mut Context,
+        draft: &mut RunDraft,
+        sources: &mut [Source],
+        at: usize,
+    ) -> bool {
+        let Source { next: mut id, end, .. } = sources[at];
+        let Some(mut frame) = sources[at].frame.take().or_else(|| self.open_frame(cx, id)) else {
+            sources[at].is_over = true;
+            return false;
+        };
+        let (stream @ StreamKey { party, .. }, first) = (id.stream, id.seq);
+        let place = frame.place.unwrap_or(draft.plan.frames.len() as u16);
+        let has_hindrances = self.schedule.messages() > 0 || cx.state().fences.len() > 0;
+        // Whatever a client says, it had sent the message by now.
+        let latest = if let Party::Client(_) = party { cx.now.upper } else { crate::UpperTime::NEVER };
+        let is_whole = loop {
+            let mut cursor = frame.cursor;
+            let Some(mut record) = frame.packed.read(&mut cursor) else { break true };
+            let next = |track: Track| {
+                let stream = StreamKey { track, ..stream };
+                let source = sources.iter().find(|it| it.next.stream == stream);
+                source.map_or_else(|| cx.state().inbox.end(stream), |it| it.next.seq)
+            };
+            if record.after().any(|(track, seq)| seq >= next(track)) {
+                break false;
+            }
+            record.sent.upper = record.sent.upper.min(latest);
+            let turn = RunTurn {
+                sent: record.sent,
+                deadline: record.deadline,
+                sender: record.sender,
+                kind: record.kind,
+                end: cursor.offset() as u32,
+                length: record.payload.len() as u16,
+                frame: place,
+                place: (id.seq - frame.first) as u16,
+                batch_actor: 0,
+                handler: 0,
+            };
+            let left = turn.expires() - cx.now.upper;
+            let is_added = id.seq < end
+                && left > draft.takes() + MARGIN * 2
+                && left <= crate::HORIZON
+                && !(has_hindrances && self.is_hindered(cx, id, &record))
+                && cx.host.program.true_kind(record.kind, record.payload) == record.kind
+                && draft.add((stream, record.target), turn, || self.vet_for_run(cx, id, &record));
+            if !is_added {
+                sources[at].is_over = !draft.is_full;
+                break false;
+            }
+            (frame.cursor, id.seq) = (cursor, id.seq + 1);
+        };
+        if frame.place.is_none() && id.seq > first {
+            let (first, bytes) = (MessageId { stream, seq: frame.first }, frame.packed.bytes().clone());
+            draft.plan.frames.push(RunFrame { first, bytes });
+            frame.place = Some(place);
+        }
+        (sources[at].next, sources[at].frame) = (id, Some(frame).filter(|_| !is_whole));
+        is_whole
+    }
+
+    fn open_frame(&self, cx: &Context, id: MessageId) -> Option<OpenFrame> {
+        let (first, packed, epoch) = self.intake.packed_at(id, cx.host.net.now(), cx.now)?;
+        let cursor = packed.cursor_at((id.seq - first) as usize);
+        cx.state().hearing(id, epoch).is_none().then_some(OpenFrame { packed, first, place: None, cursor })
+    }
+
+    /// Whether a message must follow one on the schedule, or a stop has gone ahead of it.
+    fn is_hindered(&self, cx: &Context, id: MessageId, record: &Record) -> bool {
+        let &Record { sender, target: slot, .. } = record;
+        let queue = Queue::Channel { party: id.stream.party, sender, slot, part: Part::Body };
+        self.schedule.last_of(queue).is_some() || stops::has_fence(cx.state(), id, (sender, slot))
+    }
+
+    /// If this stream's messages of this kind may run at this actor now: its type, the size of its state, and their cost.
+    #[inline(never)]
+    fn vet_for_run(
+        &mut self,
+        cx: &mut Context,
+        id: MessageId,
+        record: &Record,
+    ) -> Option<(ActorType, usize, Cost)> {
+        let &Record { sender, target, kind, sent, deadline, .. } = record;
+        let payload = Blob::default();
+        let mut message = Message { sender, target, kind, payload, sent, deadline, ..Message::tombstone() };
+        // These are not what they seem, or their turns leave a record.
+        let is_special = Listing::of(kind).is_some()
+            || kind == DEFAULT_STOP
+            || owed::is_hand_over(id, &message)
+            || cx.host.rules.records(kind);
+        if is_special
+            || !self.is_clear_for(cx, target, kind)
+            || !self.executor.may_seat(cx.view(), target, kind)
+        {
+            return None;
+        }
+        let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);
+        self.route(cx);
+        let actor = cx.state().actors.get(&target)?;
+        Some((actor.actor_type, actor.saved[Part::Body as usize].len(), vetted.ok()?.cost))
+    }
+
+    pub(super) fn handle_run(&mut self, cx: &mut Context, batch: Batch, run: &Run) {
+        let may_count = self.executor.runner.end(batch.number).is_some_and(|(_, may_count)| may_count);
+        let Self { schedule, outbound, staging, executor, costs, .. } = self;
+        let Some(mut returned) = executor.take_back(cx, schedule, outbound, staging, batch, usize::MAX)
+        else {
+            return;
+        };
+        returned.observe_run(cx, costs, run);
+        let (plan, turns) = (&*run.plan, &run.plan.turns[..run.ran]);
+        if may_count && run.has_failed {
+            // The frames before its own can run again.
+            let id = plan.id_of(&plan.turns[run.ran]);
+            self.intake.leave_to_admission(id.stream, id.seq..id.seq + 1);
+            self.executor.runner.note_lost(cx.host.net.now(), cx.host.net.step.tick);
+        } else if may_count && !self.count_run(cx, &mut returned, run) {
+            self.lose_run(cx, plan, &plan.turns[..turns.len().max(1)]);
+        }
+        self.executor.keep_unrun(&mut returned);
+        let staged = self.executor.release_job(cx, &mut self.schedule, returned);
+        debug_assert!(staged.is_empty());
+        self.route(cx);
+    }
+
+    /// Logs the turns that have run, if the world still is as they assumed.
+    fn count_run(&mut self, cx: &mut Context, returned: &mut Returned, run: &Run) -> bool {
+        let (plan, turns) = (&*run.plan, &run.plan.turns[..run.ran]);
+        let is_fenced = |turn: &RunTurn| {
+            stops::has_fence(cx.state(), plan.id_of(turn), (turn.sender, returned.slot_of(turn.batch_actor)))
+        };
+        let is_named =
+            |turns: &[RunTurn]| self.rules.names(turns[0].kind) || cx.host.rules.records(turns[0].kind);
+        let stretches = stretches(plan, turns);
+        if turns.is_empty()
+            || stretches.iter().any(|it| cx.state().inbox.end(it.stream) != it.range.start)
+            || turns.chunk_by(|a, b| a.kind == b.kind).any(is_named)
+            || cx.state().fences.len() > 0 && turns.iter().any(is_fenced)
+        {
+            return false;
+        }
+        let Self { schedule, costs, outbound, rules, participant, executor, .. } = self;
+        let lent = Lent { schedule, costs, outbound, rules, participant };
+        let compiled = executor.compile_run(cx, lent, returned, run);
+        let Some((ops, bytes)) = compiled.filter(|it| it.1 <= run.bytes_max + run.bytes_max / EXCESS_ONE_IN)
+        else {
+            return false;
+        };
+        self.route(cx);
+        for &Stretch { stream, longest_deadline, .. } in &stretches {
+            forgetting::extend_horizon(cx, &self.executor, stream, longest_deadline);
+            self.route(cx);
+        }
+        cx.log.make_room(bytes + Op::OVERHEAD * stretches.len());
+        let (began, ended) = (cx.timeline.at(run.began), cx.timeline.at(run.ended));
+        let status = Status::Delivered { from: began.upper, until: ended.lower };
+        for Stretch { stream, range, expires, .. } in &stretches {
+            self.admission.deliver_at_once(cx, *stream, range.clone(), status.clone(), *expires);
+        }
+        // What a change leads to may end the entry, so all are in it first.
+        ops.into_iter().for_each(|op| cx.log.append(op));
+        self.route(cx);
+        let took = (run.ended - run.began).max(Span::ZERO);
+        for Stretch { stream, range, bytes, .. } in stretches {
+            let share = took * (range.end - range.start) as i64 / turns.len() as i64;
+            self.schedule.start_at_once(stream.track.priority(), share);
+            admission::note_taken(cx, &mut self.intake, MessageId { stream, seq: range.end }, bytes);
+        }
+        cx.host.counters.ran_in_runs += turns.len() as u64;
+        self.executor.runner.note_counted(turns.len());
+        true
+    }
+
+    /// Leaves the frames that these first turns are from to admission.
+    fn lose_run(&mut self, cx: &Context, plan: &RunPlan, turns: &[RunTurn]) {
+        for Stretch { stream, range, .. } in stretches(plan, turns) {
+            self.intake.leave_to_admission(stream, range);
+        }
+        self.executor.runner.note_lost(cx.host.net.now(), cx.host.net.step.tick);
+    }
+
+    /// If a run has crashed, admits its messages up to the one that is to blame, and names that by its item. The node
+    /// may be going down, and the next leader must not try it again.
+    pub(super) fn admit_crashed(&mut self, cx: &mut Context, crashed: &mut Crashed) {
+        let place = crashed.item.and_then(run::place_of);
+        crashed.item.take_if(|_| place.is_some());
+        let Some((plan, _)) = self.executor.runner.end(crashed.turns.number) else { return };
+        self.lose_run(cx, &plan, &plan.turns);
+        let Some(id) = place.and_then(|at| plan.turns.get(at)).map(|turn| plan.id_of(turn)) else { return };
+        for _ in 0..SLICES_MAX {
+            if cx.state().inbox.end(id.stream) <= id.seq {
+                self.admit_arrivals(cx);
+                self.admit_plain(cx);
+            }
+        }
+        if let Some(&Slot::Pending { arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) {
+            crashed.item = Some(arrival);
+        }
+    }
+}
