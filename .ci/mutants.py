@@ -24,7 +24,7 @@ BUILD = {
 
 
 def copy_sources() -> None:
-    for folder in ("crates", "testing"):
+    for folder in ("crates", "testing", "bench"):
         shutil.rmtree(COPY / folder, ignore_errors=True)
         # Plain copies get new times, so that no earlier mutant's build is reused.
         shutil.copytree(ROOT / folder, COPY / folder, copy_function=shutil.copy)
