@@ -1,7 +1,7 @@
 //! With no fault, a group is delivered or refused.
 
 use tidegate_proto::*;
-use tidegate_sim::World;
+use tidegate_sim::{Conditions, Ends, World};
 
 use crate::lab::*;
 
@@ -231,5 +231,29 @@ fn a_flood_that_comes_later_does_not_take_a_group_s_booking() {
         World::send(lab, other, flood, Together::Independent, control(400));
         lab.expect_delivered(&group);
         lab.run_for(ms(500));
+    });
+}
+
+/// The spell makes every estimate long, and is over before the last groups are sent.
+#[test]
+fn a_spell_of_delay_that_is_over_refuses_no_group() {
+    in_lab(|lab| {
+        let send = |lab: &mut Lab, deadline_ms| {
+            let letters = [0, 2, 4].map(|home| lab.note(carrier(home, 0))).to_vec();
+            lab.send_all(letters, Together::Atomic, control(deadline_ms))
+        };
+        let slow = Conditions { delay: ms(10), ..Conditions::PERFECT };
+        let all = Ends::only(lab.nodes().map(Peer::Node));
+        let spell = lab.impair(all.clone(), all, true, slow);
+        for _ in 0..8 {
+            let sent = send(lab, 600);
+            lab.expect_delivered(&sent);
+        }
+        lab.heal(spell);
+        lab.run_for(ms(100));
+        for _ in 0..3 {
+            let sent = send(lab, 40);
+            lab.expect_delivered(&sent);
+        }
     });
 }

@@ -231,34 +231,40 @@ fn so_it_does_although_the_shard_that_passes_it_on_restarts() {
     assert!(verdicts_lost > 0, "the third zone never decided");
 }
 
-/// Whenever the silenced node is the decider, one member runs again long after the first has counted.
+/// Whenever the second zone decides, one member runs again long after the first has counted.
 #[test]
 fn an_actor_hears_of_its_wide_group_s_success_after_the_last_turn() {
-    let ran_again = Arc::new(AtomicU32::new(0));
+    let ran_again = AtomicU32::new(0);
     in_lab(|lab| {
-        for silenced in (1..NODES).cycle().take(15) {
-            let (trigger, mut letters, runs) = (lab.note(planner(4, 0)), members(lab), ran_again.clone());
-            let ran = Arc::new(AtomicU32::new(0));
-            let (late, has_run) = (letters[0].clone(), ran.clone());
-            lab.script(&late, move |_, _| _ = runs.fetch_add(ran.fetch_add(1, Relaxed).min(1), Relaxed));
+        for _ in 0..15 {
+            let (trigger, mut letters) = (lab.note(planner(4, 0)), members(lab));
+            let (late, first) = (letters[0].clone(), lab.note(planner(3, 0)));
+            let [has_run, rounds] = [&late, &first].map(|letter| {
+                let runs = Arc::new(AtomicU32::new(0));
+                let counted = runs.clone();
+                lab.script(letter, move |_, _| _ = counted.fetch_add(1, Relaxed));
+                runs
+            });
             // A timer goes ahead in any era.
             let (arm, ring) = (lab.note(held()), lab.note(held()));
             lab.script(&arm, move |turn, _| {
                 turn.set_timer(0, ms(300), ms(1), ring.kind, ring.payload.clone())
             });
             lab.send(&arm, control(30));
-            letters.insert(0, lab.note(planner(3, 0)));
-            let terms = Terms { report_success: true, ..window(40, 400) };
+            letters.insert(0, first);
+            let terms = Terms { report_success: true, ..window(40, 700) };
             lab.script(&trigger, move |turn, _| _ = turn.send(letters.clone(), Together::Atomic, terms));
             lab.send(&trigger, control(30));
             assert!(lab.run_until(ms(150), |_| has_run.load(Relaxed) > 0));
-            let cut = lab.impair(Ends::only([node(silenced)]), Ends::only([node(0)]), true, Conditions::CUT);
+            let (far, near) = (Ends::only([3, 4, 5].map(node)), Ends::only([0, 1, 2].map(node)));
+            let cut = lab.impair(far, near, true, Conditions::CUT);
             lab.run_for(ms(280));
             lab.heal(cut);
             lab.run_for(ms(400));
             let (told, _, outcome) = lab.reports_to(planner(4, 0)).pop().unwrap();
             assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
             assert!(lab.turn_of(&late).unwrap().ended < told);
+            ran_again.fetch_add(u32::from(has_run.load(Relaxed) > rounds.load(Relaxed)), Relaxed);
         }
     });
     assert!(ran_again.load(Relaxed) > 0, "the verdict was never late");
@@ -306,4 +312,106 @@ fn a_wide_group_is_whole_wherever_a_zone_is_cut_off() {
         lab.run_for(ms(500));
         lab.heal(cut);
     });
+}
+
+/// Two members, for actors that [`members`] has too.
+fn send_narrow(lab: &mut Lab, sender: ClientId, second: u32, terms: Terms) -> (Vec<Letter>, Ticket) {
+    let letters = vec![lab.note(held()), lab.note(carrier(second, 0))];
+    (letters.clone(), World::send(lab, sender, letters, Together::Atomic, terms))
+}
+
+/// Its packets take 40 ms longer, so a group that has a member there waits so long for the verdict.
+fn hold_up(lab: &mut Lab, slow: u32) -> impl FnOnce(&mut Lab) + use<> {
+    let slow = Ends::only([node(slow)]);
+    let late =
+        lab.impair(slow.clone(), slow.rest(), true, Conditions { delay: ms(40), ..Conditions::PERFECT });
+    move |lab| lab.heal(late)
+}
+
+#[test]
+fn a_narrow_group_goes_ahead_of_a_wide_one_whose_turns_count_however_that_ends() {
+    for is_jammed in [false, true] {
+        in_lab(|lab| {
+            let (other, letters) = (other_sender(lab), members(lab));
+            let onward: Vec<_> = (0..4).map(|_| lab.note(planner(1, 0))).collect();
+            let by_run = onward.clone();
+            let wide = begin(lab, &letters, move |turn, run| {
+                turn.send([by_run[run as usize].clone()], Together::Independent, control(500));
+            });
+            let heal = hold_up(lab, 5);
+            let (narrow, _) = send_narrow(lab, other, 1, control(25));
+            lab.script(&narrow[1], move |_, _| assert!(!is_jammed, "jammed"));
+            lab.run_for(ms(25));
+            heal(lab);
+            lab.expect_delivered(&wide);
+            lab.run_for(ms(200));
+            let both = [narrow[0].clone(), letters[0].clone()];
+            assert_eq!(order_of(lab, &both), both[usize::from(is_jammed)..]);
+            assert_eq!(onward.iter().filter(|it| lab.turn_of(it).is_some()).count(), 1);
+        });
+    }
+}
+
+/// The narrow group comes at each moment of the wide one's round, and `fault` follows it after so many writes.
+fn race_a_narrow_group(fault: impl Fn(&mut Lab, NodeId)) {
+    let mut orders = [0; 2];
+    for seed in 1..=60 {
+        Lab::new(seed, |_| {}).run(|lab| {
+            let (other, wide) = (other_sender(lab), members(lab));
+            begin(lab, &wide, |_, _| {});
+            let heal = hold_up(lab, 5);
+            lab.run_for(Span::micros(1_500) * (seed as i64 % 5));
+            heal(lab);
+            let (narrow, _) = send_narrow(lab, other, 3, Terms { unbatched: true, ..control(300) });
+            let mut counted = crate::groups::CountedWrites::default();
+            _ = lab.run_until(ms(50), |world| counted.add(world.signs()) >= seed);
+            fault(lab, counted.last_writer);
+            lab.await_settled(Span::secs(3));
+            lab.run_for(Span::secs(1));
+            let is_first = [(0, 0), (1, 3)].map(|(at, home)| {
+                let (narrow, wide) = (lab.turn_of(&narrow[at])?, lab.turn_of(&wide[home])?);
+                let history = lab.history(carrier(home as u32, 0)).body;
+                let place = |turn: &Seen| history.iter().position(|it| it.cause == turn.cause);
+                Some(place(&narrow) < place(&wide))
+            });
+            assert_eq!(is_first[0], is_first[1], "seed {seed}");
+            is_first[0].into_iter().for_each(|it| orders[usize::from(it)] += 1);
+        });
+    }
+    assert!(orders[1] > 0, "the narrow group never went ahead: {orders:?}");
+}
+
+#[test]
+fn a_narrow_and_a_wide_group_are_whole_and_in_one_order_wherever_a_node_loses_power() {
+    race_a_narrow_group(|lab, victim| {
+        lab.cut_power(victim);
+        lab.run_for(ms(100));
+        lab.restart(victim);
+    });
+}
+
+#[test]
+fn so_they_are_wherever_a_zone_is_cut_off() {
+    race_a_narrow_group(|lab, _| {
+        let cut = lab.partition([3, 4, 5].map(node));
+        lab.run_for(ms(100));
+        lab.heal(cut);
+    });
+}
+
+/// Whenever the paused node is not the decider, the other members keep their first turns.
+#[test]
+fn a_new_leader_joins_the_round_that_is_running() {
+    let kept = AtomicU32::new(0);
+    in_lab(|lab| {
+        let (letters, runs) = (members(lab), Arc::new(AtomicU32::new(0)));
+        let counted = runs.clone();
+        let group = begin(lab, &letters, move |_, _| _ = counted.fetch_add(1, Relaxed));
+        lab.pause(node(5));
+        lab.send_stop([carrier(5, 4)]);
+        lab.expect_delivered(&group);
+        lab.resume(node(5));
+        kept.fetch_add(u32::from(runs.load(Relaxed) == 1), Relaxed);
+    });
+    assert!(kept.load(Relaxed) > 0, "each takeover cost a round");
 }

@@ -2,7 +2,7 @@
 
 use tidegate_proto::{
     Address, ClientId, LowerTime, Moment, Priority, ShardId, Span, Term, Ticket, UpperTime,
-    groups::{GroupId, GroupMembership, Joiner},
+    groups::{GroupId, GroupMembership, Joiner, Layer},
 };
 
 use super::Group;
@@ -14,6 +14,9 @@ const DECIDER: ShardId = ShardId(2);
 /// All were sent at time zero.
 pub(super) const DEADLINE: Span = Span::millis(70);
 pub(super) const RELEASE: Span = Span::millis(1);
+
+/// Where the first group is wide, its member 1 votes for so many more.
+pub(super) const EXTRAS: u16 = 14;
 
 pub(super) struct Role {
     pub group: usize,
@@ -45,9 +48,22 @@ impl Group {
         self.members().filter(move |&member| CAST[member].group == group)
     }
 
+    pub(super) fn is_wide(&self, member: usize) -> bool {
+        self.wide && CAST[member].group == 0
+    }
+
+    /// The wide group's member for the actor of this narrow group's member.
+    pub(super) fn beneath(&self, member: usize) -> Option<usize> {
+        self.members().find(|&it| it != member && self.is_wide(it) && CAST[it].actor == CAST[member].actor)
+    }
+
+    fn is_ordered(&self, member: usize) -> bool {
+        self.ordered && !self.is_wide(member)
+    }
+
     /// The member that must follow this one.
     pub(super) fn next(&self, member: usize) -> Option<usize> {
-        self.members_of(CAST[member].group).find(|&other| self.ordered && other > member)
+        self.members_of(CAST[member].group).find(|&other| self.is_ordered(member) && other > member)
     }
 
     /// Only the first group is held, so that the other may be ready before it and booked after it.
@@ -61,8 +77,8 @@ impl Group {
             ticket: Ticket(*group as u64),
             decider: DECIDER,
             index: all.clone().filter(|&other| other < member).count() as u16,
-            size: all.count() as u16,
-            ordered: self.ordered,
+            size: all.count() as u16 + if self.is_wide(member) { EXTRAS } else { 0 },
+            ordered: self.is_ordered(member),
             next: self.next(member).map(|next| ShardId(CAST[next].shard as u32)),
             deadline: DEADLINE,
             formed: None,
@@ -75,6 +91,11 @@ impl Group {
             sender: group_id(*group).from,
             priority: Priority::Control,
             cost: Span::micros(10),
+            layer: match self.is_wide(member) {
+                true if self.heavy && member == 1 => Layer::Both,
+                true => Layer::Lower,
+                false => Layer::Upper,
+            },
             sent: Moment::default(),
             opens: LowerTime(0) + self.release(member),
             expires: UpperTime(0) + DEADLINE,

@@ -5,14 +5,14 @@ use std::collections::VecDeque;
 use tidegate_proto::{
     Age, Moment, Reason, ShardId, Span, Term, UpperTime,
     groups::{
-        Action, Committed, Coordinator, Decision, Fact, Outlook, Participant, Present, Promise, Said, Status,
-        Surroundings, Word,
+        Action, Ballot, Committed, Coordinator, Decision, Fact, Outlook, Participant, Present, Promise, Said,
+        Status, Surroundings, Word,
     },
 };
 
 use super::{
     Group, Rule,
-    cast::{CAST, DEADLINE, GROUPS, MEMBERS, group_id},
+    cast::{CAST, DEADLINE, EXTRAS, GROUPS, MEMBERS, group_id},
 };
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -20,10 +20,11 @@ pub(super) enum Member {
     #[default]
     Absent,
     Waiting,
-    /// `early` is for the checker: the member before this one has run since.
+    /// `early` is for the checker: the member before this one has run since. With `ahead` it ran beside the wide group's turn.
     Provisional {
         round: u32,
         early: bool,
+        ahead: bool,
     },
     Counted {
         early: bool,
@@ -37,6 +38,8 @@ pub(super) enum Member {
 pub(super) struct Logged {
     pub members: [Member; MEMBERS],
     pub decisions: [Option<Decision>; GROUPS],
+    /// For the checker: the member counted while the other group's member for its actor had not.
+    pub counted_first: [bool; MEMBERS],
 }
 
 /// What a step of a leader means for the world.
@@ -59,10 +62,17 @@ pub(super) struct Leader {
     is_open: bool,
     /// Messages are numbered by arrival.
     arrivals: Vec<usize>,
+    pub era: u64,
+    /// The era in which this leader ran each member of the wide group.
+    redoable_in: [Option<u64>; MEMBERS],
 }
 
 /// An idle shard, unless an accepted message has run out of time.
-struct Around(Option<Promise>);
+struct Around {
+    promise: Option<Promise>,
+    /// By arrival.
+    cannot_pass: Vec<bool>,
+}
 
 impl Surroundings for Around {
     fn round_trip(&self, _: ShardId) -> Span {
@@ -81,21 +91,34 @@ impl Surroundings for Around {
         true
     }
 
-    fn outlook(&self, _: u64) -> Outlook {
-        Outlook { promises: self.0.into_iter().collect(), ..Outlook::default() }
+    fn outlook(&self, member: u64) -> Outlook {
+        let cannot_pass = self.cannot_pass[member as usize];
+        Outlook { promises: self.promise.into_iter().collect(), cannot_pass, ..Outlook::default() }
     }
 }
 
 impl Leader {
     pub(super) fn new(shard: ShardId, term: Term) -> Self {
         let (participant, coordinator) = (Participant::new(shard, term), Coordinator::new(shard, term));
-        let (committed, uncommitted, is_open, arrivals) = Default::default();
-        Self { shard, term, participant, coordinator, committed, uncommitted, is_open, arrivals }
+        let (committed, uncommitted, is_open, arrivals, era, redoable_in) = Default::default();
+        Self {
+            shard,
+            term,
+            participant,
+            coordinator,
+            committed,
+            uncommitted,
+            is_open,
+            arrivals,
+            era,
+            redoable_in,
+        }
     }
 
     /// It has this many of the uncommitted entries, and nothing that was in memory.
     pub(super) fn successor(&self, model: &Group, kept: usize, at: &Present) -> Self {
         let mut next = Self::new(self.shard, Term(self.term.0 + 1));
+        next.era = self.era;
         next.committed =
             kept.checked_sub(1).map_or(&self.committed, |last| &self.uncommitted[last].0).clone();
         next.arrivals
@@ -106,8 +129,9 @@ impl Leader {
             }
         }
         for member in next.arrivals.clone() {
-            if let Member::Provisional { round, .. } = next.committed.members[member] {
-                next.participant.handle_turn(group_id(CAST[member].group), next.number(member), round, at);
+            if let Member::Provisional { round, ahead, .. } = next.committed.members[member] {
+                let (group, number) = (group_id(CAST[member].group), next.number(member));
+                next.participant.handle_turn(group, number, round, ahead.then_some(0), at);
             }
         }
         for (group, decision) in next.committed.decisions.iter().enumerate() {
@@ -151,20 +175,27 @@ impl Leader {
         self.participant.join(model.joiner(member, self.number(member), false), at);
     }
 
-    /// Runs a member, if the participant lets it and its actor is free.
+    /// The member whose provisional turn holds this one's actor.
+    fn holder(&self, member: usize) -> Option<usize> {
+        let holds = |&other: &usize| matches!(self.latest().members[other], Member::Provisional { .. });
+        (0..MEMBERS).filter(|&it| it != member && CAST[it].actor == CAST[member].actor).find(holds)
+    }
+
+    /// Runs a member, if the participant lets it and its actor is free, or it can go ahead of the turn that holds that.
     pub(super) fn run(&mut self, model: &Group, member: usize, at: &Present) -> bool {
         let (members, group) = (self.latest().members, group_id(CAST[member].group));
-        let holds = |other: usize| {
-            CAST[other].actor == CAST[member].actor && matches!(members[other], Member::Provisional { .. })
-        };
+        let holder = self.holder(member);
+        let passed_in = holder.and_then(|it| self.redoable_in[it]);
+        let is_free = holder.is_none() || passed_in == Some(self.era) && self.participant.may_pass(group);
         let is_in_window =
             model.release(member) <= at.now.upper - UpperTime(0) && at.now.upper - UpperTime(0) < DEADLINE;
-        if members[member] != Member::Waiting || (0..MEMBERS).any(holds) || !is_in_window {
+        if members[member] != Member::Waiting || !is_free || !is_in_window {
             return false;
         }
         let Some(round) = self.participant.clearance(group, self.number(member)) else { return false };
-        self.change().members[member] = Member::Provisional { round, early: false };
-        self.participant.handle_turn(group, self.number(member), round, at);
+        self.change().members[member] = Member::Provisional { round, early: false, ahead: holder.is_some() };
+        self.redoable_in[member] = model.is_wide(member).then_some(self.era);
+        self.participant.handle_turn(group, self.number(member), round, passed_in, at);
         true
     }
 
@@ -188,9 +219,15 @@ impl Leader {
         }
     }
 
-    pub(super) fn hear(&mut self, word: Word, at: &Present) {
+    pub(super) fn hear(&mut self, model: &Group, word: Word, at: &Present) {
         match word {
-            Word::Vote(vote) => {
+            Word::Vote(mut vote) => {
+                if model.wide && (vote.group, vote.shard.0 as usize) == (group_id(0), CAST[1].shard) {
+                    vote.count += EXTRAS;
+                    if let Ballot::Yes { count, .. } = &mut vote.ballot {
+                        *count += EXTRAS;
+                    }
+                }
                 let age: Age = at.now.since(vote.sent);
                 self.coordinator.handle_vote(vote, age, at)
             }
@@ -239,7 +276,11 @@ impl Leader {
         }
         self.coordinator.advance(at);
         loop {
-            self.participant.advance(&Around(is_pressed.then_some(promise)), at);
+            let is_closed =
+                |holder: usize| model.is_wide(holder) && self.redoable_in[holder] != Some(self.era);
+            let cannot_pass =
+                self.arrivals.iter().map(|&it| self.holder(it).is_some_and(is_closed)).collect();
+            self.participant.advance(&Around { promise: is_pressed.then_some(promise), cannot_pass }, at);
             self.carry_out(model, at, effects);
             if !self.participant.is_stale() {
                 break;
@@ -274,11 +315,17 @@ impl Leader {
                     self.change().members[member] =
                         if counts { Member::Counted { early } } else { Member::Waiting };
                     if counts {
+                        let is_passed = model.is_wide(member) && self.holder(member).is_some();
+                        assert!(!is_passed, "a turn counts before one that has gone ahead of it");
+                        let beneath = model.beneath(member).map(|it| self.latest().members[it]);
+                        self.change().counted_first[member] =
+                            !matches!(beneath, Some(Member::Counted { .. }));
                         let delivered = Status::Delivered { from: at.now.upper, until: at.now.lower };
                         self.participant.leave(group_id(CAST[member].group), number, &delivered, at);
                     }
                 }
                 Action::End(number, status) => _ = self.end(self.arrivals[number as usize], &status, at),
+                Action::EndEra(era) => self.era = self.era.max(era + 1),
                 _ => {}
             }
         }

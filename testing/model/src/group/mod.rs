@@ -7,9 +7,10 @@
 //!
 //! Checked in every state, besides the components' own invariants:
 //! - if one member's turn counts, no member has failed, and each ran after all that must precede it;
+//! - if a wide and a narrow group both count, they have the same order at both actors;
 //! - no member of a group that was called accepted is refused;
 //! - if the faults end there, all members count or all fail, and every shard forgets the groups;
-//! - if there were none, no group needs a second round, and every accepted group counts.
+//! - if there were none, only a narrow group beside a wide one needs a second round, and every accepted group counts.
 
 mod cast;
 mod leader;
@@ -76,6 +77,15 @@ pub struct Group {
     /// A second group wants two of its actors
     #[arg(long)]
     rival: bool,
+    /// The first group is wide, so the second may go ahead of its turns
+    #[arg(long)]
+    wide: bool,
+    /// One of the wide group's shards does not allow that
+    #[arg(long)]
+    heavy: bool,
+    /// How often the estimates of a hop change, to or from so long that no group can be promised
+    #[arg(long, default_value_t = 0)]
+    spells: u8,
     /// How often a shard gives way to a message, which costs a round
     #[arg(long, default_value_t = 0)]
     retries: u8,
@@ -111,12 +121,13 @@ pub struct World {
     /// By shard, and then the ghost, if there is one.
     leaders: Vec<Leader>,
     ghost_of: usize,
-    /// In the order of their hashes.
-    sent: Vec<Said>,
+    /// Each with its sender's era, in the order of their hashes.
+    sent: Vec<(Said, u64)>,
     now: Span,
     accepted: [bool; GROUPS],
     faults: Spent,
     duplicates: u8,
+    spells: u8,
 }
 
 impl Model for Group {
@@ -124,8 +135,8 @@ impl Model for Group {
 
     fn start(&self) -> World {
         let leaders = (0..SHARDS as u32).map(|shard| Leader::new(ShardId(shard), Term(1))).collect();
-        let (ghost_of, sent, now, accepted, faults, duplicates) = Default::default();
-        World { leaders, ghost_of, sent, now, accepted, faults, duplicates }
+        let (ghost_of, sent, now, accepted, faults, duplicates, spells) = Default::default();
+        World { leaders, ghost_of, sent, now, accepted, faults, duplicates, spells }
     }
 
     fn step(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
@@ -155,7 +166,9 @@ impl Model for Group {
                 self.pass_time(world, next - UpperTime(0));
             }
             self.check(world)?;
-            let mut decisions = world.leaders.iter().flat_map(|it| &it.latest().decisions).flatten();
+            let judged = if self.wide { 1 } else { GROUPS };
+            let mut decisions =
+                world.leaders.iter().flat_map(|it| &it.latest().decisions[..judged]).flatten();
             ensure(!is_calm || decisions.all(|it| it.round == 0), "a round was lost with no fault")?;
         }
         for member in self.members() {
@@ -189,21 +202,24 @@ impl Group {
         is_pressed: bool,
         input: impl FnOnce(&mut Leader, &Present, &mut Effects) -> bool,
     ) -> bool {
-        let (at, mut effects) = (world.present(), Effects::default());
+        let (at, mut effects) = (world.present(leader), Effects::default());
         if !input(&mut world.leaders[leader], &at, &mut effects) {
             return false;
         }
         world.leaders[leader].work(self, &at, is_pressed, &mut effects);
         (0..GROUPS).for_each(|group| world.accepted[group] |= effects.accepted[group]);
-        world.sent.extend(effects.said);
-        world.sent.sort_by_cached_key(|said| FixedState::default().hash_one((said.to, &said.word)));
-        world.sent.dedup_by(|a, b| (a.to, &a.word) == (b.to, &b.word));
+        world.sent.extend(effects.said.into_iter().map(|said| (said, world.leaders[leader].era)));
+        world
+            .sent
+            .sort_by_cached_key(|(said, era)| (FixedState::default().hash_one((said.to, &said.word)), *era));
+        world.sent.dedup_by(|(a, _), (b, _)| (a.to, &a.word) == (b.to, &b.word));
         true
     }
 
-    fn hear(&self, world: &mut World, leader: usize, word: Word) {
+    fn hear(&self, world: &mut World, leader: usize, word: Word, era: u64) {
+        world.leaders[leader].era = world.leaders[leader].era.max(era);
         self.act(world, leader, |leader, at, _| {
-            leader.hear(word, at);
+            leader.hear(self, word, at);
             true
         });
     }
@@ -237,13 +253,13 @@ impl Group {
     fn deliver(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
         require(!world.sent.is_empty())?;
         let at = choices.pick(world.sent.len().min(u8::MAX.into()));
-        let Said { to, word, .. } = match self.duplicates > 0 && choices.rarely(6) {
+        let (Said { to, word, .. }, era) = match self.duplicates > 0 && choices.rarely(6) {
             true => spend(&mut world.duplicates, self.duplicates).map(|()| world.sent[at].clone())?,
             false => world.sent.remove(at),
         };
         let leader = self.either_leader(world, to.0 as usize, choices);
         choices.note(format_args!("leader {leader} hears {word:?}"));
-        self.hear(world, leader, word);
+        self.hear(world, leader, word, era);
         Ok(())
     }
 
@@ -252,6 +268,10 @@ impl Group {
             let shard = choices.pick(SHARDS);
             choices.note(format_args!("shard {shard} commits an entry"));
             return require(self.act(world, shard, |leader, at, effects| leader.commit(at, effects)));
+        } else if world.spells < self.spells && choices.rarely(6) {
+            choices.note(format_args!("the estimates change"));
+            world.spells += 1;
+            return Ok(());
         } else if self.held && world.now < RELEASE && choices.rarely(8) {
             choices.note(format_args!("the release comes"));
             self.pass_time(world, RELEASE + Span::micros(10));
@@ -273,7 +293,7 @@ impl Group {
             spend(&mut world.faults.takeovers, self.takeovers)?;
             let kept = choices.pick(world.leaders[shard].in_flight() + 1);
             choices.note(format_args!("shard {shard} is taken over, with {kept} of its uncommitted entries"));
-            let successor = world.leaders[shard].successor(self, kept, &world.present());
+            let successor = world.leaders[shard].successor(self, kept, &world.present(shard));
             let deposed = std::mem::replace(&mut world.leaders[shard], successor);
             if self.ghosts {
                 world.leaders.truncate(SHARDS);
@@ -318,8 +338,8 @@ impl Group {
     /// Does all that takes no time, once. False if there was nothing.
     fn do_all(&self, world: &mut World) -> bool {
         let mut did = !world.sent.is_empty();
-        for Said { to, word, .. } in std::mem::take(&mut world.sent) {
-            self.hear(world, to.0 as usize, word);
+        for (Said { to, word, .. }, era) in std::mem::take(&mut world.sent) {
+            self.hear(world, to.0 as usize, word, era);
         }
         for member in self.members() {
             did |= self.admit(world, member) | self.run(world, CAST[member].shard, member);
@@ -339,20 +359,27 @@ impl Group {
             let is_lost = has(Member::Refused) || has(Member::Absent);
             ensure(!(world.accepted[group] && is_lost), "an accepted group is refused or lost")?;
         }
+        if self.wide
+            && self.rival
+            && self.members().all(|it| matches!(world.member(it), Member::Counted { .. }))
+        {
+            let is_first = |member: usize| world.leaders[CAST[member].shard].committed.counted_first[member];
+            ensure(is_first(3) == is_first(4), "two groups have different orders at two actors")?;
+        }
         Ok(())
     }
 }
 
 impl World {
-    fn present(&self) -> Present {
+    fn present(&self, leader: usize) -> Present {
         let (now, tick) = (Moment::default() + self.now, Span::millis(10));
         Present {
             now,
             tick,
             drift_ppm: 0,
             is_strained: false,
-            link_queue: Span::ZERO,
-            era: 0,
+            link_queue: tick * i64::from(self.spells % 2),
+            era: self.leaders[leader].era,
             retry_after: tick,
         }
     }

@@ -31,6 +31,10 @@ pub(super) struct Occupancy {
     pub provisional: Option<u64>,
     /// If other turns may go ahead of that member's, the era in which it first ran.
     pub redoable_in: Option<u64>,
+    /// The same two of a wide group's member, while the turn of `provisional` has gone ahead of it.
+    pub passed: Option<(u64, Option<u64>)>,
+    /// A narrow group's member that has been told to go, and may go ahead.
+    pub passer: Option<u64>,
     /// This many more turns run one to a job, to find one that hangs.
     pub suspect_turns: [u32; 2],
     /// Its reports each need a turn that can fail alone.
@@ -121,7 +125,9 @@ impl Executor {
     pub(in crate::leader) fn open_items(&self, slot: u32) -> impl Iterator<Item = u64> {
         self.actors.get(&slot).into_iter().flat_map(|actor| {
             let job = self.jobs.iter().filter(|job| Some(job.number) == actor.job[Part::Body as usize]);
-            job.flat_map(|job| job.items.iter().copied()).chain(actor.provisional)
+            job.flat_map(|job| job.items.iter().copied())
+                .chain(actor.provisional)
+                .chain(actor.passed.map(|it| it.0))
         })
     }
 
@@ -152,9 +158,39 @@ impl Executor {
         self.actors.get(&slot).and_then(|actor| Some((actor.provisional?, actor.redoable_in)))
     }
 
-    pub(in crate::leader) fn set_holder(&mut self, slot: u32, member: Option<u64>, redoable_in: Option<u64>) {
+    /// The same, but of the wide group's member if a narrow group's has gone ahead of that.
+    pub(in crate::leader) fn lowest_holder(&self, slot: u32) -> Option<(u64, Option<u64>)> {
+        self.actors.get(&slot)?.passed.or_else(|| self.holder(slot))
+    }
+
+    /// A new leader can learn of an actor's two provisional turns in either order.
+    pub(in crate::leader) fn add_holder(
+        &mut self,
+        slot: u32,
+        member: u64,
+        is_wide: bool,
+        redoable_in: Option<u64>,
+    ) {
+        let (other, new) = (self.holder(slot), (member, redoable_in));
+        let (top, passed) = match other {
+            Some(other) if is_wide => (other, Some(new)),
+            other => (new, other),
+        };
         let actor = self.occupancy(slot);
-        (actor.provisional, actor.redoable_in) = (member, redoable_in);
+        assert!(actor.passed.is_none(), "an actor has three provisional turns");
+        (actor.provisional, actor.redoable_in, actor.passed) = (Some(top.0), top.1, passed);
+    }
+
+    pub(in crate::leader) fn remove_holder(&mut self, slot: u32, member: u64) {
+        let actor = self.occupancy(slot);
+        let passed = actor.passed.take();
+        if actor.provisional == Some(member) {
+            (actor.provisional, actor.redoable_in) = (passed.map(|it| it.0), passed.and_then(|it| it.1));
+        }
+    }
+
+    pub(in crate::leader) fn let_member_pass(&mut self, slot: u32, member: u64) {
+        self.occupancy(slot).passer = Some(member);
     }
 
     /// The item is woken when anything about the actor changes.

@@ -2,7 +2,8 @@
 //!
 //! The member's turn is run again after them, and one entry logs them and replaces it. So the log always holds a
 //! turn of that member that ran inside the window and comes last, which is all that its vote has promised. If the
-//! new turn fails, nothing of that batch counts, and the actor waits after all.
+//! new turn fails, nothing of that batch counts, and the actor waits after all. A narrow group's member may go ahead
+//! too. The new turn then replaces the old one only if that member's counts.
 //!
 //! What a commit has caused elsewhere must not get ahead of it here. So each commit of a wide group begins a new
 //! *era*, every envelope names its sender's, and only timers go ahead of a turn that began in an earlier one.
@@ -29,7 +30,7 @@ impl Executor {
         let has_reports = || schedule.length(Queue::PendingReports { slot: item.slot }) > 0;
         (view.host.net.eras.is_in(era) || matches!(item.work, Work::Timer { .. }) && !has_reports())
             && view.now.upper + view.host.net.step.tick / 2 < inbound.message.expires()
-            && group_of_item(item).is_none()
+            && (group_of_item(item).is_none() || actor.passer == Some(number))
             && !item.is_long()
             && actor.suspect_turns[Part::Body as usize] == 0
             && !stops::is_fenced(view.state, id, &inbound.message)

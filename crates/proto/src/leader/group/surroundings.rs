@@ -3,7 +3,7 @@
 use super::{Joiner, Outlook, Participant, Present, Promise, Surroundings, calendar::BACKLOG};
 use crate::{
     Job, Part, ShardId, Span, UpperTime,
-    group::{GroupId, GroupMembership},
+    group::{GroupId, GroupMembership, Layer},
     leader::{
         admission::claims::VERDICT_WAIT,
         execute::Executor,
@@ -31,7 +31,7 @@ pub(in crate::leader) fn group_of_item(item: &Item) -> Option<(GroupId, GroupMem
 }
 
 impl Joiner {
-    /// It is taken to be new, and promised nothing.
+    /// It is taken to be new, promised nothing, and to share its actor with no other group.
     pub(in crate::leader) fn of(id: MessageId, message: &Message, number: u64, cost: Span) -> Option<Self> {
         let (group, membership) = group_of(id, message)?;
         Some(Self {
@@ -42,6 +42,7 @@ impl Joiner {
             sender: id.stream.party.address(message.sender),
             priority: id.stream.track.priority(),
             cost,
+            layer: Layer::Both,
             sent: membership.began(message.sent),
             opens: message.opens(),
             expires: message.expires(),
@@ -68,25 +69,43 @@ pub(in crate::leader) struct Around<'a> {
 }
 
 impl Around<'_> {
-    /// Whether this member's turn can be run again at no great cost. Rules, and the next member of an ordered
-    /// group, rest on when it ran. So does a resume, which would undo any stop that has run meanwhile.
+    /// Whether this member's turn can be run again at no great cost.
     pub(in crate::leader) fn is_redoable(&self, member: &Item) -> bool {
-        let saved = self.state.actors.get(&member.slot).map(|actor| actor.saved[Part::Body as usize].len());
-        group_of_item(member).is_some_and(|(_, membership)| membership.is_wide() && !membership.ordered)
-            && member.message().is_some_and(|(_, it)| {
-                !self.rules.watches(it.message.kind) && !self.rules.may_resume(it.message.kind)
-            })
-            && member.cost <= Job::BRIEF
-            && saved.is_some_and(|bytes| bytes <= REDONE_BYTES_MAX)
+        member.message().is_some_and(|(_, it)| self.layer_of(&it.message, member.cost) == Layer::Lower)
     }
 
-    /// Whether a short turn from this queue can go ahead of the provisional one that holds its actor.
+    /// The layer that a member of this cost allows. Rules, and the next member of an ordered group, rest on when a turn
+    /// ran, so it is not run again. Nor is a resume, which would undo any stop that has run meanwhile.
+    pub(in crate::leader) fn layer_of(&self, message: &Message, cost: Span) -> Layer {
+        let saved =
+            self.state.actors.get(&message.target).map(|actor| actor.saved[Part::Body as usize].len());
+        let is_light = cost <= Job::BRIEF && saved.is_some_and(|bytes| bytes <= REDONE_BYTES_MAX);
+        match message.group.as_deref().filter(|_| is_light) {
+            Some(group) if !group.is_wide() => Layer::Upper,
+            Some(group)
+                if group.is_wide()
+                    && !group.ordered
+                    && !self.rules.watches(message.kind)
+                    && !self.rules.may_resume(message.kind) =>
+            {
+                Layer::Lower
+            }
+            _ => Layer::Both,
+        }
+    }
+
+    /// The wide group's member that has a provisional turn of this actor, and whether others can go ahead of it now.
+    fn wide_holder(&self, slot: u32) -> Option<(&Item, bool)> {
+        let (member, redoable_in) = self.executor.lowest_holder(slot)?;
+        let holder = self.schedule.get(member)?;
+        group_of_item(holder).filter(|(_, membership)| membership.is_wide())?;
+        Some((holder, redoable_in.is_some_and(|era| self.net.eras.is_in(era))))
+    }
+
+    /// Whether a short turn from this queue can go ahead of a wide group's provisional one.
     fn can_pass(&self, slot: u32, queue: Option<Queue>, cost: Span) -> bool {
-        let Some((member, redoable_in)) = self.executor.holder(slot) else { return false };
-        let holder = self.schedule.get(member);
-        redoable_in.is_some_and(|era| self.net.eras.is_in(era))
-            && cost <= LONG_TURN
-            && holder.is_some_and(|holder| holder.queue() != queue)
+        cost <= LONG_TURN
+            && self.wide_holder(slot).is_some_and(|(it, is_open)| is_open && it.queue() != queue)
     }
 
     /// An actor's accepted messages that could run, apart from those that must follow this member.
@@ -270,7 +289,9 @@ impl Surroundings for Around<'_> {
                 || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
             is_held_by_rule: is_held,
             has_large_turn: self.staging.wants_actor(item.slot),
-            can_be_passed: self.is_redoable(item),
+            cannot_pass: self.wide_holder(item.slot).is_some_and(|(holder, is_open)| {
+                !is_open || holder.message().is_some_and(|(_, it)| it.message.expires() <= now + self.at.tick)
+            }),
             promises: self.promises(item.slot, Some(member)).map(|(_, promise)| promise).collect(),
             timers: item
                 .message()

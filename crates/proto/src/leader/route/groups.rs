@@ -129,6 +129,7 @@ impl Router {
             // Each further hold could undo that turn again.
             return Err(Reason::Overloaded { retry_after: around.at.retry_after });
         }
+        let new = Joiner { layer: around.layer_of(message, cost), ..new };
         self.participant.vet(&new, around.round_trip(new.membership.decider), &around.at).map(|()| None)
     }
 
@@ -152,6 +153,7 @@ impl Router {
         let Some(new) = Joiner::of(id, message, number, cost) else { return };
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
         cx.host.net.needs_sample(Party::Shard(new.membership.decider), || message.expires() - cx.now.upper);
+        let new = Joiner { layer: self.around(cx).layer_of(message, cost), ..new };
         self.participant.join(new.logged(inbound, is_inherited), &at);
     }
 
@@ -198,7 +200,7 @@ impl Router {
         let Some(Slot::Pending { inbound, arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) else {
             return;
         };
-        let (Some((group, _)), Some(turn)) =
+        let (Some((group, membership)), Some(turn)) =
             (group_of(id, &inbound.message), cx.state().provisionals.get(&id))
         else {
             return;
@@ -212,13 +214,17 @@ impl Router {
         // An earlier leader's turn may have been voted for in any era.
         let is_redoable = item.stage == Stage::Running && self.around(cx).is_redoable(item);
         let at = present(cx);
-        self.executor.set_holder(slot, Some(member), is_redoable.then_some(at.era));
+        // An earlier leader's turn may also have gone ahead in any era.
+        let passed = self.executor.holder(slot).filter(|_| !membership.is_wide());
+        let passed_in =
+            (passed.is_some() || turn.redone().is_some()).then(|| passed.and_then(|it| it.1).unwrap_or(0));
+        self.executor.add_holder(slot, member, membership.is_wide(), is_redoable.then_some(at.era));
         self.schedule.start(member, Stage::Provisional);
         if let Some(item) = self.schedule.get_mut(member) {
             item.ran = Some(ran);
             self.rules.note_decision(cx.view(), item);
         }
-        self.participant.handle_turn(group, member, round, &at);
+        self.participant.handle_turn(group, member, round, passed_in, &at);
     }
 
     pub(super) fn handle_group_commit(&mut self, cx: &mut Context, committed: Committed) {
@@ -275,6 +281,14 @@ impl Router {
                 Action::Expect => self.executor.expect_pressing(step.now),
                 Action::Run(member) => {
                     let Some(&Item { slot, cost, .. }) = self.schedule.get(member) else { continue };
+                    if self
+                        .schedule
+                        .get(member)
+                        .and_then(group_of_item)
+                        .is_some_and(|it| self.participant.may_pass(it.0))
+                    {
+                        self.executor.let_member_pass(slot, member);
+                    }
                     self.let_pass(cx, slot, true);
                     self.schedule.visit(now, member);
                     self.schedule.postpone(now, member, now + cost);
@@ -367,6 +381,11 @@ impl Router {
         }
         let is_last_chance = self.participant.has_begun_another(slot, number);
         if counts {
+            assert_eq!(
+                self.executor.holder(slot).map(|it| it.0),
+                Some(number),
+                "a turn counts before one ahead of it"
+            );
             self.let_pass(cx, slot, is_last_chance);
             self.log_deliveries(cx, vec![Op::Resolve { id, counts }], &[number]);
         } else {
@@ -375,7 +394,7 @@ impl Router {
             self.schedule.set_alarm(number, expires, false);
             self.let_pass(cx, slot, is_last_chance);
         }
-        self.executor.set_holder(slot, None, None);
+        self.executor.remove_holder(slot, number);
         self.rules.on_released(cx, slot);
         self.executor.unpark(cx, &mut self.schedule, slot);
         // What waits was accepted beside the hold, and may have no time for a tick besides.

@@ -5,7 +5,11 @@
 //! then cannot commit. A member runs only on a word to go that names this leader.
 //!
 //! **Why what is accepted is never refused.** A client's member is booked only once it is committed. From then on,
-//! and under every later leader, it ends as missed unless its decider refuses the group.
+//! and under every later leader, it ends as missed unless its decider refuses or waitlists the group.
+//!
+//! **Why a narrow group may go ahead of a wide one.** The wide group's turn can still count whichever way the narrow
+//! group ends, as [the log keeps it](crate::state). Its commit is only followed once that is known, as if the verdict
+//! had been slow, and the decider keeps the verdict until then.
 //!
 //! Inputs only note facts. [`Participant::advance`] then brings each group that they concern up to date.
 
@@ -24,7 +28,7 @@ use super::{
 };
 use crate::{
     ActorId, Address, LowerTime, Moment, Priority, Reason, ShardId, Span, Term, UpperTime,
-    group::{Attempt, Ballot, Booking, GroupId, GroupMembership, Speeds, Vote, Word},
+    group::{Attempt, Ballot, Booking, Eras, GroupId, GroupMembership, Layer, Speeds, Verdict, Vote, Word},
     stream::Status,
 };
 
@@ -46,6 +50,8 @@ pub struct Joiner {
     pub sender: Address,
     pub priority: Priority,
     pub cost: Span,
+    /// The one that this member allows.
+    pub layer: Layer,
     /// When the group's window began.
     pub sent: Moment,
     pub opens: LowerTime,
@@ -68,8 +74,8 @@ pub struct Outlook {
     pub is_held_by_rule: bool,
     /// Its actor has a turn that is being logged in pieces, or has given way, and that a hold would undo.
     pub has_large_turn: bool,
-    /// Other turns can go ahead of its provisional one.
-    pub can_be_passed: bool,
+    /// A wide group's provisional turn holds its actor, and nothing can go ahead of that now.
+    pub cannot_pass: bool,
     /// Its actor's, by deadline, apart from those that must follow it.
     pub promises: Vec<Promise>,
     /// For how long its actor's timers may keep it from its booking, since they cannot be refused.
@@ -133,6 +139,7 @@ struct Part {
     membership: GroupMembership,
     members: VecDeque<Member>,
     priority: Priority,
+    layer: Layer,
     sent: Moment,
     /// When the window began, as nearly as is known, and by how much that may be out.
     origin: UpperTime,
@@ -142,10 +149,16 @@ struct Part {
     is_promised: bool,
     /// The group may have been accepted.
     was_booked: bool,
+    /// An earlier leader logged one of its members.
+    is_inherited: bool,
+    /// Its last booking promised nothing.
+    is_waitlisted: bool,
 
     round: u32,
     attempt: Attempt,
     stage: Stage,
+    /// Of this round's turns.
+    eras: Eras,
     booking: Option<Booking>,
     booked_at: UpperTime,
     /// Of its last booking that the decider has heard of.
@@ -194,6 +207,8 @@ pub struct Participant {
     stirred: BTreeSet<u32>,
     /// Groups that wait for the rest of the shard, which does not say when it has changed.
     blocked: BTreeSet<GroupId>,
+    /// Wide groups whose commit waits for a narrow one that has gone ahead, with their rounds and verdicts.
+    deferred: BTreeMap<GroupId, (u32, Verdict)>,
     alarms: Alarms,
     actions: VecDeque<Action>,
 }
@@ -224,6 +239,7 @@ impl Participant {
             stale,
             stirred,
             blocked,
+            deferred: BTreeMap::new(),
             alarms,
             actions,
         }
@@ -266,9 +282,11 @@ impl Participant {
         (part.opens, part.expires) = (part.opens.max(new.opens), part.expires.min(new.expires));
         (part.priority, part.has_news) = (part.priority.min(new.priority), true);
         part.is_promised |= new.is_promised;
+        part.is_inherited |= new.is_inherited;
         part.was_booked |= new.is_promised || new.is_inherited;
         if !matches!(part.stage, Stage::Begun { .. } | Stage::Unbooked) {
             (part.stage, part.booking, part.proposed) = (Stage::Queued, None, None);
+            part.layer = part.layer.with(new.layer);
         }
         let places = [(actor, Some(sender))].into_iter().chain(stands_for_worker.then_some((WORKER, None)));
         for (actor, sender) in places.filter(|_| part.stage != Stage::Unbooked) {
@@ -277,9 +295,7 @@ impl Participant {
             calendar.set(number, part.claim);
             self.stirred.insert(actor);
         }
-        if part.stage == Stage::Queued && part.claim != GroupClaim::NEW {
-            part.set_claim(GroupClaim::NEW, &mut self.calendars, &mut self.stirred);
-        }
+        part.drop_claim_if_queued(&mut self.calendars, &mut self.stirred);
         if !is_committed {
             self.actions.push_back(Action::AfterCommit(Committed::Fact(
                 new.group,
@@ -297,7 +313,8 @@ impl Participant {
             && !matches!(**why, Reason::GroupAborted { .. })
         {
             let member = ActorId { shard: self.shard, slot: part.members[gone].actor };
-            let no = Ballot::No { member, why: (**why).clone(), refused: !part.was_booked };
+            let refused = !part.was_booked && !matches!(**why, Reason::HandlerFailed(_));
+            let no = Ballot::No { member, why: (**why).clone(), refused };
             let said = part.vote((self.shard, self.term), no, Post::of(at.is_strained), false);
             // Its sender was promised more, and should hear why even if the decider's leader is changing.
             let again = part.was_booked.then(|| Committed::Say(Said { post: Post::ToAll, ..said.clone() }));
@@ -341,6 +358,11 @@ impl Participant {
     pub fn clearance(&self, group: GroupId, number: u64) -> Option<u32> {
         let part = self.parts.get(&group)?;
         part.is_cleared(&part.members[part.position(number)?]).then_some(part.round)
+    }
+
+    /// Whether its members may go ahead of wide groups' provisional turns.
+    pub fn may_pass(&self, group: GroupId) -> bool {
+        self.parts.get(&group).is_some_and(|part| part.layer == Layer::Upper)
     }
 
     /// A shard's new leader has heard no votes.
@@ -509,6 +531,7 @@ impl Part {
             membership: first.membership,
             members: VecDeque::new(),
             priority: first.priority,
+            layer: first.layer,
             sent: first.sent,
             origin: first.sent.upper + doubt,
             doubt,
@@ -516,9 +539,12 @@ impl Part {
             expires: first.expires,
             is_promised: false,
             was_booked: false,
+            is_inherited: false,
+            is_waitlisted: false,
             round: 0,
             attempt: Attempt::default(),
             stage: Stage::Queued,
+            eras: Eras::default(),
             booking: None,
             booked_at: UpperTime::LONG_AGO,
             rank: None,
@@ -529,7 +555,7 @@ impl Part {
             not_before: UpperTime::LONG_AGO,
             is_blocked: false,
             has_hurried: false,
-            claim: GroupClaim::NEW,
+            claim: GroupClaim { layer: first.layer, ..GroupClaim::NEW },
             serial: 0,
             has_news: false,
             said_at: UpperTime::LONG_AGO,
@@ -567,6 +593,20 @@ impl Part {
         }
     }
 
+    fn drop_claim_if_queued(&mut self, calendars: &mut BTreeMap<u32, Calendar>, stirred: &mut BTreeSet<u32>) {
+        let none = GroupClaim { layer: self.layer, ..GroupClaim::NEW };
+        if self.stage == Stage::Queued && self.claim != none {
+            self.set_claim(none, calendars, stirred);
+        }
+    }
+
+    /// The decider knows of this booking. It waitlists only what it has not accepted, but a new leader may be hearing of
+    /// an older attempt than its predecessor has.
+    fn note_booked(&mut self, booking: &Booking) {
+        self.is_waitlisted = booking.is_waitlisted;
+        self.was_booked = !booking.is_waitlisted || self.is_promised || self.is_inherited;
+    }
+
     fn work(&self) -> Span {
         self.members.iter().fold(Span::ZERO, |sum, it| sum + it.cost)
     }
@@ -591,13 +631,16 @@ impl Part {
     }
 
     fn claim_as(&self, standing: Readiness) -> GroupClaim {
-        let Some(Booking { start, rank, length, spare, standoff, is_slow, is_squeezed, .. }) = self.booking
+        let Some(Booking {
+            start, rank, length, spare, standoff, is_slow, is_squeezed, is_waitlisted, ..
+        }) = self.booking
         else {
             let (length, spare) = self.unbooked_grant.unwrap_or_default();
-            return GroupClaim { standing, length, spare, ..GroupClaim::NEW };
+            return GroupClaim { standing, layer: self.layer, length, spare, ..GroupClaim::NEW };
         };
         GroupClaim {
             standing,
+            layer: self.layer,
             start: self.origin + start,
             rank: self.origin + rank,
             length,
@@ -605,6 +648,7 @@ impl Part {
             standoff,
             is_slow,
             is_squeezed,
+            is_waitlisted,
             is_firm: self.is_firm,
             booked_at: self.booked_at,
         }
