@@ -78,7 +78,11 @@ impl Version {
         if let Some(clusters) = clusters {
             let found = clusters.map(|(old, new)| of_actors(&old, &new));
             let unnamed = || vec!["number the actors or endpoints anew".into()];
-            rest.extend(found.filter(|found| !found.is_empty()).unwrap_or_else(unnamed));
+            let found = found.filter(|found| !found.is_empty()).unwrap_or_else(unnamed);
+            match next.grown_from(self) {
+                Some(Ok(_)) => changes.extend(found.into_iter().map(Change::live)),
+                _ => rest.extend(found),
+            }
         }
         if old.rules != new.rules {
             changes.extend(of_rules(self, next).into_iter().map(Change::live));

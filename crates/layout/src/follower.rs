@@ -1,4 +1,6 @@
 //! A client's part: it fetches the head of each newer version from the node whose envelopes told of it.
+//!
+//! If the cluster has grown, it fetches the actors too.
 
 use std::sync::Arc;
 
@@ -6,7 +8,7 @@ use tidegate_link::{Digest, Network};
 use tidegate_proto::{Client, Cluster, Edition, Instant, LayoutNews, NodeId, NodeSpec, Peer, Span};
 
 use crate::{
-    Extent, Head, Mail, Word,
+    Extent, Head, Mail, Version, Word,
     download::{self, Download},
 };
 
@@ -23,6 +25,10 @@ pub struct Follower {
     /// A node's own edit may have added nodes that too few others are up to agree on.
     edit: Option<(NodeId, Digest)>,
     edited: Option<Download>,
+    /// A version with further actors, until it is [taken](Self::take_grown).
+    grown: Option<Version>,
+    /// From then until the client has [grown](Self::grow).
+    is_growing: bool,
 }
 
 /// What a client has taken beyond the layout that it started with.
@@ -33,15 +39,28 @@ pub struct Heads {
     pub edited: Option<Arc<Head>>,
 }
 
+/// A layout that a client has read by itself.
+pub struct Reread {
+    pub head: Arc<Head>,
+    /// If it adds to the client's actors: its cluster, and the [digest](crate::handshake_digest) of that.
+    pub grown: Option<(Arc<Cluster>, Digest)>,
+}
+
 /// What the client's link must take, before any further transmit.
 pub struct Update {
     head: Arc<Head>,
     known: Vec<NodeSpec>,
+    lineage: Vec<Digest>,
 }
 
 impl Update {
     pub fn readdress(&self, network: &mut Network) {
         self.head.readdress(&self.known, network);
+    }
+
+    /// For the link, if the cluster has grown.
+    pub fn lineage(&self) -> Option<Vec<Digest>> {
+        Some(self.lineage.clone()).filter(|lineage| !lineage.is_empty())
     }
 }
 
@@ -78,12 +97,20 @@ impl Follower {
                 LayoutNews::Word { .. } | LayoutNews::Abandoned(_) | LayoutNews::Read => {}
             }
         }
-        if let Some(version) = download::finish(&mut self.agreed, now, &mut mail) {
-            let head = self.heads.agreed.insert(version.head().clone()).clone();
-            self.is_in_doubt = false;
-            updates.push(self.install(client, &head, head.renew(client.cluster())));
+        while let Some(from) = self.agreed.as_ref().map(|download| download.from)
+            && let Some(version) = download::finish(&mut self.agreed, now, &mut mail)
+        {
+            let growth = version.head().growth();
+            if !growth.has_grown() || growth.step <= client.cluster().growth.step {
+                updates.push(self.install_agreed(client, version.head(), client.cluster().clone()));
+            } else if version.parts().len() >= Extent::Actors as usize {
+                (self.grown, self.is_growing) = (Some(version), true);
+            } else {
+                let known = version.with_actors_of(client.cluster()).unwrap_or(version);
+                self.agreed = Some(Download::new(now, from, known.id().digest, Extent::Actors, Some(&known)));
+            }
         }
-        if let Some((node, edit)) = self.edit.take_if(|_| self.agreed.is_none()) {
+        if let Some((node, edit)) = self.edit.take_if(|_| self.agreed.is_none() && !self.is_growing) {
             self.edited = Some(Download::new(now, Peer::Node(node), edit, Extent::Head, None));
         }
         if let Some(version) = download::finish(&mut self.edited, now, &mut mail)
@@ -99,6 +126,27 @@ impl Follower {
         crate::post(now, client, &mail);
     }
 
+    /// A version whose actors are to be decoded, which may take long. [`grow`](Self::grow) must follow.
+    pub fn take_grown(&mut self) -> Option<Version> {
+        self.grown.take()
+    }
+
+    /// Takes that version's head and cluster. With `None`, it is fetched again.
+    pub fn grow(&mut self, client: &mut Client, grown: Option<(Arc<Head>, Arc<Cluster>)>) -> Option<Update> {
+        self.is_growing = false;
+        let (head, mut cluster) = grown?;
+        // A node's own edit may have told it of further nodes.
+        if client.cluster().nodes.len() > cluster.nodes.len() {
+            Arc::make_mut(&mut cluster).nodes.clone_from(&client.cluster().nodes);
+        }
+        Some(self.install_agreed(client, &head, cluster))
+    }
+
+    fn install_agreed(&mut self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
+        (self.heads.agreed, self.is_in_doubt) = (Some(head.clone()), false);
+        self.install(client, head, head.renew(&cluster))
+    }
+
     pub fn heads(&self) -> &Heads {
         &self.heads
     }
@@ -108,7 +156,7 @@ impl Follower {
     }
 
     fn is_idle(&self) -> bool {
-        self.agreed.is_none() && self.edit.is_none() && self.edited.is_none()
+        self.agreed.is_none() && self.edit.is_none() && self.edited.is_none() && !self.is_growing
     }
 
     fn hear(&mut self, now: Instant, node: NodeId, word: &Word) {
@@ -124,18 +172,23 @@ impl Follower {
     }
 
     /// For a client that hears no node, and has read its layout anew. It takes every address.
-    pub fn start_over(&mut self, client: &mut Client, head: &Arc<Head>) -> Update {
+    pub fn start_over(&mut self, client: &mut Client, Reread { head, grown }: Reread) -> Update {
         if head.nodes.len() > client.cluster().nodes.len() {
             self.heads.edited = Some(head.clone());
         }
         self.is_in_doubt = true;
-        Update { known: Vec::new(), ..self.install(client, head, head.renew(client.cluster())) }
+        let (cluster, handshake) = grown.unzip();
+        let update = self.install(client, &head, head.renew(cluster.as_ref().unwrap_or(client.cluster())));
+        if cluster.is_some() {
+            client.doubt_earlier_broadcasts();
+        }
+        Update { known: Vec::new(), lineage: handshake.into_iter().collect(), ..update }
     }
 
     fn install(&self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
         let (known, nodes) = (client.cluster().nodes.clone(), cluster.nodes.len() as u32);
         client.set_layout(cluster, Edition { number: self.number(), nodes });
-        Update { head: head.clone(), known }
+        Update { head: head.clone(), known, lineage: head.lineage() }
     }
 
     pub fn next_wake(&self) -> Instant {

@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 use tidegate_link::{Digest, Network};
 use tidegate_proto::{Cluster, NodeId, NodeSpec, Settings};
 
+use crate::growing::Grown;
+
 /// The formats that a cluster speaks and writes. A process takes no version of another level.
 pub const LEVEL: u16 = 1;
 
@@ -28,7 +30,13 @@ pub struct Head {
     pub(crate) past: BTreeSet<Digest>,
     /// Of the version's other parts: the actors, the cluster file and the rules files.
     pub(crate) parts: [Digest; 3],
+    /// It follows the rest, unless it is empty.
+    #[serde(skip)]
+    pub(crate) grown: Grown,
 }
+
+/// The rules of a version, and its step of growth. A shard takes either up only with a new term.
+pub type Enforced = (Vec<Digest>, u32);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct NodeEntry {
@@ -85,20 +93,24 @@ impl Head {
         Digest::of(&(self.fixed(), &self.settings, nodes, &self.rules))
     }
 
-    /// Of what a process keeps from its start to its end.
+    pub fn enforced(&self) -> Enforced {
+        (self.rules.clone(), self.growth().step)
+    }
+
+    /// Of its actors, and of what a process keeps from its start to its end.
     pub fn fixed(&self) -> Digest {
         Digest::of(&(&self.name, self.settings.with_live(&Settings::default()), self.parts[0]))
     }
 
     /// Whether it has the nodes of `earlier`, under the same numbers.
-    pub(crate) fn has_nodes_of(&self, earlier: &Self) -> bool {
+    pub fn has_nodes_of(&self, earlier: &Self) -> bool {
         self.nodes.len() >= earlier.nodes.len()
             && self.nodes.iter().zip(&earlier.nodes).all(|(new, old)| new.spec == old.spec)
     }
 
     /// Whether a node that runs this can take all of `next` with no restart.
     pub fn can_become(&self, next: &Self) -> bool {
-        self.fixed() == next.fixed() && next.has_nodes_of(self)
+        next.extends(self) && next.has_nodes_of(self)
     }
 
     /// Whether it has the rules and the actors of the agreed version.

@@ -27,10 +27,13 @@ impl Version {
     /// These files as the version that follows `agreed`.
     pub(crate) fn as_edit_of(&self, agreed: &Self, matched: Matched) -> Self {
         let (own, old) = (self.head(), agreed.head());
-        let has_same_actors = own.parts[0] == old.parts[0];
+        // Files from before an addition take nothing of it back.
+        let lacks_additions = own.parts[0] != old.parts[0] && old.has_actors_of(own);
+        let has_same_actors = old.has_actors_of(own);
         let lacks_nodes = own.nodes.len() < old.nodes.len();
         // Entries cannot be taken away, so files that lack any are old whatever came before them.
-        let is_shorter = lacks_nodes || !has_same_actors && self.entries() < agreed.entries();
+        let is_shorter =
+            lacks_nodes || lacks_additions || !has_same_actors && self.entries() < agreed.entries();
         let matched = if is_shorter { Matched::Not } else { matched };
         let is_old = matched == Matched::Not && old.remembers(&Past::Intent(own.intent()));
 
@@ -51,7 +54,9 @@ impl Version {
         if is_extended {
             head.nodes.extend_from_slice(&old.nodes[head.nodes.len()..]);
         }
-        if is_old || is_extended { agreed } else { self }.saying(head, &rules).after(agreed)
+        if is_old || is_extended || lacks_additions { agreed } else { self }
+            .saying(head, &rules)
+            .after(agreed)
     }
 
     /// What a node may run of this edit until it is agreed: further nodes, and its own way to the others. Those take
@@ -61,7 +66,8 @@ impl Version {
         head.settings = head.settings.with_live(&old.settings);
         head.nodes.iter_mut().zip(&old.nodes).for_each(|(own, old)| own.is_retired = old.is_retired);
         head.nodes.extend(old.nodes.iter().skip(head.nodes.len()).cloned());
-        let restrained = self.saying(head, agreed).after(agreed);
+        let has_grown = self.head().parts[0] != old.parts[0] && old.has_actors_of(self.head());
+        let restrained = if has_grown { agreed } else { self }.saying(head, agreed).after(agreed);
         let is_same = |other: &&Self| other.head().content() == restrained.head().content();
         [agreed, self].into_iter().find(is_same).cloned().unwrap_or(restrained)
     }

@@ -8,6 +8,7 @@ use tidegate_proto::{Blob, Cluster, NodeId};
 
 use crate::{
     Head, LEVEL, NodeEntry,
+    growing::Grown,
     past::{Facts, Past, Subject, differences, facts_of_rules},
 };
 
@@ -54,12 +55,15 @@ pub(crate) fn encode(value: &impl Serialize) -> Blob {
     postcard::to_stdvec(value).expect("a layout is plain data").into()
 }
 
+fn encode_actors(Cluster { shards, endpoints, sets, changing_sets, .. }: &Cluster) -> Blob {
+    encode(&(shards, endpoints, sets, changing_sets))
+}
+
 impl Version {
     /// What these files would be as a cluster's first version.
     pub fn draft(name: &str, cluster: &Cluster, network: &Network, texts: &Texts) -> Self {
-        let Cluster { nodes, shards, endpoints, sets, changing_sets, settings, retired } = cluster;
-        let parts =
-            [encode(&(shards, endpoints, sets, changing_sets)), encode(&texts.cluster), encode(&texts.rules)];
+        let Cluster { nodes, settings, retired, growth, .. } = cluster;
+        let parts = [encode_actors(cluster), encode(&texts.cluster), encode(&texts.rules)];
         let nodes =
             (0..).map(NodeId).zip(nodes).zip(&network.nodes).map(|((node, spec), &address)| NodeEntry {
                 spec: spec.clone(),
@@ -81,6 +85,7 @@ impl Version {
             past: Default::default(),
             rules: texts.meanings.clone(),
             parts: parts.each_ref().map(Digest::of),
+            grown: Grown::of(growth),
         };
         Self::of(head, &parts)
     }
@@ -92,14 +97,19 @@ impl Version {
     }
 
     fn of(head: Head, parts: &[Blob]) -> Self {
-        let parts: Arc<[_]> = [encode(&head)].into_iter().chain(parts.iter().cloned()).collect();
+        let bytes =
+            if head.grown == Grown::default() { encode(&head) } else { encode(&(&head, &head.grown)) };
+        let parts: Arc<[_]> = [bytes].into_iter().chain(parts.iter().cloned()).collect();
         Self { head: head.into(), digest: Digest::of(&parts[0]), parts, meaning_of: None }
     }
 
     /// `None` unless the first is a sound head, and the others are what it names.
     pub(crate) fn from_parts(parts: Arc<[Blob]>) -> Option<Self> {
         let (first, rest) = parts.split_first()?;
-        let head: Head = postcard::from_bytes(first).ok().filter(Head::is_sound)?;
+        let (mut head, grown) = postcard::take_from_bytes::<Head>(first).ok().filter(|it| it.0.is_sound())?;
+        if !grown.is_empty() {
+            head.grown = postcard::from_bytes(grown).ok()?;
+        }
         let is_whole = rest.iter().map(Digest::of).eq(head.parts.into_iter().take(rest.len()));
         is_whole.then(|| Self {
             head: head.into(),
@@ -107,6 +117,11 @@ impl Version {
             parts: parts.clone(),
             meaning_of: None,
         })
+    }
+
+    /// Its head with this cluster's actors, if those are the ones that it names.
+    pub(crate) fn with_actors_of(&self, cluster: &Cluster) -> Option<Self> {
+        Self::from_parts([self.parts[0].clone(), encode_actors(cluster)].into())
     }
 
     pub(crate) fn edited(&self, edit: impl FnOnce(&mut Head)) -> Self {
@@ -127,6 +142,7 @@ impl Version {
         self.edited(|head| {
             (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
             head.inherit_past(&parent.head);
+            head.inherit_growth(&parent.head);
             if head.intent() != parent.head.intent() {
                 head.remember(&Past::Intent(parent.head.intent()));
             }
@@ -168,7 +184,7 @@ impl Version {
                 new.stays_retired = !old.is_retired;
             }
         };
-        self.edited(note_past).after(parent)
+        self.edited(note_past).after(parent).growing_from(parent)
     }
 
     /// The files by which the nodes get from `parent` to these, in order. Other rules first hold beside the old ones.
@@ -187,9 +203,12 @@ impl Version {
         Some(vec![self.with_texts(head, &both), self.clone()])
     }
 
-    /// The next version, if this one is [half way](Head::is_halfway) to other rules.
-    pub(crate) fn second_step(&self) -> Option<Self> {
-        let mut texts = self.head.is_halfway().then(|| self.texts())??;
+    /// The next version, if this one is [half way](Head::is_halfway) to other rules, or is building an addition.
+    pub fn second_step(&self) -> Option<Self> {
+        if !self.head.is_halfway() {
+            return self.head.growth().is_building().then(|| self.after(self).joined());
+        }
+        let mut texts = self.texts()?;
         (texts.rules, texts.meanings) = (texts.rules.split_off(1), texts.meanings.split_off(1));
         Some(self.with_texts(Head::clone(&self.head), &texts).applied_to(self))
     }
@@ -221,7 +240,8 @@ impl Version {
         let (shards, endpoints, sets, changing_sets) = postcard::from_bytes(self.parts.get(1)?).ok()?;
         let bare = Arc::new(Cluster { settings: self.head.settings.clone(), ..Cluster::default() });
         let listed = Arc::unwrap_or_clone(self.head.renew(&bare));
-        Some(Arc::new(Cluster { shards, endpoints, sets, changing_sets, ..listed }))
+        let growth = self.head.growth().clone();
+        Some(Arc::new(Cluster { shards, endpoints, sets, changing_sets, growth, ..listed }))
     }
 
     pub(crate) fn digest_of_rules_texts(&self) -> Digest {

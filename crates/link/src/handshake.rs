@@ -120,6 +120,8 @@ pub(crate) struct Identity {
     /// Of the wire.
     pub(crate) versions: RangeInclusive<u16>,
     pub(crate) descent: Descent,
+    /// Peers whose layouts have these digests number all that they know as this end does.
+    pub(crate) lineage: Vec<Digest>,
 }
 
 impl Identity {
@@ -130,6 +132,7 @@ impl Identity {
             key,
             versions: WIRE_VERSION..=WIRE_VERSION,
             descent: Descent::default(),
+            lineage: Vec::new(),
         }
     }
 
@@ -196,7 +199,7 @@ impl Attempt {
         let body = Hello {
             from: me.caller.clone(),
             to,
-            cluster: network.cluster,
+            cluster: me.lineage.first().copied().unwrap_or(network.cluster),
             run: me.run,
             nonce: random(),
             descent: me.descent,
@@ -297,7 +300,9 @@ fn objection(hello: &Hello, me: &Identity, keys: &NodeKeys, network: &Network) -
     match hello.from {
         _ if hello.from.is_revoked(keys) => Some(Refusal::Revoked),
         Caller::Client { .. } if hello.cluster == Digest::UNKNOWN => None,
-        _ if hello.cluster != network.cluster => Some(Refusal::Cluster),
+        _ if hello.cluster != network.cluster && !me.lineage.contains(&hello.cluster) => {
+            Some(Refusal::Cluster)
+        }
         _ if Peer::Node(hello.to) != me.caller.peer() => Some(Refusal::WrongNode),
         Caller::Node(id) if id == hello.to || id.0 as usize >= network.nodes.len() => {
             Some(Refusal::WrongNode)

@@ -185,6 +185,12 @@ impl Link {
         }
     }
 
+    /// The digests of each cluster from which the present one has grown, oldest first, and then its own. A node takes
+    /// peers that have any of them. It calls with the oldest, which even those that are behind take.
+    pub fn set_lineage(&mut self, lineage: Vec<crate::Digest>) {
+        self.me.lineage = lineage;
+    }
+
     /// The nodes with names that may no longer be where they were last found.
     pub fn take_lost_nodes(&mut self, now: Instant) -> Vec<NodeId> {
         let strayed = std::mem::take(&mut self.strayed);

@@ -4,17 +4,18 @@
 //! safety send waits for no backlog. The I/O thread holds the lock for no system call or cipher.
 
 use std::{
+    any::Any,
     io::Write,
     net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
     panic::{self, AssertUnwindSafe},
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread::JoinHandle,
 };
 
 use parking_lot::Mutex;
-use tidegate_layout::{Follower, Head, Heads, Mail, Update, Word};
+use tidegate_layout::{Follower, Head, Heads, Mail, Reread, Update, Word};
 use tidegate_link::{ClientKey, Digest, LANES, Link, Network, Received, Refusal, RestoreId};
-use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, NodeId, Peer, Transmit};
+use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, NodeId, Peer, Span, Transmit};
 
 use crate::{
     Error, FaultHooks, IoCounters,
@@ -31,10 +32,18 @@ pub trait ClientTask: Send + 'static {
     /// the client's events, after any sends of its own, and says when it next wants to run.
     fn step(&mut self, client: &mut Client, now: Instant) -> Instant;
 
-    /// A layout that the task has found by itself, whose nodes and addresses the client is to take.
-    fn take_layout(&mut self) -> Option<Arc<Head>> {
+    /// A layout that the task has found by itself, which the client is to take.
+    fn take_layout(&mut self, _: &Client, _: Option<Refusal>, _: Instant) -> Option<Reread> {
         None
     }
+
+    /// Makes the task's own tables for a cluster that has grown, on another thread.
+    fn prepare(_: &Arc<Cluster>) -> Box<dyn Any + Send> {
+        Box::new(())
+    }
+
+    /// Takes those, as the client takes that cluster.
+    fn grow(&mut self, _: Box<dyn Any + Send>) {}
 
     /// Runs once as the I/O thread ends, whether it was stopped or has panicked.
     fn end(&mut self, _: &mut Client, _: Instant) {}
@@ -63,12 +72,19 @@ pub struct ClientHandle<T> {
     thread: Mutex<Option<JoinHandle<()>>>,
 }
 
+/// While a grown cluster is being decoded.
+const LOOK_EVERY: Span = Span::millis(1);
+
+type Decoded = ((Arc<Head>, Arc<Cluster>), Box<dyn Any + Send>);
+
 struct State<T> {
     client: Client,
     task: T,
     /// When it last asked to run again.
     task_wake: Instant,
     follower: Follower,
+    /// A large cluster takes milliseconds, which a stop does not have.
+    decoder: Option<mpsc::Receiver<Decoded>>,
     /// What nodes have said of the layout, while a caller [listens](ClientHandle::exchange_words).
     overheard: Option<Vec<(NodeId, Word)>>,
     /// The link has yet to take these.
@@ -101,6 +117,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
         task,
         task_wake: Instant::NEVER,
         follower,
+        decoder: None,
         overheard: None,
         updates: Vec::new(),
         io: IoCounters::default(),
@@ -180,13 +197,17 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
         if is_stopping || !flushes.is_empty() {
             locked.client.advance_last(clock.now());
         }
-        locked.updates.drain(..).for_each(|update| wire.readdress(|network| update.readdress(network)));
+        for update in locked.updates.drain(..) {
+            wire.readdress(|network| update.readdress(network));
+            update.lineage().into_iter().for_each(|lineage| wire.link.set_lineage(lineage));
+        }
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
         locked.restore = (wire.link.sessions_opened() > 0).then(|| wire.link.descent().restore);
         wire.is_resting = locked.client.is_resting();
         wire.may_oversleep = until == Until::Stopped
             && locked.task_wake == Instant::NEVER
+            && locked.decoder.is_none()
             && locked.client.only_keeps_in_touch();
         drop(locked);
         refusals.observe(wire.link.refusal());
@@ -257,15 +278,39 @@ impl<T: ClientTask> State<T> {
         self.task_wake = self.task.step(&mut self.client, now);
         let overhear = |node, word| self.overheard.as_mut().map_or((), |words| words.push((node, word)));
         self.follower.step(now, &mut self.client, &mut self.updates, overhear);
-        self.updates
-            .extend(self.task.take_layout().map(|head| self.follower.start_over(&mut self.client, &head)));
+        let reread = self.task.take_layout(&self.client, self.refusal, now);
+        self.updates.extend(reread.map(|it| self.follower.start_over(&mut self.client, it)));
+        let decoded = self.tend_growth(now);
         self.client.advance(now);
         // A timer that has fired only after the task ran leaves events for it, so no sleep may follow.
         if timer <= now {
             timer
         } else {
-            self.client.next_wake().min(self.follower.next_wake()).min(self.task_wake)
+            self.client.next_wake().min(self.follower.next_wake()).min(self.task_wake).min(decoded)
         }
+    }
+
+    /// Gives when to look again.
+    fn tend_growth(&mut self, now: Instant) -> Instant {
+        if let Some(version) = self.follower.take_grown() {
+            let (done, decoder) = mpsc::channel();
+            let decode = move || {
+                let Some(cluster) = version.cluster() else { return };
+                let tables = T::prepare(&cluster);
+                _ = done.send(((version.head().clone(), cluster), tables));
+            };
+            // With no thread the channel closes, and the version is fetched again.
+            _ = spawn("tidegate-layout", Rank::Background, decode);
+            self.decoder = Some(decoder);
+        }
+        let ended = self.decoder.as_ref().map(mpsc::Receiver::try_recv);
+        if let Some(ended) = ended.filter(|it| !matches!(it, Err(mpsc::TryRecvError::Empty))) {
+            let (grown, tables) = ended.ok().unzip();
+            self.decoder = None;
+            self.updates.extend(self.follower.grow(&mut self.client, grown));
+            tables.into_iter().for_each(|tables| self.task.grow(tables));
+        }
+        self.decoder.as_ref().map_or(Instant::NEVER, |_| now + LOOK_EVERY)
     }
 }
 

@@ -9,7 +9,7 @@ use std::{
 use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version, in_brief};
 use tidegate_link::{Digest, NodeKeys};
 use tidegate_proto::{
-    Cluster, Edition, Instant, Lane, LayoutNews, Node, Span, observe::Trouble, rules::Rules,
+    Cluster, Edition, Instant, Lane, LayoutNews, Node, Program, Span, observe::Trouble, rules::Rules,
 };
 use tidegate_store::{DiskError, LayoutFile};
 
@@ -57,13 +57,20 @@ impl LayoutView {
     }
 }
 
-/// Makes a version's rules for the node's program. An error is for an operator to read.
+/// A version's rules and actors, as the node's program has them.
+pub struct Compiled {
+    pub cluster: Arc<Cluster>,
+    pub rules: Arc<Rules>,
+    pub program: Arc<dyn Program>,
+}
+
+/// Makes those. An error is for an operator to read.
 pub trait RulesCompiler: Send + Sync {
     /// Also refuses rules that would make the node's data forget something.
     fn vet(&self, version: &Version) -> Result<(), String>;
 
-    /// For rules that are agreed. It notes beside the node's data what a later start must know of them.
-    fn take_up(&self, version: &Version) -> Result<Arc<Rules>, String>;
+    /// For a version that is agreed. It notes beside the node's data what a later start must know of it.
+    fn take_up(&self, version: &Version) -> Result<Compiled, String>;
 }
 
 pub(crate) enum Input {
@@ -74,6 +81,7 @@ pub(crate) enum Input {
     Files(Option<Version>),
     Reload(Version, mpsc::Sender<bool>),
     Running(mpsc::Sender<Version>),
+    Cluster(mpsc::Sender<Arc<Cluster>>),
     Agreed(mpsc::Sender<(Option<Version>, NodeKeys)>),
     /// As the key file has them.
     Keys(NodeKeys),
@@ -90,6 +98,8 @@ pub(crate) struct Renewal {
     pub(crate) edition: Edition,
     /// If they differ.
     pub(crate) rules: Option<Arc<Rules>>,
+    /// If the cluster has grown.
+    pub(crate) program: Option<Arc<dyn Program>>,
     pub(crate) is_held: bool,
     pub(crate) number: u64,
 }
@@ -100,6 +110,8 @@ pub(crate) struct LayoutKeeping {
     pub(crate) outside: OutsideFiles,
     /// The one in force, and the one before, which the I/O thread must not be left to free.
     clusters: [Arc<Cluster>; 2],
+    /// Likewise.
+    programs: [Arc<dyn Program>; 2],
     keys: NodeKeys,
     /// By any version that this run has had.
     revoked: BTreeSet<String>,
@@ -192,6 +204,7 @@ impl LayoutKeeping {
             file: LayoutFile::inside(&setup.data_dir),
             outside: setup.outside.clone(),
             clusters: [setup.cluster.clone(), setup.cluster.clone()],
+            programs: [setup.program.clone(), setup.program.clone()],
             keys,
             revoked,
             compiler: setup.compiler.clone(),
@@ -221,6 +234,10 @@ impl LayoutKeeping {
         if self.is_vote_noted {
             self.registrar.trust_disk();
         }
+    }
+
+    pub(crate) fn lineage(&self) -> Vec<Digest> {
+        self.registrar.running().head().lineage()
     }
 
     pub(crate) fn edition(&self) -> Edition {
@@ -253,7 +270,8 @@ impl LayoutKeeping {
             }
             self.registrar.vet(|version| {
                 let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
-                let has_same_rules = version.head().rules == self.rules;
+                let has_same_rules =
+                    version.head().rules == self.rules && *version.head().growth() == self.clusters[0].growth;
                 self.outside
                     .probe()
                     .and_then(|()| if has_same_rules { Ok(()) } else { compiler?.vet(version) })
@@ -285,12 +303,13 @@ impl LayoutKeeping {
         match input {
             Input::News(news) => self.registrar.take_news(host_now(), news),
             Input::Renewed(number) if number == self.renewals => {
-                self.registrar.handle_rules_taken(self.rules.clone())
+                self.registrar.handle_rules_taken((self.rules.clone(), self.clusters[0].growth.step))
             }
             Input::Renewed(_) => {}
             Input::Files(files) => self.registrar.note_files(files),
             Input::Reload(files, asker) => _ = asker.send(self.registrar.reload(host_now(), files)),
             Input::Running(asker) => _ = asker.send(self.registrar.running().clone()),
+            Input::Cluster(asker) => _ = asker.send(self.clusters[0].clone()),
             Input::Agreed(asker) => {
                 _ = asker.send((self.registrar.stored().agreed.clone(), self.keys.clone()))
             }
@@ -316,7 +335,13 @@ impl LayoutKeeping {
 
     fn install(&mut self, inbox: &Inbox) {
         let (head, edition) = (self.registrar.running().head().clone(), self.edition());
-        let (before, cluster) = (self.clusters[0].clone(), head.renew(&self.clusters[0]));
+        let (before, compiled) = (self.clusters[0].clone(), self.compile());
+        let grown = compiled.as_ref().filter(|it| it.cluster.growth != before.growth);
+        let (cluster, program) =
+            (head.renew(grown.map_or(&before, |it| &it.cluster)), grown.map(|it| it.program.clone()));
+        if let Some(program) = &program {
+            self.programs = [program.clone(), self.programs[0].clone()];
+        }
         self.clusters = [cluster.clone(), before.clone()];
         if let count @ 1.. = cluster.nodes.len() - before.nodes.len() {
             tracing::info!(event = "nodes_added", count, "the cluster has new nodes");
@@ -330,7 +355,7 @@ impl LayoutKeeping {
             self.post_keys(inbox);
         }
         self.renewals += 1;
-        let (rules, number) = (self.compile(), self.renewals);
+        let (rules, number) = (compiled.map(|it| it.rules), self.renewals);
         // A node that cannot compile the agreed rules must not serve under those of its edit.
         let is_held = self.registrar.is_held() || self.is_held && self.rules != head.rules;
         if is_held && number == 1 {
@@ -342,7 +367,9 @@ impl LayoutKeeping {
         let is_held = self.is_held();
         inbox.post(
             Lane::Prompt,
-            Notice::Layout(Renewal { head, before, cluster, edition, rules, is_held, number }.into()),
+            Notice::Layout(
+                Renewal { head, before, cluster, edition, rules, program, is_held, number }.into(),
+            ),
         );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
     }
@@ -363,20 +390,22 @@ impl LayoutKeeping {
         self.ignored_rules = standing.map(|detail| (detail, host_now()));
     }
 
-    /// The running version's rules, if the node lacks them. Those that it started with are recorded only once they are
+    /// The running version's rules and actors, if the node lacks them. Rules that it started with are recorded only once they are
     /// agreed.
-    fn compile(&mut self) -> Option<Arc<Rules>> {
+    fn compile(&mut self) -> Option<Compiled> {
         let (version, is_held) = (self.registrar.running(), self.registrar.is_held());
-        let are_new = version.head().rules != self.rules;
+        let has_grown = *version.head().growth() != self.clusters[0].growth;
+        let are_new = version.head().rules != self.rules || has_grown;
         if is_held || !(are_new || self.is_held && self.compiler.is_some()) {
             return None;
         }
         let compiled =
             self.compiler.as_deref().ok_or_else(|| FIXED_RULES.into()).and_then(|it| it.take_up(version));
-        let rules =
-            compiled.inspect_err(|why| tracing::error!(why, "cannot take up the agreed rules")).ok()?;
+        let compiled = compiled
+            .inspect_err(|why| tracing::error!(why, "cannot take up the agreed rules or actors"))
+            .ok()?;
         self.rules = version.head().rules.clone();
-        are_new.then_some(rules)
+        are_new.then_some(compiled)
     }
 
     fn post_keys(&self, inbox: &Inbox) {

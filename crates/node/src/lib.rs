@@ -46,7 +46,7 @@ pub use engine::JobCounters;
 pub use error::Error;
 pub use hooks::{Direction, FaultHooks, Shaper};
 pub use hosts::look_up;
-pub use layouts::{LayoutSource, LayoutView, RulesCompiler};
+pub use layouts::{Compiled, LayoutSource, LayoutView, RulesCompiler};
 pub use layouts_place::{carry_over, default_layouts};
 pub use logging::{LogGuard, is_steering, log_to_stderr, printable};
 pub use node::{NodeHandle, NodeSetup, Starting, Status, marks_of, run_node};

@@ -119,7 +119,8 @@ impl Starting {
         crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
         let (marks, revoked) = (marks_of(&keys), keys.revoked.clone());
         let predates_tokens = keys.predate_tokens();
-        let link = Link::node(id, network, keys.clone()).map_err(Error::setup)?;
+        let mut link = Link::node(id, network, keys.clone()).map_err(Error::setup)?;
+        link.set_lineage(keeping.lineage());
         let mut address = link.network().nodes[id.0 as usize];
         address.set_ip(listen.unwrap_or(address.ip()));
         let disk_faults = faults.as_ref().map(|faults| faults.open_disk());
@@ -286,6 +287,12 @@ impl NodeHandle {
     pub fn layout(&self) -> Option<Version> {
         let (asker, answer) = mpsc::channel();
         self.layouts.send(Input::Running(asker)).ok().and_then(|()| answer.recv().ok())
+    }
+
+    /// With all that `apply` has added. `None` once the node has stopped.
+    pub fn cluster(&self) -> Option<Arc<Cluster>> {
+        let (asker, answer) = mpsc::channel();
+        self.layouts.send(Input::Cluster(asker)).ok().and_then(|()| answer.recv().ok())
     }
 
     /// A view of the node's layout that does not keep the node running.

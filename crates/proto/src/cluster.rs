@@ -1,11 +1,13 @@
 //! What every node and client must agree on, already checked and resolved from the cluster file.
 
 mod encoding;
+mod growth;
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+pub use self::growth::{Growth, NoAddition};
 use crate::{ActorId, ActorType, EndpointId, NodeId, Priority, SetId, ShardId, Span};
 
 /// The largest payload, and the largest serialized actor state.
@@ -23,13 +25,16 @@ pub struct Cluster {
     pub nodes: Vec<NodeSpec>,
     pub shards: Vec<ShardSpec>,
     pub endpoints: Vec<EndpointSpec>,
-    /// Named sets of actors that do not change while the cluster runs.
+    /// Named sets that no actor joins or leaves by itself.
     pub sets: BTreeMap<String, Vec<ActorId>>,
     pub changing_sets: BTreeMap<SetId, ChangingSet>,
     pub settings: Settings,
     /// Nodes that are gone for good. They are never asked, heard or seated. Peers need not agree on them.
     #[serde(skip)]
     pub retired: BTreeSet<NodeId>,
+    /// No file has this: it comes with a version of the layout.
+    #[serde(skip)]
+    pub growth: Growth,
 }
 
 impl Cluster {

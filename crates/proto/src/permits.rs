@@ -12,6 +12,8 @@ use crate::{
 
 /// Far longer than an arrival waits to be admitted.
 const INTRODUCTION_LASTS: Span = Span::secs(60);
+/// Each may take a look at every actor.
+const RENEWED_PER_TICK: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Permits {
@@ -20,6 +22,8 @@ pub(crate) struct Permits {
     introduced: FxHashMap<ClientId, (Permit, Instant)>,
     /// Names of keys. A node that speaks for one may not know of that yet.
     revoked: BTreeSet<String>,
+    /// Those whose names were resolved before the cluster grew.
+    outdated: Vec<ClientId>,
 }
 
 impl Permits {
@@ -33,6 +37,23 @@ impl Permits {
 
     pub(crate) fn end_session(&mut self, client: ClientId) {
         self.sessions.remove(&client);
+    }
+
+    pub(crate) fn outdate(&mut self) {
+        self.outdated = self.sessions.keys().chain(self.introduced.keys()).copied().collect();
+    }
+
+    pub(crate) fn are_outdated(&self) -> bool {
+        !self.outdated.is_empty()
+    }
+
+    pub(crate) fn renew_some(&mut self, cluster: &Cluster) {
+        for client in self.outdated.drain(self.outdated.len().saturating_sub(RENEWED_PER_TICK)..) {
+            let introduced = self.introduced.get_mut(&client).map(|(permit, _)| permit);
+            for permit in self.sessions.get_mut(&client).into_iter().chain(introduced) {
+                *permit = Permit::new(permit.name.clone(), permit.grant.clone(), cluster);
+            }
+        }
     }
 
     pub(crate) fn set_revoked(&mut self, names: BTreeSet<String>) {

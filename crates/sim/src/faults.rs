@@ -53,7 +53,10 @@ impl World {
         let (now, setup) = (self.local_now(Peer::Node(node)), &self.setup);
         let cluster = registrar.as_ref().map_or(&setup.cluster, |it| &it.1).clone();
         let program = self.machines[node.0 as usize].program.as_ref().unwrap_or(&setup.program).clone();
-        let mut core = Node::new(now, node, cluster, setup.rules.clone(), program, stored)
+        let compiled =
+            self.compiler.as_ref().zip(registrar.as_ref()).map(|(compile, it)| compile(it.0.running()));
+        let (rules, program) = compiled.unwrap_or((setup.rules.clone(), program));
+        let mut core = Node::new(now, node, cluster, rules, program, stored)
             .unwrap_or_else(|error| panic!("{node:?} did not start: {error}"));
         core.set_notary(crate::backups::PlainNotary);
         if setup.audits_steps {

@@ -4,9 +4,12 @@ use std::{cell::RefCell, rc::Rc, sync::Arc};
 
 use tidegate_layout::{Errand, Follower, Mail, Origin, Registrar, Stored, Texts, Version};
 use tidegate_link::{MTU_DEFAULT, Network};
-use tidegate_proto::{ClientId, Cluster, Instant, NodeId, Peer};
+use tidegate_proto::{ClientId, Cluster, Instant, NodeId, Peer, Program, rules::Rules};
 
 use crate::{World, process::Core};
+
+/// Makes the rules and the program of a version.
+pub(crate) type Compiler = Rc<dyn Fn(&Version) -> (Arc<Rules>, Arc<dyn Program>)>;
 
 #[derive(Default)]
 pub(crate) struct Layouts {
@@ -28,6 +31,11 @@ impl World {
     /// From its next start the node has these files in place of the world's cluster, and agrees on versions with others.
     pub fn give_files(&mut self, node: NodeId, files: Version) {
         self.machines[node.0 as usize].files = Some(files);
+    }
+
+    /// Nodes that have files take their rules and programs from this, and so can follow additions.
+    pub fn compile_with(&mut self, compiler: impl Fn(&Version) -> (Arc<Rules>, Arc<dyn Program>) + 'static) {
+        self.compiler = Some(Rc::new(compiler));
     }
 
     /// From then on, a node that starts with files and no layout waits for the order that founds its cluster.
@@ -103,12 +111,23 @@ impl World {
             (Core::Node(node), Some((registrar, cluster))) => {
                 std::iter::from_fn(|| node.poll_layout_news())
                     .for_each(|news| registrar.take_news(now, news));
-                // Simulated rules come by `renew_rules`, and not with a version.
-                registrar.handle_rules_taken(registrar.running().head().rules.clone());
+                // With no compiler, rules come by `renew_rules`, and not with a version.
+                if self.compiler.is_none() || node.has_taken_rules() {
+                    registrar
+                        .handle_rules_taken((registrar.running().head().rules.clone(), cluster.growth.step));
+                }
                 registrar.advance(now);
                 if registrar.take_change() {
-                    *cluster = registrar.running().head().renew(cluster);
+                    let version = registrar.running();
+                    let compiler =
+                        self.compiler.as_ref().filter(|_| *version.head().growth() != cluster.growth);
+                    let grown = compiler.and_then(|_| version.cluster());
+                    *cluster = version.head().renew(grown.as_ref().unwrap_or(cluster));
                     node.set_layout(cluster.clone(), registrar.edition());
+                    if let Some((rules, program)) = compiler.map(|compile| compile(version)) {
+                        node.set_program(program);
+                        node.set_rules(now, rules).expect("the rules fit the data");
+                    }
                     node.hold(registrar.is_held() || registrar.awaits_word());
                     node.set_revoked(registrar.revoked().cloned().collect());
                     node.remark_on_layout(registrar.remark());
@@ -127,6 +146,9 @@ impl World {
                 let overhear =
                     |from, word| errand.iter().for_each(|it| it.borrow_mut().hear(now, from, &word));
                 follower.step(now, client, &mut Vec::new(), overhear);
+                if let Some(version) = follower.take_grown() {
+                    follower.grow(client, version.cluster().map(|cluster| (version.head().clone(), cluster)));
+                }
                 let Some(errand) = errand else { return follower.next_wake() };
                 let mut mail = Mail::new();
                 errand.borrow_mut().advance(now, &mut mail);

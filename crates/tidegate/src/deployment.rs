@@ -11,7 +11,7 @@ use std::{
 };
 
 use tidegate_node::{
-    LayoutSource, NodeHandle, NodeSetup, OutsideFiles, RulesCompiler, Starting,
+    Compiled, LayoutSource, NodeHandle, NodeSetup, OutsideFiles, RulesCompiler, Starting,
     layout::{Stored, Texts, Version},
     link::{Digest, KeyError, NodeKeys, Refusal},
 };
@@ -61,7 +61,7 @@ pub enum Error {
     Node(#[from] tidegate_node::Error),
     /// A running node was given a layout that it cannot take.
     #[error(
-        "a running node takes new nodes, `retired` and some settings, and addresses by `apply`; anything else needs a restart"
+        "a running node takes new nodes, `retired` and some settings, and addresses and additions by `apply`; anything else needs a restart"
     )]
     NeedsRestart,
     /// A running node was given other rules.
@@ -140,20 +140,31 @@ impl Deployment {
     }
 
     fn of_texts(layout: Layout, app: &App, texts: Texts, paths: &[Option<&PathBuf>]) -> Result<Self, Error> {
-        let mut compiled = texts.rules.iter().enumerate().map(|(at, text)| {
+        let compile = |layout: &Layout, at: usize| {
             let name = paths.get(at).copied().flatten().map_or("rules".into(), |path| path.to_string_lossy());
+            let text = texts.rules.get(at).ok_or_else(Error::unreadable_layout)?;
             Self::compile(layout.clone(), app, Source { name: &name, text }, &texts)
-        });
-        let present = compiled.next().ok_or_else(Error::unreadable_layout)??;
-        compiled.try_fold(present, |present, next| present.alongside(next?))
+        };
+        // A shared rule has another identity once it names more actors, so an addition replaces the rules too.
+        let (before, last) = (layout.before_building(), texts.rules.len().saturating_sub(1));
+        let present = compile(before.as_ref().unwrap_or(&layout), 0)?;
+        if before.is_none() && last == 0 {
+            return Ok(present);
+        }
+        let next = compile(&layout, last)?;
+        if last == 0 && present.rules.files() == next.rules.files() {
+            Ok(next)
+        } else {
+            present.alongside(next)
+        }
     }
 
     /// Enforces these rules and those of `next`, and serves with nodes that have either.
     fn alongside(mut self, next: Self) -> Result<Self, Error> {
-        self.rules = Arc::new(self.rules.alongside(&next.rules)?);
+        let rules = Arc::new(self.rules.alongside(&next.rules)?);
         self.plain_words.retain(|old| next.plain_words.iter().all(|new| new.text != old.text));
         self.plain_words.extend(next.plain_words);
-        Ok(self)
+        Ok(Self { rules, plain_words: self.plain_words, ..next })
     }
 
     fn compile(layout: Layout, app: &App, source: Source<'_>, texts: &Texts) -> Result<Self, Error> {
@@ -232,8 +243,20 @@ impl Deployment {
         Ok(outside.read_layout(data_dir, given.head())?)
     }
 
+    /// The same app under another version of the layout.
+    #[doc(hidden)]
+    pub fn at(&self, version: &Version) -> Result<Self, Error> {
+        Self::following(&self.layout, &self.app, version)
+    }
+
+    fn following(layout: &Layout, app: &App, version: &Version) -> Result<Self, Error> {
+        let cluster = version.cluster().ok_or_else(Error::unreadable_layout)?;
+        Self::of_version(layout.following(version.head(), cluster), app, version, false)
+    }
+
     /// What a node that is started from it runs.
-    pub(crate) fn version(&self) -> Version {
+    #[doc(hidden)]
+    pub fn version(&self) -> Version {
         match &self.source {
             LayoutSource::Files(texts) | LayoutSource::Merged { texts, .. } => self.layout.draft(texts),
             LayoutSource::Agreed(version) => version.clone(),
@@ -251,7 +274,9 @@ impl Deployment {
     fn merged(layout: &Layout, app: &App, files: Version, stored: &Stored) -> Result<Option<Self>, Error> {
         let Some(agreed) = &stored.agreed else { return Ok(None) };
         let version = stored.edit(&files).unwrap_or_else(|| agreed.clone());
-        if version.head().content() == files.head().content() {
+        if version.head().content() == files.head().content()
+            && version.head().growth() == files.head().growth()
+        {
             return Ok(None);
         }
         let (cluster, texts) = version.cluster().zip(version.texts()).ok_or_else(Error::unreadable_layout)?;
@@ -419,25 +444,26 @@ struct Compiler {
     data_dir: PathBuf,
 }
 
-impl Compiler {
-    fn compile(&self, version: &Version) -> Result<Arc<Rules>, Error> {
-        Ok(Deployment::of_version(self.layout.clone(), &self.app, version, false)?.rules)
-    }
-}
-
 impl RulesCompiler for Compiler {
     fn vet(&self, version: &Version) -> Result<(), String> {
-        let check = |rules: Arc<_>| record::check_keepers(&self.data_dir, self.layout.cluster(), &rules);
-        self.compile(version).and_then(check).map_err(with_help)
+        let check = |it: Deployment| record::check_keepers(&self.data_dir, it.layout.cluster(), &it.rules);
+        Deployment::following(&self.layout, &self.app, version).and_then(check).map_err(with_help)
     }
 
-    fn take_up(&self, version: &Version) -> Result<Arc<Rules>, String> {
-        let rules = self.compile(version).map_err(with_help)?;
+    fn take_up(&self, version: &Version) -> Result<Compiled, String> {
+        let Deployment { layout, rules, program, .. } =
+            Deployment::following(&self.layout, &self.app, version).map_err(with_help)?;
+        let cluster = layout.cluster().clone();
         // A full disk must not leave the node out of the cluster.
-        if let Err(why) = record::note_keepers(&self.data_dir, self.layout.cluster(), &rules) {
+        if let Err(why) = record::note_keepers(&self.data_dir, &cluster, &rules) {
             tracing::error!(%why, "cannot record where the shared rules are kept; copy keepers.txt from another node");
         }
-        Ok(rules)
+        if cluster.growth.has_grown()
+            && let Err(why) = record::note_layout(&self.data_dir, &cluster)
+        {
+            tracing::error!(%why, "cannot record the added actors; the node's next start does");
+        }
+        Ok(Compiled { cluster, rules, program })
     }
 }
 

@@ -46,11 +46,11 @@ impl Directory {
         for (_, actor_type, id) in numbered {
             by_type.entry(actor_type).or_default().push(id);
         }
-        let sets = cluster
-            .sets
-            .iter()
-            .map(|(name, members)| (Set(SetId(name_hash(name))), members.clone()))
-            .collect();
+        let joined = |(name, members): (&String, &Vec<_>)| {
+            let set = SetId(name_hash(name));
+            (Set(set), members.iter().copied().filter(|&actor| !cluster.is_yet_to_join(set, actor)).collect())
+        };
+        let sets = cluster.sets.iter().map(joined).collect();
         let endpoints = (0..).zip(&cluster.endpoints);
         let endpoints =
             endpoints.map(|(id, spec)| (spec.name.as_str().into(), Endpoint(EndpointId(id)))).collect();

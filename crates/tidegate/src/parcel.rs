@@ -1,6 +1,8 @@
 //! One send, encoded. Actors, sessions and clients all send through this.
 
-use tidegate_proto::{ActorId, Address, Blob, Kind, Letter, SetId, Ticket, Together, name_hash};
+use std::sync::Arc;
+
+use tidegate_proto::{ActorId, Address, Blob, Cluster, Kind, Letter, SetId, Ticket, Together, name_hash};
 
 use crate::{
     CodecError, Directory, Group, Json, Message, Set, Terms,
@@ -11,6 +13,8 @@ use crate::{
 pub(crate) enum Parcel<'a> {
     One(Letter),
     Copies {
+        /// The set, and the cluster in which it has these members.
+        of: (&'a Arc<Cluster>, SetId),
         to: &'a [ActorId],
         kind: Kind,
         payload: Blob,
@@ -31,6 +35,17 @@ pub(crate) enum Parcel<'a> {
 pub(crate) trait Outlet {
     fn letters(&mut self, letters: impl Iterator<Item = Letter>, together: Together, terms: Terms) -> Ticket;
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket;
+
+    fn copies(
+        &mut self,
+        _: (&Arc<Cluster>, SetId),
+        to: &[ActorId],
+        (kind, payload): (Kind, Blob),
+        terms: Terms,
+    ) -> Ticket {
+        let copy = |&id| Letter { to: Address::Actor(id), kind, payload: payload.clone() };
+        self.letters(to.iter().map(copy), Together::Independent, terms)
+    }
 }
 
 impl<'a> Parcel<'a> {
@@ -66,7 +81,7 @@ impl<'a> Parcel<'a> {
         if directory.cluster().changing_sets.contains_key(&set.0) {
             Self::Members { set: set.0, kind, payload }
         } else {
-            Self::Copies { to: directory.members(set), kind, payload }
+            Self::Copies { of: (directory.cluster(), set.0), to: directory.members(set), kind, payload }
         }
     }
 
@@ -91,10 +106,7 @@ impl<'a> Parcel<'a> {
     pub(crate) fn hand_over(self, outlet: &mut impl Outlet, terms: Terms) -> Ticket {
         match self {
             Self::One(letter) => outlet.letters(std::iter::once(letter), Together::Independent, terms),
-            Self::Copies { to, kind, payload } => {
-                let copy = |&id| Letter { to: Address::Actor(id), kind, payload: payload.clone() };
-                outlet.letters(to.iter().map(copy), Together::Independent, terms)
-            }
+            Self::Copies { of, to, kind, payload } => outlet.copies(of, to, (kind, payload), terms),
             Self::Members { set, kind, payload } => outlet.members(set, kind, &payload, terms),
             Self::Group { letters, together } => outlet.letters(letters.into_iter(), together, terms),
         }

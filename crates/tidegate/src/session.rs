@@ -1,8 +1,11 @@
 //! A typed view of a client's state machine, free of sockets and clocks.
 
+use std::sync::Arc;
+
 use rustc_hash::FxHashMap;
 use tidegate_proto::{
-    self as proto, Address, ClientEvent, Instant, Kind, Letter, SendId, SetId, Ticket, Together,
+    self as proto, Address, Blob, ClientEvent, Cluster, Instant, Kind, Letter, SendId, SetId, Ticket,
+    Together,
 };
 
 use crate::{
@@ -47,6 +50,16 @@ impl Outlet for Session<'_> {
 
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket {
         self.client.broadcast(self.now, self.called, self.sender, set, (kind, payload), terms.0)
+    }
+
+    fn copies(
+        &mut self,
+        (cluster, set): (&Arc<Cluster>, SetId),
+        to: &[ActorId],
+        message: (Kind, Blob),
+        terms: Terms,
+    ) -> Ticket {
+        self.client.broadcast_to((self.now, self.called), self.sender, (cluster, set, to), message, terms.0)
     }
 }
 

@@ -18,6 +18,8 @@ mod editing_rules;
 mod failing;
 #[path = "commands/going_back.rs"]
 mod going_back;
+#[path = "commands/growing.rs"]
+mod growing;
 #[path = "commands/guarding.rs"]
 mod guarding;
 #[path = "commands/keeping.rs"]
@@ -80,6 +82,7 @@ use deploying::*;
 use editing_rules::*;
 use failing::*;
 use going_back::*;
+use growing::*;
 use guarding::*;
 use keeping::*;
 use libtest_mimic::{Arguments, Trial};
@@ -202,6 +205,9 @@ fn main() -> ExitCode {
         a_node_is_added_from_a_seed_and_another_retired_while_a_gateway_stays_attached,
         a_stopped_node_gets_a_new_address_and_running_processes_follow,
         a_file_that_cannot_be_applied_says_why_and_changes_nothing,
+        machines_and_a_zone_are_added_while_clients_and_gateways_run,
+        a_button_with_seeds_follows_an_addition_at_a_full_stop,
+        additions_outlast_old_files_and_the_restore_of_an_earlier_backup,
         an_edit_and_a_restart_make_the_next_version,
         a_revocation_says_which_nodes_lack_it_and_outlasts_an_empty_disk,
         commands_that_are_killed_or_race_leave_one_layout,

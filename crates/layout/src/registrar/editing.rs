@@ -166,7 +166,7 @@ impl Registrar {
         let lacking =
             self.stored.agreed.as_ref().filter(|_| !wanted.head().has_nodes_of(self.running.head()));
         self.running = lacking.map_or(wanted, |agreed| self.running.restrained_by(agreed));
-        self.taken_rules.take_if(|taken| *taken != self.running.head().rules);
+        self.taken_rules.take_if(|taken| *taken != self.running.head().enforced());
         self.is_uninstalled = true;
     }
 
@@ -176,7 +176,7 @@ impl Registrar {
         let differs = |agreed: &Version| {
             let (agreed, own) = (agreed.head(), self.running.head());
             agreed.rules != own.rules
-                || agreed.fixed() != self.started.head().fixed()
+                || !agreed.extends(self.started.head())
                 || agreed
                     .nodes
                     .iter()
@@ -209,6 +209,13 @@ impl Registrar {
             let mut changes = self.started.changes_to(agreed);
             changes.retain(|change| !change.is_live());
             Some(format!("needs a restart, to {}", in_brief(&changes)))
+        } else if self.taken_rules.is_none() && agreed.head().growth().step == agreed.head().number {
+            Some(
+                "has yet to finish an addition, for which its shards and those of the same sets must run"
+                    .into(),
+            )
+        } else if agreed.head().growth().is_building() {
+            Some("adds actors once every zone has taken this version, or `apply` is run again".into())
         } else if self.taken_rules.is_none() {
             Some("has yet to take up the rules of this version".into())
         } else if agreed.head().is_halfway() {

@@ -12,7 +12,7 @@ use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
 
 use self::{editing::Edit, lease::Lease};
 use crate::{
-    Extent, Mail, Stance, Stored, Version, VersionId, Word,
+    Enforced, Extent, Mail, Stance, Stored, Version, VersionId, Word,
     download::{self, Download},
     handout::Handout,
     proposal::{Motion, Proposal, Verdict, blocking},
@@ -53,12 +53,12 @@ pub struct Registrar {
     changes: u64,
     saving: Option<u64>,
     saved: u64,
-    /// Its actors are this process's for life.
+    /// This process has its actors for life, and takes only additions to them.
     started: Version,
     /// Its nodes, live settings and rules are in force, or about to be.
     running: Version,
-    /// The rules under which every turn here runs, unless others are being taken up.
-    taken_rules: Option<Vec<Digest>>,
+    /// What every turn here runs under, unless something else is being taken up.
+    taken_rules: Option<Enforced>,
     edit: Option<Edit>,
     /// It [is held](Self::is_held) until this many changes are on the disk.
     held_until: u64,
@@ -180,7 +180,11 @@ impl Registrar {
     }
 
     fn is_halfway(&self) -> bool {
-        self.stored.agreed.as_ref().is_some_and(|it| it.head().rules.len() > 1 && it.head().is_halfway())
+        self.stored
+            .agreed
+            .as_ref()
+            .map(Version::head)
+            .is_some_and(|it| it.rules.len() > 1 && it.is_halfway() || it.growth().is_building())
     }
 
     fn tell_neighbours(&mut self, now: Instant) {
@@ -360,7 +364,7 @@ impl Registrar {
                 .stored
                 .agreed
                 .as_ref()
-                .is_some_and(|it| self.taken_rules.as_ref() == Some(&it.head().rules)),
+                .is_some_and(|it| self.taken_rules == Some(it.head().enforced())),
             edit: self.edit.as_ref().map(|edit| edit.intent),
             is_waiting: self.is_waiting(),
             revoked: self.digest_of_revoked(),
@@ -486,8 +490,8 @@ impl Registrar {
     }
 
     /// Every turn here now runs under these rules.
-    pub fn handle_rules_taken(&mut self, rules: Vec<Digest>) {
-        if self.taken_rules.is_none() && rules == self.running.head().rules {
+    pub fn handle_rules_taken(&mut self, rules: Enforced) {
+        if self.taken_rules.is_none() && rules == self.running.head().enforced() {
             (self.taken_rules, self.is_uninstalled) = (Some(rules), true);
         }
     }

@@ -20,6 +20,7 @@ const LANES_OPENED_TOGETHER: usize = 4;
 const OPEN_ALL_WITHIN: Span = Span::millis(7_500);
 
 pub(super) struct Contacts {
+    grant: Box<Grant>,
     /// The shards that its key may send to. `None` stands for all.
     granted: Option<BTreeSet<ShardId>>,
     /// Those of the endpoints that its key names.
@@ -42,11 +43,10 @@ pub(super) struct Contacts {
 
 impl Contacts {
     pub(super) fn new(now: Instant, grant: &Grant, cluster: &Cluster) -> Self {
-        let endpoints = grant.endpoints_in(cluster);
-        let specs = endpoints.iter().flatten().filter_map(|id| cluster.endpoints.get(id.0 as usize));
         Self {
+            grant: grant.clone().into(),
             granted: granted(grant, cluster),
-            attachable: specs.flat_map(|spec| spec.shards.iter().copied()).collect(),
+            attachable: attachable(grant, cluster),
             has_sent: false,
             is_gateway: false,
             nodes: Vec::new(),
@@ -60,6 +60,12 @@ impl Contacts {
             search_at: now + LIST_EVERY,
             called: NodeId(0),
         }
+    }
+
+    /// The cluster has grown.
+    pub(super) fn follow(&mut self, cluster: &Cluster) {
+        (self.granted, self.attachable) = (granted(&self.grant, cluster), attachable(&self.grant, cluster));
+        self.relist();
     }
 
     pub(super) fn note_send(&mut self) {
@@ -169,6 +175,12 @@ impl Contacts {
         self.kept = self.nodes.len();
         self.nodes.extend(attached);
     }
+}
+
+fn attachable(grant: &Grant, cluster: &Cluster) -> BTreeSet<ShardId> {
+    let endpoints = grant.endpoints_in(cluster);
+    let specs = endpoints.iter().flatten().filter_map(|id| cluster.endpoints.get(id.0 as usize));
+    specs.flat_map(|spec| spec.shards.iter().copied()).collect()
 }
 
 fn granted(grant: &Grant, cluster: &Cluster) -> Option<BTreeSet<ShardId>> {

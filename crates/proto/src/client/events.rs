@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 
-use super::failed_stops::FailedStops;
+use super::{failed_stops::FailedStops, growth::Broadcasts};
 use crate::{
     EndpointId, Letter, Moment, Outcome, Report, Span, Ticket,
     brake::DEFAULT_STOP,
@@ -27,6 +27,7 @@ pub(super) struct Events {
     pub queue: VecDeque<ClientEvent>,
     pub failed_stops: FailedStops,
     pub default_stop_failed: bool,
+    pub broadcasts: Broadcasts,
     /// What to report of each open group if its decider accepts it.
     unaccepted: FxHashMap<Ticket, Vec<Report>>,
 }
@@ -39,7 +40,10 @@ impl Events {
                 self.default_stop_failed |= matches!(status, Status::Refused(_) | Status::Missed(_));
                 return;
             }
-            let report = flight.report(id.stream, status, now);
+            let mut report = flight.report(id.stream, status, now);
+            if !self.broadcasts.review(&mut report) {
+                return;
+            }
             if id.stream.track.is_safety() {
                 self.failed_stops.observe(report.to, &report.outcome);
             }

@@ -1,9 +1,11 @@
 //! A client keeps a fresh roll of each [changing set](crate::sets), so that a broadcast never has to ask.
 
+use std::collections::BTreeSet;
+
 use super::{Client, contacts::Contacts};
 use crate::{
-    ActorId, ChangingSet, ClientId, Instant, Kind, Lane, NodeId, Peer, SetId, ShardId, Span, Terms, Ticket,
-    Together,
+    ActorId, Blob, ChangingSet, ClientId, Cluster, Instant, Kind, Lane, NodeId, Peer, Priority, SetId,
+    ShardId, Span, Terms, Ticket, Together,
     group::scatter,
     net::frame::Frame,
     sets::{self, LEASE, Listing},
@@ -33,8 +35,8 @@ impl Roll {
         self.candidates.last().is_some_and(|actor| contacts.may_send_to(actor.shard))
     }
 
-    pub(super) fn new(client: ClientId, set: SetId, spec: &ChangingSet) -> Self {
-        let (candidates, listed) = listed_first(spec, |at| spec.is_founder(spec.candidates[at]));
+    pub(super) fn new(client: ClientId, cluster: &Cluster, set: SetId, spec: &ChangingSet) -> Self {
+        let (candidates, listed) = listed_first(cluster, set, |at| spec.is_founder(spec.candidates[at]));
         let keeper = scatter((client, set), spec.keepers.len() as u64) as usize;
         let never = Instant::LONG_AGO;
         Self {
@@ -49,8 +51,10 @@ impl Roll {
     }
 }
 
-fn listed_first(spec: &ChangingSet, is_listed: impl Fn(usize) -> bool) -> (Vec<ActorId>, usize) {
-    let (listed, others): (Vec<_>, Vec<_>) = (0..spec.candidates.len()).partition(|&at| is_listed(at));
+fn listed_first(cluster: &Cluster, set: SetId, is_listed: impl Fn(usize) -> bool) -> (Vec<ActorId>, usize) {
+    let spec = &cluster.changing_sets[&set];
+    let joined = (0..spec.candidates.len()).filter(|&at| !cluster.is_yet_to_join(set, spec.candidates[at]));
+    let (listed, others): (Vec<_>, Vec<_>) = joined.partition(|&at| is_listed(at));
     let mut candidates: Vec<_> = listed.iter().chain(&others).map(|&at| spec.candidates[at]).collect();
     if listed.is_empty() {
         let witness = spec.witness();
@@ -94,14 +98,23 @@ impl Client {
         let is_good = roll.is_some_and(|roll| now.max(self.net.now()) < roll.good_until);
         let rest = if is_good { Listing::Witness } else { Listing::Unknown };
         let letter = |(at, to)| sets::letter(to, if at < listed { Listing::Listed } else { rest }, &wrapped);
-        self.send_called(
-            now,
-            called,
-            sender,
-            to.into_iter().enumerate().map(letter),
-            Together::Independent,
-            terms,
-        )
+        let letters = to.into_iter().enumerate().map(letter);
+        let ticket = self.send_called(now, called, sender, letters, Together::Independent, terms);
+        let kept = if terms.priority == Priority::Safety { payload.into() } else { Blob::default() };
+        self.note_broadcast(ticket, (self.net.cluster.clone(), set), (sender, called), (kind, kept), terms);
+        ticket
+    }
+
+    /// The cluster has grown. A roll says nothing of the new candidates, so they count as listed until the next.
+    pub(super) fn follow_sets(&mut self) {
+        let cluster = &self.net.cluster;
+        for (&set, spec) in &cluster.changing_sets {
+            let roll = self.rolls.entry(set).or_insert_with(|| Roll::new(self.id, cluster, set, spec));
+            let unlisted = BTreeSet::from_iter(roll.candidates.drain(roll.listed..));
+            (roll.candidates, roll.listed) =
+                listed_first(cluster, set, |at| !unlisted.contains(&spec.candidates[at]));
+            roll.ask_at = Instant::LONG_AGO;
+        }
     }
 
     pub(super) fn renew_rolls(&mut self) {
@@ -143,8 +156,11 @@ impl Client {
         let Some(roll) = self.rolls.get_mut(&set).filter(|roll| roll.good_until < asked + LEASE) else {
             return;
         };
-        let is_listed = |at: usize| bits.get(at / 8).is_none_or(|byte| byte >> (at % 8) & 1 == 1);
-        (roll.candidates, roll.listed) = listed_first(&self.net.cluster.changing_sets[&set], is_listed);
+        let cluster = &self.net.cluster;
+        let Some(is_listed) = sets::decode_roll(cluster.changing_sets[&set].candidates.len(), bits) else {
+            return;
+        };
+        (roll.candidates, roll.listed) = listed_first(cluster, set, is_listed);
         (roll.good_until, roll.ask_at, roll.unanswered) = (asked + LEASE, asked + RENEW_AFTER, false);
     }
 }

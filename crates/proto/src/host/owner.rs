@@ -91,6 +91,10 @@ impl Owner {
         self.0.rules = rules;
     }
 
+    pub(crate) fn set_program(&mut self, program: Arc<dyn Program>) {
+        self.0.program = program;
+    }
+
     pub(crate) fn set_former(&mut self, former: FormerFiles) {
         self.0.former = Some(former);
     }

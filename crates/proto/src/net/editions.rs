@@ -2,15 +2,18 @@
 //!
 //! A node's edition goes ahead of the frames in each of its envelopes, until that peer has noted it. So nobody acts on
 //! a frame without knowing that its sender has a newer layout or other rules, and a layout that does not change costs
-//! no byte.
+//! no byte. So does the highest fence that any node has told it of.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    sync::Arc,
+};
 
 use super::{
-    Net,
+    Net, Route,
     frame::{Announcement, Frame},
 };
-use crate::{Blob, Edition, Instant, Lane, NodeId, Peer, RuleFiles, Span};
+use crate::{Blob, Cluster, Edition, Instant, Lane, NodeId, Peer, RuleFiles, Span};
 
 const NEWS_MAX: usize = 2048;
 /// Only those who may change the layout have anything longer to say.
@@ -69,6 +72,22 @@ impl Net {
         self.announce(Announcement { edition, ..self.editions.own });
     }
 
+    /// Gives the one before, of which the new one has every shard.
+    pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) -> Arc<Cluster> {
+        let known = self.routes.len();
+        self.routes.extend(cluster.shards.iter().skip(known).map(|shard| Route::first(shard.members)));
+        std::mem::replace(&mut self.cluster, cluster)
+    }
+
+    #[inline]
+    pub(crate) fn fence(&self) -> u32 {
+        self.editions.own.fence
+    }
+
+    pub(crate) fn raise_fence(&mut self, fence: u32) {
+        self.announce(Announcement { fence: fence.max(self.fence()), ..self.editions.own });
+    }
+
     pub(crate) fn announced_rules(&self) -> RuleFiles {
         self.editions.own.rules
     }
@@ -105,6 +124,9 @@ impl Net {
     }
 
     pub(super) fn hear_edition(&mut self, from: Peer, theirs: Announcement) {
+        if let Peer::Node(_) = from {
+            self.raise_fence(theirs.fence);
+        }
         if let Some(link) = self.links.get_mut(&from)
             && link.announced.as_ref().is_none_or(|known| known.serial < theirs.serial)
         {
@@ -137,6 +159,12 @@ impl Net {
 
     pub(crate) fn has_newer_layout(&self, peer: Peer) -> bool {
         self.links.get(&peer).is_some_and(|link| link.has_newer_layout)
+    }
+
+    /// Whether this node has only its files, and is about to fetch that peer's version.
+    #[inline]
+    pub(crate) fn lacks_first_version(&self, peer: Peer) -> bool {
+        self.edition().number == 0 && self.edition().nodes > 0 && self.has_newer_layout(peer)
     }
 
     pub(crate) fn lacks_layout(&self) -> bool {

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use super::Node;
 use crate::{
-    Blob, Cluster, Edition, Instant, LayoutNews, Peer, READ_LEASE, Rights, Span, StartError,
-    founding::Founding, rules::Rules,
+    Blob, Cluster, Edition, Instant, LayoutNews, Peer, Program, READ_LEASE, Rights, ShardId, Span,
+    StartError, founding::Founding, rules::Rules,
 };
 
 const TELL_OF_READS_EVERY: Span = Span::millis(100);
@@ -22,15 +22,31 @@ impl Reads {
 }
 
 impl Node {
-    /// Takes a cluster that differs at most by further or retired nodes, and by [live settings](crate::Settings::with_live).
+    /// Takes a cluster that differs at most by further or retired nodes, by [live settings](crate::Settings::with_live),
+    /// and by [growth](crate::Growth). With growth, its [program](Self::set_program) and rules must follow at once.
     pub fn set_layout(&mut self, cluster: Arc<Cluster>, edition: Edition) {
         self.host.net.set_edition(edition);
-        let old = std::mem::replace(&mut self.host.net.cluster, cluster.clone());
-        if (old.nodes.len(), &old.retired) != (cluster.nodes.len(), &cluster.retired) {
+        let old = self.host.net.set_cluster(cluster.clone());
+        let has_grown = old.growth != cluster.growth;
+        if has_grown {
+            self.host.permits_mut().outdate();
+        }
+        if has_grown || (old.nodes.len(), &old.retired) != (cluster.nodes.len(), &cluster.retired) {
+            self.briefings.follow(self.host.net.now(), self.host.id(), &cluster);
             self.founding =
                 Founding::new(self.host.id(), &cluster, std::mem::take(&mut self.founding.appended));
             self.shards.iter_mut().for_each(|shard| shard.join(&mut self.host));
         }
+        for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).skip(old.shards.len()) {
+            if spec.members.contains(&self.host.id()) {
+                self.add_empty_replica(shard);
+            }
+        }
+    }
+
+    /// The same program, with the names of the last cluster.
+    pub fn set_program(&mut self, program: Arc<dyn Program>) {
+        self.host.set_program(program);
     }
 
     /// While it is held, a node takes only the layout's words from other nodes. So it can neither lead nor follow.
@@ -76,16 +92,22 @@ impl Node {
     }
 
     /// Whether no turn can run here under other rules than the [last](Self::set_rules), the node tells its peers so, and
-    /// the shared ones that its shards keep have started. Until then, a new interlock drops what it hears.
+    /// the shared ones that its shards keep have started. Until then, a new interlock drops what it hears. Its shards have
+    /// also taken the last step of an addition.
     pub fn has_taken_rules(&self) -> bool {
         let rules = self.host.rules();
         self.host.net.announced_rules() == rules.files()
             && !self.leads_under_old_rules()
             && self.old_groups.is_none()
-            && self.shards.iter().all(|shard| shard.has_started_rules(rules))
+            && !self.host.permits().are_outdated()
+            && self.shards.iter().all(|shard| shard.has_started_rules(rules) && shard.has_grown(&self.host))
     }
 
     pub(super) fn tend_rules(&mut self) {
+        if self.host.permits().are_outdated() {
+            let cluster = self.host.net.cluster.clone();
+            self.host.permits_mut().renew_some(&cluster);
+        }
         let (now, files) = (self.host.net.now(), self.host.rules().files());
         if self.host.net.announced_rules() == files && self.old_groups.is_none()
             || self.leads_under_old_rules()

@@ -111,6 +111,8 @@ impl Node {
             {
                 return;
             }
+            // Its file does not say which of the shard's actors were added while it ran, and so come with the log.
+            Frame::Replicate(_) | Frame::Transfer { .. } if net.lacks_first_version(from) => return,
             Frame::Replicate(replicate) => {
                 if matches!(from, Peer::Node(node) if !self.briefings.admits(&mut self.host, node, replicate))
                 {

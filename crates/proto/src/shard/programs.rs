@@ -101,7 +101,7 @@ impl Shard {
             // An entry that waits to be applied may adopt another program.
             self.catch_up();
         }
-        self.has_adopted(host) || self.may_run(host, host.id())
+        (self.has_adopted(host) || self.may_run(host, host.id())) && !self.lacks_growth(host)
     }
 
     pub(super) fn standing(&self, host: &Host) -> ProgramStanding {

@@ -35,6 +35,7 @@ impl Shard {
         self.replica.set_zone(near.into_iter().collect());
         host.net.learn_seats(self.id, self.replica.seats());
         host.net.eras.recall(self.state.era());
+        self.redeclare(&host.net.cluster);
         if host.has_run(self.id) {
             self.replica.note_run();
         }
@@ -69,7 +70,6 @@ impl Shard {
         if let Some(last) = self.replica.take_ran_beside() {
             host.note_second_copy(self.id, last);
         }
-        let Some(spec) = host.net.cluster.shard(self.id) else { return };
         let now = host.net.now();
         let has_moved = self.membership.reseat(now, self.replica.members());
         if emptied {
@@ -79,7 +79,7 @@ impl Shard {
                 self.replace_state(Default::default()),
                 std::mem::replace(&mut self.snapshots, Snapshots::new(Sizes::default(), Vec::new())),
             );
-            self.state.declare(spec);
+            host.net.cluster.shard_as_founded(self.id).iter().for_each(|spec| self.state.declare(spec));
             self.discard(host, old);
             self.reserve_room(host);
             self.timeline = None;

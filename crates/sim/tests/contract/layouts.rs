@@ -321,7 +321,9 @@ fn only_an_operator_changes_the_layout_and_only_in_what_needs_no_restart() {
     let world = &mut bare_world(1, 3, |_| {});
     let (parent, plain) = (running(world, 0), Grant { operator: false, ..Grant::everything() });
     propose_as(world, plain.clone(), &parent, parent.revoking("anyone"));
-    propose(world, &parent, files_of(&cluster(3)).applied_to(&parent));
+    let mut other = cluster(3);
+    other.settings.tick = ms(5);
+    propose(world, &parent, files_of(&other).applied_to(&parent));
     let lookups = [Extent::Actors, Extent::Whole].map(|extent| {
         let client = world.add_client(plain.clone());
         world.send_on_errand(client, Lookup::new(vec![NodeId(0)], Wanted::Running, extent, None))

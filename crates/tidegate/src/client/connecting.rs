@@ -44,6 +44,9 @@ impl Purpose {
             return None;
         }
         let usual = (first_took * NEXT_NODE_FACTOR).clamp(NEXT_NODE_MIN, NEXT_NODE_MAX);
+        if client.lacks_members() {
+            return Some(NEXT_NODE_MAX);
+        }
         match self {
             Self::Unknown if client.lacks_layout() => Some(NEXT_NODE_MAX),
             Self::Unknown => Some(usual),
@@ -66,6 +69,18 @@ impl Purpose {
 }
 
 impl Client {
+    /// For a reader, which needs no particular node, but must know of every shard. It goes on if no node answers.
+    #[cfg(feature = "cli")]
+    pub(crate) fn start_reader(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
+        let (client, began) = (Self::start(layout, key)?, Instant::now());
+        while client.nodes_connected() == 0 && began.elapsed() < NEXT_NODE_MAX
+            || client.lacks_layout() && began.elapsed() < FIRST_NODE
+        {
+            std::thread::sleep(LOOK_EVERY);
+        }
+        Ok(client)
+    }
+
     /// `learn` may say what the client is for, also while it waits.
     pub(crate) async fn connect_for(
         layout: &Layout,

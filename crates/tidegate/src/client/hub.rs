@@ -1,17 +1,19 @@
 //! Runs on the client's I/O thread, and passes what arrives to whoever waits for it.
 
 use std::{
+    any::Any,
     collections::VecDeque,
     convert::Infallible,
     sync::{Arc, Weak},
 };
 
 use rustc_hash::FxHashMap;
-use tidegate_node::ClientTask;
+use tidegate_node::{ClientTask, layout::Reread, link::Refusal};
 use tidegate_proto::{self as proto, Address, Instant, ShardId, Ticket};
 
 use super::{
     attachment::Post,
+    directories::Directories,
     inquiries::{Answered, ReadError, result_of},
     rereading::Rereading,
     sent::Progress,
@@ -19,7 +21,7 @@ use super::{
 use crate::{Command, Directory, Endpoint, Event, QuestionId, Session};
 
 pub(super) struct Hub {
-    directory: Arc<Directory>,
+    directories: Arc<Directories>,
     /// Sends that have reports still to come.
     pub(super) tickets: FxHashMap<Ticket, Arc<Progress>>,
     /// Safety sends, oldest first, for as long as someone may wait for their brakes.
@@ -38,12 +40,12 @@ pub(super) struct Hub {
 
 impl Hub {
     pub(super) fn new(
-        directory: Arc<Directory>,
+        directories: Arc<Directories>,
         rereading: Rereading,
         open: async_channel::Sender<Infallible>,
     ) -> Self {
         Self {
-            directory,
+            directories,
             tickets: FxHashMap::default(),
             stops: VecDeque::new(),
             endpoints: FxHashMap::default(),
@@ -113,14 +115,13 @@ impl Hub {
 
 impl ClientTask for Hub {
     fn step(&mut self, client: &mut proto::Client, now: Instant) -> Instant {
-        self.rereading.step(client, now);
         while let Some((number, result)) = client.poll_reply() {
             if let Some((shard, answered)) = self.inquiries.remove(&number) {
                 // Nobody may be waiting any more.
                 _ = answered.try_send((shard, result_of(shard, result)));
             }
         }
-        let directory = self.directory.clone();
+        let directory = self.directories.latest().clone();
         let mut session = Session::new(client, &directory, now);
         self.pass_on_events(&mut session);
         for to in session.addresses_with_commands() {
@@ -136,13 +137,29 @@ impl ClientTask for Hub {
         Instant::NEVER
     }
 
-    fn take_layout(&mut self) -> Option<Arc<tidegate_node::layout::Head>> {
-        self.rereading.take()
+    fn take_layout(
+        &mut self,
+        client: &proto::Client,
+        refusal: Option<Refusal>,
+        now: Instant,
+    ) -> Option<Reread> {
+        self.rereading.step(client, refusal, now);
+        let (reread, names) = self.rereading.take(client)?;
+        names.into_iter().for_each(|names| self.directories.add(names));
+        Some(reread)
+    }
+
+    fn prepare(cluster: &Arc<proto::Cluster>) -> Box<dyn Any + Send> {
+        Box::new(Directory::new(cluster.clone()))
+    }
+
+    fn grow(&mut self, directory: Box<dyn Any + Send>) {
+        self.directories.add(directory.downcast::<Directory>().expect("it was prepared here").into());
     }
 
     fn end(&mut self, client: &mut proto::Client, now: Instant) {
         self.open.close();
-        let directory = self.directory.clone();
+        let directory = self.directories.latest().clone();
         self.pass_on_events(&mut Session::new(client, &directory, now));
         for (due, report) in client.close() {
             if let Some(progress) = self.tickets.get(&report.ticket) {

@@ -32,7 +32,7 @@ pub(crate) async fn run_errand<T, E: Errand>(
 }
 
 impl Client {
-    /// The cluster as the client has it now. It follows each change of the nodes and settings.
+    /// The cluster as the client has it now. It follows each change that `apply` makes.
     pub fn layout(&self) -> Layout {
         let connection = self.connection();
         let (cluster, heads) = connection.handle.layout();

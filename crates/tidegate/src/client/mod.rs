@@ -2,6 +2,7 @@
 
 mod attachment;
 mod connecting;
+mod directories;
 mod hub;
 mod inquiries;
 mod layouts;
@@ -29,7 +30,7 @@ use tidegate_node::{
 };
 use tidegate_proto::{self as proto, Lane};
 
-use self::{hub::Hub, rereading::Rereading};
+use self::{directories::Directories, hub::Hub, rereading::Rereading};
 use crate::{ClusterFile, Command, Directory, Endpoint, Error, Layout, Session, layout::seeds_in};
 
 /// A connection to a cluster. It sends as its first [`Sender`].
@@ -57,7 +58,9 @@ pub struct Client {
 /// What a client's handles share.
 struct Connection {
     handle: ClientHandle<Hub>,
+    /// As it was given.
     layout: Layout,
+    directories: Arc<Directories>,
     open: async_channel::Receiver<Infallible>,
 }
 
@@ -75,8 +78,9 @@ impl Connection {
 
     /// Runs on the caller's thread under the client's lock, so `act` must be brief.
     fn with<R>(&self, lane: Lane, act: impl FnOnce(&mut Hub, &mut Session<'_>) -> R) -> R {
-        self.handle
-            .with(lane, |hub, client, now| act(hub, &mut Session::new(client, self.layout.directory(), now)))
+        self.handle.with(lane, |hub, client, now| {
+            act(hub, &mut Session::new(client, self.directories.latest(), now))
+        })
     }
 
     /// [`with`](Self::with), for a handle that is dropped. A forked child has nothing to give up.
@@ -117,9 +121,9 @@ impl Client {
         let setup =
             ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
         let (closer, open) = async_channel::bounded(1);
-        let handle =
-            tidegate_node::run_client(setup, Hub::new(layout.directory().clone(), rereading, closer))?;
-        let connection = Connection { handle, layout: layout.clone(), open };
+        let directories = Directories::new(layout.directory().clone());
+        let handle = tidegate_node::run_client(setup, Hub::new(directories.clone(), rereading, closer))?;
+        let connection = Connection { handle, layout: layout.clone(), directories, open };
         Ok(Self { first: Sender::new(Arc::new(connection)) })
     }
 
@@ -146,9 +150,9 @@ impl Client {
         block_on(Self::connect(layout, key))
     }
 
-    /// The cluster's actors, sets and endpoints, by name.
+    /// The cluster's actors, sets and endpoints, by name. Call it again for those that `apply` has added since.
     pub fn directory(&self) -> &Directory {
-        self.connection().layout.directory()
+        self.connection().directories.latest()
     }
 
     /// How many nodes the client has heard in the last four seconds.

@@ -1,4 +1,5 @@
-//! A client that hears no node reads its layout again. All the nodes that it knows may have been replaced.
+//! A client that hears no node reads its layout again. All the nodes that it knows may have been replaced, or have
+//! been restarted with further actors.
 
 use std::{
     sync::Arc,
@@ -6,14 +7,22 @@ use std::{
 };
 
 use futures_lite::future::block_on;
-use tidegate_node::{layout::Head, link::ClientKey};
-use tidegate_proto::{self as proto, Instant, Span};
+use tidegate_node::{
+    layout::{Reread, handshake_digest},
+    link::{ClientKey, Refusal},
+};
+use tidegate_proto::{self as proto, Cluster, Instant, Span};
 
-use crate::Layout;
+use crate::{Directory, Layout};
 
 const LOOK_EVERY: Span = Span::secs(2);
 
-type Reading = (Layout, Arc<Head>);
+enum Reading {
+    /// Its file or its seeds give other nodes.
+    Moved(Layout, Reread),
+    /// The nodes have agreed on these additions to that cluster of the client's.
+    Grown(Arc<Directory>, Reread, Arc<Cluster>),
+}
 
 pub(super) struct Rereading {
     layout: Layout,
@@ -29,28 +38,57 @@ impl Rereading {
     }
 
     /// It needs no wake-ups of its own, since a client keeps calling nodes that are silent.
-    pub(super) fn step(&mut self, client: &proto::Client, now: Instant) {
+    pub(super) fn step(&mut self, client: &proto::Client, refusal: Option<Refusal>, now: Instant) {
         if now < *self.look_at.get_or_insert(now + LOOK_EVERY) {
             return;
         }
         self.look_at = None;
-        if self.reader.is_none() && self.layout.source().is_some() && client.nodes_connected() == 0 {
-            let (old, key) = (self.layout.clone(), self.key.clone());
-            let read = move || read_if_changed(&old, &key);
+        let is_refused = refusal == Some(Refusal::Cluster);
+        if self.reader.is_none()
+            && (is_refused || self.layout.source().is_some())
+            && client.nodes_connected() == 0
+        {
+            let (old, key, own) = (self.layout.clone(), self.key.clone(), client.cluster().clone());
+            let read = move || {
+                read_if_changed(&old, &key).or_else(|| is_refused.then(|| read_additions(&old, own, &key))?)
+            };
             self.reader = thread::Builder::new().name("tidegate-layout".into()).spawn(read).ok();
         }
     }
 
-    pub(super) fn take(&mut self) -> Option<Arc<Head>> {
-        let head;
-        (self.layout, head) = self.reader.take_if(|it| it.is_finished())?.join().ok()??;
-        Some(head)
+    /// With the names, if there are further ones.
+    pub(super) fn take(&mut self, client: &proto::Client) -> Option<(Reread, Option<Arc<Directory>>)> {
+        match self.reader.take_if(|it| it.is_finished())?.join().ok()?? {
+            Reading::Moved(layout, reread) => {
+                self.layout = layout;
+                Some((reread, None))
+            }
+            // A node may have given it another layout meanwhile.
+            Reading::Grown(names, reread, own) => {
+                Arc::ptr_eq(&own, client.cluster()).then_some((reread, Some(names)))
+            }
+        }
     }
 }
 
-/// A file that has not changed may be older than what the client has learned since.
+/// A file that has not changed may be older than what the client has learned since. Its actors may not be agreed.
 fn read_if_changed(old: &Layout, key: &ClientKey) -> Option<Reading> {
     let new = block_on(Layout::open(old.source()?, key)).ok()?;
-    let [before, after] = [old, &new].map(|it| it.draft(&Default::default()).head().clone());
-    (before.can_become(&after) && before.content() != after.content()).then_some((new, after))
+    let [before, head] = [old, &new].map(|it| it.draft(&Default::default()).head().clone());
+    let fits =
+        head.has_nodes_of(&before) && head.has_fixed_settings_of(&before) && adds_to(&new, old.cluster());
+    (fits && before.content() != head.content()).then_some(Reading::Moved(new, Reread { head, grown: None }))
+}
+
+fn read_additions(old: &Layout, own: Arc<Cluster>, key: &ClientKey) -> Option<Reading> {
+    let (new, version, is_agreed) = block_on(old.fetch_standing(key)).ok()?;
+    let (head, handshake) = (version.head().clone(), handshake_digest(new.cluster()));
+    let fits = own.settings.with_live(&head.settings) == head.settings && adds_to(&new, &own);
+    let reread = Reread { head, grown: Some((new.cluster().clone(), handshake)) };
+    (is_agreed && fits && handshake != handshake_digest(&own))
+        .then(|| Reading::Grown(new.directory().clone(), reread, own))
+}
+
+fn adds_to(new: &Layout, old: &Cluster) -> bool {
+    new.cluster().growth_from(old, 1).is_ok()
 }

@@ -140,7 +140,7 @@ impl Sender {
     ) -> Result<Broadcast, CodecError> {
         Ok(self.post(
             self.called(),
-            Parcel::broadcast(self.connection().layout.directory(), set, message)?,
+            Parcel::broadcast(self.connection().directories.latest(), set, message)?,
             terms,
         ))
     }
@@ -149,7 +149,7 @@ impl Sender {
     pub fn broadcast_json(&self, set: Set, message: Json<'_>, terms: Terms) -> Result<Broadcast, CodecError> {
         Ok(self.post(
             self.called(),
-            Parcel::broadcast_json(self.connection().layout.directory(), set, message)?,
+            Parcel::broadcast_json(self.connection().directories.latest(), set, message)?,
             terms,
         ))
     }

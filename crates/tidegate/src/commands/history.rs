@@ -15,9 +15,10 @@ use crate::{Client, Error, ReadError, history::Filter, observe::printable_json};
 
 fn connect(access: &Access, actor: Option<&str>) -> miette::Result<Client> {
     let (layout, key) = access.load()?;
-    actor.map(|name| layout.directory().any_actor(name)).transpose().into_diagnostic()?;
     ensure!(key.grant().may_read(), ReadError::Forbidden);
-    Ok(Client::start(&layout, key)?)
+    let client = Client::start_reader(&layout, key)?;
+    actor.map(|name| client.directory().any_actor(name)).transpose().into_diagnostic()?;
+    Ok(client)
 }
 
 /// One shard is not to blame if no node at all has let the client in.

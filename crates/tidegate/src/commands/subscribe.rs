@@ -56,10 +56,10 @@ impl Subscribe {
         let selection = Selection::of(&self.patterns).latest(self.latest).follow(!self.no_follow);
         selection.check()?;
         let (layout, key) = self.access.load()?;
-        self.actor.as_deref().map(|name| layout.directory().any_actor(name)).transpose().into_diagnostic()?;
         ensure!(self.patterns.iter().all(|it| key.grant().may_subscribe(it)), ReadError::TopicForbidden);
         let (copier, cursor) = Copier::open(self.cursor.as_deref(), self.append.as_deref())?;
-        let client = Client::start(&layout, key)?;
+        let client = Client::start_reader(&layout, key)?;
+        self.actor.as_deref().map(|name| client.directory().any_actor(name)).transpose().into_diagnostic()?;
         let subscription =
             client.subscribe(&selection.actor(self.actor.as_deref()).since(self.since), cursor)?;
         copier.run(&client, subscription.0, None, json_line)

@@ -58,6 +58,7 @@ pub(crate) struct Pages<S: Source> {
     feeds: BTreeMap<ShardId, Feed<S::Item>>,
     /// The first item of each feed that has one.
     heads: BTreeSet<(WallTime, ShardId)>,
+    only: Option<ShardId>,
     /// Feeds whose next item may come before those.
     awaited: BTreeSet<ShardId>,
     unreached: BTreeSet<u32>,
@@ -75,18 +76,11 @@ impl<S: Source> Pages<S> {
     ) -> Result<Self, ReadError> {
         let (inquiries, cursor) =
             (Inquiries::new(client), after.bind(name_hash(client.cluster_name()), S::RINGS)?);
-        let all = (0..client.directory().cluster().shards.len() as u32).map(ShardId);
-        let awaited = BTreeSet::from_iter(all.filter(|&shard| only.is_none_or(|only| only == shard)));
-        let feed = |&shard| {
-            let (found, end) = (VecDeque::new(), cursor.marks(shard, S::RINGS.start));
-            let page = Page { found, end, has_more: true, is_behind: false };
-            (shard, Feed { page, is_asking: false, freshness: Freshness::Current })
-        };
-        let feeds = awaited.iter().map(feed).collect();
-        let (heads, unreached, poll_at, failure) = Default::default();
+        let (feeds, heads, awaited, unreached, poll_at, failure) = Default::default();
         let mut pages =
-            Self { source, inquiries, cursor, feeds, heads, awaited, unreached, poll_at, failure };
+            Self { source, inquiries, cursor, only, feeds, heads, awaited, unreached, poll_at, failure };
         pages.ask_all();
+        pages.awaited = pages.feeds.keys().copied().collect();
         Ok(pages)
     }
 
@@ -136,7 +130,16 @@ impl<S: Source> Pages<S> {
         }
     }
 
+    /// Also the shards that `apply` has added since the last time.
     fn ask_all(&mut self) {
+        let all = (0..self.inquiries.client().directory().cluster().shards.len() as u32).map(ShardId);
+        for shard in all.filter(|&shard| self.only.is_none_or(|only| only == shard)) {
+            self.feeds.entry(shard).or_insert_with(|| {
+                let (found, end) = (VecDeque::new(), self.cursor.marks(shard, S::RINGS.start));
+                let page = Page { found, end, has_more: true, is_behind: false };
+                Feed { page, is_asking: false, freshness: Freshness::Current }
+            });
+        }
         Vec::from_iter(self.feeds.keys().copied()).into_iter().for_each(|shard| self.ask(shard));
     }
 

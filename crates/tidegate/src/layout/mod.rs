@@ -42,10 +42,10 @@ pub use plan::{Actors, Endpoints, Members, Node, Plan, PlanError};
 pub use record::RecordError;
 pub(crate) use seeds::seeds_in;
 use tidegate_node::{
-    layout::{Head, Texts, Version},
-    link::{Digest, Network},
+    layout::{Head, Texts, Version, handshake_digest},
+    link::Network,
 };
-use tidegate_proto::{Cluster, NodeId, Settings};
+use tidegate_proto::{Cluster, NodeId};
 
 use crate::{Directory, Unknown};
 
@@ -94,11 +94,7 @@ impl Layout {
     /// What a client needs to reach the nodes. Peers refuse each other if their layouts differ in anything that cannot
     /// change while they run.
     pub fn network(&self) -> Network {
-        let mut shared = Cluster::clone(self.cluster());
-        let last_used = shared.shards.iter().flat_map(|shard| shard.members).max();
-        shared.nodes.truncate(last_used.map_or(0, |node| node.0 as usize + 1));
-        shared.settings = shared.settings.with_live(&Settings::default());
-        Network { cluster: Digest::of(&shared), ..self.places() }
+        Network { cluster: handshake_digest(self.cluster()), ..self.places() }
     }
 
     pub(crate) fn source(&self) -> Option<&Path> {
@@ -133,6 +129,12 @@ impl Layout {
             host_names: network.host_names,
             ..self.clone()
         }
+    }
+
+    /// This layout as it was before the addition that is being built, if there is one.
+    pub(crate) fn before_building(&self) -> Option<Self> {
+        let directory = Directory::new(self.cluster().before_building()?.into()).into();
+        Some(Self { directory, ..self.clone() })
     }
 
     /// The node of this name.

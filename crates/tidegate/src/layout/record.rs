@@ -247,6 +247,11 @@ pub(crate) fn note_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -
     rewrite(directory, Record::new(KEEPERS, text))
 }
 
+/// Records the shards and actors that a running node has been given.
+pub(crate) fn note_layout(directory: &Path, cluster: &Cluster) -> Result<(), Error> {
+    rewrite(directory, Record::new(LAYOUT, facts(cluster)))
+}
+
 fn rewrite(directory: &Path, record: Record) -> Result<(), Error> {
     Ok(record
         .rewrite(directory)

@@ -47,6 +47,15 @@ impl Layout {
         key: &ClientKey,
         patience: Duration,
     ) -> Result<(Self, Version), Error> {
+        Self::ask_seeds(seeds, key, patience).await.map(|(layout, version, _)| (layout, version))
+    }
+
+    /// And whether that is agreed.
+    async fn ask_seeds(
+        seeds: &[&str],
+        key: &ClientKey,
+        patience: Duration,
+    ) -> Result<(Self, Version, bool), Error> {
         let places = parse(seeds)?;
         let visitor = visit(&places, key)?;
         let nodes = (0..places.len() as u32).map(NodeId).collect();
@@ -60,21 +69,27 @@ impl Layout {
             lookup.found().is_some() || is_refused || answered.elapsed() >= patience
         })
         .await;
-        let (version, _) = lookup.found().ok_or_else(|| Error::unreachable(visitor.refusal()))?;
+        let (version, is_agreed) = lookup.found().ok_or_else(|| Error::unreachable(visitor.refusal()))?;
         let source = Some(format!("{SCHEME}{}", seeds.join(",")).into());
-        Ok((Self { source, ..Self::of(version)? }, version.clone()))
+        Ok((Self { source, ..Self::of(version)? }, version.clone(), *is_agreed))
     }
 
     /// What the nodes at this layout's addresses run, however that differs from it.
     #[cfg(feature = "cli")]
     pub(crate) async fn fetch_running(&self, key: &ClientKey) -> Result<Self, Error> {
+        Ok(self.fetch_standing(key).await?.0)
+    }
+
+    /// Also gives its version, and whether that is agreed.
+    pub(crate) async fn fetch_standing(&self, key: &ClientKey) -> Result<(Self, Version, bool), Error> {
         let nodes = (0..)
             .map(NodeId)
             .zip(self.addresses())
             .filter(|(node, _)| !self.cluster().retired.contains(node));
         let places =
             nodes.map(|(node, address)| self.host_name(node).map_or(address.to_string(), String::from));
-        Self::fetch(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key).await
+        Self::ask_seeds(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key, PATIENCE)
+            .await
     }
 
     /// Whether nodes answer at this layout's addresses, and are not from this restore. It waits up to a second.

@@ -30,8 +30,9 @@ const POOLS: [(Pool, &str); 2] = [(Pool::Equipment, "equipment"), (Pool::Plannin
 /// Requests are served one at a time, and each waits for the node's next wake-up. So however many there
 /// are, they take a bounded share of the node's time.
 pub fn serve_metrics(node: Arc<NodeHandle>, layout: &Layout, address: SocketAddr) -> Result<Server, Error> {
-    let (node, cluster) = (Arc::downgrade(&node), layout.cluster().clone());
+    let (node, first) = (Arc::downgrade(&node), layout.cluster().clone());
     let scrape = move || {
+        let cluster = node.upgrade().and_then(|node| node.cluster()).unwrap_or_else(|| first.clone());
         let status = node.upgrade().and_then(|node| node.status());
         let status = status.ok_or((StatusCode::SERVICE_UNAVAILABLE, "it has stopped\n".to_string()))?;
         let reading = (status.node, status.observation);

@@ -80,7 +80,10 @@ impl Router {
     }
 
     fn settle(&mut self, cx: &mut Context, settled: Vec<Settled>) {
-        for (first, count, status) in losses::repeat_displaced_stops(cx, settled) {
+        for (first, count, mut status) in losses::repeat_displaced_stops(cx, settled) {
+            if first.stream.track.is_safety() {
+                status = crate::leader::sets::unless_stale(cx.view(), first, status);
+            }
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
                 cx.log.seal_by(cx.host.net.step.within(Span::ZERO));

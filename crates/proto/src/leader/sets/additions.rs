@@ -18,7 +18,7 @@ use super::{
     say, stops,
 };
 use crate::{
-    ChangingSet, Instant, LowerTime, SetId, ShardId,
+    ActorId, ChangingSet, Instant, LowerTime, SetId, ShardId,
     leader::context::{Context, View},
     sets::{Addition, KeptStop, SetWord},
     state::Op,
@@ -59,7 +59,7 @@ impl Additions {
         let (cluster, has_endpoints) = (cx.host.net.cluster.clone(), holds::has_endpoints(cx.view()));
         let eldest = (0..cx.shard.0).map(ShardId).find(|&shard| cx.host.register.has_run(shard));
         for (set, listed, all) in sets(&cluster) {
-            let own = Vec::from_iter(slots(listed, cx.shard));
+            let own = born(cx.view(), listed);
             let known = cx.state().added.set_lists.get(&set).cloned();
             let before = known.iter().flat_map(|it| it.slots.iter().flatten().cloned().flatten());
             leavers::note_leavers(cx, set, before.filter(|slot| own.binary_search(slot).is_err()));
@@ -100,6 +100,10 @@ impl Additions {
 
     pub(super) fn is_settled(&self, set: SetId) -> bool {
         !self.open.contains_key(&set)
+    }
+
+    pub(super) fn has_questions(&self) -> bool {
+        !self.open.is_empty()
     }
 
     pub(super) fn has_waited_long(&self) -> bool {
@@ -180,10 +184,15 @@ impl Additions {
         if is_stopped {
             holds::warn_shared_gateways(cx);
         }
-        let own = Vec::from_iter(slots(members(&cx.host.net.cluster, set).0, cx.shard));
+        let own = born(cx.view(), members(&cx.host.net.cluster, set).0);
         note_list(cx, set, Some(&own));
         self.freed.extend(machines);
     }
+}
+
+/// One that `apply` has added counts as new once it has [come to life](super::growth).
+fn born(view: View, actors: &[ActorId]) -> Vec<u32> {
+    slots(actors, view.shard).filter(|&slot| !view.state.is_unborn(slot)).collect()
 }
 
 pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {

@@ -282,7 +282,7 @@ impl Shard {
             snapshot.clone(),
             &self.snapshots.transfers.ancestry,
         ) {
-            if let Some(spec) = host.net.cluster.shard(self.id) {
+            if let Some(spec) = &host.net.cluster.shard_as_founded(self.id) {
                 state.declare(spec);
             }
             self.snapshots.transfers.stash.handle_install();

@@ -7,7 +7,10 @@ use miette::{bail, ensure};
 use tidegate_node::layout::{Change, Seen, Stance, Version, can_agree, in_brief};
 use tidegate_proto::{NodeId, Order, Seating, ShardId};
 
-use super::operator::{Operator, OperatorOptions};
+use super::{
+    adding,
+    operator::{Operator, OperatorOptions},
+};
 use crate::commands::{
     amending::{Amender, names, reason_of, too_few},
     say,
@@ -17,7 +20,7 @@ use crate::{ClusterFile, Error};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "It adds and retires nodes, and changes the rules, addresses, replace_after, takeover_delay, \
+    after_help = "It adds actors, sets, endpoints and nodes, retires nodes, and changes the rules, addresses, replace_after, takeover_delay, \
                         shard_memory_mib, keep_ids_for, keep_records_for and shard_records_mib. \
                         It refuses a file with any other change, and says how that one is made."
 )]
@@ -78,7 +81,21 @@ impl Apply {
             "nothing was changed, since new rules take two votes, and too few of this file's nodes run for the second"
         );
         let in_service = || files.head().in_service().filter(|node| stances.contains_key(node)).collect();
-        steps.iter().rev().try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
+        let first = steps[0].applied_to(&parent);
+        let is_adding =
+            first.head().growth().is_building() && first.head().growth() != parent.head().growth();
+        // An addition is compiled beside the actors from before it, which only its versions know.
+        let vetted = if is_adding {
+            first.second_step().into_iter().chain([first]).collect()
+        } else {
+            Vec::from_iter(steps.iter().rev().cloned())
+        };
+        vetted.iter().try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
+        if is_adding {
+            let shards = adding::touched_shards(operator.layout.cluster(), file.layout.cluster());
+            operator.survey(&shards)?;
+            operator.require_leaders(&shards)?;
+        }
         if parent.head().rules != files.head().rules {
             let shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
             operator.survey(&shards)?;
@@ -98,6 +115,8 @@ impl Apply {
         }
         if files.changes_trips_of(&parent) && !file.layout.cluster().changing_sets.is_empty() {
             say!("The trips change, which can stop a changing set. Its machines then need the set's resume.");
+        } else if is_adding {
+            say!("New machines start stopped, and so does a new set that changes. They need a resume.");
         } else if self.dry_run {
             say!("No machine would need a resume.");
         }
@@ -142,7 +161,10 @@ fn carry_out(
 ) -> miette::Result<()> {
     let (client, patience, first) = (&operator.client.clone(), operator.patience, version.clone());
     let mut amender = Amender::new(client, patience);
-    amender.awaits_rules = steps.last().is_none_or(|last| last.head().rules != version.head().rules);
+    let changes_rules = steps.last().is_none_or(|last| last.head().rules != version.head().rules);
+    let adds =
+        steps.first().is_some_and(|it| it.applied_to(&version).head().growth() != version.head().growth());
+    amender.awaits_rules = changes_rules || adds;
     let settle = |amender: &Amender<'_>, version: &Version| {
         let lacking = amender.amend(version, version, |&node| client.hears(node))?.unwrap_or_default();
         let slow = Vec::from_iter(lacking.iter().copied().filter(|&node| client.hears(node)));
@@ -159,6 +181,7 @@ fn carry_out(
         let mut take_step = || {
             // Going back to the old rules must not wait for a node that cannot take the new ones.
             if amender.awaits_rules && !version.head().rules.starts_with(&step.head().rules) {
+                adding::await_new_shards(operator, &version)?;
                 settle(&amender, &version)?;
             }
             if version.head().rules.len() > step.head().rules.len() {
@@ -169,8 +192,18 @@ fn carry_out(
         version = take_step()
             .map_err(|why| if version.id() == first.id() { why } else { half_done(&version, &why) })?;
     }
+    while amender.awaits_rules && version.head().growth().is_building() {
+        adding::await_new_shards(operator, &version)?;
+        settle(&amender, &version)?;
+        let next = version.second_step().ok_or_else(Error::unreadable_layout)?;
+        version =
+            if amender.amend(&version, &next, |_| false)?.is_some() { next } else { amender.newest()?.0 };
+    }
     let lacking = settle(&amender, &version)?;
-    if amender.awaits_rules || version.head().settings != first.head().settings {
+    if changes_rules && !steps.is_empty()
+        || steps.is_empty() && version.id() == first.id()
+        || version.head().settings != first.head().settings
+    {
         let shards = operator.shards_left_to(&lacking)?;
         ensure!(
             shards.is_empty(),
@@ -274,7 +307,14 @@ fn check(parent: &Version, files: &Version, changes: &[Change], stances: &Stance
         help = "entries are placed from the top down, so put new ones at the very end of the file",
         "nothing was changed, since no cluster that has run can move its actors"
     );
-    if !fixed.is_empty() {
+    if let Some(why) = files.obstacle_to_adding(parent) {
+        bail!(
+            help = "make that change apart from the rest: run `check`, copy the files to every node and client, stop them \
+                    all, and start them again",
+            "nothing was changed, since a running cluster cannot {}: {why}",
+            in_brief(&fixed)
+        );
+    } else if !fixed.is_empty() {
         let help = match fixed.len() {
             1 if old.mtu != new.mtu => "copy the file to every node, and restart one at a time",
             _ => "run `check`, copy the files to every node and client, stop them all, and start them again",

@@ -76,8 +76,11 @@ impl Watch {
         })
         .into_diagnostic()?;
         let (layout, key) = Access { cluster: self.cluster, key: Some(self.key) }.load()?;
-        let endpoint = layout.directory().endpoint(&self.endpoint).map_err(Error::from)?;
-        let client = Client::blocking_connect(&layout, key)?;
+        // The cluster may have gained the endpoint since the file was written.
+        let (listed, client) =
+            (layout.directory().endpoint(&self.endpoint), Client::blocking_connect(&layout, key));
+        let client = client.map_err(|why| listed.err().map_or(why, Error::from))?;
+        let endpoint = client.directory().endpoint(&self.endpoint).map_err(Error::from)?;
         let mut attachment = client.attach(endpoint);
         if let Some(quiet) = self.silence_after {
             attachment = attachment.silence_after(quiet);

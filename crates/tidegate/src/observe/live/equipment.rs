@@ -107,6 +107,17 @@ impl Equipment {
         Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld, machines }
     }
 
+    /// Takes the shards and names that `apply` has added.
+    pub(super) fn follow(&mut self, client: &crate::Client) {
+        if client.cluster().growth != self.layout.cluster().growth {
+            let Self { layout, mut feeds, .. } = Self::new(&client.layout());
+            for (new, old) in feeds.iter_mut().zip(self.feeds.drain(..)) {
+                *new = Feed { has_machines: new.has_machines, ..old };
+            }
+            (self.layout, self.feeds) = (layout, feeds);
+        }
+    }
+
     pub(super) fn note_outages(&mut self, now: Instant, shards: &[ShardView]) {
         for (feed, shard) in self.feeds.iter_mut().zip(shards) {
             feed.down_since = shard.leader.is_none().then(|| feed.down_since.unwrap_or(now));

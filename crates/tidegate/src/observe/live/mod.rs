@@ -96,6 +96,7 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
             thread::sleep(PERIOD);
             let answers = watcher.answers().into_iter();
             history.follow(&watcher.client);
+            equipment.follow(&watcher.client);
             history.add(Instant::now(), answers.filter_map(|(node, answer)| Some((node, reading(answer)?))));
             if period % PERIODS_A_POLL == 0 {
                 equipment.poll(Instant::now(), &inquiries);

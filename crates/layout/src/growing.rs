@@ -1,0 +1,112 @@
+//! The two versions by which a running cluster [grows](Growth), and how later ones keep what those have recorded.
+
+use serde::{Deserialize, Serialize};
+use tidegate_link::Digest;
+use tidegate_proto::{Cluster, Growth, NoAddition, Settings};
+
+use crate::{Head, Version};
+
+/// What a head records of additions. Heads without any have the bytes of 0.7.0.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Grown {
+    pub growth: Growth,
+    /// Each cluster that this one has grown from, oldest first, and then this one.
+    lineage: Vec<Ancestor>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+struct Ancestor {
+    /// Of the version's part.
+    actors: Digest,
+    handshake: Digest,
+}
+
+/// Of all that peers must agree on. It leaves out what a running process can change in any way.
+pub fn handshake_digest(cluster: &Cluster) -> Digest {
+    let mut shared = cluster.clone();
+    let last_used = shared.shards.iter().flat_map(|shard| shard.members).max();
+    shared.nodes.truncate(last_used.map_or(0, |node| node.0 as usize + 1));
+    shared.settings = shared.settings.with_live(&Settings::default());
+    Digest::of(&shared)
+}
+
+impl Grown {
+    pub(crate) fn of(growth: &Growth) -> Self {
+        Self { growth: growth.clone(), lineage: Vec::new() }
+    }
+}
+
+impl Head {
+    pub fn growth(&self) -> &Growth {
+        &self.grown.growth
+    }
+
+    /// For [`Link::set_lineage`](tidegate_link::Link::set_lineage).
+    pub fn lineage(&self) -> Vec<Digest> {
+        self.grown.lineage.iter().map(|it| it.handshake).collect()
+    }
+
+    /// Whether a process that was started with `earlier` can take this one's actors and its fixed settings.
+    pub(crate) fn extends(&self, earlier: &Self) -> bool {
+        self.has_fixed_settings_of(earlier) && self.has_actors_of(earlier)
+    }
+
+    /// Whether it has the same actors, or has grown from those.
+    pub(crate) fn has_actors_of(&self, earlier: &Self) -> bool {
+        self.parts[0] == earlier.parts[0] || self.grown.lineage.iter().any(|it| it.actors == earlier.parts[0])
+    }
+
+    /// Those that no running process can change, and the name.
+    pub fn has_fixed_settings_of(&self, other: &Self) -> bool {
+        self.name == other.name && self.settings.with_live(&other.settings) == other.settings
+    }
+
+    /// Any edit that needs a full stop ends the lineage.
+    pub(crate) fn inherit_growth(&mut self, parent: &Self) {
+        self.grown = match self.fixed() == parent.fixed() && self.has_nodes_of(parent) {
+            true => parent.grown.clone(),
+            false => Grown::of(&parent.growth().ended()),
+        };
+    }
+}
+
+impl Version {
+    /// What the version after `parent` would record, if it had these actors. `None` unless those differ.
+    pub(crate) fn grown_from(&self, parent: &Self) -> Option<Result<Grown, NoAddition>> {
+        let (head, old_head) = (self.head(), parent.head());
+        let differs = head.parts[0] != old_head.parts[0];
+        let (new, old) = differs.then(|| self.cluster().zip(parent.cluster()))??;
+        let ancestor =
+            |head: &Head, cluster| Ancestor { actors: head.parts[0], handshake: handshake_digest(cluster) };
+        let mut lineage = old_head.grown.lineage.clone();
+        lineage.extend(lineage.is_empty().then(|| ancestor(old_head, &old)));
+        lineage.push(ancestor(head, &new));
+        Some(new.growth_from(&old, old_head.number.saturating_add(1)).map(|growth| Grown { growth, lineage }))
+    }
+
+    /// Why a running cluster that has `parent` cannot take these actors.
+    pub fn obstacle_to_adding(&self, parent: &Self) -> Option<NoAddition> {
+        self.grown_from(parent)?.err()
+    }
+
+    /// For a command's version, which follows `parent`. It begins to build what it adds.
+    pub(crate) fn growing_from(self, parent: &Self) -> Self {
+        let (head, old) = (self.head(), parent.head());
+        match self.grown_from(parent) {
+            Some(Ok(grown)) if head.has_fixed_settings_of(old) && head.has_nodes_of(old) => {
+                self.edited(|head| head.grown = grown)
+            }
+            // Only the rules that it began with are known to fit the earlier actors.
+            _ if head.rules != old.rules => self.joined(),
+            _ => self,
+        }
+    }
+
+    /// The same version, but it ends any building.
+    pub(crate) fn joined(self) -> Self {
+        match self.head().growth().is_building() {
+            true => self.edited(|head| head.grown.growth = head.growth().joined(head.number)),
+            false => self,
+        }
+    }
+}

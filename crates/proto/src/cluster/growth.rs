@@ -1,0 +1,213 @@
+//! What `apply` has added to a running cluster, and what it may add.
+//!
+//! An addition takes two versions of the layout. In the first it is being *built*: every process learns the new numbers
+//! and new shards start, but no broadcast to an old set goes to a new actor. The second has those actors *join*. Each
+//! shard then [brings them to life](crate::leader), once no sender can pass them by unawares.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Cluster, ShardSpec};
+use crate::{ActorId, SetId, ShardId, name_hash};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Growth {
+    /// The last version of the layout that began or ended an addition.
+    pub step: u32,
+    /// The steps up to this one came before an edit at a full stop, which may have taken anything back.
+    since: u32,
+    /// How many actors each shard had before the steps after that.
+    founded: Vec<u32>,
+    building: Option<Before>,
+}
+
+/// What the cluster had before the addition that is being built.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct Before {
+    actors: Vec<u32>,
+    endpoints: u32,
+    sets: BTreeSet<SetId>,
+}
+
+/// Why a running cluster cannot become another.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum NoAddition {
+    #[error("it changes or leaves out an actor or an endpoint")]
+    Renumbers,
+    #[error("it changes which of the present actors are in the set {0}, or may join it")]
+    Moves(String),
+    #[error("the set {0} would get other keepers; name actors of its present ones in its `kept_by`")]
+    Keepers(String),
+    #[error("the set {0} is empty, so no shard would hear a stop that leaves its new members out")]
+    Empty(String),
+    #[error("it changes which of the present actors send to the endpoint {0}, or whose own that is")]
+    Senders(String),
+    #[error("{0} would start on three retired nodes; give its entry a `node`")]
+    OnRetired(String),
+}
+
+impl Growth {
+    pub fn has_grown(&self) -> bool {
+        self.step > self.since
+    }
+
+    pub fn is_building(&self) -> bool {
+        self.building.is_some()
+    }
+
+    /// Whether what a shard has logged at this step still holds.
+    pub(crate) fn includes(&self, step: u32) -> bool {
+        step > self.since
+    }
+
+    /// For the version with this number, which ends the building.
+    #[must_use]
+    pub fn joined(&self, step: u32) -> Self {
+        Self { step, building: None, ..self.clone() }
+    }
+
+    /// For a version that an edit at a full stop has made.
+    #[must_use]
+    pub fn ended(&self) -> Self {
+        Self { step: self.step, since: self.step, ..Self::default() }
+    }
+}
+
+impl Cluster {
+    /// The growth of the version with this number, which begins to add what this cluster has beyond `old`.
+    pub fn growth_from(&self, old: &Self, step: u32) -> Result<Growth, NoAddition> {
+        let actors = Vec::from_iter(old.shards.iter().map(|shard| shard.actors.len() as u32));
+        let sets =
+            old.sets.keys().map(|name| SetId(name_hash(name))).chain(old.changing_sets.keys().copied());
+        let before = Before { actors, endpoints: old.endpoints.len() as u32, sets: sets.collect() };
+        self.check_addition(old, &self.cut_to(&before))?;
+        let founded = if old.growth.has_grown() { &old.growth.founded } else { &before.actors }.clone();
+        Ok(Growth { step, since: old.growth.since, founded, building: Some(before) })
+    }
+
+    /// `cut` is this cluster without all that `old` lacks.
+    fn check_addition(&self, old: &Self, cut: &Self) -> Result<(), NoAddition> {
+        let names = |it: &Self| Vec::from_iter(it.endpoints.iter().map(|spec| spec.name.clone()));
+        if cut.shards != old.shards || names(cut) != names(old) {
+            return Err(NoAddition::Renumbers);
+        }
+        for (name, members) in &old.sets {
+            if cut.sets.get(name) != Some(members) {
+                return Err(NoAddition::Moves(name.clone()));
+            } else if members.is_empty() && !self.sets[name].is_empty() {
+                return Err(NoAddition::Empty(name.clone()));
+            }
+        }
+        for (set, spec) in &old.changing_sets {
+            let new = cut.changing_sets.get(set);
+            if new.is_none_or(|it| (&it.founders, &it.candidates) != (&spec.founders, &spec.candidates)) {
+                return Err(NoAddition::Moves(spec.name.clone()));
+            } else if new != Some(spec) {
+                return Err(NoAddition::Keepers(spec.name.clone()));
+            } else if spec.candidates.is_empty() && !self.changing_sets[set].candidates.is_empty() {
+                return Err(NoAddition::Empty(spec.name.clone()));
+            }
+        }
+        for (new, spec) in cut.endpoints.iter().zip(&old.endpoints) {
+            // An old shard may come to send through its new actors.
+            if new.actor != spec.actor || spec.shards.iter().any(|shard| !new.shards.contains(shard)) {
+                return Err(NoAddition::Senders(spec.name.clone()));
+            }
+        }
+        let mut new_shards = (0..).map(ShardId).zip(&self.shards).skip(old.shards.len());
+        match new_shards.find(|&(shard, _)| self.has_only_retired(shard)) {
+            Some((_, spec)) => Err(NoAddition::OnRetired(spec.actors[0].name.clone())),
+            None => Ok(()),
+        }
+    }
+
+    /// The cluster as it was before the addition that is being built, if there is one.
+    pub fn before_building(&self) -> Option<Self> {
+        Some(self.cut_to(self.growth.building.as_ref()?))
+    }
+
+    fn cut_to(&self, before: &Before) -> Self {
+        let mut cut = Self { growth: Growth::default(), ..self.clone() };
+        cut.shards.truncate(before.actors.len());
+        cut.shards
+            .iter_mut()
+            .zip(&before.actors)
+            .for_each(|(shard, &count)| shard.actors.truncate(count as usize));
+        cut.endpoints.truncate(before.endpoints as usize);
+        cut.endpoints
+            .iter_mut()
+            .for_each(|it| it.shards.retain(|shard| (shard.0 as usize) < before.actors.len()));
+        cut.sets.retain(|name, _| before.sets.contains(&SetId(name_hash(name))));
+        cut.changing_sets.retain(|set, _| before.sets.contains(set));
+        let lists = cut.changing_sets.values_mut().flat_map(|it| [&mut it.founders, &mut it.candidates]);
+        lists.chain(cut.sets.values_mut()).for_each(|actors| actors.retain(|&actor| before.has(actor)));
+        cut
+    }
+
+    /// Whether the set's broadcasts pass this actor by, since its shard may not run yet.
+    #[inline]
+    pub fn is_yet_to_join(&self, set: SetId, actor: ActorId) -> bool {
+        self.growth.building.as_ref().is_some_and(|before| !before.has(actor) && before.sets.contains(&set))
+    }
+
+    /// How many of this shard's actors are not being built. They come first.
+    pub(crate) fn joined_actors(&self, shard: ShardId) -> u32 {
+        match &self.growth.building {
+            Some(before) => before.actors.get(shard.0 as usize).copied().unwrap_or(0),
+            None => self.shard(shard).map_or(0, |spec| spec.actors.len() as u32),
+        }
+    }
+
+    /// How many of this shard's actors are there from its start. Its log brings the others.
+    pub(crate) fn founded_actors(&self, shard: ShardId) -> u32 {
+        match self.growth.has_grown() {
+            true => self.growth.founded.get(shard.0 as usize).copied().unwrap_or(0),
+            false => self.shard(shard).map_or(0, |spec| spec.actors.len() as u32),
+        }
+    }
+
+    /// A shard with only [those](Self::founded_actors).
+    pub(crate) fn shard_as_founded(&self, shard: ShardId) -> Option<ShardSpec> {
+        let ShardSpec { pool, members, ref actors } = *self.shard(shard)?;
+        Some(ShardSpec { pool, members, actors: actors[..self.founded_actors(shard) as usize].into() })
+    }
+
+    /// How many actors its broadcasts can reach, summed over the sets. An addition never lowers that, so a sender with
+    /// the same sum as another leaves out nobody that the other knows of.
+    pub(crate) fn reach(&self) -> u32 {
+        let fixed = self.sets.iter().map(|(name, members)| (SetId(name_hash(name)), members));
+        let sets = fixed.chain(self.changing_sets.iter().map(|(&set, spec)| (set, &spec.candidates)));
+        let count = |(set, actors): (_, &Vec<_>)| match self.growth.is_building() {
+            true => actors.iter().filter(|&&actor| !self.is_yet_to_join(set, actor)).count(),
+            false => actors.len(),
+        };
+        sets.map(count).sum::<usize>() as u32
+    }
+
+    /// Every addition raises this.
+    pub(crate) fn size(&self) -> u32 {
+        let actors: usize = self.shards.iter().map(|shard| shard.actors.len()).sum();
+        (actors + self.endpoints.len() + self.sets.len() + self.changing_sets.len()) as u32 + self.reach()
+    }
+
+    /// The shards that must run for the actors from `first` on to come to life in this one: those of their sets.
+    pub fn shards_around(&self, shard: ShardId, first: u32) -> BTreeSet<ShardId> {
+        let fixed = self.sets.values().map(|members| (members, &[][..]));
+        let sets = fixed.chain(self.changing_sets.values().map(|it| (&it.candidates, &it.keepers[..])));
+        let has_new = |actors: &[ActorId]| {
+            let at = actors.partition_point(|&it| it < ActorId { shard, slot: first });
+            actors.get(at).is_some_and(|it| it.shard == shard)
+        };
+        let touched = sets.filter(|(actors, _)| has_new(actors));
+        touched
+            .flat_map(|(actors, keepers)| actors.iter().map(|it| it.shard).chain(keepers.iter().copied()))
+            .collect()
+    }
+}
+
+impl Before {
+    fn has(&self, actor: ActorId) -> bool {
+        self.actors.get(actor.shard.0 as usize).is_some_and(|&count| actor.slot < count)
+    }
+}

@@ -1,0 +1,169 @@
+//! Brings the actors to life that `apply` has [added](crate::Growth), so that no stop passes one by and is confirmed.
+//!
+//! # Why it is safe
+//!
+//! A sender whose layout lacks a new member still reaches the set's old shards. A while after those know of the member,
+//! each logs a *fence*, which its nodes [announce](crate::net) ahead of every receipt. A sender that is short of a fence
+//! calls its broadcast unconfirmed. The new actor does not exist until every shard of its sets has logged that fence. So
+//! a stop that passed it by and was confirmed came before its birth, at which it is stopped and asks for its sets' stops.
+//!
+//! A term logs its step before all that follows from that, and a node with a smaller layout does not lead.
+
+use std::collections::BTreeSet;
+
+use super::{REPEAT, Sets, holds, is_in, say, stops};
+use crate::{
+    Instant, Moment, ShardId, Span,
+    leader::context::{Context, View},
+    sets::SetWord,
+    state::{Grown, Life, Op, SetChange},
+    stream::{MessageId, Party, Status},
+    timeouts::LEASE,
+};
+
+/// Senders that can be reached have the layout by then, so the fence fails none of their stops.
+const FENCE_AFTER: Span = Span::millis(1500);
+/// No roll that lacks the new actors outlasts the fence.
+const _: () = assert!(FENCE_AFTER.0 > LEASE.0);
+/// Actors that come to life in one tick.
+const BIRTHS_MAX: u32 = 256;
+
+#[derive(Debug, Default)]
+pub(super) struct Births {
+    /// A fence, a birth or its stops are still to come.
+    is_open: bool,
+    /// How many actors the shard is to have under this term's layout.
+    due: u32,
+    /// These may be there without their stops, since a leader can fall between the two.
+    unstopped: std::ops::Range<u32>,
+    /// The shards that may lack the fence.
+    unheard: BTreeSet<ShardId>,
+    ask_at: Instant,
+}
+
+impl Births {
+    #[inline]
+    pub(super) fn holds(&self, slot: u32) -> bool {
+        self.unstopped.contains(&slot)
+    }
+}
+
+fn grown(view: View) -> Option<Grown> {
+    view.state.added.grown.get(&()).copied()
+}
+
+fn note(cx: &mut Context, new: Grown) {
+    if grown(cx.view()) != Some(new) {
+        cx.log.record(Op::Set(SetChange::Grown(new.into())));
+    }
+}
+
+impl Sets {
+    /// Comes before anything in a term that depends on the layout.
+    pub(in crate::leader) fn begin_growth(&mut self, cx: &mut Context) {
+        let (cluster, logged) = (cx.host.net.cluster.clone(), grown(cx.view()));
+        if logged.is_none() && !cluster.growth.has_grown() {
+            return;
+        }
+        let old = logged.filter(|it| cluster.growth.includes(it.step)).unwrap_or(Grown {
+            born: cluster.founded_actors(cx.shard),
+            is_settled: true,
+            ..Grown::default()
+        });
+        // A node that has only the file knows no step, and must not make the log forget one.
+        let step = if cluster.growth.step == 0 { old.step } else { cluster.growth.step };
+        let mut new = Grown { step, size: cluster.size(), reach: cluster.reach(), ..old };
+        if new.reach != old.reach {
+            (new.earlier_reach, new.reach_since) = (old.reach, cx.now);
+        }
+        note(cx, new);
+        cx.host.net.raise_fence(new.fence);
+        let due = cluster.joined_actors(cx.shard);
+        let unheard =
+            if new.born < due { cluster.shards_around(cx.shard, new.born) } else { BTreeSet::new() };
+        let listed = cluster.shard(cx.shard).map_or(0, |spec| spec.actors.len() as u32);
+        let (is_open, unstopped) = (cluster.growth.includes(step), new.born..listed);
+        self.births = Births { is_open, due, unstopped, unheard, ask_at: Instant::LONG_AGO };
+    }
+
+    #[inline]
+    pub(super) fn tend_growth(&mut self, cx: &mut Context) {
+        if self.births.is_open {
+            self.take_next_step(cx);
+        }
+    }
+
+    #[cold]
+    fn take_next_step(&mut self, cx: &mut Context) {
+        let Some(mut new) = grown(cx.view()).filter(|_| cx.has_log_room()) else { return };
+        if cx.now.since(new.reach_since).least >= FENCE_AFTER {
+            new.fence = new.fence.max(new.reach);
+            cx.host.net.raise_fence(new.fence);
+        }
+        let Births { due, ref unheard, ref mut ask_at, .. } = self.births;
+        if new.born >= due {
+            new.is_settled |= !self.additions.has_questions() && !self.checks.holds_any();
+        } else if unheard.is_empty() {
+            let slots = new.born..due.min(new.born + BIRTHS_MAX);
+            (new.born, new.is_settled) = (slots.end, false);
+            self.births.unstopped.start = slots.end;
+            self.checks.freed.extend(slots.clone());
+            give_birth(cx, slots);
+            self.begin_checks(cx, true);
+        } else if new.fence >= new.reach && *ask_at <= cx.host.net.now() {
+            *ask_at = cx.host.net.now() + REPEAT;
+            unheard
+                .iter()
+                .for_each(|&to| say(cx, to, SetWord::HasFence { fence: new.reach, from: cx.shard }));
+        }
+        note(cx, new);
+        self.births.is_open = new.fence < new.reach || new.born < due || !new.is_settled;
+    }
+
+    pub(super) fn hear_fence(&mut self, view: View, fence: u32, from: ShardId) {
+        if grown(view).is_some_and(|own| own.reach <= fence) {
+            self.births.unheard.remove(&from);
+        }
+    }
+}
+
+pub(super) fn tell_of_fence(cx: &mut Context, wanted: u32, to: ShardId) {
+    if let Some(Grown { fence, .. }) = grown(cx.view()).filter(|it| it.fence >= wanted) {
+        say(cx, to, SetWord::Fenced { fence, from: cx.shard });
+    }
+}
+
+/// Each machine is owed its default stops, or is held. Its ordinary turns [wait](Sets::holds) until the log says so.
+fn give_birth(cx: &mut Context, slots: std::ops::Range<u32>) {
+    let (cluster, rules) = (cx.host.net.cluster.clone(), cx.host.rules.clone());
+    for slot in slots {
+        let actor = cx.view().actor(slot);
+        let Some(spec) = cluster.actor(actor) else { continue };
+        cx.log.record(Op::Life { slot, life: Life::Declare(spec.actor_type) });
+        for stop in BTreeSet::from_iter(rules.trips().of(actor).map(|it| it.stop)) {
+            // A set may have a default of its own, which its own resume ends.
+            let spec = rules.trips().in_set((actor, None), stop, |set| is_in(cx.view(), slot, set));
+            spec.into_iter().for_each(|it| stops::owe_default_stop(cx, actor, stop, it.default.clone()));
+        }
+        if holds::needs_hold(cx.view(), slot) && holds::has_endpoints(cx.view()) {
+            holds::hold(cx, slot);
+        }
+    }
+}
+
+/// What an actor is to be told of a safety message. It may be part of a broadcast that has passed a new actor by.
+pub(in crate::leader) fn unless_stale(view: View, id: MessageId, status: Status) -> Status {
+    let fence = view.host.net.fence();
+    let is_success = || match &status {
+        Status::Refused(why) => **why == crate::Reason::NotAMember,
+        other => matches!(other, Status::Delivered { .. }),
+    };
+    if fence == 0 || !matches!(id.stream.party, Party::Shard(_)) || !is_success() {
+        return status;
+    }
+    let Some(Some(unsettled)) = view.state.outbox.item(id.stream, id.seq) else { return status };
+    let reach_at =
+        |it: Grown, sent: Moment| if sent.upper < it.reach_since.upper { it.earlier_reach } else { it.reach };
+    let reach = grown(view).map_or(0, |it| reach_at(it, unsettled.outgoing.message.sent));
+    if reach < fence { Status::Unconfirmed { last: true } } else { status }
+}

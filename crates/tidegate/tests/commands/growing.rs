@@ -1,0 +1,120 @@
+//! `apply` adds machines, endpoints and a zone to running processes.
+
+use std::fs;
+
+use tidegate::{Client, prelude::*};
+
+use super::{
+    Crane, Note, Site,
+    applying::{apply, read, status},
+    eventually, lift, locked, ports,
+    proposing::write,
+    terminal::Stop,
+};
+
+const HOISTS: &str = "\n[[endpoint]]\nname = 'hoist'\neach = 'crane'\n";
+
+fn cranes(count: u32, zone: &str) -> String {
+    format!(
+        "\n[[actors]]\ntype = 'crane'\ncount = {count}\nequipment = true\nzone = '{zone}'\nsets = ['quay']\n{HOISTS}"
+    )
+}
+
+/// How many machines a stop of the quay has reached, if it has failed for none.
+fn stop_quay(client: &Client) -> Option<usize> {
+    let quay = client.directory().set("quay").unwrap();
+    let reports = client.broadcast(quay, &Stop, Terms::safety(secs(20))).unwrap().blocking_outcomes();
+    reports.iter().all(Report::is_delivered).then_some(reports.len())
+}
+
+fn takes_note(client: &Client, crane: u32) -> bool {
+    let crane = client.directory().nth::<Crane>(crane);
+    crane.is_ok_and(|it| {
+        client.send(it, &Note(1), Terms::normal(secs(20))).unwrap().blocking_outcome().is_delivered()
+    })
+}
+
+pub(crate) fn machines_and_a_zone_are_added_while_clients_and_gateways_run(site: &Site) {
+    let (_nodes, (port, _ports)) = (site.nodes(), ports::reserve(9));
+    site.run("key issue button --target quay --priority safety --kind stop").unwrap();
+    let (operator, button) = (site.client("operator").unwrap(), site.client("button").unwrap());
+    let mut old_gateway = site.spawn("watch --as hoist/0 --key keys/operator.key");
+    old_gateway.says("go_safe");
+    let mut history = site.spawn("history --follow");
+
+    let entry = |n: u16| {
+        format!("\n[[node]]\nname = 'far-{n}'\naddress = '127.0.0.1:{}'\nzone = 'far'\n", port + 3 * n)
+    };
+    let file = read(site, "cluster.toml")
+        + &cranes(2, "main")
+        + &String::from_iter((0..3).map(entry))
+        + &cranes(3, "far");
+    write(site, "new.toml", &file);
+    assert!(
+        site.run("apply new.toml --dry-run")
+            .unwrap()
+            .contains("add actor crane/3, crane/4, crane/5 and 2 more")
+    );
+    let _far = [0, 1, 2].map(|n| site.spawn(&format!("node far-{n} --log error -c new.toml")));
+    assert!(site.run("apply new.toml").unwrap().contains("Version 3 of the layout is in force"));
+    assert!(site.run("apply new.toml").unwrap().contains("Nothing to change"));
+    assert!((0..8).all(|crane| takes_note(&operator, crane)));
+
+    // This gateway has only the first file. Its machine has no trip, so it is held.
+    let mut new_gateway = site.spawn("watch --as hoist/7 --key keys/operator.key");
+    new_gateway.says("go_safe");
+    site.run("inspect crane/7").unwrap();
+    assert!(status(site).contains("release machines"));
+    site.run("release machines").unwrap();
+    for (crane, gateway) in [(0, &mut old_gateway), (7, &mut new_gateway)] {
+        let (crane, terms) = (operator.directory().nth::<Crane>(crane).unwrap(), Terms::control(secs(1)));
+        eventually(|| {
+            operator.send(crane, &locked("box"), terms).unwrap();
+            operator.send(crane, &lift("box"), terms).unwrap().blocking_outcome().is_delivered()
+        });
+        gateway.says("box");
+    }
+
+    assert_eq!(stop_quay(&button), Some(8));
+    history.says("crane/7");
+    let said =
+        site.run("send quay stop --broadcast --priority safety --within 20s --key keys/button.key").unwrap();
+    assert_eq!(said.matches("\"delivered\"").count(), 8, "{said}");
+}
+
+pub(crate) fn additions_outlast_old_files_and_the_restore_of_an_earlier_backup(site: &Site) {
+    let nodes = site.nodes();
+    site.run("backup before.tgb").unwrap();
+    apply(site, |file| file + &cranes(2, "main")).unwrap();
+    let client = site.client("operator").unwrap();
+    assert!(takes_note(&client, 4));
+    drop(nodes);
+
+    // An edit of the first file takes no addition back.
+    write(site, "cluster.toml", read(site, "cluster.toml") + "\n[settings]\nreplace_after = '7s'\n");
+    let nodes = site.nodes();
+    eventually(|| site.run("layout").is_ok_and(|it| it.contains("7s") && it.matches("hoist").count() == 2));
+    assert!(site.run("inspect crane/4 --json").unwrap().contains("\"notes\":[1]"));
+    assert_eq!(stop_quay(&client), Some(5));
+    drop(nodes);
+
+    fs::remove_dir_all(site.path("data")).unwrap();
+    site.run("restore before.tgb").unwrap();
+    let _nodes = site.nodes();
+    let client = site.client("operator").unwrap();
+    eventually(|| takes_note(&client, 4));
+    assert_eq!(stop_quay(&client), Some(5));
+}
+
+pub(crate) fn a_button_with_seeds_follows_an_addition_at_a_full_stop(site: &Site) {
+    let nodes = site.nodes();
+    let button =
+        Client::open(format!("tidegate://127.0.0.1:{}", site.port), site.path("keys/operator.key")).unwrap();
+    assert_eq!(stop_quay(&button), Some(3));
+    drop(nodes);
+    write(site, "cluster.toml", read(site, "cluster.toml") + &cranes(1, "main"));
+    let _nodes = site.nodes();
+    // It is pressed while the nodes refuse the button, and lands after the button has read the layout again.
+    assert_ne!(stop_quay(&button), Some(3));
+    eventually(|| stop_quay(&button) == Some(4));
+}

@@ -1,0 +1,405 @@
+//! A simulated port whose nodes agree on their layout, and take additions as real ones do.
+
+use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tidegate::{
+    Address, ClusterFile, Deployment, Directory, Event, Grant, NodeId, Reason, Session, Signal, prelude::*,
+};
+use tidegate_node::layout::{Amendment, Version};
+use tidegate_proto::{Client, ClientId, EndpointId, Instant, Peer, SetId, Span, Ticket, name_hash};
+use tidegate_sim::{Setup, World};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Cart;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Drive(pub u32);
+#[derive(Serialize, Deserialize)]
+pub(super) struct Join(pub String);
+/// Has the cart stop this set. It sends the belt a `Drive` for each report: 1 if that is of a success, and else 0.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Alarm(pub String);
+#[derive(Serialize, Deserialize)]
+pub(super) struct Enter;
+#[derive(Serialize, Deserialize)]
+pub(super) struct Cleared;
+#[derive(Serialize, Deserialize)]
+pub(super) struct Stop {}
+#[derive(Serialize, Deserialize)]
+pub(super) struct Resume {}
+messages!(
+    Drive = "drive",
+    Join = "join",
+    Alarm = "alarm",
+    Enter = "enter",
+    Cleared = "cleared",
+    Stop = "stop",
+    Resume = "resume"
+);
+
+impl Actor for Cart {
+    const NAME: &str = "cart";
+    type Latch = bool;
+
+    fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
+        if let Address::Actor(_) = report.to {
+            cx.send(
+                cx.directory().endpoint("belt")?,
+                &Drive(report.is_delivered().into()),
+                Terms::control(secs(5)),
+            );
+        }
+        Ok(())
+    }
+}
+
+macro_rules! handle {
+    ($message:ty, |$it:pat_param, $cx:ident| $body:expr) => {
+        impl Handle<$message> for Cart {
+            const BUDGET: Duration = micros(30);
+            fn handle(&mut self, $it: $message, $cx: &mut Context<Self>) -> Handled {
+                _ = $body;
+                Ok(())
+            }
+        }
+    };
+}
+
+handle!(Drive, |drive, cx| if !cx.latch()? {
+    cx.send(cx.own_endpoint("motor")?, &drive, Terms::control(millis(300)));
+});
+handle!(Join, |Join(set), cx| cx.join(cx.directory().set(&set)?)?);
+handle!(Alarm, |Alarm(set), cx| cx.broadcast(
+    cx.directory().set(&set)?,
+    &Stop {},
+    Terms::safety(secs(5)).report_success()
+));
+handle!(Enter, |_, cx| cx.id());
+handle!(Cleared, |_, cx| cx.id());
+
+impl HandleSafety<Stop> for Cart {
+    const BUDGET: Duration = micros(30);
+    fn handle(is_stopped: &mut bool, _: Stop, _: &mut SafetyContext) -> Handled {
+        *is_stopped = true;
+        Ok(())
+    }
+}
+
+impl HandleSafety<Resume> for Cart {
+    const BUDGET: Duration = micros(30);
+    fn handle(is_stopped: &mut bool, _: Resume, _: &mut SafetyContext) -> Handled {
+        *is_stopped = false;
+        Ok(())
+    }
+}
+
+pub(super) const TRIPS: &str =
+    "[[synchronizer]]\nname = 'brake'\nscope = ['cart']\ntrips = [{ message = 'stop', resume = 'resume' }]\n";
+/// Follows [`TRIPS`].
+pub(super) const PAIRED: &str =
+    "interlock = [{ message = 'drive', after = 'stop', until = 'resume', paired_by = '@sender' }]\n";
+/// Its identity changes with each cart that `west` gains.
+pub(super) const LANE: &str = "[[synchronizer]]\nname = 'lane'\nscope = ['west']\n\
+    interlock = [{ message = 'enter', after = 'enter', until = 'cleared', shared = true, kept_by = ['cart/0'] }]\n";
+
+/// The nodes of each zone. The last is added later.
+pub(super) const ZONES: [(&str, Range<u32>); 3] = [("w", 0..4), ("e", 4..7), ("n", 7..10)];
+pub(super) const MOTORS: &str = "[[endpoint]]\nname = 'motor'\neach = 'cart'\n";
+
+pub(super) fn nodes_of(zone: usize) -> String {
+    let (zone, numbers) = ZONES[zone].clone();
+    let entry =
+        |n| format!("[[node]]\nname = 'n{n}'\naddress = '127.0.0.1:{}'\nzone = '{zone}'\n", 1 + 3 * n);
+    numbers.map(entry).collect()
+}
+
+pub(super) fn carts(count: u32, zone: &str, sets: &str) -> String {
+    format!(
+        "[[actors]]\ntype = 'cart'\ncount = {count}\nequipment = true\nzone = '{zone}'\nsets = [{sets}]\n{MOTORS}"
+    )
+}
+
+/// Carts 0 and 1 are in the fixed set `west`. Carts 2 and 3 are in `east`, which changes, and which any cart may join.
+fn first_file() -> String {
+    let east = "[[set]]\nname = 'east'\nmembers = []\nmay_join = ['cart']\nkept_by = ['cart/2']\n";
+    let belt = "[[endpoint]]\nname = 'belt'\nfrom = ['cart/2', 'cart/3']\n";
+    [&nodes_of(0), &nodes_of(1), &carts(2, "w", "'west'"), &carts(2, "e", "'east'"), east, belt].concat()
+}
+
+pub(super) fn deploy(file: &str, rules: &str) -> Deployment {
+    let cart = ActorDef::<Cart>::default().handles::<Drive>().handles::<Join>().handles::<Alarm>();
+    let cart =
+        cart.handles::<Enter>().handles::<Cleared>().handles_safety::<Stop>().handles_safety::<Resume>();
+    let layout = ClusterFile::parse("cluster.toml", file).unwrap().layout;
+    Deployment::new(layout, &App::new().actor(cart), rules).unwrap()
+}
+
+pub(super) fn node(number: u32) -> Peer {
+    Peer::Node(NodeId(number))
+}
+
+/// What the gateways have been handed, by endpoint.
+#[derive(Default)]
+pub(super) struct Handed {
+    pub moves: Vec<(String, u32)>,
+    pub brakes: Vec<String>,
+}
+
+type Reports = Rc<RefCell<BTreeMap<(ClientId, Ticket), BTreeMap<Address, Report>>>>;
+
+pub(super) struct Port {
+    pub world: World,
+    pub file: String,
+    rules: String,
+    /// By step of growth.
+    deployments: Rc<RefCell<BTreeMap<u32, Deployment>>>,
+    pub handed: Rc<RefCell<Handed>>,
+    reports: Reports,
+    pub operator: ClientId,
+}
+
+impl Port {
+    /// Every cart runs.
+    pub(super) fn new(seed: u64, rules: &str, edit: impl FnOnce(String) -> String) -> Self {
+        let file = edit(first_file());
+        let (first, with_all_nodes) = (deploy(&file, rules), deploy(&(file.clone() + &nodes_of(2)), rules));
+        let mut world =
+            World::new(Setup::new(seed, with_all_nodes.layout().cluster().clone(), first.program().clone()));
+        let deployments = Rc::new(RefCell::new(BTreeMap::from([(0, first.clone())])));
+        let (known, app) = (deployments.clone(), first.clone());
+        world.compile_with(move |version| {
+            let mut known = known.borrow_mut();
+            // A node's own file has no step.
+            let it = app.at(version).unwrap();
+            known.entry(version.head().growth().step).or_insert(it.clone());
+            (it.rules().clone(), it.program().clone())
+        });
+        world.nodes().for_each(|it| world.kill(Peer::Node(it)));
+        for number in (0..7).map(NodeId) {
+            world.give_files(number, first.version());
+            world.restart(number);
+        }
+        let (handed, reports) = Default::default();
+        let mut port =
+            Self { world, file, rules: rules.into(), deployments, handed, reports, operator: ClientId(0) };
+        port.operator = port.add_sender(Grant::everything());
+        port.add_gateways();
+        port.run(secs(4));
+        port.resume_all();
+        assert_eq!(port.probe(0), (0..4).collect::<Vec<_>>());
+        port.handed.take();
+        port
+    }
+
+    pub(super) fn run(&mut self, time: Duration) {
+        self.world.run_for(time.into());
+    }
+
+    /// It starts with the first file, as every client here does.
+    pub(super) fn add_sender(&mut self, grant: Grant) -> ClientId {
+        let (reports, names) =
+            (self.reports.clone(), self.deployments.borrow()[&0].layout().directory().clone());
+        self.world.add_driven_client(grant, move |client: &mut Client, now: Instant| {
+            let id = client.id();
+            let mut session = Session::new(client, &names, now);
+            while let Some(event) = session.next_event() {
+                if let Event::Report(it) = event {
+                    reports.borrow_mut().entry((id, it.ticket)).or_default().insert(it.to, it);
+                }
+            }
+            Instant::NEVER
+        })
+    }
+
+    /// One client, which attaches as each endpoint as soon as it knows of that.
+    fn add_gateways(&mut self) {
+        let (handed, names) =
+            (self.handed.clone(), self.deployments.borrow()[&0].layout().directory().clone());
+        let mut attached = 0;
+        self.world.add_driven_client(Grant::everything(), move |client: &mut Client, now: Instant| {
+            let cluster = client.cluster().clone();
+            for new in std::mem::replace(&mut attached, cluster.endpoints.len())..attached {
+                client.attach(now, EndpointId(new as u32));
+            }
+            let mut session = Session::new(client, &names, now);
+            while let Some(event) = session.next_event() {
+                assert!(!matches!(event, Event::Detached(_)), "a gateway has lost its endpoint");
+            }
+            while let Some((Address::Endpoint(to), signal)) = session.next_signal() {
+                let name = cluster.endpoints[to.0 as usize].name.clone();
+                match signal {
+                    Signal::Command(it) => {
+                        handed.borrow_mut().moves.push((name, it.message::<Drive>().unwrap().0))
+                    }
+                    Signal::GoSafe(it) if it.is_first() => {}
+                    _ => handed.borrow_mut().brakes.push(name),
+                }
+            }
+            Instant::NEVER
+        });
+    }
+
+    /// The newest version that a running node has.
+    pub(super) fn agreed(&self) -> Version {
+        let stored = self.world.nodes().filter_map(|it| self.world.registrar(it)?.stored().agreed.clone());
+        stored.max_by_key(Version::id).expect("a node runs")
+    }
+
+    /// Has a command propose the file with these further entries, and then die. False if that was not seen to be agreed.
+    pub(super) fn propose(&mut self, entries: &str) -> bool {
+        let (parent, files) = (self.agreed(), deploy(&(self.file.clone() + entries), &self.rules).version());
+        assert_eq!(files.obstacle_to_adding(&parent), None);
+        let version = files.applied_to(&parent);
+        let is_agreed = self.amend(parent, version);
+        self.file += if is_agreed { entries } else { "" };
+        is_agreed
+    }
+
+    pub(super) fn amend(&mut self, parent: Version, version: Version) -> bool {
+        let client = self.world.add_client(Grant::everything());
+        let id = version.id();
+        let amendment = Amendment::new(self.world.local_now(Peer::Client(client)), client.0, parent, version);
+        self.world.send_on_errand(client, amendment);
+        let is_agreed = |world: &mut World| {
+            world.nodes().filter_map(|it| world.registrar(it)).any(|it| it.stance().agreed == Some(id))
+        };
+        let is_agreed = self.world.run_until(Span::secs(3), is_agreed);
+        self.world.kill(Peer::Client(client));
+        is_agreed
+    }
+
+    pub(super) fn files(&self) -> Version {
+        deploy(&self.file, &self.rules).version()
+    }
+
+    /// With the latest file.
+    pub(super) fn start_third_zone(&mut self) {
+        for number in ZONES[2].1.clone().map(NodeId) {
+            self.world.give_files(number, self.files());
+            self.world.restart(number);
+        }
+    }
+
+    /// Whether every running node has finished the latest addition.
+    pub(super) fn has_grown(&self) -> bool {
+        self.has_grown_on(0..10)
+    }
+
+    pub(super) fn has_grown_on(&self, nodes: Range<u32>) -> bool {
+        let agreed = self.agreed();
+        let mut stances = nodes.filter_map(|it| Some(self.world.registrar(NodeId(it))?.stance()));
+        !agreed.head().growth().is_building()
+            && stances.all(|it| it.agreed == Some(agreed.id()) && it.has_taken_rules)
+    }
+
+    #[track_caller]
+    pub(super) fn finish(&mut self) {
+        let began = self.world.now();
+        while !self.has_grown() {
+            let remarks = || Vec::from_iter(self.world.nodes().map(|it| self.world.registrar(it)?.remark()));
+            assert!(self.world.now() - began < Span::secs(40), "it never finished: {:?}", remarks());
+            self.run(millis(20));
+        }
+    }
+
+    #[track_caller]
+    pub(super) fn apply(&mut self, entries: &str) {
+        assert!(self.propose(entries));
+        self.finish();
+    }
+
+    /// The names that this client has now.
+    pub(super) fn names(&mut self, client: ClientId) -> Arc<Directory> {
+        let step = self.world.with_client(client, |it, _| it.cluster().growth.step);
+        self.deployments.borrow()[&step].layout().directory().clone()
+    }
+
+    /// Gives the ticket, and how many reports it will have.
+    pub(super) fn broadcast(
+        &mut self,
+        client: ClientId,
+        set: &str,
+        message: &impl Message,
+        within: Duration,
+    ) -> Open {
+        let names = self.names(client);
+        let (id, set) = (SetId(name_hash(set)), names.set(set).unwrap());
+        self.world.with_client(client, |it, now| {
+            let is_fixed = !it.cluster().changing_sets.contains_key(&id);
+            let count = if is_fixed { names.members(set).len() } else { it.recipients(now, id).len() };
+            let ticket =
+                Session::new(it, &names, now).broadcast(set, message, Terms::safety(within)).unwrap();
+            Open { client, ticket, count }
+        })
+    }
+
+    /// `None` if the operator does not know of that cart yet.
+    pub(super) fn send(&mut self, cart: u32, message: &impl Message, terms: Terms) -> Option<Open> {
+        let (client, names) = (self.operator, self.names(self.operator));
+        let to = Address::Actor(names.actor(&format!("cart/{cart}")).ok()?);
+        let send = |it: &mut Client, now| Session::new(it, &names, now).send(to, message, terms).unwrap();
+        Some(Open { client, ticket: self.world.with_client(client, send), count: 1 })
+    }
+
+    /// Waits for every outcome. Those who turn out to be no members are left out, as a `Client` does.
+    pub(super) fn outcomes(&mut self, Open { client, ticket, count }: Open) -> Vec<Report> {
+        let reports = self.reports.clone();
+        let ended = || {
+            let all = reports.borrow().get(&(client, ticket)).cloned().unwrap_or_default();
+            Vec::from_iter(all.into_values().filter(|it| it.outcome != Outcome::Accepted))
+        };
+        let began = self.world.now();
+        while ended().len() < count {
+            assert!(self.world.now() - began < Span::secs(30), "a send has no outcome");
+            self.run(millis(2));
+        }
+        ended().into_iter().filter(|it| it.failure() != Some(&Reason::NotAMember)).collect()
+    }
+
+    pub(super) fn succeeds(&mut self, open: Open) -> bool {
+        self.outcomes(open).iter().all(Report::is_delivered)
+    }
+
+    pub(super) fn tell(&mut self, cart: u32, message: &impl Message, terms: Terms) -> bool {
+        self.send(cart, message, terms).is_some_and(|open| self.succeeds(open))
+    }
+
+    pub(super) fn count(&mut self) -> u32 {
+        self.names(self.operator).all::<Cart>().len() as u32
+    }
+
+    pub(super) fn resume(&mut self, client: ClientId, set: &str) -> bool {
+        let open = self.broadcast(client, set, &Resume {}, millis(200));
+        self.succeeds(open)
+    }
+
+    pub(super) fn resume_all(&mut self) {
+        for set in ["west", "east"] {
+            self.resume(self.operator, set);
+        }
+        (0..self.count()).for_each(|cart| _ = self.tell(cart, &Resume {}, Terms::safety(millis(200))));
+        self.run(millis(300));
+    }
+
+    /// The carts that move when each is told to. `mark` tells these moves from earlier ones.
+    pub(super) fn probe(&mut self, mark: u32) -> Vec<u32> {
+        (0..self.count()).for_each(|cart| _ = self.send(cart, &Drive(mark), Terms::control(millis(150))));
+        self.run(millis(200));
+        self.moved(mark)
+    }
+
+    pub(super) fn moved(&self, mark: u32) -> Vec<u32> {
+        let number =
+            |(name, of): &(String, u32)| name.strip_prefix("motor/").filter(|_| *of == mark)?.parse().ok();
+        let mut carts = Vec::from_iter(self.handed.borrow().moves.iter().filter_map(number));
+        carts.sort_unstable();
+        carts
+    }
+}
+
+pub(super) struct Open {
+    client: ClientId,
+    ticket: Ticket,
+    count: usize,
+}
