@@ -6,7 +6,7 @@ Data left the cluster only as commands to an endpoint, which has one client and 
 
 ## Where records live
 
-These were compared on paper.
+These were compared on paper. The ring has since become only the newest part, and the rest [lies in files](topic-files.md).
 
 | Option | |
 |---|---|

@@ -202,7 +202,8 @@ impl Starting {
 
     /// Writes these records, and runs the node on threads of its own.
     pub fn run(self, records: &[Record]) -> Result<NodeHandle, Error> {
-        let Self { identity, id, node, wire, restores, keeping, opening, readings, damaged, data_dir } = self;
+        let Self { identity, id, mut node, wire, restores, keeping, opening, readings, damaged, data_dir } =
+            self;
         let (sender, notices) = mpsc::channel();
         let inbox = Inbox { notices: sender, alarm: wire.alarm.clone() };
         let (disk_inbox, may_raise) = (inbox.clone(), !crate::device::syncs_need_threads(&data_dir));
@@ -217,6 +218,7 @@ impl Starting {
         let known = host::identify(&data_dir).ok().flatten();
         keeping.outside.free_reserve();
         let mut store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
+        node.set_topic_disk(store.topic_disk());
         damaged.into_iter().for_each(|shard| store.forget(shard));
         readings.into_iter().try_for_each(|reading| reading.start(inbox.clone()))?;
         let (stopper, reporter, troubles) =

@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Cluster, NodeId, Position, Rope, ShardId, Snapshot, StoredShard,
     replication::{Seats, meta_of_restored},
+    topics::TopicFile,
 };
 
 /// What goes with one shard's state in a backup.
@@ -30,12 +31,25 @@ pub struct ShardCut {
     pub version: u32,
     /// Of the state.
     pub bytes: u64,
+    /// Of the files of topics that follow it, each with its name.
+    pub file_bytes: u64,
 }
 
 impl ShardCut {
+    /// What one file counts for in [`file_bytes`](Self::file_bytes).
+    pub fn bytes_of(file: TopicFile) -> u64 {
+        let head =
+            postcard::experimental::serialized_size(&(file, file.bytes)).expect("numbers always encode");
+        head as u64 + file.bytes
+    }
+
+    pub fn is_seated(&self, node: NodeId) -> bool {
+        self.seats.seated().any(|it| it == node)
+    }
+
     /// What a restore puts on a node's disk. One with no seat only learns where the shard is.
     pub fn stored_on(&self, node: NodeId, cluster: &Cluster, state: &Rope) -> Option<StoredShard> {
-        let is_seated = self.seats.seated().any(|it| it == node);
+        let is_seated = self.is_seated(node);
         let has_replica =
             self.seats.members.contains(&node) || cluster.shard(self.shard)?.members.contains(&node);
         has_replica.then(|| StoredShard {
@@ -60,6 +74,8 @@ pub enum Piece {
     Part(ShardId, crate::Blob),
     /// Only now are the pieces a backup.
     End,
+    /// One that the shard's state lists, with its bytes.
+    File(ShardId, TopicFile, crate::Blob),
 }
 
 /// Why one try at a backup has failed. Its pieces are of no use.
@@ -73,6 +89,8 @@ pub enum Setback {
     Lost,
     #[error("has no leader that answers")]
     Silent,
+    #[error("has a leader that is still copying the files of its topics")]
+    LacksFiles,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -84,11 +102,7 @@ pub(crate) enum Request {
     Encode {
         from: u64,
     },
-    Fetch {
-        ticket: u64,
-        offset: u64,
-        bytes: u32,
-    },
+    Fetch(crate::io::PartRequest),
     Release,
 }
 

@@ -174,7 +174,7 @@ pub struct Settings {
     pub keep_ids_for: Span,
     /// A shard drops published records at this age...
     pub keep_records_for: Span,
-    /// ...and the oldest beyond this many bytes.
+    /// ...and the oldest of each topic beyond this many bytes.
     pub shard_records: usize,
 }
 
@@ -191,7 +191,7 @@ impl Default for Settings {
             replace_after: Span::secs(1),
             keep_ids_for: Span::secs(3600),
             keep_records_for: Span::secs(7 * 24 * 3600),
-            shard_records: 64 << 20,
+            shard_records: 1 << 30,
         }
     }
 }

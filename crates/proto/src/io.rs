@@ -92,3 +92,12 @@ pub struct StoredShard {
     /// What it has fetched of its next snapshot. Any of it may be lost or damaged, and an install may use it up.
     pub stash: Vec<u8>,
 }
+
+/// Asks for a part of something large.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct PartRequest {
+    /// The answer names it.
+    pub ticket: u64,
+    pub offset: u64,
+    pub bytes: u32,
+}

@@ -132,6 +132,7 @@ pub(crate) enum Operation {
     RanBeside(crate::Position),
     /// The sender is about to [restart](crate::host::restarting), so the receiver should not.
     Restarting,
+    Files(crate::topics::FileWord),
 }
 
 /// What a replica says of its program.

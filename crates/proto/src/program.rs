@@ -65,6 +65,11 @@ pub trait Program: Send + Sync {
         saved: &[u8],
     ) -> Result<Box<dyn Live>, String>;
 
+    /// What a shard keeps of this topic, where that differs from the cluster's settings.
+    fn retention(&self, _topic: &str) -> Option<Retention> {
+        None
+    }
+
     /// Tells people one binary from another.
     fn build(&self) -> &str {
         ""
@@ -94,6 +99,13 @@ pub trait Program: Send + Sync {
     fn takes_timer(&self, actor_type: ActorType, kind: Kind) -> bool {
         self.handler(actor_type, kind).is_some()
     }
+}
+
+/// How long a shard keeps the records of one topic, and how many bytes of them.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Retention {
+    pub time: Span,
+    pub bytes: u64,
 }
 
 /// One part of one actor, deserialized. It is dropped and loaded again whenever a turn is undone.

@@ -1,16 +1,21 @@
 //! What turns publish for readers outside the cluster.
 //!
-//! A *record* is one of its turn's changes, so it counts exactly if the turn does. All of a shard's topics share one
-//! ring, like those of the [history](crate::history), and readers [inquire](crate::inquiry) from their places in it. A
-//! record holds JSON, so serving it runs none of the program's code, and it outlives the type that it was made from.
+//! A *record* is one of its turn's changes, so it counts exactly if the turn does. A shard numbers the records of all
+//! its topics together, and readers [inquire](crate::inquiry) from their places among those. The newest lie in one ring,
+//! like those of the [history](crate::history). Older ones are sorted by topic, and kept in [files](TopicFile). A record
+//! holds JSON, so serving it runs none of the program's code, and it outlives the type that it was made from.
 
 use serde::{Deserialize, Serialize};
 
-pub use crate::topic_names::{BadTopic, check_name, check_pattern, matches};
+pub(crate) use crate::topic_files::{CopyWord, FileWord, Survey, Tended};
 use crate::{
     Blob, Turn, codec,
     history::{Filter, Gap, RingMark},
     program::Effect,
+};
+pub use crate::{
+    topic_files::{TopicDisk, TopicFile},
+    topic_names::{BadTopic, check_name, check_pattern, matches},
 };
 
 /// The most JSON that one record may have.

@@ -24,6 +24,7 @@ impl tidegate_proto::Notary for PlainNotary {
 #[derive(Clone, Debug, Default)]
 pub struct Backup {
     pub shards: BTreeMap<ShardId, (ShardCut, Vec<u8>)>,
+    pub topic_files: crate::topic_disk::TopicFiles,
     pub is_whole: bool,
     /// Of the earlier tries.
     pub setbacks: Vec<Setback>,
@@ -39,6 +40,7 @@ impl World {
             if begin_at <= now {
                 begin_at = Instant::NEVER;
                 backup.shards.clear();
+                backup.topic_files.clear();
                 client.begin_backup(now);
             }
             while let Some(next) = client.poll_backup() {
@@ -50,6 +52,7 @@ impl World {
                         .expect("a shard comes before its parts")
                         .1
                         .extend(&bytes[..]),
+                    Ok(Piece::File(shard, file, rows)) => _ = backup.topic_files.insert((shard, file), rows),
                     Ok(Piece::Cut { .. }) => {}
                     Ok(Piece::End) => backup.is_whole = true,
                     Err((_, setback)) => {
@@ -76,7 +79,9 @@ impl World {
         let stored = backup.shards.iter().filter_map(|(&shard, (cut, state))| {
             Some((shard, cut.stored_on(node, self.cluster(), &state.clone().into())?))
         });
-        let image = DiskImage { shards: stored.collect(), ..DiskImage::default() };
+        let mut topic_files = backup.topic_files.clone();
+        topic_files.retain(|(shard, _), _| backup.shards[shard].0.is_seated(node));
+        let image = DiskImage { shards: stored.collect(), topic_files, ..DiskImage::default() };
         self.replace_disk(node, image.restored());
     }
 }

@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidegate_proto::{Lane, ShardId, Snapshot, Span, StoredShard, Write};
 
-use crate::Rng;
+use crate::{
+    Rng,
+    topic_disk::{SimulatedTopicDisk, TopicFiles},
+};
 
 /// What a disk has synced. The default is an empty disk.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -12,6 +15,7 @@ pub struct DiskImage {
     pub shards: BTreeMap<ShardId, StoredShard>,
     /// What a node [with files](crate::World::give_files) has stored of the layout.
     pub layout: tidegate_proto::Blob,
+    pub topic_files: TopicFiles,
 }
 
 impl DiskImage {
@@ -96,7 +100,9 @@ struct Unsynced {
 
 #[derive(Default)]
 pub(crate) struct Disk {
+    /// Without the files of topics.
     pub(crate) synced: DiskImage,
+    pub(crate) topics: std::sync::Arc<SimulatedTopicDisk>,
     unsynced: BTreeMap<ShardId, Unsynced>,
     pub(crate) extra_latency: Span,
     pub(crate) stalled_until: Span,

@@ -63,6 +63,7 @@ impl World {
             core.audit_steps();
         }
         setup.rests_after.into_iter().for_each(|idle| core.rest_after(idle));
+        core.set_topic_disk(self.machines[node.0 as usize].disk.topics.clone());
         unread.into_iter().for_each(|shard| _ = core.set_aside(shard));
         core.note_appended(setup.appended.iter().filter(|it| it.0 == node).map(|it| it.1).collect());
         let id = u128::from(node.0) << 64 | u128::from(self.machine(node).boots);
@@ -259,12 +260,25 @@ impl World {
     }
 
     pub fn copy_disk(&self, node: NodeId) -> DiskImage {
-        self.machines[node.0 as usize].disk.synced.clone()
+        let disk = &self.machines[node.0 as usize].disk;
+        DiskImage { topic_files: disk.topics.files().clone(), ..disk.synced.clone() }
+    }
+
+    /// The disk has no room for files of topics, and takes all else.
+    pub fn refuse_topic_files(&mut self, node: NodeId, refuses: bool) {
+        self.machine(node).disk.topics.refuses_writes.store(refuses, std::sync::atomic::Ordering::Relaxed);
+    }
+
+    /// The node runs on, and is not told.
+    pub fn lose_topic_files(&mut self, node: NodeId) {
+        self.machine(node).disk.topics.files().clear();
     }
 
     /// Kills the node and gives it this disk: an empty one, an older copy or a damaged one.
-    pub fn replace_disk(&mut self, node: NodeId, image: DiskImage) {
+    pub fn replace_disk(&mut self, node: NodeId, mut image: DiskImage) {
         self.kill(Peer::Node(node));
+        let topic_files = std::mem::take(&mut image.topic_files);
+        self.machine(node).disk.topics = crate::topic_disk::SimulatedTopicDisk::with(topic_files).into();
         self.machine(node).disk.synced = image;
         self.machine(node).lose_client_list();
     }

@@ -209,6 +209,13 @@ impl Directory {
         self.reserve.with_room(self.when_full, self.may_wait, bytes, call)
     }
 
+    /// Another directory on the same disk, which shares its reserve.
+    pub(crate) fn beside(&self, name: &str) -> Self {
+        let path = self.path.with_file_name(name);
+        let spares = Arc::new(Spares::new(self.disk.clone(), path.clone()));
+        Self { path, spares, next_snapshots: None, ..self.clone() }
+    }
+
     pub(crate) fn paced(&self, pace: &Arc<Pace>) -> Self {
         Self { pace: Some(pace.clone()), ..self.clone() }
     }

@@ -266,9 +266,14 @@ pub(crate) fn sweep(directory: &Directory, shard: ShardId, kept: &[String]) -> R
 }
 
 pub(crate) fn write_sealed(directory: &Directory, name: &str, bytes: &[u8]) -> Result<(), DiskError> {
+    directory.replace_padded(name, bytes, &seal(name, bytes))
+}
+
+/// What follows these bytes in the file of this name.
+pub(crate) fn seal(name: &str, bytes: &[u8]) -> [u8; SEAL_BYTES] {
     let mut seal = seal_of(name);
     seal.update(bytes);
-    directory.replace_padded(name, bytes, &seal.finalize().to_le_bytes())
+    seal.finalize().to_le_bytes()
 }
 
 pub(crate) fn read_sealed(directory: &Directory, name: &str) -> Result<Vec<u8>, DiskError> {

@@ -60,6 +60,7 @@ mod tampering;
 mod tests;
 mod token_files;
 mod tokens;
+mod topic_files;
 mod volumes;
 mod writer;
 

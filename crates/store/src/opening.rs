@@ -23,6 +23,7 @@ use crate::{
     recovery::{self, Recovered},
     segments::SEGMENT_BYTES,
     store::{POOLS, create_directory, name_of},
+    topic_files::{self, TopicFiles},
     writer::Writer,
 };
 
@@ -137,6 +138,7 @@ impl Opening {
             }
         }
         POOLS.into_iter().try_for_each(|pool| create_directory(&path.join(name_of(pool))))?;
+        create_directory(&path.join(topic_files::DIRECTORY))?;
         let directories = Directories::inside(self.disk, path);
         // Before the identity, so that a directory with that and no register has lost it.
         if let Some(register) = self.found.register().filter(|_| self.lacks_register) {
@@ -160,7 +162,9 @@ impl Opening {
         let homes = self.found.shards.iter().map(|shard| (shard.checkpoint.shard, shard.pool)).collect();
         let lock = Arc::new(self.lock);
         let writer = Writer::start(log, &directories, lock.clone(), last_stop, Box::new(report));
-        Ok(Store::new(homes, writer, renewal, lock))
+        let topics = directories.of(Pool::Planning).beside(topic_files::DIRECTORY).paced(writer.pace());
+        let topics = Arc::new(TopicFiles::open(topics, &lock)?);
+        Ok(Store::new(homes, writer, topics, renewal, lock))
     }
 
     fn directory(&self) -> Directory {

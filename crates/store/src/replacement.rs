@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use tidegate_proto::{Pool, ShardId, StoredShard};
+use tidegate_proto::{Pool, ShardId, StoredShard, topics::TopicFile};
 
 use crate::{
     DiskError, Identity, OpenError, Record,
@@ -24,6 +24,7 @@ use crate::{
     roster,
     store::{POOLS, create_directory, name_of},
     token_files::{INSIDE_FILE, Inside},
+    topic_files,
 };
 
 /// While it is there, some of the data may be old and some new.
@@ -36,7 +37,8 @@ const STARTED_FILE: &str = "started";
 /// With anything but a time in it, a start takes the directory for a copy.
 const CREATED_FILE: &str = "created.txt";
 /// All that goes with the shards. Revocations and rotations of keys stay, and so does whatever is not the node's.
-const FILES: [&str; 12] = [
+const FILES: [&str; 13] = [
+    topic_files::DIRECTORY,
     identity::FILE,
     "layout.version",
     "layout.txt",
@@ -99,6 +101,7 @@ impl Replacement {
             create_directory(&self.draft().join(name_of(pool)))?;
             roster::write(&pools.of(pool).without_waiting(), &roster::Listed::new())?;
         }
+        create_directory(&self.draft().join(topic_files::DIRECTORY))?;
         self.add_shard(Pool::Planning, StoredShard { shard: ShardId::REGISTER, ..StoredShard::default() })?;
         mark_copy(&self.draft())?;
         // Without this file the data would pass for that of 0.6.0.
@@ -120,6 +123,11 @@ impl Replacement {
         snapshot.iter().for_each(|it| checkpoint.install(it.position));
         let snapshot = snapshot.map(|it| (it.bytes, Default::default()));
         Save::of(&mut checkpoint, snapshot, STRETCH_BYTES_MAX).run(&self.pools().of(pool).without_waiting())
+    }
+
+    /// Likewise for a file of its topics.
+    pub fn add_topic_file(&self, shard: ShardId, file: TopicFile, rows: &[u8]) -> Result<(), DiskError> {
+        topic_files::write(&directory(&self.draft().join(topic_files::DIRECTORY)), shard, file, rows)
     }
 
     /// From now on no node starts here, until [`install`](Self::install) is done.

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, fs, path::Path, sync::Arc, time::Duration};
 
-use tidegate_proto::{DiskRoom, Lane, Pool, ShardId, Snapshot, StoredShard, Write};
+use tidegate_proto::{DiskRoom, Lane, Pool, ShardId, Snapshot, StoredShard, Write, topics::TopicDisk};
 
 use crate::{
     DiskError, Identity, OpenError, Opening,
@@ -53,6 +53,7 @@ pub struct Store {
     homes: BTreeMap<ShardId, Pool>,
     gathered: Requests,
     writer: Writer,
+    topics: Arc<dyn TopicDisk>,
     /// It is dropped after the writer, so the last token follows the last write.
     renewal: Option<Renewal>,
     /// No other start may come before that token.
@@ -76,10 +77,16 @@ impl Store {
     pub(crate) fn new(
         homes: BTreeMap<ShardId, Pool>,
         writer: Writer,
+        topics: Arc<dyn TopicDisk>,
         renewal: Option<Renewal>,
         lock: Arc<FileLock>,
     ) -> Self {
-        Self { homes, gathered: Vec::new(), writer, renewal, _lock: lock }
+        Self { homes, gathered: Vec::new(), writer, topics, renewal, _lock: lock }
+    }
+
+    /// For [`Node::set_topic_disk`](tidegate_proto::Node::set_topic_disk).
+    pub fn topic_disk(&self) -> Arc<dyn TopicDisk> {
+        self.topics.clone()
     }
 
     /// Serves [`Output::Write`](tidegate_proto::Output::Write).

@@ -122,6 +122,10 @@ impl Drop for BriefWrite {
 }
 
 impl Writer {
+    pub(crate) fn pace(&self) -> &Arc<Pace> {
+        &self.shared.pace
+    }
+
     pub(crate) fn start(
         log: Log,
         directories: &Directories,

@@ -5,7 +5,7 @@ use std::{any::Any, sync::Arc};
 use rustc_hash::FxHashMap;
 use tidegate_proto::{
     ActorId, ActorType, FOR_MEMBER, HandlerSpec, JOINED, Kind, Live, Manifest, Part, Pool, Program, Purpose,
-    SAFETY_BYTES_MAX, inquiry::Shown, name_hash,
+    Retention, SAFETY_BYTES_MAX, Span, inquiry::Shown, name_hash, topics,
 };
 
 use crate::{
@@ -17,6 +17,10 @@ use crate::{
 
 /// The runtime's own kinds.
 const RESERVED: &[Kind] = &[UNANSWERED, JOINED, FOR_MEMBER[0], FOR_MEMBER[1], FOR_MEMBER[2]];
+/// As for the cluster file's settings.
+const RETAINED_FOR: std::ops::RangeInclusive<std::time::Duration> =
+    crate::secs(1)..=crate::secs(366 * 24 * 3600);
+const RETAINED_MIB_MIN: u32 = 4;
 
 /// An app is inconsistent, or does not fit the cluster.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
@@ -30,6 +34,8 @@ pub struct App {
     defs: FxHashMap<ActorType, Arc<dyn AnyDef>>,
     catalogue: Catalogue,
     resources: Vec<Arc<dyn Any + Send + Sync>>,
+    /// By pattern.
+    retentions: Vec<(String, Retention)>,
     version: Option<String>,
     starter: Option<(&'static str, &'static str)>,
     /// The first mistake, kept so that building an app can be one expression.
@@ -74,6 +80,22 @@ impl App {
     pub fn provide<T: Send + Sync + 'static>(mut self, resource: T) -> Self {
         self.resources.retain(|earlier| !earlier.is::<T>());
         self.resources.push(Arc::new(resource));
+        self
+    }
+
+    /// Has each shard keep the records of each topic that matches `pattern` for this long, and at most so many MiB of
+    /// them, in place of what the cluster file says. In the pattern, `*` is any text. The first that matches counts.
+    pub fn retain(mut self, pattern: &str, time: std::time::Duration, mib: u32) -> Self {
+        if let Err(why) = topics::check_pattern(pattern) {
+            self.note(why.to_string());
+        } else if !RETAINED_FOR.contains(&time) || mib < RETAINED_MIB_MIN {
+            self.note(format!(
+                "retain {pattern:?} for 1 s to 366 days, and give it at least {RETAINED_MIB_MIN} MiB"
+            ));
+        } else {
+            let time = Span::millis(time.as_millis() as i64);
+            self.retentions.push((pattern.into(), Retention { time, bytes: u64::from(mib) << 20 }));
+        }
         self
     }
 
@@ -132,6 +154,7 @@ impl App {
             .for_each(|info| names.entry(info.rust_type).or_default().push(info.kind()));
         Ok(Arc::new(Bound {
             build: self.build(),
+            retentions: self.retentions.clone(),
             manifest,
             handlers,
             spawnable: self
@@ -207,12 +230,17 @@ struct Bound {
     handlers: FxHashMap<(ActorType, Kind), (HandlerSpec, usize)>,
     kinds: FxHashMap<Kind, KindInfo>,
     spawnable: Vec<ActorType>,
+    retentions: Vec<(String, Retention)>,
     world: Arc<World>,
 }
 
 impl Program for Bound {
     fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    fn retention(&self, topic: &str) -> Option<Retention> {
+        self.retentions.iter().find(|(pattern, _)| topics::matches(pattern, topic)).map(|(_, it)| *it)
     }
 
     fn build(&self) -> &str {

@@ -36,6 +36,8 @@ mod outlasting;
 mod ports;
 #[path = "commands/proposing.rs"]
 mod proposing;
+#[path = "commands/publishing.rs"]
+mod publishing;
 #[path = "commands/reaching.rs"]
 mod reaching;
 #[path = "commands/relaying.rs"]
@@ -91,6 +93,7 @@ use neighbouring::*;
 use old_layouts::*;
 use outlasting::*;
 use proposing::*;
+use publishing::*;
 use reaching::*;
 use relaying::*;
 use releasing::*;
@@ -116,6 +119,7 @@ fn main() -> ExitCode {
             guarding::app(&name)
                 .or_else(|| calling::app(&name))
                 .or_else(|| looking_back::app(&name))
+                .or_else(|| publishing::app(&name))
                 .or_else(|| releases::release(&name))
                 .unwrap_or_else(usual),
         );
@@ -193,6 +197,7 @@ fn main() -> ExitCode {
         a_restore_that_was_interrupted_bars_starts_and_loses_no_old_data,
         a_second_try_says_where_the_first_put_the_old_data,
         a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
+        records_outlast_a_busier_topic_a_wiped_disk_damaged_files_and_a_restore,
         a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key,
         a_backup_is_restored_after_a_node_and_actors_were_added,
         a_backup_is_restored_after_one_of_its_nodes_was_retired,

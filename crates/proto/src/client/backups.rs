@@ -5,13 +5,10 @@ use std::collections::{BTreeMap, VecDeque};
 use super::Client;
 use crate::{
     Blob, Instant, Lane, NodeId, Peer, Pool, ShardId, Span,
-    backup::{Answer, Piece, Request, Setback},
-    net::{
-        Net,
-        download::{Pacer, ROUND_BYTES},
-        frame::Frame,
-    },
+    backup::{Answer, Piece, Request, Setback, ShardCut},
+    net::{Net, download::Pacer, frame::Frame, parts::Parts},
     operations::Operation,
+    topics::TopicFile,
 };
 
 /// So many nodes are fetched from at once, each as fast as a replica that catches up.
@@ -23,8 +20,6 @@ const PATIENCE: Span = Span::secs(5);
 const ASKED_PER_TICK: usize = 64;
 /// Nothing more is fetched while the program has yet to take this much.
 const UNTAKEN_BYTES_MAX: usize = 8 << 20;
-/// Nor beyond this much after a part that is missing.
-const AHEAD_BYTES_MAX: u64 = 4 * ROUND_BYTES as u64;
 
 pub(super) struct Backup {
     number: u32,
@@ -49,16 +44,13 @@ struct Fetching {
     shard: ShardId,
     node: NodeId,
     /// `None` until its first portion is encoded.
-    total: Option<u64>,
+    about: Option<ShardCut>,
     encoded: u64,
-    asked: u64,
-    /// By offset, from the first that is missing.
-    parts: BTreeMap<u64, Part>,
-}
-
-enum Part {
-    Asked { ticket: u64, bytes: usize },
-    Here(Blob),
+    parts: Parts,
+    /// How much has come in order.
+    given: u64,
+    /// The start of the file that is coming.
+    file: Vec<u8>,
 }
 
 impl Client {
@@ -89,7 +81,7 @@ impl Client {
         };
         match &next {
             Ok(Piece::Cut { .. } | Piece::Shard(_)) => {}
-            Ok(Piece::Part(_, bytes)) => backup.untaken_bytes -= bytes.len(),
+            Ok(Piece::Part(_, bytes) | Piece::File(_, _, bytes)) => backup.untaken_bytes -= bytes.len(),
             Ok(Piece::End) | Err(_) => self.end_backup(),
         }
         Some(next)
@@ -131,16 +123,11 @@ impl Backup {
             }
             (Answer::Encoded { about, until }, Some((_, Some(fetching)))) => {
                 fetching.encoded = fetching.encoded.max(until);
-                self.pieces
-                    .extend(fetching.total.replace(about.bytes).is_none().then_some(Piece::Shard(about)));
+                self.pieces.extend(fetching.about.replace(about).is_none().then_some(Piece::Shard(about)));
             }
             (Answer::Part { ticket, offset, bytes }, Some((pacer, Some(fetching)))) => {
                 pacer.handle_answer(now, ticket);
-                if let Some(part) = fetching.parts.get_mut(&offset)
-                    && matches!(*part, Part::Asked { bytes: wanted, .. } if wanted == bytes.len())
-                {
-                    *part = Part::Here(bytes);
-                }
+                fetching.parts.handle(offset, bytes);
             }
             (Answer::Failed(setback), _) => self.setback = Some((shard, setback)),
             _ => {}
@@ -184,15 +171,15 @@ impl Backup {
 
     fn tend_slot(&mut self, net: &mut Net, at: usize) {
         if let (pacer, Some(fetching)) = &mut self.slots[at] {
-            let had_parts = !fetching.parts.is_empty();
-            while let Some(first) =
-                fetching.parts.first_entry().filter(|it| matches!(it.get(), Part::Here(_)))
-                && let Part::Here(bytes) = first.remove()
-            {
-                self.untaken_bytes += bytes.len();
-                self.pieces.push_back(Piece::Part(fetching.shard, bytes));
+            let given = fetching.given;
+            while let Some(bytes) = fetching.parts.pop() {
+                for (piece, bytes) in fetching.unpack(bytes) {
+                    self.untaken_bytes += bytes;
+                    self.pieces.push_back(piece);
+                }
             }
-            if fetching.total != Some(fetching.asked) || !fetching.parts.is_empty() {
+            let had_parts = fetching.given > given;
+            if fetching.about.is_none_or(|it| it.bytes + it.file_bytes != fetching.given) {
                 if let Some(next) = fetching.next_portion().filter(|_| had_parts) {
                     self.unfinished.entry(fetching.shard).and_modify(|it| it.due = net.now() + REPEAT_AFTER);
                     ask(net, (fetching.shard, Some(fetching.node)), self.number, next);
@@ -209,8 +196,8 @@ impl Backup {
         let is_free = |node| self.slots.iter().flat_map(|(_, it)| it).all(|it| it.node != node);
         let mut sources = self.unfinished.iter().filter_map(|(&shard, it)| Some((shard, it.node?)));
         if let Some((shard, node)) = sources.find(|&(_, node)| is_free(node)) {
-            self.slots[at].1 =
-                Some(Fetching { shard, node, total: None, encoded: 0, asked: 0, parts: BTreeMap::new() });
+            let (parts, file) = Default::default();
+            self.slots[at].1 = Some(Fetching { shard, node, about: None, encoded: 0, parts, given: 0, file });
             self.unfinished.entry(shard).and_modify(|it| it.due = net.now() + REPEAT_AFTER);
             ask(net, (shard, Some(node)), self.number, Request::Encode { from: 0 });
         }
@@ -219,35 +206,33 @@ impl Backup {
 
 impl Fetching {
     fn next_portion(&self) -> Option<Request> {
-        (self.asked == self.encoded && self.parts.is_empty()).then_some(Request::Encode { from: self.asked })
+        self.parts.has_all_below(self.encoded).then_some(Request::Encode { from: self.encoded })
     }
 
     fn ask_for_parts(&mut self, net: &mut Net, pacer: &mut Pacer, number: u32) {
         pacer.give_up(net);
-        let end = self.encoded.min(self.parts.keys().next().unwrap_or(&self.asked) + AHEAD_BYTES_MAX);
-        loop {
-            let lost = self.parts.iter().find_map(|(&offset, part)| match *part {
-                Part::Asked { ticket, bytes } if !pacer.awaits(ticket) => Some((offset, bytes)),
-                _ => None,
-            });
-            let (offset, least) = lost.unwrap_or((self.asked, 0));
-            if lost.is_none() && offset >= end {
-                return;
-            }
-            let Some((ticket, allowed)) = pacer.ask(net, (self.shard, Pool::Planning), self.node, least)
-            else {
-                return;
-            };
-            let bytes = if lost.is_some() { least } else { allowed.min((self.encoded - offset) as usize) };
-            self.parts.insert(offset, Part::Asked { ticket, bytes });
-            self.asked = self.asked.max(offset + bytes as u64);
-            ask(
-                net,
-                (self.shard, Some(self.node)),
-                number,
-                Request::Fetch { ticket, offset, bytes: bytes as u32 },
-            );
+        while let Some(part) =
+            self.parts.ask(net, pacer, (self.shard, Pool::Planning), self.node, self.encoded)
+        {
+            ask(net, (self.shard, Some(self.node)), number, Request::Fetch(part));
         }
+    }
+
+    /// The pieces that these next bytes complete, with their sizes. No part has both state and files.
+    fn unpack(&mut self, bytes: Blob) -> Vec<(Piece, usize)> {
+        let (is_state, length) = (self.about.is_some_and(|it| self.given < it.bytes), bytes.len());
+        self.given += length as u64;
+        if is_state {
+            return vec![(Piece::Part(self.shard, bytes), length)];
+        }
+        self.file.extend_from_slice(&bytes);
+        let mut files = Vec::new();
+        while let Ok(((file, rows), rest)) = postcard::take_from_bytes::<(TopicFile, Blob)>(&self.file) {
+            let (length, used) = (rows.len(), self.file.len() - rest.len());
+            files.push((Piece::File(self.shard, file, rows), length));
+            self.file.drain(..used);
+        }
+        files
     }
 }
 

@@ -56,6 +56,7 @@ impl Owner {
             room: Room::default(),
             pacer: Pacer::default(),
             register,
+            topic_disk: None,
             former: None,
             boot: None,
             counters: Counters::default(),
@@ -97,6 +98,10 @@ impl Owner {
 
     pub(crate) fn set_former(&mut self, former: FormerFiles) {
         self.0.former = Some(former);
+    }
+
+    pub(crate) fn set_topic_disk(&mut self, disk: Arc<dyn crate::topics::TopicDisk>) {
+        self.0.topic_disk = Some(disk);
     }
 
     pub(crate) fn resign(&mut self) {

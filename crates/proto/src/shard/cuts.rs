@@ -1,20 +1,25 @@
 //! A replica's part in a [backup](crate::backup): as leader it copies its state at the cut, and then hands that out.
 //!
-//! The copy is encoded at once, but for its large bodies. Those follow a few at a time, as the client asks for them.
+//! The copy is encoded at once, but for its large bodies. Those follow a few at a time, as the client asks for them,
+//! and then the files of its topics.
 
 use super::Shard;
 use crate::{
-    ClientId, Instant, Lane, Peer, Position, Span,
+    Blob, ClientId, Instant, Lane, Peer, Position, ShardId, Span,
     backup::{Answer, Request, Setback, ShardCut},
+    codec,
     host::Host,
-    job::Task,
+    io::PartRequest,
+    job::{EncodedCut, Task},
     net::{download::CHUNK_BYTES, frame::Frame},
     operations::Operation,
     state::{Op, Portion},
+    topics::TopicFile,
 };
 
 /// A cut of which its client has said nothing for this long is dropped, and so is one that is not committed by then.
 const FORGET_AFTER: Span = Span::secs(5);
+const FILE_PORTION_BYTES: u64 = 4 << 20;
 
 pub(super) struct Cut {
     client: ClientId,
@@ -32,6 +37,8 @@ struct Made {
     offset: u64,
     /// `None` while it is being encoded.
     portion: Option<Portion>,
+    /// Those that are yet to follow.
+    files: Vec<TopicFile>,
 }
 
 impl Made {
@@ -40,10 +47,7 @@ impl Made {
     }
 
     fn announcement(&self) -> Option<Answer> {
-        let Portion { bytes, rest } = self.ready()?;
-        let until = self.offset + bytes.len() as u64;
-        let bytes = until + rest.iter().map(|&(_, bytes)| bytes as u64).sum::<u64>();
-        Some(Answer::Encoded { about: ShardCut { bytes, ..self.about }, until })
+        Some(Answer::Encoded { about: self.about, until: self.offset + self.ready()?.bytes.len() as u64 })
     }
 }
 
@@ -87,7 +91,7 @@ impl Shard {
         }
         Some(match (request, made.as_mut().filter(|it| it.ready().is_some())) {
             (Request::Plan, _) => Answer::Planned { proof: host.net.eras.prove(*number)? },
-            (Request::Fetch { ticket, offset, bytes }, Some(made)) if offset >= made.offset => {
+            (Request::Fetch(PartRequest { ticket, offset, bytes }), Some(made)) if offset >= made.offset => {
                 let portion = &made.ready()?.bytes;
                 let part = portion.read(
                     portion.len().min((offset - made.offset) as usize),
@@ -100,11 +104,19 @@ impl Shard {
             {
                 let (number, rest) = (*number, made.portion.take()?.rest);
                 made.offset = from;
+                if rest.is_empty() {
+                    let read = next_files(host, self.id, &mut made.files);
+                    self.start_in_background(host, Task::EncodeCut(number, Box::new(read)));
+                    return Some(Answer::Kept);
+                }
                 let Some(encode) = self.state.next_portion(rest) else {
                     self.drop_cut(host);
                     return None;
                 };
-                self.start_in_background(host, Task::EncodeCut(number, Box::new(encode)));
+                self.start_in_background(
+                    host,
+                    Task::EncodeCut(number, Box::new(|| EncodedCut::Next(encode()))),
+                );
                 Answer::Kept
             }
             (Request::Encode { .. }, Some(made)) => made.announcement()?,
@@ -121,16 +133,22 @@ impl Shard {
         self.seal(host);
         let mut cut = self.cut.take().filter(|_| self.leader.is_some())?;
         let (position, seats) = (self.replica.log().last(), self.replica.seats());
-        let about =
-            ShardCut { shard: self.id, position, seats, version: host.net.edition().number, bytes: 0 };
+        let version = host.net.edition().number;
+        let about = ShardCut { shard: self.id, position, seats, version, bytes: 0, file_bytes: 0 };
         debug_assert!(!self.tail.has_open_entry(), "the state is ahead of the cut");
         let state = self.state.clone();
         self.state.keep_bodies(true);
-        self.start_in_background(host, Task::EncodeCut(number, Box::new(move || state.first_portion())));
+        let encode = move || {
+            let files = state.added.retained.filed();
+            let file_bytes = files.iter().copied().map(ShardCut::bytes_of).sum();
+            EncodedCut::First(state.first_portion(), files, file_bytes)
+        };
+        self.start_in_background(host, Task::EncodeCut(number, Box::new(encode)));
         let (router, ref mut cx) = self.lead(host)?;
         // The era is logged ahead of any change.
         router.record_now(cx, Op::Nothing);
-        cut.made = Some(Made { about, awaited: Some(self.replica.log().last()), offset: 0, portion: None });
+        let awaited = Some(self.replica.log().last());
+        cut.made = Some(Made { about, awaited, offset: 0, portion: None, files: Vec::new() });
         self.cut = Some(cut);
         self.settle(host, Lane::Prompt);
         None
@@ -148,12 +166,26 @@ impl Shard {
         }
     }
 
-    pub(super) fn handle_portion(&mut self, host: &mut Host, number: u32, portion: Portion) {
-        let Some(made) = self.cut.as_mut().filter(|it| it.number == number).and_then(|it| it.made.as_mut())
+    pub(super) fn handle_portion(&mut self, host: &mut Host, number: u32, encoded: EncodedCut) {
+        let Some(Cut { client, made: Some(made), .. }) =
+            self.cut.as_deref_mut().filter(|it| it.number == number)
         else {
-            return self.discard(host, portion);
+            return self.discard(host, encoded);
         };
-        made.portion = Some(portion);
+        made.portion = Some(match encoded {
+            EncodedCut::First(portion, files, file_bytes) => {
+                let bytes = portion.bytes.len() + portion.rest.iter().map(|(_, bytes)| bytes).sum::<usize>();
+                (made.about.bytes, made.about.file_bytes, made.files) = (bytes as u64, file_bytes, files);
+                portion
+            }
+            EncodedCut::Next(portion) => portion,
+            EncodedCut::Lacks(file) => {
+                let client = *client;
+                self.filing.note_lacking(file);
+                self.drop_cut(host);
+                return self.answer_on_cut(host, client, number, Answer::Failed(Setback::LacksFiles));
+            }
+        });
         self.announce_portion(host);
     }
 
@@ -174,5 +206,28 @@ impl Shard {
         let frame =
             Frame::Operation { shard: self.id, what: Box::new(Operation::CutAnswer { number, answer }) };
         host.net.send(Peer::Client(client), host.net.step.at_once(Lane::Prompt), frame);
+    }
+}
+
+/// Gives the work of reading the last few of these.
+fn next_files(
+    host: &Host,
+    shard: ShardId,
+    files: &mut Vec<TopicFile>,
+) -> impl FnOnce() -> EncodedCut + use<> {
+    let (disk, mut taken, mut total) = (host.topic_disk().cloned(), Vec::new(), 0);
+    while let Some(file) = files.pop_if(|_| total < FILE_PORTION_BYTES) {
+        total += file.bytes;
+        taken.push(file);
+    }
+    move || {
+        let mut bytes = Vec::new();
+        for file in taken {
+            let Some(rows) = disk.as_ref().and_then(|it| it.read(shard, file).ok()?) else {
+                return EncodedCut::Lacks(file);
+            };
+            codec::append(&(file, Blob::from(rows)), &mut bytes);
+        }
+        EncodedCut::Next(Portion { bytes: bytes.into(), rest: Vec::new() })
     }
 }

@@ -122,6 +122,7 @@ impl Shard {
     /// Gives back the old state. That may be of another history, so what gateways had received of it means nothing.
     pub(super) fn replace_state(&mut self, state: State) -> State {
         self.courier = Courier::default();
+        self.filing.doubt();
         std::mem::replace(&mut self.state, state)
     }
 

@@ -74,9 +74,6 @@ impl Shard {
     }
 
     pub(super) fn handle_reply(&mut self, host: &mut Host, case: Case, reply: crate::Blob) {
-        if self.readers.handle_reply(case, &reply) {
-            return;
-        }
         let first = self.desk.handle_reply(host.net.now(), case, reply);
         self.respond(host, case, first);
     }

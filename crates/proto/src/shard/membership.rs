@@ -276,8 +276,12 @@ impl Shard {
             (Some((wanted_since, urgent)), inviting_since);
         let (members, in_step, learner) =
             (self.replica.members(), self.in_step(host), self.replica.learner());
+        let whole = self.whole_members(host);
         swaps.retain(|swap| {
-            members.iter().all(|node| *node == swap.leaving || in_step.contains(node))
+            // A member that works may have the last copies of files that the others have yet to fetch.
+            let can_stay =
+                |node| in_step.contains(node) && (whole.contains(node) || !in_step.contains(&swap.leaving));
+            members.iter().all(|node| *node == swap.leaving || can_stay(node))
                 && learner.is_none_or(|node| node == swap.joining || swap.joining == swap.leaving)
         });
         if swaps.is_empty() || self.replica.is_changing_seats() || host.has_resigned() {

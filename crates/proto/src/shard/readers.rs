@@ -10,13 +10,18 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use super::{Shard, record_pages::Committed};
+use super::{
+    Shard,
+    older_records::Older,
+    record_pages::{Committed, Lack},
+};
 use crate::{
     Blob, ClientId, Instant, Peer, Priority, Role, Span, Term, codec,
     host::Host,
     inquiry::{Case, Finding, Freshness, Inquiry, PART_BYTES, Response, WAIT_MAX},
-    job::Task,
+    job::{FileWork, Task},
     net::Rank,
+    tables::journal::Journaled,
     topics::PageRequest,
 };
 
@@ -82,12 +87,17 @@ impl Readers {
         self.all.is_empty()
     }
 
-    /// Takes a page that another thread has made. False if it is for none of these readers.
-    pub(super) fn handle_reply(&mut self, (client, attempt): Case, reply: &Blob) -> bool {
+    /// No page could be made for this request.
+    pub(super) fn forget(&mut self, (client, attempt): Case) {
+        self.all.retain(|key, reader| (key.0, reader.attempt) != (client, attempt));
+    }
+
+    /// Takes a page that another thread has made.
+    pub(super) fn handle_page(&mut self, (client, attempt): Case, reply: Blob) {
         let mut own = self.all.range_mut((client, 0)..=(client, u64::MAX)).map(|(_, reader)| reader);
-        let Some(reader) = own.find(|reader| reader.attempt == attempt) else { return false };
-        (reader.stage, self.wake) = (Stage::Ready(reply.clone(), 0..reader.window), Some(Instant::LONG_AGO));
-        true
+        if let Some(reader) = own.find(|reader| reader.attempt == attempt) {
+            (reader.stage, self.wake) = (Stage::Ready(reply, 0..reader.window), Some(Instant::LONG_AGO));
+        }
     }
 }
 
@@ -159,13 +169,17 @@ impl Shard {
 
     fn committed_records(&self, is_current: bool) -> Committed<'_> {
         let topics = &self.state.added.topics;
-        Committed { topics, end: topics.ring.end_as_of(self.replica.committed()), is_current }
+        Committed { topics, end: topics.ring.end_as_of(self.replica.committed()), is_current, older: None }
+    }
+
+    fn may_take_thread(&self, request: &PageRequest) -> bool {
+        request.wanted.latest_only || request.from.mark.next < self.state.added.topics.ring.start().next
     }
 
     fn has_work_for(&self, reader: &Reader, (now, ticked): (Instant, Instant), spare: &Spare) -> bool {
         match reader.stage {
             Stage::Waiting { ref request, .. }
-                if spare.bytes == 0 || spare.threads == 0 && request.wanted.latest_only =>
+                if spare.bytes == 0 || spare.threads == 0 && self.may_take_thread(request) =>
             {
                 false
             }
@@ -201,9 +215,9 @@ impl Shard {
             }
         };
         let committed = self.committed_records(is_current);
-        let Some(draft) = committed.read(request) else {
-            self.read_latest(host, (client, reader.attempt), (**request).clone(), is_current);
-            (reader.stage, spare.threads) = (Stage::Working, spare.threads - 1);
+        let Ok(draft) = committed.read(request) else {
+            self.read_aside(host, (client, reader.attempt), (**request).clone(), is_current);
+            (reader.stage, spare.threads) = (Stage::Working, spare.threads.saturating_sub(1));
             return SLICE_BYTES;
         };
         let (looked_at, page) = (draft.bytes, committed.finish(draft));
@@ -217,14 +231,22 @@ impl Shard {
         PAGE_BYTES_MIN + looked_at / 2
     }
 
-    fn read_latest(&self, host: &mut Host, case: Case, request: PageRequest, is_current: bool) {
-        let (mut topics, index) = (self.state.added.topics.clone(), self.replica.committed());
+    /// Makes a page on another thread, from a copy of what is committed.
+    fn read_aside(&self, host: &mut Host, case: Case, request: PageRequest, is_current: bool) {
+        let (mut topics, mut retained) = (self.state.added.topics.clone(), self.state.added.retained.clone());
+        let (disk, shard, index) = (host.topic_disk().cloned(), self.id, self.replica.committed());
         let read = move || {
-            crate::tables::journal::Journaled::undo(&mut topics, index);
-            let committed = Committed { topics: &topics, end: topics.ring.end(), is_current };
-            codec::exactly(&Finding::Records(committed.finish(committed.read_latest(&request))))
+            topics.undo(index);
+            retained.undo(index);
+            let older = Some(Older { retained: &retained, disk: (disk.as_deref(), shard) });
+            let committed = Committed { topics: &topics, end: topics.ring.end(), is_current, older };
+            let page = committed.read(&request).map_err(|lack| match lack {
+                Lack::File(file) => file,
+                Lack::Thread => unreachable!("this is one"),
+            });
+            FileWork::Page(case, page.map(|draft| codec::exactly(&Finding::Records(committed.finish(draft)))))
         };
-        self.start_in_background(host, Task::Read(case, Box::new(read)));
+        self.start_in_background(host, Task::Files(Box::new(read)));
     }
 }
 
@@ -240,7 +262,7 @@ impl Spare {
         for reader in readers.all.values() {
             match &reader.stage {
                 Stage::Waiting { .. } => {}
-                Stage::Working => spare.threads -= 1,
+                Stage::Working => spare.threads = spare.threads.saturating_sub(1),
                 Stage::Ready(reply, _) => spare.bytes = spare.bytes.saturating_sub(reply.len()),
             }
         }

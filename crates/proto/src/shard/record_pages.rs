@@ -10,19 +10,22 @@
 //! way, the last record that reader and shard share is known without a clock. Where it is not, the reader goes back
 //! as far as it may have to.
 
-use std::cmp::max_by_key;
+use std::{borrow::Cow, cmp::max_by_key};
 
 use rustc_hash::FxHashSet;
 
+use super::older_records::Older;
 use crate::{
     codec,
     history::{Gap, WallTime},
     state::{Position, Topics},
-    topics::{Bookmark, Branch, PageRequest, Published, RecordPage, Wanted, matches},
+    topics::{Bookmark, Branch, PageRequest, Published, RecordPage, TopicFile, Wanted, matches},
 };
 
 /// A page ends once the rows that were looked at for it count for this much.
 const PAGE_BYTES: usize = 192 << 10;
+/// A page from the disk is longer, since each reads whole files.
+const OLDER_PAGE_BYTES: usize = 1 << 20;
 /// What a row counts for beyond its bytes, and each pattern that it is held against.
 const LOOK_BYTES: usize = 16;
 
@@ -33,10 +36,19 @@ pub(super) struct Committed<'a> {
     pub end: Position,
     /// No others had been committed when the reader asked.
     pub is_current: bool,
+    /// `None` on the node's own thread.
+    pub older: Option<Older<'a>>,
+}
+
+/// Why there is no page yet.
+pub(super) enum Lack {
+    /// It takes the disk, or a look at every actor's latest.
+    Thread,
+    File(TopicFile),
 }
 
 /// An actor's slot and its encoded record, or a gap.
-type Found<'a> = Result<(u32, &'a [u8]), Gap>;
+type Found<'a> = Result<(u32, Cow<'a, [u8]>), Gap>;
 
 /// A page in the making. Its places are the ring's own.
 #[derive(Default)]
@@ -54,6 +66,20 @@ impl Draft<'_> {
     fn add_gap(&mut self, end: Position, gap: Gap) {
         self.found.push((end, Err(gap)));
         self.end = end;
+    }
+
+    /// Tells of each restore before this place, and of the numbers that are missing before `dropped`.
+    fn pass(&mut self, topics: &Topics, until: Position, dropped: Position) {
+        loop {
+            let passed = self.end.next..until.next;
+            let restore = topics.restores().iter().find(|it| passed.contains(&it.before.next));
+            let end = std::cmp::min_by_key(dropped, restore.map_or(until, |it| it.before), |it| it.next);
+            if end.next > self.end.next {
+                self.add_gap(end, Gap::Dropped(end.next - self.end.next));
+            }
+            let Some(restore) = restore else { return };
+            self.add_gap(restore.after, Gap::Restored);
+        }
     }
 
     /// Adds the restores from its end up to this number, which the ring no longer shows.
@@ -91,54 +117,83 @@ impl<'a> Committed<'a> {
     }
 
     /// An empty page at the reader's place, or one that takes it back to where its records and the shard's part.
-    fn begin(self, from: Bookmark) -> Draft<'a> {
+    fn begin(self, PageRequest { from, wanted, .. }: &PageRequest) -> Result<Draft<'a>, Lack> {
         let (mark, branch) = (Position::from(from.mark), from.branch);
-        let (ring, mut page) = (&self.topics.ring, Draft { end: mark, ..Draft::default() });
+        let mut page = Draft { end: mark, ..Draft::default() };
+        // From here on it has every record that the reader wants.
+        let whole_from = || Ok(self.older.ok_or(Lack::Thread)?.dropped(&wanted.patterns));
         let shared = match self.branch(branch.tag) {
             Some((_, Some(ended))) if ended.next < mark.next => ended,
-            known if !self.is_current && (known.is_none() || mark.next > self.end.next) => {
-                return Draft { ahead: Some(from), ..page };
-            }
-            Some(_) if mark.next <= self.end.next && !ring.is_rewritten(mark, false) => return page,
+            Some(_) if mark.next <= self.end.next && !self.is_rewritten(mark, wanted)? => return Ok(page),
+            _ if !self.is_current => return Ok(Draft { ahead: Some(*from), ..page }),
             // Every disk was put back, and nothing said so.
-            Some((began, _)) => max_by_key(began, ring.start(), |it| it.next),
-            None => self.shared_with(branch).unwrap_or(ring.start()),
+            Some((began, _)) => max_by_key(began, whole_from()?, |it| it.next),
+            None => self.shared_with(branch, wanted)?.map_or_else(whole_from, Ok)?,
         };
         page.add_gap(shared, Gap::Rewritten(from.mark));
-        page
+        Ok(page)
+    }
+
+    /// Whether the record before this place is another than the reader has had.
+    fn is_rewritten(self, mark: Position, wanted: &Wanted) -> Result<bool, Lack> {
+        if mark.next >= self.topics.ring.start().next {
+            return Ok(self.topics.ring.is_rewritten(mark, false));
+        }
+        // A gap's place may have the time of the record after it.
+        let older = self.older.ok_or(Lack::Thread)?;
+        Ok(mark.next > older.dropped(&wanted.patterns).next
+            && older.time_of(mark.next - 1, &wanted.patterns).is_some_and(|at| at != mark.at))
     }
 
     /// The end of what the shard has in common with a branch that it never had.
-    fn shared_with(self, Branch { parent, shared, .. }: Branch) -> Option<Position> {
-        let (ring, next) = (&self.topics.ring, self.branch(parent)?.1.unwrap_or(self.end).next.min(shared));
-        let last = (next > ring.start().next).then(|| ring.rows_from(next - 1).next()).flatten();
-        Some(Position { next, at: last.map_or(ring.start().at, |(_, row)| row.at) })
+    fn shared_with(
+        self,
+        Branch { parent, shared, .. }: Branch,
+        wanted: &Wanted,
+    ) -> Result<Option<Position>, Lack> {
+        let Some((_, ended)) = self.branch(parent) else { return Ok(None) };
+        let (ring, next) = (&self.topics.ring, ended.unwrap_or(self.end).next.min(shared));
+        let at = match next.checked_sub(1) {
+            None => return Ok(Some(Position::default())),
+            _ if next == ring.start().next => None,
+            Some(last) if next > ring.start().next => ring.rows_from(last).next().map(|(_, row)| row.at),
+            Some(last) => self.older.ok_or(Lack::Thread)?.time_of(last, &wanted.patterns),
+        };
+        Ok(Some(Position { next, at: at.unwrap_or(ring.start().at) }))
     }
 
-    /// `None` if it takes [a look at every actor's latest](Self::read_latest).
-    pub(super) fn read(self, PageRequest { wanted, from, .. }: &PageRequest) -> Option<Draft<'a>> {
-        let (ring, mut page) = (&self.topics.ring, self.begin(*from));
+    pub(super) fn read(
+        self,
+        request @ PageRequest { wanted, from, .. }: &PageRequest,
+    ) -> Result<Draft<'a>, Lack> {
+        let (ring, mut page) = (&self.topics.ring, self.begin(request)?);
         if page.ahead.is_some() {
-            return Some(page);
+            return Ok(page);
         } else if wanted.latest_only && (page.end.next < ring.start().next || !page.found.is_empty()) {
-            return None;
+            return self.read_latest(page, wanted);
+        } else if page.end.next < ring.start().next {
+            self.read_older(&mut page, wanted)?;
+            if page.has_more {
+                return Ok(page);
+            }
         }
-        self.pass_dropped(&mut page, wanted);
         if let Some(since) = wanted.filter.since.filter(|_| *from == Bookmark::default()) {
             let early = ring.before_time(since);
             page.end = if (page.end.next..=self.end.next).contains(&early.next) { early } else { page.end };
         }
         for (number, row) in ring.rows_from(page.end.next).take_while(|(number, _)| *number < self.end.next) {
             if page.bytes >= PAGE_BYTES {
-                page.has_more = true;
-                return Some(page).filter(|_| !wanted.latest_only);
+                return match wanted.latest_only {
+                    true => self.read_latest(self.begin(request)?, wanted),
+                    false => Ok(Draft { has_more: true, ..page }),
+                };
             }
             page.end = Position { next: number + 1, at: row.at };
             page.bytes += LOOK_BYTES * (1 + wanted.patterns.len());
             match row.slot {
                 None => page.add_gap(page.end, Gap::Restored),
                 Some(slot) if is_wanted(wanted, slot, row.at, row.what) => {
-                    page.found.push((page.end, Ok((slot, row.what))));
+                    page.found.push((page.end, Ok((slot, row.what.into()))));
                     page.bytes += row.what.len();
                 }
                 Some(_) => {}
@@ -147,32 +202,47 @@ impl<'a> Committed<'a> {
         if wanted.latest_only {
             let mut seen = FxHashSet::default();
             page.found.reverse();
-            page.found.retain(|(_, it)| {
-                it.map_or(true, |(slot, what)| seen.insert((slot, Published::topic_of(what))))
+            page.found.retain(|(_, it)| match *it {
+                Ok((slot, Cow::Borrowed(what))) => seen.insert((slot, Published::topic_of(what))),
+                _ => true,
             });
             page.found.reverse();
         }
-        Some(page)
+        Ok(page)
     }
 
-    /// Tells of the records that are no longer kept, and of each restore among them.
-    fn pass_dropped(self, page: &mut Draft<'a>, wanted: &Wanted) {
-        let start = self.topics.ring.start();
-        while page.end.next < start.next {
-            let next_restore =
-                self.topics.restores().iter().map(|it| it.before).find(|it| it.next >= page.end.next);
-            let until = next_restore.filter(|it| it.next < start.next).unwrap_or(start);
-            if until.next > page.end.next && wanted.filter.since.is_none_or(|since| since <= until.at) {
-                page.add_gap(until, Gap::Dropped(until.next - page.end.next));
+    /// Goes on up to the ring, unless the page fills first.
+    fn read_older(self, page: &mut Draft<'a>, wanted: &Wanted) -> Result<(), Lack> {
+        let (older, start, since) =
+            (self.older.ok_or(Lack::Thread)?, self.topics.ring.start(), wanted.filter.since);
+        let dropped =
+            Some(older.dropped(&wanted.patterns)).filter(|it| since <= Some(it.at)).unwrap_or_default();
+        let (mut rows, from) = (older.rows(&wanted.patterns, page.end.next, since), page.end);
+        while page.bytes < OLDER_PAGE_BYTES {
+            let row = match rows.next_below(start.next) {
+                Ok(Some(row)) => row,
+                Ok(None) => {
+                    page.pass(self.topics, start, dropped);
+                    page.end = start;
+                    return Ok(());
+                }
+                Err(file) if page.end == from => return Err(Lack::File(file)),
+                Err(_) => break,
+            };
+            page.pass(self.topics, Position { next: row.order, at: row.at }, dropped);
+            page.end = Position { next: row.order + 1, at: row.at };
+            page.bytes += LOOK_BYTES + row.what.len();
+            if let Some(slot) = row.slot.filter(|&slot| is_wanted(wanted, slot, row.at, row.what)) {
+                page.found.push((page.end, Ok((slot, row.what.to_vec().into()))));
             }
-            page.end = until;
-            page.add_restores(self.topics, start.next.min(until.next + 1));
         }
+        page.has_more = true;
+        Ok(())
     }
 
-    /// All that it has must be committed. It is too slow for the node's own thread.
-    pub(super) fn read_latest(self, PageRequest { wanted, from, .. }: &PageRequest) -> Draft<'a> {
-        let mut page = self.begin(*from);
+    fn read_latest(self, mut page: Draft<'a>, wanted: &Wanted) -> Result<Draft<'a>, Lack> {
+        // Only then is all that it has committed, and there is time to look at it.
+        self.older.ok_or(Lack::Thread)?;
         if let Some((mark, _)) = page.found.first_mut() {
             // Any actor's latest may now be an older one.
             (*mark, page.end) = Default::default();
@@ -182,22 +252,22 @@ impl<'a> Committed<'a> {
         rows.sort_unstable_by_key(|(_, row)| row.number);
         for (slot, row) in rows {
             if page.bytes >= PAGE_BYTES {
-                return Draft { has_more: true, ..page };
+                return Ok(Draft { has_more: true, ..page });
             }
             page.add_restores(self.topics, row.number);
             page.end = Position { next: row.number + 1, at: row.at };
-            page.found.push((page.end, Ok((slot, &row.what))));
+            page.found.push((page.end, Ok((slot, row.what[..].into()))));
             page.bytes += LOOK_BYTES + row.what.len();
         }
         page.add_restores(self.topics, self.end.next);
-        Draft { end: self.end, ..page }
+        Ok(Draft { end: self.end, ..page })
     }
 
     pub(super) fn finish(self, Draft { found, end, has_more, ahead, bytes }: Draft<'_>) -> RecordPage {
         let mut encoded = Vec::with_capacity(if found.is_empty() { 0 } else { bytes });
         for (mark, found) in found {
-            codec::append(&(self.named(mark), found.map(|(slot, _)| slot)), &mut encoded);
-            encoded.extend_from_slice(found.map_or(&[], |(_, what)| what));
+            codec::append(&(self.named(mark), found.as_ref().map(|(slot, _)| slot)), &mut encoded);
+            encoded.extend_from_slice(found.as_ref().map_or(&[], |(_, what)| what));
         }
         let (end, is_behind) = (ahead.unwrap_or(self.named(end)), ahead.is_some());
         RecordPage { found: encoded.into(), end, has_more, is_behind }

@@ -30,7 +30,11 @@ impl Shard {
     /// When it next needs a tick. `None` if it needs each one.
     pub(crate) fn rests_until(&self, host: &Host) -> Option<Instant> {
         // A stop that only this replica has seen must reach its disk within milliseconds.
-        if self.snapshots.is_busy() || self.cut.is_some() || self.untold.is_due(Instant::NEVER) {
+        if self.snapshots.is_busy()
+            || self.filing.is_busy()
+            || self.cut.is_some()
+            || self.untold.is_due(Instant::NEVER)
+        {
             None
         } else if self.leader.is_some() {
             let ranks = self.replica.others().filter_map(|node| self.replica.rank(node));

@@ -181,7 +181,7 @@ impl Shard {
         let affords = self.snapshots.affords().min(host.room.affords(self.pool));
         self.tend_transfers(host, affords);
         let (followers_afford, will_last) = self.followers_afford(now);
-        let lowest = affords.min(followers_afford);
+        let lowest = affords.min(followers_afford).min(self.filing_affords());
         let is_behind = lowest != Priority::Bulk && !will_last && host.room.shortfall().is_none();
         host.room.limit(self.id, lowest, is_behind.then_some(now));
         self.make_snapshot(host);
@@ -308,7 +308,7 @@ impl Shard {
     pub(super) fn start_in_background(&self, host: &mut Host, task: Task) {
         host.jobs.push_back(Job {
             shard: self.id,
-            lane: if matches!(task, Task::Read(..)) { Lane::Prompt } else { Lane::Lazy },
+            lane: if matches!(task, Task::Read(..) | Task::Files(_)) { Lane::Prompt } else { Lane::Lazy },
             cost: CODING_COST,
             background: true,
             task,

@@ -31,7 +31,8 @@ impl From<Position> for RingMark {
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Row<'a> {
-    /// In the history, it counts the records of both rings. In the topics, it is the second on the lower clock.
+    /// In the history, it counts the records of both rings. In the topics' ring it is the second on the lower
+    /// clock, and in their files the record's number.
     pub order: u64,
     pub at: WallTime,
     pub slot: Option<u32>,
@@ -139,11 +140,6 @@ impl Records {
     /// The place before the first chunk that ends at this time or later.
     pub(crate) fn before_time(&self, time: WallTime) -> Position {
         self.before_chunk(self.chunks.iter().take_while(|chunk| chunk.end.at < time).count())
-    }
-
-    /// The chunks that will neither grow nor soon be cut.
-    pub(super) fn slabs(&self) -> impl Iterator<Item = &Slab> {
-        self.chunks.iter().skip(1).rev().skip(1).map(|chunk| &chunk.rows)
     }
 
     /// A chunk is full once it has `chunk_bytes`.

@@ -1,9 +1,12 @@
-//! A shard's [records](crate::topics), and each actor's latest.
+//! A shard's newest [records](crate::topics), and each actor's latest.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::ring::{Position, Records, Row};
+use super::{
+    Retained, RetainedChange,
+    ring::{Position, Records, Row},
+};
 use crate::{
     Blob, LowerTime, Span,
     history::WallTime,
@@ -33,7 +36,9 @@ pub(crate) enum TopicChange {
         second: u64,
         at: WallTime,
     },
-    DropBelow(u64),
+    /// The records before this one leave the ring for their topics.
+    SortBelow(u64),
+    Retained(RetainedChange),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -74,7 +79,7 @@ impl Topics {
         self.latest.iter().flat_map(|(&slot, all)| all.iter().map(move |latest| (slot, latest)))
     }
 
-    pub(super) fn apply(&mut self, index: u64, change: &TopicChange) {
+    pub(super) fn apply(&mut self, index: u64, change: &TopicChange, retained: &mut Retained) {
         match *change {
             TopicChange::Publish { second, at, slot, ref what } => {
                 self.note_latest(
@@ -99,7 +104,11 @@ impl Topics {
                 let restore = Restore { before, after: self.ring.end(), branch };
                 self.restores.set(index, (), Some([self.restores(), &[restore]].concat()));
             }
-            TopicChange::DropBelow(number) => self.ring.drop_below(index, number),
+            TopicChange::SortBelow(number) => {
+                retained.add(index, self.ring.rows_from(0).take_while(|(own, _)| *own < number));
+                self.ring.drop_below(index, number)
+            }
+            TopicChange::Retained(ref change) => retained.apply(index, change),
         }
     }
 

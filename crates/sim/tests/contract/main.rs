@@ -86,6 +86,7 @@ mod swarm_of_feeds;
 mod swarm_of_readers;
 mod takeover;
 mod time;
+mod topic_files;
 mod topics;
 mod uneven;
 mod vacating;

@@ -124,6 +124,10 @@ impl Program for Puppets {
         if kind == WRITES_MEGABYTES { 4_100_000 } else { BYTE_BUDGET_DEFAULT }
     }
 
+    fn retention(&self, topic: &str) -> Option<Retention> {
+        (topic == "brief").then_some(Retention { time: Span::secs(2), bytes: 1 << 30 })
+    }
+
     fn field(&self, _: Kind, _: &str, _: &[u8]) -> Option<String> {
         None
     }

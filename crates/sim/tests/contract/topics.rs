@@ -90,14 +90,14 @@ pub(crate) fn publish(turn: &mut Turn<'_>, topic: &str, note: u32, bytes: usize)
     turn.publish(Published { topic, kind: "note", json: &(note.to_string() + &" ".repeat(bytes)) });
 }
 
-fn publishing(lab: &mut Lab, to: ActorId, topic: &'static str, bytes: usize) -> Letter {
+fn publishing(lab: &mut Lab, to: ActorId, topic: &str, bytes: usize) -> Letter {
     let letter = lab.note(to);
-    let note = note_of(&letter.payload);
-    lab.script(&letter, move |turn, _| publish(turn, topic, note, bytes));
+    let (note, topic) = (note_of(&letter.payload), topic.to_owned());
+    lab.script(&letter, move |turn, _| publish(turn, &topic, note, bytes));
     letter
 }
 
-pub(crate) fn deliver(lab: &mut Lab, to: ActorId, topic: &'static str, bytes: usize) -> Found {
+pub(crate) fn deliver(lab: &mut Lab, to: ActorId, topic: &str, bytes: usize) -> Found {
     let letter = publishing(lab, to, topic, bytes);
     let sent = lab.send(&letter, control(300));
     lab.expect_delivered(&sent);
@@ -154,14 +154,18 @@ fn what_leaves_by_size_or_age_is_a_gap_and_each_actors_latest_stays() {
             lab.run_for(ms(500));
             reader.found(SHARD)
         };
-        assert_eq!(read(lab, all_of("*")), [&[Err(Gap::Dropped(22))], &all[22..]].concat());
+        // The limit is on files, and the newest records are in none for a moment.
+        lab.run_for(Span::secs(4));
+        let (found, dropped) = (read(lab, all_of("*")), |count| Err(Gap::Dropped(count)));
+        assert_eq!(found, [&[dropped(1), all[1], dropped(20)], &all[22..]].concat());
+        assert_eq!(read(lab, all_of("b")), [all[1]]);
         // A blackout makes no record older.
         black_out(lab, Span::secs(30));
         lab.run_for(Span::secs(10));
         all.push(deliver(lab, planner(0, 2), "c", 0));
-        assert_eq!(read(lab, all_of("*")).len(), 12);
+        assert_eq!(read(lab, all_of("*")), [&found[..], &all[32..]].concat());
         lab.run_for(Span::secs(12));
-        assert_eq!(read(lab, all_of("*")), [Err(Gap::Dropped(32)), all[32]]);
+        assert_eq!(read(lab, all_of("*")), [dropped(32), all[32]]);
         let latest = |pattern| Wanted { latest_only: true, ..all_of(pattern) };
         assert_eq!(read(lab, latest("*")), [all[0], all[1], all[31], all[32]]);
         assert_eq!(read(lab, latest("a")), [all[0], all[31]]);

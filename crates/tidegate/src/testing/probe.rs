@@ -53,6 +53,10 @@ impl Program for Probe {
         (kind == Inspect.kind()).then_some(inspect).or_else(|| self.program.handler(actor_type, kind))
     }
 
+    fn retention(&self, topic: &str) -> Option<tidegate_proto::Retention> {
+        self.program.retention(topic)
+    }
+
     fn kind_name(&self, kind: Kind) -> Option<&str> {
         self.program.kind_name(kind)
     }

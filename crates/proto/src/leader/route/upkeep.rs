@@ -29,7 +29,7 @@ impl Router {
         let now = cx.host.net.now();
         self.tend_schedule(cx);
         send_ids::forget_old(cx);
-        topics::drop_old(cx);
+        topics::tend(cx);
         self.route(cx);
         if self.upkeep.fade_at <= now {
             self.upkeep.fade_at = now + FADE_EVERY;

@@ -19,6 +19,7 @@ use tidegate_node::{FileLock, layout::Version};
 use tidegate_proto::{
     Blob, NodeId, Rope, STATE_VERSION, ShardId,
     backup::{Piece, ShardCut},
+    topics::TopicFile,
 };
 
 use super::progress::{Progress, size};
@@ -144,17 +145,19 @@ pub(super) struct Summary {
 impl Summary {
     /// Reads all of the file, and keeps none of its states.
     pub(super) fn verify(path: &Path) -> miette::Result<Self> {
-        Reader::open(path, "Checking")?.read(|_| false, |_, _| Ok(()))
+        Reader::open(path, "Checking")?.read(|_| false, |_, _| Ok(()), |_, _, _| Ok(()))
     }
 
-    /// Reads the file again, and gives each shard as soon as it is whole. A state that is not wanted is empty.
+    /// Reads the file again, and gives each state and each file of topics as soon as it is whole. A state that is not
+    /// wanted is empty.
     pub(super) fn read_shards(
         &self,
         path: &Path,
         is_wanted: impl Fn(&ShardCut) -> bool,
         take: impl FnMut(&ShardCut, Rope) -> miette::Result<()>,
+        take_file: impl FnMut(&ShardCut, TopicFile, &[u8]) -> miette::Result<()>,
     ) -> miette::Result<()> {
-        let again = Reader::open(path, "Writing")?.read(is_wanted, take)?;
+        let again = Reader::open(path, "Writing")?.read(is_wanted, take, take_file)?;
         ensure!(again.header == self.header, "{} was replaced while it was read", path.display());
         Ok(())
     }
@@ -172,7 +175,7 @@ impl fmt::Display for Summary {
             "cluster {:?} as it was at {}, with {} of state in {} shards",
             self.version.head().name,
             format_rfc3339_seconds(self.header.taken),
-            size(self.shards.iter().map(|cut| cut.bytes).sum()),
+            size(self.shards.iter().map(|cut| cut.bytes + cut.file_bytes).sum()),
             self.shards.len()
         )
     }
@@ -207,6 +210,7 @@ impl<'a> Reader<'a> {
         mut self,
         is_wanted: impl Fn(&ShardCut) -> bool,
         mut take: impl FnMut(&ShardCut, Rope) -> miette::Result<()>,
+        mut take_file: impl FnMut(&ShardCut, TopicFile, &[u8]) -> miette::Result<()>,
     ) -> miette::Result<Summary> {
         let header: Header = self.record()?;
         let version = Version::from_bytes(&header.layout).ok_or_else(|| self.unsound())?;
@@ -218,26 +222,35 @@ impl<'a> Reader<'a> {
             progress.tell(|| {
                 format!("{}: {} of {all} shards, {} so far.", self.purpose, shards.len(), size(bytes))
             });
-            match self.record()? {
+            let (shard, part, file) = match self.record()? {
                 Piece::Shard(cut) => {
                     let state = is_wanted(&cut).then(|| Vec::with_capacity(cut.bytes as usize));
                     unfinished.insert(cut.shard, Unfinished { cut, length: 0, state });
+                    continue;
                 }
-                Piece::Part(shard, part) => {
-                    let Entry::Occupied(mut entry) = unfinished.entry(shard) else {
-                        return Err(self.unsound());
-                    };
-                    let Unfinished { cut, length, state } = entry.get_mut();
-                    (*length, bytes) = (*length + part.len() as u64, bytes + part.len() as u64);
-                    state.iter_mut().for_each(|state| state.extend_from_slice(&part));
-                    if *length == cut.bytes {
-                        let Unfinished { cut, state, .. } = entry.remove();
-                        take(&cut, state.unwrap_or_default().into())?;
-                        shards.push(cut);
-                    }
-                }
+                Piece::Part(shard, part) => (shard, part, None),
+                Piece::File(shard, file, rows) => (shard, rows, Some(file)),
                 Piece::Cut { .. } => return Err(self.unsound()),
                 Piece::End => break,
+            };
+            let Entry::Occupied(mut entry) = unfinished.entry(shard) else { return Err(self.unsound()) };
+            let Unfinished { cut, length, state } = entry.get_mut();
+            if file.is_some() != (*length >= cut.bytes)
+                || file.is_some_and(|it| it.bytes != part.len() as u64)
+            {
+                return Err(self.unsound());
+            }
+            let added = file.map_or(part.len() as u64, ShardCut::bytes_of);
+            (*length, bytes) = (*length + added, bytes + added);
+            match file {
+                Some(file) => take_file(cut, file, &part)?,
+                None => state.iter_mut().for_each(|state| state.extend_from_slice(&part)),
+            }
+            if *length == cut.bytes {
+                take(cut, state.take().unwrap_or_default().into())?;
+            }
+            if *length == cut.bytes.saturating_add(cut.file_bytes) {
+                shards.push(entry.remove().cut);
             }
         }
         shards.sort_by_key(|cut| cut.shard);

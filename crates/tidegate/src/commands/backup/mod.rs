@@ -126,7 +126,7 @@ fn try_once(client: &Client, version: &Version, mut writer: Writer<'_>) -> io::R
             // A leader may lag by a version, but a later one may have rules that the file's layout lacks.
             Piece::Shard(cut) if cut.version > version.id().number => return Ok(changed()),
             Piece::Shard(_) => shards += 1,
-            Piece::Part(_, part) => state_bytes += part.len() as u64,
+            Piece::Part(_, part) | Piece::File(_, _, part) => state_bytes += part.len() as u64,
             Piece::End => return writer.finish().map(|()| Try::Whole { shards, state_bytes }),
         }
     }

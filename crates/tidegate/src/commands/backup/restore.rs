@@ -136,11 +136,15 @@ impl Restore {
             }
             LayoutFile::inside(directory.draft()).write(&stored.encode()).into_diagnostic()?;
         }
-        let is_wanted =
-            |cut: &ShardCut| targets.iter().any(|it| cut.seats.seated().any(|node| node == it.id));
-        backup.read_shards(&self.file, is_wanted, |cut, state| {
-            self.add_shard(&deployment, &targets, cut, &state)
-        })?;
+        backup.read_shards(
+            &self.file,
+            |cut| targets.iter().any(|it| cut.is_seated(it.id)),
+            |cut, state| self.add_shard(&deployment, &targets, cut, &state),
+            |cut, file, rows| {
+                let mut seated = targets.iter().filter(|it| cut.is_seated(it.id));
+                seated.try_for_each(|it| it.directory.add_topic_file(cut.shard, file, rows)).into_diagnostic()
+            },
+        )?;
         Ok((deployment, targets, restore))
     }
 

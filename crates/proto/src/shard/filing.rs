@@ -1,0 +1,366 @@
+//! Keeps the [files](TopicFile) of a shard's topics on a replica's disk, and tells the leader which it has.
+//!
+//! # Why it is safe
+//!
+//! A file's bytes stay in the replicated state until two replicas have said that they have synced it. Its name is
+//! that of one run of records in one history, so whichever disk has that name has those bytes. A replica
+//! [fetches](super::file_copies) each file that its state lists and its disk lacks.
+//!
+//! A replica removes a file only while it is in step with a leader that serves, and neither its state nor what is
+//! committed of it lists the file. One that has lost its seat removes none until three members have said that they
+//! lack none. And no working member is made to leave while one that stays lacks any.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use super::{Shard, file_copies::FileCopies, older_records::joined};
+use crate::{
+    Blob, Instant, NodeId, Peer, Priority, ShardId, Span,
+    host::Host,
+    job::{FileWork, Task},
+    observe::Trouble,
+    operations::Operation,
+    room::{MIB, lowest_within},
+    state::{Op, Retained, RetainedChange, TopicChange},
+    tables::journal::Journaled,
+    topics::{FileWord, Survey, Tended, TopicDisk, TopicFile},
+};
+
+const RECORDS_INCOMPLETE: Trouble = Trouble::condition(
+    "records_incomplete",
+    "it copies them from other nodes. Wipe no other disk meanwhile. If the count does not fall, start the nodes that \
+     are down, or free space on this one",
+);
+
+/// With more than this in unfiled files, bulk, normal work and control are refused.
+const UNFILED_BYTES_MAX: [u64; 3] = [32 * MIB, 48 * MIB, 64 * MIB];
+/// A third replica that has not written a file by then has to fetch it.
+const THIRD_AWAITED_FOR: Span = Span::millis(500);
+const REPEAT_AFTER: Span = Span::millis(250);
+/// The list is compared with the disk at most this often while it changes...
+const SURVEY_EVERY: Span = Span::secs(1);
+/// ...and the directory is read this often in any case.
+const LIST_EVERY: Span = Span::secs(60);
+/// How often a former member asks whether its files are still needed.
+const ASK_EVERY: Span = Span::secs(5);
+/// How long a member's word that it lacks nothing counts.
+const WHOLE_FOR: Span = Span::secs(1);
+/// One job writes no more of its own files, so that the leader soon hears of them.
+const WRITTEN_AT_ONCE: usize = 16;
+/// The most files that a frame names, or a survey hands to the node's own thread.
+const NAMED_AT_ONCE: usize = 1024;
+
+#[derive(Default)]
+pub(super) struct Filing {
+    /// What the disk has, if that is known. A job takes it along.
+    on_disk: Option<BTreeSet<TopicFile>>,
+    is_working: bool,
+    /// The disk may have files, whether or not the state lists any.
+    may_have_files: Option<bool>,
+    /// The unfiled files that the disk has, and when the leader was last told.
+    written: (Vec<TopicFile>, Option<Instant>),
+    /// The edition of the list that the disk was last swept for, unless it was found lacking since.
+    swept_for: Option<u64>,
+    /// The last survey was of the present state, and found every file.
+    is_whole: bool,
+    surveyed_at: Option<Instant>,
+    listed_at: Option<Instant>,
+    /// Why the disk has last refused, and when.
+    refusal: Option<(String, Instant)>,
+    /// In a leader: who has each unfiled file, and when it first heard of that.
+    holders: BTreeMap<TopicFile, (BTreeSet<NodeId>, Instant)>,
+    /// When each node has last said that it lacks nothing, and when a former member last asked.
+    whole: (BTreeMap<NodeId, Instant>, Option<Instant>),
+    pub copies: FileCopies,
+}
+
+impl Filing {
+    /// Whether it has work in hand.
+    pub(super) fn is_busy(&self) -> bool {
+        self.copies.is_busy()
+    }
+
+    /// The replica has another state, of whose list nothing is known.
+    pub(super) fn doubt(&mut self) {
+        (self.swept_for, self.is_whole) = (None, false);
+    }
+
+    /// A file that it took for granted could not be read.
+    pub(super) fn note_lacking(&mut self, file: TopicFile) {
+        self.doubt();
+        self.copies.want_first(file);
+    }
+}
+
+fn has_passed(since: Option<Instant>, span: Span, now: Instant) -> bool {
+    since.is_none_or(|since| now - since >= span)
+}
+
+/// One piece of work on the disk, for another thread.
+struct Chore {
+    disk: Arc<dyn TopicDisk>,
+    shard: ShardId,
+    on_disk: Option<BTreeSet<TopicFile>>,
+    /// It reads the directory even so.
+    lists: bool,
+    /// Each could not be read.
+    unreadable: Vec<TopicFile>,
+    to_write: Vec<(TopicFile, Vec<Blob>)>,
+    /// To compare with the disk. With the last committed entry, what it does not list is removed.
+    list: Option<(Retained, Option<u64>)>,
+}
+
+impl Chore {
+    fn run(self) -> Tended {
+        let Self { disk, shard, on_disk, lists, unreadable, to_write, list } = self;
+        let mut on_disk =
+            match on_disk.filter(|_| !lists).map_or_else(|| disk.list(shard).map(BTreeSet::from_iter), Ok) {
+                Ok(on_disk) => on_disk,
+                Err(why) => return Tended { on_disk: None, survey: None, refusal: Some(why) },
+            };
+        for file in unreadable {
+            match disk.read(shard, file) {
+                Ok(Some(_)) => continue,
+                // Its name would pass for the file in the next listing.
+                Ok(None) => _ = disk.remove(shard, file),
+                // It may yet be sound, so it stays until a copy replaces it.
+                Err(_) => {}
+            }
+            on_disk.remove(&file);
+        }
+        let mut refusal = None;
+        for (file, pieces) in to_write {
+            if refusal.is_none() && !on_disk.contains(&file) {
+                refusal = disk.write(shard, file, &joined(&pieces)).err();
+                on_disk.extend(refusal.is_none().then_some(file));
+            }
+        }
+        let survey = list.map(|(mut list, committed)| {
+            let (mut lacking, edition) = (list.filed(), list.edition());
+            lacking.retain(|file| !on_disk.contains(file));
+            let more = lacking.drain(lacking.len().min(NAMED_AT_ONCE)..).count();
+            let lacking = (lacking.clone(), more);
+            let mut is_swept = false;
+            if let Some(committed) = committed {
+                let mut listed = BTreeSet::from_iter(list.files());
+                list.undo(committed);
+                listed.extend(list.files());
+                on_disk.retain(|&file| listed.contains(&file) || disk.remove(shard, file).is_err());
+                is_swept = list.edition() == edition;
+            }
+            Survey { lacking, is_current: committed.is_some(), swept_for: is_swept.then_some(edition) }
+        });
+        Tended { on_disk: Some(on_disk), survey, refusal }
+    }
+}
+
+impl Shard {
+    /// The lowest priority that there is memory for, while disks are behind with the files.
+    pub(super) fn filing_affords(&self) -> Priority {
+        let bytes = self.state.added.retained.unfiled_bytes();
+        lowest_within(UNFILED_BYTES_MAX, |most| bytes <= most)
+    }
+
+    /// A chore of every replica.
+    pub(super) fn tend_files(&mut self, host: &mut Host) {
+        let Some(disk) = host.topic_disk().cloned() else { return };
+        let may_have_files = *self.filing.may_have_files.get_or_insert_with(|| disk.had_files(self.id));
+        if !may_have_files && !self.state.added.retained.has_files() {
+            return;
+        }
+        self.filing.may_have_files = Some(true);
+        self.filing.copies.forget_served(host.net.now());
+        if self.is_seated() {
+            self.filing.whole.1 = None;
+            self.keep_files(host, disk);
+            self.tell_of_files(host);
+            self.fetch_files(host);
+            self.log_filed(host);
+        } else if !self.is_member(host) {
+            self.hand_over_files(host, disk);
+        }
+    }
+
+    /// Whether its log has every entry that counted a moment ago.
+    fn is_up_to_date(&self, host: &Host) -> bool {
+        let is_in_step = !has_passed(self.following.in_step_at, WHOLE_FOR, host.net.now());
+        host.net.serves(self.id) && (self.leader.is_some() || is_in_step) && !self.replica.is_blank()
+    }
+
+    fn keep_files(&mut self, host: &mut Host, disk: Arc<dyn TopicDisk>) {
+        let (now, filing) = (host.net.now(), &self.filing);
+        if filing.is_working || !has_passed(filing.refusal.as_ref().map(|it| it.1), SURVEY_EVERY, now) {
+            return;
+        }
+        let lists = has_passed(filing.listed_at, LIST_EVERY, now);
+        let has_changed = filing.swept_for != Some(self.state.added.retained.edition());
+        let pause = if filing.is_whole || filing.copies.lacking() > 0 { SURVEY_EVERY } else { REPEAT_AFTER };
+        let surveys = lists || has_changed && has_passed(filing.surveyed_at, pause, now);
+        // A backup reads the files that its cut lists.
+        let may_sweep = surveys && self.is_up_to_date(host) && self.cut.is_none();
+        if may_sweep {
+            self.catch_up();
+        }
+        let (filing, retained) = (&mut self.filing, &self.state.added.retained);
+        let is_new = |file: &TopicFile| filing.on_disk.as_ref().is_none_or(|all| !all.contains(file));
+        let mut to_write = Vec::from_iter(retained.unfiled.iter().filter(|(file, _)| is_new(file)));
+        to_write.sort_unstable_by_key(|(file, _)| **file);
+        let to_write = to_write.into_iter().take(WRITTEN_AT_ONCE).map(|(file, it)| (*file, it.clone()));
+        let (unreadable, fetched) = filing.copies.take_for_disk();
+        let to_write = Vec::from_iter(to_write.chain(fetched));
+        if to_write.is_empty() && unreadable.is_empty() && !surveys {
+            return;
+        }
+        let list = surveys.then(|| (retained.clone(), may_sweep.then_some(self.replica.committed())));
+        filing.surveyed_at = filing.surveyed_at.max(surveys.then_some(now));
+        filing.listed_at = filing.listed_at.max(lists.then_some(now));
+        let (shard, on_disk) = (self.id, filing.on_disk.take());
+        self.start_on_disk(host, Chore { disk, shard, on_disk, lists, unreadable, to_write, list });
+    }
+
+    fn start_on_disk(&mut self, host: &mut Host, chore: Chore) {
+        self.filing.is_working = true;
+        self.start_in_background(host, Task::Files(Box::new(move || FileWork::Tended(chore.run()))));
+    }
+
+    pub(super) fn handle_file_work(&mut self, host: &mut Host, work: FileWork) {
+        let Tended { on_disk, survey, refusal } = match work {
+            FileWork::Tended(tended) => tended,
+            FileWork::Read(node, file, bytes) => return self.offer_file(host, node, file, bytes),
+            FileWork::Page(case, Ok(reply)) => return self.readers.handle_page(case, reply),
+            FileWork::Page(case, Err(file)) => {
+                // The reader asks again.
+                self.readers.forget(case);
+                return self.filing.note_lacking(file);
+            }
+        };
+        let (filing, unfiled) = (&mut self.filing, &self.state.added.retained.unfiled);
+        let is_written = |file: &&TopicFile| on_disk.as_ref().is_some_and(|all| all.contains(file));
+        let mut written = Vec::from_iter(unfiled.keys().filter(is_written).copied());
+        written.sort_unstable();
+        if written != filing.written.0 {
+            filing.written = (written, None);
+        }
+        filing.refusal = refusal.map(|why| (why, host.net.now()));
+        if let Some(Survey { lacking, is_current, swept_for }) = survey {
+            filing.is_whole = is_current && lacking.0.is_empty();
+            filing.swept_for = swept_for.filter(|_| filing.is_whole);
+            filing.copies.want(lacking);
+        }
+        if on_disk.as_ref().is_some_and(BTreeSet::is_empty) && !self.replica.is_seated() {
+            filing.may_have_files = Some(false);
+        }
+        (filing.on_disk, filing.is_working) = (on_disk, false);
+        self.tend_files(host);
+    }
+
+    fn tell_of_files(&mut self, host: &mut Host) {
+        let (now, filing, shard) = (host.net.now(), &mut self.filing, self.id.0);
+        if let Some((why, _)) = &filing.refusal {
+            host.report_trouble(
+                RECORDS_INCOMPLETE,
+                format_args!("shard {shard} cannot keep its records: {why}"),
+            );
+        } else if let count @ 1.. = filing.copies.lacking() {
+            host.report_trouble(
+                RECORDS_INCOMPLETE,
+                format_args!("shard {shard} lacks {count} files of records"),
+            );
+        }
+        let (written, told_at) = &mut filing.written;
+        written.retain(|file| self.state.added.retained.unfiled.contains_key(file));
+        if let Some(leader) = self.replica.leader()
+            && !written.is_empty()
+            && has_passed(*told_at, REPEAT_AFTER, now)
+        {
+            *told_at = Some(now);
+            say(
+                host,
+                (leader, self.id),
+                FileWord::Holds(written.iter().take(NAMED_AT_ONCE).copied().collect()),
+            );
+        }
+    }
+
+    fn log_filed(&mut self, host: &mut Host) {
+        let (now, seats, unfiled) =
+            (host.net.now(), self.replica.seats(), &self.state.added.retained.unfiled);
+        self.filing.holders.retain(|file, _| self.leader.is_some() && unfiled.contains_key(file));
+        let is_safe = |(holders, since): &(BTreeSet<NodeId>, Instant)| {
+            let count = seats.seated().filter(|node| holders.contains(node)).count();
+            count >= 2 && (count == seats.seated().count() || now - *since >= THIRD_AWAITED_FOR)
+        };
+        let filed = Vec::from_iter(self.filing.holders.iter().filter(|(_, it)| is_safe(it)).map(|it| *it.0));
+        if !self.tail.is_draining()
+            && let Some((router, ref mut cx)) = self.lead(host)
+        {
+            filed.into_iter().for_each(|file| {
+                router.record(cx, Op::Topic(TopicChange::Retained(RetainedChange::Filed(file))))
+            });
+        }
+    }
+
+    pub(super) fn handle_file_word(&mut self, host: &mut Host, from: NodeId, word: FileWord) {
+        let now = host.net.now();
+        match word {
+            FileWord::Holds(files) if self.leader.is_some() => {
+                for file in files.into_iter().filter(|it| self.state.added.retained.unfiled.contains_key(it))
+                {
+                    self.filing.holders.entry(file).or_insert((BTreeSet::new(), now)).0.insert(from);
+                }
+            }
+            FileWord::AskWhole if self.is_seated() && self.lacks_no_file() && self.is_up_to_date(host) => {
+                say(host, (from, self.id), FileWord::Whole)
+            }
+            FileWord::Whole => _ = self.filing.whole.0.insert(from, now),
+            FileWord::Copy(file, word) => self.handle_copy_word(host, from, file, word),
+            FileWord::Holds(_) | FileWord::AskWhole => {}
+        }
+    }
+
+    pub(crate) fn lacks_no_file(&self) -> bool {
+        !self.state.added.retained.has_files() || self.filing.is_whole
+    }
+
+    /// The members that have lately said that they lack no file. It asks them again.
+    pub(super) fn whole_members(&mut self, host: &mut Host) -> Vec<NodeId> {
+        let (now, members) = (host.net.now(), self.replica.members());
+        if !self.state.added.retained.has_files() {
+            return members.into();
+        }
+        members.into_iter().for_each(|node| say(host, (node, self.id), FileWord::AskWhole));
+        let is_whole = |node: &NodeId| !has_passed(self.filing.whole.0.get(node).copied(), WHOLE_FOR, now);
+        members.into_iter().filter(is_whole).collect()
+    }
+
+    /// For a former member, whose files may be the only ones that a newcomer can still fetch.
+    fn hand_over_files(&mut self, host: &mut Host, disk: Arc<dyn TopicDisk>) {
+        let (now, filing) = (host.net.now(), &mut self.filing);
+        filing.doubt();
+        filing.copies.stop_fetching();
+        let (whole, asked_at) = &mut filing.whole;
+        if whole.len() >= 3 && asked_at.is_some() && !filing.is_working && !self.replica.is_learning() {
+            filing.whole = Default::default();
+            let (shard, list) = (self.id, Some((Retained::default(), Some(0))));
+            let (unreadable, to_write) = Default::default();
+            self.start_on_disk(
+                host,
+                Chore { disk, shard, on_disk: None, lists: true, unreadable, to_write, list },
+            );
+        } else if has_passed(*asked_at, ASK_EVERY, now) {
+            filing.whole = (BTreeMap::new(), Some(now));
+            host.net.confirm_route(self.id);
+            host.net
+                .replicas(self.id)
+                .into_iter()
+                .for_each(|it| say(host, (it, self.id), FileWord::AskWhole));
+        }
+    }
+}
+
+pub(super) fn say(host: &mut Host, (to, shard): (NodeId, ShardId), word: FileWord) {
+    let frame = crate::net::frame::Frame::Operation { shard, what: Box::new(Operation::Files(word)) };
+    host.net.send(Peer::Node(to), host.net.step.at_once(crate::Lane::Prompt), frame);
+}

@@ -1,0 +1,94 @@
+//! Topics whose records lie in files, against real nodes.
+
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use super::*;
+
+#[derive(Default, Serialize, Deserialize)]
+struct Clerk {
+    jobs: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Job {
+    topic: String,
+    number: u32,
+    filler: String,
+}
+
+messages!(Job = "job");
+
+impl Actor for Clerk {
+    const NAME: &str = "clerk";
+    type Latch = ();
+}
+
+impl Handle<Job> for Clerk {
+    const BUDGET: Duration = millis(5);
+    fn handle(&mut self, job: Job, cx: &mut Context<Self>) -> Handled {
+        self.jobs += 1;
+        cx.publish(&job.topic, &job);
+        Ok(())
+    }
+}
+
+pub(crate) fn app(name: &str) -> Option<App> {
+    let app = || App::new().actor(ActorDef::<Clerk>::default().handles::<Job>());
+    (name == "publishing").then(|| app().retain("scans/*", secs(3600), 4))
+}
+
+fn job(topic: &str, number: u32, bytes: usize) -> Job {
+    Job { topic: topic.into(), number, filler: "x".repeat(bytes) }
+}
+
+fn publish(client: &Client, job: &Job) {
+    let (clerk, id) = (client.directory().nth::<Clerk>(0).unwrap(), format!("{}.{}", job.topic, job.number));
+    let send = || client.send_with_id(&id, clerk, job, Terms::normal(secs(20))).unwrap();
+    eventually(|| send().blocking_outcome().is_delivered());
+}
+
+/// Each record's number, and each gap's reason.
+fn read(site: &Site, pattern: &str) -> Vec<Value> {
+    let mut text = String::new();
+    eventually(|| site.run(&format!("subscribe {pattern} --no-follow")).map(|it| text = it).is_ok());
+    let lines = text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap());
+    lines.map(|it| it.get("reason").unwrap_or(&it["message"]["number"]).clone()).collect()
+}
+
+fn files(site: &Site, node: usize) -> Vec<PathBuf> {
+    let all = fs::read_dir(site.path(&format!("data/node-{node}/topics"))).into_iter().flatten();
+    all.map(|it| it.unwrap().path()).filter(|it| it.extension().is_some_and(|it| it == "records")).collect()
+}
+
+pub(crate) fn records_outlast_a_busier_topic_a_wiped_disk_damaged_files_and_a_restore(_: &Site) {
+    let site = &Site::of("publishing");
+    let (mut nodes, client) = (site.nodes(), site.client("operator").unwrap());
+    for number in 0..40 {
+        publish(&client, &job("moves", number, 60_000));
+        publish(&client, &job("scans/quay", number, 150_000));
+    }
+    let moves = Vec::from_iter((0..40).map(Value::from));
+    eventually(|| read(site, "scans/*")[0] == "dropped");
+    assert_eq!(read(site, "moves"), moves);
+
+    let names = |node| Vec::from_iter(files(site, node).iter().map(|it| it.file_name().unwrap().to_owned()));
+    let has_all = |node| names(2).len() >= 8 && names(2).iter().all(|name| names(node).contains(name));
+    eventually(|| has_all(0) && has_all(1));
+    nodes[1].ends_well_on(Signal::TERM);
+    fs::remove_dir_all(site.path("data/node-1")).unwrap();
+    nodes[1] = site.node(1);
+    eventually(|| has_all(1));
+    for path in [0, 2].into_iter().flat_map(|node| files(site, node)) {
+        fs::write(path, "damaged").unwrap();
+    }
+    assert_eq!(read(site, "moves"), moves);
+
+    site.run("backup backup").unwrap();
+    drop(nodes);
+    site.run("restore backup").unwrap();
+    let _nodes = site.nodes();
+    let mut restored = read(site, "moves");
+    restored.retain(|it| it != "restored");
+    assert_eq!(restored, moves);
+}
