@@ -110,6 +110,11 @@ impl LogTail {
         self.after_commit.len()
     }
 
+    /// Whether the first of those need wait no longer.
+    pub(crate) fn has_committed_action(&self, replica: &Replica) -> bool {
+        self.after_commit.front().is_some_and(|(index, _)| *index <= replica.committed())
+    }
+
     /// When the open entry must be sealed.
     pub(crate) fn due(&self) -> SendBy {
         self.seal_by

@@ -137,8 +137,6 @@ impl Node {
             Frame::Layout(bytes) => return self.host.hear_layout_word(from, bytes.clone()),
             Frame::Introduce { client, name, grant } => {
                 net.note_introduction(*client, from);
-                // Any follower may be watching a stop of this client's.
-                self.shards.stir_all();
                 let (now, cluster) = (net.now(), net.cluster.clone());
                 return self.host.permits_mut().introduce(
                     now,

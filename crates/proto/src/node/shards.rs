@@ -119,7 +119,7 @@ impl Shards {
         self.marks.iter_mut().for_each(|mark| mark.is_cold = true);
     }
 
-    /// For an audit. They stay as they are: not stirred.
+    /// For an audit. That does not stir them.
     pub(super) fn for_each_unstirred(&mut self, mut step: impl FnMut(&mut Shard)) {
         self.renew_marks();
         for (mark, shard) in self.marks.iter_mut().zip(&mut self.all).filter(|(mark, _)| !mark.is_stirred) {
@@ -150,7 +150,8 @@ impl Shards {
 
 impl Mark {
     fn settle(&mut self, shard: &Shard) {
-        (self.is_stirred, self.has_gap, self.wake) = (false, shard.has_gap(), shard.next_wake());
+        (self.is_stirred, self.has_gap, self.wake) =
+            (shard.wants_every_step(), shard.has_gap(), shard.next_wake());
     }
 
     fn stir(&mut self, shard: &mut Shard) {
