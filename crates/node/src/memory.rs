@@ -37,15 +37,21 @@ pub(crate) fn in_own_process(test: impl FnOnce()) {
 }
 
 pub(crate) fn usage() -> Option<Usage> {
-    let (stat, pages) = (read_to_string("/proc/self/stat").ok()?, read_to_string("/proc/self/statm").ok()?);
-    let bytes = |at| Some(pages.split(' ').nth(at)?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+    let (stat, (resident_bytes, mapped_bytes)) = (read_to_string("/proc/self/stat").ok()?, sizes()?);
     let (faults, threads) = (field(&stat, 7)?, field(&stat, 17)?);
-    Some(Usage {
-        faults,
-        resident_bytes: bytes(1)?.saturating_sub(bytes(2)?),
-        mapped_bytes: [bytes(5)?, bytes(0)?],
-        threads,
-    })
+    Some(Usage { faults, resident_bytes, mapped_bytes, threads })
+}
+
+/// Far cheaper than the whole [`usage`], for which the kernel visits every thread.
+pub(crate) fn resident_bytes() -> Option<u64> {
+    Some(sizes()?.0)
+}
+
+/// What is resident, and what is mapped.
+fn sizes() -> Option<(u64, [u64; 2])> {
+    let pages = read_to_string("/proc/self/statm").ok()?;
+    let bytes = |at| Some(pages.split(' ').nth(at)?.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+    Some((bytes(1)?.saturating_sub(bytes(2)?), [bytes(5)?, bytes(0)?]))
 }
 
 /// The shared memory that the process has mapped, and all that the machine has. Reading a file in a tmpfs adds only to

@@ -14,7 +14,8 @@ use std::{
 };
 
 use crate::{
-    Error, memory,
+    Error,
+    memory::resident_bytes,
     sys::{Rank, spawn, trim_heap},
 };
 
@@ -73,17 +74,13 @@ impl MemoryWatch {
     }
 }
 
-fn resident_bytes() -> Option<u64> {
-    Some(memory::usage()?.resident_bytes)
-}
-
 #[cfg(all(test, target_env = "gnu"))]
 mod tests {
     use super::*;
 
     #[test]
     fn holes_in_another_threads_heap_are_given_back() {
-        memory::in_own_process(|| {
+        crate::memory::in_own_process(|| {
             let fill = || Vec::from_iter((0..10_000).map(|_| vec![1_u8; 60_000]));
             let kept = Vec::from_iter(thread::spawn(fill).join().unwrap().into_iter().skip(99).step_by(100));
             assert!(resident_bytes().unwrap() > 500 << 20);

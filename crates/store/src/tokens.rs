@@ -15,7 +15,10 @@ use std::{
     path::{Path, PathBuf},
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed},
+        atomic::{
+            AtomicBool, AtomicU8, AtomicU64, AtomicUsize,
+            Ordering::{AcqRel, Acquire, Relaxed},
+        },
         mpsc::{self, Receiver, RecvTimeoutError, Sender},
     },
     thread::{self, JoinHandle},
@@ -48,7 +51,15 @@ struct Written {
     registered: AtomicUsize,
     /// Since the token was last renewed.
     safety_entry: AtomicBool,
+    /// [`BUSY`], [`QUIET`] or [`DOZING`].
+    pace: AtomicU8,
 }
+
+/// Something has been written since the thread last looked, or nothing has.
+const BUSY: u8 = 0;
+const QUIET: u8 = 1;
+/// The thread sleeps until its next renewal, unless a write wakes it.
+const DOZING: u8 = 2;
 
 /// Renews the token on a thread of its own, and for the last time when it is dropped.
 pub(crate) struct Renewal {
@@ -121,6 +132,9 @@ impl Renewal {
                 self.written.safety_entry.store(true, Relaxed);
             }
         }
+        if self.written.pace.swap(BUSY, AcqRel) == DOZING {
+            self.thread.iter().for_each(|(keeper, _)| _ = keeper.send(()));
+        }
     }
 }
 
@@ -148,9 +162,14 @@ struct Files {
 
 fn keep_renewing(files: &Mutex<Files>, written: &Written, kept: &Receiver<()>) {
     let (mut renewed_at, mut failures, mut is_running) = (Instant::now(), 0, true);
-    let name = files.lock().name;
+    let (name, mut was_busy) = (files.lock().name, true);
     while is_running {
-        is_running = kept.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout);
+        let dozes = !was_busy && written.pace.compare_exchange(QUIET, DOZING, AcqRel, Acquire).is_ok();
+        let wait = if dozes { RENEW_EVERY.saturating_sub(renewed_at.elapsed()) } else { LOOK_EVERY };
+        // The syncs of a renewal must not get ahead of the stop whose write has woken the thread.
+        let ended = kept.recv_timeout(wait).and_then(|()| kept.recv_timeout(LOOK_EVERY / 2));
+        is_running = ended != Err(RecvTimeoutError::Disconnected);
+        was_busy = written.pace.swap(QUIET, AcqRel) == BUSY;
         let mut files = files.lock();
         files.outside.shards = files.outside.shards.max(written.registered.load(Relaxed));
         let has_moved = files.outside.note_entries(name, ShardBits(written.shards.load(Relaxed)));
