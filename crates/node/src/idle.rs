@@ -3,7 +3,10 @@
 //! A virtual machine's core counts as idle until its host lets it wake, and a host that withholds one core has none to
 //! spare for another. So stolen time is taken off.
 
-use std::fs::read_to_string;
+use std::{
+    fs::{File, read_to_string},
+    io::{Read, Seek},
+};
 
 use rustix::thread::{CpuSet, sched_getaffinity};
 use tidegate_proto::{Instant, Span};
@@ -24,6 +27,7 @@ struct Reading {
 #[derive(Debug, Default)]
 pub(crate) struct IdleWatch {
     last: Option<(Instant, Option<Reading>)>,
+    statistics: Option<Statistics>,
 }
 
 impl IdleWatch {
@@ -33,8 +37,12 @@ impl IdleWatch {
         if self.last.is_some_and(|(at, _)| now - at < EVERY) {
             return None;
         }
-        let reading = read();
-        let (at, before) = self.last.replace((now, reading)).filter(|&(at, _)| now - at < EVERY * 10)?;
+        self.last.take_if(|&mut (at, _)| now - at >= EVERY * 10);
+        if self.last.is_none_or(|(_, reading)| reading.is_none()) {
+            self.statistics = Statistics::open();
+        }
+        let reading = self.statistics.as_mut().and_then(Statistics::read);
+        let (at, before) = self.last.replace((now, reading))?;
         let both = before.zip(reading).filter(|(before, after)| before.throttled == after.throttled);
         let ticks = both.map_or(0, |(before, after)| (after.idle_ticks - before.idle_ticks).max(0));
         let tick = Span::secs(1) / rustix::param::clock_ticks_per_second() as i64;
@@ -42,11 +50,37 @@ impl IdleWatch {
     }
 }
 
-fn read() -> Option<Reading> {
-    let allowed = sched_getaffinity(None).ok()?;
-    let (idle_ticks, cores) =
-        idle_of(&read_to_string("/proc/stat").ok()?, |core| core < CpuSet::MAX_CPU && allowed.is_set(core))?;
-    Some(Reading { idle_ticks, cores, throttled: throttled().unwrap_or(0) })
+/// They stay open while the watch is asked. On a full host it is asked most, and finding them costs more than reading.
+#[derive(Debug)]
+struct Statistics {
+    of_cores: File,
+    of_group: Option<File>,
+    text: String,
+}
+
+impl Statistics {
+    fn open() -> Option<Self> {
+        let groups = read_to_string("/proc/self/cgroup").unwrap_or_default();
+        let own = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
+        let paths = [format!("/sys/fs/cgroup{own}/cpu.stat"), "/sys/fs/cgroup/cpu/cpu.stat".into()];
+        let mut text = String::new();
+        let of_group = paths.iter().flat_map(File::open).find(|file| throttled(file, &mut text).is_some());
+        Some(Self { of_cores: File::open("/proc/stat").ok()?, of_group, text })
+    }
+
+    fn read(&mut self) -> Option<Reading> {
+        let allowed = sched_getaffinity(None).ok()?;
+        let is_allowed = |core| core < CpuSet::MAX_CPU && allowed.is_set(core);
+        let (idle_ticks, cores) = idle_of(read_again(&self.of_cores, &mut self.text)?, is_allowed)?;
+        let throttled = self.of_group.as_ref().and_then(|file| throttled(file, &mut self.text));
+        Some(Reading { idle_ticks, cores, throttled: throttled.unwrap_or(0) })
+    }
+}
+
+fn read_again<'a>(mut file: &File, text: &'a mut String) -> Option<&'a str> {
+    text.clear();
+    file.rewind().and_then(|()| file.read_to_string(text)).ok()?;
+    Some(text)
 }
 
 /// A core that waits for a disk is idle too.
@@ -62,11 +96,8 @@ fn idle_of(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Option<(i64, u32)>
     lines.filter_map(of_core).map(|ticks| (ticks, 1)).reduce(|sum, core| (sum.0 + core.0, sum.1 + core.1))
 }
 
-fn throttled() -> Option<u64> {
-    let groups = read_to_string("/proc/self/cgroup").ok()?;
-    let own = groups.lines().find_map(|line| line.strip_prefix("0::")).unwrap_or_default();
-    let files = [format!("/sys/fs/cgroup{own}/cpu.stat"), "/sys/fs/cgroup/cpu/cpu.stat".into()];
-    files.iter().find_map(|file| crate::memory::number_after(file.as_ref(), "nr_throttled "))
+fn throttled(file: &File, text: &mut String) -> Option<u64> {
+    read_again(file, text)?.lines().find_map(|line| line.strip_prefix("nr_throttled "))?.parse().ok()
 }
 
 #[cfg(test)]
@@ -78,6 +109,13 @@ mod tests {
         let stat = "cpu  9 9 9 700 70 0\ncpu0 1 1 1 100 10 0 1 7\ncpu1 1 1 1 200 20 0 1 90\ncpu12 1 1 1 400 40 0 1 43\nintr 5 5 5 5 5\n";
         assert_eq!(idle_of(stat, |core| core != 1), Some((500, 2)));
         assert_eq!(idle_of(stat, |_| false), None);
+    }
+
+    #[test]
+    fn statistics_that_stay_open_can_be_read_again() {
+        let mut statistics = Statistics::open().unwrap();
+        let [first, second] = [(); 2].map(|()| statistics.read().unwrap().cores);
+        assert!(first > 0 && first == second);
     }
 
     #[test]
