@@ -33,7 +33,7 @@ impl Shard {
         if self.snapshots.is_busy()
             || self.filing.is_busy()
             || self.cut.is_some()
-            || self.untold.is_due(Instant::NEVER)
+            || self.untold.due_at() != Instant::NEVER
         {
             None
         } else if self.leader.is_some() {
