@@ -27,6 +27,18 @@ A shard can hold millions of ids. The usual large table has 512 buckets that a s
 - **Bytes are not content.** A `HashMap` and a database's JSON column both give their fields in another order after a restart. That repeat would be refused as other content, which invites a retry under a new id. So JSON, and typed messages that have a map, are hashed with their fields sorted.
 - **A repeat cannot wait past its own deadline.** Its sender would say `Unconfirmed`, which promises that no turn can start any more.
 
+## Answers
+
+A feed that books a slot needs the booking's answer, and after a crash it could learn only that the question had been delivered. The turn's answer is now one more of its changes, and is forgotten with the id. A bit of the content's hash marks a question, so rows did not grow and a plain send keeps nothing.
+
+| How the repeat gets it | Verdict |
+|---|---|
+| The leader sends the answer again, as the actor | The payload names the first run's question by a counter. A number from the id's hash has 32 bits, and two open questions could then swap answers. The protocol cannot rewrite a payload. |
+| In the receipt | Every status would carry a payload, also through vouchers and the inbox. |
+| **The client asks for it, once it knows that the question was delivered** | Chosen. It needs no right to read, since the id is scoped by its key's name. It also recovers a first answer that missed its deadline. The price is a second exchange for a repeat, and one at a time for each shard. |
+
+Only a leader that has just committed gives it. A deposed one may hold the answer of a turn that never counted.
+
 ## Settings
 
 Every stored layout has the settings, and so do the digests by which a node knows its files again. A further field would have made 0.7.0's layouts unreadable. So a later setting is written only where it differs from its default.

@@ -40,8 +40,8 @@ def test_a_file_of_jobs_with_ids_can_be_sent_again(site: Site, client: Client) -
 
     code, [report] = send(site, "carrier/0", "bring", json.dumps(bring("D")), "--id", "A")
     assert (code, report["reason"]) == (1, "id_reused")
-    code, [line] = send(site, stdin='{"ask": "carrier/0", "kind": "where", "id": "A"}')
-    assert (code, line["error"]) == (1, "only a single message, with `to`, can have an `id`")
+    code, [line] = send(site, stdin='{"broadcast": "quay", "kind": "where", "id": "A"}')
+    assert (code, line["error"]) == (1, "only a single message, with `to` or `ask`, can have an `id`")
 
 
 def test_mistakes_in_arguments_print_no_json(site: Site) -> None:

@@ -65,6 +65,11 @@ pub trait Program: Send + Sync {
         saved: &[u8],
     ) -> Result<Box<dyn Live>, String>;
 
+    /// Whether what a turn sends back to a client answers that one's question.
+    fn is_answer(&self, _payload: &[u8]) -> bool {
+        true
+    }
+
     /// What a shard keeps of this topic, where that differs from the cluster's settings.
     fn retention(&self, _topic: &str) -> Option<Retention> {
         None

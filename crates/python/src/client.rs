@@ -281,14 +281,21 @@ impl Sender {
         kind: String,
         message: &Bound<'_, PyAny>,
         terms: &Terms,
+        id: Option<String>,
     ) -> PyResult<Wait> {
         let sender = self.sender.timed_from_now();
         self.shared.check_open()?;
         let text = encode(message)?;
         let (to, terms) = (Address::Actor(self.shared.actor(to)?), terms.0);
         let is_long = text.len() > HOLD_LOCK_BYTES_MAX;
-        let mut asked =
-            async move { sender.ask_json(to, Json { kind: &kind, text: &text }, terms).await }.boxed();
+        let mut asked = async move {
+            let question = Json { kind: &kind, text: &text };
+            match id {
+                Some(id) => sender.ask_json_with_id(&id, to, question, terms).await,
+                None => sender.ask_json(to, question, terms).await,
+            }
+        }
+        .boxed();
         // Its first poll sends it.
         if is_long && let Some(result) = py.detach(|| future::block_on(future::poll_once(&mut asked))) {
             asked = future::ready(result).boxed();

@@ -239,6 +239,10 @@ impl Program for Bound {
         &self.manifest
     }
 
+    fn is_answer(&self, payload: &[u8]) -> bool {
+        crate::payload::thread(payload).and_then(crate::payload::Thread::answered).is_some()
+    }
+
     fn retention(&self, topic: &str) -> Option<Retention> {
         self.retentions.iter().find(|(pattern, _)| topics::matches(pattern, topic)).map(|(_, it)| *it)
     }

@@ -197,6 +197,7 @@ fn main() -> ExitCode {
         a_restore_that_was_interrupted_bars_starts_and_loses_no_old_data,
         a_second_try_says_where_the_first_put_the_old_data,
         a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
+        a_repeat_of_a_question_gets_the_first_answer_after_a_restart_of_everything,
         records_outlast_a_busier_topic_a_wiped_disk_damaged_files_and_a_restore,
         a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key,
         a_backup_is_restored_after_a_node_and_actors_were_added,

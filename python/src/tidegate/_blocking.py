@@ -108,12 +108,13 @@ class Sender(SenderBase[Sent, Broadcast]):
     _sent = Sent
     _broadcast = Broadcast
 
-    def ask(self, to: str, kind: str, question: object, terms: Terms) -> Command:
+    def ask(self, to: str, kind: str, question: object, terms: Terms, *, id: str | None = None) -> Command:
         """Sends a question and returns the answer. Each gets half of the deadline.
 
-        Raises `NotDelivered` or `Unanswered`.
+        Raises `NotDelivered` or `Unanswered`. With an `id`, as for `send`, a repeat has no turn and gets the
+        first answer, so it is safe to ask again after either.
         """
-        return self._sender.ask(to, kind, question, terms).block()
+        return self._sender.ask(to, kind, question, terms, id).block()
 
     def next_reply(self, *, timeout_ms: float | None = None) -> Command:
         """The next message that an actor has sent to this sender, answers aside. Raises `TimeoutError`."""

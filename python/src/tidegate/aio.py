@@ -95,8 +95,10 @@ class Sender(SenderBase[Sent, Broadcast]):
     _sent = Sent
     _broadcast = Broadcast
 
-    async def ask(self, to: str, kind: str, question: object, terms: Terms) -> Command:
-        return await finish(self._sender.ask(to, kind, question, terms))
+    async def ask(
+        self, to: str, kind: str, question: object, terms: Terms, *, id: str | None = None
+    ) -> Command:
+        return await finish(self._sender.ask(to, kind, question, terms, id))
 
     async def next_reply(self) -> Command:
         return await finish(self._sender.next_reply())

@@ -13,7 +13,7 @@ pub(crate) use self::desk::{Case, Desk, Next};
 pub use self::inspection::{Inspection, Membership, Pending, TimerView};
 pub use crate::Shown;
 use crate::{
-    ActorId, Blob, Grant, NodeId, SetId, Span,
+    ActorId, Blob, Grant, KeptAnswer, NodeId, SendId, SetId, Span,
     history::{Filter, Page, RingMark, Told},
     rules::{RuleId, RuleView},
     topics::{PATTERNS_MAX, PageRequest, RecordPage, check_pattern},
@@ -40,11 +40,15 @@ pub enum Query {
     Records(Box<PageRequest>),
     /// Who holds each actor stopped, and each set that this shard keeps.
     Holders,
+    /// What this actor has answered to the question that a key of the asker's name put under this id.
+    Answer(u32, SendId),
 }
 
 impl Query {
     pub(crate) fn is_allowed_by(&self, grant: &Grant) -> bool {
-        let Self::Records(request) = self else { return grant.may_read() };
+        let Self::Records(request) = self else {
+            return grant.may_read() || matches!(self, Self::Answer(..));
+        };
         let patterns = &request.wanted.patterns;
         (1..=PATTERNS_MAX).contains(&patterns.len())
             && patterns.iter().all(|it| check_pattern(it).is_ok() && grant.may_subscribe(it))
@@ -81,6 +85,8 @@ pub enum Finding {
     },
     Records(RecordPage),
     Holders(Vec<Standing>),
+    /// Only a [current](Freshness::Current) reply has one.
+    Answer(Option<KeptAnswer>),
 }
 
 /// A stop that has had no resume of its own. It is an actor's if it has a slot, and otherwise the set's.

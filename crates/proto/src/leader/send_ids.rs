@@ -13,7 +13,8 @@
 
 use super::context::{Context, View};
 use crate::{
-    Reason, SendId, Span,
+    KeptAnswer, Letter, Reason, SendId, Span,
+    program::Effect,
     state::{IdChange, KeptId, KeptIds, Op},
     stream::{Message, MessageId, Party, Status},
 };
@@ -71,7 +72,10 @@ pub(super) fn look_up<'a>(
         }
         count += 1;
     }
-    if count < (settings.shard_memory / KeptIds::BYTES_EACH).min(KeptIds::COUNT_MAX) {
+    if count
+        < (settings.shard_memory.saturating_sub(view.state.answer_bytes()) / KeptIds::BYTES_EACH)
+            .min(KeptIds::COUNT_MAX)
+    {
         return Ok(Sighting::First);
     }
     let oldest = added.kept_ids.iter().next().map_or(view.now.lower, |row| row.until);
@@ -85,6 +89,21 @@ pub(super) fn look_up<'a>(
 pub(super) fn keeping(message: &Message, status: &Status) -> Option<Op> {
     let (id, &Status::Delivered { from, until }) = (**message.send_id.as_ref()?, status) else { return None };
     Some(Op::Id(IdChange::Keep(KeptId { id, from, until })))
+}
+
+/// The change by which a turn for a question with an id keeps its answer.
+#[inline]
+pub(super) fn keeping_answer(view: View, id: MessageId, message: &Message, effects: &[Effect]) -> Option<Op> {
+    let name = message.send_id.as_ref().filter(|it| it.is_of_question())?.name;
+    let asker = id.stream.party.address(message.sender);
+    effects.iter().find_map(|effect| match effect {
+        Effect::Send { letter: Letter { to, kind, payload }, .. }
+            if *to == asker && view.host.program.is_answer(payload) =>
+        {
+            Some(Op::Id(IdChange::Answer(name, KeptAnswer { kind: *kind, payload: payload.clone() })))
+        }
+        _ => None,
+    })
 }
 
 /// Call it on each tick.

@@ -63,6 +63,12 @@ impl Shard {
                 let nothing = Finding::History(Page { end: from, ..Page::default() });
                 self.handle_reply(host, case, codec::exactly(&nothing));
             }
+            Query::Answer(slot, id) => {
+                // Its asker has been told that the turn counts, but a deposed leader may have run another.
+                let key = host.permit(case.0).filter(|_| is_current);
+                let answer = key.and_then(|key| self.state.kept_answer(id, &key.name, slot)).cloned();
+                self.handle_reply(host, case, codec::exactly(&Finding::Answer(answer)));
+            }
             Query::Held => self.handle_reply(host, case, codec::exactly(&self.held(host))),
             query => {
                 let read = self.reading(host, query, is_current);
@@ -121,7 +127,7 @@ impl Shard {
             Query::Holders => self.inspecting(host, |it| {
                 Finding::Holders([it.set_stops(), it.actor_stops(None), it.former_interlocks()].concat())
             }),
-            Query::Records(_) => unreachable!("topics are served apart"),
+            Query::Records(_) | Query::Answer(..) => unreachable!("those are served apart"),
             Query::Held => {
                 let held = self.held(host);
                 Box::new(move || held)

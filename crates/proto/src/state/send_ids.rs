@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, KeptId, State, Unreadable};
 use crate::{
+    KeptAnswer, SendId,
     stream::{Inbound, MessageId, Slot, Status, StreamKey},
     wire::IdHash,
 };
@@ -16,13 +17,23 @@ pub(crate) enum IdChange {
     Forget(u32),
     /// A stream's next message repeats one that waits. It has this status until it shares that one's outcome.
     Repeat { stream: StreamKey, first: MessageId, status: Status },
+    /// Follows the [`Keep`](Self::Keep) of a question.
+    Answer(IdHash, KeptAnswer),
 }
 
 impl State {
     pub(super) fn apply_id_change(&mut self, index: u64, change: &IdChange) -> Result<(), Unreadable> {
         match *change {
             IdChange::Keep(ref row) => self.added.kept_ids.push(index, row),
-            IdChange::Forget(count) => self.added.kept_ids.forget(index, count as usize),
+            IdChange::Answer(name, ref answer) => self.set_answer(index, name, Some(answer.clone())),
+            IdChange::Forget(count) => {
+                let going =
+                    self.added.kept_ids.iter().take(if self.answer_bytes() > 0 { count as usize } else { 0 });
+                for row in Vec::from_iter(going.filter(|row| row.id.is_of_question())) {
+                    self.set_answer(index, row.id.name, None);
+                }
+                self.added.kept_ids.forget(index, count as usize)
+            }
             IdChange::Repeat { stream, first, ref status } => {
                 let mut repeats = self.repeats_of(first).to_vec();
                 repeats.push(MessageId { stream, seq: self.inbox.end(stream) });
@@ -31,6 +42,25 @@ impl State {
             }
         }
         Ok(())
+    }
+
+    fn set_answer(&mut self, index: u64, name: IdHash, answer: Option<KeptAnswer>) {
+        let [old, new] =
+            [self.added.kept_answers.get(&name), answer.as_ref()].map(|it| it.map_or(0, KeptAnswer::bytes));
+        let bytes = self.answer_bytes().saturating_add(new).saturating_sub(old);
+        self.added.answer_bytes.set(index, (), (bytes > 0).then_some(bytes));
+        self.added.kept_answers.set(index, name, answer);
+    }
+
+    pub(crate) fn answer_bytes(&self) -> usize {
+        self.added.answer_bytes.get(&()).copied().unwrap_or(0)
+    }
+
+    /// To the question that this key has put to this actor under this id.
+    pub(crate) fn kept_answer(&self, mut id: SendId, key: &str, slot: u32) -> Option<&KeptAnswer> {
+        id.scope(key, slot);
+        self.added.kept_ids.get(&id.name).filter(|kept| kept.id == id)?;
+        self.added.kept_answers.get(&id.name)
     }
 
     /// The message with this id that waits in the inbox.

@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Kind;
+use crate::{Blob, Kind};
 
 /// Hashes of an id and of its message. They are part of the disk and wire formats.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SendId {
     /// From its admission on, it also covers the name of the sender's key, and the target.
     pub(crate) name: IdHash,
+    /// Its lowest bit says that the message is a question.
     pub(crate) content: [u8; 8],
 }
 
@@ -33,7 +34,19 @@ impl SendId {
         } else if id.len() > Self::BYTES_MAX {
             return Err(BadId::TooLong(id.len()));
         }
-        Ok(Self { name: hash([id.as_bytes()]), content: hash([content, &kind.0.to_le_bytes()]) })
+        let mut content: [u8; 8] = hash([content, &kind.0.to_le_bytes()]);
+        content[0] &= !1;
+        Ok(Self { name: hash([id.as_bytes()]), content })
+    }
+
+    /// The shard then keeps the turn's answer with the id.
+    pub fn of_question(mut self) -> Self {
+        self.content[0] |= 1;
+        self
+    }
+
+    pub(crate) fn is_of_question(&self) -> bool {
+        self.content[0] & 1 != 0
     }
 
     /// Keeps it apart from the same id of another key, or at another actor.
@@ -47,4 +60,18 @@ fn hash<const PARTS: usize, const BYTES: usize>(parts: [&[u8]; PARTS]) -> [u8; B
     let mut hasher = blake3::Hasher::new();
     parts.into_iter().for_each(|part| _ = hasher.update(part));
     *hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes")
+}
+
+/// What the turn of a question with an id has answered.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeptAnswer {
+    pub kind: Kind,
+    pub payload: Blob,
+}
+
+impl KeptAnswer {
+    /// With its row.
+    pub(crate) fn bytes(&self) -> usize {
+        self.payload.len() + 96
+    }
 }

@@ -226,3 +226,41 @@ fn a_full_table_refuses_new_ids_answers_old_ones_and_gives_its_memory_back() {
         assert_eq!(lab.footprint().growth_since(&before).get("kept_ids"), None);
     });
 }
+
+#[test]
+fn answers_count_towards_the_room_for_ids_and_are_forgotten_with_them() {
+    let lab = with_settings(|it| (it.shard_memory, it.keep_ids_for) = (1 << 20, Span::secs(5)));
+    lab.run(|lab| {
+        let (feed, before) = (Feed::start(lab), lab.footprint().without_clients());
+        let ask = |lab: &mut Lab, name: &str| {
+            let (letter, to) = (lab.note(planner(0, 0)), Address::Client { client: feed.0, sender: 0 });
+            let answer = lab.letter(to, letter.kind, 100_000);
+            lab.relay(&letter, &answer, control(300));
+            let id = SendId::new(name, letter.kind, &[]).unwrap().of_question();
+            let ticket =
+                lab.with_client(feed.0, |it, now| it.send_with_id(now, now, 0, (letter, id), control(300)));
+            (feed.outcome(lab, ticket), id, answer.payload)
+        };
+        let kept = |lab: &mut Lab, id| {
+            let query = inquiry::Query::Answer(0, id);
+            lab.with_client(feed.0, |it, _| {
+                it.inquire(planner(0, 0).shard, query, inquiry::Freshness::Current)
+            });
+            lab.run_for(ms(500));
+            let (_, reply) = lab.with_client(feed.0, |it, _| it.poll_reply()).unwrap();
+            let inquiry::Finding::Answer(answer) = reply.unwrap().finding else {
+                panic!("that is no answer")
+            };
+            answer.map(|it| it.payload)
+        };
+        let all = Vec::from_iter((0..12).map(|at| ask(lab, &at.to_string())));
+        assert!(all[..11].iter().all(|it| matches!(it.0, Outcome::Delivered(_))));
+        assert!(matches!(all[11].0, Outcome::Refused(Reason::IdsFull { .. })));
+        lab.kill(node(0));
+        assert_eq!(kept(lab, all[3].1).as_ref(), Some(&all[3].2));
+        lab.restart(NodeId(0));
+        lab.run_for(Span::secs(8));
+        assert_eq!(kept(lab, all[3].1), None);
+        assert!(!lab.footprint().growth_since(&before).keys().any(|it| it.contains("answer")));
+    });
+}

@@ -5,7 +5,7 @@ use tidegate_proto::{
     inquiry::{Freshness, NoReply, Query, Reply},
 };
 
-use super::Client;
+use super::{Client, Connection};
 use crate::Unknown;
 
 /// Why an actor, the history or a topic could not be read.
@@ -51,6 +51,18 @@ pub(super) fn result_of(shard: ShardId, result: Result<Reply, NoReply>) -> Resul
     })
 }
 
+impl Connection {
+    pub(super) fn inquire(&self, shard: ShardId, query: Query, freshness: Freshness, answered: &Answered) {
+        self.handle.with(Lane::Prompt, |hub, client, _| {
+            if hub.has_ended() {
+                _ = answered.try_send((shard, Err(ReadError::Disconnected)));
+            } else {
+                hub.inquiries.insert(client.inquire(shard, query, freshness), (shard, answered.clone()));
+            }
+        });
+    }
+}
+
 /// Inquiries that are under way together. Each has one result, within seconds.
 pub(crate) struct Inquiries {
     client: Client,
@@ -69,13 +81,7 @@ impl Inquiries {
     }
 
     pub(crate) fn ask(&self, shard: ShardId, query: Query, freshness: Freshness) {
-        self.client.connection().handle.with(Lane::Prompt, |hub, client, _| {
-            if hub.has_ended() {
-                _ = self.answered.try_send((shard, Err(ReadError::Disconnected)));
-            } else {
-                hub.inquiries.insert(client.inquire(shard, query, freshness), (shard, self.answered.clone()));
-            }
-        });
+        self.client.connection().inquire(shard, query, freshness, &self.answered);
     }
 
     pub(crate) async fn next(&self) -> (ShardId, Result<Reply, ReadError>) {

@@ -3,16 +3,26 @@
 use std::sync::Arc;
 
 use futures_lite::{FutureExt, future::block_on};
-use tidegate_proto::{Address, HORIZON, Instant, Lane, Letter, Priority, SendId, Ticket};
+use tidegate_proto::{
+    self as proto, ActorId, Address, HORIZON, Instant, KeptAnswer, Lane, Letter, Outcome, Priority, SendId,
+    Ticket,
+    inquiry::{Finding, Freshness, Query, Reply},
+};
 
 use super::{Broadcast, Connection, Sent, sent::Progress};
 use crate::{
-    CodecError, Command, Group, Json, Message, QuestionId, Recipient, Report, Session, Set, Terms,
-    parcel::Parcel, payload::Thread, send_id, tally::Ledger,
+    CodecError, Command, Group, Json, Message, QuestionId, ReadError, Recipient, Report, Session, Set, Terms,
+    millis,
+    parcel::Parcel,
+    payload::{Thread, json_letter, letter},
+    send_id,
+    tally::Ledger,
 };
 
 /// Replies that a sender holds until they are read. Further ones miss their deadlines.
 const REPLIES_MAX: usize = 1024;
+/// How long after a question with an id was delivered its answer is awaited, before the shard is asked for it.
+const ANSWER_AWAITED: std::time::Duration = millis(100);
 
 /// Why a question has no answer.
 #[derive(Debug, thiserror::Error)]
@@ -167,27 +177,78 @@ impl Sender {
         question: &M,
         terms: Terms,
     ) -> Result<Answer, AskError> {
-        let to = to.into();
-        let answer =
-            self.exchange(|thread| Parcel::one(to, question, Some(thread)), terms, &mut None).await?;
+        self.ask_typed(None, to.into(), question, terms).await
+    }
+
+    /// Like [`ask`](Self::ask), under an id as for [`send_with_id`](Self::send_with_id). A repeat has no turn, and
+    /// gets the answer that the first one's turn gave. So after any error it is safe to ask again.
+    pub async fn ask_with_id<Answer: Message, M: Message, Via>(
+        &self,
+        id: &str,
+        to: impl Recipient<M, Via>,
+        question: &M,
+        terms: Terms,
+    ) -> Result<Answer, AskError> {
+        self.ask_typed(Some(id), to.into(), question, terms).await
+    }
+
+    async fn ask_typed<Answer: Message, M: Message>(
+        &self,
+        id: Option<&str>,
+        to: Address,
+        question: &M,
+        terms: Terms,
+    ) -> Result<Answer, AskError> {
+        let encode = |thread| {
+            let id = id.map(|id| send_id::typed(id, to, question)).transpose()?;
+            Ok((letter(to, question, Some(thread))?, id.map(|(_, id)| id)))
+        };
+        let answer = self.exchange(encode, terms, &mut None).await?;
         let wrong = || CodecError::new(format!("the answer is not a {}", Answer::NAME)).into();
         answer.message().ok_or_else(wrong)
     }
 
     /// Like [`ask`](Self::ask), in JSON. [`Command::json`] reads the answer.
     pub async fn ask_json(&self, to: Address, question: Json<'_>, terms: Terms) -> Result<Command, AskError> {
-        self.ask_json_keeping(to, question, terms, &mut None).await
+        self.ask_json_keeping(None, to, question, terms, &mut None).await
     }
 
-    /// The same, and leaves the question's send in `kept`.
+    /// Like [`ask_with_id`](Self::ask_with_id), in JSON.
+    pub async fn ask_json_with_id(
+        &self,
+        id: &str,
+        to: Address,
+        question: Json<'_>,
+        terms: Terms,
+    ) -> Result<Command, AskError> {
+        self.ask_json_keeping(Some(id), to, question, terms, &mut None).await
+    }
+
+    /// Either, and leaves the question's send in `kept`.
     pub(crate) async fn ask_json_keeping(
         &self,
+        id: Option<&str>,
         to: Address,
         question: Json<'_>,
         terms: Terms,
         kept: &mut Option<Sent>,
     ) -> Result<Command, AskError> {
-        self.exchange(|thread| Parcel::json(to, question, Some(thread)), terms, kept).await
+        let encode = |thread| {
+            let id = id.map(|id| send_id::json(id, to, question)).transpose()?;
+            Ok((json_letter(to, question, Some(thread))?, id.map(|(_, id)| id)))
+        };
+        self.exchange(encode, terms, kept).await
+    }
+
+    /// Blocks for [`ask_with_id`](Self::ask_with_id).
+    pub fn blocking_ask_with_id<Answer: Message, M: Message, Via>(
+        &self,
+        id: &str,
+        to: impl Recipient<M, Via>,
+        question: &M,
+        terms: Terms,
+    ) -> Result<Answer, AskError> {
+        block_on(self.ask_with_id(id, to, question, terms))
     }
 
     /// Blocks for [`ask`](Self::ask).
@@ -221,7 +282,7 @@ impl Sender {
 
     async fn exchange(
         &self,
-        question: impl FnOnce(Thread) -> Result<Parcel<'static>, CodecError>,
+        question: impl FnOnce(Thread) -> Result<(Letter, Option<SendId>), CodecError>,
         terms: Terms,
         kept: &mut Option<Sent>,
     ) -> Result<Command, AskError> {
@@ -230,11 +291,24 @@ impl Sender {
         let deadline = async_io::Timer::after(left.to_duration());
         let open = OpenQuestion::new(self.connection());
         let (thread, outward) = Thread::question(open.id, terms);
-        let sent = kept.insert(Sent(self.post(called, question(thread)?, outward)));
+        let (letter, id) = question(thread)?;
+        let (to, id) = (letter.to, id.map(SendId::of_question));
+        let sent = kept.insert(match id {
+            Some(id) => self.post_with_id(called, (letter, id), outward),
+            None => Sent(self.post(called, Parcel::One(letter), outward)),
+        });
         let answered = async { open.answer.recv().await.map_err(|_| AskError::Unanswered) };
         let failed = async {
-            match sent.settled().await {
-                report if report.failure().is_some() => Err(AskError::NotDelivered(Box::new(report))),
+            let report = sent.settled().await;
+            match (&report.outcome, to, id) {
+                _ if report.failure().is_some() => Err(AskError::NotDelivered(Box::new(report))),
+                (Outcome::Delivered(age), Address::Actor(actor), Some(id)) => {
+                    // The answer of a turn that may be this question's own is most likely on its way.
+                    if age.least <= self.connection().handle.now() - called {
+                        async_io::Timer::after(ANSWER_AWAITED.min(left.to_duration() / 4)).await;
+                    }
+                    self.fetch_answer(actor, id, (terms, called)).await
+                }
                 _ => std::future::pending().await,
             }
         };
@@ -243,6 +317,37 @@ impl Sender {
             Err(AskError::Unanswered)
         };
         answered.or(failed).or(late).await
+    }
+
+    /// What the shard has kept for a question that is known to be delivered.
+    async fn fetch_answer(
+        &self,
+        from: ActorId,
+        id: SendId,
+        (Terms(terms), called): (Terms, Instant),
+    ) -> Result<Command, AskError> {
+        let (answered, replies) = async_channel::unbounded();
+        let KeptAnswer { kind, payload } = loop {
+            self.connection().inquire(
+                from.shard,
+                Query::Answer(from.slot, id),
+                Freshness::Current,
+                &answered,
+            );
+            match replies.recv().await.map(|(_, reply)| reply) {
+                Ok(Ok(Reply { finding: Finding::Answer(answer), freshness: Freshness::Current, .. })) => {
+                    break answer.ok_or(AskError::Unanswered)?;
+                }
+                Ok(Ok(_) | Err(ReadError::Silent(_))) => {}
+                _ => return Err(AskError::Unanswered),
+            }
+        };
+        let client = self.connection().handle.with(Lane::Lazy, |_, client, _| client.id());
+        let (to, expires) = (
+            Address::Client { client, sender: self.identity.number },
+            called + terms.deadline - terms.backdate,
+        );
+        Ok(proto::Command { from, to, kind, priority: terms.priority, payload, expires, trip: None }.into())
     }
 
     fn post(&self, called: Instant, parcel: Parcel<'_>, terms: Terms) -> Broadcast {

@@ -53,6 +53,10 @@ impl Program for Probe {
         (kind == Inspect.kind()).then_some(inspect).or_else(|| self.program.handler(actor_type, kind))
     }
 
+    fn is_answer(&self, payload: &[u8]) -> bool {
+        self.program.is_answer(payload)
+    }
+
     fn retention(&self, topic: &str) -> Option<tidegate_proto::Retention> {
         self.program.retention(topic)
     }

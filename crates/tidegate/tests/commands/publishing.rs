@@ -1,7 +1,8 @@
-//! Topics whose records lie in files, against real nodes.
+//! Jobs with ids, and topics whose records lie in files, against real nodes.
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tidegate::{AskError, Reason};
 
 use super::*;
 
@@ -17,7 +18,14 @@ struct Job {
     filler: String,
 }
 
-messages!(Job = "job");
+/// The clerk counts it as a job, and answers with its count and this many bytes, unless that is none.
+#[derive(Serialize, Deserialize)]
+struct Book(usize);
+
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+struct Booked(u32, String);
+
+messages!(Job = "job", Book = "book", Booked = "booked");
 
 impl Actor for Clerk {
     const NAME: &str = "clerk";
@@ -33,8 +41,22 @@ impl Handle<Job> for Clerk {
     }
 }
 
+impl Handle<Book> for Clerk {
+    const BUDGET: Duration = millis(5);
+    fn handle(&mut self, Book(bytes): Book, cx: &mut Context<Self>) -> Handled {
+        self.jobs += 1;
+        cx.reply(&Booked(0, "no answer".into()), Terms::normal(secs(5)))?;
+        if bytes > 0 {
+            cx.answer(&Booked(self.jobs, "x".repeat(bytes)))?;
+        }
+        Ok(())
+    }
+}
+
 pub(crate) fn app(name: &str) -> Option<App> {
-    let app = || App::new().actor(ActorDef::<Clerk>::default().handles::<Job>());
+    let app = || {
+        App::new().actor(ActorDef::<Clerk>::default().handles::<Job>().handles::<Book>()).command::<Booked>()
+    };
     (name == "publishing").then(|| app().retain("scans/*", secs(3600), 4))
 }
 
@@ -91,4 +113,36 @@ pub(crate) fn records_outlast_a_busier_topic_a_wiped_disk_damaged_files_and_a_re
     let mut restored = read(site, "moves");
     restored.retain(|it| it != "restored");
     assert_eq!(restored, moves);
+}
+
+pub(crate) fn a_repeat_of_a_question_gets_the_first_answer_after_a_restart_of_everything(_: &Site) {
+    let site = &Site::of("publishing");
+    site.run("key issue feed --target clerk").unwrap();
+    let (nodes, terms) = (site.nodes(), Terms::normal(secs(20)));
+    let ask = |key, id, bytes| {
+        let client = site.client(key).unwrap();
+        let clerk = client.directory().nth::<Clerk>(0).unwrap();
+        loop {
+            match client.blocking_ask_with_id::<Booked, _, _>(id, clerk, &Book(bytes), terms) {
+                Ok(Booked(count, filler)) if filler.len() == bytes => break Ok(count),
+                Err(AskError::NotDelivered(report)) if report.failure() != Some(&Reason::IdReused) => {}
+                other => break Err(format!("{other:?}")),
+            }
+        }
+    };
+    let on_the_command_line = || {
+        let answer = site.run("send clerk/0 book 2 --ask --id d --within 20s").ok()?;
+        answer
+            .lines()
+            .map(|it| serde_json::from_str::<Value>(it).unwrap())
+            .find_map(|it| it["answer"]["message"][0].as_u64())
+    };
+    assert_eq!([ask("feed", "a", 1), ask("feed", "b", 700_000), ask("feed", "a", 1)], [1, 2, 1].map(Ok));
+    assert!(ask("feed", "c", 0).unwrap_err().contains("Unanswered"));
+    eventually(|| on_the_command_line() == Some(4));
+    drop(nodes);
+    let _nodes = site.nodes();
+    assert_eq!([ask("feed", "b", 700_000), ask("feed", "a", 1), ask("operator", "a", 1)], [2, 1, 5].map(Ok));
+    assert!(ask("feed", "a", 2).unwrap_err().contains("IdReused"));
+    eventually(|| on_the_command_line() == Some(4));
 }

@@ -58,8 +58,8 @@ pub struct Send {
     /// The message is a question: print its answer
     #[arg(long, requires = "to", conflicts_with = "broadcast")]
     ask: bool,
-    /// Makes it safe to repeat: a later send with this id gets the first outcome, and never runs again
-    #[arg(long, requires = "to", conflicts_with_all = ["broadcast", "ask"])]
+    /// Makes it safe to repeat: a later send with this id gets the first outcome or answer, and never runs again
+    #[arg(long, requires = "to", conflicts_with = "broadcast")]
     id: Option<String>,
     #[command(flatten)]
     terms: DefaultTerms,

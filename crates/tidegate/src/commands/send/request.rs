@@ -115,15 +115,22 @@ impl<'a> Request<'a> {
                     None => sender.send_json(to, self.json()?, terms)?.into(),
                 }
             }
-            (None, ..) if self.id.is_some() => {
-                return Err("only a single message, with `to`, can have an `id`".into());
+            (None, _, None, ..) if self.id.is_some() => {
+                return Err("only a single message, with `to` or `ask`, can have an `id`".into());
             }
             (None, Some(set), None, None, None) => {
                 sender.broadcast_json(directory.set(set)?, self.json()?, terms)?
             }
             (None, None, Some(to), None, None) => {
                 let to = Address::Actor(directory.actor(to)?);
-                return Ok(ask(sender.clone(), to, self.json()?, terms, defaults.braked));
+                return Ok(ask(
+                    sender.clone(),
+                    self.id.as_deref().map(Into::into),
+                    to,
+                    self.json()?,
+                    terms,
+                    defaults.braked,
+                ));
             }
             (None, None, None, Some(members), None) => {
                 sender.send_group(self.group(Group::atomic(), members, client)?, terms)?.into()
@@ -182,6 +189,7 @@ fn json<'a>(kind: &'a str, message: Option<&'a RawValue>) -> Json<'a> {
 
 fn ask(
     sender: Sender,
+    id: Option<String>,
     to: Address,
     question: Json<'_>,
     terms: Terms,
@@ -190,7 +198,7 @@ fn ask(
     let (kind, text) = (question.kind.to_owned(), question.text.to_owned());
     let mut response = Box::pin(async move {
         let (question, mut sent) = (Json { kind: &kind, text: &text }, None);
-        let response = match sender.ask_json_keeping(to, question, terms, &mut sent).await {
+        let response = match sender.ask_json_keeping(id.as_deref(), to, question, terms, &mut sent).await {
             Ok(answer) => Response::Answer(answer),
             Err(AskError::NotDelivered(report)) => Response::Reports(vec![*report]),
             Err(why) => Response::Error(why.into()),
