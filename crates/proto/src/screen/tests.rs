@@ -184,6 +184,7 @@ impl Bench {
             runs,
             seen: Default::default(),
             wanted: None,
+            credit: None,
         }))
     }
 

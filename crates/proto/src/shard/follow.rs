@@ -168,7 +168,7 @@ impl Shard {
             let consent = if host.stands_aside() || self.stuck.is_reluctant(now) {
                 Note::Reluctant
             } else {
-                Note::None
+                self.failover.consent(&host.net)
             };
             let willing = host.can_lead() && self.failover.is_rested(now) && self.is_fit(host);
             self.send(host, leader, lane, ack, if willing { consent } else { Note::Unwilling });

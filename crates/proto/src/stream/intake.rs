@@ -11,13 +11,12 @@ use crate::{
     net::{
         Net, SendBy,
         download::{Downloader, ROUND_BYTES, widened},
-        frame::{Download, Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
+        frame::{Credit, Download, Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
     },
     sizes::WRAPPED_BYTES_MAX,
     tables::direct::DirectMap,
 };
 
-const REFUSED_KEPT: usize = 8;
 /// What one stream may have waiting here. The sender repeats whatever is dropped.
 const WAITING_BYTES_MAX: usize = 6 << 20;
 /// What all clients' streams together may have waiting. It is checked whenever a quarter as much has come.
@@ -55,8 +54,20 @@ pub(crate) enum Arrival {
     Late { count: u32, first: Message, epoch: Epoch },
 }
 
+/// How long a message has been at this process.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Wait {
+    /// When it reached the socket, and how long it lay there.
+    pub arrived: Instant,
+    pub unread: Span,
+    /// The time that its sender has given it.
+    pub deadline: Span,
+}
+
 #[derive(Debug)]
 struct Batch {
+    arrived: Instant,
+    unread: Span,
     first: u64,
     items: VecDeque<Item>,
     /// In place of those, until one must be pulled alone.
@@ -83,9 +94,13 @@ pub(crate) struct Inflow {
     round_took: Span,
     /// What holds the stream up, and when to ask for it.
     missing: Option<(Track, Range<u64>, Instant)>,
+    /// When it last waited for that, or for a payload.
+    blocked_at: Instant,
     /// The safety message that has let other streams go first once.
     deferred: Option<u64>,
     listed: bool,
+    /// Its place among the streams of its priority.
+    rank: u64,
     /// What has been pulled since its receipts were last hurried.
     pulled_bytes: usize,
     /// When a full frame last waited.
@@ -102,8 +117,8 @@ pub(crate) struct Intake {
     pub timeline: Timeline,
     flows: DirectMap<StreamKey, Inflow>,
     listed: Vec<StreamKey>,
-    /// The last few that were refused as overloaded. The latest goes last in its priority, or it would take all there is.
-    refused: Vec<StreamKey>,
+    /// How often a stream has been [put back](Self::put_back).
+    put_backs: u64,
     /// The parties whose safety messages have stood back in this pass.
     deferred: Vec<Party>,
     /// Bytes that have come since the last check of their total.
@@ -179,7 +194,7 @@ impl Intake {
             timeline,
             flows: DirectMap::default(),
             listed: Vec::new(),
-            refused: Vec::new(),
+            put_backs: 0,
             deferred: Vec::new(),
             unchecked: 0,
         }
@@ -306,6 +321,8 @@ impl Intake {
             flow.batches.insert(
                 at,
                 Batch {
+                    arrived: net.now() - net.unread,
+                    unread: net.unread,
                     first: range.start,
                     items: submit.items.into(),
                     packed: submit.packed,
@@ -340,25 +357,39 @@ impl Intake {
         !self.listed.is_empty()
     }
 
+    /// Whether any message waits only for this process, and not for one that is missing or for its payload.
+    pub(crate) fn has_ready(&self) -> bool {
+        let is_ready = |flow: &Inflow| flow.listed && flow.missing.is_none() && flow.download.is_none();
+        self.listed.iter().any(|stream| self.flows.get(stream).is_some_and(is_ready))
+    }
+
     /// The streams that may have something to pull, the most urgent first.
     pub(crate) fn waiting(&mut self) -> Vec<StreamKey> {
         self.listed.retain(|stream| self.flows.get(stream).is_some_and(|flow| flow.listed));
         self.listed.sort_unstable_by_key(|stream| (stream.track.priority(), stream.track, stream.party));
         self.listed.dedup();
-        if !self.refused.is_empty() {
-            self.listed.sort_by_key(|stream| {
-                (stream.track.priority(), self.refused.iter().position(|it| it == stream))
-            });
+        if self.put_backs > 0 {
+            self.listed.sort_by_key(|it| (it.track.priority(), self.flows.get(it).map(|flow| flow.rank)));
         }
         self.listed.clone()
     }
 
-    pub(crate) fn note_refused(&mut self, stream: StreamKey) {
-        if self.refused.last() != Some(&stream) {
-            self.refused.retain(|it| *it != stream);
-            self.refused.push(stream);
-            self.refused.drain(..self.refused.len().saturating_sub(REFUSED_KEPT));
-        }
+    /// A stream that wants more than it can have goes last in its priority, or it would take all there is.
+    pub(crate) fn put_back(&mut self, stream: StreamKey) {
+        self.put_backs += 1;
+        self.flows.get_mut(&stream).into_iter().for_each(|flow| flow.rank = self.put_backs);
+    }
+
+    /// Of message `id`, if it is here with its payload. The time in which its stream lacked anything is left out.
+    #[inline]
+    pub(crate) fn wait_of(&self, id: MessageId) -> Option<Wait> {
+        let flow = self.flows.get(&id.stream).filter(|flow| flow.missing.is_none())?;
+        let batch = flow.batches.iter().find(|it| it.range().contains(&id.seq))?;
+        let deadline = match batch.items.get((id.seq - batch.first) as usize) {
+            Some(item) => Some(item.message.deadline).filter(|_| item.large == 0)?,
+            None => batch.terms_from(batch.first)?.1,
+        };
+        Some(Wait { arrived: batch.arrived.max(flow.blocked_at), unread: batch.unread, deadline })
     }
 
     /// Whether a message of another stream waits for this one.
@@ -434,6 +465,34 @@ impl Intake {
         }
     }
 
+    /// How many unpacked messages from `id` on have expired and can be refused as one run, and the longest of their deadlines.
+    /// The run ends at one that is not `is_simple`, or whose predecessor on another track is unseen: later ones rely on
+    /// that message to wait for it. `next` gives the first unseen on each track.
+    pub(crate) fn expired_run(
+        &self,
+        (id, now): (MessageId, Instant),
+        next: impl Fn(Track) -> u64,
+        is_simple: impl Fn(&Message, Epoch) -> bool,
+    ) -> (u32, Span) {
+        let (mut end, mut longest) = (id.seq, Span::ZERO);
+        let flow = self.flows.get(&id.stream).filter(|flow| flow.closed <= id.seq);
+        'run: for batch in flow.into_iter().flat_map(|flow| &flow.batches) {
+            let Some(passed) = end.checked_sub(batch.first) else { break };
+            let upper = batch.timeline.at(now).upper;
+            for Item { message, after, .. } in batch.items.iter().skip(passed as usize) {
+                if end - id.seq == u64::from(REJECTED_MAX)
+                    || message.expires() > upper
+                    || after.iter().any(|&(track, seq)| seq >= next(track))
+                    || !is_simple(message, batch.epoch)
+                {
+                    break 'run;
+                }
+                (end, longest) = (end + 1, longest.max(message.deadline));
+            }
+        }
+        ((end - id.seq) as u32, longest)
+    }
+
     /// Counts what was pulled. True each time that a shard has used half of its window.
     pub(crate) fn fills_window(&mut self, stream: StreamKey, bytes: usize) -> bool {
         let (Party::Shard(_), Some(flow)) = (stream.party, self.flows.get_mut(&stream)) else { return false };
@@ -505,6 +564,9 @@ impl Intake {
             None => None,
         };
         let stream = StreamId { from: id.stream.party, to: self.me, track: id.stream.track };
+        if missing.is_some() || flow.missing.is_some() || flow.download.is_some() {
+            flow.blocked_at = net.now();
+        }
         if let Some((track, wanted)) = missing {
             // Packets that merely overtook each other sort themselves out within a tick.
             match &mut flow.missing {
@@ -543,19 +605,32 @@ impl Intake {
 
     /// Asks a sender for messages that seem to have been lost. With none, it still answers with its floor.
     pub(crate) fn ask_for(&self, net: &mut Net, stream: StreamKey, wanted: Range<u64>, send_by: SendBy) {
-        let receipt = Receipt {
+        let receipt = Receipt { wanted: Some(wanted), ..self.empty_receipt(net, stream) };
+        net.send_to(stream.party, send_by, Frame::Receipt(receipt));
+    }
+
+    /// Tells a sender how far it may go.
+    pub(crate) fn grant(&self, net: &mut Net, stream: StreamKey, credit: Credit) {
+        let receipt = Receipt { credit: Some(Box::new(credit)), ..self.empty_receipt(net, stream) };
+        // A shard reads its receipts only at a tick.
+        let lane = if let Party::Shard(_) = stream.party { Lane::Lazy } else { Lane::Prompt };
+        net.send_to(stream.party, net.step.at_once(lane), Frame::Receipt(receipt));
+    }
+
+    fn empty_receipt(&self, net: &Net, stream: StreamKey) -> Receipt {
+        Receipt {
             stream: StreamId { from: stream.party, to: self.me, track: stream.track },
             leader: self.leader,
             stamp: Stamp::of(&self.timeline, net.now()),
             vouched: None,
             runs: Default::default(),
             seen: Seen::default(),
-            wanted: Some(wanted),
-        };
-        net.send_to(stream.party, send_by, Frame::Receipt(receipt));
+            wanted: None,
+            credit: None,
+        }
     }
 
-    /// The same, once it is the turn of a message whose payload must be fetched.
+    /// Like [`pull`](Self::pull), once it is the turn of a message whose payload must be fetched.
     fn pull_large(&mut self, net: &mut Net, id: MessageId, stream: StreamId, now: Moment) -> Option<Arrival> {
         let what = Download::Payload { stream, seq: id.seq };
         let flow = self.flows.get_mut(&id.stream)?;

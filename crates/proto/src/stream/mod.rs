@@ -10,6 +10,7 @@ mod gathering;
 mod intake;
 mod outbound;
 mod outflow;
+mod pace;
 mod post;
 mod receipts;
 mod report_book;
@@ -28,7 +29,7 @@ pub(crate) use crate::wire::{
 
 pub(crate) use self::{
     gathering::Gathering,
-    intake::{Arrival, Intake},
+    intake::{Arrival, Intake, Wait},
     outbound::Outbound,
     outflow::{Flight, OUTCOMES_LEFT_MAX},
     post::{Poster, Posting, check_terms},

@@ -16,7 +16,8 @@ use rustc_hash::FxHashMap;
 
 pub(super) use self::tail::Tail;
 use super::{
-    Epoch, INLINE_BYTES_MAX, Message, Party, Room, Share, Sieve, StreamKey, Track, throttle::Throttle,
+    Epoch, INLINE_BYTES_MAX, Message, Party, Room, Share, Sieve, StreamKey, Track, pace::Pace,
+    throttle::Throttle,
 };
 use crate::{
     Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime,
@@ -160,6 +161,10 @@ pub(super) struct Outflow {
     pub published: u64,
     pub bytes_in_flight: usize,
     pub backed_up: Option<BackedUp>,
+    /// Only a client's, once it has been backed up.
+    pub pace: Option<Box<Pace>>,
+    /// Since when each of a client's steps has sent only a slice of it, and the first number that had not left then.
+    pub sliced: Option<(Instant, u64)>,
     /// It waits for the process's window, and not its own.
     pub is_held: bool,
     /// Each channel's latest message below `indexed`. Entries below `unanswered` mean nothing.
@@ -216,6 +221,8 @@ impl Outflow {
             published: base,
             bytes_in_flight: 0,
             backed_up: None,
+            pace: None,
+            sliced: None,
             is_held: false,
             latest: FxHashMap::default(),
             indexed: base,
@@ -428,7 +435,11 @@ impl Outflow {
 
     /// Whether nothing holds its messages back.
     pub(super) fn is_free(&self, track: Track, from: Party) -> bool {
-        self.throttle.is_none() && self.backed_up.is_none() && !self.is_shut(track, from)
+        self.throttle.is_none()
+            && self.backed_up.is_none()
+            && self.pace.is_none()
+            && self.sliced.is_none()
+            && !self.is_shut(track, from)
     }
 
     /// When the first message was sent that waits for the window to open.
@@ -461,6 +472,30 @@ impl Outflow {
         let Some(BackedUp { since, closed, .. }) = self.backed_up else { return false };
         let (open, done) = (self.end() - self.closed, self.closed - closed);
         self.throttle.is_none() && done > 0 && (now - since) / done as i64 * open as i64 <= deadline * 3 / 4
+    }
+
+    /// Whether a new message would wait for a `window` of bytes, and use most of its time before it is taken.
+    pub(super) fn is_too_long_for(&mut self, now: Instant, window: usize, message: &Message) -> bool {
+        self.pace.take_if(|pace| pace.is_stale(now));
+        let (open, Some(pace)) = (self.next() - self.unanswered, &self.pace) else { return false };
+        open as usize * message.window_bytes() >= window
+            && pace.time_for(open).is_some_and(|takes| takes > message.deadline * 3 / 4)
+    }
+
+    /// A step has sent some of it. `is_cut` says that the rest waits only for the next.
+    pub(super) fn note_slice(&mut self, now: Instant, is_cut: bool) {
+        self.sliced = is_cut.then(|| self.sliced.unwrap_or((now, self.next() - self.unsent())));
+    }
+
+    /// Whether its client's own thread would need a third of this deadline to send what waits.
+    pub(super) fn outruns_thread(&self, now: Instant, deadline: Span) -> bool {
+        let Some((since, first)) = self.sliced else { return false };
+        let left = (self.next() - self.unsent()).saturating_sub(first);
+        left > 0 && (now - since) / left as i64 * self.unsent() as i64 > deadline / 3
+    }
+
+    pub(super) fn has_credit(&self) -> bool {
+        self.throttle.as_ref().is_some_and(|throttle| throttle.has_credit())
     }
 
     /// If a later message is answered first, a receipt is lost or late, and the window must not wait long for it.

@@ -1,6 +1,6 @@
 //! What a shard can still send, for a job to refuse the rest by.
 
-use super::{check_terms, report_book::ReportBook, throttle::Refusers};
+use super::{check_terms, report_book::ReportBook, throttle::Leeway};
 use crate::{
     Address, Letter, Priority, Reason, Span, Terms, UpperTime,
     program::Effect,
@@ -16,8 +16,8 @@ pub(crate) struct SendBudget {
     pub bytes: Option<[usize; 3]>,
     /// And how much time a message needs to get out. Its payload would otherwise be logged only to be refused.
     pub shortest: Option<Span>,
-    /// How many more messages each throttled stream takes for the actors that are refusing.
-    pub streams: Vec<(StreamKey, u64, Refusers)>,
+    /// Those that are throttled.
+    pub streams: Vec<(StreamKey, Leeway)>,
     pub reports: ReportBook,
     pub report_bound: Span,
     pub retry_after: Span,
@@ -76,18 +76,18 @@ impl SendBudget {
             }
         }
         let stream = StreamKey::to_actor(to, letter, terms);
-        let Some((_, room, _)) = self.streams.iter_mut().find(|it| it.0 == stream && it.2.include(to.slot))
-        else {
+        let limits = |it: &&mut (StreamKey, Leeway)| it.0 == stream && it.1.refusers.include(to.slot);
+        let Some((_, Leeway { messages, spare, .. })) = self.streams.iter_mut().find(limits) else {
             return false;
         };
-        if *room > 0 {
-            *room -= 1;
+        if *messages > 0 {
+            *messages -= 1;
             return false;
+        } else if *spare == 0 || tried.contains(&stream) {
+            return true;
         }
-        let has_tried = tried.contains(&stream);
-        if !has_tried {
-            tried.push(stream);
-        }
-        has_tried
+        *spare -= 1;
+        tried.push(stream);
+        false
     }
 }

@@ -111,3 +111,23 @@ fn a_client_spreads_its_reports_and_what_it_has_refused_is_never_delivered() {
         });
     }
 }
+
+#[test]
+fn a_frame_with_messages_that_a_client_has_refused_still_brings_the_others() {
+    Lab::new(1, |_| {}).run(|lab| {
+        let (flooder, target) = (Flooder::new(lab), planner(3, 0));
+        (3..6).for_each(|number| lab.pause(node(number)));
+        // The first keeps the stream from simply moving past those behind it.
+        let mut send = |count, deadline| {
+            let letters = vec![lab.letter(Address::Actor(target), QUIET, 4); count];
+            flooder.send(lab, 0, letters, Together::Independent, terms(Priority::Bulk, deadline))
+        };
+        let (_, _, last) = (send(8_000, 1_000), send(20_000, 700), send(1, 1_000));
+        lab.run_for(ms(650));
+        assert!(flooder.count(lab, |it| matches!(it.outcome, Outcome::Refused(_))) > 1_000);
+        (3..6).for_each(|number| lab.resume(node(number)));
+        lab.run_for(Span::secs(1));
+        let malformed = lab.nodes().map(|it| lab.status(it).unwrap().counters.malformed_envelopes);
+        assert_eq!((malformed.sum::<u64>(), flooder.delivered(lab, last)), (0, 1));
+    });
+}

@@ -1,6 +1,6 @@
-//! The most that a scenario may offer.
+//! Nodes that are offered more than they can deliver.
 
-use tidegate_drill::simulated;
+use tidegate_drill::{report::Report, simulated};
 use tidegate_scenario::Scenario;
 
 #[test]
@@ -27,4 +27,50 @@ deadline = "20ms"
 "#;
     let report = simulated::run(&Scenario::parse("test", text).unwrap(), None).unwrap();
     assert!(report.verdict.traffic["flood"].on_time > 10_000, "{report}");
+}
+
+/// Each zone's client sends its part of `traffic` to the planners of one slow node, and stops its own zone.
+fn on_a_slow_node(zones: u32, traffic: &str) -> Report {
+    let (nodes, carriers) = (zones * 3, zones * 6);
+    let text = format!(
+        "name = 'flood'
+        warmup = '400ms'
+        duration = '500ms'
+        cluster = {{ nodes = {nodes} }}
+        terminal = {{ zones = {zones}, carriers = {carriers}, planners = 300 }}
+        network = {{ delay = '250us' }}
+        processors = {{ cores = 2, shared = false, slowdown = 4 }}
+        traffic = [
+            {{ name = 'flood', kind = 'message', from = 'client', to = 'planner', target_node = 0, {traffic} }},
+            {{ name = 'stop', kind = 'stop', from = 'client', rate = 40, priority = 'safety', deadline = '20ms' }},
+        ]"
+    );
+    simulated::run(&Scenario::parse("test", &text).unwrap(), None).unwrap()
+}
+
+/// The node delivers all of `capacity` messages a second, and four fifths of that when it is offered ten times as many.
+fn expect_its_rate_in_a_flood(zones: u32, priority: &str, bytes: u32, capacity: u64) {
+    for (rate, least) in [(capacity, capacity * 97 / 100), (capacity * 10, capacity * 8 / 10)] {
+        let traffic = format!("priority = '{priority}', bytes = {bytes}, rate = {rate}, deadline = '50ms'");
+        let report = on_a_slow_node(zones, &traffic);
+        let (flood, stops) = (&report.verdict.traffic["flood"], &report.verdict.traffic["stop"]);
+        assert!(flood.on_time * rate / flood.offered >= least, "{report}");
+        assert!(stops.on_time == stops.offered && flood.accepted_then_missed == 0, "{report}");
+    }
+}
+
+#[test]
+fn a_node_that_one_client_floods_keeps_its_rate_and_every_stop() {
+    expect_its_rate_in_a_flood(1, "control", 4_000, 16_000);
+}
+
+#[test]
+fn so_it_does_when_many_clients_flood_it() {
+    expect_its_rate_in_a_flood(6, "control", 4_000, 15_000);
+}
+
+/// Here the excess waits at the sender, for the stream's window.
+#[test]
+fn and_in_a_flood_of_a_lower_priority() {
+    expect_its_rate_in_a_flood(1, "normal", 4_000, 10_000);
 }

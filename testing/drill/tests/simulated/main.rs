@@ -5,6 +5,7 @@ mod drills;
 mod excuses;
 mod flood;
 mod heavy;
+mod leaders;
 mod narrow;
 mod processors;
 mod reports;

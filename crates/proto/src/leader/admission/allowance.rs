@@ -19,6 +19,7 @@ const PILED_UP: Span = Span::millis(50);
 #[derive(Debug, Default)]
 pub(super) struct Allowance {
     left: usize,
+    takes_slice: bool,
     /// Since when every step has left arrivals waiting.
     behind_since: Option<Instant>,
 }
@@ -27,7 +28,12 @@ impl Allowance {
     pub(super) fn begin_step(&mut self, step: Step, backlog: Span) {
         let is_behind =
             self.behind_since.is_some_and(|since| step.now - since >= step.tick * KEEPS_STEP_TICKS);
-        self.left = if backlog > PILED_UP || is_behind { SLICE } else { BATCH_TURNS_MAX };
+        self.takes_slice = backlog > PILED_UP || is_behind;
+        self.left = if self.takes_slice { SLICE } else { BATCH_TURNS_MAX };
+    }
+
+    pub(super) fn keeps_to_batches(&self) -> bool {
+        !self.takes_slice
     }
 
     pub(super) fn left(&self) -> usize {

@@ -27,7 +27,7 @@ use super::{
 use crate::{
     Instant, Moment, Span, UpperTime,
     leader::schedule::{Cost, Schedule},
-    stream::{Inbound, Message, MessageId, Status, StreamKey},
+    stream::{INLINE_BYTES_MAX, Inbound, MESSAGE_OVERHEAD, Message, MessageId, Status, StreamKey},
     wire::IdHash,
 };
 
@@ -97,6 +97,13 @@ impl Plain {
     #[inline]
     pub(in crate::leader) fn has_room_for(&self, message: &Message, memory: usize) -> bool {
         self.waiting().len() < BATCH_TURNS_MAX && self.bytes + message.bytes() <= BYTES_MAX.min(memory)
+    }
+
+    /// Whether some small message would find no room in the next batch.
+    #[inline]
+    pub(in crate::leader) fn is_full(&self) -> bool {
+        self.waiting().len() >= BATCH_TURNS_MAX
+            || self.bytes + INLINE_BYTES_MAX + MESSAGE_OVERHEAD > BYTES_MAX
     }
 
     pub(in crate::leader) fn bytes(&self) -> usize {

@@ -54,6 +54,16 @@ impl Router {
     }
 
     pub(super) fn admit_arrivals(&mut self, cx: &mut Context) {
+        self.admit_streams(cx);
+        if self.admission.credits.end_step(cx.host.net, self.intake.has_ready()) {
+            let (inbox, plain) = (&cx.log.state().inbox, &self.executor.plain);
+            let next = |stream| plain.end_of(stream).unwrap_or_else(|| inbox.end(stream));
+            // A message that a rule raises may be a stop.
+            self.admission.credits.review(cx.host.net, &self.intake, self.rules.raises_any(), next);
+        }
+    }
+
+    fn admit_streams(&mut self, cx: &mut Context) {
         if !self.intake.has_waiting() {
             return self.admission.rest();
         }
@@ -71,6 +81,7 @@ impl Router {
     }
 
     fn admit_stream(&mut self, cx: &mut Context, stream: StreamKey) {
+        self.admission.credits.note_waiting(cx.host.net, stream);
         // Its sender may have given up on a plain message, and then the floor would move the stream past that.
         let mut plain_end = self.executor.plain.end_of(stream);
         if plain_end.take_if(|_| self.intake.floor(stream) > cx.state().inbox.end(stream)).is_some() {
@@ -85,9 +96,46 @@ impl Router {
             if let Some(end) = plain_end {
                 visit.skip_to(end);
             }
+            let wait =
+                visit.next().filter(|_| !stream.track.is_safety()).and_then(|id| self.intake.wait_of(id));
+            if self.admission.credits.limits(stream) {
+                self.refuse_expired(cx, &mut visit);
+            }
             self.admit_messages(cx, &mut visit);
+            if let Some(wait) = wait.filter(|_| visit.has_moved())
+                && self.admission.credits.note(cx.host.net, stream, visit.taken(), wait)
+            {
+                self.intake.put_back(stream);
+            }
             self.admission.end_visit(cx, &mut self.intake, &visit);
             self.route(cx);
+        }
+    }
+
+    /// Refuses what has expired at the head of a flooding stream with one answer. Judging each message would cost as
+    /// much as delivering it, and make those behind it late too.
+    #[cold]
+    fn refuse_expired(&mut self, cx: &mut Context, visit: &mut Visit) {
+        let Some(id @ MessageId { stream, .. }) = visit.next() else { return };
+        let (rules, plain, state) = (&self.rules, &self.executor.plain, cx.state());
+        // A group needs its member's vote, a repeat is owed the first outcome, a rule may give a message other terms,
+        // an alarm is never refused for load, and a sender's new epoch is logged with its first message.
+        let is_simple = |message: &Message, epoch| {
+            message.group.is_none()
+                && message.send_id.is_none()
+                && !rules.has_terms(message.kind)
+                && !(rules.raises_any()
+                    && admission::may_raise_to(cx, rules, message.kind, &message.payload).is_some())
+                && !owed::is_hand_over(id, message)
+                && state.hearing(id, epoch).is_none()
+        };
+        let end_of = |stream| plain.end_of(stream).unwrap_or_else(|| state.inbox.end(stream));
+        let next = |track| end_of(StreamKey { track, ..stream });
+        if let (count @ 1.., deadline) = self.intake.expired_run((id, cx.host.net.now()), next, is_simple) {
+            let count = visit.pass_expired(count);
+            forgetting::extend_horizon(cx, &self.executor, stream, deadline);
+            self.route(cx);
+            self.reject(cx, id, count, None, Reason::Expired, cx.now.upper);
         }
     }
 
@@ -131,6 +179,14 @@ impl Router {
         while let Some(id @ MessageId { stream, .. }) = visit.next()
             && (heard.is_none() || self.is_open_to(cx, stream))
         {
+            // One more would have them all logged, which costs several times as much. The batch's end brings a step.
+            if self.executor.plain.is_full()
+                && self.admission.keeps_to_batches(stream)
+                && !cx.host.is_safety(stream)
+                && self.raised(cx, stream).is_none()
+            {
+                return cx.urgency.hurry();
+            }
             let is_forced = self.raised(cx, stream).is_some() && !self.is_open_by_itself(cx, stream);
             let (inbox, plain) = (&cx.log.state().inbox, &self.executor.plain);
             let end_of = |stream| plain.end_of(stream).unwrap_or_else(|| inbox.end(stream));
@@ -153,6 +209,7 @@ impl Router {
                     self.reject(cx, id, count, Some(&first).filter(|_| count == 1), reason, needed);
                 }
                 Arrival::Packed if self.may_run(cx, stream) => {
+                    visit.note_offered();
                     return self.executor.runner.offer(stream, visit.end());
                 }
                 Arrival::Packed => self.intake.leave_to_admission(stream, id.seq..id.seq + 1),
@@ -336,7 +393,7 @@ impl Router {
 
     pub(super) fn refuse(&mut self, cx: &mut Context, id: MessageId, message: &Message, reason: Reason) {
         if matches!(reason, Reason::Overloaded { .. }) {
-            self.intake.note_refused(id.stream);
+            self.intake.put_back(id.stream);
         }
         let needed = admission::refusal_needed(cx, message);
         self.reject(cx, id, 1, Some(message), reason.clone(), needed);

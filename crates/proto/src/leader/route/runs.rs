@@ -120,7 +120,7 @@ impl Router {
                 self.intake.leave_to_admission(next.stream, first..next.seq + 1);
                 cx.urgency.again();
             } else if first < next.seq && draft.is_full {
-                self.intake.note_refused(next.stream);
+                self.intake.put_back(next.stream);
             }
         }
         self.executor.runner.end_wait();
@@ -321,6 +321,7 @@ impl Router {
         for Stretch { stream, range, bytes, .. } in stretches {
             let share = took * (range.end - range.start) as i64 / turns.len() as i64;
             self.schedule.start_at_once(stream.track.priority(), share);
+            self.admission.credits.note_taken(stream, range.end - range.start);
             admission::note_taken(cx, &mut self.intake, MessageId { stream, seq: range.end }, bytes);
         }
         cx.host.counters.ran_in_runs += turns.len() as u64;

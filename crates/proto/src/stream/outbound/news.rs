@@ -10,7 +10,6 @@ use crate::{
     stream::{
         Epoch, MessageId, Status,
         outflow::{Flight, Told},
-        throttle::Throttle,
     },
 };
 
@@ -37,9 +36,13 @@ impl Outbound {
         let is_forgotten = |flight: &Flight| flight.message.expired() + settle_within <= now.lower;
         let (unanswered, mut refused, mut answered_until) = (flow.unanswered, None, 0);
         let (closed, mut settled, mut refusers) = (flow.closed, false, Vec::new());
+        let mut turned_away = 0;
         for mut run in receipt.runs {
             run.status.convert(theirs, now);
             let range = run.range();
+            if matches!(run.status, Status::Refused(_)) {
+                turned_away += range.end.saturating_sub(range.start.max(unanswered));
+            }
             if matches!(&run.status, Status::Refused(reason) if matches!(**reason, Reason::Overloaded { .. }))
             {
                 flow.spill(range.end, &net.cluster.settings);
@@ -116,6 +119,13 @@ impl Outbound {
             }
         }
         flow.tidy(stream, &mut self.room, now.lower);
+        // What waits for the process's window says nothing of the receiver, and stops never give way.
+        if let Some(backed_up) =
+            flow.backed_up.filter(|_| self.leader.is_none() && !flow.is_held && !stream.track.is_safety())
+        {
+            let taken = (flow.unanswered - unanswered).saturating_sub(turned_away);
+            flow.pace.get_or_insert_default().note(net.now(), backed_up.since, taken);
+        }
         flow.await_outcomes(net.now() + patience_for_outcomes(self.me), flow.closed > closed);
         flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
         if flow.unanswered > unanswered || settled {
@@ -123,27 +133,30 @@ impl Outbound {
         }
         self.chores.note(stream, flow, self.leader.is_none());
         flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
-        let (end, answered) = (flow.next(), flow.unanswered - unanswered);
-        if let Some(throttle) = &mut flow.throttle {
-            throttle.adjust(net.now(), end, answered, refused);
-        } else if refused.is_some() && !stream.track.is_safety() {
-            flow.throttle =
-                Some(Box::new(Throttle::new(net.now(), stream.track.priority(), unanswered..end)));
+        let is_pushed_back = refused.is_some() || receipt.credit.is_some();
+        if is_pushed_back && flow.throttle.is_none() && !stream.track.is_safety() {
+            flow.throttle = Some(Box::default());
             if !self.throttled.contains(&stream) {
                 self.throttled.push(stream);
             }
         }
+        let answered = (unanswered..flow.unanswered, flow.next());
         if let Some(throttle) = &mut flow.throttle {
-            refusers.into_iter().for_each(|slot| throttle.refusers.add(slot));
+            throttle.adjust((net.now(), stream.track.priority()), answered, refused, refusers);
+            receipt.credit.into_iter().for_each(|credit| throttle.set_credit(net.now(), *credit));
         }
         // A shard's messages that only wait for the tick should wake nobody. Clients are few.
         let is_wanted = flow.backed_up.is_some() || self.leader.is_none();
+        let has_credit = flow.has_credit();
         if is_wanted && flow.sent < flow.published && flow.unanswered > unanswered {
             self.list(net.step, stream, net.step.at_once(Lane::Prompt));
         }
         if let Some(wanted) = receipt.wanted {
             self.spill(stream, wanted.end, &net.cluster.settings);
-            self.echoes.note_loss();
+            // A flooded receiver's own queues put frames out of order, and echoes would add to those.
+            if !has_credit {
+                self.echoes.note_loss();
+            }
             net.retransmissions += 1;
             self.submit(net, stream, wanted, net.step.at_once(Lane::Prompt), Path::Leader, Vec::new());
         }

@@ -136,23 +136,26 @@ impl Outflow {
         tail.unsent
     }
 
-    /// The frames of its tail that have not left, each with its first number. `resend_at` is asked for each.
+    /// The first `most` frames of its tail that have not left, each with its first number. `resend_at` is asked for each.
     pub(in crate::stream) fn take_unsent(
         &mut self,
+        most: usize,
         resend_at: impl Fn(UpperTime) -> Instant,
     ) -> Vec<(u64, Packed, Summary)> {
         let next = self.next();
         let Some(tail) = self.tail.as_mut().filter(|tail| tail.unsent > 0) else { return Vec::new() };
         tail.close_frame();
         tail.is_indexed = false;
-        let mut first = next - std::mem::take(&mut tail.unsent);
-        let sent = std::mem::replace(&mut tail.sent, tail.frames.len());
+        let mut first = next - tail.unsent;
+        let leaving = tail.sent..tail.frames.len().min(tail.sent.saturating_add(most));
+        tail.sent = leaving.end;
         let leave = |frame: &mut TailFrame| {
             frame.resend_at = resend_at(frame.summary.wanted_by);
             first += frame.left as u64;
+            tail.unsent -= frame.left as u64;
             (first - frame.left as u64, frame.packed.clone(), frame.summary)
         };
-        tail.frames.range_mut(sent..).map(leave).collect()
+        tail.frames.range_mut(leaving).map(leave).collect()
     }
 
     /// Settles its tail's messages below `end`, as far as they have left and expire after then. They must be its first.

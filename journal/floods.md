@@ -1,0 +1,67 @@
+# Credit for streams that flood a leader
+
+## The problem
+
+A leader takes arrivals in order, and reading one costs a good part of delivering it. So past its capacity every message waited until it was too late ([overload-12](bugs/overload-12.md)). Offered 1.5 million plain messages a second, three nodes of 0.7.0 on eight cores delivered 223 on time. The target: at ten times its capacity a node delivers 80% of that capacity on time, and every stop.
+
+## Method
+
+Simulated unless it says otherwise. Clients send messages of 1,000 bytes and 50 ms to 300 planners on one node, beside 40 stops a second. Each process has two cores and a slowdown of 4. Runs last 2 s after 0.5 s of warm-up, and each figure is one seed. Figures are messages on time a second.
+
+## Refusing at the receiver was not enough
+
+| a leader that is behind refuses | result |
+|---|---|
+| every frame that has used half of its time | 975,000 of those 1.5 million on real processes. It refused bursts, and the queue after a stall |
+| only as many as its measured pace cannot get through | Bursts of 3,000 fell from 57%, 75% and 65% on time to 42%, 58% and 62% |
+| the same, once it has been behind for a whole deadline | 14,000 of a capacity of 30,000 at twice that, and **none at ten times** |
+
+At ten times, reading alone takes more than the node has. The guess was that the sender should slow down on `expired`. That word comes a deadline and a commit late, through the same flooded socket, and a slow network says it too. The sender's throttle also lapsed 50 ms after the last refusal, and then let the whole flood through again.
+
+## The design
+
+| option | why, or why not |
+|---|---|
+| The sender goes by its answers' delay | It cannot tell the receiver's queue from [noise](noise.md), and batching alone can take half of a deadline. |
+| The receiver grants a rate | It needs the capacity, which a stall spoils, and it goes on sending into a node that has stopped. |
+| One window for all streams | It is fair at once, but streams differ in size, deadline and distance. |
+| **A window for each stream, kept by the receiver** | The receiver alone knows that the wait is its own. Credit is a number in the stream, so a lost grant is mended by the next, and it waits for no commit. |
+
+Only the last was built. The window follows the wait from socket to admission toward a third of the deadline.
+
+## What each step gained
+
+Each row adds to those above. The node of 0.8.0's first candidate carried 25,000 to 30,000.
+
+| | 60,000 offered | ten times | the same from 8 clients | stops at ten times |
+|---|---|---|---|---|
+| before | 119 | 0 | 0 | 3 of 28 |
+| credit alone | 12,741 | 10,567 | 208 | 57 of 64 |
+| arrivals wait for room in the plain batch, and expired runs get one answer | 59,365 | 45,055 | 1,706 | 63 of 64 |
+| frames count when they are read, a client sends 128 KiB in a step, and repeats under credit are one message | 60,000 | 67,903 | 57,738 | 64 of 64 |
+
+- **Credit alone was a disappointment, and the cause was a second cliff.** A plain batch holds 128 KiB, but a step took up to 256 messages. One more than fitted had them all logged and replicated, at three times the cost. So any backlog lowered the capacity to 11,000. Waiting for the next batch more than doubled the capacity itself, to 69,000. From then on ten times is 600,000.
+- **With many clients nothing was ever taken,** since all had expired in the socket. So no wait was seen, and each stream's credit moved on as its sender gave messages up. Repeats to all three replicas took nearly half of the node's reading, by estimate.
+- **Late stops were the client's own.** One step sealed a whole window, which took 12 to 34 ms. Slices then let the queue form in the client, whose messages left stale, so that the node saw no queue: a flood that began in mid-run gave 49,135. The client now refuses what its own thread would need a third of the deadline to send, which made that 65,722.
+- **A flooded leader stepped down,** because its followers' answers lay behind the flood. Its successor had given no credit, and was flooded in turn. A leader now allows for how far behind it is with reading, and a sender keeps its window across a takeover.
+
+## Normal and bulk
+
+Their windows of 1 MiB and 512 KiB keep the queue at the sender, so credit seldom begins. They collapsed for two other reasons.
+
+| at ten times or more | normal | bulk |
+|---|---|---|
+| what the window allows | about 45,000 | 24,000 |
+| with all of the above but the last row | 16,428 | 0 |
+| with that row, and a thread that never rests for a backlog of arrivals no longer refuses that priority | 46,170 | 0 |
+| the client refuses by the receiver's pace, while backed up | 14,996 | 11,006 |
+| and keeps that pace for a second | 23,077 | 11,436 |
+| and does not wait for ticks meanwhile | 40,013 | 23,558 |
+
+The sender used to refuse once the first waiting message was a quarter of a deadline old. By then ten times the capacity has queued two and a half deadlines of work. It also counted messages that it had given up as progress. Refusing by pace first made normal worse: with no backlog left, nothing was sent on a receipt, and the window went round once in four ticks.
+
+## Wrong turns
+
+- Messages that waited for a lost frame or a payload counted as a queue. At 10% loss that limited an idle stream, and barred lower priorities for seconds.
+- A window shrank to nothing while the first backlog drained, although none of that had been sent under credit.
+- A node dropped a client's whole frame if it held the stand-in for a message that the client had refused unsent, because that named no sender. Floods showed it as pauses of 100 ms.
