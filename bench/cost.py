@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Counts what the protocol spends on one message, in the simulator under callgrind. Noise cannot touch the counts.
 
-    cargo build --release -p tidegate-drill --example cost
+    cargo build --profile checks -p tidegate-drill --example cost
     bench/cost.py peak
     bench/cost.py plain --top 40 --by misses
 
@@ -124,7 +124,7 @@ def charge_to_protocol(functions: dict[str, Function]) -> dict[str, Costs]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("workload", choices=WORKLOADS)
-    parser.add_argument("--program", type=Path, default=ROOT / "target/release/examples/cost")
+    parser.add_argument("--program", type=Path, default=ROOT / "target/checks/examples/cost")
     parser.add_argument("--top", type=int, default=0, help="also list this many functions")
     parser.add_argument("--by", choices=COLUMNS, default="instructions")
     parser.add_argument("--keep", type=Path, help="leave callgrind's profile here")

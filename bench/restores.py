@@ -38,7 +38,7 @@ def cluster_file(options: argparse.Namespace) -> str:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--binary", type=Path, default=Path("target/release/turns-lab"))
+    parser.add_argument("--binary", type=Path, default=Path("target/checks/turns-lab"))
     parser.add_argument("--data", type=Path, default=Path("/var/tmp"), help="where all files go")
     parser.add_argument("--nodes", type=int, default=6)
     parser.add_argument("--actors", type=int, default=600)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Runs the scripts that bugs.toml lists. Start it as root, from the root of a checkout with a release build.
+"""Runs the scripts that bugs.toml lists. Start it as root in the checkout, after `testing/bugs/build turns`.
 
   run                 every one
   run drills drill-6  those of one folder, and one bug
@@ -164,7 +164,7 @@ def main():
         if not wanted or wanted & {*bug["names"], command.split("/")[0]}
     ]
     chosen = [it for it in chosen if not (flags and it[1].startswith("drills/"))]  # No control.
-    if not (chosen or ONLY_OPEN or ONLY_CI) or not Path("target/release/tidegate").exists():
+    if not (chosen or ONLY_OPEN or ONLY_CI) or not Path("target/checks/tidegate").exists():
         sys.exit(__doc__)
     folders = {}
     for name, command in chosen:

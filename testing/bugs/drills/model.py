@@ -4,6 +4,8 @@
 import subprocess
 import sys
 
-if subprocess.run(["cargo", "build", "--quiet", "--release", "-p", "tidegate-model"], check=False).returncode:
+if subprocess.run(
+    ["cargo", "build", "--quiet", "--profile=checks", "-p", "tidegate-model"], check=False
+).returncode:
     sys.exit(2)
-sys.exit(subprocess.run(["target/release/tidegate-model", *sys.argv[1:]], check=False).returncode)
+sys.exit(subprocess.run(["target/checks/tidegate-model", *sys.argv[1:]], check=False).returncode)

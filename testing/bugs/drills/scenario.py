@@ -22,7 +22,7 @@ options, rest = parser.parse_known_args()
 def shows(seed):
     with tempfile.TemporaryDirectory() as folder:
         path = Path(folder, "report.json")
-        command = ["target/release/tidegate", "drill", options.file, "--json", path, *seed, *rest]
+        command = ["target/checks/tidegate", "drill", options.file, "--json", path, *seed, *rest]
         code = subprocess.run(command, check=False).returncode
         if not path.exists():
             sys.exit(2)

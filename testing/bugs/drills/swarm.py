@@ -4,6 +4,8 @@
 import subprocess
 import sys
 
-if subprocess.run(["cargo", "build", "--quiet", "--release", "--example", "swarm"], check=False).returncode:
+if subprocess.run(
+    ["cargo", "build", "--quiet", "--profile=checks", "--example", "swarm"], check=False
+).returncode:
     sys.exit(2)
-sys.exit(subprocess.run(["target/release/examples/swarm", *sys.argv[1:]], check=False).returncode)
+sys.exit(subprocess.run(["target/checks/examples/swarm", *sys.argv[1:]], check=False).returncode)

@@ -14,7 +14,7 @@ from collections import Counter, defaultdict
 sys.path.insert(0, "testing/bugs/turns")
 from rig import *
 
-FOLDER, RELEASE = os.path.dirname(os.path.abspath(__file__)), os.path.abspath("target/release")
+FOLDER, BUILT = os.path.dirname(os.path.abspath(__file__)), os.path.abspath("target/checks")
 RIGS = [f"rig/{n}" for n in range(3)]
 ENDPOINTS = ["gate", "motor/0", "motor/2"]
 ENTRIES = rigs(2, 'node = "n0"') + rigs(1, 'node = "n3"') + MOTORS
@@ -35,7 +35,7 @@ class Machine(Gateway):
             return
         args = [sys.executable, FOLDER + "/gateway.py", how, endpoint, key, str(seed)]
         self.proc = subprocess.Popen(
-            [*args, RELEASE + "/libtidegate_c.so"],
+            [*args, BUILT + "/libtidegate_c.so"],
             cwd=c.dir,
             env=dict(os.environ, PYTHONPATH=c.dir + "/python"),
             text=True,
@@ -55,7 +55,7 @@ class Load:
     def __init__(self, seed):
         self.rng, self.c = random.Random(seed), Cluster(ENTRIES, RULES, "aaabbbab"[: len(NODES)]).attend()
         shutil.copytree("python/src/tidegate", self.c.dir + "/python/tidegate")
-        os.symlink(RELEASE + "/lib_native.so", self.c.dir + "/python/tidegate/_native.so")
+        os.symlink(BUILT + "/lib_native.so", self.c.dir + "/python/tidegate/_native.so")
         self.keys = {it: self.c.key(f"g{n}", "--endpoint", it) for n, it in enumerate(ENDPOINTS)}
         self.gateways = {it: [] for it in ENDPOINTS}
         for endpoint in ENDPOINTS:
@@ -263,5 +263,7 @@ def test():
 
 
 if "TURNS_RIG_INSIDE" not in os.environ:
-    sh("cargo build -q --release -p tidegate-c -p tidegate-python --features tidegate-python/extension")
+    sh(
+        "cargo build -q --profile checks -p tidegate-c -p tidegate-python --features tidegate-python/extension"
+    )
 main(test, "commands")

@@ -129,7 +129,7 @@ def main():
     parser.add_argument("--seed", type=int, default=0, help="of the faults")
     parser.add_argument("--only", choices=LISTS, action="append", help="one of the lists")
     parser.add_argument("--timed", action="store_true")
-    parser.add_argument("--no-build", action="store_true", help="use the programs in target/release")
+    parser.add_argument("--no-build", action="store_true", help="use the programs in target/checks")
     parser.add_argument(
         "--upgrade-from",
         help="a directory with the programs, as `build-0.7.0` prints it, on which the second rounds begin",
@@ -139,7 +139,7 @@ def main():
     for lab in "record", "ledgers", "machines":
         if not args.no_build:
             subprocess.run([HERE.parent / "build", lab], check=True, stdout=subprocess.DEVNULL)
-        shutil.copy(f"target/release/{lab}-lab", logs)  # A later build must not change it.
+        shutil.copy(f"target/checks/{lab}-lab", logs)  # A later build must not change it.
     with ThreadPoolExecutor(len(LISTS)) as pool:
         verdicts = [
             it for each in pool.map(lambda name: rounds(name, args, logs), args.only or LISTS) for it in each

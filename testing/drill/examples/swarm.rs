@@ -1,4 +1,4 @@
-//! Searches simulated seeds for a broken promise: `cargo run --release --example swarm -- 0 10000`.
+//! Searches simulated seeds for a broken promise: `cargo run --profile checks --example swarm -- 0 10000`.
 //! With one number it runs that seed alone, and prints its records, scenario, faults and report.
 //! Seeds from 2000000000 are random workloads with no fault, which judge admission.
 //! With `--gateways` it searches only the seeds whose terminals have gateways.

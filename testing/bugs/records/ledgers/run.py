@@ -23,7 +23,7 @@ def main(make=Faults, judge=check.main):
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("profile", choices=PROFILES)
     parser.add_argument("--faults", default="kill,term,pause,stutter,cut,mute,deaf,link,loss,two,reboot,wipe")
-    parser.add_argument("--lab", default="target/release/ledgers-lab")
+    parser.add_argument("--lab", default="target/checks/ledgers-lab")
     parser.add_argument("--upgrade-from", help="the lab of 0.7.0, which runs for the first ten faults")
     parser.add_argument("--set", action="append", default=[])
     parser.add_argument("--readers", action="store_true", help="every turn publishes a record")
