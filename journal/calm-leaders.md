@@ -19,3 +19,17 @@ That is one takeover for each of those shards, and one more for each hand-over. 
 A node has stalled if its tick is 4 ms late, or all envelopes since the last tick were, from two or more nodes. The existing measure of delay asks only that two peers agree, and several noisy peers would make a calm node look noisy.
 
 The order in which followers bid is unchanged. If stalling put a follower last, both would be last where all hosts stall, and every takeover 5 ms slower.
+
+## Results
+
+Simulated. "Before" is 0.8.0's first candidate. "After" has [the work on noise](noise.md) too, except in the last row, which has this change alone.
+
+| | seeds | takeovers + hand-overs before | after | stops not confirmed in time, before; after |
+|---|---|---|---|---|
+| `noisy-hosts` | 101 to 105 | 55, 56, 55, 56, 53 | 7, 6, 8, 10, 8 | 25; 4 of 1,005 |
+| two of 20 hosts pause for 300 ms every 2.9 s, for 30 s | 21 | 44 | 12 | 0; 0 of 316 |
+| four pause for 8% to 27% of the time, and all for 1.6% | 21, 22 | 103, 93 | 57, 57 | 30; 24 of 590 |
+| all pause alike, for 2.4% of the time | 21, 22 | 135, 109 | 88, 80 | 24; 15 of 590 |
+| `noisy-hosts` with a tenth of its messages | 11, 12 | 56, 56 | 8, 8 | 5; 2 of 376 |
+
+**Where every host stalls, most takeovers remain.** Each meets a stop or a silence during its leader's pause, and only a later takeover would avoid it. Every shard also goes home once after its first loss, which is most of the hand-overs in 30 s. A next step would be for the leader to name the calmer follower as first in line.

@@ -63,5 +63,6 @@ The sender used to refuse once the first waiting message was a quarter of a dead
 ## Wrong turns
 
 - Messages that waited for a lost frame or a payload counted as a queue. At 10% loss that limited an idle stream, and barred lower priorities for seconds.
+- A leader that was behind before and after a stall counted the stall as its queue. With hosts that freeze for 17 to 60 ms, that refused 2% of bulk at a hundredth of the capacity. A step now counts for at most half a tick, and credit needs 256 KiB to have come.
 - A window shrank to nothing while the first backlog drained, although none of that had been sent under credit.
 - A node dropped a client's whole frame if it held the stand-in for a message that the client had refused unsent, because that named no sender. Floods showed it as pauses of 100 ms.

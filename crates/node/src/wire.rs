@@ -63,6 +63,8 @@ struct Port {
     siding_may_have_more: bool,
     /// Its slice ended before all was read.
     is_behind: bool,
+    /// Its last turn to be read was left out.
+    was_passed_over: bool,
 }
 
 pub(crate) struct Wire {
@@ -87,6 +89,8 @@ pub(crate) struct Wire {
     /// Its last wait ended with something to read.
     pub(crate) was_roused: bool,
     safety_read: Instant,
+    /// This cycle has read a stop, or a word about one.
+    has_stop: bool,
 
     /// How long it has slept, and since when.
     rest: (Span, Instant),
@@ -105,9 +109,13 @@ impl Wire {
             return Err(Error::Addresses { nodes, addresses });
         }
         let port = |lane| match Socket::bind(address_of(lane)) {
-            Ok(socket) => {
-                Ok(Port { socket, may_have_more: true, siding_may_have_more: false, is_behind: false })
-            }
+            Ok(socket) => Ok(Port {
+                socket,
+                may_have_more: true,
+                siding_may_have_more: false,
+                is_behind: false,
+                was_passed_over: false,
+            }),
             Err(cause) => Err(Error::Listen { address: address_of(lane), cause: Arc::new(cause) }),
         };
         let mut ports = [port(Lane::Safety)?, port(Lane::Prompt)?, port(Lane::Lazy)?];
@@ -146,6 +154,7 @@ impl Wire {
             woke: host_now(),
             was_roused: false,
             safety_read: host_now(),
+            has_stop: false,
 
             rest: (Span::ZERO, host_now()),
             counters: IoCounters::default(),
@@ -187,6 +196,7 @@ impl Wire {
     }
 
     pub(crate) fn read_urgent(&mut self, mut handle: impl FnMut(Instant, Span, Received)) {
+        self.has_stop = false;
         self.safety_read = self.read_lane(Lane::Safety, &mut handle);
         self.read_after_safety(Lane::Prompt, &mut handle);
     }
@@ -202,7 +212,10 @@ impl Wire {
     }
 
     fn read_after_safety(&mut self, lane: Lane, handle: &mut impl FnMut(Instant, Span, Received)) {
-        if self.read_lane(lane, handle) - self.safety_read > SAFETY_RECHECK {
+        // A stop would wait for a whole slice of a flood, and for its admission. Every other cycle still reads one.
+        let port = &mut self.ports[lane as usize];
+        port.was_passed_over = self.has_stop && port.is_behind && !port.was_passed_over;
+        if !port.was_passed_over && self.read_lane(lane, handle) - self.safety_read > SAFETY_RECHECK {
             self.ports[Lane::Safety as usize].may_have_more = true;
             self.safety_read = self.read_lane(Lane::Safety, handle);
         }
@@ -226,6 +239,7 @@ impl Wire {
                 }
                 if is_new && is_stop {
                     self.boost.extend();
+                    self.has_stop = true;
                 }
             }
             handle(now, unread, received);

@@ -103,6 +103,25 @@ fn safety_is_read_first_and_a_flood_is_read_in_slices() {
 }
 
 #[test]
+fn a_cycle_with_a_stop_leaves_a_flood_unread_but_never_twice_running() {
+    let mut pair = Pair::new(1500, Span::millis(5));
+    (0..100).for_each(|_| pair.send(Lane::Lazy, b"bulk"));
+    let reads_bulk = [false, true, true, true].map(|has_stop| {
+        if has_stop {
+            pair.send(Lane::Safety, &[1; 200]);
+        }
+        pair.receiver.wait(Instant::LONG_AGO);
+        let mut has_bulk = false;
+        pair.receiver.read(|_, _, received| {
+            LocalClock(None).spend(READ_SLICE / 4);
+            has_bulk |= received.envelope.is_some_and(|(_, bytes)| *bytes == *b"bulk");
+        });
+        has_bulk
+    });
+    assert_eq!(reads_bulk, [true, false, true, false]);
+}
+
+#[test]
 fn lazy_traffic_wakes_only_a_thread_that_would_sleep_longer_than_two_ticks() {
     let tick = Span::millis(50);
     let mut pair = Pair::new(1500, tick);

@@ -87,6 +87,11 @@ pub(crate) struct IoThread {
     outputs: Vec<Output>,
     errands: Vec<Job>,
     errands_took: Span,
+    /// The last of those was a stop's.
+    has_run_stop: bool,
+    /// By lane: its last slice ended before all was read, and its last turn to be read was left out.
+    is_behind: [bool; 3],
+    was_passed_over: [bool; 3],
     /// Of all the process's threads.
     pub(crate) processor_time: Span,
 }
@@ -263,6 +268,7 @@ impl World {
                 return Span::ZERO;
             }
             let job = io.errands.remove(at);
+            io.has_run_stop = job.lane() == Lane::Safety;
             let takes = self.charge_job(index, job, 1.0);
             let io = &mut self.process(index).io;
             (io.errands_took, io.is_wanted) = (io.errands_took + takes, true);
@@ -271,8 +277,16 @@ impl World {
         (io.errands_took, io.is_wanted) = (Span::ZERO, false);
         let mut takes = cost::STEP + if io.left.1 { cost::WAKE_UP } else { Span::ZERO };
         self.tell_of_sleep(index);
-        for lane in [Lane::Safety, Lane::Prompt, Lane::Lazy] {
-            takes += self.read_lane(index, lane);
+        let stops_take = self.read_lane(index, Lane::Safety, false);
+        takes += stops_take;
+        // The real shell reads nothing between a stop's job and the step that logs it.
+        let has_run_stop = std::mem::take(&mut self.process(index).io.has_run_stop);
+        for lane in [Lane::Prompt, Lane::Lazy] {
+            let IoThread { is_behind, was_passed_over, .. } = &mut self.process(index).io;
+            let gives_way = has_run_stop || stops_take > Span::ZERO && !was_passed_over[lane as usize];
+            was_passed_over[lane as usize] = gives_way && is_behind[lane as usize];
+            let is_passed_over = was_passed_over[lane as usize];
+            takes += self.read_lane(index, lane, is_passed_over);
         }
         let driver_wake = self.advance(index);
         let process = self.process(index);
@@ -340,7 +354,7 @@ impl World {
     }
 
     /// Takes a lane's notices, and as many packets as fit a slice. Gives what that costs.
-    fn read_lane(&mut self, index: usize, lane: Lane) -> Span {
+    fn read_lane(&mut self, index: usize, lane: Lane, is_passed_over: bool) -> Span {
         let (time, tick) = (self.now, self.cluster().settings.tick);
         let slice = Span((READ_SLICE.0 as f64 / self.processors().slowdown) as i64);
         let process = self.process(index);
@@ -350,14 +364,15 @@ impl World {
             || !matches!(&process.core, Core::Node(node) if !node.lacks_lazy_traffic());
         let mut takes = Span::ZERO;
         let inputs = process.inbox.take(lane, |input| match input {
-            Input::Packet(_) if !reads || takes > slice => false,
+            Input::Packet(_) if !reads || is_passed_over || takes > slice => false,
             Input::Packet(packet) => {
                 takes += cost::packet(datagrams(packet.bytes()), packet.bytes());
                 true
             }
             _ => true,
         });
-        if reads && !process.inbox.lanes[lane as usize].is_empty() {
+        process.io.is_behind[lane as usize] = reads && !process.inbox.lanes[lane as usize].is_empty();
+        if process.io.is_behind[lane as usize] {
             process.io.is_wanted = true;
             process.inbox.lazy_since = process.inbox.lazy_since.min(time - tick);
         }

@@ -74,3 +74,21 @@ fn so_it_does_when_many_clients_flood_it() {
 fn and_in_a_flood_of_a_lower_priority() {
     expect_its_rate_in_a_flood(1, "normal", 4_000, 10_000);
 }
+
+#[test]
+fn what_queues_during_a_stall_is_no_flood() {
+    let text = "name = 'stalls'
+        duration = '3s'
+        cluster = { nodes = 6 }
+        terminal = { zones = 1, carriers = 36, planners = 60 }
+        network = { delay = '1ms', jitter = '2ms' }
+        processors = { cores = 2, shared = false }
+        traffic = [
+            { name = 'near', kind = 'message', from = 'carrier', to = 'planner', rate = 3000, priority = 'control', deadline = '50ms' },
+            { name = 'bulk', kind = 'message', from = 'planner', to = 'planner', rate = 3000, priority = 'bulk', deadline = '2s' },
+        ]
+        fault = [{ at = '10ms', do = 'pause', nodes = 'random:1', lasts = '25ms', every = '73ms' }]";
+    let report = simulated::run(&Scenario::parse("test", text).unwrap(), None).unwrap();
+    let bulk = &report.verdict.traffic["bulk"];
+    assert_eq!(bulk.on_time, bulk.offered, "{report}");
+}

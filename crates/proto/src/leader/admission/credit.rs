@@ -28,12 +28,16 @@ const WAITS_ONE_IN: i64 = 3;
 /// What lies unread holds up every other stream and the followers' answers, so it should do so for only this many
 /// half ticks. Lazy traffic does for a tick in any case.
 const UNREAD_HALF_TICKS: i64 = 3;
+/// A leader that is behind with less than this has only stalled.
+const FLOOD_BYTES_MIN: usize = 256 << 10;
 /// The part of a window's error that is mended in the time that the change takes to show. More would make it swing.
 const GAIN: f64 = 0.5;
 /// Windows gain this many messages in that time, so that those which share one queue become equal.
 const EVENING: f64 = 0.5;
 /// A window of under one message gets one now and then, and at least once in about ten ticks.
 const WINDOW_MIN: f64 = 0.1;
+/// A modest stream may have had none taken while its pace was measured.
+const FIRST_WINDOW_MIN: f64 = 8.0;
 /// A window grows only up to this many times what is being used, or to that many messages.
 const UNUSED_MAX: f64 = 4.0;
 const UNUSED_MESSAGES: f64 = 32.0;
@@ -48,8 +52,10 @@ const CALM_FOR: Span = Span::millis(500);
 
 #[derive(Debug)]
 pub(in crate::leader) struct Credits {
-    /// Since when every step that took messages has found some that the step before had left.
-    behind_since: Instant,
+    /// For how long every step that took messages has found some that the step before had left, and the bytes that
+    /// have been read meanwhile.
+    behind: Span,
+    bytes: usize,
     /// When the last such step began, and the earliest arrival among what the present one has taken.
     stepped_at: Instant,
     oldest: Instant,
@@ -88,7 +94,8 @@ struct Account {
 impl Default for Credits {
     fn default() -> Self {
         Self {
-            behind_since: Instant::NEVER,
+            behind: Span::ZERO,
+            bytes: 0,
             stepped_at: Instant::LONG_AGO,
             oldest: Instant::NEVER,
             is_backed_up: false,
@@ -108,10 +115,10 @@ impl Credits {
         let (now, tick) = (net.now(), net.step.tick);
         self.oldest = self.oldest.min(wait.arrived);
         self.note_taken(stream, count);
-        if self.accounts.is_empty() && self.behind_since == Instant::NEVER {
+        if self.bytes < FLOOD_BYTES_MIN && !self.accounts.contains_key(&stream) {
             return false;
         }
-        let (waited, behind) = (now - wait.arrived, now - self.behind_since.min(now));
+        let (waited, behind) = (now - wait.arrived, self.behind);
         let (mut queued, mut target) = (waited.min(behind), (wait.deadline / WAITS_ONE_IN).max(tick / 4));
         let (unread, unread_max) = (wait.unread.min(behind), tick * UNREAD_HALF_TICKS / 2);
         if unread > tick && ratio(unread, unread_max) > ratio(queued, target) {
@@ -140,6 +147,9 @@ impl Credits {
     #[inline]
     pub(in crate::leader) fn note_frame(&mut self, net: &Net, submit: &Submit) {
         let (stream, unread) = (submit.stream.at_receiver(), net.unread);
+        if self.behind > Span::ZERO {
+            self.bytes = self.bytes.saturating_add(submit.bulk_bytes());
+        }
         let packed = || Some(submit.packed.as_ref()?.records().next()?.deadline);
         if unread > net.step.tick
             && !stream.track.is_safety()
@@ -162,11 +172,13 @@ impl Credits {
         if self.oldest != Instant::NEVER {
             let is_behind =
                 std::mem::replace(&mut self.oldest, Instant::NEVER) <= self.stepped_at || self.is_backed_up;
-            self.behind_since =
-                if is_behind { self.behind_since.min(self.stepped_at) } else { Instant::NEVER };
+            // A longer step was a stall.
+            let took = (now - self.stepped_at).min(net.step.tick / 2);
+            (self.behind, self.bytes) =
+                if is_behind { (self.behind + took, self.bytes) } else { (Span::ZERO, 0) };
             (self.stepped_at, self.is_backed_up) = (now, true);
             if let (1.., priority) = std::mem::replace(&mut self.heaviest, (0, Priority::Safety))
-                && self.behind_since <= now - net.step.tick / 2
+                && self.behind >= net.step.tick / 2
             {
                 net.load.observe_backlog(priority);
             }
@@ -265,7 +277,7 @@ impl Account {
         let Some(window) = &mut self.window else {
             // A wait that falls is the rest of a stall, which ends by itself.
             if self.queued > self.target && self.waited >= waited_then {
-                (self.window, self.limited_at) = (Some(used.max(1.0)), now);
+                (self.window, self.limited_at) = (Some(used.max(FIRST_WINDOW_MIN)), now);
             }
             return self.is_pressed();
         };
