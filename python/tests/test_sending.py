@@ -116,6 +116,16 @@ def test_failures_name_their_reason(client: Client, site: Site) -> None:
         assert planner.send("crane/0", "stop", None, SAFETY).outcome().reason == "forbidden"
 
 
+def test_a_repeat_of_a_question_gets_the_first_answer(client: Client) -> None:
+    def container(id: str) -> object:
+        return client.ask("carrier/0", "where", None, PATIENT, id=id).message["container"]
+
+    assert client.send("carrier/0", "bring", bring("A"), PATIENT).settled().delivered
+    assert container("first") == "A"
+    assert client.send("carrier/0", "bring", bring("B"), PATIENT).settled().delivered
+    assert [container("first"), container("second")] == ["A", "B"]
+
+
 def test_a_question_that_fails_raises(client: Client) -> None:
     with pytest.raises(tidegate.NotDelivered) as failure:
         client.ask("crane/0", "fly", None, PATIENT)
