@@ -105,7 +105,7 @@ failed in all three profiles with seed 2, where `buttons --pairing sender` had 6
 
 ## After the last fixes
 
-The same check ran again on the code of 1845dac1, with deputies and relays: `soak.py --minutes 9 --seed 0`, with upgrades from 0.7.0. All 22 rounds were judged, and none had a wrong answer. One round of the witness, which had restores and power cuts, had three late reports to actors, of up to 2.3 s. They were not traced. The witness subtracts only `held`, which no longer has the wait under an earlier leader, so that may be the cause.
+The same check ran again on the code of 1845dac1, with deputies and relays: `soak.py --minutes 9 --seed 0`, with upgrades from 0.7.0. All 22 rounds were judged, and none had a wrong answer. One round of the witness, which had restores and power cuts, had three late reports to actors, of up to 2.3 s. The witness subtracted only `held`, which no longer has the wait under an earlier leader. It now subtracts `before_takeover` too, and the two together are 0.7.0's `held`. That round's record is gone, so the cause is likely and not proven. In a new round of restores and power cuts, 16 of 56,023 reports had waited 0.15 to 12.5 s under an earlier leader. Judged the old way, one more of them was late. That round also had 15 late reports and a miss while threads waited for a core.
 
 The three swarms of the rules for stops, restarts and buttons each passed 1,000 more fresh seeds on that code, 900,000 to 900,999.
 
@@ -117,4 +117,4 @@ The scripts of 0.6.0's gravest bugs ran unchanged on b4cb4575, and 49 of 59 pass
 | earlier-4 | shows a bug | Its stop is delivered, but [half a second late](bugs/slow-button-2.md), which `send` now says. |
 | admitted-6, admitted-24, history-3 | could not run | No machine drove. Each restarts a shard and gives no order, which is the likely cause. They need porting. |
 | gateways-1 | could not run | Its undeclared stop became "go safe" while the gateway was cut off, so the script never saw it. It needs porting. |
-| admitted-22 | could not run | Its cluster never became healthy. That was not traced. |
+| admitted-22 | could not run | It starts empty nodes under a cluster key of 0.3.0, and those wait for `go-on-without`, as the manual says. A copy passed, with and without `--control`, after two changes: it gives that order first, and it sends the resume by one `send`, since the button's key file is now refused outright. |

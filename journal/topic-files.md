@@ -34,6 +34,21 @@ A gap's place then lacks the time of its last record, by which a place is checke
 
 The cluster file has the default, and a program can name others. A table of topics in the cluster file would be better for operators. It needs a list in each version of the layout, and in all that compares and rewrites those, and is not built.
 
+## Results
+
+`bench/jobs.py` with a release build: three nodes, the feed and the reader on four cores and one ext4 disk, at a load average of about 180 on 32 cores. One run each. In every run each job had exactly one record in the reader's file.
+
+| Run | Jobs | Took | Files on each node | A node's most memory |
+|---|---|---|---|---|
+| Seed 2: the feed killed 23 times, 2 nodes killed, 2 disks wiped, all nodes killed twice, the reader 6 times | 100,000 | 30.1 s | 55 MB | 109 MB |
+| Seed 3: 19, 2, 2, once, 5 times | 100,000 | 25.9 s | 55 MB | 152 MB |
+| `--calm --carriers 1 --rate 20000 --bytes 60`: new ids on one shard, none refused | 200,000 | 10.0 s | 25 MB | 129 MB |
+| `--calm --bytes 10000`: 6,447 tries were refused as `overloaded`, and sent again | 60,000 | 30.2 s | 600 MB | 273 MB |
+
+The last run was offered 40 MB a second and took 20. Its reader then needed 14.1 s, which is 43 MB a second. What limits either was not traced, nor how much of that memory was the flood's backlog. A run with 100,000 such jobs was cut off after 100 s. In the simulator, a shard with 25 MiB of files has a snapshot of under 3 MiB.
+
+The swarm of readers passed seeds 100 to 219 with files of 6 kB and a ring of 4 kB, so that nearly every page came from files. Four mutants stand for the rules above, and a test kills each. The first test of drains did not: it narrowed the links, and the copies still ended before the seats moved.
+
 ## Left open
 
 - Nothing reads the files unasked, so damage to all three copies over months would be found too late.
