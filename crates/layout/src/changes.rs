@@ -144,7 +144,7 @@ pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 11] {
         replace_after,
         keep_ids_for,
         keep_records_for,
-        shard_records,
+        topic_bytes,
     } = settings;
     let time = |span: &tidegate_proto::Span| format!("{:?}", span.to_duration());
     [
@@ -158,7 +158,7 @@ pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 11] {
         ("replace_after", time(replace_after)),
         ("keep_ids_for", time(keep_ids_for)),
         ("keep_records_for", time(keep_records_for)),
-        ("shard_records_mib", (shard_records >> 20).to_string()),
+        ("topic_mib", (topic_bytes >> 20).to_string()),
     ]
 }
 

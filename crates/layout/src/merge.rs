@@ -162,7 +162,7 @@ impl Head {
             replace_after: newest("replace_after").replace_after,
             keep_ids_for: newest("keep_ids_for").keep_ids_for,
             keep_records_for: newest("keep_records_for").keep_records_for,
-            shard_records: newest("shard_records_mib").shard_records,
+            topic_bytes: newest("topic_mib").topic_bytes,
             ..self.settings.clone()
         };
     }

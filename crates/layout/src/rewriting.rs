@@ -54,7 +54,7 @@ fn values(settings: &Settings) -> [(&'static str, Value); 11] {
         replace_after,
         keep_ids_for,
         keep_records_for,
-        shard_records,
+        topic_bytes,
     } = *settings;
     let time = |span: Span| {
         let nanos = span.to_duration().as_nanos();
@@ -73,6 +73,6 @@ fn values(settings: &Settings) -> [(&'static str, Value); 11] {
         ("replace_after", time(replace_after)),
         ("keep_ids_for", time(keep_ids_for)),
         ("keep_records_for", time(keep_records_for)),
-        ("shard_records_mib", ((shard_records >> 20) as i64).into()),
+        ("topic_mib", ((topic_bytes >> 20) as i64).into()),
     ]
 }

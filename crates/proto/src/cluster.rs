@@ -175,7 +175,7 @@ pub struct Settings {
     /// A shard drops published records at this age...
     pub keep_records_for: Span,
     /// ...and the oldest of each topic beyond this many bytes.
-    pub shard_records: usize,
+    pub topic_bytes: usize,
 }
 
 impl Default for Settings {
@@ -191,7 +191,7 @@ impl Default for Settings {
             replace_after: Span::secs(1),
             keep_ids_for: Span::secs(3600),
             keep_records_for: Span::secs(7 * 24 * 3600),
-            shard_records: 1 << 30,
+            topic_bytes: 1 << 30,
         }
     }
 }
@@ -205,7 +205,7 @@ impl Settings {
             replace_after,
             keep_ids_for,
             keep_records_for,
-            shard_records,
+            topic_bytes,
             ..
         } = *other;
         Self {
@@ -214,7 +214,7 @@ impl Settings {
             replace_after,
             keep_ids_for,
             keep_records_for,
-            shard_records,
+            topic_bytes,
             ..self.clone()
         }
     }

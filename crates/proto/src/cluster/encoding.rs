@@ -18,14 +18,14 @@ const HAS_LATER: u64 = 1 << 32;
 impl Settings {
     /// Each one's tag is its place.
     fn later(&self) -> [i64; 3] {
-        [self.keep_ids_for.0, self.keep_records_for.0, i64::try_from(self.shard_records).unwrap_or(i64::MAX)]
+        [self.keep_ids_for.0, self.keep_records_for.0, i64::try_from(self.topic_bytes).unwrap_or(i64::MAX)]
     }
 
     fn set_later(&mut self, tag: u8, value: i64) -> Option<()> {
         match tag {
             0 => self.keep_ids_for = Span(value),
             1 => self.keep_records_for = Span(value),
-            2 => self.shard_records = usize::try_from(value).ok()?,
+            2 => self.topic_bytes = usize::try_from(value).ok()?,
             _ => return None,
         }
         Some(())

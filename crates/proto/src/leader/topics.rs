@@ -71,7 +71,7 @@ fn first_to_stay(cx: &Context) -> Option<u64> {
 
 fn due_changes(cx: &Context) -> Vec<RetainedChange> {
     let (retained, settings) = (&cx.state().added.retained, &cx.host.net.cluster.settings);
-    let usual = Retention { time: settings.keep_records_for, bytes: settings.shard_records as u64 };
+    let usual = Retention { time: settings.keep_records_for, bytes: settings.topic_bytes as u64 };
     let is_older = |second, time| second < Topics::second(cx.now.lower - time);
     let (mut changes, mut opens) = (Vec::new(), SmallVec::<[_; 8]>::new());
     for (name, topic) in retained.topics.iter() {

@@ -184,7 +184,7 @@ impl Trial<'_> {
 fn run(seed: u64) {
     let may_drop = seed % 4 == 3;
     let lab = Lab::new(seed, |setup| {
-        Arc::make_mut(&mut setup.cluster).settings.shard_records = if may_drop { 200 << 10 } else { 64 << 20 }
+        Arc::make_mut(&mut setup.cluster).settings.topic_bytes = if may_drop { 200 << 10 } else { 64 << 20 }
     });
     lab.run(|lab| {
         let wanted =

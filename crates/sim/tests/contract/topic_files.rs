@@ -61,7 +61,7 @@ fn a_reader_that_was_down_gets_every_record_and_the_state_holds_next_to_none() {
 
 #[test]
 fn one_topic_pushes_out_no_other_and_each_has_its_own_time() {
-    Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.shard_records = 1 << 20).run(|lab| {
+    Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.topic_bytes = 1 << 20).run(|lab| {
         let kept = [deliver(lab, planner(0, 1), "moves", 0), deliver(lab, planner(0, 1), "moves", 300_000)];
         let brief = deliver(lab, planner(0, 1), "brief", 0);
         assert_eq!(read(lab, "brief", ms(300)), [brief]);
@@ -207,7 +207,7 @@ fn members_that_are_replaced_in_their_absence_keep_their_files_until_the_newcome
 
 #[test]
 fn a_backup_has_the_files_of_its_cut_though_they_leave_the_retention_meanwhile() {
-    let lab = &mut Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.shard_records = 8 << 20);
+    let lab = &mut Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.topic_bytes = 8 << 20);
     let all = fill(lab, 100);
     let (client, backup) = lab.begin_backup(Grant::everything());
     assert!(lab.run_until(Span::secs(1), |_| backup.borrow().shards.contains_key(&SHARD)));

@@ -143,7 +143,7 @@ fn a_leader_that_is_cut_off_from_its_followers_gives_no_record_of_a_turn_that_ne
 fn what_leaves_by_size_or_age_is_a_gap_and_each_actors_latest_stays() {
     let lab = Lab::new(1, |setup| {
         let settings = &mut Arc::make_mut(&mut setup.cluster).settings;
-        (settings.shard_records, settings.keep_records_for) = (1 << 20, Span::secs(20));
+        (settings.topic_bytes, settings.keep_records_for) = (1 << 20, Span::secs(20));
     });
     lab.run(|lab| {
         let live = Reader::start(lab, all_of("*"));

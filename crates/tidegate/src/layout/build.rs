@@ -111,7 +111,7 @@ fn check_settings(plan: &Plan) -> Checked {
     within("keep_ids_for", settings.keep_ids_for, Span::secs(1), Span::secs(366 * 24 * 3600))?;
     within("keep_records_for", settings.keep_records_for, Span::secs(1), Span::secs(366 * 24 * 3600))?;
     // The largest record must fit several times, and a snapshot's copy of the rest must not hold up a stop.
-    within("shard_records_mib", settings.shard_records >> 20, 4, 1 << 20)?;
+    within("topic_mib", settings.topic_bytes >> 20, 4, 1 << 20)?;
     within("planning_workers", settings.planning_workers, 1, 256)?;
     within("shard_memory_mib", settings.shard_memory >> 20, 16, 1 << 20)
 }

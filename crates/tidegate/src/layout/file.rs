@@ -180,7 +180,7 @@ struct FileSettings {
     replace_after: Time,
     keep_ids_for: Time,
     keep_records_for: Time,
-    shard_records_mib: Option<usize>,
+    topic_mib: Option<usize>,
     planning_workers: Option<u32>,
     shard_memory_mib: Option<usize>,
 }
@@ -201,10 +201,9 @@ impl FileSettings {
         }
         settings.drift_ppm = self.drift_ppm.unwrap_or(settings.drift_ppm);
         settings.planning_workers = self.planning_workers.unwrap_or(settings.planning_workers);
-        for (mib, bytes) in [
-            (self.shard_memory_mib, &mut settings.shard_memory),
-            (self.shard_records_mib, &mut settings.shard_records),
-        ] {
+        for (mib, bytes) in
+            [(self.shard_memory_mib, &mut settings.shard_memory), (self.topic_mib, &mut settings.topic_bytes)]
+        {
             *bytes = mib.map_or(*bytes, |mib| mib.saturating_mul(1 << 20));
         }
         settings

@@ -21,7 +21,7 @@ use crate::{ClusterFile, Error};
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "It adds actors, sets, endpoints and nodes, retires nodes, and changes the rules, addresses, replace_after, takeover_delay, \
-                        shard_memory_mib, keep_ids_for, keep_records_for and shard_records_mib. \
+                        shard_memory_mib, keep_ids_for, keep_records_for and topic_mib. \
                         It refuses a file with any other change, and says how that one is made."
 )]
 pub struct Apply {
