@@ -37,7 +37,8 @@ fn late(sender: &str, (rate, seconds): (u32, u32), loss: f64) -> (u64, u64) {
 #[test]
 fn one_lost_packet_costs_no_message_of_25_ms_at_any_rate() {
     ["client", "carrier"].into_par_iter().for_each(|sender| {
-        [(3, 200), (10_000, 2)].into_par_iter().for_each(|load| {
+        // A message and its echo are both lost once in 40,000, so a run must be long enough to allow for one such.
+        [(3, 720), (10_000, 2)].into_par_iter().for_each(|load| {
             let (late, sent) = late(sender, load, 0.005);
             // One in 200 would be late if one loss were enough, and more where a clock sample has to go first.
             assert!(late * 2_000 <= sent, "{sender} at {load:?}: {late} of {sent}");
