@@ -7,7 +7,9 @@ use rustix::{
     process::{Resource, Rlimit, Signal, getpid, getrlimit, kill_process, setrlimit},
 };
 use tidegate_node::{Error, NodeHandle};
-use tidegate_proto::{ActorId, Outcome, Pool, Reason, ShardId, Span, Terms};
+use tidegate_proto::{
+    ActorId, Address, Kind, Lane, Letter, Outcome, Pool, Reason, ShardId, Span, Terms, Together,
+};
 
 use crate::fixture::*;
 
@@ -128,6 +130,25 @@ fn a_turn_that_overflows_or_aborts_is_failed_and_named_and_no_node_dies() {
         assert_eq!(client.count(10_000), count);
     }
     assert!(nodes.iter().filter(|node| is_reported(node)).count() >= 1);
+}
+
+#[test]
+fn a_turn_that_crashes_in_a_run_is_not_tried_again_and_its_neighbours_count() {
+    let site = Site::new();
+    let (_nodes, client) = (site.start_all(), site.client());
+    assert_eq!(client.count(0), 1);
+    let tickets = client.handle.with(Lane::Prompt, |_, client, now| {
+        let send = |at| {
+            let (kind, payload) = if at == 20 { (CRASH, &b"abort"[..]) } else { (Kind(100), &[7][..]) };
+            let letter = Letter { to: Address::Actor(COUNTER), kind, payload: payload.into() };
+            client.send(now, 1, [letter], Together::Independent, terms(kind))
+        };
+        Vec::from_iter((0..40).map(send))
+    });
+    let outcomes = tickets.into_iter().map(|ticket| client.outcome(ticket));
+    let failed = Vec::from_iter(outcomes.enumerate().filter(|(_, it)| !matches!(it, Outcome::Delivered(_))));
+    assert!(matches!(failed[..], [(20, Outcome::Missed(Reason::HandlerFailed(_)))]), "{failed:?}");
+    assert_eq!(site.hangs.try_iter().count(), 1);
 }
 
 #[test]

@@ -72,6 +72,8 @@ pub(crate) struct Run {
     pub has_failed: bool,
     pub began: Instant,
     pub ended: Instant,
+    /// When all its actors had been saved.
+    pub saved: Instant,
     /// By handler, its turns' time and number.
     pub took: Vec<(Span, u32)>,
 }
@@ -175,6 +177,7 @@ impl Batch {
             // An actor that cannot be saved does not count.
             _ = self.actors[at].save(Part::Body, &mut scratch);
         }
+        run.saved = clock.now();
     }
 
     /// For the turn that has just ended, whose effects are the last. Gives about what those will log.

@@ -25,12 +25,13 @@ use rustc_hash::FxHashMap;
 use super::{Draft, Executor};
 use crate::{
     ActorType, Instant, Job, Kind, Span, UpperTime,
+    cache::fetch,
     job::run::{Run, RunPlan, RunTurn},
     leader::{
         context::View,
         schedule::{Cost, Schedule, WorkerId, least_saving},
     },
-    state::Op,
+    state::{Op, State},
     stream::{MESSAGE_OVERHEAD, MessageId, PACKED_MIN, StreamKey},
 };
 
@@ -42,10 +43,11 @@ const TURN_MAX: Span = Span(TAKES_BESIDE_RIGID.0 / PACKED_MIN as i64);
 /// One such turn must not take a run far past its bytes.
 const TURN_BYTES_MAX: u32 = 4 << 10;
 /// What it takes to seat an actor, and to log its state.
-const ACTOR_TAKES: Span = Span(400);
+const ACTOR_TAKES: Span = Span(300);
 const TURNS_MAX: usize = 4096;
-/// What an actor's state is expected to log, until a run has shown that.
+/// What an actor's state is expected to log, and to take to save, until a run has shown that.
 const ACTOR_BYTES_GUESS: usize = 256;
+const SAVING_GUESS: Span = Span::micros(1);
 /// Packed messages wait this long for a run to begin. Then other work is keeping the worker, and they must compete.
 const WAIT_MAX: Span = Span::millis(2);
 /// So many runs in a row may come to nothing. After each further one there is none for twice as long, up to a limit.
@@ -62,7 +64,9 @@ pub(in crate::leader) struct Runner {
     /// How many in a row have not counted.
     lost: u32,
     out: Option<Out>,
+    /// What an actor's state has lately taken of the log, and to save.
     actor_bytes: usize,
+    saving: Span,
     /// Twice what the last run got through, since to seat an actor for nothing costs as much as a few turns.
     turns_max: usize,
     /// By slot, each actor's place in the draft. It is kept for its memory.
@@ -92,6 +96,7 @@ pub(in crate::leader) struct RunDraft {
     /// With its actors' part.
     takes: Span,
     takes_max: Span,
+    saving: Span,
     turns_max: usize,
     actors_max: usize,
     bytes_max: usize,
@@ -125,6 +130,7 @@ impl Default for Runner {
             lost: 0,
             out: None,
             actor_bytes: ACTOR_BYTES_GUESS,
+            saving: SAVING_GUESS,
             turns_max: TURNS_MAX,
             seats: FxHashMap::default(),
         }
@@ -201,6 +207,9 @@ impl Runner {
     pub(super) fn observe(&mut self, run: &Run, actors: usize, bytes: usize) {
         if let Some(each) = bytes.checked_div(actors) {
             self.actor_bytes = each.max((self.actor_bytes + each) / 2);
+            // A thread that was preempted looks like a slow save, so no one run moves the estimate far.
+            let took = ((run.saved - run.ended) / actors as i64).min(self.saving * 4 + SAVING_GUESS);
+            self.saving = (self.saving + (took - self.saving) / 4).min(TURN_MAX / 2);
         }
         if run.ran < run.plan.turns.len() {
             self.turns_max = run.ran.max(PACKED_MIN);
@@ -221,6 +230,7 @@ impl Runner {
             cost: Span::ZERO,
             takes: Span::ZERO,
             takes_max: if is_awaited { TAKES_BESIDE_RIGID } else { TAKES_MAX },
+            saving: self.saving,
             turns_max: self.turns_max,
             actors_max: bytes_max / self.actor_bytes.max(Op::OVERHEAD),
             bytes_max,
@@ -288,7 +298,7 @@ impl RunDraft {
             return None;
         }
         if known.is_none() {
-            let takes = self.takes + ACTOR_TAKES + least_saving(state_bytes);
+            let takes = self.takes + ACTOR_TAKES + self.saving.max(least_saving(state_bytes));
             self.is_full = self.actors.len() >= self.actors_max || takes + cost.in_run() > self.takes_max;
             if self.is_full {
                 return None;
@@ -307,6 +317,13 @@ impl RunDraft {
 }
 
 impl Executor {
+    /// Fetches what it takes to seat an actor.
+    #[inline]
+    pub(in crate::leader) fn prefetch_actor(&self, state: &State, slot: u32) {
+        self.actors.get(&slot).into_iter().for_each(fetch);
+        state.actors.get(&slot).into_iter().for_each(fetch);
+    }
+
     /// Makes a batch of it, which must be started next.
     pub(in crate::leader) fn seat_run(&mut self, view: View, schedule: &Schedule, run: RunDraft) -> Draft {
         let RunDraft { plan, seats, actors, handlers, cost, takes, bytes_max, expires, .. } = run;
@@ -319,6 +336,7 @@ impl Executor {
             has_failed: false,
             began: Instant::NEVER,
             ended: Instant::NEVER,
+            saved: Instant::NEVER,
             took: vec![(Span::ZERO, 0); handlers.len()],
         };
         self.draft_run(view, schedule, run, actors.iter().map(|it| it.slot), (cost, takes, expires))

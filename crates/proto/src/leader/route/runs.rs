@@ -3,6 +3,7 @@
 use super::Router;
 use crate::{
     ActorType, Blob, Part, Span,
+    cache::Prefetch,
     job::{
         Batch, Crashed,
         run::{self, MARGIN, Run, RunFrame, RunPlan, RunTurn},
@@ -23,6 +24,7 @@ use crate::{
 
 /// A run may pass the bytes that it was planned with by this part of them, and still fits one entry.
 const EXCESS_ONE_IN: usize = 3;
+const RECORDS_AHEAD: usize = 12;
 /// So many slices of arrivals get through any run.
 const SLICES_MAX: usize = 32;
 
@@ -42,6 +44,8 @@ struct OpenFrame {
     first: u64,
     place: Option<u16>,
     cursor: Cursor,
+    /// At the next whose actor is to be fetched.
+    ahead: Cursor,
 }
 
 impl Router {
@@ -110,12 +114,13 @@ impl Router {
         let is_barred = |it: &Source| it.is_over && self.intake.has(it.next);
         // A few turns are not worth a job if admission must go on right behind them.
         let turns = draft.plan.turns.len();
-        let is_too_short = turns < PACKED_MIN && (draft.is_full || sources.iter().any(is_barred));
+        let is_too_short = turns < PACKED_MIN && sources.iter().any(is_barred);
         for Source { next, is_over, .. } in sources {
             let first = cx.state().inbox.end(next.stream);
             // One that more urgent streams keep out must be accepted or refused before it is too late.
             let is_stuck = first == next.seq
-                && (is_over || draft.is_full && !self.intake.is_patient(next.stream, step.now));
+                && (is_over
+                    || draft.is_full && (turns == 0 || !self.intake.is_patient(next.stream, step.now)));
             if is_stuck || is_too_short {
                 self.intake.leave_to_admission(next.stream, first..next.seq + 1);
                 cx.urgency.again();
@@ -171,6 +176,9 @@ impl Router {
         // Whatever a client says, it had sent the message by now.
         let latest = if let Party::Client(_) = party { cx.now.upper } else { crate::UpperTime::NEVER };
         let is_whole = loop {
+            if let Some(ahead) = frame.packed.read(&mut frame.ahead) {
+                self.executor.prefetch_actor(cx.state(), ahead.target);
+            }
             let mut cursor = frame.cursor;
             let Some(mut record) = frame.packed.read(&mut cursor) else { break true };
             let next = |track: Track| {
@@ -219,7 +227,10 @@ impl Router {
     fn open_frame(&self, cx: &Context, id: MessageId) -> Option<OpenFrame> {
         let (first, packed, epoch) = self.intake.packed_at(id, cx.host.net.now(), cx.now)?;
         let cursor = packed.cursor_at((id.seq - first) as usize);
-        cx.state().hearing(id, epoch).is_none().then_some(OpenFrame { packed, first, place: None, cursor })
+        let mut ahead = cursor;
+        (0..RECORDS_AHEAD).for_each(|_| _ = packed.read(&mut ahead));
+        let frame = OpenFrame { packed, first, place: None, cursor, ahead };
+        cx.state().hearing(id, epoch).is_none().then_some(frame)
     }
 
     /// Whether a message must follow one on the schedule, or a stop has gone ahead of it.
@@ -254,6 +265,7 @@ impl Router {
         let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);
         self.route(cx);
         let actor = cx.state().actors.get(&target)?;
+        actor.saved[Part::Body as usize].prefetch();
         Some((actor.actor_type, actor.saved[Part::Body as usize].len(), vetted.ok()?.cost))
     }
 
