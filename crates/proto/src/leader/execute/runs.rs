@@ -67,7 +67,7 @@ pub(in crate::leader) struct Runner {
     /// What an actor's state has lately taken of the log, and to save.
     actor_bytes: usize,
     saving: Span,
-    /// Twice what the last run got through, since to seat an actor for nothing costs as much as a few turns.
+    /// It follows what runs get through, since to seat an actor for nothing costs as much as a few turns.
     turns_max: usize,
     /// By slot, each actor's place in the draft. It is kept for its memory.
     seats: FxHashMap<u32, u16>,
@@ -199,8 +199,8 @@ impl Runner {
         }
     }
 
-    pub(in crate::leader) fn note_counted(&mut self, turns: usize) {
-        (self.lost, self.turns_max) = (0, self.turns_max.max(turns * 2).min(TURNS_MAX));
+    pub(in crate::leader) fn note_counted(&mut self) {
+        self.lost = 0;
     }
 
     /// The states of so many actors took this much of the log.
@@ -211,9 +211,10 @@ impl Runner {
             let took = ((run.saved - run.ended) / actors as i64).min(self.saving * 4 + SAVING_GUESS);
             self.saving = (self.saving + (took - self.saving) / 4).min(TURN_MAX / 2);
         }
-        if run.ran < run.plan.turns.len() {
-            self.turns_max = run.ran.max(PACKED_MIN);
-        }
+        self.turns_max = match run.ran < run.plan.turns.len() {
+            true => run.ran.max(self.turns_max / 2).max(PACKED_MIN),
+            false => (run.ran + run.ran / 4 + 1).clamp(self.turns_max, TURNS_MAX),
+        };
     }
 
     /// `bytes_max` is what one entry should have of it.

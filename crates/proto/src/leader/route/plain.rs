@@ -170,7 +170,7 @@ impl Router {
     /// Moves their streams past them. Their turns must follow in the same entry.
     pub(super) fn deliver_plain(&mut self, cx: &mut Context) {
         for PlainRun { stream, range, status, expires } in self.executor.plain.runs() {
-            self.admission.deliver_at_once(cx, stream, range, status, expires);
+            self.admission.deliver_at_once(cx, stream, range, status, cx.outcome_needed(expires));
         }
         cx.host.counters.ran_at_once += self.executor.plain.started().len() as u64;
         let waitlisted = self.executor.plain.started().iter().filter(|it| it.inbound.waitlisted);

@@ -24,6 +24,9 @@ use crate::{
 
 /// A run may pass the bytes that it was planned with by this part of them, and still fits one entry.
 const EXCESS_ONE_IN: usize = 3;
+/// A run this long is committed and answered at once. Waiting for company would save little, and its senders would keep
+/// more messages than their caches hold.
+const HURRIED_FROM: usize = 768;
 const RECORDS_AHEAD: usize = 12;
 /// So many slices of arrivals get through any run.
 const SLICES_MAX: usize = 32;
@@ -324,7 +327,8 @@ impl Router {
         let (began, ended) = (cx.timeline.at(run.began), cx.timeline.at(run.ended));
         let status = Status::Delivered { from: began.upper, until: ended.lower };
         for Stretch { stream, range, expires, .. } in &stretches {
-            self.admission.deliver_at_once(cx, *stream, range.clone(), status.clone(), *expires);
+            let needed = if turns.len() >= HURRIED_FROM { cx.now.upper } else { cx.outcome_needed(*expires) };
+            self.admission.deliver_at_once(cx, *stream, range.clone(), status.clone(), needed);
         }
         // What a change leads to may end the entry, so all are in it first.
         ops.into_iter().for_each(|op| cx.log.append(op));
@@ -337,7 +341,7 @@ impl Router {
             admission::note_taken(cx, &mut self.intake, MessageId { stream, seq: range.end }, bytes);
         }
         cx.host.counters.ran_in_runs += turns.len() as u64;
-        self.executor.runner.note_counted(turns.len());
+        self.executor.runner.note_counted();
         true
     }
 
