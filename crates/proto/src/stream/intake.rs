@@ -47,11 +47,11 @@ pub(crate) enum Arrival {
     Expired(u32),
     /// Its payload was not fetched. It would have come too late, and made those behind it late too.
     Outrun(Message),
-    /// It is packed with others, and stays here until a run has [read](Intake::packed_at) it or it is
+    /// It is packed with others, and stays here until a run has [read](Intake::packed_at) it, or it is refused or
     /// [left to admission](Intake::leave_to_admission). Only a leader is told this.
     Packed,
-    /// This many packed messages have too little time left to be worth unpacking. With the first, on this timeline.
-    Late { count: u32, first: Message, epoch: Epoch },
+    /// Likewise, but this many from it on have too little time left to be worth unpacking.
+    Late(u32),
 }
 
 /// How long a message has been at this process.
@@ -151,8 +151,7 @@ impl Batch {
         let packed = self.packed_on(local, now)?;
         let is_late = |it: &Record| it.sent.upper + it.deadline - now.upper < LATE_FROM.min(it.deadline / 8);
         let mut late = packed.records().skip(seq.checked_sub(self.first)? as usize).take_while(is_late);
-        let first = late.next()?.message();
-        Some(Arrival::Late { count: 1 + late.count() as u32, first, epoch: self.epoch })
+        late.next().map(|_| Arrival::Late(1 + late.count() as u32))
     }
 
     /// Leaves out the messages below `seq`.
@@ -456,6 +455,17 @@ impl Intake {
         let batch = self.flows.get(&id.stream)?.batches.iter().find(|it| it.range().end > id.seq)?;
         let packed = batch.packed_on(local, now).filter(|_| batch.may_run && batch.first <= id.seq)?;
         Some((batch.first, packed, batch.epoch))
+    }
+
+    /// For a message that is packed: a copy on the timeline on which it is `now`, how many its frame has from it on and
+    /// their longest deadline, and its epoch.
+    pub(crate) fn peek(&self, id: MessageId, local: Instant, now: Moment) -> Option<(Message, (u32, Span), Epoch)> {
+        let batch = self.flows.get(&id.stream)?.batches.iter().find(|it| it.range().contains(&id.seq))?;
+        let packed = batch.packed_on(local, now)?;
+        let mut rest = packed.records().skip((id.seq - batch.first) as usize);
+        let first = rest.next()?;
+        let rest = rest.fold((1, first.deadline), |(count, longest), it| (count + 1, longest.max(it.deadline)));
+        Some((first.message(), rest, batch.epoch))
     }
 
     /// The frames that have any of these messages are pulled one message at a time.

@@ -20,7 +20,7 @@ use crate::{
     net::frame::Stamp,
     observe::Hold,
     state::{FragmentQueue, Op},
-    stream::{Arrival, Epoch, Inbound, Message, MessageId, Party, Slot, Status, StreamKey, Track},
+    stream::{Arrival, Epoch, Inbound, Message, MessageId, PACKED_MIN, Party, Slot, Status, StreamKey, Track},
 };
 
 /// A stop that overtakes its sender's other messages can take a pass for each recipient.
@@ -200,19 +200,13 @@ impl Router {
                     self.route(cx);
                     self.reject(cx, id, visit.pass_expired(count), None, Reason::Expired, cx.now.upper);
                 }
-                Arrival::Late { count, first, epoch } => {
-                    self.hear(cx, id, epoch);
-                    forgetting::extend_horizon(cx, &self.executor, stream, first.deadline);
-                    self.route(cx);
-                    let (count, needed) = (visit.pass_expired(count), admission::refusal_needed(cx, &first));
-                    let reason = claims::too_short(cx.view(), &first);
-                    self.reject(cx, id, count, Some(&first).filter(|_| count == 1), reason, needed);
-                }
+                Arrival::Late(count) => self.refuse_packed(cx, visit, id, Some(count)),
+                Arrival::Packed if self.is_shut_to(cx, stream) => self.refuse_packed(cx, visit, id, None),
                 Arrival::Packed if self.may_run(cx, stream) => {
                     visit.note_offered();
                     return self.executor.runner.offer(stream, visit.end());
                 }
-                Arrival::Packed => self.intake.leave_to_admission(stream, id.seq..id.seq + 1),
+                Arrival::Packed => { crate::why(if !self.schedule.is_nearly_idle() { "not idle" } else { "paused" }); self.intake.leave_to_admission(stream, id.seq..id.seq + 1) }
                 Arrival::Outrun(message) => {
                     visit.pass(&message, false);
                     forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
@@ -240,6 +234,20 @@ impl Router {
                 }
             }
         }
+    }
+
+    /// Turns away so many packed messages that are late, or else the rest of their frame as overloaded.
+    fn refuse_packed(&mut self, cx: &mut Context, visit: &mut Visit, id: MessageId, late: Option<u32>) {
+        let (first, (rest, longest), epoch) = self.intake.peek(id, cx.host.net.now(), cx.now).expect("it is packed");
+        crate::why(if late.is_some() { "late" } else { "shut" });
+        self.hear(cx, id, epoch);
+        forgetting::extend_horizon(cx, &self.executor, id.stream, longest);
+        self.route(cx);
+        let reason = if late.is_some() { claims::too_short(cx.view(), &first) } else { overloaded(cx) };
+        let count = visit.pass_expired(late.unwrap_or(rest));
+        // The sender of many would otherwise repeat them, which is the last thing that this node needs.
+        let needed = if count < PACKED_MIN as u32 { admission::refusal_needed(cx, &first) } else { cx.now.upper };
+        self.reject(cx, id, count, Some(&first).filter(|_| count == 1), reason, needed);
     }
 
     /// Call it before anything is logged of a message with this epoch.

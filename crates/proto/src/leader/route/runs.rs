@@ -61,6 +61,17 @@ impl Router {
             && self.raised(cx, stream).is_none()
     }
 
+    /// Whether every message of this stream would be refused as overloaded now.
+    pub(super) fn is_shut_to(&self, cx: &Context, stream: StreamKey) -> bool {
+        let priority = stream.track.priority();
+        let is_short = priority > cx.host.net.shedder.acceptable()
+            || !cx.host.room.admits(cx.shard, priority)
+            || link_share::is_lost_on(cx, priority, 1)
+            || !self.schedule.is_open_to(cx.now.upper, priority);
+        // A rule may give a message another priority.
+        is_short && self.raised(cx, stream).is_none()
+    }
+
     /// Whether a stream must wait for the run that is out. A stop would supersede its sender's messages there.
     #[inline]
     pub(super) fn awaits_run(&mut self, stream: StreamKey) -> bool {
@@ -101,13 +112,13 @@ impl Router {
         let is_idle = self.executor.plain.is_empty() && !self.has_ready();
         if !is_free || !is_idle || !self.schedule.is_free(WorkerId::SAFETY) {
             // What is ahead of them must not wait for the tick.
-            let was_lazy = !is_idle && !std::mem::replace(&mut cx.urgency.eager, true);
+            let was_lazy = self.has_ready() && !std::mem::replace(&mut cx.urgency.eager, true);
             cx.urgency.again_if(self.executor.runner.gives_way(step.now, step.tick) || was_lazy);
             return;
         }
         let source = |(stream, end)| {
             let next = MessageId { stream, seq: cx.state().inbox.end(stream) };
-            Source { next, end, frame: None, is_over: false }
+            Source { next, end, frame: None, is_over: !self.may_start_body(cx) }
         };
         let mut sources = Vec::from_iter(offers.into_iter().map(source));
         let bytes_max = link_share::bundle_bytes(cx.view(), Part::Body);
@@ -118,13 +129,16 @@ impl Router {
         // A few turns are not worth a job if admission must go on right behind them.
         let turns = draft.plan.turns.len();
         let is_too_short = turns < PACKED_MIN && sources.iter().any(is_barred);
+        let most_urgent = sources.iter().map(|it| it.next.stream.track.priority()).min();
         for Source { next, is_over, .. } in sources {
             let first = cx.state().inbox.end(next.stream);
             // One that more urgent streams keep out must be accepted or refused before it is too late.
-            let is_stuck = first == next.seq
-                && (is_over
-                    || draft.is_full && (turns == 0 || !self.intake.is_patient(next.stream, step.now)));
+            let is_starved = || {
+                Some(next.stream.track.priority()) > most_urgent && !self.intake.is_patient(next.stream, step.now)
+            };
+            let is_stuck = first == next.seq && (is_over || draft.is_full && (turns == 0 || is_starved()));
             if is_stuck || is_too_short {
+                crate::why(if is_too_short { "short" } else if is_over { "stuck over" } else { "starved" });
                 self.intake.leave_to_admission(next.stream, first..next.seq + 1);
                 cx.urgency.again();
             } else if first < next.seq && draft.is_full {
@@ -140,14 +154,6 @@ impl Router {
 
     /// Takes the streams in turn, each up to a message that waits for another's.
     fn fill(&mut self, cx: &mut Context, draft: &mut RunDraft, sources: &mut [Source]) {
-        for source in sources.iter_mut() {
-            let priority = source.next.stream.track.priority();
-            source.is_over = !self.may_start_body(cx)
-                || priority > cx.host.net.shedder.acceptable()
-                || !cx.host.room.admits(cx.shard, priority)
-                || link_share::is_lost_on(cx, priority, 1)
-                || !self.schedule.is_open_to(cx.now.upper, priority);
-        }
         loop {
             let before = draft.plan.turns.len();
             for at in 0..sources.len() {
@@ -171,6 +177,7 @@ impl Router {
         let Source { next: mut id, end, .. } = sources[at];
         let Some(mut frame) = sources[at].frame.take().or_else(|| self.open_frame(cx, id)) else {
             sources[at].is_over = true;
+            if self.intake.has(id) { crate::why("next frame is not packed"); }
             return false;
         };
         let (stream @ StreamKey { party, .. }, first) = (id.stream, id.seq);
@@ -213,6 +220,7 @@ impl Router {
                 && cx.host.program.true_kind(record.kind, record.payload) == record.kind
                 && draft.add((stream, record.target), turn, || self.vet_for_run(cx, id, &record));
             if !is_added {
+                if !draft.is_full { crate::why(if left <= draft.takes() + MARGIN * 2 { "no time" } else if self.is_hindered(cx, id, &record) { "hindered" } else { "vet" }); }
                 sources[at].is_over = !draft.is_full;
                 break false;
             }
@@ -282,6 +290,7 @@ impl Router {
         returned.observe_run(cx, costs, run);
         let (plan, turns) = (&*run.plan, &run.plan.turns[..run.ran]);
         if may_count && run.has_failed {
+            crate::why("failed");
             // The frames before its own can run again.
             let id = plan.id_of(&plan.turns[run.ran]);
             self.intake.leave_to_admission(id.stream, id.seq..id.seq + 1);
@@ -340,6 +349,7 @@ impl Router {
             self.admission.credits.note_taken(stream, range.end - range.start);
             admission::note_taken(cx, &mut self.intake, MessageId { stream, seq: range.end }, bytes);
         }
+        crate::why("runs"); (0..turns.len() / 16).for_each(|_| crate::why("16 turns"));
         cx.host.counters.ran_in_runs += turns.len() as u64;
         self.executor.runner.note_counted();
         true
@@ -347,6 +357,7 @@ impl Router {
 
     /// Leaves the frames that these first turns are from to admission.
     fn lose_run(&mut self, cx: &Context, plan: &RunPlan, turns: &[RunTurn]) {
+        crate::why("lost");
         for Stretch { stream, range, .. } in stretches(plan, turns) {
             self.intake.leave_to_admission(stream, range);
         }
