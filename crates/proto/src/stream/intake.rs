@@ -459,12 +459,18 @@ impl Intake {
 
     /// For a message that is packed: a copy on the timeline on which it is `now`, how many its frame has from it on and
     /// their longest deadline, and its epoch.
-    pub(crate) fn peek(&self, id: MessageId, local: Instant, now: Moment) -> Option<(Message, (u32, Span), Epoch)> {
+    pub(crate) fn peek(
+        &self,
+        id: MessageId,
+        local: Instant,
+        now: Moment,
+    ) -> Option<(Message, (u32, Span), Epoch)> {
         let batch = self.flows.get(&id.stream)?.batches.iter().find(|it| it.range().contains(&id.seq))?;
         let packed = batch.packed_on(local, now)?;
         let mut rest = packed.records().skip((id.seq - batch.first) as usize);
         let first = rest.next()?;
-        let rest = rest.fold((1, first.deadline), |(count, longest), it| (count + 1, longest.max(it.deadline)));
+        let rest =
+            rest.fold((1, first.deadline), |(count, longest), it| (count + 1, longest.max(it.deadline)));
         Some((first.message(), rest, batch.epoch))
     }
 

@@ -407,6 +407,32 @@ fn a_run_whose_leader_dies_at_any_moment_counts_once() {
     }
 }
 
+/// The simulator fails a node that asks for step after step with nothing to do.
+#[test]
+fn a_run_waits_quietly_for_a_plain_turn_that_is_out() {
+    let mut yard = Yard::new(1);
+    let slow = yard.letter(carrier(0, 50), Kind(1_900), 4, Deed { takes: Span::micros(1_800), ..quick() });
+    let at_once = Terms { unbatched: true, ..control(100) };
+    yard.send((yard.clients[1], 0), slow, at_once);
+    yard.lab.run_for(Span::micros(600));
+    yard.burst(100, at_once, |_, _| quick());
+    let record = yard.audit();
+    assert_eq!((record.delivered(), record.in_runs), (101, 100));
+}
+
+#[test]
+fn a_burst_that_comes_too_late_is_refused_and_the_next_is_delivered() {
+    let mut yard = Yard::new(1);
+    (0..3).for_each(|number| yard.lab.pause(node(number)));
+    yard.burst(3_000, control(20), |_, _| quick());
+    yard.lab.run_for(ms(19));
+    yard.burst(500, control(40), |_, _| quick());
+    (0..3).for_each(|number| yard.lab.resume(node(number)));
+    let record = yard.audit();
+    assert!(record.outcomes[..3_000].iter().all(|it| matches!(it, Outcome::Refused(_))));
+    assert_eq!((record.delivered(), record.in_runs), (500, 500));
+}
+
 fn any_actor(rng: &mut Rng, shard: u32, spread: u32) -> ActorId {
     let most = rng.u32(..spread);
     ActorId { shard: ShardId(shard), slot: rng.u32(..=most) }

@@ -166,7 +166,6 @@ impl Runner {
     pub(in crate::leader) fn gives_way(&mut self, now: Instant, tick: Span) -> bool {
         let has_waited = now - self.waiting_since >= WAIT_MAX;
         if has_waited {
-            crate::why("gave way");
             (self.waiting_since, self.paused_until) = (Instant::NEVER, now + tick);
         }
         has_waited

@@ -20,7 +20,9 @@ use crate::{
     net::frame::Stamp,
     observe::Hold,
     state::{FragmentQueue, Op},
-    stream::{Arrival, Epoch, Inbound, Message, MessageId, PACKED_MIN, Party, Slot, Status, StreamKey, Track},
+    stream::{
+        Arrival, Epoch, Inbound, Message, MessageId, PACKED_MIN, Party, Slot, Status, StreamKey, Track,
+    },
 };
 
 /// A stop that overtakes its sender's other messages can take a pass for each recipient.
@@ -206,7 +208,7 @@ impl Router {
                     visit.note_offered();
                     return self.executor.runner.offer(stream, visit.end());
                 }
-                Arrival::Packed => { crate::why(if !self.schedule.is_nearly_idle() { "not idle" } else { "paused" }); self.intake.leave_to_admission(stream, id.seq..id.seq + 1) }
+                Arrival::Packed => self.intake.leave_to_admission(stream, id.seq..id.seq + 1),
                 Arrival::Outrun(message) => {
                     visit.pass(&message, false);
                     forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
@@ -238,15 +240,19 @@ impl Router {
 
     /// Turns away so many packed messages that are late, or else the rest of their frame as overloaded.
     fn refuse_packed(&mut self, cx: &mut Context, visit: &mut Visit, id: MessageId, late: Option<u32>) {
-        let (first, (rest, longest), epoch) = self.intake.peek(id, cx.host.net.now(), cx.now).expect("it is packed");
-        crate::why(if late.is_some() { "late" } else { "shut" });
+        let (first, (rest, longest), epoch) =
+            self.intake.peek(id, cx.host.net.now(), cx.now).expect("it is packed");
         self.hear(cx, id, epoch);
         forgetting::extend_horizon(cx, &self.executor, id.stream, longest);
         self.route(cx);
         let reason = if late.is_some() { claims::too_short(cx.view(), &first) } else { overloaded(cx) };
+        if late.is_none() {
+            self.intake.put_back(id.stream);
+        }
         let count = visit.pass_expired(late.unwrap_or(rest));
         // The sender of many would otherwise repeat them, which is the last thing that this node needs.
-        let needed = if count < PACKED_MIN as u32 { admission::refusal_needed(cx, &first) } else { cx.now.upper };
+        let needed =
+            if count < PACKED_MIN as u32 { admission::refusal_needed(cx, &first) } else { cx.now.upper };
         self.reject(cx, id, count, Some(&first).filter(|_| count == 1), reason, needed);
     }
 

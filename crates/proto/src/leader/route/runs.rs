@@ -134,11 +134,11 @@ impl Router {
             let first = cx.state().inbox.end(next.stream);
             // One that more urgent streams keep out must be accepted or refused before it is too late.
             let is_starved = || {
-                Some(next.stream.track.priority()) > most_urgent && !self.intake.is_patient(next.stream, step.now)
+                Some(next.stream.track.priority()) > most_urgent
+                    && !self.intake.is_patient(next.stream, step.now)
             };
             let is_stuck = first == next.seq && (is_over || draft.is_full && (turns == 0 || is_starved()));
             if is_stuck || is_too_short {
-                crate::why(if is_too_short { "short" } else if is_over { "stuck over" } else { "starved" });
                 self.intake.leave_to_admission(next.stream, first..next.seq + 1);
                 cx.urgency.again();
             } else if first < next.seq && draft.is_full {
@@ -177,7 +177,6 @@ impl Router {
         let Source { next: mut id, end, .. } = sources[at];
         let Some(mut frame) = sources[at].frame.take().or_else(|| self.open_frame(cx, id)) else {
             sources[at].is_over = true;
-            if self.intake.has(id) { crate::why("next frame is not packed"); }
             return false;
         };
         let (stream @ StreamKey { party, .. }, first) = (id.stream, id.seq);
@@ -220,7 +219,6 @@ impl Router {
                 && cx.host.program.true_kind(record.kind, record.payload) == record.kind
                 && draft.add((stream, record.target), turn, || self.vet_for_run(cx, id, &record));
             if !is_added {
-                if !draft.is_full { crate::why(if left <= draft.takes() + MARGIN * 2 { "no time" } else if self.is_hindered(cx, id, &record) { "hindered" } else { "vet" }); }
                 sources[at].is_over = !draft.is_full;
                 break false;
             }
@@ -290,13 +288,12 @@ impl Router {
         returned.observe_run(cx, costs, run);
         let (plan, turns) = (&*run.plan, &run.plan.turns[..run.ran]);
         if may_count && run.has_failed {
-            crate::why("failed");
             // The frames before its own can run again.
             let id = plan.id_of(&plan.turns[run.ran]);
             self.intake.leave_to_admission(id.stream, id.seq..id.seq + 1);
             self.executor.runner.note_lost(cx.host.net.now(), cx.host.net.step.tick);
-        } else if may_count && !self.count_run(cx, &mut returned, run) {
-            self.lose_run(cx, plan, &plan.turns[..turns.len().max(1)]);
+        } else if may_count && !turns.is_empty() && !self.count_run(cx, &mut returned, run) {
+            self.lose_run(cx, plan, turns);
         }
         self.executor.keep_unrun(&mut returned);
         let staged = self.executor.release_job(cx, &mut self.schedule, returned);
@@ -313,8 +310,7 @@ impl Router {
         let is_named =
             |turns: &[RunTurn]| self.rules.names(turns[0].kind) || cx.host.rules.records(turns[0].kind);
         let stretches = stretches(plan, turns);
-        if turns.is_empty()
-            || stretches.iter().any(|it| cx.state().inbox.end(it.stream) != it.range.start)
+        if stretches.iter().any(|it| cx.state().inbox.end(it.stream) != it.range.start)
             || turns.chunk_by(|a, b| a.kind == b.kind).any(is_named)
             || cx.state().fences.len() > 0 && turns.iter().any(is_fenced)
         {
@@ -349,7 +345,6 @@ impl Router {
             self.admission.credits.note_taken(stream, range.end - range.start);
             admission::note_taken(cx, &mut self.intake, MessageId { stream, seq: range.end }, bytes);
         }
-        crate::why("runs"); (0..turns.len() / 16).for_each(|_| crate::why("16 turns"));
         cx.host.counters.ran_in_runs += turns.len() as u64;
         self.executor.runner.note_counted();
         true
@@ -357,7 +352,6 @@ impl Router {
 
     /// Leaves the frames that these first turns are from to admission.
     fn lose_run(&mut self, cx: &Context, plan: &RunPlan, turns: &[RunTurn]) {
-        crate::why("lost");
         for Stretch { stream, range, .. } in stretches(plan, turns) {
             self.intake.leave_to_admission(stream, range);
         }

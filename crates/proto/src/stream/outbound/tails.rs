@@ -29,7 +29,6 @@ impl Outbound {
             && Packer::takes(message)
             && self.room.take_uncharged(settings.shard_memory, stream.track.priority(), message.bytes());
         if !joins {
-            if is_flowing { crate::why("no join"); }
             return false;
         }
         let (after, wanted_by) = (self.predecessors(stream, message), message.wanted_by(step.tick));
@@ -73,7 +72,6 @@ impl Outbound {
                 self.timeline.at(until).lower + self.head_start(stream, settings) - settings.ask_after();
             let tail = self.flows.get(&stream).and_then(|flow| flow.tail.as_ref());
             if tail.is_some_and(|tail| tail.is_due(until, expired_by)) {
-                crate::why("spill due");
                 self.spill(stream, u64::MAX, settings);
             }
             let Some(flow) = self.flows.get_mut(&stream) else { continue };

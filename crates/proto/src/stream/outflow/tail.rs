@@ -190,7 +190,6 @@ impl Outflow {
     pub(in crate::stream) fn spill(&mut self, mut end: u64, settings: &Settings) {
         let next = self.next();
         let Some(mut tail) = self.tail.take() else { return };
-        (0..(end.min(next).saturating_sub(self.end())) / 16).for_each(|_| crate::why("16 spilled"));
         if end > next - tail.unsent {
             tail.close_frame();
             end = next;
