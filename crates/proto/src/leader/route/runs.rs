@@ -24,9 +24,6 @@ use crate::{
 
 /// A run may pass the bytes that it was planned with by this part of them, and still fits one entry.
 const EXCESS_ONE_IN: usize = 3;
-/// A run this long is committed and answered at once. Waiting for company would save little, and its senders would keep
-/// more messages than their caches hold.
-const HURRIED_FROM: usize = 768;
 const RECORDS_AHEAD: usize = 12;
 /// So many slices of arrivals get through any run.
 const SLICES_MAX: usize = 32;
@@ -139,7 +136,8 @@ impl Router {
             };
             let is_stuck = first == next.seq && (is_over || draft.is_full && (turns == 0 || is_starved()));
             if is_stuck || is_too_short {
-                self.intake.leave_to_admission(next.stream, first..next.seq + 1);
+                // Tiny frames would otherwise take two steps each.
+                self.intake.leave_to_admission(next.stream, first..next.seq + PACKED_MIN as u64);
                 cx.urgency.again();
             } else if first < next.seq && draft.is_full {
                 self.intake.put_back(next.stream);
@@ -332,7 +330,7 @@ impl Router {
         let (began, ended) = (cx.timeline.at(run.began), cx.timeline.at(run.ended));
         let status = Status::Delivered { from: began.upper, until: ended.lower };
         for Stretch { stream, range, expires, .. } in &stretches {
-            let needed = if turns.len() >= HURRIED_FROM { cx.now.upper } else { cx.outcome_needed(*expires) };
+            let needed = cx.outcome_needed(*expires);
             self.admission.deliver_at_once(cx, *stream, range.clone(), status.clone(), needed);
         }
         // What a change leads to may end the entry, so all are in it first.
