@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use super::{Cluster, ShardSpec};
-use crate::{ActorId, SetId, ShardId, name_hash};
+use crate::{ActorId, NodeId, SetId, ShardId, name_hash};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Growth {
@@ -189,6 +189,22 @@ impl Cluster {
     pub(crate) fn size(&self) -> u32 {
         let actors: usize = self.shards.iter().map(|shard| shard.actors.len()).sum();
         (actors + self.endpoints.len() + self.sets.len() + self.changing_sets.len()) as u32 + self.reach()
+    }
+
+    /// The nodes beyond its zone that a shard asks at its first start, on this node.
+    ///
+    /// One that is being built has been agreed to be new, so it asks only for what outlives the rules file. Every older
+    /// shard has that. It asks none if its zone has such a shard, and else the zone of one that its actors need anyway.
+    pub(crate) fn outsiders(&self, shard: ShardId, node: NodeId) -> BTreeSet<NodeId> {
+        if !self.growth.is_building() || self.joined_actors(shard) > 0 {
+            return self.spares().into_iter().chain(self.informants(node)).collect();
+        }
+        let is_old = |it: &ShardId| self.joined_actors(*it) > 0;
+        let old = self.shards_near(node).find(is_old);
+        match old.or_else(|| self.shards_around(shard, 0).into_iter().find(is_old)) {
+            Some(old) => self.zone_of(self.shards[old.0 as usize].members[0]).take(3).collect(),
+            None => self.informants(node).into_iter().collect(),
+        }
     }
 
     /// The shards that must run for the actors from `first` on to come to life in this one: those of their sets.

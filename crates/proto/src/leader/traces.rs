@@ -106,7 +106,14 @@ impl Traces {
         status: &Status,
     ) -> Option<Failure> {
         let is_default_stop = is_default_stop(log, id, message);
-        let failure = self.failure(id.stream.track.priority(), status);
+        let mut failure = self.failure(id.stream.track.priority(), status);
+        // A set's stop also goes to members that have yet to come to life, and will start stopped.
+        if failure.reason == Some(Reason::NoSuchTarget)
+            && failure.priority == Priority::Safety
+            && message.is_some_and(|it| log.state().is_declaration_due(it.target))
+        {
+            failure.reason = Some(Reason::NotAMember);
+        }
         let failure = Failure { count: count.into(), is_default_stop, ..failure };
         (!self.is_folded(log, &failure)).then_some(failure)
     }

@@ -29,8 +29,7 @@ impl Shard {
     /// Learns its zone, and lets the other shards on this node find this one.
     pub(crate) fn join(&mut self, host: &mut Host) {
         let near = host.net.cluster.nodes_near(self.id);
-        let mut outsiders = host.net.cluster.spares();
-        outsiders.extend(host.net.cluster.informants(host.id()));
+        let outsiders = host.net.cluster.outsiders(self.id, host.id());
         self.replica.set_outsiders(outsiders.difference(&near).copied().collect());
         self.replica.set_zone(near.into_iter().collect());
         host.net.learn_seats(self.id, self.replica.seats());

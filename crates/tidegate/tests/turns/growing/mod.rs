@@ -68,6 +68,7 @@ fn no_stop_fails_while_its_set_gains_machines_and_a_zone() {
             assert!(round < 2000);
             port.run(millis(10));
         }
+        assert_eq!(port.failed_stops(), 0);
     }
 }
 
@@ -137,6 +138,18 @@ fn a_zone_that_is_cut_off_blocks_no_addition_elsewhere_and_its_actors_confirm_no
     assert!(port.tell(2, &Alarm("west".into()), Terms::control(secs(1))));
     port.run(secs(1));
     assert_eq!(port.handed.take().moves, vec![("belt".to_owned(), 1); 3]);
+}
+
+#[test]
+fn new_shards_and_a_new_zone_start_while_another_zone_is_cut_off() {
+    let mut port = Port::new(1, TRIPS, apart);
+    port.world.partition(ZONES[1].1.clone().map(node));
+    assert!(port.propose(&[carts(2, "w", "'west'"), nodes_of(2), carts(3, "n", "'west'")].concat()));
+    port.start_third_zone();
+    port.run(secs(3));
+    join(&mut port);
+    assert!(port.resume(port.operator, "west"));
+    assert_eq!(port.probe(1), [0, 1, 4, 5, 6, 7, 8]);
 }
 
 #[test]

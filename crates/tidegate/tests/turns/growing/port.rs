@@ -7,7 +7,7 @@ use tidegate::{
     Address, ClusterFile, Deployment, Directory, Event, Grant, NodeId, Reason, Session, Signal, prelude::*,
 };
 use tidegate_node::layout::{Amendment, Version};
-use tidegate_proto::{Client, ClientId, EndpointId, Instant, Peer, SetId, Span, Ticket, name_hash};
+use tidegate_proto::{Client, ClientId, EndpointId, Instant, Peer, SetId, Span, Ticket, name_hash, Priority, observe::{Answer, Question}};
 use tidegate_sim::{Setup, World};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -363,6 +363,18 @@ impl Port {
 
     pub(super) fn tell(&mut self, cart: u32, message: &impl Message, terms: Terms) -> bool {
         self.send(cart, message, terms).is_some_and(|open| self.succeeds(open))
+    }
+
+    /// By the nodes' count.
+    pub(super) fn failed_stops(&mut self) -> u64 {
+        let operator = self.operator;
+        for it in self.world.nodes() {
+            self.world.with_client(operator, |client, now| client.ask(now, it, Question::Status));
+        }
+        self.run(millis(100));
+        let answers = std::iter::from_fn(|| self.world.with_client(operator, |it, _| it.poll_answer()));
+        let counts = answers.flat_map(|(_, it)| if let Answer::Status(it) = it { it.1.failures } else { Vec::new() });
+        counts.filter(|it| it.priority == Priority::Safety && !it.is_harmless()).map(|it| it.count).sum()
     }
 
     pub(super) fn count(&mut self) -> u32 {
