@@ -408,4 +408,11 @@ pub enum Order {
         name: u32,
         mark: u64,
     },
+    /// Stop the machine of the listed actor in this slot, and let nothing move it.
+    Park(u32),
+    /// End that, if it still has this [mark](crate::inquiry::Whereabouts::parking). The machine stays stopped.
+    Unpark {
+        slot: u32,
+        mark: u64,
+    },
 }

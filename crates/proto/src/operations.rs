@@ -41,6 +41,8 @@ impl Wishes {
             | Order::GoOnWithout { .. }
             | Order::GoOnAlone { .. }
             | Order::FormerRelease(_)
+            | Order::Park(_)
+            | Order::Unpark { .. }
             | Order::Release { .. } => {}
         }
     }

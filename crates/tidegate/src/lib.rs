@@ -72,8 +72,8 @@ pub use address::{Addr, Endpoint, Group, Recipient, Set, via};
 pub use app::{App, AppError};
 pub use catalogue::{ActorInfo, Catalogue, HandlerInfo, KindInfo};
 pub use client::{
-    AskError, Attachment, Broadcast, Client, Detached, Disconnected, Leaver, ReadError, ReleaseError, Sender,
-    Sent,
+    AskError, Attachment, Broadcast, Client, Detached, Disconnected, Leaver, ParkError, ReadError,
+    ReleaseError, Sender, Sent,
 };
 #[cfg(feature = "cli")]
 pub use commands::main;

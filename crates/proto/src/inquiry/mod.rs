@@ -42,6 +42,8 @@ pub enum Query {
     Holders,
     /// What this actor has answered to the question that a key of the asker's name put under this id.
     Answer(u32, SendId),
+    /// Every listed actor that lives.
+    Fleet,
 }
 
 impl Query {
@@ -87,6 +89,19 @@ pub enum Finding {
     Holders(Vec<Standing>),
     /// Only a [current](Freshness::Current) reply has one.
     Answer(Option<KeptAnswer>),
+    Fleet(Vec<Whereabouts>),
+}
+
+/// Where one actor is, and what holds it besides stops.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Whereabouts {
+    pub slot: u32,
+    /// Of the sets that change.
+    pub sets: Vec<(SetId, Membership)>,
+    /// It waits for a resume, or for `release machines`.
+    pub is_held: bool,
+    /// If it is parked: the mark that an [order](crate::Order::Unpark) to end that must quote.
+    pub parking: Option<u64>,
 }
 
 /// A stop that has had no resume of its own. It is an actor's if it has a slot, and otherwise the set's.

@@ -36,4 +36,14 @@ pub struct ShardGateways {
     pub braked: Vec<(EndpointId, u32)>,
     /// Those that have not said yet, or to which the stop sent no command.
     pub unsure: Vec<(EndpointId, u32)>,
+    /// The slots of the parked actors. Their own endpoints are in none of the last three lists.
+    pub parked: Vec<u32>,
+}
+
+impl ShardGateways {
+    /// Whether it is the own endpoint of one of the parked actors.
+    pub fn parks(&self, cluster: &crate::Cluster, endpoint: EndpointId) -> bool {
+        let owner = cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
+        owner.is_some_and(|it| it.shard == self.shard && self.parked.binary_search(&it.slot).is_ok())
+    }
 }

@@ -128,6 +128,7 @@ impl Shard {
                 Finding::Holders([it.set_stops(), it.actor_stops(None), it.former_interlocks()].concat())
             }),
             Query::Records(_) | Query::Answer(..) => unreachable!("those are served apart"),
+            Query::Fleet => self.inspecting(host, |it| Finding::Fleet(it.fleet())),
             Query::Held => {
                 let held = self.held(host);
                 Box::new(move || held)

@@ -8,10 +8,10 @@ use crate::{
     ActorId, ActorType, Address, ClientId, Cluster, EndpointId, Moment, Part, Priority, Program, SetId,
     ShardId, Shown,
     history::{Source, WallTime},
-    inquiry::{Inspection, Membership, Pending, TimerView},
+    inquiry::{Inspection, Membership, Pending, TimerView, Whereabouts},
     program::guarded,
     rules::{Gate, Rule, RuleId, RuleView, Rules, Subject, Ties},
-    state::{Presence, State},
+    state::{Fact, Presence, State},
     stream::{Inbound, Slot},
 };
 
@@ -61,6 +61,16 @@ impl Inspector {
             endpoints: own.map(|(endpoint, _)| (endpoint, gateway(endpoint))).collect(),
             rules: rules.map(|rule| self.view(&rule, id)).collect(),
         })
+    }
+
+    pub(crate) fn fleet(&self) -> Vec<Whereabouts> {
+        let listed = self.cluster.shard(self.shard).map_or(0, |spec| spec.actors.len() as u32);
+        let whereabouts = |slot| {
+            let id = ActorId { shard: self.shard, slot };
+            let is_held = self.state.added.set_facts.contains_key(&Fact::Held(id));
+            Whereabouts { slot, sets: self.sets(id), is_held, parking: self.state.parking(slot) }
+        };
+        (0..listed).filter(|slot| self.state.actors.contains_key(slot)).map(whereabouts).collect()
     }
 
     pub(crate) fn shared_rules(&self, actor: ActorId, wanted: &[RuleId]) -> Vec<RuleView> {

@@ -12,7 +12,7 @@ use crate::{
     brake::{AttachmentEpoch, Line},
     host::Host,
     observe::{Contact, ShardGateways},
-    state::{Holders, Told},
+    state::{Fact, Holders, Told},
     timeouts::GATEWAY_SILENT_AFTER,
     wire::{
         Status,
@@ -108,6 +108,11 @@ impl Shard {
                 all.tripped.push(endpoint);
             }
         }
+        let facts = self.state.added.set_facts.keys();
+        all.parked =
+            facts.filter_map(|it| if let Fact::Parked(slot) = *it { Some(slot) } else { None }).collect();
+        all.parked.retain(|slot| self.state.actors.contains_key(slot));
+        all.parked.sort_unstable();
         let holders =
             Holders { shard: self.id, state: &self.state, rules: host.rules(), program: &**host.program() };
         let held = holders.candidates().filter(|&slot| holders.is_held(slot));
@@ -121,6 +126,9 @@ impl Shard {
         });
         let lines = self.state.added.commands.keys().copied().chain(own);
         for line in BTreeSet::from_iter(lines.filter(|line| stopped.contains(&line.slot))) {
+            if all.parks(cluster, line.endpoint) {
+                continue;
+            }
             let list = match self.is_braked(now, line) {
                 Some(true) => &mut all.braked,
                 Some(false) => &mut all.unbraked,

@@ -1,4 +1,4 @@
-//! `history`, `inspect` and `stops`.
+//! `history`, `inspect`, `actors` and `stops`.
 
 use std::{path::PathBuf, time::SystemTime};
 
@@ -11,7 +11,11 @@ use super::{
     copying::{Copier, json_line},
     say,
 };
-use crate::{Client, Error, ReadError, history::Filter, observe::printable_json};
+use crate::{
+    Client, Error, ReadError,
+    history::Filter,
+    observe::{Watcher, printable_json},
+};
 
 fn connect(access: &Access, actor: Option<&str>) -> miette::Result<Client> {
     let (layout, key) = access.load()?;
@@ -64,6 +68,54 @@ impl Inspect {
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = "Exits with 1 if the leader of a shard did not answer.")]
+pub struct Actors {
+    #[command(flatten)]
+    access: Access,
+    /// Only the members of this set
+    #[arg(long, value_name = "NAME")]
+    set: Option<String>,
+    /// Only those that something holds, or may hold
+    #[arg(long)]
+    stopped: bool,
+    /// Print JSON
+    #[arg(long)]
+    json: bool,
+}
+
+impl Actors {
+    pub(super) fn run(self) -> miette::Result<()> {
+        let watcher = Watcher { client: connect(&self.access, None)? };
+        let mut fleet = watcher.fleet(&watcher.overview()?)?;
+        if let Some(name) = &self.set {
+            let names = watcher.client.directory();
+            let candidates = names.members(names.set(name).into_diagnostic()?);
+            let may_be_in = |actor| names.actor(actor).is_ok_and(|it| candidates.contains(&it));
+            fleet.actors = Vec::from_iter(
+                fleet
+                    .actors
+                    .iter()
+                    .filter(|it| it.sets.contains(name) || !it.is_current && may_be_in(&it.actor))
+                    .cloned(),
+            );
+        }
+        fleet.actors.retain(|it| !self.stopped || !it.held_by.is_empty() || !it.is_current);
+        if self.json {
+            say!("{}", printable_json(&serde_json::to_string_pretty(&fleet).into_diagnostic()?));
+        } else {
+            say!("{}", fleet.to_string().trim_end());
+        }
+        require_all(&fleet.unreached)
+    }
+}
+
+fn require_all(unreached: &[u32]) -> miette::Result<()> {
+    let unreached = Vec::from_iter(unreached.iter().map(u32::to_string));
+    ensure!(unreached.is_empty(), "no leader answered for these shards: {}", unreached.join(", "));
+    Ok(())
+}
+
+#[derive(Debug, clap::Args)]
+#[command(after_help = "Exits with 1 if the leader of a shard did not answer.")]
 pub struct Stops {
     #[command(flatten)]
     access: Access,
@@ -81,9 +133,7 @@ impl Stops {
         } else {
             say!("{}", stops.text(local_time));
         }
-        let unreached = Vec::from_iter(stops.unreached.iter().map(u32::to_string));
-        ensure!(unreached.is_empty(), "no leader answered for these shards: {}", unreached.join(", "));
-        Ok(())
+        require_all(&stops.unreached)
     }
 }
 

@@ -90,6 +90,8 @@ pub enum Standard {
     Explain(observe::Explain),
     /// Show an actor's state, latch, timers and sets, and the rules that hold it
     Inspect(history::Inspect),
+    /// List the actors, with where each is and what holds it
+    Actors(history::Actors),
     /// List the stops that stand: who holds which sets and actors, and since when
     Stops(history::Stops),
     /// Print who stopped what, what was withheld and why, and what operators did
@@ -127,6 +129,7 @@ impl Standard {
             Self::Status(command) => command.run(),
             Self::Explain(command) => command.run(app),
             Self::Inspect(command) => command.run(),
+            Self::Actors(command) => command.run(),
             Self::Stops(command) => command.run(),
             Self::History(command) => command.run(),
             Self::Subscribe(command) => command.run(),

@@ -52,7 +52,11 @@ pub(super) fn commanded(
     .filter(|(.., shards)| !shards.is_empty())
 }
 
-pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> Vec<GatewayView> {
+/// Gives the parked actors apart, and leaves their endpoints out.
+pub(super) fn gateway_views(
+    layout: &Layout,
+    readings: &[Option<&Reading>],
+) -> (Vec<GatewayView>, Vec<String>) {
     let (mut contacts, mut tripped) = (BTreeMap::new(), BTreeSet::<EndpointId>::new());
     // A leader knows of a command first, and a replica that is recovering may have no state at all.
     let mut best = BTreeMap::<ShardId, (_, &ShardGateways)>::new();
@@ -105,5 +109,11 @@ pub(super) fn gateway_views(layout: &Layout, readings: &[Option<&Reading>]) -> V
             unsure: unsure.remove(&id).unwrap_or_default(),
         }
     };
-    commanded(cluster).map(view).collect()
+    let is_parked = |id, spec: &EndpointSpec| {
+        spec.actor.and_then(|it| best.get(&it.shard)).is_some_and(|(_, it)| it.parks(cluster, id))
+    };
+    let parked =
+        best.iter().flat_map(|(&shard, (_, it))| it.parked.iter().map(move |&slot| ActorId { shard, slot }));
+    let views = commanded(cluster).filter(|(id, spec, _)| !is_parked(*id, spec)).map(view).collect();
+    (views, parked.map(|it| name_of_actor(layout.directory(), it)).collect())
 }

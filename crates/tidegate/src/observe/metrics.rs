@@ -159,11 +159,16 @@ impl Scrape {
             .flat_map(|it| it.contacts.iter().map(|&(endpoint, contact)| ((it.shard, endpoint), contact)));
         let (known, mut counts): (BTreeMap<_, _>, _) = (known.collect(), [0.0; 5]);
         for (endpoint, _, shards) in commanded(&self.cluster).filter(|(.., shards)| leads(shards[0])) {
+            if observation.gateways.iter().any(|it| it.parks(&self.cluster, endpoint)) {
+                continue;
+            }
             counts[known.get(&(shards[0], endpoint)).copied().unwrap_or(Contact::Absent) as usize] += 1.0;
         }
         let contacts = [Contact::Heard, Contact::Hung, Contact::Deaf, Contact::Silent, Contact::Absent];
         let help = "Endpoints of the equipment that it leads. Only those that are heard can be braked.";
         out.by(Gauge, "gateways", help, "contact", &contacts.map(|it| (it.into(), counts[it as usize])))?;
+        let parked = led().map(|it| it.parked.len()).sum::<usize>();
+        out.one(Gauge, "parked", "Parked machines that it leads.", parked as f64)?;
         let help = "Endpoints that have not had the last safety command of a stopped actor.";
         out.one(Gauge, "not_braked", help, led().map(|it| it.unbraked.len()).sum::<usize>() as f64)
     }

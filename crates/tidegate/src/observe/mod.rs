@@ -13,6 +13,7 @@
 //! ```
 
 mod explain;
+mod fleet;
 mod gateways;
 mod health;
 mod holds;
@@ -32,6 +33,7 @@ mod watcher;
 pub(crate) mod words;
 
 pub use explain::{Explanation, Findings, Stage};
+pub use fleet::{ActorView, Fleet};
 pub use gateways::GatewayView;
 pub use health::TroubleView;
 pub use holds::HoldView;

@@ -32,7 +32,7 @@ pub struct Overview {
     /// The cluster's name.
     pub cluster: String,
     /// Every node answers and is ready, every shard has its three replicas, and no trouble stands.
-    /// Gateways do not count, so that a machine which is switched off holds up no work on the nodes.
+    /// Gateways do not count, but a stop that has missed one does, unless its machine is parked.
     pub healthy: bool,
     /// The newest version of the layout that any node has; 0 until they have agreed on the first.
     pub layout_version: u32,
@@ -51,6 +51,8 @@ pub struct Overview {
     pub zones: Vec<ZoneView>,
     /// In the cluster file's order.
     pub gateways: Vec<GatewayView>,
+    /// The actors whose machines are [parked](crate::Client::blocking_park). Their own gateways are not listed.
+    pub parked: Vec<String>,
     /// By priority.
     pub outcomes: Vec<OutcomeCount>,
     /// The newest first.
@@ -191,6 +193,7 @@ impl Overview {
             answered().flat_map(|(node, reading)| event_views(cluster, node, reading, 0)).collect();
         keep_newest(&mut events);
         let troubles = health::troubles(cluster, readings);
+        let (gateways, parked) = gateway_views(layout, readings);
         Self {
             version: JSON_VERSION,
             cluster: layout.name().into(),
@@ -204,7 +207,8 @@ impl Overview {
             holds: hold_views(cluster, &replicas),
             nodes,
             shards,
-            gateways: gateway_views(layout, readings),
+            gateways,
+            parked,
             outcomes: Totals::sum(&totals).outcomes().filter(|outcome| outcome.count > 0).collect(),
             events,
         }

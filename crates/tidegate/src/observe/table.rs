@@ -93,6 +93,9 @@ impl Overview {
             }
             _ => writeln!(f, "{lost} of {all} machines CANNOT be braked.")?,
         }
+        if !self.parked.is_empty() {
+            writeln!(f, "Parked: {}.", in_brief(&self.parked))?;
+        }
         let mut troubles = BTreeMap::<_, Vec<_>>::new();
         for gateway in &self.gateways {
             for trouble in gateway_troubles(gateway) {

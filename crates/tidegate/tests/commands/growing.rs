@@ -118,3 +118,34 @@ pub(crate) fn a_button_with_seeds_follows_an_addition_at_a_full_stop(site: &Site
     assert_ne!(stop_quay(&button), Some(3));
     eventually(|| stop_quay(&button) == Some(4));
 }
+
+pub(crate) fn a_parked_machine_raises_no_alert_and_is_listed(site: &Site) {
+    let _nodes = site.nodes();
+    let [_first, _second, third] = [0, 1, 2].map(|n| {
+        let mut gateway = site.spawn(&format!("watch --as hoist/{n} --key keys/operator.key"));
+        gateway.says("go_safe");
+        gateway
+    });
+    site.run("key issue reader --read").unwrap();
+    assert!(site.run("park crane/2 --key keys/reader.key").unwrap_err().contains("not an operator's key"));
+    assert!(site.run("park crane/2 crane/9").unwrap_err().contains("no actor named"));
+    assert!(!site.run("actors --stopped").unwrap().contains("crane"));
+
+    site.run("park crane/2").unwrap();
+    drop(third);
+    assert_eq!(stop_quay(&site.client("operator").unwrap()), Some(3));
+    std::thread::sleep(secs(2));
+    let said = site.run("status").unwrap();
+    assert!(said.contains("2 of 2 gateways are heard") && said.contains("Parked: crane/2."), "{said}");
+    let listed = site.run("actors --set quay --stopped --key keys/reader.key").unwrap();
+    let row = |name| listed.lines().find(|it| it.starts_with(name)).unwrap_or_else(|| panic!("{listed}"));
+    assert!(
+        row("crane/0").contains("hoist/0 heard") && row("crane/0").ends_with("stop from key operator"),
+        "{listed}"
+    );
+    assert!(row("crane/2").ends_with("parked"), "{listed}");
+
+    site.run("unpark crane/2").unwrap();
+    assert!(site.run("actors").unwrap().contains("hold"));
+    assert!(site.run("history").unwrap().contains("unpark crane/2"));
+}

@@ -35,6 +35,13 @@ impl Router {
         own.chain(self.rules.rules_in_doubt(state)).map(held).collect()
     }
 
+    /// True if the order has parked or unparked a machine.
+    pub(crate) fn park(&mut self, cx: &mut Context, order: Order) -> bool {
+        let has_changed = sets::obey_parking(cx, order);
+        self.route(cx);
+        has_changed
+    }
+
     /// True if the order names a hold that stands.
     pub(crate) fn release(&mut self, cx: &mut Context, order: Order) -> bool {
         let holds = self.holds(cx.state(), cx.leadership.term, cx.now.lower);

@@ -11,7 +11,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{REPEAT, Sets, holds, is_in, say, stops};
+use super::{REPEAT, Sets, parking, say};
 use crate::{
     Instant, Moment, ShardId, Span,
     leader::context::{Context, View},
@@ -135,19 +135,10 @@ pub(super) fn tell_of_fence(cx: &mut Context, wanted: u32, to: ShardId) {
 
 /// Each machine is owed its default stops, or is held. Its ordinary turns [wait](Sets::holds) until the log says so.
 fn give_birth(cx: &mut Context, slots: std::ops::Range<u32>) {
-    let (cluster, rules) = (cx.host.net.cluster.clone(), cx.host.rules.clone());
     for slot in slots {
-        let actor = cx.view().actor(slot);
-        let Some(spec) = cluster.actor(actor) else { continue };
+        let Some(spec) = cx.host.net.cluster.actor(cx.view().actor(slot)) else { continue };
         cx.log.record(Op::Life { slot, life: Life::Declare(spec.actor_type) });
-        for stop in BTreeSet::from_iter(rules.trips().of(actor).map(|it| it.stop)) {
-            // A set may have a default of its own, which its own resume ends.
-            let spec = rules.trips().in_set((actor, None), stop, |set| is_in(cx.view(), slot, set));
-            spec.into_iter().for_each(|it| stops::owe_default_stop(cx, actor, stop, it.default.clone()));
-        }
-        if holds::needs_hold(cx.view(), slot) && holds::has_endpoints(cx.view()) {
-            holds::hold(cx, slot);
-        }
+        parking::stop_machine(cx, slot);
     }
 }
 

@@ -1,5 +1,6 @@
 //! `apply` adds machines, sets, endpoints and zones while the cluster serves.
 
+mod parking;
 mod port;
 mod swarm;
 

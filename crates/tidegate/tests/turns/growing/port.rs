@@ -7,7 +7,10 @@ use tidegate::{
     Address, ClusterFile, Deployment, Directory, Event, Grant, NodeId, Reason, Session, Signal, prelude::*,
 };
 use tidegate_node::layout::{Amendment, Version};
-use tidegate_proto::{Client, ClientId, EndpointId, Instant, Peer, SetId, Span, Ticket, name_hash, Priority, observe::{Answer, Question}};
+use tidegate_proto::{
+    Client, ClientId, EndpointId, Instant, Peer, Priority, SetId, Span, Ticket, name_hash,
+    observe::{Answer, Question},
+};
 use tidegate_sim::{Setup, World};
 
 #[derive(Default, Serialize, Deserialize)]
@@ -373,7 +376,8 @@ impl Port {
         }
         self.run(millis(100));
         let answers = std::iter::from_fn(|| self.world.with_client(operator, |it, _| it.poll_answer()));
-        let counts = answers.flat_map(|(_, it)| if let Answer::Status(it) = it { it.1.failures } else { Vec::new() });
+        let counts =
+            answers.flat_map(|(_, it)| if let Answer::Status(it) = it { it.1.failures } else { Vec::new() });
         counts.filter(|it| it.priority == Priority::Safety && !it.is_harmless()).map(|it| it.count).sum()
     }
 

@@ -1,0 +1,43 @@
+# Adding machines to a running cluster
+
+The hard part is a sender that has missed the change. Its stop reaches the members that it knows, all of them confirm, and the new machine runs on.
+
+## Options
+
+| Option | Why or why not |
+|---|---|
+| Four versions, each awaited by every shard, with outcomes held meanwhile (built once before) | 5,700 lines, and one zone that is down blocks every change. |
+| One version | A stop fails while a new shard has yet to start. |
+| New actors exist at once, and only ordinary turns wait | A safety turn could move the machine. |
+| A client takes new actors from its file | A file that was never applied would lock it out. |
+| **Two versions and a fence (built)** | The first starts the new shards. Under the second, each old shard logs a fence that its nodes announce ahead of every receipt. A sender that is short of a fence calls its broadcast unconfirmed. A new actor exists only once all shards of its sets have the fence, and is born stopped. |
+
+The fence waits 1.5 s, so that senders which can be reached have the layout first and fail no stop. In a cluster that has never grown it costs one comparison with zero for each report.
+
+A shard that is being built asks fewer nodes at its first start, since the nodes have agreed that it is new. It has no living actor until the second version.
+
+## Wrong guesses
+
+The swarm found the first two.
+
+- A node that starts from its file alone may declare the added actors. It did so unlogged: a cart ran unstopped (seed 1), and replicas differed (seed 11). Only the log brings an added actor to life now.
+- Readers need not wait for the layout. `inspect` with an old file did not know the new actor.
+- An edit at a full stop can count as an addition. Programs of 0.7.0 would then have had to follow it.
+
+## Parking
+
+| Option for a resume to a parked machine | Why or why not |
+|---|---|
+| Refuse it | Each resume of its set would fail, and it would stay under the set's stop, as would every joiner. |
+| Let it count, and bar only the commands | The actor would take jobs and lanes that it cannot drive. |
+| **Let it count, bar the commands, and owe the default stop again (built)** | It costs nothing in a shard that has never held a machine. |
+
+The mark is in the shard's log and not in the layout, so parking needs no other zone. The price is that a restore goes back to the backup's marks.
+
+## Not built: moves and retirements
+
+- **A present actor joins a fixed set.** This is an addition whose birth is the actor's entry. It needs the same fence, and little else.
+- **A present actor leaves one.** Reach must never fall, so leavers have to stay in the sum. A further version must forbid the old set's senders. One hazard has no answer yet: a stale client whose key names every target sends a *resume* to the old set, and that reaches the leaver, which the new set may hold. A message would have to name its set.
+- **Retiring** is leaving every set, then `Life::Retire`, and a mark in the file. Until then a machine stays parked.
+
+Edits at a full stop are the only way to make those changes, so the merge of nodes' files has to stay.
