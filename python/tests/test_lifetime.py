@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 import textwrap
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -31,6 +32,15 @@ def test_connecting_says_what_is_wrong(idle_site: Site) -> None:
         tidegate.connect(idle_site.cluster, idle_site.key("nobody"))
     with pytest.raises(tidegate.ConnectError, match="no node answered"):
         tidegate.connect(idle_site.cluster, idle_site.key())
+
+
+def test_a_client_can_wait_for_its_cluster(idle_site: Site) -> None:
+    with ThreadPoolExecutor() as pool:
+        connecting = pool.submit(tidegate.connect, idle_site.cluster, idle_site.key(), wait=True)
+        time.sleep(6)
+        with idle_site.up(), connecting.result() as client:
+            report = client.send("@0.1048576", "where", None, PATIENT).outcome()
+            assert (report.to, report.reason) == ("@0.1048576", "no_such_target")
 
 
 def test_closing_keeps_outcomes_and_ends_waits(client: Client) -> None:

@@ -166,6 +166,12 @@ enum tidegate_status tidegate_connect(const char *cluster_file,
                                       const char *key_file,
                                       struct tidegate_client *client);
 
+// Likewise, but tries again for a cluster that is not up yet, until `timeout_us` has passed. A try takes five seconds.
+enum tidegate_status tidegate_connect_when_up(const char *cluster_file,
+                                              const char *key_file,
+                                              int64_t timeout_us,
+                                              struct tidegate_client *client);
+
 // How many nodes the client has heard in the last four seconds.
 enum tidegate_status tidegate_nodes_connected(struct tidegate_client client, size_t *count);
 

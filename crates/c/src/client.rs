@@ -37,11 +37,24 @@ pub unsafe extern "C" fn tidegate_connect(
     key_file: *const c_char,
     client: *mut tidegate_client,
 ) -> tidegate_status {
+    unsafe { tidegate_connect_when_up(cluster_file, key_file, 0, client) }
+}
+
+/// Likewise, but tries again for a cluster that is not up yet, until `timeout_us` has passed. A try takes five seconds.
+#[unsafe(no_mangle)]
+pub unsafe extern "C" fn tidegate_connect_when_up(
+    cluster_file: *const c_char,
+    key_file: *const c_char,
+    timeout_us: i64,
+    client: *mut tidegate_client,
+) -> tidegate_status {
     call(|| {
         let client = unsafe { output("client", client, tidegate_client::default()) }?;
         let (cluster, key) = unsafe { (path("cluster_file", cluster_file)?, path("key_file", key_file)?) };
         handles::check_process()?;
-        let opened = without_signals(|| Client::open(cluster, key))?;
+        let timeout = Timeout::after(timeout_us)?;
+        let goes_on = || timeout.left().is_none_or(|left| !left.is_zero());
+        let opened = without_signals(|| Client::open_when_up(cluster, key, goes_on))?;
         let opened =
             opened.map_err(|why| Failure(tidegate_status::TIDEGATE_CANNOT_CONNECT, why.to_string()))?;
         opened.take_no_replies();

@@ -87,13 +87,13 @@ impl tidegate_signal {
     }
 
     fn of(r#type: tidegate_signal_type, command: &Command, client: &Client) -> Self {
-        let from = client.directory().name(tidegate::Address::Actor(command.from));
+        let from = client.directory().label(tidegate::Address::Actor(command.from));
         let (kind, json) = command.json().unwrap_or_default();
         with_own(|Own { signal: texts, .. }| {
             texts.clear();
             Self {
                 is_safety: command.priority == Priority::Safety,
-                from: texts.lend(from.unwrap_or_default()),
+                from: texts.lend(&from),
                 kind: texts.lend(&kind),
                 json: texts.lend(json),
                 ..Self::bare(r#type)

@@ -84,7 +84,7 @@ impl tidegate_report {
         Self {
             outcome,
             is_final: plain.is_final,
-            to: texts.lend(plain.to),
+            to: texts.lend(&plain.to),
             reason: texts.lend(plain.reason.unwrap_or_default()),
             detail: texts.lend(&plain.detail.unwrap_or_default()),
             retry_after_us: report

@@ -119,7 +119,7 @@ pub unsafe extern "C" fn tidegate_send(
 ) -> tidegate_status {
     unsafe {
         post(client, terms, ticket, |sender, directory, terms| {
-            let to = Address::Actor(directory.actor(text("to", to)?)?);
+            let to = Address::Actor(directory.any_actor(text("to", to)?)?);
             Ok(sender.send_json(to, message(kind, json)?, terms))
         })
     }
@@ -139,7 +139,7 @@ pub unsafe extern "C" fn tidegate_send_with_id(
 ) -> tidegate_status {
     unsafe {
         post(client, terms, ticket, |sender, directory, terms| {
-            let to = Address::Actor(directory.actor(text("to", to)?)?);
+            let to = Address::Actor(directory.any_actor(text("to", to)?)?);
             Ok(sender.send_json_with_id(text("id", id)?, to, message(kind, json)?, terms))
         })
     }
@@ -185,7 +185,7 @@ pub unsafe extern "C" fn tidegate_send_group(
                 return Err(invalid(format_args!("`count` must be from 1 to {MEMBERS_MAX}, not {count}")));
             }
             for member in items("members", members, count)? {
-                let to = directory.actor(text("to", member.to)?)?;
+                let to = directory.any_actor(text("to", member.to)?)?;
                 group = group.with_json(to, message(member.kind, member.json)?);
             }
             Ok(sender.send_group(group, terms))

@@ -60,6 +60,8 @@ static void bad_arguments_are_named_and_send_nothing(void) {
     tidegate_client client = {7};
     FAILS(tidegate_connect("none.toml", "keys/operator.key", &client), TIDEGATE_CANNOT_CONNECT, "none.toml");
     CHECK(client.id == 0);
+    FAILS(tidegate_connect_when_up("none.toml", "keys/operator.key", TIDEGATE_FOREVER, &client),
+          TIDEGATE_CANNOT_CONNECT, "none.toml");
     FAILS(tidegate_connect("cluster.toml", "rules.toml", &client), TIDEGATE_CANNOT_CONNECT, "rules.toml");
     INVALID(tidegate_connect(NULL, "keys/operator.key", &client), "`cluster_file` is null");
     INVALID(tidegate_connect("cluster.toml", "keys/operator.key", NULL), "`client` is null");

@@ -65,7 +65,7 @@ impl Shared {
     }
 
     fn actor(&self, name: &str) -> PyResult<tidegate::ActorId> {
-        self.client.directory().actor(name).map_err(unknown)
+        self.client.directory().any_actor(name).map_err(unknown)
     }
 }
 
@@ -78,10 +78,12 @@ fn closed() -> PyErr {
 }
 
 #[pyfunction]
-pub(crate) fn connect(cluster: PathBuf, key: PathBuf) -> PyResult<Wait> {
+pub(crate) fn connect(cluster: PathBuf, key: PathBuf, wait: bool) -> PyResult<Wait> {
     // Files and names can take seconds, and a wait is polled with the interpreter's lock held.
     let (done, opened) = async_channel::bounded(1);
-    std::thread::Builder::new().spawn(move || _ = done.try_send(tidegate::Client::open(&cluster, &key)))?;
+    std::thread::Builder::new().spawn(move || {
+        _ = done.try_send(tidegate::Client::open_when_up(&cluster, &key, || wait && !done.is_closed()))
+    })?;
     Ok(Wait::new(async move {
         let opened = opened.recv().await.map_err(|_| closed())?;
         let client = opened.map_err(|why| errors::ConnectError::new_err(why.to_string()))?;

@@ -59,7 +59,7 @@ impl Report {
     }
 
     #[getter]
-    fn to(&self) -> &str {
+    fn to(&self) -> std::borrow::Cow<'_, str> {
         self.plain().to
     }
 

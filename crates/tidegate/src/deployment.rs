@@ -92,14 +92,20 @@ pub enum Error {
     },
 }
 
+const SILENCE: &str = "no node answered; check that they run, and that the key is this cluster's";
+
 impl Error {
+    /// Whether no node answered, as when the cluster is not up yet. A refusal is no silence.
+    pub(crate) fn is_silence(&self) -> bool {
+        matches!(self, Self::Unreachable(why) if why == SILENCE)
+    }
+
     pub(crate) fn unreadable_layout() -> Self {
         Self::Unreachable("its layout cannot be read".into())
     }
 
     pub(crate) fn unreachable(refusal: Option<Refusal>) -> Self {
-        let silence = || "no node answered; check that they run, and that the key is this cluster's".into();
-        Self::Unreachable(refusal.map_or_else(silence, |why| why.to_string()))
+        Self::Unreachable(refusal.map_or_else(|| SILENCE.into(), |why| why.to_string()))
     }
 }
 

@@ -1,6 +1,6 @@
 //! Finding actors, sets and endpoints by name.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use tidegate_proto::{
@@ -84,7 +84,7 @@ impl Directory {
     }
 
     /// Likewise, or a spawned one by its shard and slot: `@3.17`, or `job@3.17` as an [`Addr`] prints.
-    pub(crate) fn any_actor(&self, name: &str) -> Result<ActorId, Unknown> {
+    pub fn any_actor(&self, name: &str) -> Result<ActorId, Unknown> {
         let numbered = || {
             let (shard, slot) = name.split_once('@')?.1.split_once('.')?;
             let id = ActorId { shard: ShardId(shard.parse().ok()?), slot: slot.parse().ok()? };
@@ -124,6 +124,15 @@ impl Directory {
             Address::Actor(id) => Some(&self.spec(id)?.name),
             Address::Endpoint(id) => Some(&self.cluster.endpoints.get(id.0 as usize)?.name),
             Address::Client { .. } => None,
+        }
+    }
+
+    /// Likewise, but a spawned actor has one that [`any_actor`](Self::any_actor) takes, and a client's is empty.
+    pub fn label(&self, address: impl Into<Address>) -> Cow<'_, str> {
+        let address = address.into();
+        match (self.name(address), address) {
+            (None, Address::Actor(id)) => format!("@{}.{}", id.shard.0, id.slot).into(),
+            (name, _) => name.unwrap_or_default().into(),
         }
     }
 

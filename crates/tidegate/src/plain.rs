@@ -1,6 +1,6 @@
 //! Terms, reports and commands as plain names and numbers, for the command line and other languages.
 
-use std::time::Duration;
+use std::{borrow::Cow, time::Duration};
 
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
 use serde_json::value::RawValue;
@@ -44,7 +44,7 @@ fn to_ms(span: Span) -> f64 {
 #[derive(Debug, Serialize)]
 pub struct PlainReport<'a> {
     /// The recipient's name.
-    pub to: &'a str,
+    pub to: Cow<'a, str>,
     /// `accepted`, `delivered`, `refused`, `missed` or `unconfirmed`.
     pub outcome: &'static str,
     /// Whether no further report follows.
@@ -76,7 +76,7 @@ impl<'a> PlainReport<'a> {
         };
         let failure = report.failure();
         Self {
-            to: directory.name(report.to).unwrap_or_default(),
+            to: directory.label(report.to),
             outcome,
             is_final: report.outcome.is_final(),
             reason: failure.map(Into::into),
@@ -91,7 +91,7 @@ impl<'a> PlainReport<'a> {
 #[derive(Debug, Serialize)]
 pub struct PlainCommand<'a> {
     /// The name of the actor that sent it.
-    pub from: &'a str,
+    pub from: Cow<'a, str>,
     /// The name of its kind.
     pub kind: String,
     /// Its fields.
@@ -105,7 +105,7 @@ pub struct PlainCommand<'a> {
 impl<'a> PlainCommand<'a> {
     /// Fails for a reply to a typed send, which is not JSON.
     pub fn new(command: &'a Command, client: &'a Client) -> Result<Self, Invalid> {
-        let from = client.directory().name(crate::Address::Actor(command.from)).unwrap_or_default();
+        let from = client.directory().label(crate::Address::Actor(command.from));
         let (kind, message) =
             command.raw_json().ok_or_else(|| Invalid(format!("{from} sent a message that is not JSON")))?;
         let (priority, time_left_ms) = (priority_name(command.priority), time_left_ms(command, client));

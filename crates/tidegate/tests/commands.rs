@@ -213,6 +213,7 @@ fn main() -> ExitCode {
         a_file_that_cannot_be_applied_says_why_and_changes_nothing,
         machines_and_a_zone_are_added_while_clients_and_gateways_run,
         a_parked_machine_raises_no_alert_and_is_listed,
+        watch_waits_for_its_cluster_and_send_takes_an_address,
         a_button_with_seeds_follows_an_addition_at_a_full_stop,
         additions_outlast_old_files_and_the_restore_of_an_earlier_backup,
         an_edit_and_a_restart_make_the_next_version,

@@ -192,6 +192,9 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         self.close()
 
 
-def connect(cluster: FilePath, key: FilePath) -> Client:
-    """Reads a cluster file and a key file. Raises `ConnectError` if no node answers in five seconds."""
-    return Client(start_connecting(cluster, key).block())
+def connect(cluster: FilePath, key: FilePath, *, wait: bool = False) -> Client:
+    """Reads a cluster file and a key file. Raises `ConnectError` if no node answers in five seconds.
+
+    With `wait`, it waits for as long as none answers.
+    """
+    return Client(start_connecting(cluster, key, wait).block())

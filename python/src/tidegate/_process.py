@@ -19,7 +19,7 @@ _FORKED_FLAG = 0x40
 _exit_at_once = os._exit
 
 
-def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.Connection]:
+def start_connecting(cluster: FilePath, key: FilePath, wait: bool) -> _native.Wait[_native.Connection]:
     global _timers_process
     if _timers_process not in (None, os.getpid()):
         raise ConnectError(
@@ -28,7 +28,7 @@ def start_connecting(cluster: FilePath, key: FilePath) -> _native.Wait[_native.C
     _timers_process = os.getpid()
     if _is_worker():
         os._exit = _close_and_exit
-    return _native.connect(cluster, key)
+    return _native.connect(cluster, key, wait)
 
 
 @atexit.register

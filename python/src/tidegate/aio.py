@@ -158,5 +158,5 @@ class Client(ClientBase[Sent, Broadcast], Sender):
         await self.close()
 
 
-async def connect(cluster: FilePath, key: FilePath) -> Client:
-    return Client(await finish(start_connecting(cluster, key)))
+async def connect(cluster: FilePath, key: FilePath, *, wait: bool = False) -> Client:
+    return Client(await finish(start_connecting(cluster, key, wait)))

@@ -68,6 +68,19 @@ impl Purpose {
     }
 }
 
+/// Tries again while no node answers. Each such try takes seconds.
+pub(crate) fn when_up<T>(
+    mut attempt: impl FnMut() -> Result<T, Error>,
+    mut goes_on: impl FnMut() -> bool,
+) -> Result<T, Error> {
+    loop {
+        match attempt() {
+            Err(why) if why.is_silence() && goes_on() => {}
+            result => return result,
+        }
+    }
+}
+
 impl Client {
     /// For a reader, which needs no particular node, but must know of every shard. It goes on if no node answers.
     #[cfg(feature = "cli")]

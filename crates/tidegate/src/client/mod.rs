@@ -17,7 +17,7 @@ mod sent;
 use std::{convert::Infallible, ops::Deref, path::Path, sync::Arc, time::Duration};
 
 pub use attachment::{Attachment, Detached, Leaver};
-pub(crate) use connecting::Purpose;
+pub(crate) use connecting::{Purpose, when_up};
 use futures_lite::{FutureExt, future::block_on};
 pub(crate) use inquiries::Inquiries;
 pub use inquiries::ReadError;
@@ -97,6 +97,16 @@ impl Client {
     /// Reads a key file and [a cluster file or some nodes' addresses](Layout::open), and [connects](Self::blocking_connect).
     pub fn open(cluster: impl AsRef<Path>, key_file: impl AsRef<Path>) -> Result<Self, Error> {
         block_on(Self::open_async(cluster.as_ref(), key_file.as_ref()))
+    }
+
+    /// Like [`open`](Self::open), but waits for a cluster that is not up yet. After each five seconds in which no node
+    /// has answered, it asks whether to go on. Another cluster's key gets no answer either.
+    pub fn open_when_up(
+        cluster: impl AsRef<Path>,
+        key_file: impl AsRef<Path>,
+        goes_on: impl FnMut() -> bool,
+    ) -> Result<Self, Error> {
+        when_up(|| Self::open(&cluster, &key_file), goes_on)
     }
 
     /// Like [`open`](Self::open), but blocks only to read the files and look host names up.

@@ -380,3 +380,15 @@ fn retiring_ends_a_shared_demand_that_only_that_actor_could_meet() {
     sim.run_for(secs(1));
     assert_eq!(sim.state(first).alarms, 0);
 }
+
+#[test]
+fn a_spawned_actor_takes_json_at_its_label() {
+    let (mut sim, [gate, ..]) = start();
+    let visit = spawn(&mut sim, gate);
+    sim.run_for(millis(100));
+    let to = sim.directory().any_actor(&sim.directory().label(visit)).unwrap();
+    let ticket =
+        sim.send_json(tidegate::Address::Actor(to), tidegate::Json { kind: "Ping", text: "null" }, soon());
+    assert!(sim.outcome(ticket).is_delivered());
+    assert_eq!(sim.state(visit).pings, 2);
+}

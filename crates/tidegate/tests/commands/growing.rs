@@ -149,3 +149,15 @@ pub(crate) fn a_parked_machine_raises_no_alert_and_is_listed(site: &Site) {
     assert!(site.run("actors").unwrap().contains("hold"));
     assert!(site.run("history").unwrap().contains("unpark crane/2"));
 }
+
+pub(crate) fn watch_waits_for_its_cluster_and_send_takes_an_address(site: &Site) {
+    let mut gateway = site.spawn("watch --as hoist/0 --key keys/operator.key");
+    std::thread::sleep(secs(6));
+    let _nodes = site.nodes();
+    gateway.says("go_safe");
+
+    let id = site.client("operator").unwrap().directory().actor("crane/1").unwrap();
+    let stop = |slot| site.run(&format!("send @{}.{slot} stop --priority safety --within 20s", id.shard.0));
+    assert!(stop(id.slot).unwrap().contains("crane/1"));
+    assert!(stop(1 << 20).is_err());
+}

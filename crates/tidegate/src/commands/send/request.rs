@@ -84,7 +84,7 @@ impl<'a> Request<'a> {
 
     /// What a client must have reached to send it.
     pub(super) fn purpose(&self, directory: &Directory, defaults: &DefaultTerms) -> Purpose {
-        let actor = self.to.as_ref().or(self.ask.as_ref()).and_then(|name| directory.actor(name).ok());
+        let actor = self.to.as_ref().or(self.ask.as_ref()).and_then(|name| directory.any_actor(name).ok());
         match (actor, self.broadcast.as_ref().and_then(|name| directory.set(name).ok())) {
             _ if !self.is_safety(defaults) => Purpose::Unknown,
             (Some(actor), _) => Purpose::Stop(vec![actor], None),
@@ -109,7 +109,7 @@ impl<'a> Request<'a> {
         let (terms, directory) = (self.terms(defaults)?, client.directory());
         let sent: Broadcast = match (&self.to, &self.broadcast, &self.ask, &self.atomic, &self.ordered) {
             (Some(to), None, None, None, None) => {
-                let to = Address::Actor(directory.actor(to)?);
+                let to = Address::Actor(directory.any_actor(to)?);
                 match &self.id {
                     Some(id) => sender.send_json_with_id(id, to, self.json()?, terms)?.into(),
                     None => sender.send_json(to, self.json()?, terms)?.into(),
@@ -122,7 +122,7 @@ impl<'a> Request<'a> {
                 sender.broadcast_json(directory.set(set)?, self.json()?, terms)?
             }
             (None, None, Some(to), None, None) => {
-                let to = Address::Actor(directory.actor(to)?);
+                let to = Address::Actor(directory.any_actor(to)?);
                 return Ok(ask(
                     sender.clone(),
                     self.id.as_deref().map(Into::into),
@@ -171,7 +171,7 @@ impl<'a> Request<'a> {
             return Err("in a group, `kind` and `message` belong to each member".into());
         }
         for Member { to, kind, message } in members {
-            group = group.with_json(client.directory().actor(to)?, json(kind, *message));
+            group = group.with_json(client.directory().any_actor(to)?, json(kind, *message));
         }
         Ok(group)
     }

@@ -8,7 +8,7 @@ use std::{
     panic,
     path::PathBuf,
     pin::pin,
-    sync::{Arc, OnceLock},
+    sync::{Arc, Once, OnceLock},
     task::Poll,
     thread,
     time::Duration,
@@ -26,7 +26,8 @@ use signal_hook::consts::SIGINT;
 use self::reader::{Reader, State};
 use super::{Access, ClusterOption};
 use crate::{
-    Attachment, Client, Error, Leaver, Priority, Signal, observe::printable_json, plain::PlainCommand,
+    Attachment, Client, Error, Leaver, Priority, Signal, client::when_up, observe::printable_json,
+    plain::PlainCommand,
 };
 
 #[derive(Debug, clap::Args)]
@@ -75,11 +76,19 @@ impl Watch {
             }
         })
         .into_diagnostic()?;
-        let (layout, key) = Access { cluster: self.cluster, key: Some(self.key) }.load()?;
-        // The cluster may have gained the endpoint since the file was written.
-        let (listed, client) =
-            (layout.directory().endpoint(&self.endpoint), Client::blocking_connect(&layout, key));
-        let client = client.map_err(|why| listed.err().map_or(why, Error::from))?;
+        let (access, told) = (Access { cluster: self.cluster, key: Some(self.key) }, Once::new());
+        let connect = || {
+            let (layout, key) = access.load()?;
+            // The cluster may have gained the endpoint since the file was written.
+            let listed = layout.directory().endpoint(&self.endpoint);
+            Client::blocking_connect(&layout, key).map_err(|why| listed.err().map_or(why, Error::from))
+        };
+        let client = when_up(connect, || {
+            let words =
+                "no node answers yet; waiting. Check that they run, and that the key is this cluster's";
+            told.call_once(|| _ = writeln!(io::stderr(), "{words}"));
+            !matches!(reader.state(), State::Gone)
+        })?;
         let endpoint = client.directory().endpoint(&self.endpoint).map_err(Error::from)?;
         let mut attachment = client.attach(endpoint);
         if let Some(quiet) = self.silence_after {
