@@ -39,3 +39,50 @@ The receiver does not care who sent a frame, so busy streams between shards run 
 `crates/sim/tests/contract/runs.rs` has actors whose states are chains of tries, since a puppet's state soon outgrows a run. Its swarm sends uneven bursts from two clients, with failures, hangs, stops and releases among them, and strikes nodes while jobs are out. In 150 seeds, 860,981 of 1,787,541 turns ran in runs, 524 faults came during jobs, and no promise was broken. The terminal's swarm has few bursts: 120 seeds passed, with 1,668 of 942,528 messages in runs.
 
 So the other tests were also run once with every frame packed, a stream busy from two messages, and handlers of up to 300 µs allowed in runs. All 78 of `synchronizers` passed, and 721 of 741 contract tests. None of the 20 broke a promise. Eleven found one bug: a leader asked for step after step while a plain job was out and a run waited. Eight count tries, threads or plain turns, or expect the reason that a lone turn gets. One counts an idle node's wake-ups.
+
+Two tests outside those suites failed once runs had landed. A client whose stream was full listed it for the present instant, and so spun. And a broadcast's letters, which share a payload, were packed one to a frame, so that each permit woke the sender again. A full stream now lingers as any other, and shared payloads are not packed.
+
+## Figures
+
+All are from `bench/bare`: 56 bytes to 4,260 counters of 256 bytes, due in 20 ms, on three nodes over loopback, with logs on a tmpfs. The host was shared, with 32 AMD Zen 3 threads. Builds had no LTO, runs took 3 s, and cores count nodes and clients together. Every run's check of outcomes and counters passed. The host's speed differed much between sittings, so compare only within a row.
+
+| step | offered a second | on time | for each core |
+|---|---|---|---|
+| Runs at the receiver alone | 1,000,000 | all | 598,000 |
+| | 2,000,000 | collapsed | |
+| With the tail, and refusing by the stretch | 1,000,000 | all | 617,000 |
+| | 2,000,000 | all | 678,000 |
+| | 3,000,000 | 99.92%, 99.99% | 856,000, 864,000 |
+| | 3,000,000, in two slower sittings | 58 to 99% | 403,000 to 784,000 |
+| Lingering for a quarter, and not a sixth | 2,000,000 | all | 775,000, from 678,000 |
+| Equal priorities stay in their runs, `mixed=10` | 1,500,000 | 99.1 to 100%, from 92 to 96% | 502,000 to 521,000, from 380,000 |
+| A shut stream's frames refused whole | 5,000,000 | 4,300,000, from 3,490,000 | |
+| Handlers that send, `relays=20` | 2,000,000 | all | 629,000 |
+
+Beside 2,000,000 a second, all 750 stops were in time, with a median of 0.9 ms and a slowest of 4.2. A cold cluster that is offered 3,000,000 at once refuses about a tenth of a second of them, before the measured stretch.
+
+| `bench/cost.py`, before and after | instructions | allocations | datagrams |
+|---|---|---|---|
+| `plain` | 12,798 to 5,308 | 3.2 to 0.1 | 0.093 to 0.078 |
+| `peak` | 42,735 to 43,058 | 12.8 to 11.4 | 0.884 to 0.874 |
+| `stop` | 225,327 to 227,533 | 91.3 to 91.6 | 6.89 to 6.80 |
+
+So the port's messages, which are hardly ever in runs, pay about 1% more instructions.
+
+## What did not work
+
+- **Runs at the receiver alone collapsed above their rate.** A late message was refused the usual way, which cost more than running it, so a backlog fed itself. The cheapest way out has to be cheaper than the work.
+- **Answering a long run at once, and not at the next tick.** The guess was that clients would hold less and stay in their caches. Clients cost 10% less, but nodes a tenth of a core more. At 3,000,000, 99.2 to 99.8% were on time with it, and 99.8 to 99.98% without. Removed.
+- **Breaking a run at each message of another priority.** With one message in ten different, 1,500,000 fell to under half on time. Hence the merge by predecessors.
+
+## Limits, and what is next
+
+The aim was 1,100,000 a core. It is not met. At 3,000,000 the profile is flat again: about 700 ns a message at the nodes, and 460 at the client.
+
+- Of the nodes' share, about 300 ns is the actors' saves, the log and the followers, and 215 the turn with its clock reading and decoding. Copies of cold memory are a tenth of the whole.
+- The client still builds a payload, a message and a report for each send. It should encode straight into the tail, and report by range. That is the next step.
+- A shard that sends to another still logs each message in an outbox. Only the receiver gains.
+- Releases, groups, ids, broadcasts, payloads over 16 KiB and kinds with rules or records never run this way. Nor do handlers of over 20 µs or states of over 4 KiB, nor anything on a node that plans for several workers.
+- A handler that fails in a run is tried once more than otherwise, and one that hangs costs one more thread.
+- The path of plain messages did not shrink, since it serves streams that are not busy. No mutants were written for runs.
+- Only `Session` was measured, and not `Client`, Python or C. Nor were real disks or networks.
