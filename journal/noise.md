@@ -1,5 +1,96 @@
 # Delay is not overload
 
-On 200 machines that were idle three quarters of the time, a tenth of bulk was refused as `overloaded`. [`noisy-network`](../scenarios/noisy-network.toml) and [`noisy-hosts`](../scenarios/noisy-hosts.toml) repeat that. A spell of delay looked like a queue, so the gauge cut its rate, the window built a real backlog at that false rate, and the log's budget and the shedder acted on it.
+## The problem
 
-`net/bottleneck.rs` now learns what the link takes from how bursts spread out, and only the wait that the process's own traffic explains reaches the gauge.
+On 200 machines that were idle three quarters of the time, [a tenth of bulk was refused](where-the-time-goes.md) as `overloaded`. [`noisy-network`](../scenarios/noisy-network.toml) and [`noisy-hosts`](../scenarios/noisy-hosts.toml) repeat that. No link in them has a limit, so every such refusal is false.
+
+The shedder was the first suspect. Counted on seed 1, it refused only a sixth in `noisy-network`:
+
+| bulk refused by | `noisy-network` | `noisy-hosts` |
+|---|---|---|
+| the log's budget of bytes | 6,671 | 674 |
+| the shedder, at the sender; on arrival | 1,372; 396 | 2,413; 828 |
+| a stream's throttle | 33 | 22 |
+
+They share one cause. A spell of delay looks like a queue, so the gauge takes the link for the limit and cuts its rate. The window then builds a real backlog at that false rate, and the budgets and the shedder act on it.
+
+All figures are simulated unless they say otherwise. Stops are few, so a difference of a few is chance.
+
+## Options
+
+| design | |
+|---|---|
+| Refuse only once a queue has lasted, as with a minimum over time (LEDBAT, Copa, CoDel) | Not built. Any time is too short for some spell, and a true flood would have that long to delay stops. |
+| Send less, or in pulses, and see whether the wait follows (Nimbus) | Not built. A spell that ends by itself passes for success, and each trial holds work back. But ticks already send in pulses, which the chosen design uses. |
+| A yes or no: do bursts spread out as on a link of under 40,000 datagrams a second? | Built first, and never applied. It cured both scenarios. But once the answer was yes, all noise counted: at 8,000 packets a second bulk stayed at 65%. The 200 machines' tunnels are dear, so they would probably have said yes. It also made reports late in a flood that starts at once, and took noise for a climb in one run of ten. |
+| The best rate that bursts have lately shown bounds the own queue (BBR's filter) | Built. `noisy-network` had 99.99%, but `whole-load` braked 49 of 55 stops for 55. See below. |
+| **The slope of wait against place in a burst bounds the own queue** | Chosen. |
+
+**Why the best rate fails.** A wait is told beyond the path's best of late. A peer that is always last in a burst has a best that includes the queue, so it reports none. Only 2% to 3% of samples were too fast by half, but a maximum finds them: links of 2,500 datagrams a second "proved" up to 16,000. A difference between two envelopes on one path has no such error. Over 18,000 pairs, its median was 0.96 of the truth at 2,500 a second, and 0.90 to 1.02 at 8,000 under spells.
+
+So `congestion/bottleneck.rs` keeps two costs, for a datagram and for a byte, and nudges them by the sign of each comparison. That is a running median, with no list and no further packet. Each path keeps one earlier sample.
+
+## Each step
+
+| step | what it showed |
+|---|---|
+| The greater of the two costs counts, and only that one learns | One cost ran away, and bytes took the blame on a link that is short of packets. Now they add up, and each moves by its share. |
+| Compare any two envelopes | The window tops a queue up, so each burst's last envelope waits the same, and the slope is zero. `narrow-links` seemed up to 35 times as fast, and confirmed 45 of 76 stops. With only bursts that begin on a clear link, and the sum of costs, 75. |
+| The bound alone, with no rule for a link that may be full | Enough for `whole-load` and `narrow-links`. At 1,500 packets a second it braked 46 of 55 stops, for 53 before and 52 with the rule. |
+| That rule from 35% of use, in place of 50% | At 4,000 packets a second under spells, bulk fell from 65% to 24%. It is now 55%. |
+| A flood that starts at once, on 30 Mbit/s | 5 of 16 runs confirmed every stop. Small packets had "shown" bytes to be free. Allowing 100 µs that cannot be seen gave 13, and counting a surge of use as full gave 16. |
+| A neighbour is a peer that meets no queue while two others do | Four slow hosts made neighbours of all the rest. Now most peers must wait. That still passed at the start of a spell, in 2 of 6 runs with mixed noise, and cost up to 9% of a run's bulk. So a neighbour must also have waited in hardly any of its last 256 words. |
+| A climb is judged on each path, and two must agree | No false climb in six traced runs of mixed noise. |
+
+## Results
+
+Each cell is f52c1c4b, and then a753b9d9 with this change in its first form. Seeds 9101 to 9105 were not used in the design. Runs last 4 s after 2 s.
+
+| | stops | braked | confirmed | control, % | normal, % | bulk, % | takeovers |
+|---|---|---|---|---|---|---|---|
+| `noisy-network` | 398 | 387, 386 | 310, 313 | 98.13, 99.77 | 95.6, 100 | 89.7, 100 | 21, 13 |
+| `noisy-hosts` | 398 | 398, 398 | 383, 379 | 99.52, 99.88 | 98.0, 100 | 93.5, 100 | 89, 54 |
+| `narrow-links` | 790 | | 790, 790 | 99.99, 99.98 | | 12.4, 12.1 | 0, 0 |
+| `shared-link` | 202 | 202, 202 | 200, 199 | 100, 100 | 99.84, 99.46 | 84.9, 94.1 | 6, 7 |
+| `whole-load` | 202 | 201, 202 | 183, 185 | 99.82, 99.84 | 99.14, 99.00 | 9.6, 9.9 | 0, 0 |
+
+Before, `narrow-links` had 26 late reports and `whole-load` one accepted miss. After, no promise was broken.
+
+Other noise ran on `whole-load`'s 20 nodes. These cases were used in the design, with two or three seeds:
+
+| | bulk before, % | after |
+|---|---|---|
+| 8,000 packets a second; 4 ms for 100 ms in every 400 | 62 | 100 |
+| the same at 4,000, of which the load needs about half | 10 | 54 |
+| 10,000; those spells, and others of 10 and 25 ms on random hosts | 56 | 99.6 |
+| 6,000; two hosts frozen for 47% and 29% of the time, and random ones for 15 ms | 86 | 99.6 |
+
+## One owner
+
+`net/congestion/` now holds all that a process believes about its links, with private state and one `Way` for each path. The window only keeps to the `Pace` that it is given. The log's budget and the shedder only read.
+
+The aim was also to delete the older parts. Each was switched off in turn, on three seeds with 64 stops. Cells are stops braked, and normal and bulk in percent.
+
+| off | `whole-load` | the same at 1,500 | `shared-link` at 8,000 |
+|---|---|---|---|
+| nothing | 64, 99, 10 | 63, 35, 0 | 61, 86, 18 |
+| the gauge: the slope sets the rate, unless the link may be full | 64, 99, 14; 55 confirmed, for 60 | **58**, 36, 0; 37 late brakes | **58**, 82, 8 |
+| the three rules for a spell's end, and the shedder's relenting | 64, 99, **5** | 63, **18**, 0 | 61, **48**, 8 |
+| those three rules alone | 64, 99, 12 | 64, 34, 0 | 59, 86, 13 |
+| sitting out jams, and the idle shared link | 64, 99, 9 | 63, 34, 0 | **58**, 84, **4** |
+| taking jitter off | 64, 99, 12 | 63, 30, 0 | 60, 82, 11 |
+| the standing queue's pressure | 64, 99, 10 | 64, 38, 0 | 59, 85, 17 |
+
+So none is deleted. The slope is too coarse to pace by, and cannot find a share of a common link. The rules for a spell's end, the jitter and the standing queue show little gain here, but they serve cases that these runs lack: noise on a full link, and a shared link that is too fast to pace. They are the next to try. [noise-ablations.patch](noise-ablations.patch) has the switches, for 69bb1a2a.
+
+## The window on loopback
+
+A prototype of runs was held to 1.35 million messages a second by the window. The runs that were built since are not. On a quiet 32-core machine, with real processes and every wait counted as the process's own, three runs of `bare` carried 3.0 million a second, all on time. The gauge showed 2 to 4 Gbit/s, and something had lately waited for the window in 1% to 2% of samples. The prototype's limit was not traced.
+
+Passing the window by gave only 1.5 to 1.6 million. The gauge then learns nothing, and the size of its first window also caps the log's bundles. That is probably why the older path took 80% longer without it.
+
+## What is left
+
+- **Noise on a link that may be full still counts.** The bound would have to hold to within a few percent there, and the slope wanders by a fifth or more.
+- **Stolen time can pass for a lack of processors.** It is taken off idle time in each 100 ms, so one freeze may make a half-idle host seem full. The 200 machines refused almost no control, so that cannot have lasted long there. The simulator has no stolen time. A drill's `ticks_short_of_processors` and `ticks_short_of_links` will tell the two apart.
+- A host's cost for each datagram counts as its link's. A tunnel that takes 55% of each second is taken for a full link.

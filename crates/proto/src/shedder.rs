@@ -105,6 +105,8 @@ pub(crate) struct Shedder {
     reached: [Instant; 2],
     embargo: Embargo,
     acceptable: Priority,
+    /// In how many it has refused, by [`Resource`].
+    pub shedding_ticks: [u64; 2],
 }
 
 impl Default for Shedder {
@@ -119,6 +121,7 @@ impl Default for Shedder {
             reached: [Instant::LONG_AGO; 2],
             embargo: Embargo::NONE,
             acceptable: Priority::Bulk,
+            shedding_ticks: [0; 2],
         }
     }
 }
@@ -173,6 +176,7 @@ impl Shedder {
         });
         self.draw = (self.draw + DRAW_STEP) % RANGE;
         self.decide(now);
+        self.shedding_ticks[self.short_of as usize] += u64::from(self.is_shedding());
     }
 
     /// What it refused for has ended at once, so this tick takes back far more than usual, until this priority passes.
@@ -358,6 +362,7 @@ mod tests {
             shedder.observe_tick(Instant(0), TICK, [weak], [weak]);
             assert_eq!((shedder.is_shedding(), shedder.short_of()), (true, short_of));
         }
+        assert_eq!(shedder.shedding_ticks, [201; 2]);
     }
 
     #[test]

@@ -112,6 +112,8 @@ pub struct Counters {
     pub takeovers: u64,
     pub hand_overs: u64,
     pub retransmissions: u64,
+    /// Ticks in which it refused work for want of processor time, and of its link.
+    pub shedding_ticks: [u64; 2],
     pub malformed_envelopes: u64,
     pub clock_contradictions: u64,
     pub abandoned_jobs: u64,

@@ -3,7 +3,7 @@
 //! One costs about seven datagrams, which no window can hold back. A cluster that starts has thousands to make, so if
 //! each were repeated while it waits in a queue, that queue would never end.
 
-use super::{BACK_OFF_MAX, CONNECT_EVERY, Net, link::LANES};
+use super::{CONNECT_EVERY, Net, congestion::BACK_OFF_MAX, link::LANES};
 use crate::{Instant, NodeId, Peer, Span, Transmit};
 
 /// So few handshakes can wait until they are needed.

@@ -28,6 +28,8 @@ impl Counts {
             ("takeovers", counters.takeovers),
             ("hand_overs", counters.hand_overs),
             ("retransmissions", counters.retransmissions),
+            ("ticks_short_of_processors", counters.shedding_ticks[0]),
+            ("ticks_short_of_links", counters.shedding_ticks[1]),
             ("malformed_envelopes", counters.malformed_envelopes),
             ("clock_contradictions", counters.clock_contradictions),
             ("abandoned_jobs", counters.abandoned_jobs),

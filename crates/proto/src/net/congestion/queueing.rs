@@ -224,7 +224,7 @@ impl Queueing {
 }
 
 /// What is left of something that loses its whole in about `over`.
-pub(super) fn faded(span: Span, elapsed: Span, over: Span) -> Span {
+pub(in crate::net) fn faded(span: Span, elapsed: Span, over: Span) -> Span {
     Span((span.0 as f64 * (1.0 - elapsed.0.clamp(0, over.0) as f64 / over.0 as f64)) as i64)
 }
 

@@ -10,10 +10,13 @@
 //!   this process's own ticks have lately been late by.
 //!
 //! What is left is the [queue](super::queueing) that timers allow for. Only the part that is
-//! [of this process's making](super::bottleneck) sets the [window](super::window)'s rate, and refuses work.
+//! [of this process's making](super::bottleneck) sets the [window](crate::net::window)'s rate, and refuses work.
 
-use super::{Net, frame::WAIT_UNIT, gauge::Sample, queueing::faded};
-use crate::{Instant, Peer, Span};
+use super::{departures::Departure, gauge::Sample, queueing::faded};
+use crate::{
+    Instant, Peer, Span,
+    net::{Net, frame::WAIT_UNIT},
+};
 
 /// Any wire has this much jitter, and all who use a wait allow for it.
 const JITTER_USUAL: Span = Span::micros(600);
@@ -27,8 +30,8 @@ const OUTDATED_AFTER: Span = Span::millis(3);
 /// A link queues for now if two peers have been this much surprised this lately.
 const SURPRISE: Span = Span::millis(2);
 const SURPRISED_FOR: Span = Span::millis(30);
-/// Word of an envelope comes within this time, beside the queues each way.
-const TOLD_WITHIN: Span = Span::millis(150);
+/// A greater surprise corrects the window's forecast.
+const LATE_BY: Span = Span::millis(1);
 
 /// By how much an envelope waited longer than the window expected.
 #[derive(Clone, Copy, Debug)]
@@ -98,6 +101,10 @@ impl Waits {
         )
     }
 
+    pub(super) fn pass(&mut self, elapsed: Span) {
+        self.unevenness = self.unevenness.map(|it| faded(it, elapsed, JITTER_FADES_IN));
+    }
+
     fn is_alone(&self, now: Instant) -> bool {
         self.last[1].is_none_or(|it| now - it.told >= ALONE_AFTER)
     }
@@ -114,29 +121,31 @@ fn averaged(mean: Span, sample: Span, samples: i64) -> Span {
 
 impl Net {
     /// Takes a peer's word on how long an envelope to it has waited.
-    pub(super) fn hear_of_wait(&mut self, from: Peer, (number, units): ([u8; 2], u16)) {
+    pub(in crate::net) fn hear_of_wait(&mut self, from: Peer, (number, units): ([u8; 2], u16)) {
         let (now, number, told) = (self.now(), u16::from_le_bytes(number), WAIT_UNIT * i64::from(units));
         let (Some(link), Some(departure)) =
-            (self.links.get_mut(&from), self.window.departures.untold(from, number))
+            (self.links.get_mut(&from), self.congestion.departures.untold(from, number))
         else {
             return;
         };
-        let (told, jitter_max) = ((told - departure.held).max(Span::ZERO), self.waits.jitter_max());
-        let own_delay = self.queueing.own_delay();
+        let (told, jitter_max) =
+            ((told - departure.held).max(Span::ZERO), self.congestion.waits.jitter_max());
+        let own_delay = self.congestion.queueing.own_delay();
         link.way.note_word(departure.sent.0, told - own_delay - jitter_max, departure.own_max);
         if matches!(from, Peer::Client(_)) {
             // A client's radio may be slower at any time, and its word must not move what all traffic depends on.
             return self
+                .congestion
                 .queueing
                 .observe_wait(from, if self.is_near(from) { told - jitter_max } else { Span::ZERO });
         }
         let expected = departure.expected;
         let waited = link.way.queued(now, told, expected, jitter_max);
-        link.way.compare(told - own_delay - jitter_max, self.waits.others_queue(now));
+        link.way.compare(told - own_delay - jitter_max, self.congestion.waits.others_queue(now));
         if link.way.is_beside() {
-            self.waits.beside = Some(from);
+            self.congestion.waits.beside = Some(from);
         }
-        let (bottleneck, is_alone) = (&mut self.window.bottleneck, self.waits.is_alone(now));
+        let (bottleneck, is_alone) = (&mut self.congestion.bottleneck, self.congestion.waits.is_alone(now));
         if link.way.climbs(departure.sent.0, told - own_delay - departure.own_max, jitter_max) {
             bottleneck.observe_climb(now, from, is_alone);
         }
@@ -148,26 +157,26 @@ impl Net {
         }
         let own_max = if bottleneck.may_be_full(now) { waited } else { waited.min(departure.own_max) };
         // Neighbours would outvote the few peers that see a queue, until they are known to be beside it.
-        let is_limited = self.window.is_limit() || self.queueing.stands();
-        if is_beside && is_limited || !link.way.has_waited() && self.waits.others_queue(now) {
+        let is_limited = self.window.is_limit() || self.congestion.queueing.stands();
+        if is_beside && is_limited || !link.way.has_waited() && self.congestion.waits.others_queue(now) {
             return;
         }
         let change = waited - expected - std::mem::replace(&mut link.way.surprise, waited - expected);
         // One that never waits may be beside the queue, and overtakes with no jitter.
         let trip = link.best_trip.filter(|_| link.way.has_waited());
-        let overtaken = trip.and_then(|trip| self.window.departures.note_wait(number, waited, trip));
-        self.waits.observe_change(change);
-        overtaken.into_iter().for_each(|by| self.waits.observe_overtaken(by));
-        self.queueing.observe_wait(from, waited - jitter_max);
+        let overtaken = trip.and_then(|trip| self.congestion.departures.note_wait(number, waited, trip));
+        self.congestion.waits.observe_change(change);
+        overtaken.into_iter().for_each(|by| self.congestion.waits.observe_overtaken(by));
+        self.congestion.queueing.observe_wait(from, waited - jitter_max);
         let surprise = waited - expected;
         let beyond_own = surprise - own_delay.min(surprise.max(Span::ZERO));
-        let (surprise, agreed) = self.waits.agree(now, from, departure.sent.0, beyond_own);
-        let jitter = self.waits.jitter();
+        let (surprise, agreed) = self.congestion.waits.agree(now, from, departure.sent.0, beyond_own);
+        let jitter = self.congestion.waits.jitter();
         let without_jitter =
             |surprise: Span| (surprise - jitter).min(own_max - expected).max(Span::ZERO - expected);
         // A client is seldom what fills a link, and its radio or its route may be slower at any time.
         if let (Some(agreed), Peer::Node(_)) = (agreed, self.me) {
-            self.queueing.observe_surprise(without_jitter(agreed));
+            self.congestion.queueing.observe_surprise(without_jitter(agreed));
         }
         let sample = Sample {
             at_most: waited,
@@ -175,126 +184,43 @@ impl Net {
             surprise: without_jitter(surprise),
             is_shared: self.is_shared(),
         };
-        self.window.observe(now, &departure, sample);
+        self.pace_by(&departure, sample);
+    }
+
+    pub(super) fn pace_by(&mut self, departure: &Departure, sample: Sample) {
+        let now = self.now();
+        if !departure.may_overtake {
+            self.congestion.gauge.observe(now, departure, sample);
+            self.window.note_sample(now);
+            self.window.keep_to(now, self.congestion.gauge.pace());
+        }
+        if sample.surprise > LATE_BY && self.window.is_limit() {
+            let left = departure.sent.0 + departure.expected + sample.surprise;
+            self.window.correct(now, left, self.congestion.departures.behind(departure));
+        }
     }
 
     /// Whether other nodes are on this side of the narrow link.
     pub(crate) fn is_shared(&self) -> bool {
-        self.window.bottleneck.is_shared(self.now())
+        self.congestion.bottleneck.is_shared(self.now())
     }
 
     /// A peer that meets no queue is a neighbour only if most peers do. Otherwise the few that wait are slow themselves.
-    fn judge_sharing(&mut self) {
+    pub(super) fn judge_sharing(&mut self) {
         let now = self.now();
-        let Some(beside) = self.waits.beside.and_then(|it| self.links.get(&it)) else { return };
+        let Some(beside) = self.congestion.waits.beside.and_then(|it| self.links.get(&it)) else { return };
         if !beside.way.is_beside() {
-            self.waits.beside = None;
-        } else if self.queueing.is_seen()
+            self.congestion.waits.beside = None;
+        } else if self.congestion.queueing.is_seen()
             && beside.way.has_long_been_unqueued(now)
-            && self.window.bottleneck.poll_sharing(now)
+            && self.congestion.bottleneck.poll_sharing(now)
         {
             let wired =
                 self.links.iter().filter(|(peer, _)| matches!(peer, Peer::Node(_)) || self.is_near(**peer));
             let votes = wired.filter_map(|(_, link)| link.way.is_queued_unlike(&beside.way));
             if votes.map(|is_queued| if is_queued { 1 } else { -1 }).sum::<i32>() >= 0 {
-                self.window.bottleneck.note_shared(now);
+                self.congestion.bottleneck.note_shared(now);
             }
         }
-    }
-
-    /// Sums up a tick that is `late`, and came so long after the last.
-    pub(super) fn judge_queues(&mut self, late: Span, elapsed: Span) {
-        self.waits.unevenness = self.waits.unevenness.map(|it| faded(it, elapsed, JITTER_FADES_IN));
-        self.queueing.observe_tick(late, elapsed, self.step.tick);
-        self.window.bottleneck.pass(elapsed);
-        self.judge_sharing();
-        self.judge_jams();
-        if !self.is_rate_real() {
-            self.queueing.forget_backlog();
-        }
-        if self.queueing.stands() {
-            self.window.note_standing(elapsed);
-        }
-        if self.queueing.has_vanished() && !self.queueing.is_present() {
-            self.window.forget_spell();
-        }
-        if self.queueing.is_seen() {
-            self.window.note_queue();
-        } else {
-            self.window.note_calm(elapsed);
-        }
-        self.window.departures.forget_before(self.now() - elapsed - TOLD_WITHIN - self.gateway_queue() * 3);
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use std::sync::Arc;
-
-    use super::*;
-    use crate::{Cluster, Lane, NodeId, Priority, net::Rank};
-
-    const TICK: Span = Span::millis(10);
-
-    /// In each of so many ticks, a node sends to four peers, and each says how many milliseconds that waited.
-    fn after(ticks: i64, waited: impl Fn(u32, i64) -> i64) -> Net {
-        let mut net = Net::new(Instant(0), Peer::Node(NodeId(9)), Arc::new(Cluster::default()));
-        (0..4).for_each(|peer| _ = net.handle_session(Peer::Node(NodeId(peer)), 1));
-        for tick in 0..=ticks {
-            let now = Instant(0) + TICK * tick;
-            net.begin_step(now);
-            for peer in 0..4 {
-                let (to, units) =
-                    (Peer::Node(NodeId(peer)), Span::millis(waited(peer, tick)).0 / WAIT_UNIT.0);
-                let number = net.window.count(now, to, Lane::Lazy, 100, now);
-                net.hear_of_wait(to, (number.to_le_bytes(), units as u16));
-            }
-        }
-        net
-    }
-
-    #[test]
-    fn one_slow_peer_is_no_queue() {
-        let net = after(30, |peer, tick| if peer == 0 { tick } else { 0 });
-        assert!(!net.queueing.stands() && !net.is_queueing());
-    }
-
-    #[test]
-    fn a_queue_that_only_some_peers_see_holds_back_nothing_for_the_others() {
-        let net = after(30, |peer, tick| if peer < 2 { tick } else { 0 });
-        assert!(net.queueing.stands() && net.window.is_limit() && net.link_queue() > TICK * 2);
-        let is_free = [0, 1, 2, 3].map(|peer| net.room(Peer::Node(NodeId(peer)), Rank::Bulk) == usize::MAX);
-        assert_eq!(is_free, [false, false, true, true]);
-    }
-
-    #[test]
-    fn a_long_queue_on_a_shared_link_refuses_for_the_sake_of_stops_only_where_there_are_any() {
-        let pressed = |has_tripped: bool, later: Span| {
-            let mut net = after(30, |peer, tick| if peer < 2 { tick } else { 0 });
-            if has_tripped {
-                net.jams.note_trip(net.now());
-            }
-            net.judge_jams();
-            Vec::from_iter(net.jams.pressures(net.now() + later).map(|it| it.reaches))
-        };
-        assert_eq!(pressed(true, Span::ZERO), [Priority::Bulk, Priority::Normal]);
-        assert!(pressed(false, Span::ZERO).is_empty() && pressed(true, Span::secs(1)).is_empty());
-    }
-
-    #[test]
-    fn any_envelope_stands_for_a_heartbeat_only_on_full_links() {
-        let stands = |mut net: Net| {
-            let now = net.now();
-            net.links.get_mut(&Peer::Node(NodeId(0))).unwrap().heard = now;
-            net.heard_behind_queue(NodeId(0)) == now
-        };
-        assert!(stands(after(30, |_, tick| tick)) && !stands(after(30, |_, _| 0)));
-    }
-
-    #[test]
-    fn a_wait_that_never_changes_is_a_longer_way() {
-        assert!(after(5, |_, _| 12).is_queueing());
-        let net = after(100, |_, _| 12);
-        assert!(!net.is_queueing() && !net.queueing.stands());
     }
 }

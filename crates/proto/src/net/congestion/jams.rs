@@ -1,6 +1,6 @@
 //! What gives way where stops fill a link for many milliseconds at a time.
 //!
-//! All nodes of a zone answer a stop at once. If they share a link, each sends too little for its [window](super::window)
+//! All nodes of a zone answer a stop at once. If they share a link, each sends too little for its [window](crate::net::window)
 //! to hold anything back, and hears of the common queue only once that has passed. So where packets have lately
 //! queued, what does not brake a machine waits by the clock: it merges meanwhile, and the next stop's trips pass it.
 //!
@@ -9,8 +9,12 @@
 //!
 //! No promise rests on this. It only refuses, and delays frames, each for a bounded time.
 
-use super::{Net, SendBy, frame::Frame};
-use crate::{Instant, Lane, NodeId, Peer, Priority, Span, shedder::Pressure, wire::gateway::ToGateway};
+use crate::{
+    Instant, Lane, NodeId, Peer, Priority, Span,
+    net::{Net, SendBy, frame::Frame},
+    shedder::Pressure,
+    wire::gateway::ToGateway,
+};
 
 /// The vouchers of a node's three replicas come within this time.
 const VOUCHER_WAIT_MAX: Span = Span::micros(1500);
@@ -37,10 +41,13 @@ pub(super) struct Jams {
     threatened_at: [Instant; 2],
 }
 
-impl Jams {
-    pub(super) const NONE: Self =
-        Self { tripped_at: Instant::LONG_AGO, threatened_at: [Instant::LONG_AGO; 2] };
+impl Default for Jams {
+    fn default() -> Self {
+        Self { tripped_at: Instant::LONG_AGO, threatened_at: [Instant::LONG_AGO; 2] }
+    }
+}
 
+impl Jams {
     pub(super) fn note_trip(&mut self, now: Instant) {
         self.tripped_at = now;
     }
@@ -62,15 +69,20 @@ impl Net {
     pub(super) fn judge_jams(&mut self) {
         if self.has_tripped_into_queue(STOPS_WITHIN) {
             let (now, queue) = (self.now(), self.gateway_queue());
-            let reached =
-                self.jams.threatened_at.iter_mut().zip(THREATS).filter(|(_, (_, from))| queue > *from);
+            let reached = self
+                .congestion
+                .jams
+                .threatened_at
+                .iter_mut()
+                .zip(THREATS)
+                .filter(|(_, (_, from))| queue > *from);
             reached.for_each(|(at, _)| *at = now);
         }
     }
 
     /// Whether it has so lately sent a trip on a shared link, on which stops make queues.
     fn has_tripped_into_queue(&self, within: Span) -> bool {
-        self.now() - self.jams.tripped_at < within
+        self.now() - self.congestion.jams.tripped_at < within
             && self.own_gateway_queue() > Span::ZERO
             && !self.load.is_waiting()
             && self.is_shared()
@@ -78,14 +90,14 @@ impl Net {
 
     /// The longest queue towards gateways in the last seconds, as far as sending less would shorten it. Holding a frame
     /// back for noise would only make it later still.
-    pub(super) fn own_gateway_queue(&self) -> Span {
-        self.window.bottleneck.own_part(self.now(), self.past_gateway_queue())
+    pub(in crate::net) fn own_gateway_queue(&self) -> Span {
+        self.congestion.bottleneck.own_part(self.now(), self.past_gateway_queue())
     }
 
     /// When a frame should leave for a client.
-    pub(super) fn behind_trips(&mut self, send_by: SendBy, frame: &Frame) -> SendBy {
+    pub(in crate::net) fn behind_trips(&mut self, send_by: SendBy, frame: &Frame) -> SendBy {
         if matches!(frame, Frame::ToGateway(it) if matches!(it.word, ToGateway::Trips(_))) {
-            self.jams.note_trip(self.now());
+            self.congestion.jams.note_trip(self.now());
         }
         let queue = self.own_gateway_queue();
         // Waits for a core can pass for a queue.
@@ -103,14 +115,14 @@ impl Net {
 
     /// Whether its envelopes now meet a long queue that others have made, or that a stop is making before any peer can
     /// say so. All that is less urgent than a control message sits that out.
-    pub(super) fn is_jammed(&self) -> bool {
-        self.waits.others_queue(self.now())
-            && self.window.bottleneck.own_part(self.now(), self.gateway_queue()) > JAMMED_FROM
+    pub(in crate::net) fn is_jammed(&self) -> bool {
+        self.congestion.waits.others_queue(self.now())
+            && self.congestion.bottleneck.own_part(self.now(), self.gateway_queue()) > JAMMED_FROM
             || self.has_tripped_into_queue(STOP_LASTS)
     }
 
     /// Whether a node's overdue answer is probably in a queue: packets have lately queued, and it has ignored no ping.
-    pub(super) fn is_only_late(&self, node: NodeId) -> bool {
+    pub(in crate::net) fn is_only_late(&self, node: NodeId) -> bool {
         self.past_gateway_queue() > Span::ZERO
             && self.suspects.get(&Peer::Node(node)).is_none_or(|it| self.now() - it.since < self.patience())
     }

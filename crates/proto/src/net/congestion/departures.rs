@@ -2,8 +2,11 @@
 
 use std::collections::VecDeque;
 
-use super::{bottleneck::Place, gauge::TrafficMark};
-use crate::{Instant, Peer, Span};
+use super::{
+    bottleneck::Place,
+    gauge::{Traffic, TrafficMark},
+};
+use crate::{Instant, Lane, Peer, Span};
 
 const KEPT_MAX: usize = 4096;
 /// Envelopes are compared with those that left at most so many places, and so much time, from them.
@@ -33,15 +36,69 @@ pub(super) struct Departure {
     pub waited: Option<(Span, Span)>,
 }
 
-#[derive(Debug, Default)]
+/// What is foreseen of an envelope as it leaves.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Forecast {
+    /// None of this process's envelopes should still be queued.
+    pub is_clear: bool,
+    /// These are as in [`Departure`].
+    pub held: Span,
+    pub expected: Span,
+    pub own_max: Span,
+}
+
+#[derive(Debug)]
 pub(super) struct Departures {
     kept: VecDeque<Departure>,
     first: u16,
+    total: Traffic,
+    /// Where the present step began to send, and where the queue was last empty.
+    marks: [TrafficMark; 2],
+    /// When something last left on the lazy lane, which any other overtakes.
+    lazy_at: Instant,
+}
+
+impl Default for Departures {
+    fn default() -> Self {
+        let (total, long_ago) = (Traffic::default(), Instant::LONG_AGO);
+        Self { kept: VecDeque::new(), first: 0, total, marks: [(long_ago, total); 2], lazy_at: long_ago }
+    }
 }
 
 impl Departures {
+    /// All that has left after this one.
+    pub(super) fn behind(&self, departure: &Departure) -> Traffic {
+        self.total.since(departure.sent.1)
+    }
+
     /// Gives its number.
-    pub(super) fn add(&mut self, departure: Departure) -> u16 {
+    pub(super) fn add(
+        &mut self,
+        now: Instant,
+        to: Peer,
+        lane: Lane,
+        traffic: Traffic,
+        forecast: Forecast,
+    ) -> u16 {
+        let Forecast { is_clear, held, expected, own_max } = forecast;
+        if now > self.marks[0].0 {
+            self.marks[0] = (now, self.total);
+            if is_clear {
+                self.marks[1] = self.marks[0];
+            }
+        }
+        if lane == Lane::Lazy {
+            self.lazy_at = now;
+        }
+        let follows @ [(began, before), (was_clear, _)] = self.marks;
+        let may_overtake = lane != Lane::Lazy && self.lazy_at >= was_clear;
+        // Behind a queue that the window tops up, a longer burst only means that the queue was shorter.
+        let place =
+            (began == was_clear && !may_overtake).then(|| Place::new(self.total.since(before), traffic));
+        self.total = self.total.plus(traffic);
+        let sent = (now, self.total);
+        let departure =
+            Departure { to, sent, follows, held, expected, own_max, place, may_overtake, waited: None };
         if self.kept.len() == KEPT_MAX {
             self.forget(1);
         }

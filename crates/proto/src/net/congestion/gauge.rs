@@ -62,13 +62,13 @@ const CROWDED_TIMES: i64 = 5;
 const CROWDED_MAX: Span = Span::millis(500);
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Traffic {
+pub(in crate::net) struct Traffic {
     pub datagrams: u64,
     pub bytes: u64,
 }
 
 impl Traffic {
-    pub(super) fn of(bytes: usize) -> Self {
+    pub(in crate::net) fn of(bytes: usize) -> Self {
         let datagrams = bytes.div_ceil(DATAGRAM_BYTES);
         Self { datagrams: datagrams as u64, bytes: (bytes + datagrams * DATAGRAM_OVERHEAD) as u64 }
     }
@@ -84,7 +84,7 @@ impl Traffic {
 
 /// Nanoseconds for each. A link may be short of either.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Rate {
+pub(in crate::net) struct Rate {
     datagram: f64,
     byte: f64,
 }
@@ -111,17 +111,39 @@ impl Rate {
         Self { datagram: self.datagram.max(other.datagram), byte: self.byte.max(other.byte) }
     }
 
-    pub(super) fn time(self, traffic: Traffic) -> Span {
+    pub(in crate::net) fn time(self, traffic: Traffic) -> Span {
         Span((traffic.datagrams as f64 * self.datagram).max(traffic.bytes as f64 * self.byte) as i64)
     }
 
     /// The part of that time which is beyond a small datagram's, and so shows as a wait.
-    pub(super) fn wait(self, time: Span) -> Span {
+    pub(in crate::net) fn wait(self, time: Span) -> Span {
         (time - Span(self.datagram as i64)).max(Span::ZERO)
     }
 
-    pub(super) fn bytes_in(self, span: Span) -> usize {
+    pub(in crate::net) fn bytes_in(self, span: Span) -> usize {
         (span.0 as f64 / self.byte.max(self.datagram / DATAGRAM_BYTES as f64)) as usize
+    }
+}
+
+/// What the window keeps to.
+#[derive(Clone, Copy, Debug)]
+pub(in crate::net) struct Pace {
+    pub rate: Rate,
+    /// The rate is below [`FAST_RATE`].
+    pub is_slow: bool,
+    /// Bursts queue as the rate says, however fast it is.
+    pub has_queued: bool,
+    /// Both are so. Otherwise the link may be far faster.
+    pub is_limit: bool,
+    /// It is the limit, and envelopes wait about as long as the window says that they will.
+    pub is_sure: bool,
+    /// More samples are not worth their packets.
+    pub is_settled: bool,
+}
+
+impl Default for Pace {
+    fn default() -> Self {
+        Gauge::default().pace()
     }
 }
 
@@ -196,31 +218,18 @@ impl Default for Gauge {
 }
 
 impl Gauge {
-    pub(super) fn rate(&self) -> Rate {
-        self.rate
+    pub(super) fn pace(&self) -> Pace {
+        let (is_slow, is_crowded) = (self.is_slow(), self.crowded_for > Span::ZERO);
+        let (has_queued, is_sure) = (self.trust > 0 || is_crowded, self.trust >= TRUST_SURE && is_slow);
+        let is_settled = is_sure && self.late_rounds == 0 || is_crowded;
+        Pace { rate: self.rate, is_slow, has_queued, is_limit: has_queued && is_slow, is_sure, is_settled }
     }
 
-    /// Whether bursts do queue as that rate says, and it is slow. Otherwise the link may be far faster.
-    pub(super) fn is_limit(&self) -> bool {
-        self.has_queued() && self.is_slow()
+    fn is_limit(&self) -> bool {
+        self.pace().is_limit
     }
 
-    /// Whether it is the limit, and envelopes wait about as long as the window says that they will.
-    pub(super) fn is_sure(&self) -> bool {
-        self.trust >= TRUST_SURE && self.is_slow()
-    }
-
-    /// Whether bursts queue as that rate says, however fast it is.
-    pub(super) fn has_queued(&self) -> bool {
-        self.trust > 0 || self.crowded_for > Span::ZERO
-    }
-
-    /// Whether more samples are not worth their packets.
-    pub(super) fn is_settled(&self) -> bool {
-        self.is_sure() && self.late_rounds == 0 || self.crowded_for > Span::ZERO
-    }
-
-    pub(super) fn is_slow(&self) -> bool {
+    fn is_slow(&self) -> bool {
         self.rate.byte > FAST_RATE.byte
     }
 

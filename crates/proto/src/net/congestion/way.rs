@@ -21,6 +21,8 @@ const QUEUED_WORDS: u32 = 3;
 /// A neighbour has met no queue for this long, and other paths have, well after it last did.
 const UNQUEUED_FOR: Span = Span::millis(300);
 const QUEUED_AFTER: Span = Span::millis(50);
+/// Nor has it in more than so many of about its last 256 words. Any peer is lucky for a moment.
+const HICCUPS_MAX: f32 = 6.0;
 /// Waits climb once they have risen so many times by this much beyond any jitter, and never fallen far.
 const CLIMB_STEPS: u8 = 6;
 const CLIMB_STEP: Span = Span::millis(1);
@@ -36,7 +38,7 @@ struct Climb {
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Way {
+pub(in crate::net) struct Way {
     /// By how much it is longer than at best.
     longer: Span,
     /// The least and most of the latest waits, since when they have been so alike, and their number.
@@ -48,12 +50,14 @@ pub(super) struct Way {
     waits: u8,
     /// When the last envelope left that met any queue.
     waited_at: Instant,
+    /// How many of about the last 256 did.
+    waited_words: f32,
     /// Its words so far, and when the envelope left that the last told of.
     words: u8,
     told_at: Instant,
     climb: Climb,
     /// The last envelope that was told of, and its wait.
-    pub last: Option<(Place, Span)>,
+    pub(super) last: Option<(Place, Span)>,
     /// By how much the last envelope waited longer than expected.
     pub surprise: Span,
     /// The number, lane and arrival of the last envelope from the peer.
@@ -105,13 +109,15 @@ impl Way {
     pub(super) fn note_word(&mut self, sent_at: Instant, waited: Span, own_max: Span) {
         self.waits = self.waits << 1 | u8::from(waited - own_max > UNQUEUED);
         (self.words, self.told_at) = (self.words.saturating_add(1), sent_at);
+        self.waited_words -= self.waited_words / 256.0;
         if waited > UNQUEUED {
-            self.waited_at = sent_at;
+            (self.waited_at, self.waited_words) = (sent_at, self.waited_words + 1.0);
         }
     }
 
     pub(super) fn has_long_been_unqueued(&self, now: Instant) -> bool {
         now - self.waited_at >= UNQUEUED_FOR
+            && self.waited_words <= HICCUPS_MAX.min(f32::from(self.words) / 16.0)
     }
 
     /// Whether it has been behind a queue since `other` last waited. `None` if it has said nothing since.
@@ -132,7 +138,7 @@ impl Way {
     }
 
     /// Whether envelopes get there without the narrow link, as they do to a peer on the same host.
-    pub(super) fn is_beside(&self) -> bool {
+    pub(in crate::net) fn is_beside(&self) -> bool {
         self.unqueued == BESIDE_WORDS
     }
 }
