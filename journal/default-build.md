@@ -54,6 +54,17 @@ Fat LTO costs no more processor time than the old profile with its line tables, 
 
 `panic = "abort"` is no option, since a handler's panic must fail only its turn. The allocator was not measured again; [mimalloc](threads.md#the-allocator) stays, with its [shelves](per-message-cost.md).
 
+## A profile on top
+
+Both builds have fat LTO, and were trained on 6 s of one whole zone, which is much like the load that measured them. The code has [three small changes](message-floor.md#what-changed) more.
+
+| | over fat LTO alone |
+|---|---|
+| the flags of `deploy/build-profiled` | 0.78, 0.88, 0.83, 0.85, 0.83 |
+| also ext-TSP block placement, and cold blocks split from their functions | 0.84, 0.85, 0.86, 0.87, 0.87 |
+
+The further flags gain nothing, so the script stays as it is. With a profile, a node takes about 0.7 of what the former release build took.
+
 ## The heap is next
 
 Only the heap's first 26 MB are made huge. After half a minute a node touched 400 to 460 small pages of the rest in 20 ms. Collapsing them all from outside, in one of two drills side by side, took its I/O threads from 1.04 and 1.00 of the other's to 0.98, 0.93 and 0.99. Short drills do not show this.
