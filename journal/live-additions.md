@@ -24,6 +24,12 @@ The swarm found the first two.
 - Readers need not wait for the layout. `inspect` with an old file did not know the new actor.
 - An edit at a full stop can count as an addition. Programs of 0.7.0 would then have had to follow it.
 
+## Evidence
+
+- The swarm (`GROWING_SEEDS=1000..1990`, test `growing::swarm` of `turns`) passed 990 fresh seeds of random additions under random faults. It parks nothing, and no bug was planted to test its checks.
+- [One run on real processes](../docs/performance.md#adding-machines) failed no stop. In it, two clients warned once of a refused session while the new zone started. The cause was not traced.
+- Python and C follow additions through the Rust client, and have no test of their own for that.
+
 ## Parking
 
 | Option for a resume to a parked machine | Why or why not |
