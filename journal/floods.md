@@ -64,5 +64,6 @@ The sender used to refuse once the first waiting message was a quarter of a dead
 
 - Messages that waited for a lost frame or a payload counted as a queue. At 10% loss that limited an idle stream, and barred lower priorities for seconds.
 - A leader that was behind before and after a stall counted the stall as its queue. With hosts that freeze for 17 to 60 ms, that refused 2% of bulk at a hundredth of the capacity. A step now counts for at most half a tick, and credit needs 256 KiB to have come.
+- A window could grow to four times its use, by an estimate that allowed every client a tick. Where the client's own thread was the limit it did, and took 100 ms to come down. With deadlines of 20 ms that gave 20,551. Twice the use gave 39,377, and one and a half times 60,979. A flood from 24 shards' actors rose from 16,274 to 41,004.
 - A window shrank to nothing while the first backlog drained, although none of that had been sent under credit.
 - A node dropped a client's whole frame if it held the stand-in for a message that the client had refused unsent, because that named no sender. Floods showed it as pauses of 100 ms.

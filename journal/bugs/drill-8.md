@@ -14,7 +14,7 @@ The script passed three times of three at 36d4b97, with no miss, where two trace
 
 The test `processors::a_node_that_keeps_losing_its_core_accepts_nothing_that_then_misses` had no miss at first, where the old code had 12 to 1,154. Later changes shifted its run, and it has had 6 with one busy loop. That was not traced. Up to 7 of 10,000 miss in 11 of 24 runs, so it now takes three seeds, and is expected to fail. The margin is a forecast, so a stall that is longer than recent ones still makes a miss. Nothing was done for late reports.
 
-Three seeds were too few. 0.7.0 had one miss in all their 12 runs, and a change toward 0.8.0 shifted that away, so the test took the bug for fixed. It now takes twelve seeds, with the same bounds on each run. In those 48 runs 0.7.0 missed 10 messages in 5 runs, and d867783d missed 62 in 10, at most 14 in one. That difference was not traced.
+Three seeds were too few. 0.7.0 had one miss in all their 12 runs, and a change toward 0.8.0 shifted that away, so the test took the bug for fixed. It now takes twelve seeds, with the same bounds on each run. In those 48 runs 0.7.0 missed 10 messages in 5 runs, and d867783d missed 62 in 10, at most 14 in one. That difference was not traced. The count swings with the seeds: the drill's own count of misses, which a stall excuses, was 100, 46 and 77 for three sets of twelve seeds on one commit, in 18 to 23 runs of 48. With [credit](../floods.md) it was 54 in 21 on the first set.
 
 The cost: for some seconds after stalls, a client sees no `Accepted` for a message with up to 305 ms to spare, groups need not leave room for it, and a payload that is logged in pieces can be refused.
 

@@ -49,9 +49,10 @@ fn on_a_slow_node(zones: u32, traffic: &str) -> Report {
 }
 
 /// The node delivers all of `capacity` messages a second, and four fifths of that when it is offered ten times as many.
-fn expect_its_rate_in_a_flood(zones: u32, priority: &str, bytes: u32, capacity: u64) {
+fn expect_its_rate_in_a_flood(zones: u32, priority: &str, deadline: &str, bytes: u32, capacity: u64) {
     for (rate, least) in [(capacity, capacity * 97 / 100), (capacity * 10, capacity * 8 / 10)] {
-        let traffic = format!("priority = '{priority}', bytes = {bytes}, rate = {rate}, deadline = '50ms'");
+        let traffic =
+            format!("priority = '{priority}', bytes = {bytes}, rate = {rate}, deadline = '{deadline}'");
         let report = on_a_slow_node(zones, &traffic);
         let (flood, stops) = (&report.verdict.traffic["flood"], &report.verdict.traffic["stop"]);
         assert!(flood.on_time * rate / flood.offered >= least, "{report}");
@@ -61,18 +62,24 @@ fn expect_its_rate_in_a_flood(zones: u32, priority: &str, bytes: u32, capacity: 
 
 #[test]
 fn a_node_that_one_client_floods_keeps_its_rate_and_every_stop() {
-    expect_its_rate_in_a_flood(1, "control", 4_000, 16_000);
+    expect_its_rate_in_a_flood(1, "control", "50ms", 4_000, 16_000);
 }
 
 #[test]
 fn so_it_does_when_many_clients_flood_it() {
-    expect_its_rate_in_a_flood(6, "control", 4_000, 15_000);
+    expect_its_rate_in_a_flood(6, "control", "50ms", 4_000, 15_000);
+}
+
+/// These wait for no tick, so their credit comes back soon and must be smaller.
+#[test]
+fn and_with_short_deadlines() {
+    expect_its_rate_in_a_flood(1, "control", "20ms", 1_000, 60_000);
 }
 
 /// Here the excess waits at the sender, for the stream's window.
 #[test]
 fn and_in_a_flood_of_a_lower_priority() {
-    expect_its_rate_in_a_flood(1, "normal", 4_000, 10_000);
+    expect_its_rate_in_a_flood(1, "normal", "50ms", 4_000, 10_000);
 }
 
 #[test]

@@ -39,8 +39,10 @@ const WINDOW_MIN: f64 = 0.1;
 /// A modest stream may have had none taken while its pace was measured.
 const FIRST_WINDOW_MIN: f64 = 8.0;
 /// A window grows only up to this many times what is being used, or to that many messages.
-const UNUSED_MAX: f64 = 4.0;
+const UNUSED_MAX: f64 = 1.5;
 const UNUSED_MESSAGES: f64 = 32.0;
+/// While messages wait too long, it falls at once toward this many times that.
+const UNUSED_MAX_IN_QUEUE: f64 = 1.25;
 /// Credit that has not changed is repeated after this many ticks, since its sender may be waiting for a lost copy.
 const REPEAT_TICKS: i64 = 2;
 /// A smaller window moves on only once a tick. Its senders may be many, and each packet costs as much as many messages.
@@ -202,9 +204,13 @@ impl Credits {
         let barring = Priority::ALL.into_iter().find(|&it| now - self.pressed_at[it as usize] < BARS_FOR);
         let is_barred = |stream: &StreamKey| barring.is_some_and(|it| it < stream.track.priority());
         self.accounts.retain(|&stream, account| {
-            // A shard reads its credit at a tick, and what it then sends is committed first.
-            let lag =
-                net.round_trip(stream.party) + tick * if let Party::Shard(_) = stream.party { 3 } else { 1 };
+            let waits_for = match stream.party {
+                // A shard reads its credit at a tick, and what it then sends is committed first.
+                Party::Shard(_) => tick * 3,
+                Party::Client(_) if net.step.can_wait_for_ticks(account.target * WAITS_ONE_IN) => tick,
+                Party::Client(_) => tick / 4,
+            };
+            let lag = net.round_trip(stream.party) + waits_for;
             let was_limited = account.window.is_some();
             if is_barred(&stream) {
                 *account = Account {
@@ -265,7 +271,13 @@ impl Account {
     fn adjust(&mut self, now: Instant, tick: Span, lag: Span) -> bool {
         let (began, waited_then, taken) = self.round;
         let took = now - began;
-        if took < if self.has_news { tick } else { lag + (self.target * 2).min(BARS_FOR) } {
+        if took
+            < if self.has_news {
+                self.target.clamp(tick / 2, tick)
+            } else {
+                lag + (self.target * 2).min(BARS_FOR)
+            }
+        {
             return true;
         } else if !std::mem::take(&mut self.has_news) {
             self.queued = Span::ZERO;
@@ -289,7 +301,11 @@ impl Account {
         let (error, part) =
             (ratio(self.target - self.queued, shows_in), ratio(took, lag + self.target).min(1.0));
         let change = if self.queued < self.target / 4 { 1.0 } else { error * GAIN };
-        let most = (used * UNUSED_MAX).max(UNUSED_MESSAGES).max(*window);
+        // A window that its sender has not been using says nothing of the queue, and would take long to come down.
+        let most = match self.queued > self.target {
+            true => (used * UNUSED_MAX_IN_QUEUE).max(*window / 2.0).max(WINDOW_MIN),
+            false => (used * UNUSED_MAX).max(UNUSED_MESSAGES).max(*window),
+        };
         *window = (*window + (*window * change + EVENING * window.min(1.0)) * part).clamp(WINDOW_MIN, most);
         now - self.pressed_at < CALM_FOR
     }
