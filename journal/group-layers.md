@@ -54,3 +54,41 @@ Each cell is the percentage on time, and in brackets the groups that were accept
 | and no wide hold by ticks | 100 | 99.8 (1) | 99.5 (1) | 100 | 100 | 99.0 (1) |
 
 So waitlisting cures spells and the layers cure stalls, and neither is enough alone. With layers, a wide hold that goes by ticks harms no narrow group, so it stays: it wakes fewer nodes.
+
+## Wide groups under heavy stalls
+
+On real machines a tenth of the hosts freeze for 10 to 100 ms at a time. Each of a wide group's four waits for every shard then lasts as long as the longest freeze. To see that, all of 60 simulated hosts stalled ten times a second, for 3 to 100 ms by a Pareto law with exponent 1.2. Only 75% of stops are confirmed in time there, so it is harsher than the real machines. Groups of 150 came five times a second.
+
+Each row is three runs with 303 wide groups, so a difference under 5 points may be chance.
+
+| | wide groups on time, % | median, ms | groups of four, % |
+|---|---|---|---|
+| layers, waitlisting and joining | 65.7 | 234 | 97.4 |
+| **and all of the changes below** | 77.6 | 209 | 97.7 |
+| without grants ahead of the release | 72.0 | 237 | 97.8 |
+| without grants behind a group that has voted, and new eras | 75.3 | 225 | 97.6 |
+| without bookings that may come late, and later lapses | 74.3 | 225 | 97.6 |
+| without twice the patience for narrow holds (so that was dropped) | 76.6 | 219 | 97.5 |
+| without squeezing in groups that are already too late (dropped) | 78.9 | 204 | 97.2 |
+| all, and no hold by ticks (so that needs a calm network now) | 81.2 | 195 | 97.8 |
+
+The early grants hide one wait behind the release, and another behind the last group's vote. But then the next group's turns run just before the last one's commit ends their era, and nothing could pass them. So a decider now tells its members that it is still undecided in the new era, after a commit that shows it still leads. That also serves wide groups that run side by side on different actors.
+
+## What waitlisting broke
+
+`member-moves-behind-a-long-turn` has no fault, and accepted groups missed on 6 of 24 seeds, where none had before. The first form waitlisted a group whatever stood in its way. Behind a timer of 40 ms it began early, got stuck, and held actors that accepted groups had booked. Some were even accepted on their second try, with the timer still running.
+
+| change | seeds that fail |
+|---|---|
+| what has been waitlisted is never accepted, and no group is waitlisted whose actor has a long timer | 6 of 24 |
+| **nor one whose worker has no time now** | 1 of 33 |
+
+The first guess was wrong because the timer was another actor's. In the seed that is left, the trace shows no waitlisted group near the miss. So a group is now waitlisted only for delay and for other groups, which pass, and never for work, which does not.
+
+## What is left
+
+- **Four waits for every shard remain** where a wide group is booked, though two can pass before its release. Agreeing on the order as in Skeen's multicast would leave two: each offer proposes a rank, the word to go names the highest, and a shard runs groups by their final ranks. It needs no booking or grant, and cannot clash. It was not built, since it promises no time, and a new leader forgets its proposals.
+- **Most failures under heavy stalls are not the groups' own.** In the traces a member's shard had no leader for 150 to 300 ms, mostly where two of its three hosts were bad.
+- **A narrow group with a release** takes 9 message delays and two syncs, and the least is 5 and one. It now skips its booking beside a wide group too. The processor time that this saves was not measured.
+- **A narrow group with a budget over 0.8 ms or a state over 16 KiB** still takes turns with wide groups, and a flood of bulk groups can still get a long control group refused ([strain-11](bugs/0.6.0/strain-11.md)).
+- **Replicas look through a shard's provisional turns** each time that one is run again, to find the narrow turn before it. With thousands of members in one shard that is slow. The leader could nest the two itself.

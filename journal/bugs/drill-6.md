@@ -132,3 +132,14 @@ The rate has again not measurably fallen. Left: in 2003011218 a group that lost 
 Now, when a hold ends on a worker with no time to spare, an accepted cheap message that can wait keeps its place. The actor's next word to go still hurries it, and so does the end of a hold if that word has come already.
 
 We considered two other ways, and built neither. Hurrying the waiting turn too would put it ahead of earlier deadlines. Testing the plan at the word to go as well would keep a busy actor's cheap turns from running between its holds, which admission counts on.
+
+## Waitlisted work that costs accepted work
+
+Both workloads failed on their pinned seeds after unrelated changes, and on at most one of 16 others. So the seeds alone show the gain.
+
+| Workload | Cause | Fix |
+|---|---|---|
+| 2000100813 | A stop undid a batch on a worker that was 90% full. Four waitlisted messages then ran again ahead of their sender's accepted ones, of which the last ended too late and undid the rest. | A waitlisted message is refused if it would make one of its next eight successors miss. |
+| `sequences-beside-a-backlog` | A hold ended 4 ms before a turn of 1.9 ms was due. Another of the same actor went first, with 17 ms left but an earlier due time, probably lent by a successor. | After a hold, the actor's first real deadline goes first if it is near. |
+
+[Waitlisted groups](../group-layers.md#what-waitlisting-broke) made accepted ones miss in `member-moves-behind-a-long-turn`. That workload still fails with seed 29, one of 33, where a group's booking lapses twice beside the first long timer.

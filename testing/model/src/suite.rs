@@ -46,9 +46,11 @@ pub const QUICK: &[&str] = &[
     "group --walks 1500 --rival --third --ordered --duplicates 3",
     "group --walks 2000 --rival --held --third --retries 2 --takeovers 3 --ghosts --alarms 6 --duplicates 4 --failures 1",
     "group --walks 4000 --third --ordered --retries 1 --takeovers 3 --ghosts --alarms 3 --duplicates 4",
-    "group --walks 1500 --rival --wide --duplicates 3",
-    "group --walks 1500 --rival --wide --held --ordered --spells 3 --retries 2 --takeovers 3 --ghosts --alarms 4 --duplicates 4",
-    "group --walks 500 --rival --wide --heavy --held --spells 2",
+    "group --walks 1500 --rival --wide 1 --duplicates 3",
+    "group --walks 1500 --rival --wide 1 --held --ordered --spells 3 --retries 2 --takeovers 3 --ghosts --alarms 4 --duplicates 4",
+    "group --walks 500 --rival --wide 1 --heavy --held --spells 2",
+    "group --walks 1000 --rival --wide 2 --held --eras 2 --spells 2",
+    "group --walks 2000 --rival --wide 2 --eras 3 --retries 1 --takeovers 2 --ghosts --alarms 2 --duplicates 2",
     "group --retries 1",
     "group --failures 1 --ordered",
 ];
@@ -89,10 +91,12 @@ pub const DEEP: &[&str] = &[
     "group --takeovers 1 --ordered",
     "group --walks 100000 --rival --held --third --duplicates 3",
     "group --walks 200000 --rival --held --third --retries 2 --takeovers 3 --ghosts --alarms 6 --duplicates 4 --failures 1",
-    "group --walks 100000 --rival --wide --third --spells 2 --duplicates 3",
-    "group --walks 200000 --rival --wide --held --third --spells 3 --retries 2 --takeovers 3 --ghosts --alarms 6 --duplicates 4 \
+    "group --walks 100000 --rival --wide 1 --third --spells 2 --duplicates 3",
+    "group --walks 200000 --rival --wide 1 --held --third --spells 3 --retries 2 --takeovers 3 --ghosts --alarms 6 --duplicates 4 \
      --failures 1",
-    "group --walks 100000 --rival --wide --heavy --ordered --spells 3 --retries 1 --takeovers 2 --alarms 3 --duplicates 3",
+    "group --walks 100000 --rival --wide 1 --heavy --ordered --spells 3 --retries 1 --takeovers 2 --alarms 3 --duplicates 3",
+    "group --walks 200000 --rival --wide 2 --held --third --eras 3 --spells 2 --retries 2 --takeovers 3 --ghosts --alarms 6 \
+     --duplicates 4 --failures 1",
     "group --walks 400000 --third --ordered --retries 1 --takeovers 3 --ghosts --alarms 3 --duplicates 4",
 ];
 

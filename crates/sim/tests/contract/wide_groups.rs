@@ -415,3 +415,20 @@ fn a_new_leader_joins_the_round_that_is_running() {
     });
     assert!(kept.load(Relaxed) > 0, "each takeover cost a round");
 }
+
+#[test]
+fn messages_still_go_ahead_once_another_wide_group_has_been_delivered() {
+    in_lab(|lab| {
+        let (other, letters) = (other_sender(lab), members_with_a_straggler(lab));
+        let group = begin(lab, &letters, |_, _| {});
+        let beside: Vec<_> = (0..18).map(|at| lab.note(carrier(at % NODES, 3 + at / NODES))).collect();
+        World::send(lab, other, beside.clone(), Together::Atomic, control(35));
+        lab.run_for(ms(35));
+        let note = send_from(lab, other, held(), control(12));
+        lab.expect_delivered(&group);
+        lab.run_for(ms(200));
+        assert!(lab.turn_of(&beside[0]).is_some());
+        let expected = [note, letters[0].clone()];
+        assert_eq!(order_of(lab, &expected), expected);
+    });
+}

@@ -15,7 +15,7 @@ const DECIDER: ShardId = ShardId(2);
 pub(super) const DEADLINE: Span = Span::millis(70);
 pub(super) const RELEASE: Span = Span::millis(1);
 
-/// Where the first group is wide, its member 1 votes for so many more.
+/// A wide group's member on shard 1 votes for so many more.
 pub(super) const EXTRAS: u16 = 14;
 
 pub(super) struct Role {
@@ -49,10 +49,10 @@ impl Group {
     }
 
     pub(super) fn is_wide(&self, member: usize) -> bool {
-        self.wide && CAST[member].group == 0
+        CAST[member].group < self.wide.into()
     }
 
-    /// The wide group's member for the actor of this narrow group's member.
+    /// The other group's member for this one's actor, if that group is wide.
     pub(super) fn beneath(&self, member: usize) -> Option<usize> {
         self.members().find(|&it| it != member && self.is_wide(it) && CAST[it].actor == CAST[member].actor)
     }

@@ -40,6 +40,7 @@ pub(super) struct Logged {
     pub decisions: [Option<Decision>; GROUPS],
     /// For the checker: the member counted while the other group's member for its actor had not.
     pub counted_first: [bool; MEMBERS],
+    era: u64,
 }
 
 /// What a step of a leader means for the world.
@@ -63,8 +64,8 @@ pub(super) struct Leader {
     /// Messages are numbered by arrival.
     arrivals: Vec<usize>,
     pub era: u64,
-    /// The era in which this leader ran each member of the wide group.
-    redoable_in: [Option<u64>; MEMBERS],
+    /// The era in which others may go ahead of each wide group's member that this leader has run.
+    pub redoable_in: [Option<u64>; MEMBERS],
 }
 
 /// An idle shard, unless an accepted message has run out of time.
@@ -118,9 +119,9 @@ impl Leader {
     /// It has this many of the uncommitted entries, and nothing that was in memory.
     pub(super) fn successor(&self, model: &Group, kept: usize, at: &Present) -> Self {
         let mut next = Self::new(self.shard, Term(self.term.0 + 1));
-        next.era = self.era;
         next.committed =
             kept.checked_sub(1).map_or(&self.committed, |last| &self.uncommitted[last].0).clone();
+        next.era = next.committed.era;
         next.arrivals
             .extend(self.arrivals.iter().filter(|&&it| next.committed.members[it] != Member::Absent));
         for member in next.arrivals.clone() {
@@ -166,7 +167,9 @@ impl Leader {
         if !std::mem::replace(&mut self.is_open, true) {
             self.uncommitted.push_back((self.latest().clone(), Vec::new()));
         }
-        &mut self.uncommitted.back_mut().expect("one is open").0
+        let (logged, _) = self.uncommitted.back_mut().expect("one is open");
+        logged.era = self.era;
+        logged
     }
 
     pub(super) fn admit(&mut self, model: &Group, member: usize, at: &Present) {
@@ -219,10 +222,10 @@ impl Leader {
         }
     }
 
-    pub(super) fn hear(&mut self, model: &Group, word: Word, at: &Present) {
+    pub(super) fn hear(&mut self, word: Word, at: &Present) {
         match word {
             Word::Vote(mut vote) => {
-                if model.wide && (vote.group, vote.shard.0 as usize) == (group_id(0), CAST[1].shard) {
+                if vote.size > EXTRAS && vote.shard == ShardId(1) {
                     vote.count += EXTRAS;
                     if let Ballot::Yes { count, .. } = &mut vote.ballot {
                         *count += EXTRAS;
@@ -325,6 +328,10 @@ impl Leader {
                     }
                 }
                 Action::End(number, status) => _ = self.end(self.arrivals[number as usize], &status, at),
+                Action::Renew { member, era } => {
+                    let redoable_in = &mut self.redoable_in[self.arrivals[member as usize]];
+                    *redoable_in = redoable_in.map(|old| old.max(era));
+                }
                 Action::EndEra(era) => self.era = self.era.max(era + 1),
                 _ => {}
             }

@@ -8,6 +8,7 @@
 //! Checked in every state, besides the components' own invariants:
 //! - if one member's turn counts, no member has failed, and each ran after all that must precede it;
 //! - if a wide and a narrow group both count, they have the same order at both actors;
+//! - no turn may go ahead of a wide group's in an era that its commit has begun;
 //! - no member of a group that was called accepted is refused;
 //! - if the faults end there, all members count or all fail, and every shard forgets the groups;
 //! - if there were none, only a narrow group beside a wide one needs a second round, and every accepted group counts.
@@ -20,7 +21,7 @@ use std::hash::BuildHasher;
 use foldhash::quality::FixedState;
 use tidegate_proto::{
     Moment, Reason, ShardId, Span, Term, UpperTime,
-    groups::{Committed, Fact, Present, Said, Status, Word},
+    groups::{Committed, Decision, Fact, Present, Said, Status, Verdict, Word},
 };
 
 use self::{
@@ -77,9 +78,12 @@ pub struct Group {
     /// A second group wants two of its actors
     #[arg(long)]
     rival: bool,
-    /// The first group is wide, so the second may go ahead of its turns
-    #[arg(long)]
-    wide: bool,
+    /// How many of the groups are wide. A narrow one may go ahead of a wide one's turns
+    #[arg(long, default_value_t = 0)]
+    wide: u8,
+    /// Eras that other wide groups end
+    #[arg(long, default_value_t = 0)]
+    eras: u8,
     /// One of the wide group's shards does not allow that
     #[arg(long)]
     heavy: bool,
@@ -128,6 +132,7 @@ pub struct World {
     faults: Spent,
     duplicates: u8,
     spells: u8,
+    eras: u8,
 }
 
 impl Model for Group {
@@ -135,8 +140,8 @@ impl Model for Group {
 
     fn start(&self) -> World {
         let leaders = (0..SHARDS as u32).map(|shard| Leader::new(ShardId(shard), Term(1))).collect();
-        let (ghost_of, sent, now, accepted, faults, duplicates, spells) = Default::default();
-        World { leaders, ghost_of, sent, now, accepted, faults, duplicates, spells }
+        let (ghost_of, sent, now, accepted, faults, duplicates, spells, eras) = Default::default();
+        World { leaders, ghost_of, sent, now, accepted, faults, duplicates, spells, eras }
     }
 
     fn step(&self, world: &mut World, choices: &mut Choices) -> Result<(), Stop> {
@@ -166,7 +171,7 @@ impl Model for Group {
                 self.pass_time(world, next - UpperTime(0));
             }
             self.check(world)?;
-            let judged = if self.wide { 1 } else { GROUPS };
+            let judged = if self.wide == 1 { 1 } else { GROUPS };
             let mut decisions =
                 world.leaders.iter().flat_map(|it| &it.latest().decisions[..judged]).flatten();
             ensure(!is_calm || decisions.all(|it| it.round == 0), "a round was lost with no fault")?;
@@ -219,7 +224,7 @@ impl Group {
     fn hear(&self, world: &mut World, leader: usize, word: Word, era: u64) {
         world.leaders[leader].era = world.leaders[leader].era.max(era);
         self.act(world, leader, |leader, at, _| {
-            leader.hear(self, word, at);
+            leader.hear(word, at);
             true
         });
     }
@@ -271,6 +276,13 @@ impl Group {
         } else if world.spells < self.spells && choices.rarely(6) {
             choices.note(format_args!("the estimates change"));
             world.spells += 1;
+            return Ok(());
+        } else if world.eras < self.eras && choices.rarely(6) {
+            let leader = choices.pick(world.leaders.len());
+            choices.note(format_args!("leader {leader} hears of a new era"));
+            world.eras += 1;
+            world.leaders[leader].era += 1;
+            self.act(world, leader, |_, _, _| true);
             return Ok(());
         } else if self.held && world.now < RELEASE && choices.rarely(8) {
             choices.note(format_args!("the release comes"));
@@ -358,8 +370,17 @@ impl Group {
             ensure(!(has(Member::Counted { early: false }) && has_failed), "the group is torn")?;
             let is_lost = has(Member::Refused) || has(Member::Absent);
             ensure(!(world.accepted[group] && is_lost), "an accepted group is refused or lost")?;
+            if let Some(Decision { verdict: Verdict::WideCommit { era }, .. }) =
+                world.leaders[2].committed.decisions[group]
+            {
+                let is_open = |it: usize| {
+                    matches!(world.member(it), Member::Provisional { .. })
+                        && world.leaders[CAST[it].shard].redoable_in[it] > Some(era)
+                };
+                ensure(!self.members_of(group).any(is_open), "what a commit has caused can go ahead of it")?;
+            }
         }
-        if self.wide
+        if self.wide > 0
             && self.rival
             && self.members().all(|it| matches!(world.member(it), Member::Counted { .. }))
         {

@@ -189,6 +189,17 @@ impl Executor {
         }
     }
 
+    /// Lets other turns go ahead of this member's in a later era, unless they could not in the earlier one.
+    pub(in crate::leader) fn renew_holder(&mut self, slot: u32, member: u64, era: u64) {
+        let actor = self.occupancy(slot);
+        let redoable_in = match &mut actor.passed {
+            Some((passed, redoable_in)) if *passed == member => redoable_in,
+            _ if actor.provisional == Some(member) => &mut actor.redoable_in,
+            _ => return,
+        };
+        *redoable_in = redoable_in.map(|old| old.max(era));
+    }
+
     pub(in crate::leader) fn let_member_pass(&mut self, slot: u32, member: u64) {
         self.occupancy(slot).passer = Some(member);
     }

@@ -6,7 +6,8 @@
 //! too. The new turn then replaces the old one only if that member's counts.
 //!
 //! What a commit has caused elsewhere must not get ahead of it here. So each commit of a wide group begins a new
-//! *era*, every envelope names its sender's, and only timers go ahead of a turn that began in an earlier one.
+//! *era*, every envelope names its sender's, and only timers go ahead of a turn that began in an earlier one. That lasts
+//! until the turn's decider says that it is still undecided in the new era.
 
 use super::Executor;
 use crate::{

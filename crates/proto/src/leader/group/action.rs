@@ -30,6 +30,11 @@ pub enum Action {
     Expect,
     /// Its turn is wanted now.
     Run(u64),
+    /// Other turns may go ahead of its provisional one in this era too.
+    Renew {
+        member: u64,
+        era: u64,
+    },
     /// Its provisional turn counts, or vanishes.
     Resolve {
         member: u64,

@@ -288,6 +288,7 @@ impl Surroundings for Around<'_> {
                 || schedule.long_turn_until(member) > now + LONG_TURN
                 || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
             is_held_by_rule: is_held,
+            has_long_turn: schedule.long_turn_until(member) > now,
             has_large_turn: self.staging.wants_actor(item.slot),
             cannot_pass: self.wide_holder(item.slot).is_some_and(|(holder, is_open)| {
                 !is_open || holder.message().is_some_and(|(_, it)| it.message.expires() <= now + self.at.tick)

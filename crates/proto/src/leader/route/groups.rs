@@ -16,7 +16,7 @@ use crate::{
             votes_missing,
         },
         rules,
-        schedule::{Item, Queue, Stage, Work},
+        schedule::{Item, LONG_TURN, Queue, Stage, Work},
         waits,
     },
     net::frame::{Frame, Stamp},
@@ -244,6 +244,15 @@ impl Router {
         }
     }
 
+    /// A waitlisted group's members are refused just before they would expire as missed. A step that comes late must
+    /// keep that order.
+    #[inline]
+    pub(super) fn tend_overdue_groups(&mut self, cx: &mut Context) {
+        if !self.participant.is_idle() && self.participant.next_alarm(false) + CHEAP <= cx.now.upper {
+            self.advance_groups(cx);
+        }
+    }
+
     fn advance_groups(&mut self, cx: &mut Context) {
         let at = present(cx);
         self.coordinator.advance(&at);
@@ -268,7 +277,16 @@ impl Router {
                 Action::Seal { at_once: true } => cx.log.seal_by(step.at_once(Lane::Prompt)),
                 Action::Seal { at_once: false } => cx.log.seal_by(step.within(Span::ZERO)),
                 Action::Record(group, decision) => self.record(cx, Op::Decision { group, decision }),
-                Action::RecordNothing => self.record(cx, Op::Nothing),
+                Action::RecordNothing => {
+                    cx.log.era = cx.host.net.eras.latest();
+                    self.record(cx, Op::Nothing)
+                }
+                Action::Renew { member, era } => {
+                    let Some(&Item { slot, .. }) = self.schedule.get(member) else { continue };
+                    self.executor.renew_holder(slot, member, era);
+                    self.executor.unpark(cx, &mut self.schedule, slot);
+                    self.participant.stir(slot);
+                }
                 Action::Reserve { member, from, until } => {
                     let previous = self.schedule.get(member).and_then(|it| it.previous);
                     cx.urgency.hurry_if(previous.is_some());
@@ -366,6 +384,20 @@ impl Router {
         }
     }
 
+    /// A message that is due early only for its successor's sake was planned as if its actor were free. After a hold
+    /// there may be no time for it before the actor's first real deadline, so that message goes first.
+    fn put_deadlines_first(&mut self, cx: &mut Context, slot: u32) {
+        let (now, around) = (cx.now.upper, self.around(cx));
+        let mut promises = around.promises(slot, None).filter(|(_, it)| it.opens <= now);
+        let Some((first, _)) = promises.next().filter(|(_, it)| it.free_by() <= now + LONG_TURN) else {
+            return;
+        };
+        let lent = promises.filter_map(|(number, _)| self.schedule.get(number)).map(|it| it.due).min();
+        if let Some(due) = lent {
+            self.schedule.lend(now, Some(first), due - Span(1));
+        }
+    }
+
     /// Makes a provisional turn count or vanish, and frees its actor.
     fn resolve(&mut self, cx: &mut Context, number: u64, counts: bool) {
         let Some(item) = self.schedule.get(number).filter(|item| item.stage == Stage::Provisional) else {
@@ -394,6 +426,7 @@ impl Router {
             self.schedule.set_alarm(number, expires, false);
             self.let_pass(cx, slot, is_last_chance);
         }
+        self.put_deadlines_first(cx, slot);
         self.executor.remove_holder(slot, number);
         self.rules.on_released(cx, slot);
         self.executor.unpark(cx, &mut self.schedule, slot);

@@ -17,6 +17,8 @@ use crate::{
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
+/// A waitlisted message is tested against so many of its sender's later ones.
+const SUCCESSORS_MAX: usize = 8;
 /// With this much time left, a group can lose a booking.
 const GROUP_SPARES: Span = Span::millis(100);
 /// Reports declare no budget. Those that take longer count in full once they are owed.
@@ -322,6 +324,26 @@ impl Schedule {
             self.wake(number);
         }
         has_moved
+    }
+
+    /// Whether it is a waitlisted message that would, if it started then, make an accepted one of its sender's miss.
+    /// The plan had time for both, but a stop that undoes a batch can take that.
+    #[inline]
+    pub(in crate::leader) fn costs_a_successor(&self, starts: UpperTime, number: u64) -> bool {
+        let is_waitlisted = |it: &&Item| it.message().is_some_and(|(_, it)| !it.is_promised());
+        let Some(item) = self.get(number).filter(|it| it.next.is_some()).filter(is_waitlisted) else {
+            return false;
+        };
+        let queue = std::iter::successors(Some(item), |it| self.get(it.next?));
+        let (mut ends, mut ends_without) = (starts, starts);
+        queue.take(1 + SUCCESSORS_MAX).take_while(|it| it.opens() <= starts && !it.is_member()).any(|it| {
+            ends += it.takes();
+            if is_waitlisted(&it) {
+                return false;
+            }
+            ends_without += it.cost;
+            it.message().is_some_and(|(_, it)| (ends_without..ends).contains(&it.message.expires()))
+        })
     }
 
     /// Leaves a waitlisted message that was just taken waiting, if starting it so late would make an accepted one late.
