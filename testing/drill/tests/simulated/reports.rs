@@ -61,13 +61,13 @@ fn what_a_lossy_network_fails_is_charged_to_no_fault() {
         "{ at = '1s', do = 'slow-disk', nodes = [5], delay = '10us', lasts = '2s' }",
     ] {
         let report = run(&lossy, fault);
-        assert!(failed(&report) > 30 && charged(&report) == [0], "{report}");
+        assert!(failed(&report) > 60 && charged(&report) == [0], "{report}");
         let text = report.to_string();
         let row = text.lines().find_map(|line| line.strip_prefix("no fault")).unwrap();
         assert_eq!(row.split_whitespace().next(), Some(&*failed(&report).to_string()));
     }
     let report = run(&lossy, "{ at = '1s', do = 'kill', nodes = 'zone:0', lasts = '2s' }");
-    assert!((10..failed(&report) - 30).contains(&charged(&report)[0]), "{report}");
+    assert!((10..failed(&report) - 60).contains(&charged(&report)[0]), "{report}");
 }
 
 #[test]
