@@ -514,3 +514,31 @@ fn promises_hold_for_uneven_bursts_under_faults() {
     eprintln!("{IN_RUNS:?} of {SENT:?} turns ran in runs, and {STRUCK_IN_JOBS:?} faults came during jobs");
     assert!(IN_RUNS.load(Relaxed) > SENT.load(Relaxed) / 10);
 }
+
+/// The audit fails if the two messages to carrier 60 change places.
+#[test]
+fn a_message_that_joins_behind_an_empty_tail_is_not_passed_by_another_priority() {
+    use tidegate_sim::{Conditions, Ends};
+    let mut yard = Yard::new(1);
+    let (client, at_once) = (yard.clients[0], |it| Terms { unbatched: true, ..it });
+    let (urgent, other) = (at_once(control(300)), at_once(terms(Priority::Normal, 300)));
+    let send = |yard: &mut Yard, sender, slot, terms| {
+        let letter = yard.letter(carrier(0, slot), KINDS[0], 20, quick());
+        yard.send((client, sender), letter, terms);
+    };
+    yard.burst(100, urgent, |_, _| quick());
+    yard.lab.run_for(Span::micros(200));
+    // A tail begins, and a release spills it. Another priority then asks about the empty tail.
+    send(&mut yard, 0, 50, urgent);
+    send(&mut yard, 0, 51, at_once(window(1, 300)));
+    send(&mut yard, 0, 52, other);
+    yard.lab.run_for(Span::micros(200));
+    let lost = Conditions { loss: 1.0, ..Conditions::PERFECT };
+    let cut = yard.lab.impair(Ends::only([Peer::Client(client)]), Ends::all(), true, lost);
+    send(&mut yard, 1, 60, at_once(window(1, 300)));
+    yard.lab.run_for(Span::micros(200));
+    yard.lab.heal(cut);
+    send(&mut yard, 0, 53, urgent);
+    send(&mut yard, 1, 60, other);
+    assert_eq!(yard.audit().delivered(), 106);
+}

@@ -121,6 +121,8 @@ impl Outflow {
         ticket: Ticket,
     ) -> u64 {
         let (seq, tail) = (self.next(), self.tail.get_or_insert_default());
+        // Flights may have joined while the tail was empty, and the index must not pass over them.
+        tail.is_indexed &= self.indexed == seq;
         if tail.is_indexed {
             self.latest.insert((message.sender, message.target), seq);
             self.indexed = seq + 1;
