@@ -44,7 +44,7 @@ So `congestion/bottleneck.rs` keeps two costs, for a datagram and for a byte, an
 
 ## Results
 
-Each cell is f52c1c4b, and then a753b9d9 with this change in its first form. Seeds 9101 to 9105 were not used in the design. Runs last 4 s after 2 s.
+Each cell is f52c1c4b, and then a753b9d9 with this change alone, before the last two rules for neighbours. Seeds 9101 to 9105 were not used in the design. Runs last 4 s after 2 s.
 
 | | stops | braked | confirmed | control, % | normal, % | bulk, % | takeovers |
 |---|---|---|---|---|---|---|---|
@@ -64,6 +64,25 @@ Other noise ran on `whole-load`'s 20 nodes. These cases were used in the design,
 | the same at 4,000, of which the load needs about half | 10 | 54 |
 | 10,000; those spells, and others of 10 and 25 ms on random hosts | 56 | 99.6 |
 | 6,000; two hosts frozen for 47% and 29% of the time, and random ones for 15 ms | 86 | 99.6 |
+
+These were not, and ran on two seeds, at f52c1c4b and with the one owner. That tree has other changes too.
+
+| | bulk, % | normal, % | stops braked; confirmed |
+|---|---|---|---|
+| 12 ms of jitter for 300 ms in every 700 | 74, 100 | 92, 100 | 38, 43; 32, 33 of 66 |
+| spells of 3 to 6 ms with 2% loss | 80, **98.2** | 95, **99.5** | 66, 65; 53, 59 |
+| one host slow by 15 to 21 ms for 2.5 s | 98.7, 100 | 99.4, 100 | all |
+| 5 to 8 ms everywhere for 6 s | 97, 100 | 98, 100 | all; 29, 29 of 140 |
+| 6 ms on half of the hosts | 65, 100 | 89, 100 | all; 48, 57 |
+| 9 ms on what five hosts send | 58, 100 | 89, 100 | all; 56, 65 |
+| four steps of 3 ms, up and down | 19, 100 | 53, 100 | 54, 55; 42, 45 |
+| spells on links of 60 Mbit/s | 65, 100 | 95, 99.97 | all; 52, 55 |
+| spells on `narrow-links` | 7, 10 | | 226, 226 of 239 confirmed |
+| spells on four hosts, on shared links of 40,000 | 91, 100 | 98, 100 | all; 51, 53 |
+
+The miss was a false neighbour again, and half of the hosts gave 97.8% on two other seeds. A wait counts only beyond the jitter, so once a spell has raised that, any peer seems to meet no queue. A word now counts towards a neighbour only while two others wait beyond the jitter too. Both cases then had 100% on the same seeds.
+
+`shared-link` at 8,000 packets a second with 2 ms of jitter now refuses more, for its stops' sake. It brakes 42 of 55 for 35, and carries 63% of normal messages for 89%, and 14% of bulk for 67%.
 
 ## One owner
 

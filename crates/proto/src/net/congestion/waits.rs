@@ -109,6 +109,12 @@ impl Waits {
         self.last[1].is_none_or(|it| now - it.told >= ALONE_AFTER)
     }
 
+    /// Only then does it mean anything that one peer's wait could all be jitter.
+    fn others_queue_beyond_jitter(&self, now: Instant) -> bool {
+        let is_beyond = |it: &Surprise| it.by > SURPRISE + self.jitter_max();
+        self.others_queue(now) && self.last_great.iter().flatten().all(is_beyond)
+    }
+
     pub(super) fn others_queue(&self, now: Instant) -> bool {
         self.last_great[1].is_some_and(|it| now - it.told < SURPRISED_FOR)
     }
@@ -141,7 +147,8 @@ impl Net {
         }
         let expected = departure.expected;
         let waited = link.way.queued(now, told, expected, jitter_max);
-        link.way.compare(told - own_delay - jitter_max, self.congestion.waits.others_queue(now));
+        link.way
+            .compare(told - own_delay - jitter_max, self.congestion.waits.others_queue_beyond_jitter(now));
         if link.way.is_beside() {
             self.congestion.waits.beside = Some(from);
         }
