@@ -1,0 +1,344 @@
+//! Actors whose turns are cheap enough for runs, and a client that sends them bursts with everything else mixed in.
+//!
+//! `client SEED SECONDS MIX` is that client, and `ends` prints each actor's last turns. `node` also writes its counters.
+
+use std::{fs, io::Write, net::SocketAddr, process::ExitCode, sync::Arc, thread};
+
+use fastrand::Rng;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tidegate::{
+    Address, Broadcast, Client, ClusterFile, Deployment, Directory, Kind, NodeKeys, Priority, Sender, Turn,
+    prelude::*, proto::name_hash,
+};
+use trace::{Row, fresh, now, write};
+
+mod trace;
+
+const KINDS: [&str; 5] = ["work", "lock", "lift", "stop", "question"];
+const WORK: u8 = 0;
+const STOP: u8 = 3;
+const QUESTION: u8 = 4;
+/// Cranes and planners have one numbering, in which planners begin here.
+const FIRST_PLANNER: u64 = 1000;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Work {
+    kind: u8,
+    id: u64,
+    fails: bool,
+    /// Its turn sends this many messages on, to this actor.
+    onward: (u16, u64),
+    pad: String,
+}
+
+impl Message for Work {
+    const NAME: &str = "work";
+    fn kind(&self) -> Kind {
+        Kind(name_hash(KINDS[self.kind as usize]))
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Where;
+#[derive(Serialize, Deserialize)]
+struct Here(u64, u64);
+messages!(Where = "where", Here = "here");
+
+fn address(names: &Directory, actor: u64) -> Address {
+    let name = actor.checked_sub(FIRST_PLANNER).map_or(format!("crane/{actor}"), |n| format!("planner/{n}"));
+    Address::Actor(names.actor(&name).unwrap())
+}
+
+/// Text that depends on the id, so that a payload which is another's shows.
+fn padding(id: u64, bytes: usize) -> String {
+    (0..bytes as u64).map(|at| char::from(b'a' + ((id + at) % 23) as u8)).collect()
+}
+
+/// What a send's row says of its terms and kind.
+fn packed(kind: u8, within_ms: u64, release_ms: u64) -> u64 {
+    u64::from(kind) << 40 | release_ms << 20 | within_ms
+}
+
+/// The first eight letters of the outcome and of its reason.
+fn words(outcome: &Outcome) -> [u64; 2] {
+    let (what, why): (&str, &str) = match outcome {
+        Outcome::Accepted => ("accepted", ""),
+        Outcome::Delivered(_) => ("done", ""),
+        Outcome::Refused(why) => ("refused", why.into()),
+        Outcome::Missed(why) => ("missed", why.into()),
+        Outcome::Unconfirmed { last } => ("unsure", if *last { "last" } else { "" }),
+    };
+    [what, why].map(|word| word.bytes().take(8).rev().fold(0, |all, it| all << 8 | u64::from(it)))
+}
+
+fn turn(last: &mut u64, work: &Work, cx: &Turn) -> Handled {
+    let (began, run) = (now(), fresh());
+    let me = cx.name().split_once('/').map(|(kind, n)| (kind == "planner", n.parse::<u64>().unwrap()));
+    let me = me.map(|(is_planner, n)| n + FIRST_PLANNER * u64::from(is_planner)).unwrap();
+    let (count, to) = work.onward;
+    if count > 0 {
+        let (target, turn_began) = (address(cx.directory(), to), now() - cx.elapsed().0 as u64);
+        for _ in 0..count {
+            let id = fresh();
+            cx.send(target, &Work { id, ..Work::default() }, Terms::control(millis(300)));
+            write(id, Row::Send, [to, me, run, 0, turn_began, now(), packed(WORK, 300, 0)]);
+        }
+    }
+    let is_sound = work.pad == padding(work.id, work.pad.len());
+    write(run, Row::Turn, [me, *last, work.id, work.fails.into(), is_sound.into(), began, now()]);
+    *last = run;
+    if work.fails { Err(Failure::new("told to fail")) } else { Ok(()) }
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Cell<const CRANE: bool>(u64);
+
+impl<const CRANE: bool> Actor for Cell<CRANE> {
+    const NAME: &str = if CRANE { "crane" } else { "planner" };
+    type Latch = u64;
+
+    fn outcome(&mut self, report: Report, cx: &mut Context<Self>) -> Handled {
+        turn(&mut self.0, &Work::default(), cx)?;
+        let (about, [what, why]) = (report.message::<Work>().map_or(0, |it| it.id), words(&report.outcome));
+        write(fresh(), Row::Told, [about, what, why, now(), self.0, 0, 0]);
+        Ok(())
+    }
+}
+
+impl<const CRANE: bool> Handle<Work> for Cell<CRANE> {
+    const BUDGET: Duration = micros(2);
+    fn handle(&mut self, work: Work, cx: &mut Context<Self>) -> Handled {
+        turn(&mut self.0, &work, cx)?;
+        if work.kind == QUESTION {
+            cx.answer(&Here(self.0, 0))?;
+        }
+        Ok(())
+    }
+}
+
+impl<const CRANE: bool> HandleSafety<Work> for Cell<CRANE> {
+    const BUDGET: Duration = micros(20);
+    fn handle(latch: &mut u64, work: Work, cx: &mut SafetyContext) -> Handled {
+        turn(latch, &work, cx)
+    }
+}
+
+impl<const CRANE: bool> Handle<Where> for Cell<CRANE> {
+    const BUDGET: Duration = micros(20);
+    fn handle(&mut self, _: Where, cx: &mut Context<Self>) -> Handled {
+        cx.answer(&Here(self.0, cx.latch()?))?;
+        Ok(())
+    }
+}
+
+fn app() -> App {
+    fn cell<const CRANE: bool>() -> ActorDef<Cell<CRANE>> {
+        let def = ActorDef::default().handles::<Work>().handles::<Where>();
+        ["lock", "lift", "question"].iter().fold(def, |def, kind| def.handles_as::<Work>(kind, micros(5)))
+    }
+    let crane = cell::<true>().handles_safety_as::<Work>("stop", micros(20));
+    App::new().actor(crane).actor(cell::<false>()).command::<Here>()
+}
+
+/// The standard `node` does not show how many turns ran in runs.
+fn node(name: &str) -> Result<(), Box<dyn std::error::Error>> {
+    let file = ClusterFile::load("cluster.toml")?;
+    let (id, deployment) = (file.layout.node(name)?, Deployment::from_file(&file, &app())?);
+    let node = Arc::new(deployment.start_node(id, NodeKeys::load(&file.keys)?, format!("data/{name}"))?);
+    let port = SocketAddr::from(([127, 0, 0, 1], 20_000 + 3 * id.0 as u16));
+    let _metrics = tidegate::observe::serve_metrics(node.clone(), &file.layout, port)?;
+    let mut counts = fs::File::create(format!("counters/{}", fresh()))?;
+    while let Some(status) = node.status() {
+        counts.write_all(format!("{}\n", json!(status.node.counters)).as_bytes())?;
+        thread::sleep(millis(100));
+    }
+    Ok(node.wait()?)
+}
+
+/// How many a burst may have, how long the pause after it may be, and how often in a million a message is special.
+#[derive(Deserialize)]
+struct Mix {
+    cranes: u64,
+    planners: u64,
+    bursts: Vec<usize>,
+    pauses_ms: Vec<u64>,
+    withins_ms: Vec<u64>,
+    specials: Vec<u32>,
+    groups: Vec<usize>,
+    /// After each burst, up to this many groups follow.
+    groups_after: usize,
+}
+
+struct Load {
+    client: Client,
+    tasks: tokio::runtime::Handle,
+    open: Vec<tokio::task::JoinHandle<()>>,
+    senders: Vec<(u64, Sender)>,
+    actors: Vec<(u64, Address)>,
+    mix: Mix,
+    rng: Rng,
+}
+
+fn tell(id: u64, outcome: &Outcome) {
+    let [what, why] = words(outcome);
+    write(fresh(), Row::Told, [id, what, why, now(), 0, 0, 0]);
+}
+
+async fn follow(id: u64, sent: Broadcast) {
+    let first = sent.acceptances().await.remove(0).outcome;
+    if first == Outcome::Accepted {
+        tell(id, &first);
+    }
+    let outcome = sent.outcomes().await.remove(0).outcome;
+    tell(id, &outcome);
+    if !outcome.is_final() {
+        tell(id, &sent.settled().await[0].outcome);
+    }
+}
+
+impl Load {
+    fn one<T: Copy>(rng: &mut Rng, of: &[T]) -> T {
+        of[rng.usize(..of.len())]
+    }
+
+    /// The first actors get most. Planners come first.
+    fn actor(&mut self, first: usize) -> (u64, Address) {
+        self.actors[first + (self.rng.f64().powi(3) * (self.actors.len() - first) as f64) as usize]
+    }
+
+    fn terms(&mut self) -> (Priority, u64) {
+        let priorities = [Priority::Control, Priority::Control, Priority::Normal, Priority::Bulk];
+        (Self::one(&mut self.rng, &priorities), Self::one(&mut self.rng, &self.mix.withins_ms))
+    }
+
+    fn group(&mut self, lane: usize) {
+        let (size, is_ordered) = (Self::one(&mut self.rng, &self.mix.groups), self.rng.u8(..4) == 0);
+        let (mut group, mut members) = (if is_ordered { Group::ordered() } else { Group::atomic() }, vec![]);
+        while members.len() < size {
+            let ((actor, to), fails) = (self.actor(0), self.rng.usize(..size * 30) == 0);
+            if members.iter().all(|&(_, other)| other != actor) {
+                let id = fresh();
+                group = group.with(to, &Work { id, fails, ..Work::default() });
+                members.push((id, actor));
+            }
+        }
+        let ((priority, within), first, before) = (self.terms(), members[0].0, now());
+        let (name, sender) = &self.senders[lane];
+        for &(id, actor) in &members {
+            let group = first << 1 | u64::from(is_ordered);
+            write(id, Row::Send, [actor, *name, 0, group, before, 0, packed(WORK, within, 0)]);
+        }
+        let sent = sender.send_group(group, Terms::new(priority, millis(within))).unwrap();
+        members.iter().for_each(|&(id, _)| trace::amend(id, 5, now()));
+        self.open.push(self.tasks.spawn(follow(first, sent.into())));
+    }
+
+    /// Asks one question again and again under one id, from senders of its own.
+    fn question(&mut self) {
+        let ((actor, to), id, client) = (self.actor(0), fresh(), self.client.clone());
+        write(id, Row::Send, [actor, id, 0, 0, now(), now(), packed(QUESTION, 900_000, 0)]);
+        for _ in 0..4 {
+            let (client, (priority, within)) = (client.clone(), self.terms());
+            let wait = millis(Self::one(&mut self.rng, &[0, 0, 2, 50, 500, 3000]));
+            self.open.push(self.tasks.spawn(async move {
+                tokio::time::sleep(wait).await;
+                let (work, terms) = (Work { id, kind: QUESTION, ..Work::default() }, millis(within * 2));
+                let (sender, name) = (client.new_sender(), id.to_string());
+                if let Ok(Here(run, _)) = sender.ask_with_id(&name, to, &work, Terms::new(priority, terms)).await {
+                    write(fresh(), Row::Told, [id, 0, 0, now(), 0, run, 0]);
+                }
+            }));
+        }
+    }
+
+    fn burst(&mut self) {
+        let (mut lane, mut usual) = (self.rng.usize(..self.senders.len()), self.terms());
+        let (specials, mut sends) = (Self::one(&mut self.rng, &self.mix.specials), Vec::new());
+        for _ in 0..Self::one(&mut self.rng, &self.mix.bursts) {
+            let (mut work, (mut priority, mut within), mut release) = (Work::default(), usual, 0);
+            let (mut bytes, cranes) = (self.rng.usize(..24), self.mix.planners as usize);
+            match if self.rng.u32(..1_000_000) < specials { self.rng.u8(..16) } else { u8::MAX } {
+                0 => (work.kind, priority) = (STOP, Priority::Safety),
+                1 => work.kind = self.rng.u8(1..=2),
+                2 => work.fails = true,
+                3 => release = 20,
+                4 => bytes = Self::one(&mut self.rng, &[500, 3000, 20_000]),
+                5 => self.group(lane),
+                6 => usual = self.terms(),
+                7 | 8 => lane = self.rng.usize(..self.senders.len()),
+                9..=11 => (priority, within) = self.terms(),
+                12 => work.onward = (80, self.actor(0).0),
+                13..=15 => work.onward = (1, self.actor(0).0),
+                _ => {}
+            }
+            let (actor, to) = self.actor(if work.kind == WORK { 0 } else { cranes });
+            let (id, (name, sender)) = (fresh(), &self.senders[lane]);
+            (work.id, work.pad, within) = (id, padding(id, bytes), within + release);
+            write(id, Row::Send, [actor, *name, 0, 0, now(), 0, packed(work.kind, within, release)]);
+            let sent = sender.send(to, &work, Terms::new(priority, millis(within)).release(millis(release)));
+            trace::amend(id, 5, now());
+            sends.push((id, sent.unwrap()));
+        }
+        // A send that is awaited does not wait for others, so most bursts are left alone at first.
+        let wait = millis(Self::one(&mut self.rng, &[0, 30, 30, 30]));
+        self.open.push(self.tasks.spawn(async move {
+            tokio::time::sleep(wait).await;
+            for (id, sent) in sends {
+                follow(id, sent.into()).await;
+            }
+        }));
+        for _ in 0..self.rng.usize(..=self.mix.groups_after) {
+            let lane = self.rng.usize(..self.senders.len());
+            self.group(lane);
+        }
+        if self.rng.u8(..4) == 0 {
+            self.question();
+        }
+    }
+}
+
+fn connect() -> Client {
+    Client::open("cluster.toml", "keys/operator.key").unwrap()
+}
+
+fn client(seed: u64, seconds: u64, mix: Mix) {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+    let (tasks, client) = (runtime.handle().clone(), connect());
+    thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
+    let numbers = (FIRST_PLANNER..FIRST_PLANNER + mix.planners).chain(0..mix.cranes);
+    let actors = numbers.map(|it| (it, address(client.directory(), it))).collect();
+    let senders = (0..4).map(|_| (fresh(), client.new_sender())).collect();
+    let mut load = Load { client, tasks, open: vec![], senders, actors, mix, rng: Rng::with_seed(seed) };
+    let end = now() + seconds * 1_000_000_000;
+    while now() < end {
+        load.burst();
+        thread::sleep(millis(Load::one(&mut load.rng, &load.mix.pauses_ms)));
+    }
+    load.open.into_iter().for_each(|task| load.tasks.block_on(task).unwrap());
+}
+
+fn ends(names: &[String]) {
+    let client = connect();
+    for name in names {
+        let to = Address::Actor(client.directory().actor(name).unwrap());
+        let ask = |_| client.blocking_ask::<Here, _, _>(to, &Where, Terms::control(secs(2))).ok();
+        println!("{}", json!((0..10).find_map(ask)));
+    }
+}
+
+#[global_allocator]
+static HEAP: tidegate::Heap = tidegate::Heap;
+
+fn main() -> ExitCode {
+    let args: Vec<String> = std::env::args().collect();
+    match args.get(1).map(String::as_str) {
+        Some("node") => node(&args[2]).unwrap(),
+        Some("ends") => ends(&args[2..]),
+        Some("client") => {
+            client(args[2].parse().unwrap(), args[3].parse().unwrap(), serde_json::from_str(&args[4]).unwrap())
+        }
+        _ => return tidegate::main(app()),
+    }
+    ExitCode::SUCCESS
+}
