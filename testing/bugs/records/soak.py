@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Checks records for 30 minutes, through kills, pauses, cuts, short links, restarts, bad disks and restores.
 
-Four lists of rounds run side by side. Run it as root, from the root of a checkout. It exits with 0 if all held, 1 if a
+Six lists of rounds run side by side. Run it as root, from the root of a checkout. It exits with 0 if all held, 1 if a
 check failed, and 2 if a round could not be judged.
 
 Lateness that waits for a core explain is listed apart. Other lateness fails the run with --timed.
@@ -81,13 +81,28 @@ MACHINES = [
     "restarts --pairing sender",
     "restarts --pairing key",
 ]
+BUSY = [
+    "runs",
+    "groups --gap 0.3",
+    "flood --clients 3",
+    "mixed",
+    "edges",
+    "runs --nodes 5",
+    "groups --nodes 5",
+]
 LISTS = {
     "machines": ("machines", "machines", MACHINES),
     "witness": ("witness", "record", WITNESS),
     "ledgers": ("ledgers", "ledgers", LEDGERS),
     "streams": ("ledgers", "ledgers", STREAMS),
+    "busy": ("busy", "busy", BUSY),
+    "changes": ("machines", "machines", ["growth", "rests"]),
 }
-TIMED = {"late_actor_report", "late_client_report", "late_timer", *MISSES}
+# These rounds have scripts of their own.
+SCRIPTS = {"skewed", "growth", "rests"}
+# Their records have up to 100,000 rows a second.
+BUSY_ROUND_S = 15
+TIMED = {"late_actor_report", "late_client_report", "late_timer", "rested_stop_missed", *MISSES}
 
 
 def is_timed(check):
@@ -100,11 +115,12 @@ def rounds(name, args, logs):
     for number in itertools.count():
         if (seconds := int(min(ROUND_S, end - time.monotonic() - 25))) < 40:
             return verdicts
+        seconds = BUSY_ROUND_S if name == "busy" else seconds
         profile = profiles[(args.seed + number) % len(profiles)].split()
-        script = HERE / folder / (f"{profile.pop(0)}.py" if profile[0] == "skewed" else "run.py")
+        script = HERE / folder / (f"{profile.pop(0)}.py" if profile[0] in SCRIPTS else "run.py")
         command = [script, *profile, "--seed", str(args.seed * 100 + number), "--seconds", str(seconds)]
         command += ["--lab", logs / f"{lab}-lab"]
-        if args.upgrade_from and number == 1 and script.stem == "run" and name != "machines":
+        if args.upgrade_from and number == 1 and script.stem == "run" and folder in ("witness", "ledgers"):
             command += ["--upgrade-from", Path(args.upgrade_from, f"{lab}-lab").resolve()]
         log = logs / f"{name}-{number}.log"
         with log.open("w") as file:
@@ -118,7 +134,7 @@ def rounds(name, args, logs):
         verdicts.append(failed if turns else None)
         said = f"{turns[1] or turns[2] + ' turns'}, {failed or 'held'}" if turns else "COULD NOT BE JUDGED"
         print(f"{log}: {said}", flush=True)
-        kept = re.search(r"/dev/shm/(witness|ledgers)-[\w-]+", text)
+        kept = re.search(r"/dev/shm/(witness|ledgers|busy)-[\w-]+", text)
         if kept and turns and all(it.endswith("_in_stall") for it in failed):
             shutil.rmtree(kept[0], ignore_errors=True)
 
@@ -136,7 +152,7 @@ def main():
     )
     args = parser.parse_args()
     logs = Path(tempfile.mkdtemp(prefix="soak-"))
-    for lab in "record", "ledgers", "machines":
+    for lab in "record", "ledgers", "machines", "busy":
         if not args.no_build:
             subprocess.run([HERE.parent / "build", lab], check=True, stdout=subprocess.DEVNULL)
         shutil.copy(f"target/checks/{lab}-lab", logs)  # A later build must not change it.

@@ -72,7 +72,14 @@ class Judge:
         for number, send in self.sends.items():
             if send.group:
                 self.groups[send.group].append(number)
-        for part in self.deliveries, self.outcomes, self.order, self.whole_groups, self.group_order, self.rule:
+        for part in (
+            self.deliveries,
+            self.outcomes,
+            self.order,
+            self.whole_groups,
+            self.group_order,
+            self.rule,
+        ):
             part()
 
     def need(self, name, holds, *evidence):
@@ -119,7 +126,9 @@ class Judge:
             for told in reports:
                 self.figures[("group " if send.group else "", told.what, told.why)] += 1
                 if told.what == "accepted":
-                    self.need("refused_after_accepted", all(it.what != "refused" for it in final), send, *final)
+                    self.need(
+                        "refused_after_accepted", all(it.what != "refused" for it in final), send, *final
+                    )
                 elif told.what == "unsure":
                     self.need("ran_after_unconfirmed", not turn or turn.ended <= told.at, send, turn, told)
                 else:
@@ -178,7 +187,11 @@ class Judge:
         faults = len(self.record.rest["faults"])
         print(f"{len(self.places)} turns of {len(self.turns)} runs; {len(self.sends)} sends;", end=" ")
         print(f"{faults} faults, {self.struck_while_busy()} with undone turns; {dict(self.record.counters)}")
-        print({f"{a}{b} {c}".strip(): n for (a, b, c), n in self.figures.most_common()}, dict(self.cases), sep="\n")
+        print(
+            {f"{a}{b} {c}".strip(): n for (a, b, c), n in self.figures.most_common()},
+            dict(self.cases),
+            sep="\n",
+        )
         for name, cases in self.failed.items():
             print(f"FAILED {name}: {len(cases)} of {self.cases[name]}")
             for case in cases[:shown]:

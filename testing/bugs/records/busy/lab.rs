@@ -8,8 +8,8 @@ use fastrand::Rng;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidegate::{
-    Address, Broadcast, Client, ClusterFile, Deployment, Directory, Kind, NodeKeys, Priority, Sender, Turn,
-    prelude::*, proto::name_hash,
+    Address, Broadcast, Client, ClusterFile, Deployment, Directory, Kind, NodeKeys, Priority, Sender, Sent,
+    Turn, prelude::*, proto::name_hash,
 };
 use trace::{Row, fresh, now, write};
 
@@ -168,6 +168,8 @@ struct Mix {
     groups: Vec<usize>,
     /// After each burst, up to this many groups follow.
     groups_after: usize,
+    /// How often in a hundred a burst is one of [`Load::edge`].
+    edges: u8,
 }
 
 struct Load {
@@ -245,11 +247,46 @@ impl Load {
                 tokio::time::sleep(wait).await;
                 let (work, terms) = (Work { id, kind: QUESTION, ..Work::default() }, millis(within * 2));
                 let (sender, name) = (client.new_sender(), id.to_string());
-                if let Ok(Here(run, _)) = sender.ask_with_id(&name, to, &work, Terms::new(priority, terms)).await {
+                if let Ok(Here(run, _)) =
+                    sender.ask_with_id(&name, to, &work, Terms::new(priority, terms)).await
+                {
                     write(fresh(), Row::Told, [id, 0, 0, now(), 0, run, 0]);
                 }
             }));
         }
+    }
+
+    /// Short stretches of two priorities to one actor, around the moments at which its stream begins and ends to be busy.
+    fn edge(&mut self) {
+        let ((actor, to), mut sends) = (self.actor(0), Vec::new());
+        for _ in 0..12 {
+            let (count, release) = Self::one(&mut self.rng, &[(70, 0), (1, 0), (1, 0), (1, 10)]);
+            let is_other = count == 1 && self.rng.u8(..3) == 0;
+            let priority = if is_other { Priority::Normal } else { Priority::Control };
+            let terms = Terms::new(priority, millis(300)).release(millis(release)).unbatched();
+            // The first sender only keeps the stream busy, so that the others' messages are few.
+            let (name, sender) =
+                &self.senders[if count > 1 { 0 } else { self.rng.usize(1..self.senders.len()) }];
+            for _ in 0..count {
+                let id = fresh();
+                write(id, Row::Send, [actor, *name, 0, 0, now(), 0, packed(WORK, 300, release)]);
+                sends.push((id, sender.send(to, &Work { id, ..Work::default() }, terms).unwrap()));
+                trace::amend(id, 5, now());
+            }
+            thread::sleep(micros(Self::one(&mut self.rng, &[0, 0, 0, 50, 200])));
+        }
+        self.follow_later(sends);
+    }
+
+    /// A send that is awaited does not wait for others, so most bursts are left alone at first.
+    fn follow_later(&mut self, sends: Vec<(u64, Sent)>) {
+        let wait = millis(Self::one(&mut self.rng, &[0, 30, 30, 30]));
+        self.open.push(self.tasks.spawn(async move {
+            tokio::time::sleep(wait).await;
+            for (id, sent) in sends {
+                follow(id, sent.into()).await;
+            }
+        }));
     }
 
     fn burst(&mut self) {
@@ -280,14 +317,7 @@ impl Load {
             trace::amend(id, 5, now());
             sends.push((id, sent.unwrap()));
         }
-        // A send that is awaited does not wait for others, so most bursts are left alone at first.
-        let wait = millis(Self::one(&mut self.rng, &[0, 30, 30, 30]));
-        self.open.push(self.tasks.spawn(async move {
-            tokio::time::sleep(wait).await;
-            for (id, sent) in sends {
-                follow(id, sent.into()).await;
-            }
-        }));
+        self.follow_later(sends);
         for _ in 0..self.rng.usize(..=self.mix.groups_after) {
             let lane = self.rng.usize(..self.senders.len());
             self.group(lane);
@@ -312,7 +342,11 @@ fn client(seed: u64, seconds: u64, mix: Mix) {
     let mut load = Load { client, tasks, open: vec![], senders, actors, mix, rng: Rng::with_seed(seed) };
     let end = now() + seconds * 1_000_000_000;
     while now() < end {
-        load.burst();
+        if load.rng.u8(..100) < load.mix.edges {
+            load.edge()
+        } else {
+            load.burst()
+        }
         thread::sleep(millis(Load::one(&mut load.rng, &load.mix.pauses_ms)));
     }
     load.open.into_iter().for_each(|task| load.tasks.block_on(task).unwrap());
@@ -335,9 +369,11 @@ fn main() -> ExitCode {
     match args.get(1).map(String::as_str) {
         Some("node") => node(&args[2]).unwrap(),
         Some("ends") => ends(&args[2..]),
-        Some("client") => {
-            client(args[2].parse().unwrap(), args[3].parse().unwrap(), serde_json::from_str(&args[4]).unwrap())
-        }
+        Some("client") => client(
+            args[2].parse().unwrap(),
+            args[3].parse().unwrap(),
+            serde_json::from_str(&args[4]).unwrap(),
+        ),
         _ => return tidegate::main(app()),
     }
     ExitCode::SUCCESS

@@ -78,7 +78,11 @@ def prove(path):
     tried = {name: change for name, change in changes(sound).items() if sound.cases[name]}
     for name, change in tried.items():
         (sends, turns, told), changed = change(), copy.copy(record)
-        changed.sends, changed.turns, changed.told = record.sends | sends, record.turns | turns, record.told + told
+        changed.sends, changed.turns, changed.told = (
+            record.sends | sends,
+            record.turns | turns,
+            record.told + told,
+        )
         unnoticed += [name] * (len(Judge(changed).failed[name]) <= len(sound.failed.get(name, [])))
     print("corrupted for:", *tried)
     for name in unnoticed:

@@ -22,10 +22,15 @@ from prove import prove
 from world import now
 
 CRANES, PLANNERS = 72, 12
-RUNS = dict(bursts=[1, 30, 100, 300, 300, 1500], pauses_ms=[0, 2, 20, 60, 150], withins_ms=[20, 100, 300, 2000])
-RUNS |= dict(specials=[0, 2000, 2000, 20_000, 200_000], groups=[2, 3, 20], groups_after=0)
+RUNS = dict(
+    bursts=[1, 30, 100, 300, 300, 1500], pauses_ms=[0, 2, 20, 60, 150], withins_ms=[20, 100, 300, 2000]
+)
+RUNS |= dict(specials=[0, 2000, 2000, 20_000, 200_000], groups=[2, 3, 20], groups_after=0, edges=10)
 PROFILES = dict(
     runs=RUNS,
+    # Streams turn busy and idle all the time, and their messages wait for those of other priorities.
+    mixed=RUNS | dict(bursts=[30, 100, 300, 600], pauses_ms=[0, 1, 3, 8, 20], specials=[0, 50_000, 200_000]),
+    edges=RUNS | dict(edges=100, pauses_ms=[0, 3, 20]),
     flood=RUNS | dict(bursts=[100, 3000, 30_000], pauses_ms=[0, 0, 0, 1200], specials=[0, 200, 2000]),
     groups=RUNS | dict(bursts=[0, 0, 3, 100], groups=[2] * 8 + [3, 3, 4, 8, 16, 30, 70], groups_after=5),
 )

@@ -156,7 +156,10 @@ def checks(record):
         early = [it for it in drives if it["to"] == machine and it["done"] < resumed]
         yield "added_machine_moves", not early, added, resumed, early[:1]
     for stop in (it for it in sends if it["kind"] == "stop"):
-        ended = min((it["sent"] for it in resumes if it["by"] == stop["by"] and it["sent"] > stop["sent"]), default=FOREVER)
+        ended = min(
+            (it["sent"] for it in resumes if it["by"] == stop["by"] and it["sent"] > stop["sent"]),
+            default=FOREVER,
+        )
         running = {it["to"] for it in drives if it["done"] < stop["sent"]}
         if stop["succeeded"]:
             yield "stop_skips_machine", running <= {*stop["outcomes"]}, stop, running

@@ -19,7 +19,9 @@ WITHIN_MS = 150
 
 def datagrams_in(seconds):
     def count():
-        return int([it for it in Path("/proc/net/snmp").read_text().splitlines() if "Udp:" in it][1].split()[4])
+        return int(
+            [it for it in Path("/proc/net/snmp").read_text().splitlines() if "Udp:" in it][1].split()[4]
+        )
 
     before = count()
     sleep(seconds)
@@ -44,18 +46,26 @@ def one_round(args):
         cluster.cut_nodes([n], {0, 1, 2} - {n}) if how == "cut" else getattr(cluster, how)(n)
         sleep(rng.choice([0, 0, 0.02, 0.2]))
         sent = now()
-        reports = button.send("quay", "stop", dict(kind="stop", by="button"), within=WITHIN_MS, how="broadcast")
+        reports = button.send(
+            "quay", "stop", dict(kind="stop", by="button"), within=WITHIN_MS, how="broadcast"
+        )
         trial["outcomes"] = {it["to"]: it["outcome"] for it in reports if "outcome" in it}
         sleep(0.5)
         trial["braked_ms"] = {
-            machine: [round((at - sent) * 1000) for at, it in gateway.events if at > sent and it != "silence"][:1]
+            machine: [
+                round((at - sent) * 1000) for at, it in gateway.events if at > sent and it != "silence"
+            ][:1]
             for machine, gateway in gateways.items()
         }
         cluster.heal()
         cluster.start(n) if how == "kill" else cluster.unpause(n)
         cluster.healthy()
         trial["after"] = {it: drive(button, it) for it in MACHINES}
-        say(f"{how} n{n}, at {resting} datagrams a second from {awake}:", trial["outcomes"], trial["braked_ms"])
+        say(
+            f"{how} n{n}, at {resting} datagrams a second from {awake}:",
+            trial["outcomes"],
+            trial["braked_ms"],
+        )
         trials.append(trial)
         sleep(1.5)
     return trials
