@@ -118,3 +118,42 @@ The scripts of 0.6.0's gravest bugs ran unchanged on b4cb4575, and 49 of 59 pass
 | admitted-6, admitted-24, history-3 | could not run | No machine drove. Each restarts a shard and gives no order, which is the likely cause. They need porting. |
 | gateways-1 | could not run | Its undeclared stop became "go safe" while the gateway was cut off, so the script never saw it. It needs porting. |
 | admitted-22 | could not run | It starts empty nodes under a cluster key of 0.3.0, and those wait for `go-on-without`, as the manual says. A copy passed, with and without `--control`, after two changes: it gives that order first, and it sends the resume by one `send`, since the button's key file is now refused outright. |
+
+## Runs, layers of groups, rests, additions and topic files
+
+A model that wrote none of these checked them on real processes. All rounds shared four cores of a host whose load was about 100 on 32, so nothing here measures speed.
+
+The older rounds cannot reach runs: their handlers write a line of JSON, which takes too long, and their clients send one message at a time. So `records/busy` writes rows of 64 bytes to a mapped file, and its nodes write their counters, which `/metrics` does not show. Its clients use `Client`, which the authors of runs had not tried.
+
+| promise | round | checks |
+|---|---|---|
+| A message in a run or a flood counts once, in send order, inside its window, and its outcome is true | `busy/run.py runs`, `mixed`, `edges`, `flood` | `twice`, `reordered*`, `late`, `early`, `garbled`, `*_outcome*`, `ran_after_unconfirmed` |
+| Only a turn that counts sends; a failed one never counts; rules hold beside runs | the same | `uncounted_seen`, `failure_counts`, `stale_lift` |
+| A group is whole; two have one order at all their actors; nothing accepted is refused | `busy/run.py groups`, with 2 to 70 members | `torn`, `unordered`, `groups_cross`, `refused_after_accepted` |
+| A repeated question has no turn, and gets the first answer | every round of `busy` but `edges` | `twice`, `false_answer` |
+| A stop after a rest replaces a failed leader, brakes, and stands | `machines/rests.py` | `rested_stop_missed`, `stop_never_brakes`, `moves_while_stopped` |
+| No stop skips a running machine and reports success; an added one starts stopped | `machines/growth.py` | `stop_skips_machine`, `moves_while_stopped`, `added_machine_moves` |
+| No record is lost or doubled, with topics in files | `ledgers/run.py --readers` | `record_*`, `uncounted_record`, `false_gap` |
+
+With `--prove`, each of these new checks noticed a corrupted record: 18 of `busy`, 4 of `rests.py` and 4 of `growth.py`. `process_died` and `load_failed` have no corruption.
+
+### One find: a busy client broke send order
+
+In the first round, one sender's two messages to one actor ran in the wrong order, and both were `Delivered`. They had different terms, and were sent 84 µs apart. It was one pair in 223,454, and no later round on that code showed another, though `mixed` and `edges` were written to.
+
+The record gave the cause. The later message ended a batch in which the earlier one's stream had to wait, so it cannot have named its predecessor. A client's [tail](../crates/proto/src/stream/outflow/tail.rs) could be marked as indexed while it was empty. Messages then joined the stream as flights, and the next one in the tail moved the index past them. The order breaks only if such a flight is also lost or held up, which is why it is rare. A contract test that takes those steps failed at once on 66f88578. Since random rounds hardly find it, that test is the evidence for the fix, and not the rounds.
+
+### What ran
+
+| commit | rounds | size | failed |
+|---|---|---|---|
+RESULTS
+
+### Not checked
+
+- That credit was granted. No counter shows it. The floods had up to a quarter of their sends refused as `overloaded`.
+- That a given fault fell inside a run. Faults come at random beside bursts; the simulator aims them.
+- That every shard had rested. In the last second before the fault the cluster sent 90 to 605 datagrams, and about 450 while awake.
+- Stops in 20 ms, and reports' lateness in `busy`. The stops after a rest had 150 ms.
+- In additions: changing sets, gateways of new machines, the trips of a stop that has missed the change, and actors' broadcasts.
+- Topics' retention, full disks, and handlers that hang or crash in a run.

@@ -6,7 +6,6 @@ import json
 import os
 import struct
 import sys
-from bisect import bisect
 from collections import Counter, defaultdict, namedtuple
 from functools import cache
 from itertools import combinations, pairwise
@@ -178,15 +177,10 @@ class Judge:
                     # A lock's turn begins a little before its handler reads the clock, which favours the runtime.
                     self.need("stale_lift", lock and turn.ended <= lock.began + 150 * MS, lock, turn)
 
-    def struck_while_busy(self):
-        """The faults that cost a handler's finished work, which then had to be done again or given up."""
-        lost = sorted(it.ended for run, it in self.turns.items() if run not in self.places)
-        return sum(bisect(lost, it[2]) < bisect(lost, it[3]) for it in self.record.rest["faults"])
-
     def report(self, shown=3):
         faults = len(self.record.rest["faults"])
         print(f"{len(self.places)} turns of {len(self.turns)} runs; {len(self.sends)} sends;", end=" ")
-        print(f"{faults} faults, {self.struck_while_busy()} with undone turns; {dict(self.record.counters)}")
+        print(f"{faults} faults; {dict(self.record.counters)}")
         print(
             {f"{a}{b} {c}".strip(): n for (a, b, c), n in self.figures.most_common()},
             dict(self.cases),
