@@ -147,11 +147,15 @@ The record gave the cause. The later message ended a batch in which the earlier 
 
 | commit | rounds | size | failed |
 |---|---|---|---|
-RESULTS
+| 66f88578 | 20 of `busy`, on three to five nodes | 6.6 million turns, of which the nodes counted 2.8 million in runs; 186 faults | 1 `reordered` |
+| 66f88578 | 2 of `growth.py` | 15 additions, one with a zone; 123 stops. All 45 from paused or cut-off buttons were `Unconfirmed`. | |
+| 66f88578 | 2 of `rests.py` | 12 stops of three machines. Every gateway was braked within 6 ms. | |
+| 66f88578 | 2 of `ledgers` with readers, wiped and damaged disks | 285,000 records read, 43 faults. The larger round was seen to write topic files. | |
+| 66f88578 | 2 of `witness`, 2 of `machines` | 32,000 turns, 1,349 moves | |
 
 ### Not checked
 
-- That credit was granted. No counter shows it. The floods had up to a quarter of their sends refused as `overloaded`.
+- How much of a flood ran under credit, since no counter shows that. In one round a debugger showed that all three clients were told of credit.
 - That a given fault fell inside a run. Faults come at random beside bursts; the simulator aims them.
 - That every shard had rested. In the last second before the fault the cluster sent 90 to 605 datagrams, and about 450 while awake.
 - Stops in 20 ms, and reports' lateness in `busy`. The stops after a rest had 150 ms.
