@@ -67,3 +67,29 @@ The sender used to refuse once the first waiting message was a quarter of a dead
 - A window could grow to four times its use, by an estimate that allowed every client a tick. Where the client's own thread was the limit it did, and took 100 ms to come down. With deadlines of 20 ms that gave 20,551. Twice the use gave 39,377, and one and a half times 60,979. A flood from 24 shards' actors rose from 16,274 to 41,004.
 - A window shrank to nothing while the first backlog drained, although none of that had been sent under credit.
 - A node dropped a client's whole frame if it held the stand-in for a message that the client had refused unsent, because that named no sender. Floods showed it as pauses of 100 ms.
+
+## Results
+
+| simulated, at the end | capacity | offered | on time | stops |
+|---|---|---|---|---|
+| 1,000 bytes, one client | 70,000 | 600,000 | 68,845 | 64 of 64 |
+| the same with 20 ms | 68,000 | 600,000 | 60,979 | 64 of 64 |
+| the same with 30 ms | not measured | 600,000 | 56,870 | 64 of 64 |
+| eight clients, 50 and 20 ms | not measured | 600,000 | 60,480 and 61,030 | 81 of 81 |
+| 12,000 bytes* | over 5,000 | 50,000 | 6,114 | 64 of 64 |
+| 100,000 bytes with 500 ms*, which needs no credit | about 165 | 3,000 | 172 | 64 of 64 |
+| actors of 24 shards | over 30,000 | 100,000 | 41,004, and **16 accepted ones missed** | 81 of 81 |
+
+\* Before the last change to the windows' limits.
+
+On real processes, `bare homes=1 bytes=1000 stops=50 secs=2` had three nodes and all clients on four cores of a machine with a load average of 50 to 120. It was built without LTO, and each row is one run. Every stop of about 600 a run was confirmed in 20 ms, and every answer was right. The code before was not measured so.
+
+| clients | offered | on time |
+|---|---|---|
+| 1 | 150,000; 250,000; 1,000,000 | 149,973; 236,073; 225,587 |
+| 2 | 300,000; 350,000; 1,000,000 | 286,089; 340,280; 332,938 |
+| 3 | 1,500,000 | 350,003 |
+| 1 | 2,200,000 | **0** |
+| 2; 3 | 3,000,000 | **6,220; 96,099** |
+
+So the rate holds at four times the capacity, and **ten times is not shown on real processes**. There the clients' own threads give out first ([overload-13](bugs/overload-13.md)).

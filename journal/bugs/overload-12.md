@@ -10,4 +10,4 @@ Cause: a control stream's window of 4 MiB let its sender queue more than the nod
 
 Fix: [credit](../floods.md), and a client sends in slices.
 
-Test: `flood::a_node_that_one_client_floods_keeps_its_rate_and_every_stop` and the two after it, in `testing/drill/tests/simulated`.
+Test: `flood::a_node_that_one_client_floods_keeps_its_rate_and_every_stop` and the three after it, in `testing/drill/tests/simulated`.
