@@ -44,7 +44,7 @@ Two tests outside those suites failed once runs had landed. A client whose strea
 
 ## Figures
 
-All are from `bench/bare`: 56 bytes to 4,260 counters of 256 bytes, due in 20 ms, on three nodes over loopback, with logs on a tmpfs. The host was shared, with 32 AMD Zen 3 threads. Builds had no LTO, runs took 3 s, and cores count nodes and clients together. Every run's check of outcomes and counters passed. The host's speed differed much between sittings, so compare only within a row.
+All are from `bench/bare`: 56 bytes to 4,260 counters of 256 bytes, due in 20 ms, on three nodes over loopback, with logs on a tmpfs. The host was shared, with 32 AMD Zen 3 threads. Builds had no LTO unless it says so, runs took 3 s, and cores count nodes and clients together. Every run's check of outcomes and counters passed. The host's speed differed much between sittings, so compare only within a row.
 
 | step | offered a second | on time | for each core |
 |---|---|---|---|
@@ -60,6 +60,16 @@ All are from `bench/bare`: 56 bytes to 4,260 counters of 256 bytes, due in 20 ms
 | Handlers that send, `relays=20` | 2,000,000 | all | 629,000 |
 
 Beside 2,000,000 a second, all 750 stops were in time, with a median of 0.9 ms and a slowest of 4.2. A cold cluster that is offered 3,000,000 at once refuses about a tenth of a second of them, before the measured stretch.
+
+The last sitting alternated the code before runs (69bb1a2a) with the finished code (66f88578), three times. In the third round the host kept the finished code's threads waiting for 5 s in all, against 0.05 in the others.
+
+| build | offered a second | clients | on time, by round | thousands for each core |
+|---|---|---|---|---|
+| Before, no LTO | 500,000 | 1 | 99.9% or more | 239, 242, 225 |
+| After, fat LTO | 500,000 | 1 | all | 486, 515, 442 |
+| After, no LTO | 3,000,000 | 3 | 99.6%, 98.6%, 91.1% | 691, 645, 544 |
+| After, fat LTO | 3,000,000 | 3 | 99.2%, 99.89%, 97.2% | 758, 728, 642 |
+| After, fat LTO | 3,000,000 | 2 | 99.99%, all, 92.4% | 837, 781, 643 |
 
 | `bench/cost.py`, before and after | instructions | allocations | datagrams |
 |---|---|---|---|
@@ -77,7 +87,7 @@ So the port's messages, which are hardly ever in runs, pay about 1% more instruc
 
 ## Limits, and what is next
 
-The aim was 1,100,000 a core. It is not met. At 3,000,000 the profile is flat again: about 700 ns a message at the nodes, and 460 at the client.
+The aim was 3,000,000 a second with 99.9% on time, and 1,100,000 a core. The first holds only while the host is quiet, and the second is not met. At 3,000,000 the profile is flat again: about 700 ns a message at the nodes, and 460 at the client.
 
 - Of the nodes' share, about 300 ns is the actors' saves, the log and the followers, and 215 the turn with its clock reading and decoding. Copies of cold memory are a tenth of the whole.
 - The client still builds a payload, a message and a report for each send. It should encode straight into the tail, and report by range. That is the next step.
