@@ -42,6 +42,8 @@ So the other tests were also run once with every frame packed, a stream busy fro
 
 Two tests outside those suites failed once runs had landed. A client whose stream was full listed it for the present instant, and so spun. And a broadcast's letters, which share a payload, were packed one to a frame, so that each permit woke the sender again. A full stream now lingers as any other, and shared payloads are not packed.
 
+**All of that missed a broken promise.** An independent check of real nodes' records found two messages of one sender to one actor that ran in the wrong order, about once in 2.5 million pairs. A tail that was empty stayed marked as indexed while flights joined its stream. The next append then moved the index past those flights, so a message of another priority named no predecessor. A stop could have passed its sender's message the same way. 3ce47e37 mends it, with a test. The swarm above never made that sequence, so other faults may hide where a tail and flights take turns.
+
 ## Figures
 
 All are from `bench/bare`: 56 bytes to 4,260 counters of 256 bytes, due in 20 ms, on three nodes over loopback, with logs on a tmpfs. The host was shared, with 32 AMD Zen 3 threads. Builds had no LTO unless it says so, runs took 3 s, and cores count nodes and clients together. Every run's check of outcomes and counters passed. The host's speed differed much between sittings, so compare only within a row.
