@@ -102,7 +102,8 @@ pub(crate) fn additions_outlast_old_files_and_the_restore_of_an_earlier_backup(s
     site.run("restore before.tgb").unwrap();
     let _nodes = site.nodes();
     let client = site.client("operator").unwrap();
-    eventually(|| takes_note(&client, 4));
+    // Each shard brings its added crane to life by itself, and until then that one is no member.
+    eventually(|| takes_note(&client, 3) && takes_note(&client, 4));
     assert_eq!(stop_quay(&client), Some(5));
 }
 
