@@ -56,6 +56,16 @@ Each cell is f52c1c4b, and then a753b9d9 with this change alone, before the last
 
 Before, `narrow-links` had 26 late reports and `whole-load` one accepted miss. After, no promise was broken.
 
+The final form ran on the same seeds, in a tree with later changes to leaders, groups and floods. It broke no promise either.
+
+| | braked | confirmed | normal, % | bulk, % |
+|---|---|---|---|---|
+| `noisy-network` | 389 | 314 | 100 | 100 |
+| `noisy-hosts` | 398 | 393 | 100 | 100 |
+| `narrow-links` | | 790 | | 12.2 |
+| `shared-link` | 202 | 202 | 99.96 | 96.2 |
+| `whole-load` | 201 | 183 | 98.94 | 8.7 |
+
 Other noise ran on `whole-load`'s 20 nodes. These cases were used in the design, with two or three seeds:
 
 | | bulk before, % | after |
