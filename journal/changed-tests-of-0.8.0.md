@@ -122,12 +122,12 @@ A second reader (a model) checked that edit. It drops `should_panic` and runs th
 
 ## The changes since f52c1c4b
 
-Another model, which wrote none of them, read the difference from f52c1c4b to c8288979 in the same way. Its verdicts are from reading, unless a row names a run. It ran no mutant. None was removed, but runs and credit have none of their own.
+Another model, which wrote none of them, read the difference from f52c1c4b to c1019520 in the same way. Its verdicts are from reading, unless a row names a run. It ran no mutant. None was removed, but runs and credit have none of their own.
 
 | Test | Change | Verdict | Why |
 |---|---|---|---|
 | `slack::one_lost_packet_...` | After a failure, its slow load runs 720 s for 200. | The test was wrong. As strict. | The limit is still 1 in 2,000, but of 596 messages it allowed none, and one that is lost with its echo is no single loss. The failing 200 s are still in the run. A late rate of 1 in 200 now fails it with a chance of 99.97%, where that was 95%, and 1 in 1,000 with 63% for 45%. |
-| `reports::what_a_lossy_network_fails_...` | After a failure, its jitter is 3 ms for 2. | The test was wrong. **Its last bound is weaker.** | It failed because too few stops did, so the product is no worse. But a kill may still be charged with all failures but 30. In drills of that case, the network's own were 44 of 95 before, and are 98 of 140. So 67 could be charged wrongly, where 13 could. A bound of 60 would keep the proportion. |
+| `reports::what_a_lossy_network_fails_...` | After a failure, its jitter is 3 ms for 2. | The test was wrong. Weaker, and now restored. | It failed because too few stops did, so the product is no worse. But a kill could still be charged with all failures but 30. In drills of that case, the network's own were 44 of 95 before, and are 98 of 140. So 67 could be charged wrongly, where 13 could. Both its bounds are now 60, which keeps their proportion to the network's failures, and leaves 37. |
 | The budget for `peak`'s instructions | 45,000 for 44,000 | **Weaker** | The count rose from 42,660 to 43,900, and [that was not traced](message-floor.md#what-changed). It is within the old budget, by 0.2%. Five other budgets fell. |
 | `wide_groups::an_actor_hears_of_...` | A whole zone is cut, the window is 700 ms for 400, and only a late verdict is a witness. | Stricter in its subject | The old witness took any new round for a late verdict. The assertion on order is the same. It no longer shows delivery within 400 ms through one cut link. |
 | `a_wait_that_never_changes_is_a_longer_way` | A sudden steady wait must count for timers, and need not count as a standing queue. | Test of the new rule | The old first assertion demanded noise-1. The second is stricter. |
@@ -137,12 +137,15 @@ Another model, which wrote none of them, read the difference from f52c1c4b to c8
 | `named_answers::a_gateway_that_has_had_lost_commands_...` | It replaces a test that could not fail. | Stricter | See above. |
 | `own_files::retired_nodes_that_have_lost_everything_...` | It must pass, and its nodes wait for `found`. | Stricter | Real nodes do so too, except on loopback, which the manual states. |
 | `applying::a_file_that_cannot_be_applied_...`, `layouts::only_an_operator_changes_...`, Python's `test_a_file_of_jobs_with_ids_...` | Each has another example of what is refused. | As strict | The old examples are now allowed, and have tests of that. |
+| `growing::additions_outlast_old_files_...` | After the restore it waits for both added cranes, and not one. | The test was wrong. As strict. | They are in two shards, and the manual says that a broadcast leaves out an actor that has yet to come to life. The stop must still reach five. |
+| The example of two kills in docs/failures.md | It waits for the killed process to end. | The test was wrong. As strict. | The node's next start raced with the old process for its port. Every command must still succeed. |
+| The drill's tests of credit | Their deadline is a parameter, and one has 20 ms. | Stricter | The old cases have the same numbers. |
 | `releasing::release_fails_while_...` | It waits for new words. | As strict | The same command must fail. |
 | `healing::a_node_that_hardly_runs_...`, the property test of `chunks` | More cases | Stricter | The old ones remain. |
 | Two tests of `drills`, one each of `reports`, `slack`, `brakes`, `pasts` and the synchronizers' `cases`, `fuzz`, and the synchronizers' swarm | Their cases run side by side. | As strict | The seeds and assertions are the same, and a panic in any of Rayon's threads fails the test. |
 | The tests of the send window and of waits | They have moved to `congestion`. | As strict | The same numbers, apart from the one above |
-| Three mutants | They follow the code. | As strict | Each plants the same bug. `no-step` now also keeps no stream to batches, so it could die of that. |
-| The model of groups | With `--wide`, the narrow group may lose a round with no fault. | As strict | Every old configuration is judged as before. The new ones also check one order at both actors. |
+| Four mutants | They follow the code. | As strict | Each plants the same bug. `no-step` now also keeps no stream to batches, so it could die of that. |
+| The model of groups | With `--wide 1`, the narrow group may lose a round with no fault. | As strict | Every old configuration is judged as before. The new ones also check one order at both actors. |
 | The calendar's invariants | One grant, and no overlap, in each layer | Test of the new rule | A group of both layers counts in each. |
 | The failover's invariant on its rest | Removed | As strict | Its only assignment clamps it. |
 | The simulator's `is_settled` | It also waits for the files of topics. | Stricter | Each wait keeps its limit. |
