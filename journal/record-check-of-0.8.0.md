@@ -141,7 +141,7 @@ With `--prove`, each of these new checks noticed a corrupted record: 18 of `busy
 
 In the first round, one sender's two messages to one actor ran in the wrong order, and both were `Delivered`. They had different terms, and were sent 84 µs apart. It was one pair in 223,454, and no later round on that code showed another, though `mixed` and `edges` were written to.
 
-The record gave the cause. The later message ended a batch in which the earlier one's stream had to wait, so it cannot have named its predecessor. A client's [tail](../crates/proto/src/stream/outflow/tail.rs) could be marked as indexed while it was empty. Messages then joined the stream as flights, and the next one in the tail moved the index past them. The order breaks only if such a flight is also lost or held up, which is why it is rare. A contract test that takes those steps failed at once on 66f88578. Since random rounds hardly find it, that test is the evidence for the fix, and not the rounds.
+The record gave the cause. The later message ended a batch in which the earlier one's stream had to wait, so it cannot have named its predecessor. A client's [tail](../crates/proto/src/stream/outflow/tail.rs) could be marked as indexed while it was empty. Messages then joined the stream as flights, and the next one in the tail moved the index past them. The order breaks only if such a flight is also lost or held up, which is why it is rare. A contract test that takes those steps failed at once on 66f88578, and passes since the fix in 3ce47e37. Since random rounds hardly find it, that test is the evidence for the fix, and not the rounds.
 
 ### What ran
 
@@ -152,6 +152,7 @@ The record gave the cause. The later message ended a batch in which the earlier 
 | 66f88578 | 2 of `rests.py` | 12 stops of three machines. Every gateway was braked within 6 ms. | |
 | 66f88578 | 2 of `ledgers` with readers, wiped and damaged disks | 285,000 records read, 43 faults. The larger round was seen to write topic files. | |
 | 66f88578 | 2 of `witness`, 2 of `machines` | 32,000 turns, 1,349 moves | |
+| a871de3c | 5 of `busy`: three of groups, one of runs, one flood | 1.1 million turns, 500,000 in runs; 67 faults | |
 
 ### Not checked
 
