@@ -135,11 +135,14 @@ We considered two other ways, and built neither. Hurrying the waiting turn too w
 
 ## Waitlisted work that costs accepted work
 
-Both workloads failed on their pinned seeds after unrelated changes, and on at most one of 16 others. So the seeds alone show the gain.
+These workloads failed on their pinned seeds after unrelated changes, and the first two on at most one of 16 others. So the seeds alone show the gain.
 
 | Workload | Cause | Fix |
 |---|---|---|
 | 2000100813 | A stop undid a batch on a worker that was 90% full. Four waitlisted messages then ran again ahead of their sender's accepted ones, of which the last ended too late and undid the rest. | A waitlisted message is refused if it would make one of its next eight successors miss. |
 | `sequences-beside-a-backlog` | A hold ended 4 ms before a turn of 1.9 ms was due. Another of the same actor went first, with 17 ms left but an earlier due time, probably lent by a successor. | After a hold, the actor's first real deadline goes first if it is near. |
+| `late-turn-before-a-dear-one` | A waitlisted message had 30 µs left, behind 35 µs of other turns. The job found it expired, and so ran none of its actor's later turns, but went on with another actor's 1.9 ms. Accepted messages lost two batches so. | A waitlisted message that has no time behind its batch's earlier turns is refused at dispatch, if its actor has accepted ones waiting. |
+
+In that run an accepted group missed too, which was not traced. Before these fixes the workload failed on 3 of 12 other seeds.
 
 [Waitlisted groups](../group-layers.md#what-waitlisting-broke) made accepted ones miss in `member-moves-behind-a-long-turn`. That workload still fails with seed 29, one of 33, where a group's booking lapses twice beside the first long timer.

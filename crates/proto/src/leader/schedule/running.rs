@@ -326,6 +326,16 @@ impl Schedule {
         has_moved
     }
 
+    /// Whether it is a waitlisted message with no time left behind the turns of a batch that take `ahead`. The job would
+    /// then run none of its actor's later turns, of which some are accepted.
+    #[inline]
+    pub(in crate::leader) fn would_spoil_batch(&self, now: UpperTime, ahead: Span, number: u64) -> bool {
+        let Some(item) = self.get(number) else { return false };
+        let ends = now + super::START_UP + ahead + item.cost;
+        item.message().is_some_and(|(_, it)| !it.is_promised() && it.message.expires() < ends)
+            && self.promised(item.slot).next().is_some()
+    }
+
     /// Whether it is a waitlisted message that would, if it started then, make an accepted one of its sender's miss.
     /// The plan had time for both, but a stop that undoes a batch can take that.
     #[inline]
