@@ -85,6 +85,10 @@ The early grants hide one wait behind the release, and another behind the last g
 
 The first guess was wrong because the timer was another actor's. In the seed that is left, the trace shows no waitlisted group near the miss. So a group is now waitlisted only for delay and for other groups, which pass, and never for work, which does not.
 
+## The whole scenario
+
+`noisy-network` at its full load, on the fresh seeds 5101 to 5104: 852 of 855 groups of four were on time, 99.1% on the worst seed, and all 397 ordered and 184 wide ones. The three that failed had been accepted, and missed in a spell.
+
 ## What is left
 
 - **Four waits for every shard remain** where a wide group is booked, though two can pass before its release. Agreeing on the order as in Skeen's multicast would leave two: each offer proposes a rank, the word to go names the highest, and a shard runs groups by their final ranks. It needs no booking or grant, and cannot clash. It was not built, since it promises no time, and a new leader forgets its proposals.
