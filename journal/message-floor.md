@@ -36,7 +36,7 @@ The whole peak in the simulator costs 2.8 times as much for each message as one 
 
 Together, side by side on half a zone, both with fat LTO and huge pages, they took 1.03, 0.98, 0.94, 1.02 and 0.99 of the time. That is within the noise.
 
-The budget for `peak` rose all the same, from 44,000 instructions to 45,000. Resting, runs of messages and credit for floods came at the same time, and with them the count is 43,900, with 11.5 allocations. They were not counted apart, and no function stands out beyond inlining that has moved.
+The budget for `peak` rose all the same, from 44,000 instructions to 44,500. Resting, runs of messages and credit for floods came at the same time, and with them the count is 43,500, with 11.4 allocations. They were not counted apart, and no function stands out beyond inlining that has moved.
 
 ## Not built
 
