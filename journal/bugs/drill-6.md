@@ -147,10 +147,4 @@ In that run an accepted group missed too, which was not traced. Before these fix
 
 [Waitlisted groups](../group-layers.md#what-waitlisting-broke) made accepted ones miss in `member-moves-behind-a-long-turn`. That workload still fails with seed 29, one of 33, where a group's booking lapses twice beside the first long timer.
 
-## A turn that starts too late
-
-`late-turn-before-a-dear-one` failed again after unrelated changes, with three accepted held messages and one group. The first guess was that a turn of 1.9 ms had been planned over their window. A trace of each batch showed otherwise. The batch began with a waitlisted message that had 30 µs left, and started too late. That closes its actor for the batch, so that no later turn overtakes it. The actor's accepted turns were skipped, and the batch went on with another actor's 1.9 ms. The next batch did the same.
-
-This is the fault that the workload was named for, at a turn's start in place of its end. Now a batch ends at the first accepted message that a late start has shut out. Ending it at every late start would be simpler, but in an overload the first turn of most batches is about to expire, and little would run. That was reasoned, not measured.
-
-The group's miss went away with the fix, but only perhaps because the run took another course. It was not traced.
+A second fix for `late-turn-before-a-dear-one` was built too, in 7f647fed: the job ends its batch at the first accepted message that a late start has shut out. It passed that workload as well, refuses nothing, and would also cover a start that a stall has made late. It was run on no other workload, so the refusal at dispatch was kept.
