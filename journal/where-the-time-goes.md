@@ -57,3 +57,7 @@ Each cell below is the typical stop, and then the slowest 1%, in ms after the bu
 3. **Leaders move 200 times more than faults explain,** and each move is a chance for a stop to be refused or unconfirmed.
 4. **A packet costs more than the node sees.** A host is busy for 0.83 of a core, and its node for 0.23. Much of the rest is probably the tunnel, though it was not measured apart. Fewer datagrams, now 1.31 a message, would then count several times.
 5. **On one machine the nodes are busy,** and must have less to do: 60% of their processor time is computing.
+
+## The question for a second run
+
+Congestion, groups, leaders and floods have all changed since, and each was judged in the simulator, under noise that we made up. Only the same 200 hosts' kind of noise can show whether the false refusals and the moves of leaders are gone. The simulator also has no stolen time, which a node may take for a shortage of processors.
