@@ -122,13 +122,13 @@ A second reader (a model) checked that edit. It drops `should_panic` and runs th
 
 ## The changes since f52c1c4b
 
-Another model, which wrote none of them, read the difference from f52c1c4b to c1019520 in the same way. Its verdicts are from reading, unless a row names a run. It ran no mutant. None was removed, but runs and credit have none of their own.
+Another model, which wrote none of them, read the difference from f52c1c4b to 7f647fed in the same way. Its verdicts are from reading, unless a row names a run. It ran no mutant. None was removed, but runs and credit have none of their own.
 
 | Test | Change | Verdict | Why |
 |---|---|---|---|
 | `slack::one_lost_packet_...` | After a failure, its slow load runs 720 s for 200. | The test was wrong. As strict. | The limit is still 1 in 2,000, but of 596 messages it allowed none, and one that is lost with its echo is no single loss. The failing 200 s are still in the run. A late rate of 1 in 200 now fails it with a chance of 99.97%, where that was 95%, and 1 in 1,000 with 63% for 45%. |
 | `reports::what_a_lossy_network_fails_...` | After a failure, its jitter is 3 ms for 2. | The test was wrong. Weaker, and now restored. | It failed because too few stops did, so the product is no worse. But a kill could still be charged with all failures but 30. In drills of that case, the network's own were 44 of 95 before, and are 98 of 140. So 67 could be charged wrongly, where 13 could. Both its bounds are now 60, which keeps their proportion to the network's failures, and leaves 37. |
-| The budget for `peak`'s instructions | 45,000 for 44,000 | **Weaker** | The count rose from 42,660 to 43,900, and [that was not traced](message-floor.md#what-changed). It is within the old budget, by 0.2%. Five other budgets fell. |
+| The budget for `peak`'s instructions | 44,500 for 44,000 | **Weaker** | The count rose from 42,660 to 43,500, and [that was not traced](message-floor.md#what-changed). It is within the old budget, by 1.1%. Five other budgets fell. |
 | `wide_groups::an_actor_hears_of_...` | A whole zone is cut, the window is 700 ms for 400, and only a late verdict is a witness. | Stricter in its subject | The old witness took any new round for a late verdict. The assertion on order is the same. It no longer shows delivery within 400 ms through one cut link. |
 | `a_wait_that_never_changes_is_a_longer_way` | A sudden steady wait must count for timers, and need not count as a standing queue. | Test of the new rule | The old first assertion demanded noise-1. The second is stricter. |
 | Python's `test_closing_a_gateway_whose_shard_is_gone_...` | One endpoint leaves before the close, and another waits for a command. | The test was wrong. Stricter. | Only a gateway that has left waits to be heard. So the old assertion that the close still goes on was a race. |
