@@ -24,3 +24,5 @@ A changed line in `proto` took 91 to 167 s to rebuild on two cores, and 24 to 32
 The first runs shared 32 cores with eight builds, at a load of 50 to 140, and took 752 and 774 s. The second found 18 failing tests among about 1,950, in changes whose nearby tests had all passed. Several were pinned seeds that a longer entry had shifted onto a bug of the schedule, and one was an [expected failure that luck had made pass](bugs/drill-8.md).
 
 `.ci/run` passed from a fresh clone of 1845dac1 in 1,427 s, beside other load for its first two thirds. The builds and lints took 487 s, `cargo test` 785 and the scripts 155. That is twice the aim of 12 minutes. In an earlier run under load, three programs had 60% of the tests' time, and each waits for a few long tests: the drill's (279 s), `synchronizers` (246) and `contract` (203). Splitting those tests by seed comes next.
+
+Nine of the longest tests then ran their cases side by side, and `cargo test` fell from 785 s to 429 at d139a296. The whole still took 1,404 s, beside other load in its first half. The release build's link now takes minutes on one core, and the tests waited over four of them for it on an idle machine. Letting them start beside that link comes next.

@@ -162,3 +162,18 @@ The record gave the cause. The later message ended a batch in which the earlier 
 - Stops in 20 ms, and reports' lateness in `busy`. The stops after a rest had 150 ms.
 - In additions: changing sets, gateways of new machines, the trips of a stop that has missed the change, and actors' broadcasts.
 - Topics' retention, full disks, and handlers that hang or crash in a run.
+
+### On d139a296
+
+25 more rounds ran for 8 minutes on four cores, beside builds, and all held.
+
+| | |
+|---|---|
+| Runs and floods | 15 rounds, 5.6 million turns, 2.4 million of them in runs; 106 faults, 220 takeovers |
+| Groups | 7,567 narrow and 1,737 wide, none torn or crossed |
+| Repeated asks | 8,188 answers, all from the turn that counted |
+| Rests | 19 stops, all delivered and braked |
+| Additions | 31. No stop skipped a running machine, and every added machine started stopped. |
+| Topics | 297,113 records through 22 faults, none lost or doubled |
+
+The drill's swarm passed seeds 771000 to 771599. Of its 1,500 random workloads from 2007710000, one failed: two accepted messages missed in 2007711486. That is the rate of [drill-6](bugs/drill-6.md).

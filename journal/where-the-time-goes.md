@@ -61,3 +61,49 @@ Each cell below is the typical stop, and then the slowest 1%, in ms after the bu
 ## The question for a second run
 
 Congestion, groups, leaders and floods have all changed since, and each was judged in the simulator, under noise that we made up. Only the same 200 hosts' kind of noise can show whether the false refusals and the moves of leaders are gone. The simulator also has no stolen time, which a node may take for a shortage of processors.
+
+## d139a296, beside the earlier build
+
+This was another set of hosts, and a noisier one, so f52c1c4b ran again on it straight afterwards. The probe shows that both met about the same noise. Each is one run. The newer is a release build with fat link-time optimisation, which is now the default.
+
+| | f52c1c4b | d139a296 | the limit, beside d139a296 |
+|---|---|---|---|
+| messages on time a second | 364,091 | 390,634 | 400,000 offered |
+| cores; µs a message | 49.4; 136 | 45.5; 116 | 5.4; 13.6 |
+| last machine braked: median; p99, ms | 9.5; 85.4 | 9.2; 75.3 | 8.9; 90.4 |
+| stops not braked in 20 ms | 12.6% (probe 12.2%) | 12.0% | 11.3% |
+| stops not confirmed in 20 ms | 14.3% (probe 18.3%) | 12.4% | 17.9% |
+| bulk; normal | 80.0%; 94.0% | 94.9%; 99.0% | |
+| control of 100 ms; of 50 ms; lifts | 99.95%; 99.49%; 99.62% | **99.89%; 99.39%; 99.50%** | |
+| groups of 4; of 300 | 95.8%; 8.1% | 99.5%; 83.6% | |
+| takeovers; hand-overs | 4,561; 4,010 | 3,276; 2,026 | about 16 of each |
+| accepted misses; late reports | 132; 1 | 85; **21** | 0 |
+| default stops | 12,200 | 11,018 | |
+| largest node, MB | 194 | 170 | |
+
+| phase, d139a296: typical; slowest 1% | half | 90% | the last | the tail |
+|---|---|---|---|---|
+| brake at the gateway | 4.5; 13.3 | 7.4; 32.5 | 9.2; 75.3 | 1.1; 50.5 |
+| the actor's turn begins | 2.2; 10.4 | 3.1; never | 3.6; never | 0.1; never |
+| its command at the gateway | 8.9; 22.5 | 13.1; never | 15.6; never | 1.1; never |
+| sender holds every receipt | | | 10.7; late | |
+
+| of each second, mean over the nodes | f52c1c4b | d139a296 |
+|---|---|---|
+| computing | 11.7% | 10.8% |
+| sending; receiving | 1.9%; 0.4% | 1.9%; 0.4% |
+| writing and syncing, on a processor | 1.5% | 1.5% |
+| falling asleep and waking; other kernel | 2.5%; 1.7% | 2.4%; 1.5% |
+| the I/O thread queued for a processor | 4.2% | 4.1% |
+| the I/O thread waiting for packets or timers | 80.8% | 81.6% |
+| the busiest log blocked on the disk | 14.0% | 13.5% |
+| the host: busy; stolen | 42%; 8.3% | 43%; 7.2% |
+
+**Why the last were last** is again a few hosts: six ended 170 of the 313 slowest brakes. But only 73 were on the 20 hosts that lost most time in the last 30 s, against 188 in the earlier build's run. Steal may move between hosts within a run, or there may be a second cause. Sampling it throughout would tell.
+
+### What stands in the way
+
+1. **Stolen time, probably.** No tick was short of links, so that fix held. 274,787 were short of processors, on nodes that were mostly idle, and 2.6 million messages were refused. The simulator's 100% was no guide here, since it has no steal. This is [noise-2](bugs/noise-2.md).
+2. **Leaders.** The simulator's changes fell to a sixth, and these only to three fifths. Real hosts all stall, which is the case in which the simulator gained least too.
+3. **Control got slightly worse** as more bulk was let in, mostly by `deadline_too_short` and `expired`. One run each cannot tell that from chance.
+4. **Cost hardly moved.** A message of the peak still takes 43,500 instructions, and [`peak-fifth`](../docs/performance.md#one-machine) 0.91 of 0.7.0's time. The build's gains had been put at 0.85, and the cheaper step's on top of that, but both were measured on four shared cores. One machine, with every node queued for a processor, now carries half of the job where it carried a quarter to three eighths. [The floor](message-floor.md) and [the wake-ups](needed-wake-ups.md) say what is left.
