@@ -107,3 +107,13 @@ This was another set of hosts, and a noisier one, so f52c1c4b ran again on it st
 2. **Leaders.** The simulator's changes fell to a sixth, and these only to three fifths. Real hosts all stall, which is the case in which the simulator gained least too.
 3. **Control got slightly worse** as more bulk was let in, mostly by `deadline_too_short` and `expired`. One run each cannot tell that from chance.
 4. **Cost hardly moved.** A message of the peak still takes 43,500 instructions, and [`peak-fifth`](../docs/performance.md#one-machine) 0.91 of 0.7.0's time. The build's gains had been put at 0.85, and the cheaper step's on top of that, but both were measured on four shared cores. One machine, with every node queued for a processor, now carries half of the job where it carried a quarter to three eighths. [The floor](message-floor.md) and [the wake-ups](needed-wake-ups.md) say what is left.
+
+### On a host that withheld more
+
+`two-zones-equipment` of d139a296 also ran three times on another idle 32-core virtual machine. No run broke a promise, but all were incomplete. The earlier build was not run there.
+
+| core-seconds withheld | braked % | confirmed % | on time a second, of 45,740 |
+|---|---|---|---|
+| 336 | 52.629 | 46.367 | 18,808 |
+| 130 | 88.938 | 84.681 | 39,245 |
+| 269 | 68.195 | 63.954 | 28,695 |
