@@ -96,3 +96,5 @@ The first guess was wrong because the timer was another actor's. In the seed tha
 - **A narrow group with a release** takes 9 message delays and two syncs, and the least is 5 and one. It now skips its booking beside a wide group too. The processor time that this saves was not measured.
 - **A narrow group with a budget over 0.8 ms or a state over 16 KiB** still takes turns with wide groups, and a flood of bulk groups can still get a long control group refused ([strain-11](bugs/0.6.0/strain-11.md)).
 - **Replicas look through a shard's provisional turns** each time that one is run again, to find the narrow turn before it. With thousands of members in one shard that is slow. The leader could nest the two itself.
+
+The design that lost, by tuning alone, is [groups-tuning.patch](groups-tuning.patch). It applies to 37a9d457.
