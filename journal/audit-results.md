@@ -1,6 +1,6 @@
 # Auditing booked groups and admission
 
-[The audit](../docs/audit.md#results) sums up the runs of 7d97818. This note has the earlier runs, what they led to, and then [each of those](#the-runs-of-7d97818). All ran on one busy 32-core machine.
+[The audit](../docs/internals/audit.md#results) sums up the runs of 7d97818. This note has the earlier runs, what they led to, and then [each of those](#the-runs-of-7d97818). All ran on one busy 32-core machine.
 
 ## With faults
 

@@ -40,7 +40,7 @@ A probe ran beside each drill, with no faults injected. It sends only the packet
 | | 89.33 | 85.20 | 60.81 | 74.73 | 97.30 | | 365,585 | 104.7 | 1,479 | 0 |
 
 - In the long run, the median time from button to brake was 6.8 ms, and the probe's 6.4.
-- **Every run broke a promise.** The lost brakes that the reports show were told 75 to 141 ms after their turn, and most were default stops. A further 426 to 5,237 operations a run missed during a stall that the drill measured. Some [checks are weaker](../docs/drills.md#across-hosts) across hosts.
+- **Every run broke a promise.** The lost brakes that the reports show were told 75 to 141 ms after their turn, and most were default stops. A further 426 to 5,237 operations a run missed during a stall that the drill measured. Some [checks are weaker](../docs/internals/drills.md#across-hosts) across hosts.
 - **Groups suffer on this network.** In `peak-equipment`, 88% to 91% of groups of four were on time, and 51% to 64% of groups of 300. In `busy-port` it was 55% to 60% of pairs, and under 1% of the widest.
 - In `busy-port`, carriers' own stops braked 71% to 76% of the time, where the probe had 54% to 55%. 35% to 38% were confirmed.
 

@@ -66,7 +66,7 @@ A probe that only sends the packets and syncs took 26.4 cores for the same rate,
 
 The probe has no faults injected, and took 35 to 36 cores. Of the 182 stops that failed in the first row, 167 reached every recipient in time and were confirmed late. [journal/real-machines.md](real-machines.md) traces them.
 
-**The second row reported one violation:** a lift with no fresh confirmation. It was at the very edge of its 150 ms, and that check took no account of the 50 µs steps by which a host follows the drill's clock. Such a step is the likely cause, but the record is gone and it is not proven. The other two rows had no violation. Some [checks are weaker](../docs/drills.md#across-hosts) across hosts.
+**The second row reported one violation:** a lift with no fresh confirmation. It was at the very edge of its 150 ms, and that check took no account of the 50 µs steps by which a host follows the drill's clock. Such a step is the likely cause, but the record is gone and it is not proven. The other two rows had no violation. Some [checks are weaker](../docs/internals/drills.md#across-hosts) across hosts.
 
 **Twenty machines** of the same kind. At 397f9dc, `two-zones` had all 1,961 stops on time (p99.9: 11.0) on 4.3 cores, and so had 0.1.0 on 4.4. The probe had 99.5%.
 
@@ -74,7 +74,7 @@ This version broke no promise there under real faults:
 
 | check | faults | result |
 |---|---|---|
-| [the audit](../docs/audit.md), 100 s | partitions, pauses, clock steps, loss, a capped disk, power cuts, a wipe | 226,156 deliveries |
+| [the audit](../docs/internals/audit.md), 100 s | partitions, pauses, clock steps, loss, a capped disk, power cuts, a wipe | 226,156 deliveries |
 | the audit, 100 s | power cuts of four machines, of a zone, and five times of all; wipes | 186,584 deliveries |
 | the audit, 140 s | a machine destroyed and replaced, partitions, loss | 234,875 deliveries |
 | `two-zones`, 60 s | as in the first row, with no wipe | 99.35% of stops on time |
@@ -156,7 +156,7 @@ A thousand processes take 14 to 23 cores when idle, so one machine carries very 
 | the same, 0.1.0, alternating | 66.2, 70.2, 49.1 | 3.6, 3.5, 3.5 | 185,000, 198,000, 141,000 |
 | 1,500,000 | 44.6 | 3.4 | 195,000 |
 
-Above 700,000 to 850,000 a second the nodes' I/O threads are full, and the excess is refused. The `tidegate` command uses `tidegate::Heap`, as [a node binary of your own](../docs/operations.md#building-a-node-binary) can.
+Above 700,000 to 850,000 a second the nodes' I/O threads are full, and the excess is refused. The `tidegate` command uses `tidegate::Heap`, as [a node binary of your own](../docs/deploying.md#building-a-node-binary) can.
 
 [`bench/peers`](../bench/peers/README.md) offers the same work to three servers of Valkey or NATS JetStream. Run one after the other on an idle machine, Valkey had 100% on time at 100,000 a second (42,562 per core) and 74% at 125,000, and Tidegate 0.2.0 100% at 500,000 (183,000 per core). Run again beside this version, Valkey met a busy host, and had only 88% on time at 75,000. JetStream, measured beside 0.1.0, held 50,000 a second in memory (5,200 per core) and 5,000 synced (870).
 

@@ -41,4 +41,4 @@ A probe ran beside each drill, with no faults injected. It sends only the packet
 
 The median time from button to brake was 6.3 ms, and the probe's 6.8.
 
-**Both runs broke promises.** The first had 93 accepted operations that missed, 5 default stops that reached their gateways 15 ms past the bound, and one late report. The second had 685 such misses. A further 3,566 and 12,521 missed while a node of their zone was stalled. The drill does not measure a link's stalls, so it cannot say how many of the rest were the network's. Some [checks are weaker](../docs/drills.md#across-hosts) across hosts. [journal/real-machines.md](real-machines.md) has the runs on other sets.
+**Both runs broke promises.** The first had 93 accepted operations that missed, 5 default stops that reached their gateways 15 ms past the bound, and one late report. The second had 685 such misses. A further 3,566 and 12,521 missed while a node of their zone was stalled. The drill does not measure a link's stalls, so it cannot say how many of the rest were the network's. Some [checks are weaker](../docs/internals/drills.md#across-hosts) across hosts. [journal/real-machines.md](real-machines.md) has the runs on other sets.

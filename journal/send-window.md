@@ -66,7 +66,7 @@ The fault was older, and lay in catching up. One lost datagram makes a follower 
 ## Why it failed on real processes
 
 With that design `narrow-links` had 17% to 28% of its stops on real processes, and every stop in the simulator. We suspected late readers. Giving the simulator
-[processor time](../docs/simulation.md#processors) did not reproduce it. A trace of every probe did: on a link of 40 Mbit/s, samples showed up to 919.
+[processor time](../docs/internals/simulation.md#processors) did not reproduce it. A trace of every probe did: on a link of 40 Mbit/s, samples showed up to 919.
 
 The probe was a packet of its own on the prompt lane. The shell holds lazy packets back while it runs a job, so the probe overtook the burst that it was
 meant to follow. The window then let out 40 ms of queue at once. A fair queue in a real host would do the same.

@@ -8,7 +8,7 @@ be read alone, and the protocol had five assertions. Every other planned change 
 
 ## What was chosen
 
-Components with private fields, and one router that calls them. [The architecture](../docs/architecture.md#who-owns-what)
+Components with private fields, and one router that calls them. [The architecture](../docs/internals/architecture.md#who-owns-what)
 lists them. Three shapes were considered for how a component reaches the rest:
 
 | Shape | Used for | Why not everywhere |

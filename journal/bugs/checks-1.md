@@ -15,7 +15,7 @@ The audit's false verdict was fixed first: it did not wait for its visitor, and 
 
 ## The cause, and the fix
 
-A stall or a fault was a period, and any overlap with it was an excuse. Now each is an amount of lost time within a period, and belongs to one node, client or gateway. An excuse needs enough of it on the way of the thing that was late. Only the kernel and the drill's own list of faults supply it. Every verdict prints what it excused. The rules are in [drills](../../docs/drills.md#excuses) and [the audit](../../docs/audit.md).
+A stall or a fault was a period, and any overlap with it was an excuse. Now each is an amount of lost time within a period, and belongs to one node, client or gateway. An excuse needs enough of it on the way of the thing that was late. Only the kernel and the drill's own list of faults supply it. Every verdict prints what it excused. The rules are in [drills](../../docs/internals/drills.md#excuses) and [the audit](../../docs/internals/audit.md).
 
 The first rules were too strict in three ways, each of which the manual allows. Fresh seeds showed them. A node that restarts waits for a fellow that is down (200022, 200033, 200409). A blackout of any length can lose the time (1000900027, 1000900070). A gateway can take 1.1 s to find restarted replicas (1000910037). They were also too loose in one: a group's hold excused a stop's miss.
 

@@ -6,13 +6,13 @@
   run --control ...   each with its trigger left out, which must pass
   run --open          those of the open bugs, which are expected to fail
   run --ci            those that are marked `ci`: a fixed bug's must pass, and an open bug's must show it
-  run --listed        none: only compares the README's known issues, bugs.toml and the tests with the journal
+  run --listed        none: only compares docs/known-issues.md, bugs.toml and the tests with the journal
 
 Folders run side by side, each on four or more cores of its own, so leave the machine idle or narrow it with `taskset`.
 A bug that needs the whole machine for minutes runs only if it is named.
 Those that load the cluster heavily then run, on eight or more each. Prints a line for each script. Exits with 1 unless all pass.
-With --open it exits with 1 only if the README lists other bugs, since some show only now and then. It then gives
-up on whatever is left after 20 minutes.
+With --open it exits with 1 only if the known issues list other bugs, since some show only now and then. It then
+gives up on whatever is left after 20 minutes.
 Their output goes to target/bugs/.
 """
 
@@ -30,6 +30,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
+KNOWN_ISSUES = Path("docs/known-issues.md")
 LIMIT_S = 900  # The first script of each folder also builds its program.
 OPEN_LIMIT_S = 1200
 WORDS = {0: "passes", 1: "BUG"}
@@ -61,7 +62,7 @@ def check_tests(section: str, unfixed: set[Path]) -> list[str]:
     """An open bug's file must name a test that is expected to fail, unless its row is marked as having none."""
     failures = expected_failures()
     errors = [
-        f"{it} must name a test or a `run.py NAME` that is expected to fail, or have a † in the README"
+        f"{it} must name a test or a `run.py NAME` that is expected to fail, or have a † in {KNOWN_ISSUES}"
         for it in unfixed
         if f"{it})†" not in section and failures.isdisjoint(re.findall(r"run\.py [\w-]+|\w+", it.read_text()))
     ]
@@ -69,14 +70,14 @@ def check_tests(section: str, unfixed: set[Path]) -> list[str]:
     return errors + [f"bugs.toml lists {it}, which is missing" for it in scripts if not (HERE / it).exists()]
 
 
-def check_readme():
+def check_known_issues():
     """The known issues must link to exactly those files of the journal whose status is neither "fixed" nor "limit"."""
-    section = Path("README.md").read_text().partition("\n## Known issues\n")[2].partition("\n## ")[0]
+    section = KNOWN_ISSUES.read_text()
     listed = set(map(Path, re.findall(r"journal/bugs/[\w./-]+\.md", section)))
     notes = Path("journal/bugs").rglob("*.md")
     unfixed = {it for it in notes if not re.search(r"^Status: (fixed|limit)\b", it.read_text(), re.MULTILINE)}
-    errors = [f"{it} is not fixed, so the README's known issues need a row for it" for it in unfixed - listed]
-    errors += [f"{it} is fixed or missing, but the README's known issues list it" for it in listed - unfixed]
+    errors = [f"{it} is not fixed, so {KNOWN_ISSUES} needs a row for it" for it in unfixed - listed]
+    errors += [f"{it} is fixed or missing, but {KNOWN_ISSUES} lists it" for it in listed - unfixed]
     errors += check_tests(section, unfixed)
     for bug in BUGS:
         name = bug["names"][0]
@@ -151,9 +152,9 @@ def main():
     flags = [it for it in sys.argv[1:] if it == "--control"]
     wanted = {it for it in sys.argv[1:] if not it.startswith("--")}
     if "--listed" in sys.argv:
-        return check_readme()
+        return check_known_issues()
     if ONLY_OPEN:
-        check_readme()
+        check_known_issues()
     chosen = [
         (bug["names"][0], command)
         for bug in BUGS

@@ -157,7 +157,7 @@ def former(c, disks, link):
 
 
 def waits(c, step):
-    """Each remedy in operations.md for a shard that waits."""
+    """Each remedy in docs/failures.md for a shard that waits."""
     c.start_client("client-0", 1, 300)
     time.sleep(2)
     c.stop("node-0")
