@@ -1,4 +1,4 @@
-//! Checks Tidegate's promises from outside, on its public API alone. See `docs/audit.md`.
+//! Checks Tidegate's promises from outside, on its public API alone. See `docs/internals/audit.md`.
 
 mod actors;
 mod ballast;

@@ -24,7 +24,7 @@ use strum::IntoEnumIterator;
 
 const EXAMPLES: usize = 3;
 
-/// The ways to break a promise. `docs/audit.md` explains each.
+/// The ways to break a promise. `docs/internals/audit.md` explains each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::Display, strum::EnumIter)]
 #[strum(serialize_all = "snake_case")]
 enum Check {
