@@ -2,6 +2,8 @@
 
 use tidegate_proto::Span;
 
+use crate::steal::{Freezes, Steal};
+
 /// A thread that never sleeps gives up its core after this long.
 pub(crate) const SLICE: Span = Span::millis(3);
 
@@ -17,6 +19,7 @@ pub struct Processors {
     /// The runtime's own work takes this many times as long as on the machine that was measured.
     pub slowdown: f64,
     pub spells: Option<Spells>,
+    pub steal: Option<Steal>,
     /// Whether an I/O thread goes ahead of the others for a while after a safety packet has come for it.
     pub real_time: bool,
 }
@@ -24,7 +27,15 @@ pub struct Processors {
 impl Processors {
     /// One host with nothing else to do.
     pub fn shared(cores: u32) -> Self {
-        Self { cores, shared: true, busy_loops: 0, slowdown: 1.0, spells: None, real_time: false }
+        Self {
+            cores,
+            shared: true,
+            busy_loops: 0,
+            slowdown: 1.0,
+            spells: None,
+            steal: None,
+            real_time: false,
+        }
     }
 }
 
@@ -71,11 +82,15 @@ pub(crate) struct Host<T> {
     pace: Span,
     /// Of all its cores, and until when that has been counted.
     idle: (Span, Span),
+    pub(crate) freezes: Option<Freezes>,
+    /// From each core, until then.
+    stolen: Span,
 }
 
 impl<T> Host<T> {
     pub(crate) fn new(cores: u32) -> Self {
-        Self { cores, busy: 0, waiting: Vec::new(), pace: Span::ZERO, idle: Default::default() }
+        let (pace, stolen) = (Span::ZERO, Span::ZERO);
+        Self { cores, busy: 0, waiting: Vec::new(), pace, idle: Default::default(), freezes: None, stolen }
     }
 
     pub(crate) fn enqueue(&mut self, thread: T, ran: Span) {
@@ -97,9 +112,15 @@ impl<T> Host<T> {
 
     /// The idle time of all its cores so far. Call it before any is taken or released.
     pub(crate) fn idle(&mut self, now: Span) -> Span {
-        self.idle =
-            (self.idle.0 + (now - self.idle.1) * i64::from(self.cores.saturating_sub(self.busy)), now);
+        let stolen = self.stolen(now);
+        let ran = now - self.idle.1 - (stolen - std::mem::replace(&mut self.stolen, stolen));
+        self.idle = (self.idle.0 + ran * i64::from(self.cores.saturating_sub(self.busy)), now);
         self.idle.0
+    }
+
+    /// From each core so far. It counts neither as idle nor as work.
+    pub(crate) fn stolen(&self, now: Span) -> Span {
+        self.freezes.as_ref().map_or(Span::ZERO, |it| it.stolen(now))
     }
 
     /// A core that is taken away goes when its thread lets go.

@@ -18,7 +18,7 @@ pub use error::Error;
 pub use fault::{Choice, Effect, Fault, Incident, Step, Victims};
 pub use in_force::{InForce, Link};
 pub use links::{Capacity, Radio, Reception};
-pub use processors::{Processors, Spells};
+pub use processors::{Processors, Spells, Steal};
 use serde::{Deserialize, Serialize};
 pub use traffic::{Arrival, Kind, Priority, Sender, Target, Traffic};
 

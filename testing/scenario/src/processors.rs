@@ -19,6 +19,7 @@ pub struct Processors {
     /// Of the runtime's own work.
     pub slowdown: f64,
     pub spells: Option<Spells>,
+    pub steal: Option<Steal>,
     /// Whether processes may take real-time priority for a stop.
     pub real_time: bool,
 }
@@ -31,6 +32,17 @@ pub struct Spells {
     pub late_by: Duration,
 }
 
+/// Time that a hypervisor takes from each host, in spells of short freezes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Steal {
+    /// The share of all time, and of the worst spells.
+    pub mean: f64,
+    pub most: f64,
+    /// The mean lengths.
+    pub spell: Duration,
+    pub freeze: Duration,
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct ProcessorsTable {
@@ -40,6 +52,7 @@ pub(crate) struct ProcessorsTable {
     busy_loops: u32,
     slowdown: Option<f64>,
     spells: Option<SpellsTable>,
+    steal: Option<StealTable>,
     #[serde(default)]
     real_time: bool,
 }
@@ -50,6 +63,26 @@ struct SpellsTable {
     every: Length,
     lasts: Length,
     late_by: Length,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct StealTable {
+    mean: f64,
+    most: f64,
+    spell: Length,
+    freeze: Length,
+}
+
+impl StealTable {
+    fn check(self) -> Result<Steal, Problem> {
+        let Self { mean, most, spell: Length(spell), freeze: Length(freeze) } = self;
+        let are_shares = 0.001 <= mean && mean <= most && most <= 0.95;
+        require(are_shares, "steal", "must have 0.001 <= `mean` <= `most` <= 0.95")?;
+        let are_lengths = Duration::from_micros(100) <= freeze && freeze <= spell;
+        require(are_lengths, "steal", "must have 100us <= `freeze` <= `spell`")?;
+        Ok(Steal { mean, most, spell, freeze })
+    }
 }
 
 impl ProcessorsTable {
@@ -66,6 +99,7 @@ impl ProcessorsTable {
             "spells",
             "must have `lasts` shorter than `every`",
         )?;
-        Ok(Processors { cores, shared: self.shared.unwrap_or(true), busy_loops, slowdown, spells, real_time })
+        let (shared, steal) = (self.shared.unwrap_or(true), self.steal.map(StealTable::check).transpose()?);
+        Ok(Processors { cores, shared, busy_loops, slowdown, spells, steal, real_time })
     }
 }

@@ -15,6 +15,7 @@ use crate::{
     network::datagrams,
     process::{Core, Input, Machine},
     processor::{Host, Processors, Runnable, SLICE, cost},
+    steal::Freezes,
     up_to,
 };
 
@@ -52,6 +53,8 @@ pub(super) struct Stay {
     host: usize,
     runnable: Runnable<Thread>,
     began: Span,
+    /// What had been stolen from its host when its present piece of work began, or was last prolonged for that.
+    stolen: Span,
 }
 
 /// A time in which a thread of a process waited for a core.
@@ -61,6 +64,8 @@ pub struct Stall {
     pub during: Range<Span>,
     /// In all.
     pub waited: Span,
+    /// Its host was frozen, and not busy.
+    pub is_stolen: bool,
 }
 
 #[derive(Default)]
@@ -79,8 +84,8 @@ pub(crate) struct IoThread {
     /// How long it has slept, and waited for a core, and since when.
     slept: (Span, Span),
     waited: (Span, Span),
-    /// Its host's idle time, when it last looked.
-    idle: (Span, Span),
+    /// Its host's idle time and stolen time, and when it last looked.
+    idle: (Span, Span, Span),
     /// When a safety packet last came.
     pub(crate) raised_at: Option<Span>,
     /// What its present step will have done when it ends.
@@ -104,15 +109,17 @@ impl World {
 
     /// Those since the last call.
     pub fn take_stalls(&mut self) -> Vec<Stall> {
+        (0..self.hosts.len()).for_each(|host| self.note_freezes(host));
         std::mem::take(&mut self.stalls)
     }
 
-    /// From now on, in a world that was made with processors. Whether they are shared cannot change.
+    /// From now on, in a world that was made with processors. Whether they are shared, and what is stolen, cannot change.
     pub fn set_processors(&mut self, new: Processors) {
         let old = self.processors();
-        assert_eq!(new.shared, old.shared, "processes stay on their hosts");
+        assert_eq!((new.shared, new.steal), (old.shared, old.steal), "processes stay on their hosts");
         self.setup.hardware.processors = Some(new);
         for host in 0..self.hosts.len() {
+            self.note_freezes(host);
             self.hosts[host].set_cores(self.now, new.cores);
             self.start_busy_loops(host, old.busy_loops..new.busy_loops);
         }
@@ -128,13 +135,48 @@ impl World {
     }
 
     fn host_of(&mut self, index: usize) -> usize {
-        let Processors { cores, shared, busy_loops, .. } = self.processors();
+        let Processors { cores, shared, busy_loops, steal, .. } = self.processors();
         let host = if shared { 0 } else { index };
         while self.hosts.len() <= host {
-            self.hosts.push(Host::new(cores));
+            let mut new = Host::new(cores);
+            new.freezes = steal.map(|steal| Freezes::new(steal, self.rng.u64(..), self.now));
+            self.hosts.push(new);
             self.start_busy_loops(self.hosts.len() - 1, 0..busy_loops);
         }
+        self.note_freezes(host);
         host
+    }
+
+    /// Brings a host's freezes up to the present.
+    fn note_freezes(&mut self, host: usize) {
+        while let Some(during) = self.hosts[host].freezes.as_mut().and_then(|it| it.take_ended(self.now)) {
+            let waited = during.end - during.start;
+            let struck =
+                if self.processors().shared { &self.machines[..] } else { &self.machines[host..=host] };
+            let stall =
+                |it: &Machine| Stall { peer: it.peer, during: during.clone(), waited, is_stolen: true };
+            self.stalls.extend(struck.iter().filter(|_| waited >= STALL).map(stall));
+        }
+    }
+
+    /// Until when stolen time puts an event off. A frozen host takes no packets either, so it dates them late.
+    pub(super) fn put_off(&mut self, event: &mut Event) -> Option<Span> {
+        self.setup.hardware.processors?.steal?;
+        match event {
+            Event::Arrive(index, _) | Event::Local(index, ..) => {
+                let host = self.host_of(*index);
+                self.hosts[host].freezes.as_ref()?.thaws_at(self.now)
+            }
+            Event::Worked(stay) => {
+                self.note_freezes(stay.host);
+                let freezes = self.hosts[stay.host].freezes.as_ref()?;
+                let runs_at = freezes.thaws_at(self.now).unwrap_or(self.now);
+                let stolen = freezes.stolen(self.now);
+                let undone = stolen - std::mem::replace(&mut stay.stolen, freezes.stolen(runs_at));
+                Some(runs_at + undone).filter(|&ends| ends > self.now)
+            }
+            Event::Call(_) => None,
+        }
     }
 
     fn request(&mut self, host: usize, thread: Thread, ran: Span) {
@@ -148,7 +190,7 @@ impl World {
         while let Some(runnable) =
             self.hosts[host].dispatch(|it| real_time && it.is_raised(&self.machines, now))
         {
-            self.go_on(Stay { host, runnable, began: self.now });
+            self.go_on(Stay { host, runnable, began: self.now, stolen: Span::ZERO });
         }
     }
 
@@ -210,6 +252,7 @@ impl World {
             Thread::Io(..) | Thread::Worker(..) => (Span::ZERO, Thread::Spin(Span::ZERO)),
         };
         stay.runnable = Runnable { thread: next, ran: stay.runnable.ran + takes };
+        stay.stolen = self.hosts[stay.host].stolen(self.now);
         self.queue.push(self.now + takes, Event::Worked(stay));
     }
 
@@ -325,14 +368,14 @@ impl World {
 
     fn note_stall(&mut self, index: usize, during: Range<Span>, waited: Span) {
         if waited >= STALL {
-            self.stalls.push(Stall { peer: self.machines[index].peer, during, waited });
+            self.stalls.push(Stall { peer: self.machines[index].peer, during, waited, is_stolen: false });
         }
     }
 
     fn tell_of_sleep(&mut self, index: usize) {
         let (time, tick) = (self.now, self.cluster().settings.tick);
         let (host, cores) = (self.host_of(index), self.processors().cores);
-        let idle = self.hosts[host].idle(time);
+        let (idle, stolen) = (self.hosts[host].idle(time), self.hosts[host].stolen(time) * i64::from(cores));
         let process = self.process(index);
         let io = &mut process.io;
         let slept = std::mem::take(&mut io.left.1);
@@ -347,9 +390,9 @@ impl World {
             let (slept, since) = std::mem::replace(&mut io.slept, (Span::ZERO, time));
             node.handle_rest(slept, time - since);
         }
-        if time - io.idle.1 >= IDLE_PERIOD {
-            let (before, since) = std::mem::replace(&mut io.idle, (idle, time));
-            node.handle_idle(idle - before, time - since, cores);
+        if time - io.idle.2 >= IDLE_PERIOD {
+            let (was_idle, was_stolen, since) = std::mem::replace(&mut io.idle, (idle, stolen, time));
+            node.handle_idle((idle - was_idle - (stolen - was_stolen)).max(Span::ZERO), time - since, cores);
         }
     }
 

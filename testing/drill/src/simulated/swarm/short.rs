@@ -49,6 +49,7 @@ fn few_processors(rng: &mut Rng) -> Processors {
         busy_loops: if rng.bool() { between(rng, 1, 30) as u32 } else { 0 },
         slowdown: between(rng, 2, 30) as f64,
         spells: (rng.u32(..3) == 0).then_some(spells),
+        steal: None,
         real_time: rng.bool(),
     }
 }
