@@ -88,7 +88,7 @@ A wrong guess: both real runs with backups had only 62% of their lifts on time, 
 
 Under `peak`, with 200 nodes on one disk, five of seven backups failed then, and that load also collapsed with no backup. That was not run again.
 
-**Sizes and times** are in [the manual](../docs/backups.md#taking-one). A restore of 600 MB in six shards took 555 MB, which is its bound of five shards, so that run does not show the bound's gain.
+**Sizes and times** are in [the manual](../docs/backups.md#taking-a-backup). A restore of 600 MB in six shards took 555 MB, which is its bound of five shards, so that run does not show the bound's gain.
 
 ## Found on the way
 

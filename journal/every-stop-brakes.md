@@ -8,7 +8,7 @@ They had one root. A command was either *ordinary*, and could be withdrawn, or a
 
 ## The decision
 
-The runtime sends its own brake. A stop puts "go safe" on each of its actor's lines, unless the handler sent only safety commands there. It then no longer matters what ends the stop's other commands. [The manual](../docs/brakes.md#what-a-stop-or-a-closing-withdraws) has the three sentences.
+The runtime sends its own brake. A stop puts "go safe" on each of its actor's lines, unless the handler sent only safety commands there. It then no longer matters what ends the stop's other commands. [The manual](../docs/brakes.md#what-a-stop-does) has the three sentences.
 
 The designs were compared in a small exhaustive model: one actor, one endpoint and one rule, with every order of turns, news, pauses and hand-overs. With three turns the rule held in all 5,124,564 states. With two turns:
 

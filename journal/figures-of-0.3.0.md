@@ -122,7 +122,7 @@ This version's failed control messages all came too late, as they do in the simu
 
 ## Other traffic
 
-Twelve nodes for 8 s on tmpfs, at c35b4c8, on a busy machine. [Overload](../docs/overload.md#scenarios-to-try) describes the scenarios. None of these runs had a violation.
+Twelve nodes for 8 s on tmpfs, at c35b4c8, on a busy machine. [Overload](../docs/overload.md#trying-it) describes the scenarios. None of these runs had a violation.
 
 | scenario | stops failed, of 422 | other traffic |
 |---|---|---|

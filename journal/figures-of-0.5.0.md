@@ -44,7 +44,7 @@ target/release/tidegate drill scenarios/NAME.toml --data /dev/shm --json report.
 
 ## Waitlisting by recent stalls
 
-Whole runs on the same kind of machine, one each, of d519248 without and with [that change](../docs/overload.md#when-processors-are-the-limit) (36d4b97). Both have the older checker. `plain` shares its figure for **withheld** with the drill below it.
+Whole runs on the same kind of machine, one each, of d519248 without and with [that change](../docs/internals/admission.md#when-processors-are-the-limit) (36d4b97). Both have the older checker. `plain` shares its figure for **withheld** with the drill below it.
 
 | run | change | withheld | braked | confirmed | on time a second | cores | takeovers | missed | broken |
 |---|---|---|---|---|---|---|---|---|---|

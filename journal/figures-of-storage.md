@@ -1,6 +1,6 @@
 # Each run of catching up and of full disks
 
-[The manual](../docs/storage.md#figures) sums these up, and has their commands and hardware. *Load* is the machine's load average.
+[The manual](../docs/internals/disks.md#figures) sums these up, and has their commands and hardware. *Load* is the machine's load average.
 
 | Drill, seeds 1 to 3 | Stops in all | Braked | Confirmed, % | Load |
 |---|---|---|---|---|

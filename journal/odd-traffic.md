@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every decision had been measured on the peak's mix. So we wrote [scenarios](../docs/overload.md#scenarios-to-try) for other
+Every decision had been measured on the peak's mix. So we wrote [scenarios](../docs/overload.md#trying-it) for other
 traffic, on 12 nodes, and ran them in the simulator and as processes. Only the two heaviest broke a promise, with
 late reports. The other faults were wasted time, and refusals where there was room.
 

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-[The manual](../../docs/restarts.md#the-hold) says that a first start needs no order. Found by the record check (a model), as `needless_hold` in the witness and `stuck` in `machines`, in 2 of about 20 first starts on busy cores. The shard's commands are refused with the rule `restart` until `tidegate release restart`. No machine moves wrongly.
+[The manual](../../docs/restarts.md#the-restart-hold) says that a first start needs no order. Found by the record check (a model), as `needless_hold` in the witness and `stuck` in `machines`, in 2 of about 20 first starts on busy cores. The shard's commands are refused with the rule `restart` until `tidegate release restart`. No machine moves wrongly.
 
 Cause, from the nodes' logs: the first leader began its log, and was deposed 3 ms later by a second election of all members, while one of them was still recovering. The second leader then finds a shard that has run and that all members elected, which is how a restart looks.
 

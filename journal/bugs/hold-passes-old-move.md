@@ -2,7 +2,7 @@
 
 Status: fixed
 
-[The manual](../../docs/restarts.md#the-hold) says that after a restart no machine takes a move until the operator's order, and that a safety command becomes "go safe" unless it is a stop's. Found by the record check (a model), as `moves_before_order`, once in about 150 restarts.
+[The manual](../../docs/restarts.md#the-restart-hold) says that after a restart no machine takes a move until the operator's order, and that a safety command becomes "go safe" unless it is a stop's. Found by the record check (a model), as `moves_before_order`, once in about 150 restarts.
 
 A safety turn that is no stop sends a move with a long deadline, while the gateway is cut off. All of the shard's nodes restart, and the cut ends a second later. The gateway is handed the move, and only then the hold's "go safe". It does not happen if the cut ends as the nodes start, or with an ordinary command.
 

@@ -128,8 +128,8 @@ def lift(client: Client) -> None:
 
 
 def test_the_manuals_gateway_hoists_as_written(client: Client, site: Site) -> None:
-    page = (Path(__file__).parents[2] / "docs/clients.md").read_text()
-    code = page.split("### Endpoints")[1].split("```python")[1].split("```")[0]
+    page = (Path(__file__).parents[2] / "docs/gateways.md").read_text()
+    code = page.split("```python")[1].split("```")[0]
     with site.spawn(sys.executable, "-u", "-c", code) as gateway, repeating(lambda: lift(client)):
         while "hoisting box" not in read_line(gateway):
             pass

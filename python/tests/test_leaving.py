@@ -152,9 +152,9 @@ def test_attaching_again_after_a_caught_exception_costs_a_resume(site: Site, fir
 @pytest.mark.parametrize("source", ["manual", "example"])
 def test_the_manuals_gateways_leave_at_a_signal(site: Site, source: str, ending: signal.Signals) -> None:
     root = Path(__file__).parents[2]
-    page = (root / "docs/clients.md").read_text()
+    page = (root / "docs/gateways.md").read_text()
     code = {
-        "manual": page.split("### Endpoints")[1].split("```python")[1].split("```")[0],
+        "manual": page.split("```python")[1].split("```")[0],
         "example": (root / "python/examples/crane_gateway.py").read_text(),
     }[source]
     # A shell has its background jobs ignore SIGINT.
