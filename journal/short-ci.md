@@ -22,3 +22,7 @@ The cost is that `cargo install` and `pip install` now give less tuned programs.
 ## The result
 
 From a fresh clone on 32 cores, beside a soak on about five: 449 s in all. The build took 111 s and the Rust tests after it 337; beside those ran the C tests in 9, the browser's in 99, Python's in 166, the tutorial in 177, the lints in 198 and the longer stories in 239.
+
+## The release's link
+
+Fat link-time optimisation [came back](default-build.md) as the default, and a run then took 1,254 s. The other builds had ended after 304 s, and the tests waited until 632 s for a link that uses one core. They now start beside it.

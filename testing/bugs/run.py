@@ -140,7 +140,7 @@ def side_by_side(folders, least_cores, flags):
                 flush=True,
             )
             if ONLY_CI and code != expected(name):
-                print(log_of(command, flags).read_text(errors="replace")[-4000:], flush=True)
+                print(log_of(command, flags).read_text(errors="replace")[-12_000:], flush=True)
         shares.put(share)
         return codes
 

@@ -3,6 +3,7 @@
 
 With no flag, whole machines go back, `layouts/` too (rollbacks-1).
 --two        only two go back. The third ran on, but was cut off and missed the stop.
+--apart      likewise, and the two serve before they meet the third, so that the shard has two histories
 --hidden     directories with no token lie where the data should be, as 0.6.0 leaves them under a mount point (mounts-1)
 --timer      the manual's restore. The backup has another actor's timer, which ends a pause with a resume.
 --control    the nodes restart on their own disks, or the backup has no timer
@@ -12,7 +13,8 @@ import sys
 
 from rig import *
 
-WAY = next((it for it in ("--two", "--hidden", "--timer") if it in sys.argv), "--whole")
+WAY = next((it for it in ("--two", "--apart", "--hidden", "--timer") if it in sys.argv), "--whole")
+IS_PAIR = WAY in ("--two", "--apart")
 PAUSE_S = 12
 
 
@@ -61,14 +63,29 @@ def restore_a_pause(c):
     sleep(PAUSE_S + 2)
 
 
+def settle(c):
+    """A pair that has just begun to serve when it meets the third has forked the history. The shard rightly waits.
+
+    The operator makes the worse choice, and gives up the only copy that has the stop.
+    """
+
+    def is_settled():
+        if IS_PAIR and not CONTROL and "different histories" in c.run("status").stdout:
+            say("the history has forked")
+            c.run("go-on-without", "n2", "--accept-loss")
+        return c.is_healthy()
+
+    wait_for("healthy cluster", is_settled, 40)
+
+
 def roll_back(c):
     """A rollback keeps each file's creation time. So the directories are renamed, and copies serve meanwhile."""
-    ns = (0, 1) if WAY == "--two" else (0, 1, 2)
+    ns = (0, 1) if IS_PAIR else (0, 1, 2)
     c.down()
     sh(f"cd {c.dir} && mv data kept && cp -a kept data && cp -a keys/layouts kept-layouts")
     start_and_resume(c)
     need(drives(c), "it does not drive before the stop")
-    if WAY == "--two":
+    if IS_PAIR:
         c.cut_nodes([0, 1], [2])
         c.cut("ip daddr " + c.ip(2))
     once(c, "rig/0", "stop")
@@ -80,9 +97,13 @@ def roll_back(c):
     if WAY == "--hidden":
         sh(f"cd {c.dir} && rm data/*/token.txt keys/layouts/*/*.token*")
     c.start(*ns)
+    if WAY == "--apart":
+        once(c, "rig/0", "where", None, "control", how="ask")
     c.heal()
-    c.healthy()
+    settle(c)
     sleep(1)
+    # The first look can come before the nodes have compared their logs.
+    settle(c)
 
 
 def test():

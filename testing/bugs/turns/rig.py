@@ -59,6 +59,9 @@ def main(test, program="turns"):
         traceback.print_exc()
     finally:
         for cluster in list(CLUSTERS):
+            # A rare failure may not come again, so its one output must be enough to trace it.
+            if code == 2 or os.environ.get("SHOW_LOGS"):
+                cluster.describe()
             cluster.close()
     sys.exit(code)
 
@@ -220,18 +223,17 @@ class Cluster:
     def status(self):
         return json.loads(self.run("status", "--json").stdout or "null")
 
+    def is_healthy(self):
+        """Whether every node is ready, and every shard has a leader and its replicas."""
+        said = self.status()
+        return (
+            said
+            and all(it["state"] in ("ready", "retired") for it in said["nodes"])
+            and all(it["leader"] and not it["trouble"] for it in said["shards"])
+        )
+
     def healthy(self, seconds=40):
-        """Until every node is ready and every shard has a leader and its replicas."""
-
-        def is_up():
-            said = self.status()
-            return (
-                said
-                and all(it["state"] in ("ready", "retired") for it in said["nodes"])
-                and all(it["leader"] and not it["trouble"] for it in said["shards"])
-            )
-
-        wait_for("healthy cluster", is_up, seconds)
+        wait_for("healthy cluster", self.is_healthy, seconds)
 
     def members(self, shard=0):
         return self.status()["shards"][shard]["members"]
@@ -255,14 +257,17 @@ class Cluster:
     def heal(self):
         nft("add table ip cut\ndelete table ip cut\n")
 
+    def describe(self):
+        subprocess.run("tail -n 30 n*.log", shell=True, cwd=self.dir)
+        say("exit codes:", {n: proc.poll() for n, proc in self.nodes.items()})
+        subprocess.run([self.binary, "status"], cwd=self.dir)
+
     def close(self):
         for proc in self.procs:
             if proc.poll() is None:
                 proc.kill()
         for proc in self.procs:
             proc.wait()
-        if os.environ.get("SHOW_LOGS"):
-            subprocess.run("tail -n 30 n*.log", shell=True, cwd=self.dir)
         shutil.rmtree(self.dir, ignore_errors=True)
         CLUSTERS.remove(self)
 

@@ -1,0 +1,17 @@
+# Tests that fail once in fifty runs
+
+Two whole runs of CI failed, each on one test in real time that had passed on the same code just before. One pass says little about a few hundred such tests, so each failure is now made to repeat, and the tests are run many times over on a crowded host.
+
+## Two disks that go back, and a third that was cut off
+
+`machine-restarts-by-itself.py --two` ended with "no healthy cluster", and printed nothing else. The rig now prints its nodes' logs and `status` whenever a script cannot run.
+
+| Runs | Failed |
+|---|---|
+| 120 as it was, on four busy cores | 0 |
+| 300 with a random wait of up to 2 s before the cut is healed | 5 |
+| 300 of the new script, with a wait of up to 0.3 s | 0, and 7 forked |
+
+The first guess was that the third node had crashed on a log that it could not match. It had not. The two old disks are a majority, and elect a leader if they do not hear the third at once. When they meet it within the next second, the shard has two histories and nothing to tell them apart. It waits for an operator, as the manual says. So the product was right, and the script was wrong to demand a healthy cluster.
+
+The script now answers a fork as the worst operator would, by giving up the only copy that has the stop. It still demands a healthy cluster after that, and that the machine does not drive. `--apart` is new: the pair serves for longer, and its history wins.
