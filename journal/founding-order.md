@@ -18,7 +18,7 @@ Take any cluster's true first start, and give the three nodes, a gateway and a c
 | A flag of `node`, like etcd's `--initial-cluster-state new` | It stays in the unit file, and so is replayed. |
 | **An order of its own, `tidegate found` (built)** | Until then a node with no layout and no log joins no shard and proposes no version. Any agreed version ends the wait, so only a new cluster ever needs it. |
 
-A node that listens on loopback needs no order. It can serve no other machine, and on one machine the nodes in service call it within a second. That keeps the tutorial and `up` at one command. What is left there: all nodes in service are down, and the retired ones are started with no data and no `layouts/`. That is a new cluster on that machine.
+Nodes on loopback are all on one machine, so there the disk can tell. Each leaves a copy of its layout in `layouts/`, and a node with no layout needs the order as soon as any node of its cluster has left one. That keeps the tutorial, `up` and three `node` commands as they were in 0.7.0. Having `up` give the order would not have helped: it starts the nodes in service too, and the bug needs `node`. What is left is a cluster on one machine whose nodes keep `layouts/` in different places, or have all lost it, while every node in service is down.
 
 The cost is one more command when a cluster on several machines is first deployed. No step and no message does more work.
 

@@ -16,6 +16,23 @@ The fence waits 1.5 s, so that senders which can be reached have the layout firs
 
 A shard that is being built asks fewer nodes at its first start, since the nodes have agreed that it is new. It has no living actor until the second version.
 
+## Word that needs no commit
+
+The first fence left [two wrong answers](bugs/additions-1.md). One rule ends both: no word that a broadcast has succeeded reaches its sender without the fence, and a new actor waits until that is so.
+
+`braked` is the hard one, since one node may say it with no quorum. A node that is alone cannot tell whether the others are dead or have added a machine. So either it must not speak, or the addition must wait for something on its side of the cut.
+
+| Option | Why or why not |
+|---|---|
+| A node says `braked` only under a lease from its shard, or from half of the nodes | A lone replica, and the deputies of the larger of two zones, could no longer say it. That weakens a promise in every cluster, also in one that never grows. |
+| An addition waits for every node that could pass on a trip | One dead node, or a dead zone of deputies, blocks it. |
+| An addition waits for one old member's gateways | "All have braked" needs their word, so they can carry the fence. But it waits for ever where all gateways have crashed, as after Ctrl-C in a trial. |
+| **It waits for either (built)** | It waits only while a node and the gateways of every member are all silent, which is just what such an island looks like. |
+
+A gateway announces its fence as nodes do. A node does not take that fence over, since any gateway's key could then make every stop `Unconfirmed`. It only passes on no `braked` from a gateway whose fence it lacks. A cluster that has never grown sends no further byte.
+
+An actor's outbox now marks the letters of a broadcast, in the byte that says which outcomes it wants. Doubting every message instead would have failed each one with a far deadline that was under way during an addition.
+
 ## Wrong guesses
 
 The swarm found the first two.

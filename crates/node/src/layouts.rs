@@ -226,7 +226,7 @@ impl LayoutKeeping {
 
     /// Call it if the node has no log.
     pub(crate) fn await_founding(&mut self) {
-        self.registrar.await_founding();
+        self.registrar.await_founding(self.outside.has_any_copy());
     }
 
     /// Call it if the data directory is the one that the node last ran on.

@@ -93,6 +93,13 @@ impl OutsideFiles {
         read(&self.file(COPY))
     }
 
+    /// Whether any node of this cluster has left a copy here.
+    pub(crate) fn has_any_copy(&self) -> bool {
+        let mut files =
+            fs::read_dir(&self.directory).into_iter().flatten().flatten().map(|entry| entry.path());
+        files.any(|path| path.extension().is_some_and(|it| it == COPY))
+    }
+
     /// The copies that nodes of this name have under this key, for one that does not know its cluster's name yet.
     pub fn copies_of(layouts: &Path, mark: &str, node: &str) -> Vec<Version> {
         let clusters = fs::read_dir(layouts).into_iter().flatten().flatten().map(|entry| entry.path());

@@ -178,7 +178,8 @@ pub struct Turn<'a> {
 
 #[derive(Debug)]
 pub(crate) enum Effect {
-    Send { ticket: Ticket, letter: Letter, terms: Terms },
+    // With `is_copy`, it is one letter of a broadcast.
+    Send { ticket: Ticket, letter: Letter, terms: Terms, is_copy: bool },
     Group { ticket: Ticket, letters: Vec<Letter>, terms: Terms, ordered: bool },
     SetTimer { key: u64, after: Span, slack: Span, deadline: Option<Span>, kind: Kind, payload: Blob },
     CancelTimer { key: u64 },
@@ -277,7 +278,7 @@ impl Turn<'_> {
             let limited = self.limited(terms);
             self.effects.extend(letters.map(|letter| {
                 let terms = if let Address::Actor(_) = letter.to { terms } else { limited };
-                Effect::Send { ticket, letter, terms }
+                Effect::Send { ticket, letter, terms, is_copy: false }
             }));
         } else {
             let ordered = together == Together::Ordered;

@@ -96,7 +96,7 @@ impl World {
             registrar.trust_disk();
         }
         if self.machines[node.0 as usize].awaits_founding {
-            registrar.await_founding();
+            registrar.await_founding(false);
         }
         let cluster = registrar.running().head().renew(&cluster);
         Some(Box::new((registrar, cluster)))

@@ -35,17 +35,13 @@ pub(crate) enum Parcel<'a> {
 pub(crate) trait Outlet {
     fn letters(&mut self, letters: impl Iterator<Item = Letter>, together: Together, terms: Terms) -> Ticket;
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket;
-
     fn copies(
         &mut self,
-        _: (&Arc<Cluster>, SetId),
+        of: (&Arc<Cluster>, SetId),
         to: &[ActorId],
-        (kind, payload): (Kind, Blob),
+        message: (Kind, Blob),
         terms: Terms,
-    ) -> Ticket {
-        let copy = |&id| Letter { to: Address::Actor(id), kind, payload: payload.clone() };
-        self.letters(to.iter().map(copy), Together::Independent, terms)
-    }
+    ) -> Ticket;
 }
 
 impl<'a> Parcel<'a> {

@@ -256,6 +256,7 @@ fn main() -> ExitCode {
         a_key_that_one_node_has_shut_out_works_through_no_other,
         a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout,
         a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_lets_a_key_read,
+        wiped_nodes_on_loopback_start_no_second_cluster_beside_one_that_is_down,
         the_drain_of_an_apply_that_falls_silent_ends_and_is_made_again_before_its_vote,
         up_leaves_a_retired_node_out,
         a_backup_from_before_two_nodes_were_retired_goes_on_without_both,

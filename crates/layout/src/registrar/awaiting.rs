@@ -3,8 +3,9 @@
 //! Nothing that it has tells the two apart, since any file that began the cluster can be given to it again. So it joins
 //! no shard and proposes no first version until an operator says that the cluster is new, or a node gives it a version.
 //!
-//! Nodes on loopback serve no other machine, and the nodes in service call those that are retired. So there it is enough
-//! to wait until such a call would have come.
+//! Nodes on loopback are all on one machine, where each leaves a copy of its layout. So there a cluster is new if no node
+//! has left one. Since they may keep those in different places, such a node also waits until a call from the nodes in
+//! service would have come.
 
 use tidegate_proto::{Instant, Span};
 
@@ -19,10 +20,10 @@ impl Registrar {
         self.call_due = self.stored.agreed.is_none().then_some(now + CALL_COMES_WITHIN);
     }
 
-    /// Call it before any input, if the node has no log.
-    pub fn await_founding(&mut self) {
+    /// Call it before any input, if the node has no log. `is_founded` if another node's copy shows that.
+    pub fn await_founding(&mut self, is_founded: bool) {
         let is_reachable = !self.running.head().nodes[self.me.0 as usize].address.ip().is_loopback();
-        self.awaits_founding = self.stored.agreed.is_none() && is_reachable;
+        self.awaits_founding = self.stored.agreed.is_none() && (is_reachable || is_founded);
     }
 
     /// Whether the node must take no part in any shard yet.

@@ -111,7 +111,7 @@ impl Deputy {
                 if let Some(served) = self.shards.get_mut(&shard)
                     && served.epochs.get(&endpoint).is_some_and(|latest| latest.0 <= epoch) =>
             {
-                served.relay.handle_tripped(net, endpoint, [handed, spent], false);
+                served.relay.handle_tripped(net, (client, endpoint), [handed, spent], false);
                 self.wake = now;
             }
             _ => {}

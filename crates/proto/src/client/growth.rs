@@ -155,9 +155,14 @@ impl Client {
     /// Call it before the frames of an envelope.
     #[inline]
     pub(super) fn note_fence(&mut self) {
+        self.doubt_below(self.net.fence());
+    }
+
+    #[inline]
+    fn doubt_below(&mut self, fence: u32) {
         let broadcasts = &mut self.events.broadcasts;
-        if broadcasts.fence != self.net.fence() {
-            (broadcasts.fence, broadcasts.last_stale) = (self.net.fence(), self.tickets);
+        if broadcasts.fence < fence {
+            (broadcasts.fence, broadcasts.last_stale) = (fence, self.tickets);
         }
     }
 
@@ -200,11 +205,13 @@ impl Client {
 
     /// For a client that has read a larger layout by itself. The nodes need not know of a fence for that.
     pub fn doubt_earlier_broadcasts(&mut self) {
-        self.net.raise_fence(self.net.cluster.reach());
-        self.note_fence();
+        self.doubt_below(self.net.cluster.reach());
     }
 
     pub(super) fn follow_growth(&mut self) {
+        if self.net.cluster.growth.step > 0 && !self.net.cluster.growth.has_grown() {
+            self.net.drop_fence();
+        }
         self.contacts.follow(&self.net.cluster);
         self.follow_sets();
         self.endpoints.follow(&self.net);

@@ -28,6 +28,7 @@ struct Before {
     actors: Vec<u32>,
     endpoints: u32,
     sets: BTreeSet<SetId>,
+    fence: u32,
 }
 
 /// Why a running cluster cannot become another.
@@ -80,7 +81,8 @@ impl Cluster {
         let actors = Vec::from_iter(old.shards.iter().map(|shard| shard.actors.len() as u32));
         let sets =
             old.sets.keys().map(|name| SetId(name_hash(name))).chain(old.changing_sets.keys().copied());
-        let before = Before { actors, endpoints: old.endpoints.len() as u32, sets: sets.collect() };
+        let fence = if old.growth.has_grown() { old.reach() } else { 0 };
+        let before = Before { actors, endpoints: old.endpoints.len() as u32, sets: sets.collect(), fence };
         self.check_addition(old, &self.cut_to(&before))?;
         let founded = if old.growth.has_grown() { &old.growth.founded } else { &before.actors }.clone();
         Ok(Growth { step, since: old.growth.since, founded, building: Some(before) })
@@ -176,13 +178,20 @@ impl Cluster {
     /// How many actors its broadcasts can reach, summed over the sets. An addition never lowers that, so a sender with
     /// the same sum as another leaves out nobody that the other knows of.
     pub(crate) fn reach(&self) -> u32 {
-        let fixed = self.sets.iter().map(|(name, members)| (SetId(name_hash(name)), members));
-        let sets = fixed.chain(self.changing_sets.iter().map(|(&set, spec)| (set, &spec.candidates)));
         let count = |(set, actors): (_, &Vec<_>)| match self.growth.is_building() {
             true => actors.iter().filter(|&&actor| !self.is_yet_to_join(set, actor)).count(),
             false => actors.len(),
         };
-        sets.map(count).sum::<usize>() as u32
+        self.lists().map(count).sum::<usize>() as u32
+    }
+
+    /// The fence that a node may have announced in an earlier run, with this version.
+    pub(crate) fn fence_at_start(&self) -> u32 {
+        match &self.growth.building {
+            Some(before) => before.fence,
+            None if self.growth.has_grown() => self.reach(),
+            None => 0,
+        }
     }
 
     /// Every addition raises this.
@@ -209,16 +218,29 @@ impl Cluster {
 
     /// The shards that must run for the actors from `first` on to come to life in this one: those of their sets.
     pub fn shards_around(&self, shard: ShardId, first: u32) -> BTreeSet<ShardId> {
-        let fixed = self.sets.values().map(|members| (members, &[][..]));
-        let sets = fixed.chain(self.changing_sets.values().map(|it| (&it.candidates, &it.keepers[..])));
-        let has_new = |actors: &[ActorId]| {
+        self.sets_with_new(shard, first).flat_map(|set| self.shards_of(set)).collect()
+    }
+
+    /// The sets that this shard's actors from `first` on are in, or may join.
+    pub(crate) fn sets_with_new(&self, shard: ShardId, first: u32) -> impl Iterator<Item = SetId> {
+        let has_new = move |actors: &[ActorId]| {
             let at = actors.partition_point(|&it| it < ActorId { shard, slot: first });
             actors.get(at).is_some_and(|it| it.shard == shard)
         };
-        let touched = sets.filter(|(actors, _)| has_new(actors));
-        touched
-            .flat_map(|(actors, keepers)| actors.iter().map(|it| it.shard).chain(keepers.iter().copied()))
-            .collect()
+        self.lists().filter(move |(_, actors)| has_new(actors)).map(|(set, _)| set)
+    }
+
+    /// Those that have the set's members or candidates, or keep it. Some come more than once.
+    pub(crate) fn shards_of(&self, set: SetId) -> impl Iterator<Item = ShardId> {
+        let actors = self.lists().filter(move |it| it.0 == set).flat_map(|it| it.1);
+        let keepers = self.changing_sets.get(&set).into_iter().flat_map(|it| it.keepers.iter().copied());
+        actors.map(|it| it.shard).chain(keepers)
+    }
+
+    /// Each set, with all who may be in it.
+    fn lists(&self) -> impl Iterator<Item = (SetId, &Vec<ActorId>)> {
+        let fixed = self.sets.iter().map(|(name, members)| (SetId(name_hash(name)), members));
+        fixed.chain(self.changing_sets.iter().map(|(&set, spec)| (set, &spec.candidates)))
     }
 }
 

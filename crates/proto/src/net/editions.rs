@@ -2,7 +2,7 @@
 //!
 //! A node's edition goes ahead of the frames in each of its envelopes, until that peer has noted it. So nobody acts on
 //! a frame without knowing that its sender has a newer layout or other rules, and a layout that does not change costs
-//! no byte. So does the highest fence that any node has told it of.
+//! no byte. So does the highest fence that any node has told it of, which a client that has one announces too.
 
 use std::{
     collections::{BTreeSet, VecDeque},
@@ -56,6 +56,8 @@ pub(super) struct Editions {
     /// The last node that was heard to have a newer one, and when that was last passed on.
     newer: Option<(NodeId, Instant)>,
     news: VecDeque<LayoutNews>,
+    /// A client has announced a fence, and [dropped](Net::drop_fence) it since.
+    has_told_fence: bool,
 }
 
 /// Nodes take nothing from each other's edits until those are agreed. A client must reach whichever node a shard is on.
@@ -88,6 +90,24 @@ impl Net {
         self.announce(Announcement { fence: fence.max(self.fence()), ..self.editions.own });
     }
 
+    /// For a client whose cluster has been edited at a full stop, which ends all fences.
+    pub(crate) fn drop_fence(&mut self) {
+        self.editions.has_told_fence |= self.fence() > 0;
+        self.announce(Announcement { fence: 0, ..self.editions.own });
+    }
+
+    /// As that peer has announced it. A client's word raises no other process's fence, since any key could say it.
+    #[inline]
+    pub(crate) fn fence_of(&self, peer: Peer) -> u32 {
+        self.links.get(&peer).and_then(|link| link.announced.as_ref()).map_or(0, |it| it.fence)
+    }
+
+    /// Whether that node has this fence, and the version from which it would have it again after a restart.
+    pub(crate) fn keeps_fence(&self, node: Peer, fence: u32) -> bool {
+        let theirs = self.links.get(&node).and_then(|link| link.announced.as_ref());
+        theirs.is_some_and(|it| it.fence >= fence && it.edition.number >= self.cluster.growth.step)
+    }
+
     pub(crate) fn announced_rules(&self) -> RuleFiles {
         self.editions.own.rules
     }
@@ -109,12 +129,16 @@ impl Net {
 
     pub(super) fn edition_to_tell(&self) -> Option<Box<Announcement>> {
         let own = self.editions.own;
-        (matches!(self.me, Peer::Node(_)) && own.edition != Edition::default()).then(|| own.into())
+        let has_news = match self.me {
+            Peer::Node(_) => own.edition != Edition::default(),
+            Peer::Client(_) => own.fence > 0 || self.editions.has_told_fence,
+        };
+        has_news.then(|| own.into())
     }
 
     fn compare_editions(&mut self, peer: Peer) {
         let (Some(link), own) = (self.links.get_mut(&peer), self.editions.own) else { return };
-        let Some(theirs) = &link.announced else { return };
+        let (Some(theirs), Peer::Node(_)) = (&link.announced, peer) else { return };
         link.has_newer_layout = is_newer(self.me, theirs.edition, own.edition);
         if matches!(self.me, Peer::Node(_)) && theirs.rules.shared_with(own.rules).is_none() {
             self.editions.dissenters.insert(peer);

@@ -25,7 +25,11 @@ impl Node {
     /// Takes a cluster that differs at most by further or retired nodes, by [live settings](crate::Settings::with_live),
     /// and by [growth](crate::Growth). With growth, its [program](Self::set_program) and rules must follow at once.
     pub fn set_layout(&mut self, cluster: Arc<Cluster>, edition: Edition) {
+        let is_start = self.host.net.edition() == Edition::default();
         self.host.net.set_edition(edition);
+        if is_start {
+            self.host.net.raise_fence(cluster.fence_at_start());
+        }
         let old = self.host.net.set_cluster(cluster.clone());
         let has_grown = old.growth != cluster.growth;
         if has_grown {

@@ -72,7 +72,7 @@ impl Shard {
                         |&id: &_| logged(&self.state, self.replica.committed(), id) == Logged::Commanded;
                     at = self.relay.handle_tripped(
                         &mut host.net,
-                        endpoint,
+                        (client, endpoint),
                         [handed, spent],
                         handed.iter().all(commanded),
                     );

@@ -80,6 +80,16 @@ impl Outlet for proto::Turn<'_> {
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket {
         self.broadcast(set, kind, payload, terms.0)
     }
+
+    fn copies(
+        &mut self,
+        _: (&std::sync::Arc<proto::Cluster>, SetId),
+        to: &[proto::ActorId],
+        message: (Kind, proto::Blob),
+        terms: Terms,
+    ) -> Ticket {
+        self.broadcast_to(to, message, terms.0)
+    }
 }
 
 fn timer_key(kind: Kind, key: u32) -> u64 {

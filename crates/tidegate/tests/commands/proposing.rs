@@ -291,3 +291,17 @@ pub(crate) fn a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_l
     let _second = site.node(1);
     eventually(|| ask("layout", "reader") && ask("inspect crane/0", "reader"));
 }
+
+pub(crate) fn wiped_nodes_on_loopback_start_no_second_cluster_beside_one_that_is_down(site: &Site) {
+    drop(site.nodes());
+    let cluster = fs::read_dir(site.path("keys/layouts")).unwrap().flatten().find(|it| it.path().is_dir());
+    let files = fs::read_dir(cluster.unwrap().path()).unwrap().flatten();
+    for file in files.filter(|it| !it.file_name().to_string_lossy().starts_with("node-2")) {
+        fs::remove_file(file.path()).unwrap();
+    }
+    (0..2).for_each(|n| fs::remove_dir_all(site.path(&format!("data/node-{n}"))).unwrap());
+    let _wiped = [0, 1].map(|n| site.node(n));
+    eventually(|| status(site).contains("run `tidegate found`"));
+    let _third = site.node(2);
+    eventually(|| status(site).contains("at version 1") && !status(site).contains("tidegate found"));
+}

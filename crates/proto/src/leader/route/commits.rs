@@ -80,10 +80,8 @@ impl Router {
     }
 
     fn settle(&mut self, cx: &mut Context, settled: Vec<Settled>) {
-        for (first, count, mut status) in losses::repeat_displaced_stops(cx, settled) {
-            if first.stream.track.is_safety() {
-                status = crate::leader::sets::unless_stale(cx.view(), first, status);
-            }
+        let settled = losses::repeat_displaced_stops(cx, settled);
+        for (first, count, status) in crate::leader::sets::doubt_stale(cx.view(), settled) {
             // Only a failure has a bound on its report.
             if !matches!(status, Status::Delivered { .. }) {
                 cx.log.seal_by(cx.host.net.step.within(Span::ZERO));

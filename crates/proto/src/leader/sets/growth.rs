@@ -2,22 +2,16 @@
 //!
 //! # Why it is safe
 //!
-//! A sender whose layout lacks a new member still reaches the set's old shards. A while after those know of the member,
-//! each logs a *fence*, which its nodes [announce](crate::net) ahead of every receipt. A sender that is short of a fence
-//! calls its broadcast unconfirmed. The new actor does not exist until every shard of its sets has logged that fence. So
-//! a stop that passed it by and was confirmed came before its birth, at which it is stopped and asks for its sets' stops.
+//! The new actor does not exist until its sets are [fenced](super::fences). So a stop that passed it by and was confirmed
+//! came before its birth, at which it is stopped and asks for its sets' stops.
 //!
 //! A term logs its step before all that follows from that, and a node with a smaller layout does not lead.
 
-use std::collections::BTreeSet;
-
-use super::{REPEAT, Sets, parking, say};
+use super::{Sets, fences::Fencing, parking};
 use crate::{
-    Instant, Moment, ShardId, Span,
+    SetId, ShardId, Span,
     leader::context::{Context, View},
-    sets::SetWord,
     state::{Grown, Life, Op, SetChange},
-    stream::{MessageId, Party, Status},
     timeouts::LEASE,
 };
 
@@ -36,9 +30,7 @@ pub(super) struct Births {
     due: u32,
     /// These may be there without their stops, since a leader can fall between the two.
     unstopped: std::ops::Range<u32>,
-    /// The shards that may lack the fence.
-    unheard: BTreeSet<ShardId>,
-    ask_at: Instant,
+    fencing: Fencing,
 }
 
 impl Births {
@@ -46,9 +38,13 @@ impl Births {
     pub(super) fn holds(&self, slot: u32) -> bool {
         self.unstopped.contains(&slot)
     }
+
+    pub(super) fn hear(&mut self, fence: u32, from: ShardId, guards: &[(SetId, bool)]) {
+        self.fencing.hear(fence, from, guards);
+    }
 }
 
-fn grown(view: View) -> Option<Grown> {
+pub(super) fn grown(view: View) -> Option<Grown> {
     view.state.added.grown.get(&()).copied()
 }
 
@@ -79,11 +75,11 @@ impl Sets {
         note(cx, new);
         cx.host.net.raise_fence(new.fence);
         let due = cluster.joined_actors(cx.shard);
-        let unheard =
-            if new.born < due { cluster.shards_around(cx.shard, new.born) } else { BTreeSet::new() };
+        let sets = cluster.sets_with_new(cx.shard, new.born).filter(|_| new.born < due);
+        let fencing = Fencing::new(&cluster, new.reach, sets);
         let listed = cluster.shard(cx.shard).map_or(0, |spec| spec.actors.len() as u32);
         let (is_open, unstopped) = (cluster.growth.includes(step), new.born..listed);
-        self.births = Births { is_open, due, unstopped, unheard, ask_at: Instant::LONG_AGO };
+        self.births = Births { is_open, due, unstopped, fencing };
     }
 
     #[inline]
@@ -100,36 +96,21 @@ impl Sets {
             new.fence = new.fence.max(new.reach);
             cx.host.net.raise_fence(new.fence);
         }
-        let Births { due, ref unheard, ref mut ask_at, .. } = self.births;
+        let Births { due, ref mut fencing, .. } = self.births;
         if new.born >= due {
             new.is_settled |= !self.additions.has_questions() && !self.checks.holds_any();
-        } else if unheard.is_empty() {
+        } else if fencing.is_done() {
             let slots = new.born..due.min(new.born + BIRTHS_MAX);
             (new.born, new.is_settled) = (slots.end, false);
             self.births.unstopped.start = slots.end;
             self.checks.freed.extend(slots.clone());
             give_birth(cx, slots);
             self.begin_checks(cx, true);
-        } else if new.fence >= new.reach && *ask_at <= cx.host.net.now() {
-            *ask_at = cx.host.net.now() + REPEAT;
-            unheard
-                .iter()
-                .for_each(|&to| say(cx, to, SetWord::HasFence { fence: new.reach, from: cx.shard }));
+        } else if new.fence >= new.reach {
+            fencing.ask(cx);
         }
         note(cx, new);
         self.births.is_open = new.fence < new.reach || new.born < due || !new.is_settled;
-    }
-
-    pub(super) fn hear_fence(&mut self, view: View, fence: u32, from: ShardId) {
-        if grown(view).is_some_and(|own| own.reach <= fence) {
-            self.births.unheard.remove(&from);
-        }
-    }
-}
-
-pub(super) fn tell_of_fence(cx: &mut Context, wanted: u32, to: ShardId) {
-    if let Some(Grown { fence, .. }) = grown(cx.view()).filter(|it| it.fence >= wanted) {
-        say(cx, to, SetWord::Fenced { fence, from: cx.shard });
     }
 }
 
@@ -140,21 +121,4 @@ fn give_birth(cx: &mut Context, slots: std::ops::Range<u32>) {
         cx.log.record(Op::Life { slot, life: Life::Declare(spec.actor_type) });
         parking::stop_machine(cx, slot);
     }
-}
-
-/// What an actor is to be told of a safety message. It may be part of a broadcast that has passed a new actor by.
-pub(in crate::leader) fn unless_stale(view: View, id: MessageId, status: Status) -> Status {
-    let fence = view.host.net.fence();
-    let is_success = || match &status {
-        Status::Refused(why) => **why == crate::Reason::NotAMember,
-        other => matches!(other, Status::Delivered { .. }),
-    };
-    if fence == 0 || !matches!(id.stream.party, Party::Shard(_)) || !is_success() {
-        return status;
-    }
-    let Some(Some(unsettled)) = view.state.outbox.item(id.stream, id.seq) else { return status };
-    let reach_at =
-        |it: Grown, sent: Moment| if sent.upper < it.reach_since.upper { it.earlier_reach } else { it.reach };
-    let reach = grown(view).map_or(0, |it| reach_at(it, unsettled.outgoing.message.sent));
-    if reach < fence { Status::Unconfirmed { last: true } } else { status }
 }

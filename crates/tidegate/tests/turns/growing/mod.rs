@@ -100,16 +100,17 @@ fn apart(file: String) -> String {
     file.replace("may_join = ['cart']", "may_join = ['cart/0', 'cart/1']")
 }
 
-/// Takes the second step as the command does, which the nodes would not while a zone is silent.
-fn join(port: &mut Port) {
-    port.run(secs(1));
-    let parent = port.agreed();
-    assert!(port.amend(parent.clone(), parent.second_step().unwrap()));
-    port.run(secs(4));
+#[test]
+fn a_zone_that_is_cut_off_blocks_no_addition_elsewhere_and_its_actors_confirm_no_stop_that_skips() {
+    broadcast_from_a_zone_that_has_missed_an_addition(&Alarm("west".into()));
 }
 
 #[test]
-fn a_zone_that_is_cut_off_blocks_no_addition_elsewhere_and_its_actors_confirm_no_stop_that_skips() {
+fn nor_do_they_confirm_an_ordinary_broadcast_that_skips() {
+    broadcast_from_a_zone_that_has_missed_an_addition(&Call("west".into()));
+}
+
+fn broadcast_from_a_zone_that_has_missed_an_addition(cue: &impl Message) {
     let mut port = Port::new(1, TRIPS, apart);
     let (east, west) = (|| ZONES[1].1.clone().map(node), || ZONES[0].1.clone().map(node));
     let cut = port.world.impair_each(move |from, to| {
@@ -122,23 +123,62 @@ fn a_zone_that_is_cut_off_blocks_no_addition_elsewhere_and_its_actors_confirm_no
     });
     let all = port.world.partition(east());
     assert!(port.propose(&carts(1, "w", "'west'").replace("zone = 'w'", "node = 'n0'")));
-    join(&mut port);
+    port.join();
     assert!(port.resume(port.operator, "west"));
     assert_eq!(port.probe(1), [0, 1, 4]);
 
     port.world.heal(all);
     port.run(secs(2));
-    assert!(port.tell(2, &Alarm("west".into()), Terms::control(secs(1))));
+    assert!(port.tell(2, cue, Terms::control(secs(1))));
     port.world.heal(cut);
     port.run(secs(3));
-    let told =
-        Vec::from_iter(port.handed.take().moves.into_iter().filter(|it| it.0 == "belt").map(|it| it.1));
-    assert_eq!(told, [0, 0], "its stop has passed cart 4 by");
+    assert_eq!(port.take_belt(), [0, 0], "its broadcast has passed cart 4 by");
 
     port.finish();
-    assert!(port.tell(2, &Alarm("west".into()), Terms::control(secs(1))));
+    assert!(port.tell(2, cue, Terms::control(secs(1))));
     port.run(secs(1));
-    assert_eq!(port.handed.take().moves, vec![("belt".to_owned(), 1); 3]);
+    assert_eq!(port.take_belt(), [1; 3]);
+}
+
+/// A replica of the west's shards, and then a deputy of them.
+const RELAYS: [u32; 2] = [2, 4];
+
+#[test]
+fn a_node_that_has_missed_an_addition_tells_no_button_that_its_set_has_braked() {
+    for relay in RELAYS {
+        let mut port = Port::new(1, TRIPS, apart);
+        let button = port.add_sender(button_key("west"));
+        port.run(secs(2));
+        let cut = port.isolate(vec![node(relay), Peer::Client(button)], port.gateway);
+        let stop = port.broadcast(button, "west", &Stop {}, millis(300));
+        port.run(millis(300));
+        assert!(port.has_braked(stop), "with no addition, the word of node {relay} is enough");
+        port.run(secs(2));
+
+        assert!(port.propose(&carts(1, "w", "'west'").replace("zone = 'w'", "node = 'n0'")));
+        port.join();
+        assert!(port.resume(port.operator, "west"));
+        assert_eq!(port.probe(1), [0, 1, 2, 3, 4]);
+        let stop = port.broadcast(button, "west", &Stop {}, millis(300));
+        port.run(millis(300));
+        assert_eq!(port.probe(2), [2, 3, 4], "its trips still brake the machines that it knows");
+        assert!(!port.has_braked(stop), "by the word of node {relay}");
+        port.world.heal(cut);
+    }
+}
+
+#[test]
+fn no_machine_comes_to_life_while_a_node_and_all_gateways_of_its_set_have_missed_that() {
+    for (relay, is_node_first) in RELAYS.into_iter().zip([true, false]) {
+        let mut port = Port::new(1, TRIPS, apart);
+        let cuts = [node(relay), Peer::Client(port.gateway)].map(|it| port.world.partition([it]));
+        assert!(port.propose(&carts(1, "w", "'west'").replace("zone = 'w'", "node = 'n0'")));
+        port.join();
+        assert!(!port.tell(4, &Resume {}, Terms::safety(millis(50))));
+        port.world.heal(cuts.into_iter().nth(usize::from(!is_node_first)).unwrap());
+        port.run(secs(5));
+        assert!(port.tell(4, &Resume {}, Terms::safety(millis(50))), "either is enough");
+    }
 }
 
 #[test]
@@ -148,7 +188,7 @@ fn new_shards_and_a_new_zone_start_while_another_zone_is_cut_off() {
     assert!(port.propose(&[carts(2, "w", "'west'"), nodes_of(2), carts(3, "n", "'west'")].concat()));
     port.start_third_zone();
     port.run(secs(3));
-    join(&mut port);
+    port.join();
     assert!(port.resume(port.operator, "west"));
     assert_eq!(port.probe(1), [0, 1, 4, 5, 6, 7, 8]);
 }
@@ -158,7 +198,7 @@ fn a_new_machine_waits_for_a_shard_of_its_set_that_lacks_the_fence() {
     let mut port = Port::new(1, TRIPS, |it| it);
     let cut = port.world.partition(ZONES[1].1.clone().map(node));
     assert!(port.propose(&carts(1, "w", "'east'")));
-    join(&mut port);
+    port.join();
     assert!(!port.tell(4, &Resume {}, Terms::safety(millis(50))));
     port.world.heal(cut);
     port.finish();
@@ -245,7 +285,7 @@ fn a_shared_interlock_binds_new_machines_while_another_zone_is_cut_off() {
     let (mut port, terms) = (Port::new(1, &[TRIPS, LANE].concat(), apart), Terms::control(millis(300)));
     port.world.partition(ZONES[1].1.clone().map(node));
     assert!(port.propose(&carts(1, "w", "'west'").replace("zone = 'w'", "node = 'n0'")));
-    join(&mut port);
+    port.join();
     assert!(port.has_grown_on(0..4));
     assert!(port.tell(4, &Enter, terms) && !port.tell(1, &Enter, terms));
     assert!(port.tell(4, &Cleared, terms) && port.tell(1, &Enter, terms));

@@ -1,6 +1,12 @@
 //! A simulated port whose nodes agree on their layout, and take additions as real ones do.
 
-use std::{cell::RefCell, collections::BTreeMap, ops::Range, rc::Rc, sync::Arc};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    rc::Rc,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tidegate::{
@@ -8,10 +14,10 @@ use tidegate::{
 };
 use tidegate_node::layout::{Amendment, Version};
 use tidegate_proto::{
-    Client, ClientId, EndpointId, Instant, Peer, Priority, SetId, Span, Ticket, name_hash,
+    ActorId, Client, ClientId, EndpointId, Instant, Peer, Priority, SetId, Span, Ticket, name_hash,
     observe::{Answer, Question},
 };
-use tidegate_sim::{Setup, World};
+use tidegate_sim::{Conditions, Impairment, Setup, World};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Cart;
@@ -23,6 +29,9 @@ pub(super) struct Join(pub String);
 /// Has the cart stop this set. It sends the belt a `Drive` for each report: 1 if that is of a success, and else 0.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Alarm(pub String);
+/// Likewise with an ordinary message, which does nothing.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Call(pub String);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Enter;
 #[derive(Serialize, Deserialize)]
@@ -35,6 +44,7 @@ messages!(
     Drive = "drive",
     Join = "join",
     Alarm = "alarm",
+    Call = "call",
     Enter = "enter",
     Cleared = "cleared",
     Stop = "stop",
@@ -77,6 +87,11 @@ handle!(Alarm, |Alarm(set), cx| cx.broadcast(
     cx.directory().set(&set)?,
     &Stop {},
     Terms::safety(secs(5)).report_success()
+));
+handle!(Call, |Call(set), cx| cx.broadcast(
+    cx.directory().set(&set)?,
+    &Cleared,
+    Terms::control(secs(5)).report_success()
 ));
 handle!(Enter, |_, cx| cx.id());
 handle!(Cleared, |_, cx| cx.id());
@@ -132,6 +147,7 @@ fn first_file() -> String {
 
 pub(super) fn deploy(file: &str, rules: &str) -> Deployment {
     let cart = ActorDef::<Cart>::default().handles::<Drive>().handles::<Join>().handles::<Alarm>();
+    let cart = cart.handles::<Call>();
     let cart =
         cart.handles::<Enter>().handles::<Cleared>().handles_safety::<Stop>().handles_safety::<Resume>();
     let layout = ClusterFile::parse("cluster.toml", file).unwrap().layout;
@@ -149,7 +165,7 @@ pub(super) struct Handed {
     pub brakes: Vec<String>,
 }
 
-type Reports = Rc<RefCell<BTreeMap<(ClientId, Ticket), BTreeMap<Address, Report>>>>;
+type BySend<T> = Rc<RefCell<BTreeMap<(ClientId, Ticket), T>>>;
 
 pub(super) struct Port {
     pub world: World,
@@ -158,8 +174,11 @@ pub(super) struct Port {
     /// By step of growth.
     deployments: Rc<RefCell<BTreeMap<u32, Deployment>>>,
     pub handed: Rc<RefCell<Handed>>,
-    reports: Reports,
+    reports: BySend<BTreeMap<Address, Report>>,
+    braked: BySend<BTreeSet<ActorId>>,
     pub operator: ClientId,
+    /// The gateway of every endpoint.
+    pub gateway: ClientId,
 }
 
 impl Port {
@@ -183,11 +202,21 @@ impl Port {
             world.give_files(number, first.version());
             world.restart(number);
         }
-        let (handed, reports) = Default::default();
-        let mut port =
-            Self { world, file, rules: rules.into(), deployments, handed, reports, operator: ClientId(0) };
+        let ((handed, reports, braked), (operator, gateway)) =
+            (Default::default(), (ClientId(0), ClientId(0)));
+        let mut port = Self {
+            world,
+            file,
+            rules: rules.into(),
+            deployments,
+            handed,
+            reports,
+            braked,
+            operator,
+            gateway,
+        };
         port.operator = port.add_sender(Grant::everything());
-        port.add_gateways();
+        port.gateway = port.add_gateways();
         port.run(secs(4));
         port.resume_all();
         assert_eq!(port.probe(0), (0..4).collect::<Vec<_>>());
@@ -203,9 +232,13 @@ impl Port {
     pub(super) fn add_sender(&mut self, grant: Grant) -> ClientId {
         let (reports, names) =
             (self.reports.clone(), self.deployments.borrow()[&0].layout().directory().clone());
+        let braked = self.braked.clone();
         self.world.add_driven_client(grant, move |client: &mut Client, now: Instant| {
             let id = client.id();
             let mut session = Session::new(client, &names, now);
+            while let Some((ticket, actor)) = session.next_braked() {
+                braked.borrow_mut().entry((id, ticket)).or_default().insert(actor);
+            }
             while let Some(event) = session.next_event() {
                 if let Event::Report(it) = event {
                     reports.borrow_mut().entry((id, it.ticket)).or_default().insert(it.to, it);
@@ -216,7 +249,7 @@ impl Port {
     }
 
     /// One client, which attaches as each endpoint as soon as it knows of that.
-    fn add_gateways(&mut self) {
+    fn add_gateways(&mut self) -> ClientId {
         let (handed, names) =
             (self.handed.clone(), self.deployments.borrow()[&0].layout().directory().clone());
         let mut attached = 0;
@@ -240,7 +273,19 @@ impl Port {
                 }
             }
             Instant::NEVER
-        });
+        })
+    }
+
+    /// Cuts these off from all but each other and `bridge`, which passes nothing on.
+    pub(super) fn isolate(&mut self, side: Vec<Peer>, bridge: ClientId) -> Impairment {
+        self.world.impair_each(move |from, to| {
+            let crosses = side.contains(&from) != side.contains(&to);
+            if crosses && ![from, to].contains(&Peer::Client(bridge)) {
+                Conditions::CUT
+            } else {
+                Conditions::PERFECT
+            }
+        })
     }
 
     /// The newest version that a running node has.
@@ -270,6 +315,19 @@ impl Port {
         let is_agreed = self.world.run_until(Span::secs(3), is_agreed);
         self.world.kill(Peer::Client(client));
         is_agreed
+    }
+
+    /// Takes the second step as the command does, which the nodes would not while one is silent.
+    pub(super) fn join(&mut self) {
+        self.run(secs(1));
+        let parent = self.agreed();
+        parent.second_step().into_iter().for_each(|next| _ = self.amend(parent.clone(), next));
+        self.run(secs(4));
+    }
+
+    /// What the belt has been told of broadcasts since the last call.
+    pub(super) fn take_belt(&mut self) -> Vec<u32> {
+        self.handed.borrow_mut().moves.extract_if(.., |it| it.0 == "belt").map(|it| it.1).collect()
     }
 
     pub(super) fn files(&self) -> Version {
@@ -360,6 +418,11 @@ impl Port {
         ended().into_iter().filter(|it| it.failure() != Some(&Reason::NotAMember)).collect()
     }
 
+    /// Whether its sender has been told that every recipient has braked.
+    pub(super) fn has_braked(&self, Open { client, ticket, count }: Open) -> bool {
+        self.braked.borrow().get(&(client, ticket)).is_some_and(|it| it.len() == count)
+    }
+
     pub(super) fn succeeds(&mut self, open: Open) -> bool {
         self.outcomes(open).iter().all(Report::is_delivered)
     }
@@ -414,6 +477,7 @@ impl Port {
     }
 }
 
+#[derive(Clone, Copy)]
 pub(super) struct Open {
     client: ClientId,
     ticket: Ticket,

@@ -1,7 +1,8 @@
 //! Random additions under random faults, against what the gateways are handed.
 //!
-//! No machine may move before its first resume, or after a stop of its set was confirmed. Which machines a set has follows
-//! from the files alone, whatever the sender of the stop knew.
+//! No machine may move before its first resume, or after a stop of its set was confirmed or said to have braked it. No
+//! actor is told that its broadcast has reached a set unless it went to every running member. Which machines a set has
+//! follows from the files alone, whatever the sender knew.
 
 use std::collections::BTreeSet;
 
@@ -9,7 +10,7 @@ use tidegate::{NodeId, prelude::*};
 use tidegate_proto::{ClientId, Peer, Span};
 use tidegate_sim::{Conditions, Impairment, Rng};
 
-use super::{button_key, port::*, with_pairs};
+use super::{apart, button_key, port::*, with_pairs};
 
 const SETS: [&str; 2] = ["west", "east"];
 
@@ -17,6 +18,12 @@ struct Button {
     client: ClientId,
     set: usize,
     cut: Option<Impairment>,
+}
+
+/// Senders that miss a change, with nodes that miss it too.
+enum Island {
+    Relay(Impairment),
+    East(Impairment),
 }
 
 struct Swarm {
@@ -32,6 +39,8 @@ struct Swarm {
     unresumed: BTreeSet<u32>,
     /// For each probe, the carts that it must not move.
     forbidden: Vec<BTreeSet<u32>>,
+    /// New carts may not join the east, so it need not hear of the west's.
+    is_apart: bool,
     has_third_zone: bool,
     faults_end: Span,
     stale_stops: u32,
@@ -41,7 +50,8 @@ impl Swarm {
     /// Gives how many stops came from a button that lacked a living member.
     fn run(seed: u64) -> u32 {
         let rules = [TRIPS.into(), String::new(), with_pairs(), [TRIPS, LANE].concat()];
-        let mut port = Port::new(seed, &rules[seed as usize % 4], |it| it);
+        let is_apart = seed / 4 % 2 == 1;
+        let mut port = Port::new(seed, &rules[seed as usize % 4], |it| if is_apart { apart(it) } else { it });
         let button = |set: usize| Button { client: port.add_sender(button_key(SETS[set])), set, cut: None };
         let buttons = [0, 0, 1, 1].map(button).into();
         let (rng, members) = (Rng::with_seed(seed).fork(), [[0, 1].into(), [2, 3].into()]);
@@ -56,6 +66,7 @@ impl Swarm {
             is_stopped,
             unresumed,
             forbidden,
+            is_apart,
             has_third_zone,
             faults_end,
             stale_stops,
@@ -72,13 +83,23 @@ impl Swarm {
         for button in self.buttons.iter_mut().filter(|it| it.cut.is_none() && self.rng.bool()) {
             button.cut = Some(self.port.world.partition([Peer::Client(button.client)]));
         }
-        self.strike();
-        let adds_zone = !self.has_third_zone && self.rng.u8(..3) == 0;
+        let island = self.rng.bool().then(|| self.cut_off_island());
+        if island.is_none() {
+            self.strike();
+        }
+        let adds_zone = !self.has_third_zone && island.is_none() && self.rng.u8(..3) == 0;
         let mut entries = if adds_zone { nodes_of(2) } else { String::new() };
         for _ in 0..self.rng.u32(1..4) {
             let zone = ZONES[self.rng.usize(..if adds_zone || self.has_third_zone { 3 } else { 2 })].0;
-            let (set, count) = (self.rng.usize(..3), self.rng.u32(1..4));
-            entries += &carts(count, zone, &SETS.get(set).map_or(String::new(), |it| format!("'{it}'")));
+            let sets = if self.is_apart && island.is_some() { 1 } else { 3 };
+            let (set, count) = (self.rng.usize(..sets), self.rng.u32(1..4));
+            let added = carts(count, zone, &SETS.get(set).map_or(String::new(), |it| format!("'{it}'")));
+            // A new shard would wait for the island.
+            entries += &if island.is_some() {
+                added.replace(&format!("zone = '{zone}'"), "node = 'n0'")
+            } else {
+                added
+            };
             let new = self.count..self.count + count;
             self.members.get_mut(set).into_iter().for_each(|it| it.extend(new.clone()));
             self.unresumed.extend(new);
@@ -99,6 +120,9 @@ impl Swarm {
             .filter(|_| self.rng.bool())
             .for_each(|it| self.port.world.give_files(NodeId(it), files.clone()));
         let (starts_zone_at, mut after) = (adds_zone.then(|| self.rng.u32(..10)), self.rng.u32(..12));
+        if let Some(island) = island {
+            self.send_from(island);
+        }
         for step in 0..300 {
             if Some(step) == starts_zone_at {
                 self.port.start_third_zone();
@@ -116,6 +140,52 @@ impl Swarm {
             }
         }
         self.port.finish();
+    }
+
+    /// Cuts off the west's first button with one node, or else the whole east, which the operator and the gateways still reach.
+    fn cut_off_island(&mut self) -> Island {
+        self.port.world.run_to(self.faults_end.max(self.port.world.now()));
+        let (button, relay) = (&mut self.buttons[0], self.rng.u32(..10));
+        button.cut.take().into_iter().for_each(|cut| self.port.world.heal(cut));
+        let (button, gateway) = (Peer::Client(button.client), self.port.gateway);
+        self.port.run(secs(2));
+        match relay {
+            0..7 if self.rng.bool() => Island::Relay(self.port.isolate(vec![node(relay), button], gateway)),
+            0..7 => Island::Relay(self.port.world.partition([node(relay), button, Peer::Client(gateway)])),
+            _ => Island::East(self.port.isolate(ZONES[1].1.clone().map(node).collect(), self.port.operator)),
+        }
+    }
+
+    /// Lets the rest finish the addition if it can, and has the island broadcast to the west.
+    fn send_from(&mut self, island: Island) {
+        self.port.join();
+        let is_running =
+            |port: &mut Port, cart: &u32| port.tell(*cart, &Resume {}, Terms::safety(millis(100)));
+        let running = BTreeSet::from_iter(self.members[0].iter().filter(|it| is_running(&mut self.port, it)));
+        self.unresumed.retain(|cart| !self.members[0].contains(cart));
+        self.is_stopped[0] = false;
+        match island {
+            Island::Relay(cut) => {
+                let button = self.buttons[0].client;
+                let known = self.port.names(button).all::<Cart>().len() as u32;
+                let stop = self.port.broadcast(button, SETS[0], &Stop {}, millis(300));
+                self.port.run(millis(300));
+                let skips = running.iter().any(|it| **it >= known);
+                self.stale_stops += u32::from(skips);
+                assert!(!(skips && self.port.has_braked(stop)), "a running machine was called braked");
+                self.port.world.heal(cut);
+            }
+            Island::East(cut) => {
+                self.port.tell(2, &Call(SETS[0].into()), Terms::control(millis(300)));
+                self.port.world.heal(cut);
+                self.port.run(secs(6));
+                let told = self.port.take_belt();
+                let is_confirmed = !told.is_empty() && told.iter().all(|&it| it == 1);
+                assert!(!is_confirmed || told.len() >= running.len(), "a broadcast has skipped a member");
+            }
+        }
+        // The stop must not arrive after a later resume.
+        self.port.run(secs(3));
     }
 
     /// One fault at a time, which ends by itself.
