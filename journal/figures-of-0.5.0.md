@@ -95,3 +95,33 @@ Those misses blamed their handlers. One cause is removed in 2020fb3, and `plain`
 | a resume 30 ms after each stop | 100 | 2.5, 11.1 | 100 | 99.5 | 0 |
 
 In the simulator, at 7b4a4d0, each of the three braked and confirmed all 6,084 stops of a whole run.
+
+## What each fix of 0.5.0 cost
+
+| Change | Cost |
+|---|---|
+| Each pool has a `roster` of its segments, and each frame a witness | About 13 bytes a shard in each frame. Two more syncs to add or remove a segment. A lost segment makes all of a node's shards blank. |
+| A shard's meta has its ancestry, and terms have 24 random bits | About 20 bytes for each election of all members, up to 128 of them. Histories that parted under 0.4.0 cannot be told apart. |
+| A pair asks the member that is out for the time | It can serve 250 ms later after a boot. |
+| `identity.toml` has marks of the cluster's secret | A rotated secret keeps 64 of its 256 bits. A directory of 0.4.0 has no mark until its first start. |
+| Timers and alarms keep their origin | A row for each safety timer, about 15 bytes of log for each cancel, and 50 bytes in an alarm's hand-over. |
+| Sets keep who is stopped by what, and shards that they have started | One more small change in the log for each recipient of a changing set's stop, and two for its resume. A join with a trip takes about 50 ms longer. |
+| Gateways ask whether waiting commands still stand | Up to 40 questions a second to each replica, and their empty commits, in each of an endpoint's shards while commands wait. Each replica answers each gateway once a second. |
+| A new leader takes on a backlog in slices | Ordinary sends to a shard wait until the inherited ones are taken on. A keeper learns a queue anew at 64 claims every 5 ms at best. |
+| Replicas try each other's ports | Two or three small packets each 1.5 s, each way. |
+| Frames go round a broken link, between leaders or to a client | Three copies of each frame while a leader does not answer. A client finds such a cut in up to 3 s. |
+| Directories have `spare-*` files, which need no backup | About 40 MiB more on a file system that keeps space for root. |
+| Room is counted for the whole node | Under heavy writes, a node's shards may catch up one after another. A follower that is swamped is left behind, so if another replica then fails, stops are confirmed only once it has caught up. |
+| The schedule always keeps its items by actor | An insertion and a removal in a tree and a map, for each turn. |
+| A shard's meta has the seats under which it last held its log, and `layout.txt` the zones | Up to 31 bytes. A blackout waits for a dead former member, or for `go-on-without`, if another node has a disk from its time. A first start waits for other zones' spares too. |
+| Admission books the saving of states over 4 KiB, and leaves groups more time to spare | Bursts to large states are refused. A burst of groups finds about a fifth less room. |
+| A directory notes the shards that were appended, in `appended.txt` | None. |
+| An actor remembers all that its safety turns sent beside an open turn | Two more changes in the log, if that is to over 256 targets. |
+| Each shard has two files `next-*`, which hold space for its snapshot and need no backup | By calculation 0.2 to 34 MiB a shard, and 18 MiB more on ext4, so a disk that is nearly full refuses ordinary work sooner. On a full disk a shard takes a snapshot after each 512 KiB of log. |
+| A leader asks again for held messages that came on a poor clock sample | One more round trip for those. |
+| Rules log when their cells open and close | One more change for each opening of a shared rule, and each closing of a rule on one actor. A snapshot keeps up to 65,536 openings and 16,384 closings. |
+| An interlock keeps every safety message that holds it | Its memory grows with the stops that are not resumed. |
+| A turn that sends one message to 256 or more actors logs it once | None known. |
+| Confirmations of held commands go through all replicas | Three copies of each. |
+| A client has a second stream for each priority and shard | A third sender can still queue behind two that have backlogs. |
+| A node watches its jobs from one more thread | One more system call for each batch. |
