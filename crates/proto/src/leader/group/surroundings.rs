@@ -220,7 +220,7 @@ impl Around<'_> {
             .or_else(|| {
                 item.is_long().then(|| participant.in_the_way_on_worker(shares_worker, item.cost, now))?
             })?;
-        if item.is_long() && item.next.is_none() && item.message().is_some_and(|(_, it)| !it.is_promised()) {
+        if item.is_long() && item.next.is_none() && item.is_waitlisted() {
             return Some(over);
         }
         let schedule = self.schedule;

@@ -273,8 +273,7 @@ impl Schedule {
         };
         let mut is_in_the_way = |other| {
             passed += 1;
-            let is_promised =
-                |it: &Item| !it.is_held_by_rule() && it.message().is_none_or(|(_, it)| it.is_promised());
+            let is_promised = |it: &Item| !it.is_held_by_rule() && !it.is_waitlisted();
             passed > PASSED_MAX
                 || self.get(other).is_some_and(|it| is_promised(it) && !waits_for_it(it))
                     && !self.holds_up_timer(number, other)
@@ -332,7 +331,8 @@ impl Schedule {
     pub(in crate::leader) fn would_spoil_batch(&self, now: UpperTime, ahead: Span, number: u64) -> bool {
         let Some(item) = self.get(number) else { return false };
         let ends = now + super::START_UP + ahead + item.cost;
-        item.message().is_some_and(|(_, it)| !it.is_promised() && it.message.expires() < ends)
+        item.is_waitlisted()
+            && item.message().is_some_and(|(_, it)| it.message.expires() < ends)
             && self.promised(item.slot).next().is_some()
     }
 
@@ -340,15 +340,14 @@ impl Schedule {
     /// The plan had time for both, but a stop that undoes a batch can take that.
     #[inline]
     pub(in crate::leader) fn costs_a_successor(&self, starts: UpperTime, number: u64) -> bool {
-        let is_waitlisted = |it: &&Item| it.message().is_some_and(|(_, it)| !it.is_promised());
-        let Some(item) = self.get(number).filter(|it| it.next.is_some()).filter(is_waitlisted) else {
+        let Some(item) = self.get(number).filter(|it| it.next.is_some() && it.is_waitlisted()) else {
             return false;
         };
         let queue = std::iter::successors(Some(item), |it| self.get(it.next?));
         let (mut ends, mut ends_without) = (starts, starts);
         queue.take(1 + SUCCESSORS_MAX).take_while(|it| it.opens() <= starts && !it.is_member()).any(|it| {
             ends += it.takes();
-            if is_waitlisted(&it) {
+            if it.is_waitlisted() {
                 return false;
             }
             ends_without += it.cost;
@@ -365,13 +364,13 @@ impl Schedule {
         timeline: &Timeline,
         number: u64,
     ) -> bool {
-        let is_waitlisted = |it: &Item| it.message().is_some_and(|(_, it)| !it.is_promised());
         let holds_up =
             |it: &Item| it.next.and_then(|next| self.get(next)).is_some_and(|next| next.opens() < it.due);
         let has_time =
             |it: &Item| it.message().is_some_and(|(_, it)| starts + GROUP_SPARES < it.message.expires());
-        let may_wait =
-            |it: &&Item| is_waitlisted(it) && !holds_up(it) || it.is_member() && it.is_long() && has_time(it);
+        let may_wait = |it: &&Item| {
+            it.is_waitlisted() && !holds_up(it) || it.is_member() && it.is_long() && has_time(it)
+        };
         let item = self.get(number).filter(|it| it.place.rigidity.is_some() && starts < it.due);
         let Some(item) = item.filter(may_wait) else { return false };
         let (due, plan, mut passed) = (item.due, &self.workers[item.place.worker.at()].plan, 0);
