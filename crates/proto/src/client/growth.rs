@@ -67,10 +67,16 @@ impl Broadcasts {
         self.recent.get_mut(at)
     }
 
+    /// False for every later ticket too, if it is for this one.
+    #[inline]
+    pub(super) fn may_doubt(&self, ticket: Ticket) -> bool {
+        ticket.0 <= self.last_stale
+    }
+
     /// Whether word of a success under this ticket is to be withheld.
     #[inline]
     pub(super) fn doubts(&mut self, ticket: Ticket) -> bool {
-        ticket.0 <= self.last_stale && (ticket == UNREPORTED || self.mark_if_stale(ticket))
+        self.may_doubt(ticket) && (ticket == UNREPORTED || self.mark_if_stale(ticket))
     }
 
     #[cold]

@@ -31,7 +31,7 @@ pub(crate) use self::{
     gathering::Gathering,
     intake::{Arrival, Intake, Wait},
     outbound::Outbound,
-    outflow::{Flight, OUTCOMES_LEFT_MAX},
+    outflow::{Flight, Listener, OUTCOMES_LEFT_MAX, Stub},
     post::{Poster, Posting, check_terms},
     receipts::{Inbound, Slot, forgotten, runs},
     room::{Room, Share, within_limits},

@@ -14,10 +14,11 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
+pub(crate) use self::tail::Stub;
 pub(super) use self::tail::Tail;
 use super::{
-    Epoch, INLINE_BYTES_MAX, Message, Party, Room, Share, Sieve, StreamKey, Track, pace::Pace,
-    throttle::Throttle,
+    Epoch, INLINE_BYTES_MAX, Message, MessageId, Party, Room, Share, Sieve, Status, StreamKey, Track,
+    pace::Pace, throttle::Throttle,
 };
 use crate::{
     Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime,
@@ -67,6 +68,24 @@ pub(crate) struct Flight {
     /// A follower that has vouched for its outcome.
     pub(super) voucher: Option<Box<(Term, NodeId)>>,
     pub(super) resend_at: Instant,
+}
+
+/// Hears what receipts say of sent messages, in the order of each stream.
+pub(crate) trait Listener {
+    fn tell(&mut self, id: MessageId, flight: &Flight, status: &Status);
+    /// For neighbours in a [`Tail`], which share this success.
+    fn tell_delivered(&mut self, to: Party, stubs: impl ExactSizeIterator<Item = Stub>, status: &Status);
+}
+
+impl<F: FnMut(MessageId, &Flight, &Status)> Listener for F {
+    #[inline]
+    fn tell(&mut self, id: MessageId, flight: &Flight, status: &Status) {
+        self(id, flight, status);
+    }
+
+    fn tell_delivered(&mut self, _: Party, _: impl Iterator<Item = Stub>, _: &Status) {
+        unreachable!("only a client's streams have tails");
+    }
 }
 
 /// What the sender has been told.
@@ -415,16 +434,25 @@ impl Outflow {
 
     /// The latest unanswered message from this sender to this target.
     pub(super) fn latest(&mut self, channel: (u32, u32)) -> Option<u64> {
-        self.index_until(self.end());
-        self.index_tail();
+        if self.unanswered == self.next() {
+            return None;
+        }
+        self.index_until(self.next());
         self.latest.get(&channel).copied().filter(|&seq| seq >= self.unanswered)
     }
 
     /// Most messages are answered before another stream asks about them, and are never indexed.
     fn index_until(&mut self, end: u64) {
-        for seq in self.indexed.max(self.unanswered)..end {
+        let (first, tail_from) = (self.indexed.max(self.unanswered), self.end());
+        for seq in first..end.min(tail_from) {
             let message = &self.flights[(seq - self.base) as usize].message;
             self.latest.insert((message.sender, message.target), seq);
+        }
+        if let Some(tail) = &self.tail {
+            let first = first.max(tail_from);
+            for (seq, channel) in (first..end).zip(tail.channels((first - tail_from) as usize)) {
+                self.latest.insert(channel, seq);
+            }
         }
         self.indexed = self.indexed.max(end);
     }

@@ -9,7 +9,7 @@ use crate::{
     },
     stream::{
         Epoch, MessageId, Status,
-        outflow::{Flight, Told},
+        outflow::{Flight, Listener, Told},
     },
 };
 
@@ -22,7 +22,7 @@ impl Outbound {
         net: &mut Net,
         from: Peer,
         receipt: Receipt,
-        tell: &mut impl FnMut(MessageId, &Flight, &Status),
+        listener: &mut impl Listener,
     ) {
         let stream = receipt.stream.at_sender();
         let Some(flow) = self.flows.get_mut(&stream) else { return };
@@ -57,7 +57,7 @@ impl Outbound {
                     let (settings, message) = (&net.cluster.settings, &flight.message);
                     let is_news = flight.epoch == receipt.seen.epochs.at(seq) && !is_forgotten(flight);
                     if is_news {
-                        tell(MessageId { stream, seq }, flight, &run.status);
+                        listener.tell(MessageId { stream, seq }, flight, &run.status);
                         self.reports.cancel(settings, message.deadline, message.expires());
                         self.open_groups.note_ended(message);
                         (answered_until, settled) = (seq, true);
@@ -65,12 +65,11 @@ impl Outbound {
                     is_news
                 });
                 if flow.tail.is_some() {
-                    let (room, tell) =
-                        ((&mut self.room, now.lower - settle_within), |seq, flight: &Flight| {
-                            tell(MessageId { stream, seq }, flight, &run.status);
-                            (answered_until, settled) = (seq, true);
-                        });
-                    first = flow.settle_tail((stream, range.end, &run.status), room, tell);
+                    let (from, room) = (flow.base, (&mut self.room, now.lower - settle_within));
+                    first = flow.settle_tail((stream, range.end, &run.status), room, listener);
+                    if first > from {
+                        (answered_until, settled) = (first - 1, true);
+                    }
                 }
             }
             if flow.end() < range.end.min(flow.next()) {
@@ -103,7 +102,7 @@ impl Outbound {
                 (flight.answered, answered_until) = (true, seq);
                 if news && !forgotten {
                     let id = MessageId { stream, seq };
-                    tell(id, flight, status);
+                    listener.tell(id, flight, status);
                     if status.is_final() {
                         let (settings, message) = (&net.cluster.settings, &flight.message);
                         self.reports.cancel(settings, message.deadline, message.expires());

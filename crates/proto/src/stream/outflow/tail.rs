@@ -8,13 +8,13 @@
 //! final outcomes. For anything else it is *spilled*: its messages become the flights that they would have been. That
 //! happens before any other message joins the stream, and before any of them is due to be repeated or asked about.
 
-use std::collections::VecDeque;
+use std::collections::{VecDeque, vec_deque::Drain};
 
-use super::{Flight, Outflow, Told};
+use super::{Flight, Listener, Outflow, Told};
 use crate::{
-    Instant, LowerTime, Settings, Ticket, UpperTime,
-    stream::{Epoch, MESSAGE_OVERHEAD, Message, Record, Room, Status, StreamKey, Track},
-    wire::{Cursor, FRAME_BYTES_MAX, Packed, Packer},
+    Instant, Kind, LowerTime, Settings, Ticket, UpperTime,
+    stream::{Epoch, Message, MessageId, Room, Status, StreamKey, Track},
+    wire::{FRAME_BYTES_MAX, Packed, Packer},
 };
 
 #[derive(Debug, Default)]
@@ -26,19 +26,27 @@ pub(in crate::stream) struct Tail {
     packer: Packer,
     open: Summary,
     /// Of all its messages.
-    tickets: VecDeque<Ticket>,
+    stubs: VecDeque<Stub>,
     bytes: usize,
     pub unsent: u64,
-    /// Another stream has asked for its channels, so each new message is noted as it comes.
-    is_indexed: bool,
+}
+
+/// What is needed of a message that goes well. By then its frame has gone cold.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Stub {
+    pub ticket: Ticket,
+    sender: u32,
+    pub target: u32,
+    pub kind: Kind,
+    /// What it takes of its sender's memory.
+    bytes: u32,
 }
 
 #[derive(Debug)]
 struct TailFrame {
     packed: Packed,
     summary: Summary,
-    /// Its first message that is still in the tail, and how many there are from that on.
-    cursor: Cursor,
+    /// So many of its last messages are still in the tail.
     left: usize,
     resend_at: Instant,
 }
@@ -63,8 +71,8 @@ impl Tail {
     fn close_frame(&mut self) {
         if self.packer.bytes() > 0 {
             let (packed, summary) = (self.packer.finish(), std::mem::take(&mut self.open));
-            let (cursor, left, resend_at) = (Cursor::default(), packed.count(), Instant::NEVER);
-            self.frames.push_back(TailFrame { packed, summary, cursor, left, resend_at });
+            let (left, resend_at) = (packed.count(), Instant::NEVER);
+            self.frames.push_back(TailFrame { packed, summary, left, resend_at });
         }
     }
 
@@ -80,25 +88,31 @@ impl Tail {
             || self.frames.iter().any(|it| it.resend_at <= local || it.summary.expired <= expired_by)
     }
 
-    /// Gives the first message to `take`, with its ticket and its time for a repeat, and says what memory it had.
-    /// Its frame must be closed.
-    #[inline(always)]
-    fn pop(&mut self, take: impl FnOnce(Record, Ticket, Instant)) -> usize {
-        let frame = &mut self.frames[0];
-        let record = frame.packed.read(&mut frame.cursor).expect("a frame goes with its last message");
-        let bytes = record.payload.len() + MESSAGE_OVERHEAD;
-        take(record, self.tickets.pop_front().expect("each has a ticket"), frame.resend_at);
-        (frame.left, self.bytes) = (frame.left - 1, self.bytes - bytes);
-        self.unsent -= u64::from(self.sent == 0);
-        if frame.left == 0 {
-            self.frames.pop_front();
+    /// The sender and target of each message from this place on.
+    pub(super) fn channels(&self, from: usize) -> impl Iterator<Item = (u32, u32)> {
+        self.stubs.range(from..).map(|it| (it.sender, it.target))
+    }
+
+    /// The flights that the messages of its first frame would be. That frame must be closed.
+    fn first_flights(&self) -> impl Iterator<Item = Flight> {
+        let TailFrame { ref packed, left, resend_at, .. } = self.frames[0];
+        let records = packed.records().skip(packed.count() - left).zip(&self.stubs);
+        records.map(move |(it, stub)| flight(it.message(), stub.ticket, it.after().collect(), resend_at))
+    }
+
+    /// Takes out so many messages of its first frame. Also says what memory they had.
+    fn pop(&mut self, count: usize) -> (Drain<'_, Stub>, usize) {
+        let bytes = self.stubs.range(..count).map(|it| it.bytes as usize).sum();
+        self.bytes -= bytes;
+        self.unsent -= if self.sent == 0 { count as u64 } else { 0 };
+        self.frames[0].left -= count;
+        if self.frames.pop_front_if(|it| it.left == 0).is_some() {
             self.sent = self.sent.saturating_sub(1);
         }
-        bytes
+        (self.stubs.drain(..count), bytes)
     }
 }
 
-#[inline(always)]
 fn flight(message: Message, ticket: Ticket, after: Box<[(Track, u64)]>, resend_at: Instant) -> Flight {
     let (epoch, told) = (Epoch::default(), Told::Nothing);
     let (charged, answered, withdrawn, voucher) = Default::default();
@@ -109,7 +123,7 @@ impl Outflow {
     /// The number that its next message gets.
     #[inline]
     pub(in crate::stream) fn next(&self) -> u64 {
-        self.end() + self.tail.as_ref().map_or(0, |tail| tail.tickets.len() as u64)
+        self.end() + self.tail.as_ref().map_or(0, |tail| tail.stubs.len() as u64)
     }
 
     /// Adds a message that a record can say all of, and whose memory is charged to nobody. Gives how many wait to leave.
@@ -120,20 +134,15 @@ impl Outflow {
         after: &[(Track, u64)],
         ticket: Ticket,
     ) -> u64 {
-        let (seq, tail) = (self.next(), self.tail.get_or_insert_default());
-        // Flights may have joined while the tail was empty, and the index must not pass over them.
-        tail.is_indexed &= self.indexed == seq;
-        if tail.is_indexed {
-            self.latest.insert((message.sender, message.target), seq);
-            self.indexed = seq + 1;
-        }
+        let tail = self.tail.get_or_insert_default();
         while tail.packer.bytes() >= FRAME_BYTES_MAX || !tail.packer.push(message, after) {
             tail.close_frame();
         }
         tail.open.wanted_by = tail.open.wanted_by.min(wanted_by);
         tail.open.expired = tail.open.expired.min(message.expired());
         after.iter().for_each(|(track, _)| tail.open.lenders |= track.bit());
-        tail.tickets.push_back(ticket);
+        let &Message { sender, target, kind, .. } = message;
+        tail.stubs.push_back(Stub { ticket, sender, target, kind, bytes: message.bytes() as u32 });
         (tail.bytes, tail.unsent) = (tail.bytes + message.bytes(), tail.unsent + 1);
         tail.unsent
     }
@@ -147,7 +156,6 @@ impl Outflow {
         let next = self.next();
         let Some(tail) = self.tail.as_mut().filter(|tail| tail.unsent > 0) else { return Vec::new() };
         tail.close_frame();
-        tail.is_indexed = false;
         let mut first = next - tail.unsent;
         let leaving = tail.sent..tail.frames.len().min(tail.sent.saturating_add(most));
         tail.sent = leaving.end;
@@ -167,20 +175,25 @@ impl Outflow {
         &mut self,
         (stream, end, status): (StreamKey, u64, &Status),
         (room, expires_after): (&mut Room, LowerTime),
-        mut tell: impl FnMut(u64, &Flight),
+        listener: &mut impl Listener,
     ) -> u64 {
-        let (mut seq, mut bytes) = (self.base, 0);
+        let mut seq = self.base;
         let Some(tail) = self.tail.as_mut().filter(|_| self.flights.is_empty()) else { return seq };
-        let is_delivered = matches!(status, Status::Delivered { .. });
         while seq < end && tail.sent > 0 && tail.frames[0].summary.expired > expires_after {
-            let report = |mut record: Record, ticket, resend_at| {
-                // Only a failure gives its payload back.
-                record.payload = if is_delivered { &[] } else { record.payload };
-                tell(seq, &flight(record.message(), ticket, Box::default(), resend_at));
-            };
-            (bytes, seq) = (bytes + tail.pop(report), seq + 1);
+            let next = end.min(seq + tail.frames[0].left as u64);
+            let is_delivered = matches!(status, Status::Delivered { .. });
+            // Only a failure gives its payload back.
+            if !is_delivered {
+                let failed = (seq..next).zip(tail.first_flights());
+                failed.for_each(|(seq, flight)| listener.tell(MessageId { stream, seq }, &flight, status));
+            }
+            let (stubs, bytes) = tail.pop((next - seq) as usize);
+            if is_delivered {
+                listener.tell_delivered(stream.party, stubs, status);
+            }
+            room.give_back_uncharged(stream.track.priority(), bytes);
+            seq = next;
         }
-        room.give_back_uncharged(stream.track.priority(), bytes);
         self.unsieved += seq - self.base;
         self.published = self.published.max(seq);
         self.raise_cursors(seq);
@@ -196,39 +209,23 @@ impl Outflow {
             tail.close_frame();
             end = next;
         }
-        for seq in self.end()..end {
-            let has_left = tail.sent > 0;
-            let bytes = tail.pop(|record, ticket, resend_at| {
-                self.push(flight(record.message(), ticket, record.after().collect(), resend_at), settings);
-                self.resend_at = self.resend_at.min(resend_at);
-            });
-            self.published = seq + 1;
-            if has_left && self.sent == seq {
-                (self.sent, self.bytes_in_flight) = (seq + 1, self.bytes_in_flight + bytes);
+        while self.end() < end {
+            let (first, has_left) = (self.end(), tail.sent > 0);
+            for flight in tail.first_flights().take((end - first) as usize) {
+                self.resend_at = self.resend_at.min(flight.resend_at);
+                self.push(flight, settings);
+            }
+            let (_, bytes) = tail.pop((self.end() - first) as usize);
+            self.published = self.end();
+            if has_left && self.sent == first {
+                (self.sent, self.bytes_in_flight) = (self.end(), self.bytes_in_flight + bytes);
             } else if has_left {
-                self.once_sent = seq + 1;
+                self.once_sent = self.end();
             }
         }
-        // A flight may join the stream next, which no later message must pass in the index.
-        tail.is_indexed = false;
         self.tail = Some(tail);
     }
-
-    /// Notes the latest message of each channel in its tail, until that next sends. All flights must have been noted.
-    #[inline]
-    pub(super) fn index_tail(&mut self) {
-        let mut first = self.end();
-        let Some(tail) = self.tail.as_mut().filter(|tail| !tail.is_indexed) else { return };
-        tail.close_frame();
-        for frame in &tail.frames {
-            let (mut cursor, end) = (frame.cursor, first + frame.left as u64);
-            let records =
-                std::iter::from_fn(|| frame.packed.read(&mut cursor)).take_while(|_| end > self.indexed);
-            for (seq, record) in (first..).zip(records).filter(|(seq, _)| *seq >= self.indexed) {
-                self.latest.insert((record.sender, record.target), seq);
-            }
-            first = end;
-        }
-        (self.indexed, tail.is_indexed) = (first, true);
-    }
 }
+
+#[cfg(test)]
+mod tests;
