@@ -80,7 +80,7 @@ pub fn append_postcard(value: &impl Serialize, out: &mut Vec<u8>) -> postcard::R
 }
 
 pub(crate) fn append(value: &impl Serialize, out: &mut impl Buffer) {
-    value.serialize(writer::Writer(out)).expect("the protocol's own types always encode");
+    let Ok(()) = value.serialize(writer::Writer(out));
 }
 
 /// For something large, where a buffer that grows and is then copied would take four times its size.

@@ -3,54 +3,78 @@
 //! Postcard inlines a loop and three ways to fail for each number. Here a number that cannot be read counts as zero,
 //! and only leaves a mark that is looked at before a list's next item, and once the whole value is read.
 
-use postcard::{Error, Result};
+use std::slice;
+
 use serde::{
     Deserialize, Deserializer,
     de::{self, DeserializeSeed, IntoDeserializer, Visitor},
 };
 
+/// It has no size, so that a number and its failure are returned in registers.
+#[derive(Debug, thiserror::Error)]
+#[error("malformed bytes")]
+pub(crate) struct Error;
+
+type Result<T> = std::result::Result<T, Error>;
+
+impl de::Error for Error {
+    fn custom<T>(_: T) -> Self {
+        Self
+    }
+}
+
 pub(crate) struct Reader<'a> {
-    rest: &'a [u8],
+    rest: slice::Iter<'a, u8>,
     has_failed: bool,
 }
 
 impl<'a> Reader<'a> {
     pub(crate) fn new(bytes: &'a [u8]) -> Self {
-        Self { rest: bytes, has_failed: false }
-    }
-
-    pub(crate) fn rest(&self) -> &'a [u8] {
-        self.rest
+        Self { rest: bytes.iter(), has_failed: false }
     }
 
     #[inline]
-    pub(crate) fn read<T: Deserialize<'a>>(&mut self) -> Result<T> {
-        let value = T::deserialize(&mut *self);
-        if self.has_failed { Err(Error::DeserializeBadEncoding) } else { value }
+    pub(crate) fn rest(&self) -> &'a [u8] {
+        self.rest.as_slice()
+    }
+
+    #[inline]
+    pub(crate) fn read<T: Deserialize<'a>>(&mut self) -> postcard::Result<T> {
+        match T::deserialize(&mut *self) {
+            Ok(value) if !self.has_failed => Ok(value),
+            _ => Err(postcard::Error::DeserializeBadEncoding),
+        }
+    }
+
+    /// Likewise to the end of a list, which spares a large value some moves.
+    #[inline]
+    pub(crate) fn read_into<'l, T: Deserialize<'a>>(&mut self, list: &'l mut Vec<T>) -> Option<&'l mut T> {
+        list.push(T::deserialize(&mut *self).ok()?);
+        list.pop_if(|_| self.has_failed).map_or(list.last_mut(), |_| None)
     }
 
     #[cold]
     fn fail(&mut self) -> u64 {
-        (self.rest, self.has_failed) = (&[], true);
+        (self.rest, self.has_failed) = ([].iter(), true);
         0
     }
 
     #[inline]
     fn byte(&mut self) -> u8 {
-        self.rest.split_off_first().copied().unwrap_or_else(|| self.fail() as u8)
+        self.rest.next().copied().unwrap_or_else(|| self.fail() as u8)
     }
 
     /// Seven bits to a byte, the lowest first. The eighth says that more follow.
     #[inline(never)]
     fn number(&mut self) -> u64 {
-        let Some(word) = self.rest.first_chunk().map(|word| u64::from_le_bytes(*word)) else {
+        let Some(word) = self.rest().first_chunk().map(|word| u64::from_le_bytes(*word)) else {
             return self.number_by_bytes();
         };
         let ends = !word & 0x8080_8080_8080_8080;
         if ends == 0 {
             return self.number_by_bytes();
         }
-        self.rest = &self.rest[ends.trailing_zeros() as usize / 8 + 1..];
+        self.rest = self.rest()[ends.trailing_zeros() as usize / 8 + 1..].iter();
         let bytes = word & (ends ^ (ends - 1));
         let quarters = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
         let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
@@ -60,10 +84,10 @@ impl<'a> Reader<'a> {
     #[inline(never)]
     fn number_by_bytes(&mut self) -> u64 {
         let mut number = 0;
-        for (at, &byte) in self.rest.iter().take(10).enumerate() {
+        for (at, &byte) in self.rest().iter().take(10).enumerate() {
             number |= u64::from(byte & 0x7f) << (7 * at);
             if byte < 0x80 && (at < 9 || byte < 2) {
-                self.rest = &self.rest[at + 1..];
+                self.rest = self.rest()[at + 1..].iter();
                 return number;
             }
         }
@@ -73,10 +97,11 @@ impl<'a> Reader<'a> {
     /// For a number that nearly always fits a byte.
     #[inline]
     fn small(&mut self) -> u32 {
-        match self.rest {
-            [byte @ ..0x80, rest @ ..] => {
+        let mut rest = self.rest.clone();
+        match rest.next() {
+            Some(&byte @ ..0x80) => {
                 self.rest = rest;
-                (*byte).into()
+                byte.into()
             }
             _ => self.not_small(),
         }
@@ -102,21 +127,27 @@ impl<'a> Reader<'a> {
         if length <= self.rest.len() { length } else { self.fail() as usize }
     }
 
+    #[inline]
     fn bytes(&mut self) -> &'a [u8] {
-        let length = self.length();
-        self.rest.split_off(..length).unwrap_or_default()
+        let length = self.small() as usize;
+        let Some((bytes, rest)) = self.rest().split_at_checked(length) else {
+            self.fail();
+            return &[];
+        };
+        self.rest = rest.iter();
+        bytes
     }
 
     #[cold]
     fn otherwise<T: Deserialize<'a>>(&mut self) -> Result<T> {
-        let value;
-        (value, self.rest) = postcard::take_from_bytes(self.rest)?;
+        let (value, rest) = postcard::take_from_bytes(self.rest()).map_err(|_| Error)?;
+        self.rest = rest.iter();
         Ok(value)
     }
 
     #[inline]
-    fn parts<const IS_LIST: bool>(&mut self, left: usize) -> Parts<'_, 'a, IS_LIST> {
-        Parts { reader: self, left }
+    fn items(&mut self) -> Items<'_, 'a> {
+        Items { left: self.length(), reader: self }
     }
 }
 
@@ -167,35 +198,53 @@ impl<'a> Deserializer<'a> for &mut Reader<'a> {
         deserialize_unit() => visitor.visit_unit();
         deserialize_unit_struct(_: Name) => visitor.visit_unit();
         deserialize_newtype_struct(_: Name) => visitor.visit_newtype_struct(self);
-        deserialize_seq() => { let length = self.length(); visitor.visit_seq(self.parts::<true>(length)) };
-        deserialize_map() => { let length = self.length(); visitor.visit_map(self.parts::<true>(length)) };
-        deserialize_tuple(length: usize) => visitor.visit_seq(self.parts::<false>(length));
-        deserialize_tuple_struct(_: Name, length: usize) => visitor.visit_seq(self.parts::<false>(length));
-        deserialize_struct(_: Name, fields: &'static [Name]) => visitor.visit_seq(self.parts::<false>(fields.len()));
+        deserialize_seq() => visitor.visit_seq(self.items());
+        deserialize_map() => visitor.visit_map(self.items());
+        deserialize_tuple(_: usize) => visitor.visit_seq(Fields(self));
+        deserialize_tuple_struct(_: Name, _: usize) => visitor.visit_seq(Fields(self));
+        deserialize_struct(_: Name, _: &'static [Name]) => visitor.visit_seq(Fields(self));
         deserialize_enum(_: Name, _: &'static [Name]) => visitor.visit_enum(self);
     }
 
     methods! {
         self, _visitor;
-        deserialize_any() => Err(Error::WontImplement);
-        deserialize_identifier() => Err(Error::WontImplement);
-        deserialize_ignored_any() => Err(Error::WontImplement);
+        deserialize_any() => Err(Error);
+        deserialize_identifier() => Err(Error);
+        deserialize_ignored_any() => Err(Error);
     }
 }
 
-struct Parts<'r, 'a, const IS_LIST: bool> {
+/// Of a struct or a tuple. They are not counted, since its visitor asks for just those that it has.
+struct Fields<'r, 'a>(&'r mut Reader<'a>);
+
+impl<'a> de::SeqAccess<'a> for Fields<'_, 'a> {
+    type Error = Error;
+
+    #[inline(always)]
+    fn next_element_seed<T: DeserializeSeed<'a>>(&mut self, seed: T) -> Result<Option<T::Value>> {
+        seed.deserialize(&mut *self.0).map(Some)
+    }
+
+    #[inline(always)]
+    fn next_element<T: Deserialize<'a>>(&mut self) -> Result<Option<T>> {
+        T::deserialize(&mut *self.0).map(Some)
+    }
+}
+
+/// Of a list or a map.
+struct Items<'r, 'a> {
     reader: &'r mut Reader<'a>,
     left: usize,
 }
 
-impl<'a, const IS_LIST: bool> de::SeqAccess<'a> for Parts<'_, 'a, IS_LIST> {
+impl<'a> de::SeqAccess<'a> for Items<'_, 'a> {
     type Error = Error;
 
     #[inline(always)]
     fn next_element_seed<T: DeserializeSeed<'a>>(&mut self, seed: T) -> Result<Option<T::Value>> {
         let Some(left) = self.left.checked_sub(1) else { return Ok(None) };
-        if IS_LIST && self.reader.has_failed {
-            return Err(Error::DeserializeBadEncoding);
+        if self.reader.has_failed {
+            return Err(Error);
         }
         self.left = left;
         seed.deserialize(&mut *self.reader).map(Some)
@@ -207,7 +256,7 @@ impl<'a, const IS_LIST: bool> de::SeqAccess<'a> for Parts<'_, 'a, IS_LIST> {
     }
 }
 
-impl<'a> de::MapAccess<'a> for Parts<'_, 'a, true> {
+impl<'a> de::MapAccess<'a> for Items<'_, 'a> {
     type Error = Error;
 
     fn next_key_seed<T: DeserializeSeed<'a>>(&mut self, seed: T) -> Result<Option<T::Value>> {
@@ -244,8 +293,8 @@ impl<'a> de::VariantAccess<'a> for &mut Reader<'a> {
 
     methods! {
         self, visitor;
-        tuple_variant(length: usize) => visitor.visit_seq(self.parts::<false>(length));
-        struct_variant(fields: &'static [Name]) => visitor.visit_seq(self.parts::<false>(fields.len()));
+        tuple_variant(_: usize) => visitor.visit_seq(Fields(self));
+        struct_variant(_: &'static [Name]) => visitor.visit_seq(Fields(self));
     }
 }
 

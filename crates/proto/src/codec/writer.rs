@@ -3,10 +3,23 @@
 //! Those are nearly all numbers. Postcard inlines a loop and a copy for each, which a node that has just woken must
 //! fetch and mispredict. Here each is a call of one short function that has no loop.
 
-use postcard::{Error, Result};
+use std::fmt::Display;
+
 use serde::{Serialize, Serializer, ser};
 
 use super::{Appender, Buffer};
+
+/// The protocol's own types always encode. So there is no such value, and no field's writing is checked.
+#[derive(Debug, thiserror::Error)]
+pub(super) enum Error {}
+
+type Result<T> = std::result::Result<T, Error>;
+
+impl ser::Error for Error {
+    fn custom<T: Display>(why: T) -> Self {
+        panic!("one of the protocol's own types does not encode: {why}")
+    }
+}
 
 pub(super) struct Writer<'a, B>(pub &'a mut B);
 
@@ -14,7 +27,8 @@ pub(super) struct Writer<'a, B>(pub &'a mut B);
 #[inline(never)]
 fn push_number(out: &mut impl Buffer, number: u64) {
     if number >> 56 != 0 || out.spare() < 8 {
-        return push_otherwise(out, &number).expect("a number always encodes");
+        let Ok(()) = push_otherwise(out, &number);
+        return;
     }
     let unused = ((number | 1).leading_zeros() as usize - 8) / 7;
     let halves = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
@@ -25,7 +39,7 @@ fn push_number(out: &mut impl Buffer, number: u64) {
 
 #[cold]
 fn push_otherwise(out: &mut impl Buffer, value: &impl Serialize) -> Result<()> {
-    postcard::serialize_with_flavor(value, Appender(out))
+    postcard::serialize_with_flavor(value, Appender(out)).map_err(ser::Error::custom)
 }
 
 impl<B: Buffer> Writer<'_, B> {
@@ -49,7 +63,7 @@ impl<B: Buffer> Writer<'_, B> {
 
     #[inline]
     fn length(self, length: Option<usize>) -> Result<Self> {
-        self.small(length.ok_or(Error::SerializeSeqLengthUnknown)? as u64)
+        self.small(length.expect("the protocol's lists know their lengths") as u64)
     }
 }
 
