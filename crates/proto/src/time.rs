@@ -218,6 +218,20 @@ impl Timeline {
 
     #[inline]
     pub fn at(&self, now: Instant) -> Moment {
+        self.at_unless_extreme(now).unwrap_or_else(|| self.at_saturating(now))
+    }
+
+    /// A message reads a timeline some twenty times, and arithmetic that saturates takes thrice the code.
+    #[inline(always)]
+    fn at_unless_extreme(&self, now: Instant) -> Option<Moment> {
+        let elapsed = now.0.checked_sub(self.anchor.0)?;
+        let doubt = elapsed.checked_mul(self.drift_ppm.into())? / 1_000_000;
+        let upper = UpperTime(self.at_anchor.upper.0.checked_add(elapsed.checked_add(doubt)?)?);
+        Some(Moment { upper, lower: LowerTime(self.at_anchor.lower.0.checked_add(elapsed - doubt)?) })
+    }
+
+    #[cold]
+    fn at_saturating(&self, now: Instant) -> Moment {
         let elapsed = now - self.anchor;
         let doubt = elapsed.scaled(self.drift_ppm.into(), 1_000_000);
         Moment {
@@ -243,5 +257,25 @@ impl Timeline {
 
     fn local(&self, elapsed: Span, ppm: i64) -> Instant {
         self.anchor + (elapsed.scaled(1_000_000, 1_000_000 + ppm) + Span(2))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn the_quick_reading_of_a_timeline_is_the_saturating_one(
+            times in prop::array::uniform4((any::<i64>(), 0..40).prop_map(|(time, shift)| time >> shift)),
+            drift_ppm in 0..100_000_u32,
+        ) {
+            let [anchor, upper, lower, now] = times;
+            let at_anchor = Moment { upper: UpperTime(upper), lower: LowerTime(lower) };
+            let timeline = Timeline::new(Instant(anchor), at_anchor, drift_ppm);
+            prop_assert_eq!(timeline.at(Instant(now)), timeline.at_saturating(Instant(now)));
+        }
     }
 }
