@@ -15,53 +15,52 @@ use crate::{
 
 impl Node {
     pub(super) fn deliver_own_frames(&mut self) {
-        while let Some(frame) = self.host.net.poll_to_self() {
-            self.route(Peer::Node(self.host.id()), frame);
+        while let Some(mut frame) = self.host.net.poll_to_self() {
+            self.route(Peer::Node(self.host.id()), &mut frame);
         }
         while let Some(rerouted) = self.host.net.poll_rerouted() {
             self.shards.iter_mut().for_each(|shard| shard.reroute(&self.host, rerouted));
         }
     }
 
-    pub(super) fn route(&mut self, from: Peer, frame: Frame) {
-        if !screen::allows(from, &frame, &self.host.net.cluster) {
+    pub(super) fn route(&mut self, from: Peer, frame: &mut Frame) {
+        if !screen::allows(from, frame, &self.host.net.cluster) {
             self.host.counters.malformed_envelopes += 1;
             return;
         }
         let now = self.host.net.now();
-        self.host.net.rest.note_frame(now, &frame);
-        if let Frame::Detour(detour) = frame {
-            let arrived = self.host.handle_detour(from, detour);
-            return arrived.into_iter().for_each(|(from, frame)| self.route(from, frame));
-        }
-        let frame = match frame {
-            Frame::Fan(fan) => match self.host.handle_fan(from, *fan) {
-                Some(arrived) => arrived,
-                None => return,
+        self.host.net.rest.note_frame(now, frame);
+        match &*frame {
+            Frame::Detour(_) | Frame::Fan(_) => match frame.take() {
+                Frame::Detour(detour) => {
+                    let arrived = self.host.handle_detour(from, detour);
+                    return arrived.into_iter().for_each(|(from, mut frame)| self.route(from, &mut frame));
+                }
+                Frame::Fan(fan) => match self.host.handle_fan(from, *fan) {
+                    Some(arrived) => *frame = arrived,
+                    None => return,
+                },
+                _ => unreachable!("it is one of those"),
             },
-            Frame::Submit(ref submit) => {
-                self.host.net.note_unfanned(from, submit.stream);
-                frame
-            }
-            Frame::ForDeputy(submit) => return self.host.pass_stops_to(&mut self.deputy, &submit),
-            Frame::FromGateway(ref said) if self.deputy.serves(said) => {
+            Frame::Submit(submit) => self.host.net.note_unfanned(from, submit.stream),
+            Frame::ForDeputy(submit) => return self.host.pass_stops_to(&mut self.deputy, submit),
+            Frame::FromGateway(said) if self.deputy.serves(said) => {
                 self.host.pass_gateway_to(&mut self.deputy, from, said);
                 // A node that has become a replica since may be both.
                 if !self.shards.iter().any(|shard| shard.id == said.shard) {
                     return;
                 }
-                frame
             }
-            _ => frame,
-        };
-        if matches!(&frame, Frame::Operation { what, .. } if matches!(**what, Operation::Inquiry(_)))
+            _ => {}
+        }
+        if matches!(frame, Frame::Operation { what, .. } if matches!(**what, Operation::Inquiry(_)))
             && !self.admits_read(from)
         {
             return;
         }
         let net = &mut self.host.net;
         let is_unread = |party| self.unread.iter().any(|shard| Party::Shard(shard.id) == party);
-        let to = match &frame {
+        let to = match &*frame {
             Frame::Submit(submit) => {
                 net.learn_leader(submit.stream.from, submit.leader);
                 submit.stream.to
@@ -152,7 +151,8 @@ impl Node {
                 // A first start could come before the next tick.
                 self.shards.iter_mut().for_each(|shard| shard.share_run(self.host.register_mut()));
                 let held = self.briefings.take_held().into_iter();
-                return held.for_each(|(node, held)| self.route(Peer::Node(node), Frame::Replicate(held)));
+                return held
+                    .for_each(|(node, held)| self.route(Peer::Node(node), &mut Frame::Replicate(held)));
             }
             &Frame::Saved { bytes } => return net.note_saved(from, bytes),
             Frame::Edition(_)
@@ -174,7 +174,7 @@ impl Node {
             && let Some(shard) = self.shards.find_mut(id)
         {
             shard.handle_frame(&mut self.host, from, frame);
-        } else if let Frame::Replicate(Replicate { shard, .. }) = frame
+        } else if let Frame::Replicate(Replicate { shard, .. }) = *frame
             && !is_unread(to)
             && let Some(at) = self.add_empty_replica(shard)
         {

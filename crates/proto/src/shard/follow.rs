@@ -58,11 +58,11 @@ impl Following {
 }
 
 impl Shard {
-    pub(super) fn handle_append(&mut self, host: &mut Host, from: NodeId, message: Message, note: Note) {
+    pub(super) fn handle_append(&mut self, host: &mut Host, from: NodeId, message: &Message, note: Note) {
         // Its leader should have stopped by now. The last of the disk is for stops and for a start.
         if self.pool == Pool::Planning
             && host.room.is_exhausted()
-            && let Message::Append { entries, .. } = &message
+            && let Message::Append { entries, .. } = message
             && entries.iter().map(|entry| entry.bytes.len()).sum::<usize>() > REFUSALS_BYTES_MAX
         {
             return;
@@ -77,17 +77,17 @@ impl Shard {
             |(_, message, _)| if let Message::Append { previous, .. } = message { previous.index } else { 0 },
         );
         self.following.gap = None;
-        early.into_iter().for_each(|(from, message, note)| self.try_append(host, from, message, note));
+        early.into_iter().for_each(|(from, message, note)| self.try_append(host, from, &message, note));
     }
 
-    fn try_append(&mut self, host: &mut Host, from: NodeId, message: Message, note: Note) {
+    fn try_append(&mut self, host: &mut Host, from: NodeId, message: &Message, note: Note) {
         let (&Message::Append { term, committed, tip, ref entries, .. }, Note::Log { answer, pace, .. }) =
-            (&message, note)
+            (message, note)
         else {
             return;
         };
         let (now, before, has_entries) = (host.net.now(), self.replica.term(), !entries.is_empty());
-        let effect = self.replica.handle(from, &message);
+        let effect = self.replica.handle(from, message);
         self.adopt_time(host, effect, note);
         self.settle(host, answer);
         if self.replica.term() != before {
@@ -117,7 +117,7 @@ impl Shard {
             if following.early.len() == EARLY_MAX {
                 following.early.remove(0);
             }
-            following.early.push((from, message, note));
+            following.early.push((from, message.clone(), note));
         } else if has_entries {
             if answer != Lane::Lazy {
                 following.awaited.push_back((self.replica.log().last().index, answer));
