@@ -25,7 +25,7 @@ const SETTLE: u8 = 11;
 /// What follows [`SEND`] for an ordinary turn.
 const BODY: u8 = 0;
 /// A state is fetched into the cache up to this many changes before it is patched.
-const PATCHES_AHEAD: usize = 16;
+const PATCHES_AHEAD: usize = 32;
 
 impl Op {
     pub(crate) const ADMIT: u8 = ADMIT;
@@ -97,10 +97,7 @@ impl State {
                 if patches.len() == PATCHES_AHEAD {
                     self.patch(index, patches)?;
                 }
-                self.actors
-                    .get(&slot)
-                    .into_iter()
-                    .for_each(|actor| delta.prefetch(&actor.saved[part as usize]));
+                self.actors.prefetch(slot);
                 patches.push((slot, delta, tickets));
             }
             [SEND, BODY, ..] => {
@@ -144,6 +141,13 @@ impl State {
     }
 
     fn patch(&mut self, index: u64, patches: &mut Patches<'_>) -> Result<(), Unreadable> {
+        // Their rows have had time to arrive, and say where their bytes are.
+        for (slot, delta, _) in patches.iter() {
+            self.actors
+                .get(slot)
+                .into_iter()
+                .for_each(|actor| delta.prefetch(&actor.saved[Part::Body as usize]));
+        }
         patches
             .drain(..)
             .try_for_each(|(slot, delta, tickets)| self.save(index, (slot, Part::Body), delta, None, tickets))

@@ -36,6 +36,12 @@ impl Rows {
         self.spilled(slot)
     }
 
+    /// Fetches one of the first slots' rows into the cache, without waiting for it.
+    #[inline]
+    pub(crate) fn prefetch(&self, slot: u32) {
+        self.plain.prefetch(slot);
+    }
+
     fn spilled(&self, slot: &u32) -> Option<&Actor> {
         self.buckets.get(*slot as usize % BUCKETS)?.as_ref()?.get(slot)
     }
@@ -52,6 +58,7 @@ impl Rows {
         self.iter().map(|(_, actor)| actor)
     }
 
+    #[inline]
     pub(super) fn get_mut(&mut self, slot: &u32) -> Option<&mut Actor> {
         if *slot < PLAIN_SLOTS { self.plain.get_mut(slot) } else { self.home(*slot).get_mut(slot) }
     }

@@ -88,21 +88,22 @@ impl<K: Numbered, V> DirectMap<K, V> {
     /// Past the last row if it has none.
     #[inline]
     fn place(&self, key: K) -> usize {
-        self.places.get(key.number()).copied().unwrap_or(ABSENT).into()
+        self.places.get(key.number()).map_or(usize::MAX, |&place| place.into())
     }
 
     #[inline]
     pub(crate) fn get(&self, key: &K) -> Option<&V> {
-        if is_indexed(*key) { Some(&self.rows.get(self.place(*key))?.1) } else { self.get_hashed(*key) }
+        match self.rows.get(self.place(*key)) {
+            Some((_, value)) => Some(value),
+            None if self.hashed.is_empty() => None,
+            None => self.get_hashed(*key),
+        }
     }
 
     #[inline]
     pub(crate) fn get_mut(&mut self, key: &K) -> Option<&mut V> {
-        if !is_indexed(*key) {
-            return self.get_hashed_mut(*key);
-        }
         let place = self.place(*key);
-        Some(&mut self.rows.get_mut(place)?.1)
+        if place < self.rows.len() { Some(&mut self.rows[place].1) } else { self.get_hashed_mut(*key) }
     }
 
     /// Fetches a row into the cache, without waiting for it.
@@ -113,12 +114,12 @@ impl<K: Numbered, V> DirectMap<K, V> {
 
     #[inline(never)]
     fn get_hashed(&self, key: K) -> Option<&V> {
-        self.hashed.get(&key)
+        if is_indexed(key) { None } else { self.hashed.get(&key) }
     }
 
     #[inline(never)]
     fn get_hashed_mut(&mut self, key: K) -> Option<&mut V> {
-        self.hashed.get_mut(&key)
+        if is_indexed(key) { None } else { self.hashed.get_mut(&key) }
     }
 
     #[inline]
@@ -165,6 +166,12 @@ impl<K: Numbered, V> DirectMap<K, V> {
             }
         }
         self.hashed.retain(keep);
+    }
+
+    /// Keeps its memory.
+    pub(crate) fn clear(&mut self) {
+        self.rows.drain(..).for_each(|(key, _)| self.places[key.number()] = ABSENT);
+        self.hashed.clear();
     }
 
     /// Gives back the memory that a crowd of clients took.
@@ -245,6 +252,7 @@ mod tests {
                     0 | 1 => prop_assert_eq!(direct.insert(key, value), plain.insert(key, value)),
                     2 => prop_assert_eq!(direct.remove(&key), plain.remove(&key)),
                     3 => prop_assert_eq!(direct.get_or_insert_with(key, || value), plain.entry(key).or_insert(value)),
+                    _ if value < 32 => _ = (direct.clear(), plain.clear()),
                     _ => {
                         direct.retain(|_, other| *other % 4 != value % 4);
                         plain.retain(|_, other| *other % 4 != value % 4);

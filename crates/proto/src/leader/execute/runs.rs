@@ -20,18 +20,15 @@ use std::{
     sync::{Arc, atomic::Ordering},
 };
 
-use rustc_hash::FxHashMap;
-
 use super::{Draft, Executor};
 use crate::{
     ActorType, Instant, Job, Kind, Span, UpperTime,
-    cache::fetch,
     job::run::{Run, RunPlan, RunTurn},
     leader::{
         context::View,
         schedule::{Cost, Schedule, WorkerId, least_saving},
     },
-    state::{Op, State},
+    state::{DirectMap, Op, State},
     stream::{MESSAGE_OVERHEAD, MessageId, PACKED_MIN, StreamKey},
 };
 
@@ -70,7 +67,7 @@ pub(in crate::leader) struct Runner {
     /// It follows what runs get through, since to seat an actor for nothing costs as much as a few turns.
     turns_max: usize,
     /// By slot, each actor's place in the draft. It is kept for its memory.
-    seats: FxHashMap<u32, u16>,
+    seats: DirectMap<u32, u16>,
 }
 
 #[derive(Debug)]
@@ -86,7 +83,7 @@ struct Out {
 /// A run that is being planned. Until it starts, nothing else knows of it.
 pub(in crate::leader) struct RunDraft {
     pub plan: RunPlan,
-    seats: FxHashMap<u32, u16>,
+    seats: DirectMap<u32, u16>,
     actors: Vec<Seat>,
     /// The streams and kinds that it has met, and the place of the last.
     classes: Vec<(StreamKey, Kind)>,
@@ -132,7 +129,7 @@ impl Default for Runner {
             actor_bytes: ACTOR_BYTES_GUESS,
             saving: SAVING_GUESS,
             turns_max: TURNS_MAX,
-            seats: FxHashMap::default(),
+            seats: DirectMap::default(),
         }
     }
 }
@@ -248,6 +245,11 @@ impl RunDraft {
         self.takes
     }
 
+    #[inline]
+    pub(in crate::leader) fn has_seated(&self, slot: u32) -> bool {
+        self.seats.contains_key(&slot)
+    }
+
     /// Adds a turn, whose actor and handler it fills in. False if it is full, or the message must be admitted alone.
     /// `vet` is asked once for each stream, kind and actor, and gives the cost if such messages may run.
     #[inline(always)]
@@ -321,8 +323,8 @@ impl Executor {
     /// Fetches what it takes to seat an actor.
     #[inline]
     pub(in crate::leader) fn prefetch_actor(&self, state: &State, slot: u32) {
-        self.actors.get(&slot).into_iter().for_each(fetch);
-        state.actors.get(&slot).into_iter().for_each(fetch);
+        self.actors.prefetch(slot);
+        state.actors.prefetch(slot);
     }
 
     /// Makes a batch of it, which must be started next.

@@ -183,7 +183,8 @@ impl Router {
         // Whatever a client says, it had sent the message by now.
         let latest = if let Party::Client(_) = party { cx.now.upper } else { crate::UpperTime::NEVER };
         let is_whole = loop {
-            if let Some(ahead) = frame.packed.read(&mut frame.ahead) {
+            if let Some(ahead) = frame.packed.read(&mut frame.ahead).filter(|it| !draft.has_seated(it.target))
+            {
                 self.executor.prefetch_actor(cx.state(), ahead.target);
             }
             let mut cursor = frame.cursor;
