@@ -27,10 +27,17 @@ pub struct Trips {
     by_actor: FxHashMap<ActorId, Vec<TripSpec>>,
     /// Each stop and its resume, whatever the actor.
     pairs: BTreeSet<(Kind, Kind)>,
+    /// The [marks](mark) of those stops.
+    stop_marks: u64,
     /// The stops for which some set may have no default of its own.
     without_default: BTreeSet<Kind>,
     /// The stops of the types that can be spawned. A spawned actor has no endpoint of its own, and so no [`TripSpec`].
     spawned: BTreeSet<(ActorType, Kind)>,
+}
+
+/// One of 64 bits.
+fn mark(kind: Kind) -> u64 {
+    1 << (kind.0 % u64::BITS)
 }
 
 impl FromIterator<TripSpec> for Trips {
@@ -48,7 +55,8 @@ impl FromIterator<TripSpec> for Trips {
         let without_default =
             all().filter(|it| !it.has_default || !it.sets.is_empty()).map(|it| it.stop).collect();
         let pairs = all().map(|spec| (spec.stop, spec.resume)).collect();
-        Self { pairs, without_default, by_actor, spawned: BTreeSet::new() }
+        let stop_marks = all().fold(0, |marks, spec| marks | mark(spec.stop));
+        Self { pairs, stop_marks, without_default, by_actor, spawned: BTreeSet::new() }
     }
 }
 
@@ -84,6 +92,12 @@ impl Trips {
 
     pub(crate) fn of(&self, actor: ActorId) -> impl Iterator<Item = &TripSpec> {
         self.by_actor.get(&actor).into_iter().flatten()
+    }
+
+    /// Asked for every turn, so most kinds are ruled out with no look at the actor.
+    #[inline]
+    pub(crate) fn is_tripped_by(&self, actor: ActorId, kind: Kind) -> bool {
+        self.stop_marks & mark(kind) != 0 && self.of(actor).any(|spec| spec.stop == kind)
     }
 
     /// One for each endpoint.
