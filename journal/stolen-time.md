@@ -36,3 +36,7 @@ Nothing but the processors' speed was fitted to the drill's results:
 | takeovers a node and minute | 3.2 | 3.9 |
 
 Confirmations are far better than on the real hosts, whose disks and tunnels stall too.
+
+## The question for real hosts
+
+The model knows only what we put in. Does a mostly idle node on a real virtual machine still refuse, once stolen time no longer counts against it? And what had an accepted message met, there, when it missed? One machine cannot say, since it is full and loses little time. Twenty hosts carry two zones at the peak's load for each node.

@@ -1,7 +1,4 @@
-//! What the kernel says of the idle time of the cores that this process may use.
-//!
-//! A virtual machine's core counts as idle until its host lets it wake, and a host that withholds one core has none to
-//! spare for another. So stolen time is taken off.
+//! What the kernel says of the idle time and the stolen time of the cores that this process may use.
 
 use std::{
     fs::{File, read_to_string},
@@ -9,18 +6,38 @@ use std::{
 };
 
 use rustix::thread::{CpuSet, sched_getaffinity};
-use tidegate_proto::{Instant, Span};
+use tidegate_proto::{HostTime, Instant, Span};
 
 /// The kernel counts in hundredths of a second, so a shorter time would say little of one core.
 const EVERY: Span = Span::millis(100);
 
+/// The kernel's counts, summed over some cores.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+struct Ticks {
+    busy: i64,
+    idle: i64,
+    stolen: i64,
+    cores: u32,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Reading {
-    /// Less those that were stolen.
-    idle_ticks: i64,
-    cores: u32,
+    ticks: Ticks,
     /// How often its control group has used up its quota.
     throttled: u64,
+}
+
+impl Reading {
+    fn since(self, before: Self, during: Span) -> HostTime {
+        let tick = Span::secs(1) / rustix::param::clock_ticks_per_second() as i64;
+        let (now, then, cores) = (self.ticks, before.ticks, i64::from(self.ticks.cores));
+        let stolen = (tick * (now.stolen - then.stolen) / cores).clamp(Span::ZERO, during);
+        // Some kernels count a core as idle until its host lets it wake, and so count that time twice.
+        let idle =
+            (tick * (now.idle - then.idle)).min((during - stolen) * cores - tick * (now.busy - then.busy));
+        let idle = if self.throttled == before.throttled { idle.max(Span::ZERO) } else { Span::ZERO };
+        HostTime { during, idle, stolen, cores: now.cores }
+    }
 }
 
 /// Reads only while it is asked, which is seldom on a host that has room.
@@ -31,9 +48,9 @@ pub(crate) struct IdleWatch {
 }
 
 impl IdleWatch {
-    /// The idle time, the time that it lies in and the number of cores, if it is time for another reading. Cores that
-    /// cannot be measured, or that a quota keeps from the process, do not count as idle.
-    pub(crate) fn poll(&mut self, now: Instant) -> Option<(Span, Span, u32)> {
+    /// `None` until it is time for another reading. Cores that cannot be measured, or that a quota keeps from the process,
+    /// do not count as idle.
+    pub(crate) fn poll(&mut self, now: Instant) -> Option<HostTime> {
         if self.last.is_some_and(|(at, _)| now - at < EVERY) {
             return None;
         }
@@ -43,10 +60,8 @@ impl IdleWatch {
         }
         let reading = self.statistics.as_mut().and_then(Statistics::read);
         let (at, before) = self.last.replace((now, reading))?;
-        let both = before.zip(reading).filter(|(before, after)| before.throttled == after.throttled);
-        let ticks = both.map_or(0, |(before, after)| (after.idle_ticks - before.idle_ticks).max(0));
-        let tick = Span::secs(1) / rustix::param::clock_ticks_per_second() as i64;
-        Some((tick * ticks, now - at, reading.map_or(1, |it| it.cores)))
+        let measured = before.zip(reading).map(|(before, after)| after.since(before, now - at));
+        measured.or(Some(HostTime { during: now - at, idle: Span::ZERO, stolen: Span::ZERO, cores: 1 }))
     }
 }
 
@@ -71,9 +86,9 @@ impl Statistics {
     fn read(&mut self) -> Option<Reading> {
         let allowed = sched_getaffinity(None).ok()?;
         let is_allowed = |core| core < CpuSet::MAX_CPU && allowed.is_set(core);
-        let (idle_ticks, cores) = idle_of(read_again(&self.of_cores, &mut self.text)?, is_allowed)?;
+        let ticks = ticks_of(read_again(&self.of_cores, &mut self.text)?, is_allowed)?;
         let throttled = self.of_group.as_ref().and_then(|file| throttled(file, &mut self.text));
-        Some(Reading { idle_ticks, cores, throttled: throttled.unwrap_or(0) })
+        Some(Reading { ticks, throttled: throttled.unwrap_or(0) })
     }
 }
 
@@ -84,16 +99,21 @@ fn read_again<'a>(mut file: &File, text: &'a mut String) -> Option<&'a str> {
 }
 
 /// A core that waits for a disk is idle too.
-fn idle_of(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Option<(i64, u32)> {
+fn ticks_of(stat: &str, is_allowed: impl Fn(usize) -> bool) -> Option<Ticks> {
     let of_core = |line: &str| {
         let mut words = line.strip_prefix("cpu").filter(|rest| !rest.starts_with(' '))?.split(' ');
         words.next()?.parse().ok().filter(|&core| is_allowed(core))?;
-        let mut ticks = |skipped| words.nth(skipped)?.parse::<i64>().ok();
-        let (idle, awaiting_disk, stolen) = (ticks(3)?, ticks(0)?, ticks(2)?);
-        Some(idle + awaiting_disk - stolen)
+        let mut next = || words.next()?.parse::<i64>().ok();
+        let (programs, idle, interrupts) =
+            (next()? + next()? + next()?, next()? + next()?, next()? + next()?);
+        Some(Ticks { busy: programs + interrupts, idle, stolen: next()?, cores: 1 })
     };
-    let lines = stat.lines().take_while(|line| line.starts_with("cpu"));
-    lines.filter_map(of_core).map(|ticks| (ticks, 1)).reduce(|sum, core| (sum.0 + core.0, sum.1 + core.1))
+    stat.lines().take_while(|line| line.starts_with("cpu")).filter_map(of_core).reduce(|sum, core| Ticks {
+        busy: sum.busy + core.busy,
+        idle: sum.idle + core.idle,
+        stolen: sum.stolen + core.stolen,
+        cores: sum.cores + core.cores,
+    })
 }
 
 fn throttled(file: &File, text: &mut String) -> Option<u64> {
@@ -105,16 +125,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_the_allowed_cores_count_and_stolen_time_counts_against_them() {
+    fn only_the_allowed_cores_count() {
         let stat = "cpu  9 9 9 700 70 0\ncpu0 1 1 1 100 10 0 1 7\ncpu1 1 1 1 200 20 0 1 90\ncpu12 1 1 1 400 40 0 1 43\nintr 5 5 5 5 5\n";
-        assert_eq!(idle_of(stat, |core| core != 1), Some((500, 2)));
-        assert_eq!(idle_of(stat, |_| false), None);
+        assert_eq!(
+            ticks_of(stat, |core| core != 1),
+            Some(Ticks { busy: 8, idle: 550, stolen: 50, cores: 2 })
+        );
+        assert_eq!(ticks_of(stat, |_| false), None);
+    }
+
+    /// The idle and the stolen milliseconds of a second on two cores.
+    fn measured(busy: i64, idle: i64, stolen: i64) -> [i64; 2] {
+        let reading =
+            |busy, idle, stolen| Reading { ticks: Ticks { busy, idle, stolen, cores: 2 }, throttled: 0 };
+        let HostTime { idle, stolen, .. } =
+            reading(busy, idle, stolen).since(reading(0, 0, 0), Span::secs(1));
+        [idle, stolen].map(|it| it.0 / 1_000_000)
+    }
+
+    #[test]
+    fn stolen_time_is_not_idle_time_however_the_kernel_counts_it() {
+        assert_eq!([50, 150].map(|idle| measured(50, idle, 100)), [[500, 500]; 2]);
+        assert_eq!([0, 100].map(|idle| measured(100, idle, 100)), [[0, 500]; 2]);
     }
 
     #[test]
     fn statistics_that_stay_open_can_be_read_again() {
         let mut statistics = Statistics::open().unwrap();
-        let [first, second] = [(); 2].map(|()| statistics.read().unwrap().cores);
+        let [first, second] = [(); 2].map(|()| statistics.read().unwrap().ticks.cores);
         assert!(first > 0 && first == second);
     }
 
@@ -122,7 +160,7 @@ mod tests {
     fn it_measures_between_readings_that_are_close_together() {
         let (mut watch, start) = (IdleWatch::default(), Instant(0));
         assert_eq!([0, 50].map(|ms| watch.poll(start + Span::millis(ms))), [None; 2]);
-        assert!(watch.poll(start + EVERY).is_some_and(|(_, during, cores)| during == EVERY && cores > 0));
+        assert!(watch.poll(start + EVERY).is_some_and(|it| it.during == EVERY && it.cores > 0));
         assert_eq!(watch.poll(start + Span::secs(5)), None);
     }
 }

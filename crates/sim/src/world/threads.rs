@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use tidegate_proto::{Job, Lane, Output, Peer, Span, Transmit, Write};
+use tidegate_proto::{HostTime, Job, Lane, Output, Peer, Span, Transmit, Write};
 
 use super::{
     World,
@@ -375,7 +375,7 @@ impl World {
     fn tell_of_sleep(&mut self, index: usize) {
         let (time, tick) = (self.now, self.cluster().settings.tick);
         let (host, cores) = (self.host_of(index), self.processors().cores);
-        let (idle, stolen) = (self.hosts[host].idle(time), self.hosts[host].stolen(time) * i64::from(cores));
+        let (idle, stolen) = (self.hosts[host].idle(time), self.hosts[host].stolen(time));
         let process = self.process(index);
         let io = &mut process.io;
         let slept = std::mem::take(&mut io.left.1);
@@ -392,7 +392,12 @@ impl World {
         }
         if time - io.idle.2 >= IDLE_PERIOD {
             let (was_idle, was_stolen, since) = std::mem::replace(&mut io.idle, (idle, stolen, time));
-            node.handle_idle((idle - was_idle - (stolen - was_stolen)).max(Span::ZERO), time - since, cores);
+            node.handle_idle(HostTime {
+                during: time - since,
+                idle: idle - was_idle,
+                stolen: stolen - was_stolen,
+                cores,
+            });
         }
     }
 

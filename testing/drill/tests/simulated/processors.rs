@@ -73,8 +73,35 @@ fn spells_of_late_wake_ups_cost_time() {
     assert!((60..95).contains(&percent_on_time(&report)), "{report}");
 }
 
+/// Each node needs a fifth of a core, and has two.
+#[test]
+fn stolen_time_refuses_nothing_on_hosts_that_have_room() {
+    let report = on_three_nodes(
+        "terminal = { zones = 1, carriers = 18, planners = 45 }
+        traffic = [{ name = 'position', kind = 'message', from = 'planner', to = 'planner', rate = 9000, \
+                     priority = 'bulk', deadline = '2s', work = '40us' }]
+        [processors]
+        cores = 2
+        shared = false
+        slowdown = 3
+        steal = { mean = 0.45, most = 0.45, spell = '1s', freeze = '4ms' }",
+    );
+    let traffic = &report.verdict.traffic["position"];
+    assert_eq!(traffic.on_time, traffic.offered, "{report}");
+}
+
+#[test]
+fn nor_does_it_hide_a_host_that_is_full() {
+    let report = shortage_with(2, ", steal = { mean = 0.3, most = 0.3, spell = '1s', freeze = '500us' }");
+    assert!(matches!(shares(&report), [0..=80, _, 99..=100, 98..=100]), "{report}");
+}
+
 /// Six nodes on two slow cores, with this many times a load that takes about two thirds of them.
 fn shortage(times: u64) -> Report {
+    shortage_with(times, "")
+}
+
+fn shortage_with(times: u64, more_of_processors: &str) -> Report {
     let traffic = [
         ("position", "carrier", "planner", 8_000 * times, "control", "100ms"),
         ("lift", "carrier", "crane", 60, "control", "100ms"),
@@ -94,19 +121,20 @@ fn shortage(times: u64) -> Report {
         cluster = {{ nodes = 6 }}
         terminal = {{ zones = 1, carriers = 36, cranes = 6, planners = 60 }}
         network = {{ delay = '250us' }}
-        processors = {{ cores = 2, slowdown = 6, real_time = true }}
+        processors = {{ cores = 2, slowdown = 6, real_time = true{more_of_processors} }}
         traffic = [{}]",
         traffic.map(table).join(", ")
     );
     simulated::run(&Scenario::parse("test", &text).unwrap(), None).unwrap()
 }
 
+fn shares(report: &Report) -> [u64; 4] {
+    let share = |name| &report.verdict.traffic[name];
+    ["planning", "route", "position", "lift"].map(share).map(|it| it.on_time * 100 / it.offered)
+}
+
 #[test]
 fn a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts() {
-    let shares = |report: &Report| {
-        let share = |name| &report.verdict.traffic[name];
-        ["planning", "route", "position", "lift"].map(share).map(|it| it.on_time * 100 / it.offered)
-    };
     let (fits, tight, tenfold) = (shortage(1), shortage(3), shortage(10));
     assert_eq!(shares(&fits), [100; 4], "{fits}");
     assert!(matches!(shares(&tight), [5..=80, 90..=100, 99..=100, 100]), "{tight}");
