@@ -31,8 +31,8 @@ const EXCESS_MAX: i32 = 800;
 /// In the range of control the sum rises and falls about equally fast, or a stall each second would keep it there.
 const CONTROL_EXCESS_MAX: i32 = 150;
 const ELAPSED_MAX: Span = Span::millis(30);
-/// For this long after a priority was refused, every lower one is.
-const BARS_FOR: Span = Span::millis(100);
+/// For this long after a priority was refused, or held back for want of credit, every lower one is.
+pub(crate) const BARS_FOR: Span = Span::millis(100);
 /// A message weighs as much as this many bytes more than its payload.
 const MESSAGE_WEIGHT: u64 = 256;
 /// Weights fade in about this time.

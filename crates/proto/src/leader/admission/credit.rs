@@ -20,6 +20,7 @@ use crate::{
         Net,
         frame::{Credit, Submit},
     },
+    shedder::BARS_FOR,
     stream::{Intake, Party, StreamKey, Wait},
 };
 
@@ -47,8 +48,6 @@ const UNUSED_MAX_IN_QUEUE: f64 = 1.25;
 const REPEAT_TICKS: i64 = 2;
 /// A smaller window moves on only once a tick. Its senders may be many, and each packet costs as much as many messages.
 const OFTEN_ABOVE: f64 = 128.0;
-/// For this long after a stream has been held back, lower priorities get no credit.
-const BARS_FOR: Span = Span::millis(100);
 /// A stream is free again once its messages have not queued for this long.
 const CALM_FOR: Span = Span::millis(500);
 
