@@ -2,7 +2,7 @@
 //!
 //! A message that may not fit beside its actor's holds is *waitlisted*: it is logged and runs if it can, but is never
 //! called accepted, and is refused if its turn does not come. So is one with so little time left that an everyday
-//! delay would make it miss.
+//! delay would make it miss. One that [fits but is at risk](super::admission::claims::is_at_risk) keeps its time.
 
 use super::{
     admission::claims::too_short,

@@ -174,6 +174,7 @@ mod tests {
             message: message.clone(),
             priority: Priority::Bulk,
             waitlisted: false,
+            keeps_its_time: false,
             claimed_age: Span::millis(3),
         });
         let post = |reports| (stream, Outgoing { message: message.clone(), ticket: Ticket(9), reports });

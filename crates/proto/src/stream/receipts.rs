@@ -21,6 +21,8 @@ pub(crate) struct Inbound {
     pub priority: Priority,
     /// It is not called accepted: it may not fit beside a group, or it is a member, whose decider does the accepting.
     pub waitlisted: bool,
+    /// It fits, and is waitlisted only because an everyday stall would make it miss. Plans treat it as accepted.
+    pub keeps_its_time: bool,
     /// How old a client's ordinary message was on arrival, by that client's word. Zero stands for at most [`USUAL_AGE`].
     pub claimed_age: Span,
 }
@@ -39,7 +41,13 @@ impl Inbound {
     ) -> Self {
         let age = Self::claimed_age(from, &message, now);
         let is_logged = priority != Priority::Safety && (has_terms || age > USUAL_AGE);
-        Self { message, priority, waitlisted, claimed_age: if is_logged { age } else { Span::ZERO } }
+        let claimed_age = if is_logged { age } else { Span::ZERO };
+        Self { message, priority, waitlisted, keeps_its_time: false, claimed_age }
+    }
+
+    /// It is not to be called accepted, and loses nothing else.
+    pub(crate) fn withhold_acceptance(&mut self) {
+        self.keeps_its_time |= !std::mem::replace(&mut self.waitlisted, true);
     }
 
     /// The part of its age that counts toward no `not_before`, also not of a rule that has come while it waits.
@@ -61,7 +69,7 @@ impl Inbound {
 
     /// Whether other work must leave it its time.
     pub(crate) fn is_promised(&self) -> bool {
-        !self.waitlisted || self.message.group.is_some()
+        !self.waitlisted || self.keeps_its_time || self.message.group.is_some()
     }
 }
 
@@ -69,10 +77,13 @@ impl Inbound {
 const WAITLISTED: u8 = 4;
 /// Likewise. The claimed age follows that byte.
 const HAS_AGE: u8 = 8;
+const KEEPS_ITS_TIME: u8 = 16;
 
 impl Serialize for Inbound {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let byte = self.priority as u8 | if self.waitlisted { WAITLISTED } else { 0 };
+        let byte = self.priority as u8
+            | (WAITLISTED * u8::from(self.waitlisted))
+            | (KEEPS_ITS_TIME * u8::from(self.keeps_its_time));
         if self.claimed_age == Span::ZERO {
             (&self.message, byte).serialize(serializer)
         } else {
@@ -97,14 +108,16 @@ impl<'de> Deserialize<'de> for Inbound {
                 let cut_short = || A::Error::custom("an accepted message is cut short");
                 let message = fields.next_element()?.ok_or_else(cut_short)?;
                 let byte: u8 = fields.next_element()?.ok_or_else(cut_short)?;
-                let priority = Priority::ALL.get(usize::from(byte & !(WAITLISTED | HAS_AGE)));
+                let priority =
+                    Priority::ALL.get(usize::from(byte & !(WAITLISTED | HAS_AGE | KEEPS_ITS_TIME)));
                 let priority = *priority.ok_or_else(|| A::Error::custom("no such priority"))?;
                 let claimed_age = if byte & HAS_AGE == 0 {
                     Span::ZERO
                 } else {
                     fields.next_element()?.ok_or_else(cut_short)?
                 };
-                Ok(Inbound { message, priority, waitlisted: byte & WAITLISTED != 0, claimed_age })
+                let (waitlisted, keeps_its_time) = (byte & WAITLISTED != 0, byte & KEEPS_ITS_TIME != 0);
+                Ok(Inbound { message, priority, waitlisted, keeps_its_time, claimed_age })
             }
         }
 

@@ -261,6 +261,36 @@ fn a_message_that_a_slow_group_may_hold_up_is_never_accepted_and_then_missed() {
     });
 }
 
+/// The other zone is not heard again before the message's deadline, and it may have the decider.
+#[test]
+fn nor_is_one_whose_actor_waits_for_a_decider_that_has_stalled() {
+    in_lab(|lab| {
+        let (other, mut refused) = (lab.add_client(Grant::everything()), 0);
+        for (deadline, (held, far)) in [70, 100, 150].into_iter().flat_map(|it| [(it, (0, 4)), (it, (4, 0))])
+        {
+            lab.await_settled(Span::secs(30));
+            let (letters, has_run) = lab.slow_group(carrier(held, 0), carrier(far, 0));
+            lab.send_all(letters, Together::Atomic, window(40, 400));
+            lab.await_hold(has_run);
+            let stalled = (0..3).map(|rank| node(far / 3 * 3 + rank));
+            stalled.clone().for_each(|it| lab.pause(it));
+            let note = lab.note(carrier(held, 0));
+            let ticket = World::send(lab, other, [note], Together::Independent, control(deadline));
+            lab.run_for(ms(deadline + 20));
+            stalled.for_each(|it| lab.resume(it));
+            lab.run_for(ms(500));
+            let reports = lab.journal(other).reports.clone();
+            let reports = reports.iter().filter(|(_, it)| it.ticket == ticket);
+            match reports.map(|(_, it)| &it.outcome).collect::<Vec<_>>()[..] {
+                [Outcome::Refused(_)] => refused += 1,
+                [.., Outcome::Delivered(_)] => {}
+                ref outcomes => panic!("{deadline} ms: {outcomes:?}"),
+            }
+        }
+        assert!(refused > 0, "none waited for the stall");
+    });
+}
+
 #[test]
 fn a_message_that_outlasts_a_group_is_accepted_behind_it() {
     in_lab(|lab| {

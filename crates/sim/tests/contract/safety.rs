@@ -204,3 +204,41 @@ fn a_stop_finds_another_path_when_its_link_to_the_leader_is_cut() {
 fn stops_stay_on_time_when_one_packet_in_fifty_is_lost() {
     Lab::new(1, |setup| setup.network.loss = 0.02).run(|lab| lab.keep_stopping(0, Span::secs(5)));
 }
+
+/// What becomes of stops that take 14 to 20 ms longer than usual, if the leader's workers stall for so long after that.
+fn held_up_stops(lab: &mut Lab, stall: Span) -> Vec<Outcome> {
+    let held_up = |step| {
+        // Links' clock samples have every age in turn.
+        lab.run_for(ms(1_270));
+        lab.await_settled(Span::secs(30));
+        let (client, delay) = (Ends::only([Peer::Client(lab.client)]), ms(14) + Span::micros(500) * step);
+        let slow =
+            lab.impair(client.clone(), client.rest(), true, Conditions { delay, ..Conditions::PERFECT });
+        lab.starve_workers(NodeId(0), delay + stall);
+        let stop = lab.send_stop([carrier(0, 0)]);
+        lab.run_for(delay);
+        lab.heal(slow);
+        lab.outcome(&stop)
+    };
+    (0..12).map(held_up).collect()
+}
+
+#[test]
+fn a_stop_that_has_lost_most_of_its_time_on_the_way_is_tried_but_promised_nothing() {
+    in_lab(|lab| {
+        assert!(matches!(held_up_stops(lab, Span::ZERO)[0], Outcome::Delivered(_)));
+        let outcomes = held_up_stops(lab, ms(6));
+        assert!(!outcomes.iter().any(|it| matches!(it, Outcome::Missed(_))), "{outcomes:?}");
+    });
+}
+
+#[test]
+fn the_clocks_are_not_blamed_for_a_stop_that_was_surely_held_up() {
+    let uncertain = |setup: &mut tidegate_sim::Setup| setup.network.delay = ms(2);
+    Lab::new(1, uncertain).run(|lab| {
+        let outcomes = held_up_stops(lab, Span::ZERO);
+        let is_blamed = |it: &Outcome| matches!(it, Outcome::Refused(Reason::ClockTooUncertain { .. }));
+        let is_refused = |it: &Outcome| matches!(it, Outcome::Refused(_));
+        assert!(outcomes.iter().any(is_refused) && !outcomes.iter().any(is_blamed), "{outcomes:?}");
+    });
+}

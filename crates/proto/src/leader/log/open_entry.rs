@@ -170,6 +170,7 @@ mod tests {
             message: Message::tombstone(),
             priority: Priority::Bulk,
             waitlisted: false,
+            keeps_its_time: false,
             claimed_age: Span::ZERO,
         });
         let admit = || Op::Admit { stream, messages: smallvec![Some(inbound.clone())] };

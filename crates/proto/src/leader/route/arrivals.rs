@@ -333,7 +333,11 @@ impl Router {
             }
         };
         let arrival = (cx.now.lower, self.rules.has_terms(message.kind));
-        let inbound = Arc::new(Inbound::new((party, message), priority, waitlisted, arrival));
+        let mut inbound = Inbound::new((party, message), priority, waitlisted, arrival);
+        if claims::is_at_risk(cx.view(), &inbound, |slot| self.participant.is_held(slot)) {
+            inbound.withhold_acceptance();
+        }
+        let inbound = Arc::new(inbound);
         let large = self.call(cx, |it, cx| {
             if !is_in_order {
                 stops::fence_earlier(cx, party, &inbound.message, u64::MAX);

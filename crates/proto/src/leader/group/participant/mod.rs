@@ -386,6 +386,11 @@ impl Participant {
         !self.parts.is_empty() && self.calendars.get(&actor).is_some_and(|calendar| calendar.len() > 0)
     }
 
+    /// Whether a member of this actor has been told to go.
+    pub(crate) fn is_held(&self, actor: u32) -> bool {
+        self.calendars.get(&actor).is_some_and(Calendar::has_begun)
+    }
+
     /// Whether a member of this actor, other than this one, has been told to go.
     pub(crate) fn has_begun_another(&self, actor: u32, member: u64) -> bool {
         self.calendars.get(&actor).is_some_and(|calendar| calendar.has_begun_another(member))
