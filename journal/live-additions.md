@@ -57,10 +57,4 @@ The swarm found the first two.
 
 The mark is in the shard's log and not in the layout, so parking needs no other zone. The price is that a restore goes back to the backup's marks.
 
-## Not built: moves and retirements
-
-- **A present actor joins a fixed set.** This is an addition whose birth is the actor's entry. It needs the same fence, and little else.
-- **A present actor leaves one.** Reach must never fall, so leavers have to stay in the sum. A further version must forbid the old set's senders. One hazard has no answer yet: a stale client whose key names every target sends a *resume* to the old set, and that reaches the leaver, which the new set may hold. A message would have to name its set.
-- **Retiring** is leaving every set, then `Life::Retire`, and a mark in the file. Until then a machine stays parked.
-
-Edits at a full stop are the only way to make those changes, so the merge of nodes' files has to stay.
+[Moves and retirements](live-moves.md) build on the fence and on parking.

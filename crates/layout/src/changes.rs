@@ -5,7 +5,7 @@ use std::{
     fmt,
 };
 
-use tidegate_proto::{ActorId, Cluster, NodeId, Settings};
+use tidegate_proto::{ActorId, Cluster, EndpointId, NodeId, Retirements, Settings};
 
 use crate::{Head, Version};
 
@@ -189,10 +189,35 @@ fn of_actors(old: &Cluster, new: &Cluster) -> Vec<String> {
         });
         fixed.chain(changing).collect()
     });
+    let retired = [old, new].map(|cluster| {
+        let endpoint = |id: &EndpointId| &cluster.endpoints[id.0 as usize].name;
+        let Retirements { actors, endpoints, .. } = &cluster.retirements;
+        [names(cluster, &Vec::from_iter(actors.iter().copied())), endpoints.iter().map(endpoint).collect()]
+    });
+    let mut lists = Vec::new();
+    for (verb, one, other) in [("retire", new, old), ("take back", old, new)] {
+        let zones = one.retirements.zones.iter().filter(|it| !other.retirements.zones.contains_key(it.0));
+        lists.extend(zones.map(|(zone, heir)| (format!("{verb} zone {zone}, as part of"), [heir].into())));
+    }
+    for (noun, (was, is)) in ["actor", "endpoint"].into_iter().zip(retired[0].iter().zip(&retired[1])) {
+        lists.extend([(format!("retire {noun}"), is - was), (format!("take back {noun}"), was - is)]);
+    }
+    for (set, was, is) in old.sets.iter().filter_map(|(set, was)| Some((set, was, new.sets.get(set)?))) {
+        let (was, is) = (names(old, was), names(new, is));
+        let mut joiners = &is - &was;
+        joiners.retain(|it| BTreeMap::contains_key(&actors[0], it));
+        lists.extend([
+            (format!("take out of set {set}:"), &was - &is),
+            (format!("put in set {set}:"), joiners),
+        ]);
+    }
+    let lists = lists.into_iter().filter(|(_, names)| !names.is_empty());
+    let lists = lists.map(|(words, names)| format!("{words} {}", in_brief(&Vec::from_iter(names)))).collect();
     [
         by_name("actor", "move", actors),
         by_name("endpoint", "change", endpoints),
         by_name("set", "change", sets),
+        lists,
     ]
     .concat()
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
-use tidegate_proto::{Cluster, Growth, NoAddition, Settings};
+use tidegate_proto::{Cluster, Growth, Obstacle, Settings};
 
 use crate::{Head, Version};
 
@@ -27,7 +27,11 @@ pub fn handshake_digest(cluster: &Cluster) -> Digest {
     let last_used = shared.shards.iter().flat_map(|shard| shard.members).max();
     shared.nodes.truncate(last_used.map_or(0, |node| node.0 as usize + 1));
     shared.settings = shared.settings.with_live(&Settings::default());
-    Digest::of(&shared)
+    if shared.retirements.is_empty() {
+        Digest::of(&shared)
+    } else {
+        Digest::of(&(&shared, &shared.retirements))
+    }
 }
 
 impl Grown {
@@ -72,7 +76,7 @@ impl Head {
 
 impl Version {
     /// What the version after `parent` would record, if it had these actors. `None` unless those differ.
-    pub(crate) fn grown_from(&self, parent: &Self) -> Option<Result<Grown, NoAddition>> {
+    pub(crate) fn grown_from(&self, parent: &Self) -> Option<Result<Grown, Obstacle>> {
         let (head, old_head) = (self.head(), parent.head());
         let differs = head.parts[0] != old_head.parts[0];
         let (new, old) = differs.then(|| self.cluster().zip(parent.cluster()))??;
@@ -85,7 +89,7 @@ impl Version {
     }
 
     /// Why a running cluster that has `parent` cannot take these actors.
-    pub fn obstacle_to_adding(&self, parent: &Self) -> Option<NoAddition> {
+    pub fn obstacle_after(&self, parent: &Self) -> Option<Obstacle> {
         self.grown_from(parent)?.err()
     }
 

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidegate_link::Digest;
+use tidegate_proto::ActorId;
 
 use crate::{Head, Version, changes::settings};
 
@@ -18,6 +19,8 @@ pub(crate) enum Subject {
     Synchronizer(String),
     /// Any other key of a rules file.
     RulesKey(String),
+    /// The members of this fixed set.
+    Set(String),
 }
 
 /// What files say of each subject that they mention.
@@ -131,6 +134,7 @@ impl Seen {
         let (head, facts) = (version.head(), version.head().facts());
         let marks = head.nodes.iter().map(|entry| retirement(&entry.spec.name).0);
         self.0.extend(facts.keys().cloned().chain(marks).map(|subject| mark_of(&subject, &facts)));
+        self.0.extend(version.cluster().iter().flat_map(|it| &it.sets).map(mark_of_set));
     }
 
     /// Of its rules file with this number.
@@ -144,6 +148,10 @@ impl Seen {
 
 fn mark_of(subject: &Subject, facts: &Facts) -> u64 {
     Digest::of(&(subject, facts.get(subject))).brief()
+}
+
+fn mark_of_set(set: (&String, &Vec<ActorId>)) -> u64 {
+    Digest::of(&set).brief()
 }
 
 impl Version {
@@ -187,7 +195,19 @@ impl Version {
             };
             has_old_rules && !fresh.is_empty() || is_undone && !is_seen
         }));
-        unseen.into_iter().map(Subject::in_words).collect()
+        unseen.into_iter().chain(&self.unseen_sets(agreed, seen)).map(Subject::in_words).collect()
+    }
+
+    /// The fixed sets that these files would take out, or whose present members they would change.
+    fn unseen_sets(&self, agreed: &Self, seen: &Seen) -> Vec<Subject> {
+        let next = agreed.head().growth().has_grown().then(|| self.applied_to(agreed).cluster());
+        let Some((old, new)) = agreed.cluster().zip(next.flatten()) else { return Vec::new() };
+        let changed =
+            old.sets.iter().filter(|(name, _)| new.growth != old.growth && new.growth.changes_set(name));
+        changed
+            .filter(|&set| !seen.0.contains(&mark_of_set(set)))
+            .map(|it| Subject::Set(it.0.clone()))
+            .collect()
     }
 
     /// Those of its synchronizers that no rules file of `other` has in the same form, in words.
@@ -217,6 +237,7 @@ impl Subject {
             Self::Retired(node) => format!("whether {node} is retired"),
             Self::Place(node) => format!("the address of {node}"),
             Self::Synchronizer(name) => format!("synchronizer {name}"),
+            Self::Set(name) => format!("set {name}"),
         }
     }
 }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-pub use self::growth::{Growth, NoAddition};
+pub use self::growth::{Growth, Move, Obstacle};
 use crate::{ActorId, ActorType, EndpointId, NodeId, Priority, SetId, ShardId, Span};
 
 /// The largest payload, and the largest serialized actor state.
@@ -32,9 +32,47 @@ pub struct Cluster {
     /// Nodes that are gone for good. They are never asked, heard or seated. Peers need not agree on them.
     #[serde(skip)]
     pub retired: BTreeSet<NodeId>,
+    /// Clusters without any have the bytes of 0.7.0, so it is encoded apart.
+    #[serde(skip)]
+    pub retirements: Retirements,
     /// No file has this: it comes with a version of the layout.
     #[serde(skip)]
     pub growth: Growth,
+}
+
+/// The actors, endpoints and zones that are gone for good. They keep their numbers, and their places in the lists of sets.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Retirements {
+    pub actors: BTreeSet<ActorId>,
+    /// Those actors' own are among them.
+    pub endpoints: BTreeSet<EndpointId>,
+    /// Each with its *heir*, the zone that its nodes and shards now count as part of.
+    pub zones: BTreeMap<String, String>,
+}
+
+impl Retirements {
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    fn len(&self) -> usize {
+        self.actors.len() + self.endpoints.len() + self.zones.len()
+    }
+
+    fn heir_of<'a>(&'a self, zone: &'a str) -> &'a str {
+        self.zones.get(zone).map_or(zone, String::as_str)
+    }
+
+    /// Whether it takes nothing back.
+    fn includes(&self, earlier: &Self) -> bool {
+        earlier.actors.is_subset(&self.actors)
+            && earlier.endpoints.is_subset(&self.endpoints)
+            && earlier.zones.iter().all(|(zone, heir)| self.heir_of(zone) == self.heir_of(heir))
+    }
+
+    pub(crate) fn slots(&self, shard: ShardId) -> impl Iterator<Item = u32> {
+        self.actors.range(ActorId { shard, slot: 0 }..=ActorId { shard, slot: u32::MAX }).map(|it| it.slot)
+    }
 }
 
 impl Cluster {
@@ -57,16 +95,20 @@ impl Cluster {
         self.shard(id.shard)?.actors.get(id.slot as usize)
     }
 
+    /// That of this node's entry, or its heir.
+    pub fn zone_name(&self, node: NodeId) -> Option<&str> {
+        Some(self.retirements.heir_of(&self.nodes.get(node.0 as usize)?.zone))
+    }
+
     /// The nodes in this node's zone, itself among them, without those that are retired.
     pub fn zone_of(&self, node: NodeId) -> impl Iterator<Item = NodeId> + '_ {
-        let zone = self.nodes.get(node.0 as usize).map(|spec| &spec.zone);
-        let nodes = (0..).map(NodeId).zip(&self.nodes).filter(move |(_, spec)| Some(&spec.zone) == zone);
-        nodes.map(|(id, _)| id).filter(|id| !self.retired.contains(id))
+        let (zone, all) = (self.zone_name(node), (0..self.nodes.len() as u32).map(NodeId));
+        all.filter(move |&id| self.zone_name(id) == zone && !self.retired.contains(&id))
     }
 
     /// The shards that can have a replica on this node. A backup can give one to a node that is retired.
     pub fn shards_near(&self, node: NodeId) -> impl Iterator<Item = ShardId> + '_ {
-        let zone = |node: NodeId| self.nodes.get(node.0 as usize).map(|spec| &spec.zone);
+        let zone = |node: NodeId| self.zone_name(node);
         let is_near = move |spec: &ShardSpec| spec.members.into_iter().any(|it| zone(it) == zone(node));
         (0..).map(ShardId).zip(&self.shards).filter(move |(_, spec)| is_near(spec)).map(|(shard, _)| shard)
     }
@@ -82,9 +124,9 @@ impl Cluster {
 
     /// The nodes of other zones that remember which of this node's shards have run: the first three of up to three zones.
     pub(crate) fn informants(&self, node: NodeId) -> Vec<NodeId> {
-        let mut zones = BTreeSet::from_iter(self.nodes.get(node.0 as usize).map(|spec| &spec.zone));
-        let firsts = (0..).map(NodeId).zip(&self.nodes).filter(|(_, spec)| zones.insert(&spec.zone));
-        firsts.take(3).flat_map(|(first, _)| self.zone_of(first).take(3)).collect()
+        let mut zones = BTreeSet::from([self.zone_name(node)]);
+        let firsts = (0..self.nodes.len() as u32).map(NodeId).filter(|&it| zones.insert(self.zone_name(it)));
+        firsts.take(3).flat_map(|first| self.zone_of(first).take(3)).collect()
     }
 
     /// Whether this shard's holds must also keep other shards' commands from the endpoint's machine.
@@ -414,5 +456,7 @@ pub enum Order {
     Unpark {
         slot: u32,
         mark: u64,
+        /// Of the [last move](Growth::last_move_of) that the operator knows of, which the shard must have finished.
+        step: u32,
     },
 }

@@ -153,7 +153,7 @@ fn stand_ins(cluster: &Cluster, shard: ShardId) -> Option<(NodeId, Seats)> {
         };
         let spare = spares
             .into_iter()
-            .min_by_key(|&it| (spec(it).zone != spec(members[0]).zone, shares_domain(it)))?;
+            .min_by_key(|&it| (cluster.zone_name(it) != cluster.zone_name(members[0]), shares_domain(it)))?;
         seats = seats.swap(retired, spare)?;
     }
     // A member of the file's if one is left, since the shard cannot start on those seats without it.

@@ -48,7 +48,7 @@ impl Directory {
         }
         let joined = |(name, members): (&String, &Vec<_>)| {
             let set = SetId(name_hash(name));
-            (Set(set), members.iter().copied().filter(|&actor| !cluster.is_yet_to_join(set, actor)).collect())
+            (Set(set), members.iter().copied().filter(|&actor| !cluster.passes_by(set, actor)).collect())
         };
         let sets = cluster.sets.iter().map(joined).collect();
         let endpoints = (0..).zip(&cluster.endpoints);

@@ -62,7 +62,7 @@ impl<'a> Parcel<'a> {
         set: Set,
         message: &M,
     ) -> Result<Self, CodecError> {
-        Ok(Self::for_set(directory, set, message.kind(), payload::encode(message, Format::Postcard, None)?))
+        Self::for_set(directory, set, message.kind(), payload::encode(message, Format::Postcard, None)?)
     }
 
     pub(crate) fn broadcast_json(
@@ -70,14 +70,17 @@ impl<'a> Parcel<'a> {
         set: Set,
         message: Json<'_>,
     ) -> Result<Self, CodecError> {
-        Ok(Self::for_set(directory, set, Kind(name_hash(message.kind)), payload::encode_json(message, None)?))
+        Self::for_set(directory, set, Kind(name_hash(message.kind)), payload::encode_json(message, None)?)
     }
 
-    fn for_set(directory: &'a Directory, set: Set, kind: Kind, payload: Blob) -> Self {
+    fn for_set(directory: &'a Directory, set: Set, kind: Kind, payload: Blob) -> Result<Self, CodecError> {
         if directory.cluster().changing_sets.contains_key(&set.0) {
-            Self::Members { set: set.0, kind, payload }
+            Ok(Self::Members { set: set.0, kind, payload })
+        } else if directory.cluster().growth.has_removed(set.0) {
+            // With no recipient, it would pass for a success.
+            Err(CodecError::new("this set has been taken out of the layout"))
         } else {
-            Self::Copies { of: (directory.cluster(), set.0), to: directory.members(set), kind, payload }
+            Ok(Self::Copies { of: (directory.cluster(), set.0), to: directory.members(set), kind, payload })
         }
     }
 

@@ -212,6 +212,7 @@ fn main() -> ExitCode {
         a_stopped_node_gets_a_new_address_and_running_processes_follow,
         a_file_that_cannot_be_applied_says_why_and_changes_nothing,
         machines_and_a_zone_are_added_while_clients_and_gateways_run,
+        parked_machines_move_and_retire_and_so_does_their_zone,
         a_parked_machine_raises_no_alert_and_is_listed,
         watch_waits_for_its_cluster_and_send_takes_an_address,
         a_button_with_seeds_follows_an_addition_at_a_full_stop,

@@ -211,7 +211,7 @@ impl Registrar {
             Some(format!("needs a restart, to {}", in_brief(&changes)))
         } else if self.taken_rules.is_none() && agreed.head().growth().step == agreed.head().number {
             Some(
-                "has yet to finish an addition, for which its shards and those of the same sets must run"
+                "has yet to finish a change of actors, for which its shards and those of the same sets must run"
                     .into(),
             )
         } else if agreed.head().growth().is_building() {

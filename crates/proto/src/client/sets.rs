@@ -53,7 +53,7 @@ impl Roll {
 
 fn listed_first(cluster: &Cluster, set: SetId, is_listed: impl Fn(usize) -> bool) -> (Vec<ActorId>, usize) {
     let spec = &cluster.changing_sets[&set];
-    let joined = (0..spec.candidates.len()).filter(|&at| !cluster.is_yet_to_join(set, spec.candidates[at]));
+    let joined = (0..spec.candidates.len()).filter(|&at| !cluster.passes_by(set, spec.candidates[at]));
     let (listed, others): (Vec<_>, Vec<_>) = joined.partition(|&at| is_listed(at));
     let mut candidates: Vec<_> = listed.iter().chain(&others).map(|&at| spec.candidates[at]).collect();
     if listed.is_empty() {

@@ -1,10 +1,13 @@
-//! What `apply` has added to a running cluster, and what it may add.
+//! What `apply` has changed of a running cluster's actors, sets and endpoints, and what it may change.
 //!
 //! An addition takes two versions of the layout. In the first it is being *built*: every process learns the new numbers
 //! and new shards start, but no broadcast to an old set goes to a new actor. The second has those actors *join*. Each
 //! shard then [brings them to life](crate::leader), once no sender can pass them by unawares.
+//!
+//! A present actor *moves* into or out of a fixed set, or retires, with the first of those versions. It is parked by then,
+//! so it does not matter which senders still reach it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +23,17 @@ pub struct Growth {
     /// How many actors each shard had before the steps after that.
     founded: Vec<u32>,
     building: Option<Before>,
+    /// The last step at which present actors of a shard joined a set, and likewise left one.
+    joins: BTreeMap<(ShardId, SetId), u32>,
+    leaves: BTreeMap<(ShardId, SetId), u32>,
+    /// Likewise for each actor that had to be parked for that.
+    movers: BTreeMap<ActorId, u32>,
+    /// The latest of those leaves.
+    last_leave: u32,
+    /// Fixed sets that have been taken out.
+    removed: BTreeSet<SetId>,
+    /// Twice the members and sets that have been taken out, so that each raises the [reach](Cluster::reach) by one.
+    taken: u32,
 }
 
 /// What the cluster had before the addition that is being built.
@@ -29,15 +43,21 @@ struct Before {
     endpoints: u32,
     sets: BTreeSet<SetId>,
     fence: u32,
+    /// The members of each fixed set that present actors have joined or left, or that is gone.
+    changed: BTreeMap<String, Vec<ActorId>>,
 }
 
 /// Why a running cluster cannot become another.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
-pub enum NoAddition {
+pub enum Obstacle {
     #[error("it changes or leaves out an actor or an endpoint")]
     Renumbers,
-    #[error("it changes which of the present actors are in the set {0}, or may join it")]
+    #[error("it takes back what has retired; add that anew, under another name")]
+    Returns,
+    #[error("it changes which of the present actors are first members of the set {0}, or may join it")]
     Moves(String),
+    #[error("a set named {0} was taken out, and some sender may still have that one; choose another name")]
+    Reused(String),
     #[error("the set {0} would get other keepers; name actors of its present ones in its `kept_by`")]
     Keepers(String),
     #[error("the set {0} is empty, so no shard would hear a stop that leaves its new members out")]
@@ -71,55 +91,164 @@ impl Growth {
     /// For a version that an edit at a full stop has made.
     #[must_use]
     pub fn ended(&self) -> Self {
-        Self { step: self.step, since: self.step, ..Self::default() }
+        Self { step: self.step, since: self.step, taken: self.taken, ..Self::default() }
+    }
+
+    /// The last step at which an actor left a set.
+    #[inline]
+    pub(crate) fn last_leave(&self) -> u32 {
+        self.last_leave
+    }
+
+    /// Likewise for this shard's actors.
+    pub(crate) fn last_leave_of(&self, shard: ShardId) -> u32 {
+        of_shard(&self.leaves, shard).map(|it| it.1).max().unwrap_or(0)
+    }
+
+    /// The last step at which one of this shard's actors joined a set or left one.
+    pub fn last_move_of(&self, shard: ShardId) -> u32 {
+        of_shard(&self.joins, shard).map(|it| it.1).fold(self.last_leave_of(shard), u32::max)
+    }
+
+    /// The sets that this shard's present actors have joined after that step.
+    pub(crate) fn joined_after(&self, shard: ShardId, step: u32) -> impl Iterator<Item = SetId> {
+        of_shard(&self.joins, shard).filter(move |it| it.1 > step).map(|it| it.0)
+    }
+
+    /// This shard's actors that have moved after that step.
+    pub(crate) fn moved_after(&self, shard: ShardId, step: u32) -> impl Iterator<Item = u32> {
+        let own = self.movers.range(ActorId { shard, slot: 0 }..=ActorId { shard, slot: u32::MAX });
+        own.filter(move |it| *it.1 > step).map(|it| it.0.slot)
+    }
+
+    pub(crate) fn has_left(&self, shard: ShardId, set: SetId) -> bool {
+        self.leaves.contains_key(&(shard, set))
+    }
+
+    /// Whether `apply` has taken this set out.
+    #[inline]
+    pub fn has_removed(&self, set: SetId) -> bool {
+        self.removed.contains(&set)
+    }
+
+    /// Whether the change that is being built takes this fixed set out, or has present actors join or leave it.
+    pub fn changes_set(&self, name: &str) -> bool {
+        self.building.as_ref().is_some_and(|before| before.changed.contains_key(name))
+    }
+
+    /// Whether the change that is being built leaves every fixed set its present members.
+    pub fn moves_nobody(&self) -> bool {
+        self.building.as_ref().is_none_or(|before| before.changed.is_empty())
     }
 }
 
+fn of_shard(steps: &BTreeMap<(ShardId, SetId), u32>, shard: ShardId) -> impl Iterator<Item = (SetId, u32)> {
+    steps.range((shard, SetId(0))..=(shard, SetId(u32::MAX))).map(|(key, &step)| (key.1, step))
+}
+
+/// Those of a sorted list that another lacks.
+fn beyond<'a>(these: &'a [ActorId], others: &'a [ActorId]) -> impl Iterator<Item = ActorId> + 'a {
+    these.iter().copied().filter(|it| others.binary_search(it).is_err())
+}
+
+/// A present actor's joining or leaving of a fixed set.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Move<'a> {
+    pub actor: ActorId,
+    pub set: &'a str,
+    pub joins: bool,
+}
+
 impl Cluster {
-    /// The growth of the version with this number, which begins to add what this cluster has beyond `old`.
-    pub fn growth_from(&self, old: &Self, step: u32) -> Result<Growth, NoAddition> {
+    /// The growth of the version with this number, which begins the change from `old` to this cluster.
+    pub fn growth_from(&self, old: &Self, step: u32) -> Result<Growth, Obstacle> {
         let actors = Vec::from_iter(old.shards.iter().map(|shard| shard.actors.len() as u32));
         let sets =
             old.sets.keys().map(|name| SetId(name_hash(name))).chain(old.changing_sets.keys().copied());
         let fence = if old.growth.has_grown() { old.reach() } else { 0 };
-        let before = Before { actors, endpoints: old.endpoints.len() as u32, sets: sets.collect(), fence };
-        self.check_addition(old, &self.cut_to(&before))?;
+        let (endpoints, changed) = (old.endpoints.len() as u32, BTreeMap::new());
+        let mut before = Before { actors, endpoints, sets: sets.collect(), fence, changed };
+        let is_same = |name: &String, was: &Vec<_>| {
+            self.sets.get(name).is_some_and(|is| is.iter().filter(|&&it| before.has(it)).eq(was))
+        };
+        let changed = old.sets.iter().filter(|(name, was)| !is_same(name, was));
+        before.changed = changed.map(|(name, was)| (name.clone(), was.clone())).collect();
+        self.check_change(old, &self.cut_to(&before))?;
+
         let founded = if old.growth.has_grown() { &old.growth.founded } else { &before.actors }.clone();
-        Ok(Growth { step, since: old.growth.since, founded, building: Some(before) })
+        let mut growth = Growth { step, founded, ..old.growth.clone() };
+        for Move { actor, set, joins } in self.moves_since(&before) {
+            let steps = if joins { &mut growth.joins } else { &mut growth.leaves };
+            steps.insert((actor.shard, SetId(name_hash(set))), step);
+            growth.movers.extend(self.sets.contains_key(set).then_some((actor, step)));
+            if !joins {
+                (growth.last_leave, growth.taken) = (step, growth.taken + 2);
+            }
+        }
+        for name in before.changed.keys().filter(|name| !self.sets.contains_key(*name)) {
+            growth.removed.insert(SetId(name_hash(name)));
+            growth.taken += 2;
+        }
+        Ok(Growth { building: Some(before), ..growth })
     }
 
-    /// `cut` is this cluster without all that `old` lacks.
-    fn check_addition(&self, old: &Self, cut: &Self) -> Result<(), NoAddition> {
+    fn moves_since<'a>(&'a self, before: &'a Before) -> impl Iterator<Item = Move<'a>> {
+        before.changed.iter().flat_map(move |(set, was)| {
+            let is = self.sets.get(set).map_or(&[][..], Vec::as_slice);
+            let joiners = beyond(is, was).filter(|&it| before.has(it)).map(|actor| (actor, true));
+            let all = joiners.chain(beyond(was, is).map(|actor| (actor, false)));
+            all.map(move |(actor, joins)| Move { actor, set, joins })
+        })
+    }
+
+    /// Those of the change that is being built. Nothing can be sent to a set that is taken out, so leaving it is none.
+    pub fn moves(&self) -> impl Iterator<Item = Move<'_>> {
+        let all = self.growth.building.iter().flat_map(|before| self.moves_since(before));
+        all.filter(|it| self.sets.contains_key(it.set))
+    }
+
+    /// `cut` is this cluster without all that `old` lacks, and with no moves.
+    fn check_change(&self, old: &Self, cut: &Self) -> Result<(), Obstacle> {
         let names = |it: &Self| Vec::from_iter(it.endpoints.iter().map(|spec| spec.name.clone()));
         if cut.shards != old.shards || names(cut) != names(old) {
-            return Err(NoAddition::Renumbers);
+            return Err(Obstacle::Renumbers);
         }
+        if !self.retirements.includes(&old.retirements) {
+            return Err(Obstacle::Returns);
+        }
+        let is_empty =
+            |it: &Self, actors: &[ActorId]| actors.iter().all(|id| it.retirements.actors.contains(id));
         for (name, members) in &old.sets {
-            if cut.sets.get(name) != Some(members) {
-                return Err(NoAddition::Moves(name.clone()));
-            } else if members.is_empty() && !self.sets[name].is_empty() {
-                return Err(NoAddition::Empty(name.clone()));
+            if self.changing_sets.contains_key(&SetId(name_hash(name))) {
+                return Err(Obstacle::Moves(name.clone()));
+            } else if is_empty(old, members) && self.sets.get(name).is_some_and(|it| !is_empty(self, it)) {
+                return Err(Obstacle::Empty(name.clone()));
             }
+        }
+        let mut names = self.sets.keys().chain(self.changing_sets.values().map(|spec| &spec.name));
+        if let Some(name) = names.find(|name| old.growth.has_removed(SetId(name_hash(name)))) {
+            return Err(Obstacle::Reused(name.clone()));
         }
         for (set, spec) in &old.changing_sets {
             let new = cut.changing_sets.get(set);
             if new.is_none_or(|it| (&it.founders, &it.candidates) != (&spec.founders, &spec.candidates)) {
-                return Err(NoAddition::Moves(spec.name.clone()));
+                return Err(Obstacle::Moves(spec.name.clone()));
             } else if new != Some(spec) {
-                return Err(NoAddition::Keepers(spec.name.clone()));
-            } else if spec.candidates.is_empty() && !self.changing_sets[set].candidates.is_empty() {
-                return Err(NoAddition::Empty(spec.name.clone()));
+                return Err(Obstacle::Keepers(spec.name.clone()));
+            } else if is_empty(old, &spec.candidates) && !is_empty(self, &self.changing_sets[set].candidates)
+            {
+                return Err(Obstacle::Empty(spec.name.clone()));
             }
         }
         for (new, spec) in cut.endpoints.iter().zip(&old.endpoints) {
             // An old shard may come to send through its new actors.
             if new.actor != spec.actor || spec.shards.iter().any(|shard| !new.shards.contains(shard)) {
-                return Err(NoAddition::Senders(spec.name.clone()));
+                return Err(Obstacle::Senders(spec.name.clone()));
             }
         }
         let mut new_shards = (0..).map(ShardId).zip(&self.shards).skip(old.shards.len());
         match new_shards.find(|&(shard, _)| self.has_only_retired(shard)) {
-            Some((_, spec)) => Err(NoAddition::OnRetired(spec.actors[0].name.clone())),
+            Some((_, spec)) => Err(Obstacle::OnRetired(spec.actors[0].name.clone())),
             None => Ok(()),
         }
     }
@@ -144,12 +273,19 @@ impl Cluster {
         cut.changing_sets.retain(|set, _| before.sets.contains(set));
         let lists = cut.changing_sets.values_mut().flat_map(|it| [&mut it.founders, &mut it.candidates]);
         lists.chain(cut.sets.values_mut()).for_each(|actors| actors.retain(|&actor| before.has(actor)));
+        cut.sets.extend(before.changed.clone());
         cut
     }
 
-    /// Whether the set's broadcasts pass this actor by, since its shard may not run yet.
+    /// Whether the set's broadcasts pass this actor by, though it is on the set's list.
     #[inline]
-    pub fn is_yet_to_join(&self, set: SetId, actor: ActorId) -> bool {
+    pub fn passes_by(&self, set: SetId, actor: ActorId) -> bool {
+        self.is_yet_to_join(set, actor) || self.retirements.actors.contains(&actor)
+    }
+
+    /// Its shard may not run yet.
+    #[inline]
+    fn is_yet_to_join(&self, set: SetId, actor: ActorId) -> bool {
         self.growth.building.as_ref().is_some_and(|before| !before.has(actor) && before.sets.contains(&set))
     }
 
@@ -175,14 +311,14 @@ impl Cluster {
         Some(ShardSpec { pool, members, actors: actors[..self.founded_actors(shard) as usize].into() })
     }
 
-    /// How many actors its broadcasts can reach, summed over the sets. An addition never lowers that, so a sender with
-    /// the same sum as another leaves out nobody that the other knows of.
+    /// How many actors its broadcasts can reach, summed over the sets. Each change of their members raises that, so a
+    /// sender with the same sum as another leaves out nobody that the other knows of. Retired actors stay in the sum.
     pub(crate) fn reach(&self) -> u32 {
         let count = |(set, actors): (_, &Vec<_>)| match self.growth.is_building() {
             true => actors.iter().filter(|&&actor| !self.is_yet_to_join(set, actor)).count(),
             false => actors.len(),
         };
-        self.lists().map(count).sum::<usize>() as u32
+        self.lists().map(count).sum::<usize>() as u32 + self.growth.taken
     }
 
     /// The fence that a node may have announced in an earlier run, with this version.
@@ -194,10 +330,12 @@ impl Cluster {
         }
     }
 
-    /// Every addition raises this.
+    /// Every change raises this.
     pub(crate) fn size(&self) -> u32 {
         let actors: usize = self.shards.iter().map(|shard| shard.actors.len()).sum();
-        (actors + self.endpoints.len() + self.sets.len() + self.changing_sets.len()) as u32 + self.reach()
+        let retired = self.retirements.len();
+        (actors + retired + self.endpoints.len() + self.sets.len() + self.changing_sets.len()) as u32
+            + self.reach()
     }
 
     /// The nodes beyond its zone that a shard asks at its first start, on this node.
@@ -230,11 +368,12 @@ impl Cluster {
         self.lists().filter(move |(_, actors)| has_new(actors)).map(|(set, _)| set)
     }
 
-    /// Those that have the set's members or candidates, or keep it. Some come more than once.
-    pub(crate) fn shards_of(&self, set: SetId) -> impl Iterator<Item = ShardId> {
+    /// Those that have or had the set's members or candidates, or keep it. Some come more than once.
+    pub fn shards_of(&self, set: SetId) -> impl Iterator<Item = ShardId> {
         let actors = self.lists().filter(move |it| it.0 == set).flat_map(|it| it.1);
         let keepers = self.changing_sets.get(&set).into_iter().flat_map(|it| it.keepers.iter().copied());
-        actors.map(|it| it.shard).chain(keepers)
+        let former = self.growth.leaves.keys().filter(move |it| it.1 == set).map(|it| it.0);
+        actors.map(|it| it.shard).chain(keepers).chain(former)
     }
 
     /// Each set, with all who may be in it.

@@ -30,8 +30,8 @@ impl Deputies {
     fn new(cluster: &Arc<Cluster>) -> Self {
         let (mut numbers, mut zones) = (BTreeMap::new(), Vec::<Vec<NodeId>>::new());
         let mut places = Vec::with_capacity(cluster.nodes.len());
-        for (node, spec) in (0..).map(NodeId).zip(&cluster.nodes) {
-            let zone = *numbers.entry(&spec.zone).or_insert(zones.len());
+        for node in (0..cluster.nodes.len() as u32).map(NodeId) {
+            let zone = *numbers.entry(cluster.zone_name(node)).or_insert(zones.len());
             zones.resize_with(numbers.len(), Vec::new);
             places.push((zone, zones[zone].len() / NODES_MAX));
             zones[zone].extend((!cluster.retired.contains(&node)).then_some(node));

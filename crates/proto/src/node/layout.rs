@@ -97,7 +97,7 @@ impl Node {
 
     /// Whether no turn can run here under other rules than the [last](Self::set_rules), the node tells its peers so, and
     /// the shared ones that its shards keep have started. Until then, a new interlock drops what it hears. Its shards have
-    /// also taken the last step of an addition.
+    /// also taken the last step of a change of actors.
     pub fn has_taken_rules(&self) -> bool {
         let rules = self.host.rules();
         self.host.net.announced_rules() == rules.files()
@@ -111,6 +111,9 @@ impl Node {
         if self.host.permits().are_outdated() {
             let cluster = self.host.net.cluster.clone();
             self.host.permits_mut().renew_some(&cluster);
+        }
+        if self.host.net.has_leave_to_announce() && !self.leads_under_old_rules() {
+            self.host.net.announce_leaves();
         }
         let (now, files) = (self.host.net.now(), self.host.rules().files());
         if self.host.net.announced_rules() == files && self.old_groups.is_none()

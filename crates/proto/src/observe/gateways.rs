@@ -45,5 +45,6 @@ impl ShardGateways {
     pub fn parks(&self, cluster: &crate::Cluster, endpoint: EndpointId) -> bool {
         let owner = cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
         owner.is_some_and(|it| it.shard == self.shard && self.parked.binary_search(&it.slot).is_ok())
+            || cluster.retirements.endpoints.contains(&endpoint)
     }
 }

@@ -459,7 +459,7 @@ impl Shard {
         if drained.is_empty() {
             return;
         }
-        let zone = |node: &NodeId| cluster.nodes.get(node.0 as usize).map(|spec| &spec.zone);
+        let zone = |node: &NodeId| cluster.zone_name(*node);
         for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).skip(self.id.0 as usize + 1) {
             if spec.members.iter().any(|member| drained.iter().any(|node| zone(node) == zone(member))) {
                 for node in host.net.replicas(shard) {

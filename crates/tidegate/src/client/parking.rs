@@ -28,7 +28,7 @@ pub enum ParkError {
     Forbidden,
     /// No leader of the actor's shard confirmed the order in time.
     #[error("shard {0} has not confirmed the order, which may or may not count")]
-    #[diagnostic(help("`status` says what the shard needs. Give the order again"))]
+    #[diagnostic(help("`status` says what the shard needs, also to finish a move. Give the order again"))]
     Unconfirmed(u32),
     /// Somebody parked it anew while it was being unparked.
     #[error("it has been parked again meanwhile")]
@@ -44,10 +44,16 @@ impl Client {
 
     /// Ends the [parking](Self::blocking_park), if there is one. The machine stays stopped until its next resume.
     pub fn blocking_unpark(&self, actor: &str, within: Duration) -> Result<(), ParkError> {
-        let mut first = None;
+        let (names, mut first) = (self.directory(), None);
+        let (id, cluster) = (names.actor(actor)?, names.cluster());
+        // Its shard may not have heard yet that it has retired or moved.
+        if cluster.retirements.actors.contains(&id) {
+            return Err(Unknown::new("living actor", actor).into());
+        }
+        let step = cluster.growth.last_move_of(id.shard);
         self.steer(actor, within, |slot, parking| match parking {
             Some(mark) if *first.get_or_insert(mark) != mark => Err(ParkError::ParkedAgain),
-            _ => Ok(parking.map(|mark| Order::Unpark { slot, mark })),
+            _ => Ok(parking.map(|mark| Order::Unpark { slot, mark, step })),
         })
     }
 

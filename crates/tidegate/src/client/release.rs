@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidegate_proto::{Held, Order, Role, ShardId};
+use tidegate_proto::{Held, NodeId, Order, Role, ShardId};
 
 use super::Client;
 use crate::millis;
@@ -63,12 +63,13 @@ impl Client {
     pub(crate) fn shards_of(&self, zone: Option<&str>) -> Result<Vec<ShardId>, ReleaseError> {
         let layout = self.layout();
         let cluster = layout.cluster();
-        if let Some(zone) = zone.filter(|&zone| cluster.nodes.iter().all(|node| node.zone != zone)) {
+        if let Some(zone) =
+            zone.filter(|&zone| (0..).map_while(|it| cluster.zone_name(NodeId(it))).all(|it| it != zone))
+        {
             return Err(ReleaseError::NoSuchZone(zone.into()));
         }
         let shards = (0..).map(ShardId).zip(&cluster.shards);
-        let own = shards
-            .filter(|(_, spec)| zone.is_none_or(|it| cluster.nodes[spec.members[0].0 as usize].zone == it));
+        let own = shards.filter(|(_, spec)| zone.is_none() || cluster.zone_name(spec.members[0]) == zone);
         Ok(own.map(|(shard, _)| shard).collect())
     }
 

@@ -75,20 +75,18 @@ impl Rereading {
 fn read_if_changed(old: &Layout, key: &ClientKey) -> Option<Reading> {
     let new = block_on(Layout::open(old.source()?, key)).ok()?;
     let [before, head] = [old, &new].map(|it| it.draft(&Default::default()).head().clone());
-    let fits =
-        head.has_nodes_of(&before) && head.has_fixed_settings_of(&before) && adds_to(&new, old.cluster());
+    let fits = head.has_nodes_of(&before)
+        && head.has_fixed_settings_of(&before)
+        && new.cluster().growth_from(old.cluster(), 1).is_ok();
     (fits && before.content() != head.content()).then_some(Reading::Moved(new, Reread { head, grown: None }))
 }
 
 fn read_additions(old: &Layout, own: Arc<Cluster>, key: &ClientKey) -> Option<Reading> {
     let (new, version, is_agreed) = block_on(old.fetch_standing(key)).ok()?;
     let (head, handshake) = (version.head().clone(), handshake_digest(new.cluster()));
-    let fits = own.settings.with_live(&head.settings) == head.settings && adds_to(&new, &own);
+    let fits = own.settings.with_live(&head.settings) == head.settings
+        && new.cluster().growth_from(&own, 1).is_ok_and(|it| it.moves_nobody());
     let reread = Reread { head, grown: Some((new.cluster().clone(), handshake)) };
     (is_agreed && fits && handshake != handshake_digest(&own))
         .then(|| Reading::Grown(new.directory().clone(), reread, own))
-}
-
-fn adds_to(new: &Layout, old: &Cluster) -> bool {
-    new.cluster().growth_from(old, 1).is_ok()
 }

@@ -65,7 +65,7 @@ impl Check {
         let unread = unread.iter().map(|it| {
             format!("{} cannot be read, so the files are not compared with its data", it.display())
         });
-        let zones: BTreeSet<_> = cluster.nodes.iter().map(|node| &node.zone).collect();
+        let zones: BTreeSet<_> = (0..).map_while(|node| cluster.zone_name(NodeId(node))).collect();
         let actors: usize = cluster.shards.iter().map(|shard| shard.actors.len()).sum();
         say!(
             "nodes: {}, zones: {}, actors: {actors}, sets: {}, endpoints: {}, rules: {}",
@@ -201,8 +201,8 @@ fn address_notes(addresses: &[SocketAddr]) -> impl Iterator<Item = String> {
 /// A pair that has voted its third member out needs both of its nodes until a spare has that seat.
 fn zones_without_a_spare(cluster: &Cluster) -> impl Iterator<Item = String> {
     let in_service = (0..).map(NodeId).zip(&cluster.nodes).filter(|(id, _)| !cluster.retired.contains(id));
-    let zones = Vec::from_iter(in_service.map(|(_, node)| &node.zone));
-    let homes = cluster.shards.iter().map(|shard| &cluster.nodes[shard.members[0].0 as usize].zone);
+    let zones = Vec::from_iter(in_service.filter_map(|(id, _)| cluster.zone_name(id)));
+    let homes = cluster.shards.iter().filter_map(|shard| cluster.zone_name(shard.members[0]));
     homes.filter(move |home| zones.iter().filter(|zone| *zone == home).count() == 3).map(|zone| {
         format!(
             "zone {zone} has no spare node. If one of its three is away for over a second and another fails \

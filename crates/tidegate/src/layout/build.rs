@@ -9,14 +9,16 @@ use std::{
     sync::Arc,
 };
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tidegate_node::link::MTU_RANGE;
 use tidegate_proto::{
-    ActorId, ActorSpec, ActorType, Cluster, EndpointSpec, NodeId, NodeSpec, Pool, ShardId, ShardSpec, Span,
-    name_hash,
+    ActorId, ActorSpec, ActorType, Cluster, EndpointId, EndpointSpec, NodeId, NodeSpec, Pool, ShardId,
+    ShardSpec, Span, name_hash,
 };
 
-use super::{Actors, Endpoints, Layout, Members, Node, Placement, Plan, PlanError, placement, plan::Entry};
+use super::{
+    Actors, Endpoints, Layout, Members, Node, Placement, Plan, PlanError, Retired, placement, plan::Entry,
+};
 use crate::Directory;
 
 /// Every node holds the whole directory, so a slip of the finger must not fill its memory.
@@ -55,12 +57,13 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
         Entry::Node(node) => builder.add_node(node),
         Entry::Actors(actors) => builder.add_actors(actors),
         Entry::Endpoints(endpoints) => builder.add_endpoints(endpoints),
+        Entry::Retired(retired) => builder.retire_zone(retired),
         Entry::Set(_) => Ok(()),
     })?;
     pass(&|builder, entry| match entry {
         Entry::Set(set) => builder.check_set_name("name", &set.name).and_then(|()| builder.add_members(set)),
         Entry::Actors(actors) => actors.sets.iter().try_for_each(|set| builder.check_set_name("sets", set)),
-        Entry::Node(_) | Entry::Endpoints(_) => Ok(()),
+        Entry::Node(_) | Entry::Endpoints(_) | Entry::Retired(_) => Ok(()),
     })?;
     for step in changing::STEPS {
         pass(&|builder, entry| {
@@ -70,8 +73,14 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
     pass(&|builder, entry| {
         if let Entry::Endpoints(named) = entry { builder.add_senders(named) } else { Ok(()) }
     })?;
+    pass(&|builder, entry| if let Entry::Retired(named) = entry { builder.retire(named) } else { Ok(()) })?;
     builder.require_three_nodes()?;
     let Builder { mut cluster, addresses, .. } = builder;
+    for (endpoint, spec) in (0..).map(EndpointId).zip(&cluster.endpoints) {
+        if spec.actor.is_some_and(|it| cluster.retirements.actors.contains(&it)) {
+            cluster.retirements.endpoints.insert(endpoint);
+        }
+    }
     for members in cluster.sets.values_mut() {
         members.sort_unstable();
         members.dedup();
@@ -176,6 +185,7 @@ impl Builder {
         let Node { name, address: place, zone, domain, retired } = node.clone();
         check_plain_name("name", &name)?;
         check_name("zone", &zone)?;
+        self.check_in_service("zone", &zone)?;
         domain.iter().try_for_each(|domain| check_name("domain", domain))?;
         let id = NodeId(self.cluster.nodes.len() as u32);
         if self.nodes.insert(name.clone(), id).is_some() {
@@ -262,7 +272,7 @@ impl Builder {
     fn homes(&self, actors: &Actors) -> Checked<Vec<NodeId>> {
         match (&actors.zone, &actors.node) {
             (None, None) => Ok((0..self.cluster.nodes.len() as u32).map(NodeId).collect()),
-            (Some(zone), None) => self.zone(zone).cloned(),
+            (Some(zone), None) => self.check_in_service("zone", zone).and_then(|()| self.zone(zone).cloned()),
             (None, Some(node)) => self.nodes.get(node).map(|&id| vec![id]).ok_or_else(|| {
                 wrong(
                     "node",
@@ -346,6 +356,63 @@ impl Builder {
             members.extend(named.filter(|id| zone.is_none_or(|nodes| nodes.binary_search(home(id)).is_ok())));
         }
         self.set("name", &set.name)?.extend(members);
+        for name in &set.without {
+            let leavers = FxHashSet::from_iter(self.select("without", name)?.iter().copied());
+            let members = self.set("name", &set.name)?;
+            if members.extract_if(.., |it| leavers.contains(it)).count() == 0 {
+                let problem = format!("{name:?} is not in the set {:?} so far", set.name);
+                return Err(wrong("without", problem, "put this entry below the one that adds it"));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_in_service(&self, key: &'static str, zone: &str) -> Checked {
+        match self.cluster.retirements.zones.get(zone) {
+            Some(heir) => Err(wrong(key, format!("the zone {zone:?} has retired"), format!("use {heir:?}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Its nodes get no further actors, and are not counted when the heir's are placed.
+    fn retire_zone(&mut self, retired: &Retired) -> Checked {
+        let (zone, heir) = match (&retired.zone, &retired.into) {
+            (None, None) => return Ok(()),
+            (Some(zone), Some(heir)) if zone != heir => (zone, heir),
+            _ => {
+                let fix = "give both `zone` and `into`, the other zone that is to run its shards";
+                return Err(wrong("zone", "it is unclear which zone becomes part of which", fix));
+            }
+        };
+        for (key, name) in [("zone", zone), ("into", heir)] {
+            self.zone(name).map_err(|why| PlanError { key, ..why })?;
+            self.check_in_service(key, name)?;
+        }
+        let zones = &mut self.cluster.retirements.zones;
+        zones.values_mut().filter(|it| *it == zone).for_each(|it| it.clone_from(heir));
+        zones.insert(zone.clone(), heir.clone());
+        Ok(())
+    }
+
+    fn retire(&mut self, retired: &Retired) -> Checked {
+        for name in &retired.actors {
+            // A type or a set would also retire the actors that it gains later.
+            let is_one = !self.types.contains_key(name) && !self.cluster.sets.contains_key(name);
+            let (&[actor], true) = (self.select("actors", name)?, is_one) else {
+                return Err(wrong(
+                    "actors",
+                    format!("{name:?} is not one actor"),
+                    "name each as TYPE/NUMBER",
+                ));
+            };
+            self.cluster.retirements.actors.insert(actor);
+        }
+        for name in &retired.endpoints {
+            let unknown =
+                || wrong("endpoints", format!("no endpoint is named {name:?}"), "name each by itself");
+            let &number = self.endpoints.get(name).ok_or_else(unknown)?;
+            self.cluster.retirements.endpoints.insert(EndpointId(number as u32));
+        }
         Ok(())
     }
 

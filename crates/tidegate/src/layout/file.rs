@@ -12,7 +12,7 @@ use tidegate_node::{layout::Texts, link::Digest};
 use tidegate_proto::{Settings, Span};
 use toml::{Spanned, de::DeTable};
 
-use super::{Actors, DATA, Endpoints, KEYS, Layout, Members, Node, Placement, Plan, plan::Entry};
+use super::{Actors, DATA, Endpoints, KEYS, Layout, Members, Node, Placement, Plan, Retired, plan::Entry};
 use crate::{
     FileError,
     file_error::{self, Source},
@@ -78,6 +78,7 @@ impl ClusterFile {
             .chain(tagged(file.actors, Entry::Actors))
             .chain(tagged(file.set, Entry::Set))
             .chain(tagged(file.endpoint, Entry::Endpoints))
+            .chain(tagged(file.retired, Entry::Retired))
             .collect();
         entries.sort_by_key(|(span, _)| span.start);
         let mut spans = vec![None; plan.entries.len()];
@@ -165,6 +166,7 @@ struct File {
     actors: Vec<Spanned<Actors>>,
     set: Vec<Spanned<Members>>,
     endpoint: Vec<Spanned<Endpoints>>,
+    retired: Vec<Spanned<Retired>>,
 }
 
 type Time = Option<humantime_serde::Serde<Duration>>;

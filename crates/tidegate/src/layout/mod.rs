@@ -38,7 +38,7 @@ pub(crate) use build::check_plain_name;
 pub use file::ClusterFile;
 pub(crate) use file::{meaning_of, texts_of};
 pub use placement::Placement;
-pub use plan::{Actors, Endpoints, Members, Node, Plan, PlanError};
+pub use plan::{Actors, Endpoints, Members, Node, Plan, PlanError, Retired};
 pub use record::RecordError;
 pub(crate) use seeds::seeds_in;
 use tidegate_node::{

@@ -42,6 +42,7 @@ pub(super) enum Entry {
     Actors(Actors),
     Set(Members),
     Endpoints(Endpoints),
+    Retired(Retired),
 }
 
 impl Default for Plan {
@@ -75,6 +76,11 @@ impl Plan {
     /// Adds endpoints.
     pub fn endpoints(&mut self, endpoints: Endpoints) -> &mut Self {
         self.push(Entry::Endpoints(endpoints))
+    }
+
+    /// Retires actors, endpoints or a zone.
+    pub fn retired(&mut self, retired: Retired) -> &mut Self {
+        self.push(Entry::Retired(retired))
     }
 
     /// Checks the plan and places its actors.
@@ -191,7 +197,10 @@ impl Actors {
 #[must_use]
 pub struct Members {
     pub(super) name: String,
+    #[serde(default)]
     pub(super) members: Vec<String>,
+    #[serde(default)]
+    pub(super) without: Vec<String>,
     pub(super) zone: Option<String>,
     #[serde(default)]
     pub(super) may_join: Vec<String>,
@@ -203,7 +212,13 @@ impl Members {
     /// Each of `members` names an actor or a whole actor type.
     pub fn new(set: impl Into<String>, members: impl IntoIterator<Item = impl Into<String>>) -> Self {
         let members = members.into_iter().map(Into::into).collect();
-        Self { name: set.into(), members, zone: None, may_join: Vec::new(), kept_by: Vec::new() }
+        let (without, may_join, kept_by) = Default::default();
+        Self { name: set.into(), members, without, zone: None, may_join, kept_by }
+    }
+
+    /// Takes these actors or types out of the set, as far as earlier entries have put them in.
+    pub fn without(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { without: names.into_iter().map(Into::into).collect(), ..self }
     }
 
     /// Lets these actors, types or fixed sets [join](crate::Context::join) the set while the cluster runs.
@@ -241,5 +256,33 @@ impl Endpoints {
     /// `name/7` for `actor_type/7`, for each such actor so far that does not have one yet.
     pub fn each(name: impl Into<String>, actor_type: impl Into<String>) -> Self {
         Self { name: name.into(), from: None, each: Some(actor_type.into()) }
+    }
+}
+
+/// Actors, endpoints and zones that are gone for good. Their entries stay, since stored data names them by number.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+#[must_use]
+pub struct Retired {
+    pub(super) actors: Vec<String>,
+    pub(super) endpoints: Vec<String>,
+    pub(super) zone: Option<String>,
+    pub(super) into: Option<String>,
+}
+
+impl Retired {
+    /// These actors, each named by itself, and their own endpoints.
+    pub fn actors(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { actors: names.into_iter().map(Into::into).collect(), ..self }
+    }
+
+    /// These endpoints.
+    pub fn endpoints(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
+        Self { endpoints: names.into_iter().map(Into::into).collect(), ..self }
+    }
+
+    /// This zone, whose nodes and shards become part of another.
+    pub fn zone(self, zone: impl Into<String>, into: impl Into<String>) -> Self {
+        Self { zone: Some(zone.into()), into: Some(into.into()), ..self }
     }
 }

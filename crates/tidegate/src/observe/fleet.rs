@@ -104,7 +104,7 @@ impl Fleet {
         for (id, spec) in actors_of(cluster) {
             let (shard, name) = (found.get(&id.shard), &*spec.name);
             let known = shard.and_then(|all| all.get(&id.slot));
-            if shard.is_some() && known.is_none() {
+            if shard.is_some() && known.is_none() || cluster.retirements.actors.contains(&id) {
                 continue;
             }
             let own = gateways.remove(&Some(name)).unwrap_or_default();

@@ -49,7 +49,7 @@ pub(super) fn commanded(
     all.map(move |(id, spec)| {
         (id, spec, spec.shards.iter().copied().filter(is_equipment).collect::<Vec<_>>())
     })
-    .filter(|(.., shards)| !shards.is_empty())
+    .filter(|(id, _, shards)| !shards.is_empty() && !cluster.retirements.endpoints.contains(id))
 }
 
 /// Gives the parked actors apart, and leaves their endpoints out.

@@ -180,7 +180,10 @@ impl Overview {
             readings.iter().map(|reading| reading.map(Totals::of).unwrap_or_default()).collect();
         let has_all_nodes = health::knows_more_nodes(cluster, readings).is_none();
         let zone_view = |name: &str| {
-            let own = totals.iter().zip(&cluster.nodes).filter(|(_, spec)| spec.zone == name);
+            let own = totals
+                .iter()
+                .zip((0..).map(NodeId))
+                .filter(|(_, node)| cluster.zone_name(*node) == Some(name));
             let is_complete = has_all_nodes
                 && nodes.iter().all(|node| node.zone != name || node.state != NodeState::Silent);
             ZoneView {
@@ -237,14 +240,14 @@ fn stall(
 }
 
 pub(super) fn zone_of(cluster: &Cluster, shard: ShardId) -> &str {
-    &cluster.nodes[cluster.shards[shard.0 as usize].members[0].0 as usize].zone
+    cluster.zone_name(cluster.shards[shard.0 as usize].members[0]).unwrap_or_default()
 }
 
 pub(super) fn zones(cluster: &Cluster) -> Vec<&str> {
     let mut zones = Vec::new();
-    for node in &cluster.nodes {
-        if !zones.contains(&&*node.zone) {
-            zones.push(&*node.zone);
+    for zone in (0..).map_while(|node| cluster.zone_name(NodeId(node))) {
+        if !zones.contains(&zone) {
+            zones.push(zone);
         }
     }
     zones
@@ -287,7 +290,7 @@ fn node_view(cluster: &Cluster, id: usize, reading: Option<&Reading>) -> NodeVie
     let (status, observation) = reading.unwrap_or(&nothing);
     NodeView {
         name: spec.name.clone(),
-        zone: spec.zone.clone(),
+        zone: cluster.zone_name(NodeId(id as u32)).unwrap_or_default().into(),
         state: match hindrances.as_deref() {
             None => NodeState::Silent,
             Some([]) => NodeState::Ready,

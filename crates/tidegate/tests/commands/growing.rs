@@ -1,4 +1,4 @@
-//! `apply` adds machines, endpoints and a zone to running processes.
+//! `apply` adds, moves and retires machines, endpoints and zones, among running processes.
 
 use std::fs;
 
@@ -80,6 +80,67 @@ pub(crate) fn machines_and_a_zone_are_added_while_clients_and_gateways_run(site:
     let said =
         site.run("send quay stop --broadcast --priority safety --within 20s --key keys/button.key").unwrap();
     assert_eq!(said.matches("\"delivered\"").count(), 8, "{said}");
+}
+
+pub(crate) fn parked_machines_move_and_retire_and_so_does_their_zone(site: &Site) {
+    let (nodes, (port, _ports)) = (site.nodes(), ports::reserve(9));
+    let client = site.client("operator").unwrap();
+    let entry = |n: u16| {
+        format!("\n[[node]]\nname = 'far-{n}'\naddress = '127.0.0.1:{}'\nzone = 'far'\n", port + 3 * n)
+    };
+    let far = String::from_iter((0..3).map(entry)) + &cranes(2, "far").replace("quay", "yard");
+    write(site, "new.toml", read(site, "cluster.toml") + &far);
+    let far = [0, 1, 2].map(|n| site.spawn(&format!("node far-{n} --log error -c new.toml")));
+    site.run("apply new.toml").unwrap();
+    assert!(takes_note(&client, 3));
+
+    let entries = "\n[[set]]\nname = 'yard'\nwithout = ['crane/3']\n[[set]]\nname = 'quay'\nmembers = ['crane/3']\n\
+        [[retired]]\nactors = ['crane/0', 'crane/4']\n";
+    let refusal = apply(site, |file| file + entries).unwrap_err();
+    assert!(refusal.contains("run `tidegate park crane/0 crane/3 crane/4`"), "{refusal}");
+    site.run("park crane/0 crane/3 crane/4").unwrap();
+    let said = apply(site, |file| file + entries).unwrap();
+    assert!(
+        said.contains("put in set quay: crane/3") && said.contains("retire endpoint hoist/0, hoist/4"),
+        "{said}"
+    );
+    site.run("unpark crane/3").unwrap();
+    eventually(|| stop_quay(&client) == Some(3));
+    assert!(!takes_note(&client, 0));
+    // These have the first file, and the newest.
+    for file in ["cluster.toml", "new.toml"] {
+        let said = site
+            .run(&format!("send quay stop --broadcast --priority safety --within 20s -c {file}"))
+            .unwrap();
+        assert!(said.contains("crane/3") && !said.contains("crane/0"), "{said}");
+    }
+
+    let without_nodes = |file: String| file.replace("zone = 'far'\n\n", "zone = 'far'\nretired = true\n\n");
+    let zone = "\n[[retired]]\nzone = 'far'\ninto = 'main'\n";
+    assert!(apply(site, |file| without_nodes(file) + zone).unwrap_err().contains("entry first"));
+    apply(site, |file| file + zone).unwrap();
+    assert!(apply(site, without_nodes).unwrap().contains("moved off far-0, far-1"));
+    drop(far);
+    site.run("backup after.tgb").unwrap();
+    drop(nodes);
+    let _nodes = site.nodes();
+    eventually(|| status(site).contains("3 of 3 nodes"));
+    assert!(site.run("inspect crane/3 --json").unwrap().contains("\"notes\":[1]"));
+    assert_eq!(stop_quay(&client), Some(3));
+    let listed = site.run("actors").unwrap();
+    assert!(
+        listed.contains("crane/3") && !["crane/0", "far"].iter().any(|it| listed.contains(it)),
+        "{listed}"
+    );
+    assert!(status(site).contains("of 3 machines"), "retired endpoints are left out");
+
+    // Somebody who has not seen a set does not take it out.
+    let before = site.run("layout").unwrap();
+    apply(site, |file| file + "\n[[set]]\nname = 'pier'\nmembers = ['crane/1']\n").unwrap();
+    fs::remove_file(site.path(".tidegate-seen")).unwrap();
+    write(site, "new.toml", &before);
+    assert!(site.run("apply new.toml").unwrap_err().contains("older than the layout in force, in set pier"));
+    assert!(apply(site, |_| before).unwrap().contains("leave out set pier"));
 }
 
 pub(crate) fn additions_outlast_old_files_and_the_restore_of_an_earlier_backup(site: &Site) {

@@ -15,7 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     REPEAT, holders, holds, leavers,
     lists::{is_edited, is_fixed, members, note_list, note_shards, sets, shards, shards_ever, slots},
-    say, stops,
+    moves, say, stops,
 };
 use crate::{
     ActorId, ChangingSet, Instant, LowerTime, SetId, ShardId,
@@ -59,7 +59,7 @@ impl Additions {
         let (cluster, has_endpoints) = (cx.host.net.cluster.clone(), holds::has_endpoints(cx.view()));
         let eldest = (0..cx.shard.0).map(ShardId).find(|&shard| cx.host.register.has_run(shard));
         for (set, listed, all) in sets(&cluster) {
-            let own = born(cx.view(), listed);
+            let own = born(cx.view(), set, listed);
             let known = cx.state().added.set_lists.get(&set).cloned();
             let before = known.iter().flat_map(|it| it.slots.iter().flatten().cloned().flatten());
             leavers::note_leavers(cx, set, before.filter(|slot| own.binary_search(slot).is_err()));
@@ -184,15 +184,16 @@ impl Additions {
         if is_stopped {
             holds::warn_shared_gateways(cx);
         }
-        let own = born(cx.view(), members(&cx.host.net.cluster, set).0);
+        let own = born(cx.view(), set, members(&cx.host.net.cluster, set).0);
         note_list(cx, set, Some(&own));
         self.freed.extend(machines);
     }
 }
 
-/// One that `apply` has added counts as new once it has [come to life](super::growth).
-fn born(view: View, actors: &[ActorId]) -> Vec<u32> {
-    slots(actors, view.shard).filter(|&slot| !view.state.is_unborn(slot)).collect()
+/// One that `apply` has added or moved counts as new once its shard has [finished](super::growth) that.
+pub(super) fn born(view: View, set: SetId, actors: &[ActorId]) -> Vec<u32> {
+    let is_in = |&slot: &u32| !view.state.is_unborn(slot) && !moves::is_joining(view, set, slot);
+    slots(actors, view.shard).filter(is_in).collect()
 }
 
 pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {

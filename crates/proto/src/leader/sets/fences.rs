@@ -13,7 +13,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{REPEAT, growth::grown, lists, say};
+use super::{REPEAT, additions, growth::grown, lists, say};
 use crate::{
     Cluster, Instant, Lane, NodeId, Peer, Reason, SetId, ShardId,
     leader::{
@@ -100,13 +100,10 @@ pub(super) fn answer(cx: &mut Context, fence: u32, sets: &[SetId], to: ShardId) 
         view.state.attached(endpoint).is_none_or(|(it, _)| view.host.net.fence_of(Peer::Client(it)) >= fence)
     };
     let guard = |&set: &SetId| {
-        let all = lists::slots(lists::members(&view.host.net.cluster, set).1, view.shard);
-        let mut old = all.filter(|&slot| !view.state.is_unborn(slot)).peekable();
-        old.peek()?;
-        Some((
-            set,
-            old.any(|it| view.host.rules.trips().of(view.actor(it)).all(|trip| has_fence(trip.endpoint))),
-        ))
+        let (cluster, trips) = (&view.host.net.cluster, view.host.rules.trips());
+        let old = additions::born(view, set, lists::members(cluster, set).1);
+        let is_guard = |&slot: &u32| trips.of(view.actor(slot)).all(|trip| has_fence(trip.endpoint));
+        (!old.is_empty() || cluster.growth.has_left(view.shard, set)).then(|| (set, old.iter().any(is_guard)))
     };
     let guards = sets.iter().filter_map(guard).collect();
     say(cx, to, SetWord::Fenced { fence, from: cx.shard, guards });

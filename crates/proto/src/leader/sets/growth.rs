@@ -1,13 +1,15 @@
-//! Brings the actors to life that `apply` has [added](crate::Growth), so that no stop passes one by and is confirmed.
+//! Brings the actors to life that `apply` has [added](crate::Growth), and finishes its moves, so that no stop
+//! passes a running member by and is confirmed.
 //!
 //! # Why it is safe
 //!
 //! The new actor does not exist until its sets are [fenced](super::fences). So a stop that passed it by and was confirmed
-//! came before its birth, at which it is stopped and asks for its sets' stops.
+//! came before its birth, at which it is stopped and asks for its sets' stops. One that [moves](super::moves)
+//! stays parked until then.
 //!
 //! A term logs its step before all that follows from that, and a node with a smaller layout does not lead.
 
-use super::{Sets, fences::Fencing, parking};
+use super::{Sets, fences::Fencing, moves, parking};
 use crate::{
     SetId, ShardId, Span,
     leader::context::{Context, View},
@@ -28,6 +30,8 @@ pub(super) struct Births {
     is_open: bool,
     /// How many actors the shard is to have under this term's layout.
     due: u32,
+    /// The step of the last move that it is to finish under that layout.
+    due_move: u32,
     /// These may be there without their stops, since a leader can fall between the two.
     unstopped: std::ops::Range<u32>,
     fencing: Fencing,
@@ -74,12 +78,17 @@ impl Sets {
         }
         note(cx, new);
         cx.host.net.raise_fence(new.fence);
+        moves::withhold_while_stale(cx, new);
         let due = cluster.joined_actors(cx.shard);
         let sets = cluster.sets_with_new(cx.shard, new.born).filter(|_| new.born < due);
-        let fencing = Fencing::new(&cluster, new.reach, sets);
+        let due_move =
+            if cluster.growth.is_building() { new.moved } else { cluster.growth.last_move_of(cx.shard) };
+        let joined =
+            cluster.growth.joined_after(cx.shard, new.moved).filter(|&it| !cluster.growth.has_removed(it));
+        let fencing = Fencing::new(&cluster, new.reach, sets.chain(joined));
         let listed = cluster.shard(cx.shard).map_or(0, |spec| spec.actors.len() as u32);
         let (is_open, unstopped) = (cluster.growth.includes(step), new.born..listed);
-        self.births = Births { is_open, due, unstopped, fencing };
+        self.births = Births { is_open, due, due_move, unstopped, fencing };
     }
 
     #[inline]
@@ -96,12 +105,17 @@ impl Sets {
             new.fence = new.fence.max(new.reach);
             cx.host.net.raise_fence(new.fence);
         }
-        let Births { due, ref mut fencing, .. } = self.births;
-        if new.born >= due {
+        let Births { due, due_move, ref mut fencing, .. } = self.births;
+        if new.born >= due && new.moved >= due_move {
             new.is_settled |= !self.additions.has_questions() && !self.checks.holds_any();
-        } else if fencing.is_done() {
-            let slots = new.born..due.min(new.born + BIRTHS_MAX);
+        } else if fencing.is_done() && (new.moved >= due_move || new.fence >= new.reach) {
+            let slots = new.born..due.clamp(new.born, new.born + BIRTHS_MAX);
             (new.born, new.is_settled) = (slots.end, false);
+            if new.moved < due_move {
+                (new.moved, new.left) = (due_move, cx.host.net.cluster.growth.last_leave_of(cx.shard));
+                // The checks read that. The births count only with their stops.
+                note(cx, Grown { born: slots.start, ..new });
+            }
             self.births.unstopped.start = slots.end;
             self.checks.freed.extend(slots.clone());
             give_birth(cx, slots);
@@ -110,7 +124,8 @@ impl Sets {
             fencing.ask(cx);
         }
         note(cx, new);
-        self.births.is_open = new.fence < new.reach || new.born < due || !new.is_settled;
+        self.births.is_open =
+            new.fence < new.reach || new.born < due || new.moved < due_move || !new.is_settled;
     }
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{holds, is_in, stops, warden::note_fact};
+use super::{holds, is_in, moves, stops, warden::note_fact};
 use crate::{
     EndpointId, FIRST_SPAWNED_SLOT, Order, Reason,
     leader::{
@@ -26,7 +26,9 @@ pub(in crate::leader) fn obey_parking(cx: &mut Context, order: Order) -> bool {
             holds::warn_shared_gateways(cx);
             default_stops(cx.view(), slot).into_iter().for_each(|op| cx.log.record(op));
         }
-        Order::Unpark { slot, mark } if cx.state().parking(slot) == Some(mark) => {
+        Order::Unpark { slot, mark, step }
+            if cx.state().parking(slot) == Some(mark) && moves::has_finished(cx.view(), step) =>
+        {
             // A leader that falls in between leaves it parked.
             if is_listed(slot) {
                 stop_machine(cx, slot);
@@ -63,10 +65,11 @@ pub(super) fn stop_again(view: View, item: &Item, ops: &mut Vec<Op>) {
     }
 }
 
-/// Whether it is the own endpoint of a parked actor of this shard.
+/// Whether it is the own endpoint of a parked actor of this shard, or has retired.
 pub(in crate::leader) fn is_parked_endpoint(view: View, endpoint: EndpointId) -> bool {
     let owner = view.host.net.cluster.endpoints.get(endpoint.0 as usize).and_then(|spec| spec.actor);
     owner.is_some_and(|it| it.shard == view.shard && view.state.is_parked(it.slot))
+        || view.host.net.cluster.retirements.endpoints.contains(&endpoint)
 }
 
 pub(super) fn parked_refusal() -> Reason {

@@ -1,15 +1,20 @@
-//! What `apply` waits for when it adds actors.
+//! What `apply` waits for when it adds, moves or retires actors.
 
 use std::{collections::BTreeSet, time::Instant};
 
-use miette::ensure;
+use futures_lite::future::block_on;
+use miette::{bail, ensure};
 use tidegate_node::layout::{Version, in_brief};
-use tidegate_proto::{Cluster, Role, ShardId};
+use tidegate_proto::{
+    ActorId, Address, Cluster, EndpointSpec, Role, SetId, ShardId,
+    inquiry::{Finding, Freshness, Query, Reply},
+    name_hash,
+};
 
 use super::operator::Operator;
-use crate::commands::say;
+use crate::{client::Inquiries, commands::say};
 
-/// The present shards that get new actors, or share a set with one.
+/// The present shards that get new actors, share a set with a new member, or have what moves or retires.
 pub(super) fn touched_shards(old: &Cluster, new: &Cluster) -> Vec<ShardId> {
     let mut touched = BTreeSet::new();
     for (shard, spec) in (0..).map(ShardId).zip(&new.shards) {
@@ -19,7 +24,55 @@ pub(super) fn touched_shards(old: &Cluster, new: &Cluster) -> Vec<ShardId> {
             touched.extend(new.shards_around(shard, had as u32));
         }
     }
+    touched.extend(to_be_parked(old, new).iter().map(|it| it.shard));
+    let joined = BTreeSet::from_iter(new.moves().filter(|it| it.joins).map(|it| SetId(name_hash(it.set))));
+    touched.extend(joined.into_iter().flat_map(|set| new.shards_of(set)));
+    touched.extend(retiring_endpoints(old, new).flat_map(|spec| &spec.shards));
     touched.into_iter().filter(|&shard| old.shard(shard).is_some()).collect()
+}
+
+fn retiring_endpoints<'a>(old: &'a Cluster, new: &'a Cluster) -> impl Iterator<Item = &'a EndpointSpec> {
+    let retiring = new.retirements.endpoints.difference(&old.retirements.endpoints);
+    retiring.filter_map(|id| old.endpoints.get(id.0 as usize))
+}
+
+/// The present actors that move or retire, or whose own endpoints retire. `new` is the cluster of the first step.
+pub(super) fn to_be_parked(old: &Cluster, new: &Cluster) -> BTreeSet<ActorId> {
+    let owners = retiring_endpoints(old, new).filter_map(|spec| spec.actor);
+    let all = new.moves().map(|it| it.actor).chain(new.retirements.actors.iter().copied()).chain(owners);
+    let is_present =
+        |it: &ActorId| old.shard(it.shard).is_some_and(|spec| (it.slot as usize) < spec.actors.len());
+    all.filter(|it| is_present(it) && !old.retirements.actors.contains(it)).collect()
+}
+
+/// Senders take the new lists one by one, so meanwhile a stop of either set could pass a running machine by.
+pub(super) fn require_parked(operator: &Operator, actors: &BTreeSet<ActorId>) -> miette::Result<()> {
+    let (inquiries, mut running) = (Inquiries::new(&operator.client), BTreeSet::new());
+    let shards = BTreeSet::from_iter(actors.iter().map(|it| it.shard));
+    shards.iter().for_each(|&shard| inquiries.ask(shard, Query::Fleet, Freshness::Current));
+    for _ in &shards {
+        match block_on(inquiries.next()) {
+            (shard, Ok(Reply { freshness: Freshness::Current, finding: Finding::Fleet(all), .. })) => {
+                let unparked =
+                    all.iter().filter(|it| it.parking.is_none()).map(|it| ActorId { shard, slot: it.slot });
+                running.extend(unparked.filter(|it| actors.contains(it)));
+            }
+            (shard, _) => bail!(
+                help = "`status` says what it needs",
+                "nothing was changed, since {} did not say which of its actors are parked",
+                operator.describe(shard)
+            ),
+        }
+    }
+    let names =
+        Vec::from_iter(running.into_iter().map(|it| operator.layout.directory().label(Address::Actor(it))));
+    ensure!(
+        names.is_empty(),
+        help = format!("run `tidegate park {}`, and `apply` again", names.join(" ")),
+        "nothing was changed, since only a parked actor can move or retire, and that leaves {}",
+        in_brief(&names)
+    );
+    Ok(())
 }
 
 /// Until the shards run that this version is building, a stop that went to their actors would fail.

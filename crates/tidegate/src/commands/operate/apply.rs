@@ -20,7 +20,7 @@ use crate::{ClusterFile, Error};
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "It adds actors, sets, endpoints and nodes, retires nodes, and changes the rules, addresses, replace_after, takeover_delay, \
+    after_help = "It adds and retires actors, sets, endpoints, nodes and zones, moves actors between fixed sets, and changes the rules, addresses, replace_after, takeover_delay, \
                         shard_memory_mib, keep_ids_for, keep_records_for and topic_mib. \
                         It refuses a file with any other change, and says how that one is made."
 )]
@@ -68,7 +68,7 @@ impl Apply {
             }
             note_files();
             // An earlier run may have ended before every node had it.
-            return carry_out(&mut operator, parent, &[], &[]);
+            return carry_out(&mut operator, parent, &[], &[], &[]);
         }
         say!("Compared with version {number} of the layout, these files would:");
         changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
@@ -82,19 +82,26 @@ impl Apply {
         );
         let in_service = || files.head().in_service().filter(|node| stances.contains_key(node)).collect();
         let first = steps[0].applied_to(&parent);
-        let is_adding =
+        let changes_actors =
             first.head().growth().is_building() && first.head().growth() != parent.head().growth();
+        let clusters = parent.cluster().zip(first.cluster()).filter(|_| changes_actors);
         // An addition is compiled beside the actors from before it, which only its versions know.
-        let vetted = if is_adding {
+        let vetted = if changes_actors {
             first.second_step().into_iter().chain([first]).collect()
         } else {
             Vec::from_iter(steps.iter().rev().cloned())
         };
         vetted.iter().try_for_each(|step| Amender::new(&client, patience).vet(step, in_service()))?;
-        if is_adding {
-            let shards = adding::touched_shards(operator.layout.cluster(), file.layout.cluster());
-            operator.survey(&shards)?;
-            operator.require_leaders(&shards)?;
+        let (mut moves, mut adds, mut touched) = (false, false, Vec::new());
+        if let Some((old, new)) = &clusters {
+            touched = adding::touched_shards(old, new);
+            operator.survey(&touched)?;
+            operator.require_leaders(&touched)?;
+            adding::require_parked(&operator, &adding::to_be_parked(old, new))?;
+            moves = new.moves().next().is_some();
+            adds = new.before_building().is_some_and(|it| {
+                it.shards != new.shards || it.changing_sets.len() != new.changing_sets.len()
+            });
         }
         if parent.head().rules != files.head().rules {
             let shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
@@ -105,6 +112,12 @@ impl Apply {
             );
         }
         let leaving = Vec::from_iter(changes.iter().filter_map(|it| it.retires));
+        ensure!(
+            leaving.is_empty()
+                || clusters.is_none_or(|(old, new)| old.retirements.zones == new.retirements.zones),
+            help = "apply the zone's `[[retired]]` entry first, and then mark its nodes",
+            "nothing was changed, since shards can move to another zone only once their own has retired"
+        );
         let drains = operator.plan_drains(&leaving)?;
         operator.require_leaders(&drains)?;
         if !leaving.is_empty() {
@@ -115,17 +128,20 @@ impl Apply {
         }
         if files.changes_trips_of(&parent) && !file.layout.cluster().changing_sets.is_empty() {
             say!("The trips change, which can stop a changing set. Its machines then need the set's resume.");
-        } else if is_adding {
+        } else if adds {
             say!("New machines start stopped, and so does a new set that changes. They need a resume.");
-        } else if self.dry_run {
+        } else if self.dry_run && !moves {
             say!("No machine would need a resume.");
+        }
+        if moves {
+            say!("Machines that move stay parked. They need `unpark`, and then a resume.");
         }
         if self.dry_run {
             say!("Nothing was changed.");
             return Ok(());
         }
         note_files();
-        carry_out(&mut operator, parent, &steps, &drains)
+        carry_out(&mut operator, parent, &steps, &drains, &touched)
     }
 }
 
@@ -158,6 +174,7 @@ fn carry_out(
     mut version: Version,
     steps: &[Version],
     drains: &[ShardId],
+    touched: &[ShardId],
 ) -> miette::Result<()> {
     let (client, patience, first) = (&operator.client.clone(), operator.patience, version.clone());
     let mut amender = Amender::new(client, patience);
@@ -200,11 +217,12 @@ fn carry_out(
             if amender.amend(&version, &next, |_| false)?.is_some() { next } else { amender.newest()?.0 };
     }
     let lacking = settle(&amender, &version)?;
-    if changes_rules && !steps.is_empty()
+    let concerns_all = changes_rules && !steps.is_empty()
         || steps.is_empty() && version.id() == first.id()
-        || version.head().settings != first.head().settings
-    {
-        let shards = operator.shards_left_to(&lacking)?;
+        || version.head().settings != first.head().settings;
+    if concerns_all || !touched.is_empty() {
+        let mut shards = operator.shards_left_to(&lacking)?;
+        shards.retain(|shard| concerns_all || touched.contains(shard));
         ensure!(
             shards.is_empty(),
             help = "they take it as soon as they hear another node. Run the command again to see that",
@@ -307,7 +325,7 @@ fn check(parent: &Version, files: &Version, changes: &[Change], stances: &Stance
         help = "entries are placed from the top down, so put new ones at the very end of the file",
         "nothing was changed, since no cluster that has run can move its actors"
     );
-    if let Some(why) = files.obstacle_to_adding(parent) {
+    if let Some(why) = files.obstacle_after(parent) {
         bail!(
             help = "make that change apart from the rest: run `check`, copy the files to every node and client, stop them \
                     all, and start them again",

@@ -57,7 +57,7 @@ impl History {
     pub(super) fn add(&mut self, now: Instant, readings: impl Iterator<Item = (NodeId, Reading)>) {
         let (cluster, mut gains) = (self.layout.cluster(), vec![Totals::default(); self.zones.len()]);
         let zone_of = |node: NodeId| {
-            let zone = self.zones.iter().position(|zone| *zone == cluster.nodes[node.0 as usize].zone);
+            let zone = self.zones.iter().position(|zone| Some(zone.as_str()) == cluster.zone_name(node));
             zone.expect("every node's zone is listed")
         };
         let passed = self.periods.back().map_or(Duration::ZERO, |(last, _)| now - *last);

@@ -1,11 +1,12 @@
-//! `apply` adds machines, sets, endpoints and zones while the cluster serves.
+//! `apply` adds, moves and retires machines, sets, endpoints and zones while the cluster serves.
 
+mod moving;
 mod parking;
 mod port;
 mod swarm;
 
 use tidegate::{Grant, NodeId, prelude::*};
-use tidegate_proto::{NoAddition, Peer};
+use tidegate_proto::{Obstacle, Peer};
 
 use self::port::*;
 
@@ -17,6 +18,11 @@ fn button_key(set: &str) -> Grant {
         operator: false,
         ..Grant::everything()
     }
+}
+
+/// One that names every target.
+fn wide_key() -> Grant {
+    Grant { targets: None, ..button_key("") }
 }
 
 fn with_pairs() -> String {
@@ -292,20 +298,17 @@ fn a_shared_interlock_binds_new_machines_while_another_zone_is_cut_off() {
 }
 
 #[test]
-fn what_is_no_addition_is_named() {
+fn what_no_running_cluster_can_take_is_named() {
     let port = Port::new(1, TRIPS, |it| it + "[[set]]\nname = 'none'\nmembers = []\n");
-    let why = |file: String| deploy(&file, TRIPS).version().obstacle_to_adding(&port.agreed());
+    let why = |file: String| deploy(&file, TRIPS).version().obstacle_after(&port.agreed());
     let with = |entries: &str| why(port.file.clone() + entries);
-    assert_eq!(
-        with("[[set]]\nname = 'west'\nmembers = ['cart/2']\n"),
-        Some(NoAddition::Moves("west".into()))
-    );
-    assert_eq!(with(&carts(1, "w", "'none'")), Some(NoAddition::Empty("none".into())));
+    assert_eq!(with(&entering(0, "east")), Some(Obstacle::Moves("east".into())));
+    assert_eq!(with(&carts(1, "w", "'none'")), Some(Obstacle::Empty("none".into())));
     let keeper = carts(3, "w", "") + "[[set]]\nname = 'east'\nmembers = []\nkept_by = ['cart/4']\n";
-    assert_eq!(with(&keeper), Some(NoAddition::Keepers("east".into())));
-    assert_eq!(why(port.file.replacen("count = 2", "count = 3", 1)), Some(NoAddition::Renumbers));
+    assert_eq!(with(&keeper), Some(Obstacle::Keepers("east".into())));
+    assert_eq!(why(port.file.replacen("count = 2", "count = 3", 1)), Some(Obstacle::Renumbers));
     assert_eq!(
         why(port.file.replace("'cart/2', 'cart/3'", "'cart/2'")),
-        Some(NoAddition::Senders("belt".into()))
+        Some(Obstacle::Senders("belt".into()))
     );
 }

@@ -14,7 +14,9 @@ use tidegate::{
 };
 use tidegate_node::layout::{Amendment, Version};
 use tidegate_proto::{
-    ActorId, Client, ClientId, EndpointId, Instant, Peer, Priority, SetId, Span, Ticket, name_hash,
+    ActorId, Client, ClientId, EndpointId, Instant, Order, Peer, Priority, SetId, ShardId, Span, Ticket,
+    inquiry::{Finding, Freshness, Query},
+    name_hash,
     observe::{Answer, Question},
 };
 use tidegate_sim::{Conditions, Impairment, Setup, World};
@@ -32,6 +34,9 @@ pub(super) struct Alarm(pub String);
 /// Likewise with an ordinary message, which does nothing.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Call(pub String);
+/// Has the cart resume this set.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Rouse(pub String);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Enter;
 #[derive(Serialize, Deserialize)]
@@ -45,6 +50,7 @@ messages!(
     Join = "join",
     Alarm = "alarm",
     Call = "call",
+    Rouse = "rouse",
     Enter = "enter",
     Cleared = "cleared",
     Stop = "stop",
@@ -93,6 +99,7 @@ handle!(Call, |Call(set), cx| cx.broadcast(
     &Cleared,
     Terms::control(secs(5)).report_success()
 ));
+handle!(Rouse, |Rouse(set), cx| cx.broadcast(cx.directory().set(&set)?, &Resume {}, Terms::safety(secs(2))));
 handle!(Enter, |_, cx| cx.id());
 handle!(Cleared, |_, cx| cx.id());
 
@@ -138,6 +145,25 @@ pub(super) fn carts(count: u32, zone: &str, sets: &str) -> String {
     )
 }
 
+/// A second fixed set, in the east.
+pub(super) fn with_dock(file: String) -> String {
+    file + &entering(3, "dock")
+}
+
+pub(super) fn entering(cart: u32, set: &str) -> String {
+    format!("[[set]]\nname = '{set}'\nmembers = ['cart/{cart}']\n")
+}
+
+pub(super) fn leaving(cart: u32, set: &str) -> String {
+    format!("[[set]]\nname = '{set}'\nwithout = ['cart/{cart}']\n")
+}
+
+pub(super) fn retiring(key: &str, name: &str) -> String {
+    format!("[[retired]]\n{key} = ['{name}']\n")
+}
+
+pub(super) const EAST_INTO_WEST: &str = "[[retired]]\nzone = 'e'\ninto = 'w'\n";
+
 /// Carts 0 and 1 are in the fixed set `west`. Carts 2 and 3 are in `east`, which changes, and which any cart may join.
 fn first_file() -> String {
     let east = "[[set]]\nname = 'east'\nmembers = []\nmay_join = ['cart']\nkept_by = ['cart/2']\n";
@@ -147,7 +173,7 @@ fn first_file() -> String {
 
 pub(super) fn deploy(file: &str, rules: &str) -> Deployment {
     let cart = ActorDef::<Cart>::default().handles::<Drive>().handles::<Join>().handles::<Alarm>();
-    let cart = cart.handles::<Call>();
+    let cart = cart.handles::<Call>().handles::<Rouse>();
     let cart =
         cart.handles::<Enter>().handles::<Cleared>().handles_safety::<Stop>().handles_safety::<Resume>();
     let layout = ClusterFile::parse("cluster.toml", file).unwrap().layout;
@@ -297,7 +323,7 @@ impl Port {
     /// Has a command propose the file with these further entries, and then die. False if that was not seen to be agreed.
     pub(super) fn propose(&mut self, entries: &str) -> bool {
         let (parent, files) = (self.agreed(), deploy(&(self.file.clone() + entries), &self.rules).version());
-        assert_eq!(files.obstacle_to_adding(&parent), None);
+        assert_eq!(files.obstacle_after(&parent), None);
         let version = files.applied_to(&parent);
         let is_agreed = self.amend(parent, version);
         self.file += if is_agreed { entries } else { "" };
@@ -340,6 +366,33 @@ impl Port {
             self.world.give_files(number, self.files());
             self.world.restart(number);
         }
+    }
+
+    /// Drains the east's nodes as the command does, retires them, and switches them off.
+    pub(super) fn retire_east_nodes(&mut self) {
+        let (nodes, began) = (Vec::from_iter(ZONES[1].1.clone().map(NodeId)), self.world.now());
+        let shards = self.agreed().cluster().unwrap().shards.len() as u32;
+        let has_seat = |world: &World| {
+            let mut all = world.nodes().filter_map(|it| world.status(it)).flat_map(|it| it.shards);
+            all.any(|it| it.members.iter().any(|member| nodes.contains(member)))
+        };
+        while has_seat(&self.world) {
+            assert!(self.world.now() - began < Span::secs(60), "the east is never drained");
+            for (shard, &node) in
+                (0..shards).map(ShardId).flat_map(|it| nodes.iter().map(move |node| (it, node)))
+            {
+                self.world.with_client(self.operator, |it, now| it.order(now, shard, Order::Drain(node)));
+            }
+            self.run(millis(300));
+        }
+        for node in &nodes {
+            let name = format!("name = 'n{}'\n", node.0);
+            self.file = self.file.replace(&name, &format!("{name}retired = true\n"));
+        }
+        assert!(self.propose(""));
+        self.run(secs(1));
+        nodes.into_iter().for_each(|it| self.world.kill(Peer::Node(it)));
+        self.finish();
     }
 
     /// Whether every running node has finished the latest addition.
@@ -397,7 +450,17 @@ impl Port {
 
     /// `None` if the operator does not know of that cart yet.
     pub(super) fn send(&mut self, cart: u32, message: &impl Message, terms: Terms) -> Option<Open> {
-        let (client, names) = (self.operator, self.names(self.operator));
+        self.send_as(self.operator, cart, message, terms)
+    }
+
+    pub(super) fn send_as(
+        &mut self,
+        client: ClientId,
+        cart: u32,
+        message: &impl Message,
+        terms: Terms,
+    ) -> Option<Open> {
+        let names = self.names(client);
         let to = Address::Actor(names.actor(&format!("cart/{cart}")).ok()?);
         let send = |it: &mut Client, now| Session::new(it, &names, now).send(to, message, terms).unwrap();
         Some(Open { client, ticket: self.world.with_client(client, send), count: 1 })
@@ -429,6 +492,46 @@ impl Port {
 
     pub(super) fn tell(&mut self, cart: u32, message: &impl Message, terms: Terms) -> bool {
         self.send(cart, message, terms).is_some_and(|open| self.succeeds(open))
+    }
+
+    pub(super) fn cart(&mut self, number: u32) -> ActorId {
+        self.names(self.operator).actor(&format!("cart/{number}")).unwrap()
+    }
+
+    pub(super) fn order(&mut self, number: u32, order: impl FnOnce(u32) -> Order) {
+        let ActorId { shard, slot } = self.cart(number);
+        self.world.with_client(self.operator, |it, now| it.order(now, shard, order(slot)));
+        self.run(millis(100));
+    }
+
+    /// Its mark, if it is parked. `None` if its shard's leader does not say, or it does not live.
+    pub(super) fn parking(&mut self, number: u32) -> Option<Option<u64>> {
+        let (ActorId { shard, slot }, operator) = (self.cart(number), self.operator);
+        self.world.with_client(operator, |it, _| it.inquire(shard, Query::Fleet, Freshness::Current));
+        let reply = loop {
+            self.run(millis(20));
+            if let Some((_, reply)) = self.world.with_client(operator, |it, _| it.poll_reply()) {
+                break reply.ok().filter(|it| it.freshness == Freshness::Current)?;
+            }
+        };
+        let Finding::Fleet(all) = reply.finding else { panic!("that is no fleet") };
+        all.iter().find(|it| it.slot == slot).map(|it| it.parking)
+    }
+
+    /// Whether that is known to have counted.
+    pub(super) fn park(&mut self, number: u32) -> bool {
+        self.order(number, Order::Park);
+        self.parking(number).flatten().is_some()
+    }
+
+    /// Likewise.
+    pub(super) fn unpark(&mut self, number: u32) -> bool {
+        if let Some(Some(mark)) = self.parking(number) {
+            let shard = self.cart(number).shard;
+            let step = self.names(self.operator).cluster().growth.last_move_of(shard);
+            self.order(number, |slot| Order::Unpark { slot, mark, step });
+        }
+        self.parking(number) == Some(None)
     }
 
     /// By the nodes' count.

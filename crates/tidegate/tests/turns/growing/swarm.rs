@@ -1,8 +1,8 @@
-//! Random additions under random faults, against what the gateways are handed.
+//! Random additions, moves and retirements under random faults, against what the gateways are handed.
 //!
-//! No machine may move before its first resume, or after a stop of its set was confirmed or said to have braked it. No
-//! actor is told that its broadcast has reached a set unless it went to every running member. Which machines a set has
-//! follows from the files alone, whatever the sender knew.
+//! No machine may move until a resume was sent to it or to one of its sets, since it was added or parked, or since a stop of
+//! such a set was confirmed. Nobody is told that a set has braked, or has had a broadcast, that has skipped a running
+//! member. Which machines a set has follows from the files alone, whatever the sender knew.
 
 use std::collections::BTreeSet;
 
@@ -10,9 +10,15 @@ use tidegate::{NodeId, prelude::*};
 use tidegate_proto::{ClientId, Peer, Span};
 use tidegate_sim::{Conditions, Impairment, Rng};
 
-use super::{apart, button_key, port::*, with_pairs};
+use super::{apart, button_key, port::*, wide_key, with_pairs};
 
-const SETS: [&str; 2] = ["west", "east"];
+const SETS: [&str; 3] = ["west", "east", "dock"];
+const WEST: usize = 0;
+/// The one that changes.
+const EAST: usize = 1;
+const DOCK: usize = 2;
+/// The cart that broadcasts from the east, and so stays as it is.
+const CALLER: u32 = 2;
 
 struct Button {
     client: ClientId,
@@ -26,111 +32,108 @@ enum Island {
     East(Impairment),
 }
 
-struct Swarm {
+/// What the files say, and which carts must stand.
+#[derive(Default)]
+struct Model {
+    members: [BTreeSet<u32>; 3],
+    count: u32,
+    /// No resume has been sent to these since they were added, parked or stopped.
+    held: BTreeSet<u32>,
+    parked: BTreeSet<u32>,
+    /// They have retired, or their motors have.
+    scrapped: BTreeSet<u32>,
+    /// The entries of further sets, which may be taken out again.
+    extra_sets: Vec<String>,
+    has_third_zone: bool,
+    is_east_retired: bool,
+}
+
+/// How often the cases came up that the checks are for.
+#[derive(Clone, Copy, Debug, Default)]
+struct Coverage {
+    stops_that_lacked_a_running_member: u32,
+    resumes_that_reached_a_leaver: u32,
+    moves: u32,
+    retirements: u32,
+    zones_retired: u32,
+}
+
+struct Swarm<'a> {
     port: Port,
     rng: Rng,
     buttons: Vec<Button>,
-    /// The carts that the files put in each set.
-    members: [BTreeSet<u32>; 2],
-    count: u32,
-    /// A stop of that set was confirmed, and no resume has been sent since.
-    is_stopped: [bool; 2],
-    /// New carts to which no resume has been sent.
-    unresumed: BTreeSet<u32>,
+    model: Model,
     /// For each probe, the carts that it must not move.
     forbidden: Vec<BTreeSet<u32>>,
     /// New carts may not join the east, so it need not hear of the west's.
     is_apart: bool,
-    has_third_zone: bool,
     faults_end: Span,
-    stale_stops: u32,
+    coverage: &'a mut Coverage,
 }
 
-impl Swarm {
-    /// Gives how many stops came from a button that lacked a living member.
-    fn run(seed: u64) -> u32 {
-        let rules = [TRIPS.into(), String::new(), with_pairs(), [TRIPS, LANE].concat()];
+impl Swarm<'_> {
+    fn run(seed: u64, coverage: &mut Coverage) {
+        let rules = &[TRIPS.into(), String::new(), with_pairs(), [TRIPS, LANE].concat()][seed as usize % 4];
         let is_apart = seed / 4 % 2 == 1;
-        let mut port = Port::new(seed, &rules[seed as usize % 4], |it| if is_apart { apart(it) } else { it });
-        let button = |set: usize| Button { client: port.add_sender(button_key(SETS[set])), set, cut: None };
-        let buttons = [0, 0, 1, 1].map(button).into();
-        let (rng, members) = (Rng::with_seed(seed).fork(), [[0, 1].into(), [2, 3].into()]);
-        let (is_stopped, unresumed, has_third_zone, faults_end, stale_stops) = Default::default();
-        let forbidden = vec![BTreeSet::new()];
-        let mut swarm = Self {
-            port,
-            rng,
-            buttons,
-            members,
-            count: 4,
-            is_stopped,
-            unresumed,
-            forbidden,
-            is_apart,
-            has_third_zone,
-            faults_end,
-            stale_stops,
+        let mut port = Port::new(seed, rules, |it| with_dock(if is_apart { apart(it) } else { it }));
+        let button = |number: usize| {
+            // A leaver keeps its holders' stops, so those must be able to reach it.
+            let is_wide = number >= SETS.len() || *rules == with_pairs();
+            let set = number % SETS.len();
+            let key = if is_wide { wide_key() } else { button_key(SETS[set]) };
+            Button { client: port.add_sender(key), set, cut: None }
         };
+        let buttons = (0..6).map(button).collect();
+        let model =
+            Model { members: [[0, 1].into(), [2, 3].into(), [3].into()], count: 4, ..Model::default() };
+        let (rng, forbidden, faults_end) = (Rng::with_seed(seed).fork(), vec![BTreeSet::new()], Span::ZERO);
+        let mut swarm = Swarm { port, rng, buttons, model, forbidden, is_apart, faults_end, coverage };
         swarm.port.run(secs(1));
-        for _ in 0..2 {
-            swarm.grow();
+        for _ in 0..3 {
+            swarm.change();
         }
         swarm.conclude();
-        swarm.stale_stops
     }
 
-    fn grow(&mut self) {
+    fn change(&mut self) {
+        let mut entries = String::from_iter((0..self.rng.u32(..3)).map(|_| self.move_or_retire()));
         for button in self.buttons.iter_mut().filter(|it| it.cut.is_none() && self.rng.bool()) {
             button.cut = Some(self.port.world.partition([Peer::Client(button.client)]));
         }
-        let island = self.rng.bool().then(|| self.cut_off_island());
+        let island = (self.rng.u8(..3) == 0).then(|| self.cut_off_island());
         if island.is_none() {
             self.strike();
         }
-        let adds_zone = !self.has_third_zone && island.is_none() && self.rng.u8(..3) == 0;
-        let mut entries = if adds_zone { nodes_of(2) } else { String::new() };
-        for _ in 0..self.rng.u32(1..4) {
-            let zone = ZONES[self.rng.usize(..if adds_zone || self.has_third_zone { 3 } else { 2 })].0;
-            let sets = if self.is_apart && island.is_some() { 1 } else { 3 };
-            let (set, count) = (self.rng.usize(..sets), self.rng.u32(1..4));
-            let added = carts(count, zone, &SETS.get(set).map_or(String::new(), |it| format!("'{it}'")));
-            // A new shard would wait for the island.
-            entries += &if island.is_some() {
-                added.replace(&format!("zone = '{zone}'"), "node = 'n0'")
-            } else {
-                added
-            };
-            let new = self.count..self.count + count;
-            self.members.get_mut(set).into_iter().for_each(|it| it.extend(new.clone()));
-            self.unresumed.extend(new);
-            self.count += count;
+        let adds_zone = !self.model.has_third_zone && island.is_none() && self.rng.u8(..4) == 0;
+        self.model.has_third_zone |= adds_zone;
+        if adds_zone || entries.is_empty() || self.rng.bool() {
+            entries += &if adds_zone { nodes_of(2) } else { String::new() };
+            entries += &self.add(island.is_some());
         }
-        if self.rng.bool() {
-            entries += &format!("[[set]]\nname = 'new-{0}'\nmembers = ['cart/{0}']\n", self.count - 1);
-            entries += &format!("[[set]]\nname = 'old-{}'\nmembers = ['cart/0', 'cart/2']\n", self.count);
+        if !self.model.is_east_retired && island.is_none() && self.rng.u8(..6) == 0 {
+            self.model.is_east_retired = true;
+            entries += EAST_INTO_WEST;
         }
         // A command that has given up may have been agreed all the same. The next then changes nothing.
         while !self.port.propose(&entries) {
             self.port.run(secs(1));
         }
-        self.has_third_zone |= adds_zone;
         // Some machines get the new file, for their next start.
         let files = self.port.files();
         (0..7)
             .filter(|_| self.rng.bool())
             .for_each(|it| self.port.world.give_files(NodeId(it), files.clone()));
+        island.into_iter().for_each(|it| self.send_from(it));
         let (starts_zone_at, mut after) = (adds_zone.then(|| self.rng.u32(..10)), self.rng.u32(..12));
-        if let Some(island) = island {
-            self.send_from(island);
-        }
         for step in 0..300 {
             if Some(step) == starts_zone_at {
                 self.port.start_third_zone();
             }
-            match self.rng.u8(..8) {
+            match self.rng.u8(..9) {
                 0 if step < 40 => self.strike(),
                 1..3 => self.resume(),
                 3..5 => self.stop(),
+                5..7 => self.unpark(),
                 _ => {}
             }
             self.probe();
@@ -142,10 +145,91 @@ impl Swarm {
         self.port.finish();
     }
 
-    /// Cuts off the west's first button with one node, or else the whole east, which the operator and the gateways still reach.
+    fn add(&mut self, has_island: bool) -> String {
+        let (rng, model, mut entries) = (&mut self.rng, &mut self.model, String::new());
+        for _ in 0..rng.u32(1..3) {
+            let zone = ZONES[rng.usize(..if model.has_third_zone { 3 } else { 2 })].0;
+            let zone = if zone == "e" && model.is_east_retired { "w" } else { zone };
+            let set = if self.is_apart && has_island { WEST } else { rng.usize(..=SETS.len()) };
+            let (count, name) = (rng.u32(1..4), SETS.get(set).map(|it| format!("'{it}'")));
+            let added = carts(count, zone, &name.unwrap_or_default());
+            // A new shard would wait for the island.
+            entries +=
+                &if has_island { added.replace(&format!("zone = '{zone}'"), "node = 'n0'") } else { added };
+            let new = model.count..model.count + count;
+            model.members.get_mut(set).into_iter().for_each(|it| it.extend(new.clone()));
+            model.held.extend(new);
+            model.count += count;
+        }
+        if rng.bool() {
+            let old = format!("[[set]]\nname = 'old-{}'\nmembers = ['cart/0', 'cart/2']\n", model.count);
+            model.extra_sets.extend([entering(model.count - 1, &format!("new-{}", model.count)), old]);
+            entries += &model.extra_sets[model.extra_sets.len() - 2..].concat();
+        }
+        entries
+    }
+
+    /// Parks the cart as an operator would, and gives the entries.
+    fn move_or_retire(&mut self) -> String {
+        let (cart, kind) = (self.rng.u32(..self.model.count), self.rng.u8(..8));
+        let Model { members, scrapped, extra_sets, .. } = &mut self.model;
+        if kind == 0 && !extra_sets.is_empty() {
+            self.port.file =
+                self.port.file.replace(&extra_sets.remove(self.rng.usize(..extra_sets.len())), "");
+            return "# A set is gone.\n".into();
+        } else if cart == CALLER || scrapped.contains(&cart) {
+            return String::new();
+        }
+        let is_last = |set: usize| members[set] == [cart].into();
+        let (mut entries, name) = (String::new(), format!("cart/{cart}"));
+        if kind == 1 {
+            scrapped.insert(cart);
+            entries = retiring("endpoints", &format!("motor/{cart}"));
+        } else if kind == 2 && !(0..SETS.len()).any(is_last) {
+            scrapped.insert(cart);
+            members.iter_mut().for_each(|it| _ = it.remove(&cart));
+            entries = retiring("actors", &name);
+        } else {
+            for set in [WEST, DOCK].into_iter().filter(|_| self.rng.u8(..5) > 0) {
+                if members[set].insert(cart) {
+                    entries += &entering(cart, SETS[set]);
+                } else if members[set].len() > 1 && members[set].remove(&cart) {
+                    entries += &leaving(cart, SETS[set]);
+                }
+            }
+        }
+        *if scrapped.contains(&cart) { &mut self.coverage.retirements } else { &mut self.coverage.moves } +=
+            1;
+        let began = self.port.world.now();
+        while self.port.count() <= cart || !self.port.park(cart) {
+            assert!(self.port.world.now() - began < Span::secs(40), "{name} cannot be parked");
+            self.port.run(millis(100));
+        }
+        self.model.parked.insert(cart);
+        self.model.held.insert(cart);
+        // No order may come after the next.
+        self.port.run(millis(300));
+        entries
+    }
+
+    /// An order that is not confirmed may count all the same.
+    fn unpark(&mut self) {
+        let names = self.port.names(self.port.operator);
+        let lives = |cart: &u32| {
+            let id = names.actor(&format!("cart/{cart}"));
+            id.is_ok_and(|it| !names.cluster().retirements.actors.contains(&it))
+        };
+        for cart in Vec::from_iter(self.model.parked.iter().copied().filter(lives)) {
+            if self.port.unpark(cart) || self.port.parking(cart).flatten().is_none() {
+                self.model.parked.remove(&cart);
+            }
+        }
+    }
+
+    /// Cuts off the west's first button with one node, or else the whole east, which the operator still reaches.
     fn cut_off_island(&mut self) -> Island {
         self.port.world.run_to(self.faults_end.max(self.port.world.now()));
-        let (button, relay) = (&mut self.buttons[0], self.rng.u32(..10));
+        let (button, relay) = (&mut self.buttons[WEST], self.rng.u32(..11));
         button.cut.take().into_iter().for_each(|cut| self.port.world.heal(cut));
         let (button, gateway) = (Peer::Client(button.client), self.port.gateway);
         self.port.run(secs(2));
@@ -156,27 +240,27 @@ impl Swarm {
         }
     }
 
-    /// Lets the rest finish the addition if it can, and has the island broadcast to the west.
+    /// Lets the rest finish the change if it can, and has the island broadcast to the west.
     fn send_from(&mut self, island: Island) {
         self.port.join();
-        let is_running =
-            |port: &mut Port, cart: &u32| port.tell(*cart, &Resume {}, Terms::safety(millis(100)));
-        let running = BTreeSet::from_iter(self.members[0].iter().filter(|it| is_running(&mut self.port, it)));
-        self.unresumed.retain(|cart| !self.members[0].contains(cart));
-        self.is_stopped[0] = false;
+        self.unpark();
+        let free = &self.model.members[WEST] - &self.model.parked;
+        let is_resumed = |cart: &u32| self.port.tell(*cart, &Resume {}, Terms::safety(millis(100)));
+        let running = &BTreeSet::from_iter(free.into_iter().filter(is_resumed)) - &self.model.scrapped;
+        self.note_resume(WEST);
         match island {
             Island::Relay(cut) => {
-                let button = self.buttons[0].client;
-                let known = self.port.names(button).all::<Cart>().len() as u32;
-                let stop = self.port.broadcast(button, SETS[0], &Stop {}, millis(300));
+                let button = self.buttons[WEST].client;
+                let skips = !running.is_subset(&self.known_members(button, WEST));
+                let stop = self.port.broadcast(button, SETS[WEST], &Stop {}, millis(300));
                 self.port.run(millis(300));
-                let skips = running.iter().any(|it| **it >= known);
-                self.stale_stops += u32::from(skips);
+                self.coverage.stops_that_lacked_a_running_member += u32::from(skips);
                 assert!(!(skips && self.port.has_braked(stop)), "a running machine was called braked");
                 self.port.world.heal(cut);
             }
             Island::East(cut) => {
-                self.port.tell(2, &Call(SETS[0].into()), Terms::control(millis(300)));
+                self.port.tell(CALLER, &Call(SETS[WEST].into()), Terms::control(millis(300)));
+                self.port.tell(CALLER, &Rouse(SETS[WEST].into()), Terms::control(millis(300)));
                 self.port.world.heal(cut);
                 self.port.run(secs(6));
                 let told = self.port.take_belt();
@@ -186,6 +270,7 @@ impl Swarm {
         }
         // The stop must not arrive after a later resume.
         self.port.run(secs(3));
+        self.probe();
     }
 
     /// One fault at a time, which ends by itself.
@@ -215,40 +300,62 @@ impl Swarm {
         world.at(until, move |world| world.heal(cut));
     }
 
+    /// By this client's layout.
+    fn known_members(&mut self, client: ClientId, set: usize) -> BTreeSet<u32> {
+        let names = self.port.names(client);
+        let number = |&id| names.name(tidegate::Address::Actor(id))?.strip_prefix("cart/")?.parse().ok();
+        names.members(names.set(SETS[set]).unwrap()).iter().filter_map(number).collect()
+    }
+
+    fn note_resume(&mut self, set: usize) {
+        let Model { members, held, parked, .. } = &mut self.model;
+        held.retain(|cart| parked.contains(cart) || !members[set].contains(cart));
+    }
+
+    /// By each button that is in touch, or else by one that is cut off until just then.
     fn resume(&mut self) {
-        let set = self.rng.usize(..2);
+        let number = self.rng.usize(..self.buttons.len());
+        let Button { client, set, .. } = self.buttons[number];
         // A probe that is still on its way could move a cart that this resumes.
         self.port.run(millis(300));
-        self.is_stopped[set] = false;
-        let known = self.port.count();
-        let reachable =
-            self.buttons.iter().filter(|it| it.set == set && it.cut.is_none()).map(|it| it.client);
-        for client in Vec::from_iter(reachable.chain([self.port.operator])) {
-            let known = known.max(self.port.names(client).all::<Cart>().len() as u32).max(self.port.count());
-            self.unresumed.retain(|cart| *cart >= known || !self.members[set].contains(cart));
-            self.port.resume(client, SETS[set]);
+        self.note_resume(set);
+        if self.port.has_grown()
+            && let Some(cut) = self.buttons[number].cut.take()
+        {
+            let left = &(&self.known_members(client, set) - &self.model.members[set]) - &self.model.parked;
+            let reaches = set != EAST && left.iter().any(|it| self.model.held.contains(it));
+            self.coverage.resumes_that_reached_a_leaver += u32::from(reaches);
+            self.port.broadcast(client, SETS[set], &Resume {}, millis(1500));
+            self.port.world.heal(cut);
+            self.port.run(millis(1500));
+        } else {
+            let reachable = self.buttons.iter().filter(|it| it.set == set && it.cut.is_none());
+            for client in Vec::from_iter(reachable.map(|it| it.client).chain([self.port.operator])) {
+                self.port.resume(client, SETS[set]);
+            }
         }
         // No resume may run after the next stop.
         self.port.run(millis(250));
     }
 
     fn stop(&mut self) {
-        let Button { client, set, cut } = &mut self.buttons[self.rng.usize(..4)];
+        let number = self.rng.usize(..self.buttons.len());
+        let Button { client, set, ref cut } = self.buttons[number];
         // It is kept in the dark until the new carts may run.
         if cut.is_some() && !self.port.has_grown() && self.rng.u8(..4) > 0 {
             return;
         }
-        let known = self.port.names(*client).all::<Cart>().len() as u32;
-        self.stale_stops +=
-            u32::from(self.members[*set].iter().any(|it| *it >= known && !self.unresumed.contains(it)));
-        let stop = self.port.broadcast(*client, SETS[*set], &Stop {}, millis(1500));
-        cut.take().into_iter().for_each(|cut| self.port.world.heal(cut));
-        self.is_stopped[*set] |= self.port.succeeds(stop);
+        let lacking = &self.model.members[set].clone() - &self.known_members(client, set);
+        self.coverage.stops_that_lacked_a_running_member += u32::from(!lacking.is_subset(&self.model.held));
+        let stop = self.port.broadcast(client, SETS[set], &Stop {}, millis(1500));
+        self.buttons[number].cut.take().into_iter().for_each(|cut| self.port.world.heal(cut));
+        if self.port.succeeds(stop) {
+            self.model.held.extend(&self.model.members[set]);
+        }
     }
 
     fn probe(&mut self) {
-        let stopped = (0..2).filter(|&set| self.is_stopped[set]).flat_map(|set| &self.members[set]);
-        self.forbidden.push(stopped.chain(&self.unresumed).copied().collect());
+        self.forbidden.push(&self.model.held | &self.model.scrapped);
         self.port.probe(self.forbidden.len() as u32 - 1);
         for (mark, forbidden) in (0..).zip(&self.forbidden).skip(self.forbidden.len().saturating_sub(5)) {
             let moved = self.port.moved(mark);
@@ -259,20 +366,34 @@ impl Swarm {
         }
     }
 
-    /// With no fault left, every cart can be resumed, and each button stops all of its set.
+    /// With no fault left, every cart that is not scrapped can be resumed, and each button stops all of its set.
     fn conclude(&mut self) {
         self.buttons.iter_mut().filter_map(|it| it.cut.take()).for_each(|cut| self.port.world.heal(cut));
         self.port.world.run_to(self.faults_end.max(self.port.world.now()) + Span::secs(5));
         self.port.finish();
-        self.buttons
-            .iter()
-            .for_each(|it| assert!(self.port.resume(it.client, SETS[it.set]), "a resume has failed"));
-        self.port.resume_all();
-        assert_eq!(self.port.probe(u32::MAX), Vec::from_iter(0..self.count), "every cart runs");
-        for Button { client, set, .. } in &self.buttons {
-            let stop = self.port.broadcast(*client, SETS[*set], &Stop {}, millis(50));
-            let delivered = self.port.outcomes(stop).iter().filter(|it| it.is_delivered()).count();
-            assert_eq!(delivered, self.members[*set].len(), "a button stops its whole set");
+        if self.model.is_east_retired {
+            self.port.retire_east_nodes();
+            self.port.run(secs(2));
+            self.probe();
+            self.coverage.zones_retired += 1;
+        }
+        let (port, count) = (&mut self.port, self.model.count);
+        let running = Vec::from_iter((0..count).filter(|it| !self.model.scrapped.contains(it)));
+        let is_unparked = |cart| port.unpark(cart) || port.parking(cart).is_none();
+        assert!((0..count).all(is_unparked), "a cart stays parked");
+        port.run(secs(1));
+        for &Button { client, set, .. } in &self.buttons {
+            assert!(port.resume(client, SETS[set]), "a resume has failed");
+            (0..count)
+                .for_each(|cart| _ = port.send_as(client, cart, &Resume {}, Terms::safety(millis(200))));
+        }
+        port.resume_all();
+        assert_eq!(port.probe(u32::MAX), running, "every cart runs");
+        for &Button { client, set, .. } in &self.buttons {
+            let stop = port.broadcast(client, SETS[set], &Stop {}, millis(50));
+            let reports = port.outcomes(stop);
+            assert!(reports.iter().all(Report::is_delivered), "{reports:?}");
+            assert_eq!(reports.len(), self.model.members[set].len(), "a button stops its whole set");
         }
     }
 }
@@ -281,13 +402,12 @@ impl Swarm {
 #[test]
 fn no_machine_moves_unresumed_or_after_a_confirmed_stop_of_its_set() {
     let seeds = std::env::var("GROWING_SEEDS").unwrap_or("0..8".into());
-    let (from, to) = seeds.split_once("..").expect("a range");
-    let run = |seed| {
-        std::panic::catch_unwind(|| Swarm::run(seed))
-            .map_err(|_| seed)
-            .inspect_err(|_| eprintln!("seed {seed} fails"))
+    let ((from, to), mut coverage) = (seeds.split_once("..").expect("a range"), Coverage::default());
+    let fails = |&seed: &u64| {
+        let run = std::panic::AssertUnwindSafe(|| Swarm::run(seed, &mut coverage));
+        std::panic::catch_unwind(run).inspect_err(|_| eprintln!("seed {seed} fails")).is_err()
     };
-    let results = Vec::from_iter((from.parse().unwrap()..to.parse().unwrap()).map(run));
-    println!("{} stops lacked a living member", results.iter().flatten().sum::<u32>());
-    assert_eq!(Vec::from_iter(results.into_iter().filter_map(Result::err)), [0u64; 0]);
+    let failed = Vec::from_iter((from.parse().unwrap()..to.parse().unwrap()).filter(fails));
+    println!("{coverage:?}");
+    assert_eq!(failed, [0u64; 0]);
 }

@@ -1,0 +1,62 @@
+# Moving and retiring machines in a running cluster
+
+[Additions](live-additions.md) had one hazard, a stop that skips a new member. A move has three:
+
+1. A sender with the old layout stops the new set, and skips the joiner.
+2. A sender with the new layout stops the old set, and skips a leaver whose shard has not heard of the move yet.
+3. A sender with the old layout *resumes* the old set, which reaches the leaver, while the new set holds it.
+
+## The first two
+
+| Option | Why or why not |
+|---|---|
+| The machine runs on, and is in both sets for some versions (built once before) | Every shard must take each version, so a zone that is down blocks it. |
+| The first version stops the machine, and the second moves it | The second would have to wait for that shard's word, and a slip in the file would stop machines. |
+| **Only a parked machine moves or retires (built)** | While it is parked, it does not matter who reaches it. `unpark` waits for the fence that an addition waits for, so the first hazard needs no new protocol, and the second is gone. |
+
+The command checks that the machine is parked. Somebody could unpark it a moment later, so its shard parks it again when it hears of the move.
+
+The fence compares one number, the sum of all sets' sizes. A leave would lower that, so the layout adds two for each. A client that starts from the newest file lacks that term, and is short until it has fetched the version, which `connect` waits for.
+
+## The stale resume
+
+A message does not say to which fixed set it went. Keys do not help, since one may name every target.
+
+| Option | Why or why not |
+|---|---|
+| Every broadcast names its set, as those to dynamic sets do | Eight bytes and a copy for each letter of every zone stop, and no broadcast could go as a run. A client does not know which kinds are resumes. |
+| Senders that know of the move mark their messages to the leaver | Every send would look that up, and the leaver's stops would be wrapped for good. |
+| Compare the send time with when the sender learned the layout | A new client's first resume lies within the clocks' error of that moment. |
+| **Each process announces the last leave that all its open broadcasts knew of (built)** | It goes ahead of frames, as the fence does, and only once. The leaver's shard refuses the resumes of a process that is behind. A cluster in which nothing has left compares one field with zero for each message that it vets. |
+
+A node speaks for the shards that it leads. A new leader may inherit a resume that a stale one broadcast, so it withdraws its node's announcement until that has expired.
+
+The refusal covers all actors of the shard, and single resumes too. Listing the leavers would put every member of a set that is taken out in the layout's head for good. A sender that reaches the shard learns the layout from it at once, so that costs one repeat.
+
+A stale broadcast that is no resume still reaches the leaver. It cannot move a stopped machine, and its sender is told `Unconfirmed`.
+
+## Retiring
+
+A retired actor stays on its sets' lists, and broadcasts pass it by. So no shared rule gets a new version, a dynamic set keeps its first members, and no fence is needed: a stale sender is told `Retired`, which is no success.
+
+A set that is taken out needs no parking, if nobody can take a broadcast to it for a success. With no recipient it would have had no failure, so it is an error. The name stays taken, since a stale sender may hold the old members.
+
+| Option for a zone | Why or why not |
+|---|---|
+| Its shards end | About 25 places wait for every shard: backups, recounts, rule edits, word of losses, and each reader. Their topics, spawned actors and the rules that they keep would be lost. |
+| **It becomes part of another zone, and its nodes retire as any do (built)** | One function says which zone a node is in. The shards stay whole, and their machines need not even stop. The price is idle shards, if all their actors have retired. |
+
+## A wrong guess
+
+I took it that a shard which had just confirmed the parking would hear of the move. Seed 1031 of the swarm cut its zone off in between. The operator then unparked the leaver there, and the old set's resume moved it. Now an order to unpark names the last move that the operator knows of, and `apply` fails while a shard that it touches is silent.
+
+An operator inside that zone, who has missed the move too, can still unpark the machine while `apply` is failing elsewhere. For that zone the move has not happened yet, but the old set's other senders already skip the machine. Only a lock in the shard ahead of the version would end that, with a way to lift it when the command dies. The manual says to unpark once `apply` has succeeded.
+
+## Evidence
+
+The swarm (test `growing::swarm` of `turns`) makes three random changes of all these kinds for each seed, under random faults. `parked_machines_move_and_retire_and_so_does_their_zone` takes the same steps on real processes.
+
+## Not built
+
+- One actor cannot move to another shard, since its address names the shard.
+- Dynamic sets' first members and candidates, and endpoints' senders, change only by growing, or at a full stop.
