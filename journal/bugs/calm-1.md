@@ -1,11 +1,13 @@
 # calm-1: hosts that keep stalling delay leaders and orders
 
-Status: open
+Status: fixed
 
-Found in the simulator while groups were measured, and not traced.
+Found in the simulator while groups were measured.
 
-- With two stalling hosts in one shard, it had no leader for 150 to 300 ms at a time.
-- With every host stalling ten times a second, for 3 to 100 ms, a cluster was sometimes not ready within 30 s.
-- By reading, `undrain` and `move` wait for a shard's home to lead. A shard [no longer goes back](../calm-leaders.md) to a home that stalls, so they can wait as long as it does. The slow start may have the same cause.
+| Symptom | Cause | Fix |
+|---|---|---|
+| With two stalling hosts, a shard had no leader for 150 to 300 ms. | A follower added eight times its own worst stall, up to 224 ms, to its patience. It did so even toward a leader that had stepped down and was asking for its vote. | The addition ends at three ticks unless its host lacks cores. A leader's own bid is granted at once. |
+| With every host stalling, a simulated cluster was not ready within 30 s. | The simulated drill waited for every shard to be led by its home. The zone itself served within 115 ms. | Where hosts stall, it waits for leaders wherever they are. |
+| `undrain` and `move` could wait until their timeout. | A home that keeps stalling declines its shard. | The order overrules that. If the home cannot keep up, the timeout's message says so. |
 
-There is no test.
+Tests: `stalling_hosts` in `crates/sim/tests/contract`. [The figures](../cost-of-takeovers.md) are in the journal.

@@ -5,10 +5,10 @@ use super::{
     failover::{Action, Failover, View},
 };
 use crate::{
-    Lane, NodeId, Peer, Position, Span,
+    Lane, NodeId, Peer, Position, Span, Term,
     brake::DEFAULT_STOP,
     host::Host,
-    net::frame::{Frame, Note, StreamId, Submit},
+    net::frame::{Frame, Note, Replicate, StreamId, Submit},
     stream::Party,
 };
 
@@ -28,18 +28,30 @@ impl Shard {
         }
     }
 
+    /// Keeps a node's latest bid until all that has arrived is read. After a stall, the leader's entry may lie behind it.
+    pub(super) fn hold_bid(&mut self, from: NodeId, bid: Replicate) {
+        self.bids.retain(|(node, _)| *node != from);
+        self.bids.push((from, bid));
+    }
+
+    pub(super) fn answer_bids(&mut self, host: &mut Host) {
+        for (from, mut bid) in std::mem::take(&mut self.bids) {
+            self.handle_replicate(host, from, &mut bid);
+        }
+    }
+
     pub(super) fn agrees_to_takeover(
         &mut self,
         host: &mut Host,
         candidate: NodeId,
-        last: Position,
+        bid: (Term, Position),
         cause: Note,
     ) -> bool {
         self.catch_up();
         if self.leader.is_some() {
             self.reassure(host, candidate, matches!(cause, Note::Waiting { .. }));
         }
-        self.ask_failover(host, |failover, view| failover.agrees_to_takeover(view, candidate, last, cause))
+        self.ask_failover(host, |failover, view| failover.agrees_to_takeover(view, candidate, bid, cause))
     }
 
     /// To the nearer of the other two: a slow link to one of them is a reason to act, not to wait.
@@ -49,9 +61,15 @@ impl Shard {
             + host.net.link_queue() * 2
     }
 
+    /// The follower that trips first, and bids first. The order goes round, so a leader that has just failed comes last.
+    pub(super) fn first_follower(&self, leader: NodeId) -> Option<NodeId> {
+        let seats = self.replica.seats();
+        seats.seated().skip_while(|&node| node != leader).chain(seats.seated()).find(|&node| node != leader)
+    }
+
     fn ask_failover<T>(&mut self, host: &mut Host, ask: impl FnOnce(&mut Failover, &View) -> T) -> T {
         let may_run = self.is_fit(host);
-        let first = self.replica.seats().seated().find(|&node| node != self.replica.term_owner());
+        let first = self.first_follower(self.replica.term_owner());
         let view = View {
             replica: &self.replica,
             state: &self.state,

@@ -79,6 +79,7 @@ mod senders;
 mod slices;
 mod spawning;
 mod stale_copies;
+mod stalling_hosts;
 mod standstills;
 mod step_work;
 mod successors;

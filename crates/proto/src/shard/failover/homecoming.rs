@@ -42,6 +42,11 @@ impl Homecoming {
         self.lost_at = now;
     }
 
+    /// An operator wants the shard here, however this node stalls.
+    pub(super) fn forgive(&mut self) {
+        self.losses = 0;
+    }
+
     pub(super) fn is_rested(&self, now: Instant) -> bool {
         self.rested_at <= now
     }

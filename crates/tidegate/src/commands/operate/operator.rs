@@ -54,6 +54,8 @@ pub(super) struct Operator {
 }
 
 struct Heard {
+    /// Who gave the seating.
+    from: NodeId,
     /// The latest answer of a leader, or else of any replica.
     seating: Seating,
     /// The furthest that a recovering replica has been seen to get, and the fewest nodes that it waited for there.
@@ -284,18 +286,19 @@ impl Operator {
     fn listen(&mut self) -> miette::Result<Vec<(NodeId, Seating)>> {
         thread::sleep(ROUND);
         let answers = self.client.seatings();
-        for (_, seating) in &answers {
+        for &(from, ref seating) in &answers {
             if seating.forbidden {
                 bail!(
                     help = "use `--key` with a key that was issued with `--operator`",
                     "this is not an operator's key"
                 );
             }
-            let fresh = || Heard { seating: seating.clone(), wait: Wait::Replicas, waiting_for: Vec::new() };
+            let fresh =
+                || Heard { from, seating: seating.clone(), wait: Wait::Replicas, waiting_for: Vec::new() };
             let heard = self.heard.entry(seating.shard).or_insert_with(fresh);
             let waiting_for = &seating.waiting_for;
             if seating.role == Role::Leader || heard.seating.role != Role::Leader {
-                heard.seating = seating.clone();
+                (heard.from, heard.seating) = (from, seating.clone());
             }
             let is_further = (seating.wait, heard.waiting_for.len()) > (heard.wait, waiting_for.len());
             if !waiting_for.is_empty() && (heard.waiting_for.is_empty() || is_further) {
@@ -306,12 +309,18 @@ impl Operator {
     }
 
     fn obstacle(&self, shard: ShardId) -> String {
-        let Some(Heard { seating, waiting_for, .. }) = self.heard.get(&shard) else {
+        let Some(Heard { from, seating, waiting_for, .. }) = self.heard.get(&shard) else {
             return "does not answer".into();
         };
         let behind: Vec<_> =
             seating.members.into_iter().filter(|node| !seating.in_step.contains(node)).collect();
+        let is_placed = seating.members.iter().all(|&node| seating.wishes.wants(node));
         match seating.role {
+            Role::Leader if behind.is_empty() && *from != seating.home && is_placed => format!(
+                "is still led by {}, since {} does not keep up. Check that machine for stalls",
+                self.name(*from),
+                self.name(seating.home)
+            ),
             Role::Leader if behind.is_empty() => format!("is still on {}", self.names(&seating.members)),
             Role::Leader => format!("waits for {} to catch up", self.names(&behind)),
             _ if waiting_for.is_empty() => "has no leader".into(),
