@@ -51,7 +51,7 @@ Stops alone, with time stolen only from the nodes: 24 seeds of 120 s, and 42,958
 - **The order goes round.** The first in line was the lowest seat but the leader's. After any takeover that is the home, which has just stalled or died, and stands back. So the sound follower waited its turn behind nobody. The same seat sent the first trip, so for a second after a death every brake of that shard came by its second chance.
 - **A bid is answered after all that has arrived is read.** A follower that woke voted on an old bid, with its leader's entry next in the socket. Where followers bid more eagerly, this saves 6% to 7% of takeovers (3,165 for 3,377).
 - **A leader's own bid is granted at once.** It steps down after 50 ms without followers. When they woke, they read its old heartbeats and refused it.
-- **Patience with silence ends at three ticks,** unless the host lacks cores. It was up to 224 ms. In the mixed load that costs 15% more takeovers (245 for 213), and halves the failures of 100 ms control (35 for 76). Two ticks cost 39% more, and gained no more.
+- **Patience with silence ends at three ticks,** unless the follower is short of processor time. It was up to 224 ms. In the mixed load that costs 15% more takeovers (245 for 213), and halves the failures of 100 ms control (35 for 76). Two ticks cost 39% more, and gained no more.
 
 The last two are [calm-1](bugs/calm-1.md). With two of three hosts paused for 3 to 100 ms at a time, the longest wait for a commit while two ran fell from 189 ms to 61, and waits of over 70 ms from 61 to none, in 40 s. With all three, the longest fell from 112 ms to 81.
 
