@@ -12,8 +12,7 @@ use crate::Blob;
 pub(crate) trait Buffer {
     fn push_byte(&mut self, byte: u8);
     fn push_bytes(&mut self, bytes: &[u8]);
-    /// Leaves out the last few.
-    fn push_all_but(&mut self, bytes: [u8; 8], unused: usize);
+    fn push_first(&mut self, bytes: [u8; 8], count: usize);
     /// What it can take without growing.
     fn spare(&self) -> usize;
 }
@@ -32,9 +31,10 @@ macro_rules! buffer {
             }
 
             #[inline]
-            fn push_all_but(&mut self, bytes: [u8; 8], unused: usize) {
+            fn push_first(&mut self, bytes: [u8; 8], count: usize) {
+                let end = self.len() + count;
                 self.extend_from_slice(&bytes);
-                self.truncate(self.len() - unused);
+                self.truncate(end);
             }
 
             #[inline]

@@ -30,11 +30,13 @@ fn push_number(out: &mut impl Buffer, number: u64) {
         let Ok(()) = push_otherwise(out, &number);
         return;
     }
-    let unused = ((number | 1).leading_zeros() as usize - 8) / 7;
-    let halves = number & 0x0fff_ffff | (number & 0x00ff_ffff_f000_0000) << 4;
-    let quarters = halves & 0x0000_3fff_0000_3fff | (halves & 0x0fff_c000_0fff_c000) << 2;
-    let bytes = quarters & 0x007f_007f_007f_007f | (quarters & 0x3f80_3f80_3f80_3f80) << 1;
-    out.push_all_but((bytes | 0x0080_8080_8080_8080 >> (8 * unused)).to_le_bytes(), unused);
+    // A seventh of its bits, rounded down.
+    let further = ((number | 1).ilog2() as usize * 37) >> 8;
+    // Each step moves the upper half of every part up, by adding a multiple of it.
+    let halves = number + (number & !0x0fff_ffff) * 15;
+    let quarters = halves + (halves & 0x0fff_c000_0fff_c000) * 3;
+    let bytes = quarters + (quarters & 0x3f80_3f80_3f80_3f80);
+    out.push_first((bytes | 0x8080_8080_8080_8080 & !(u64::MAX << (8 * further))).to_le_bytes(), 1 + further);
 }
 
 #[cold]
