@@ -161,7 +161,7 @@ impl Journaled for Actors {
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index, drop);
+        self.journal.commit(index, |_| {});
     }
 }
 

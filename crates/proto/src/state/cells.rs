@@ -50,6 +50,6 @@ impl Journaled for CellTable {
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index, drop);
+        self.journal.commit(index, |_| {});
     }
 }

@@ -251,7 +251,7 @@ impl Journaled for KeptIds {
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index, drop);
+        self.journal.commit(index, |_| {});
     }
 }
 

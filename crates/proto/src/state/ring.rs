@@ -204,7 +204,7 @@ impl Journaled for Records {
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index, drop);
+        self.journal.commit(index, |_| {});
     }
 }
 

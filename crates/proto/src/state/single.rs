@@ -36,7 +36,7 @@ impl<V> Journaled for Single<V> {
     }
 
     fn commit(&mut self, index: u64) {
-        self.journal.commit(index, drop);
+        self.journal.commit(index, |_| {});
     }
 }
 

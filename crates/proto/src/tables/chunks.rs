@@ -3,7 +3,11 @@
 //! A snapshot copies a shard's state on the node's own thread, where a stop may be waiting. So the middle of
 //! a long queue is kept in chunks that copies share until one of them writes. A short queue is a plain one.
 
-use std::{collections::VecDeque, ops::Range, sync::Arc};
+use std::{
+    collections::{VecDeque, vec_deque::Drain},
+    ops::Range,
+    sync::Arc,
+};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, ser::SerializeSeq};
 
@@ -27,8 +31,8 @@ struct Rest<T> {
     tail: Vec<T>,
 }
 
-pub(crate) enum Popped<T> {
-    One(T),
+pub(crate) enum Popped<'a, T> {
+    Some(Drain<'a, T>),
     Chunk(Arc<Vec<T>>),
 }
 
@@ -119,6 +123,10 @@ impl<T: Clone> Chunks<T> {
 
     /// Whole chunks of these copies share one allocation.
     pub(crate) fn push_copies(&mut self, item: &T, mut count: usize) {
+        if self.rest.is_none() && self.head.len() + count <= 2 * CHUNK {
+            self.head.reserve(count);
+            return (0..count).for_each(|_| self.head.push_back(item.clone()));
+        }
         let mut shared = None;
         while count > 0 {
             if let Some(rest) = self.rest.as_mut().filter(|rest| rest.tail.is_empty() && count >= CHUNK) {
@@ -169,12 +177,12 @@ impl<T: Clone> Chunks<T> {
     pub(crate) fn pop_front_while(
         &mut self,
         wanted: impl Fn(usize, &T) -> bool,
-        mut take: impl FnMut(Popped<T>),
+        mut take: impl FnMut(Popped<'_, T>),
     ) -> usize {
         let mut count = 0;
-        while let Some(item) = self.head.pop_front_if(|item| wanted(count, item)) {
-            take(Popped::One(item));
-            count += 1;
+        while let first @ 1.. = (count..).zip(&self.head).take_while(|&(at, item)| wanted(at, item)).count() {
+            take(Popped::Some(self.head.drain(..first)));
+            count += first;
             match (self.head.is_empty(), &mut self.rest) {
                 (true, Some(rest)) => {
                     let is_wanted =
@@ -186,7 +194,7 @@ impl<T: Clone> Chunks<T> {
                     self.refill_head();
                 }
                 (true, None) => rewind(&mut self.head),
-                (false, _) => {}
+                (false, _) => break,
             }
         }
         count
@@ -249,7 +257,7 @@ mod tests {
                         3 => {
                             let (most, mut taken) = (if item == 100 { count } else { item % 5 }, Vec::new());
                             let popped = chunks.pop_front_while(|at, _| at < most, |popped| match popped {
-                                Popped::One(item) => taken.push(item),
+                                Popped::Some(items) => taken.extend(items),
                                 Popped::Chunk(items) => taken.extend(&*items),
                             });
                             prop_assert_eq!(popped, taken.len());

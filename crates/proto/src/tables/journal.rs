@@ -53,18 +53,18 @@ impl<U> Journal<U> {
     }
 
     #[inline]
-    pub(crate) fn commit(&mut self, index: u64, forget: impl FnMut(U)) {
+    pub(crate) fn commit(&mut self, index: u64, forget: impl FnMut(&U)) {
         self.committed = index;
         if !self.changes.is_empty() {
             self.forget_until(index, forget);
         }
     }
 
-    fn forget_until(&mut self, index: u64, mut forget: impl FnMut(U)) {
+    fn forget_until(&mut self, index: u64, mut forget: impl FnMut(&U)) {
         self.changes.front().into_iter().for_each(|first| (1..4).for_each(|at| fetch_after(first, at)));
-        while let Some((_, change)) = self.changes.pop_front_if(|(at, _)| *at <= index) {
-            forget(change);
-        }
+        let committed = self.changes.iter().take_while(|(at, _)| *at <= index);
+        let count = committed.inspect(|(_, change)| forget(change)).count();
+        self.changes.drain(..count);
         shrink_queue(&mut self.changes);
     }
 }
@@ -232,7 +232,7 @@ impl<K, V, M: Map<K, V>> Table<K, V, M> {
     #[inline(never)]
     fn commit_changes(&mut self) {
         let Some(Filled { rows, journal }) = self.filled.as_deref_mut() else { return };
-        journal.commit(self.committed, drop);
+        journal.commit(self.committed, |_| {});
         rows.shrink();
         self.is_changed = !journal.changes.is_empty();
         if !self.is_changed && rows.has_no_rows() {

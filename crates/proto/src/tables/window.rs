@@ -240,7 +240,7 @@ impl<K: Numbered, T: Clone + Prefetch> Journaled for Windows<K, T> {
 
     fn commit(&mut self, index: u64) {
         let mut gone = 0;
-        self.journal.commit(index, |(_, change)| match change {
+        self.journal.commit(index, |(_, change)| match *change {
             Change::Replaced { count, .. } | Change::Popped { count } => gone += count,
             Change::DroppedAside(_) => gone += 1,
             Change::PoppedChunk => drop(self.displaced_chunks.pop_front()),
@@ -322,11 +322,11 @@ impl<K: Copy + Eq, T: Clone> Editor<'_, K, T> {
     pub(crate) fn pop_while(&mut self, done: impl Fn(u64, &T) -> bool) {
         let Self { window, journal, displaced, displaced_chunks, index, key } = self;
         let (base, keeps, mut count) = (window.base, journal.needs(*index), 0);
-        let take = |popped| match popped {
+        let take = |popped: Popped<T>| match popped {
             _ if !keeps => {}
-            Popped::One(item) => {
-                displaced.push_back(item);
-                count += 1;
+            Popped::Some(items) => {
+                count += items.len();
+                displaced.extend(items);
             }
             Popped::Chunk(chunk) => {
                 if count > 0 {
