@@ -39,14 +39,15 @@ impl<T: Prefetch> Windows<StreamKey, T> {
     /// The items themselves, without waiting for any.
     pub(crate) fn prefetch_places(&self, stream: StreamKey, range: Range<u64>) {
         if let Some(window) = self.get(&stream) {
-            window.clamp(range).take(AHEAD_MAX).filter_map(|seq| window.get(seq)).for_each(fetch);
+            let range = range.start..range.end.min(range.start.saturating_add(AHEAD_MAX as u64));
+            window.near(range).for_each(fetch);
         }
     }
 
     pub(super) fn prefetch_items(&self, stream: StreamKey, first: u64, count: u32) {
         let range = first..first.saturating_add(u64::from(count).min(AHEAD_MAX as u64));
         if let Some(window) = self.get(&stream) {
-            window.visit(range, |_, item| item.prefetch());
+            window.near(range).for_each(T::prefetch);
         }
     }
 }

@@ -26,6 +26,7 @@ const SETTLE: u8 = 11;
 const BODY: u8 = 0;
 /// A state is fetched into the cache up to this many changes before it is patched.
 const PATCHES_AHEAD: usize = 32;
+const SETTLES_AHEAD: usize = 16;
 
 impl Op {
     pub(crate) const ADMIT: u8 = ADMIT;
@@ -43,12 +44,14 @@ impl State {
         self.set_time(index, now);
         self.changed_at = now.upper;
         let (mut messages, mut patches) = (0, Patches::new());
-        let mut fetched_until = usize::MAX;
-        for _ in 0..count {
-            if reader.rest().first() == Some(&SETTLE) && reader.rest().len() <= fetched_until {
-                fetched_until = self.prefetch_settled(reader.rest());
+        let mut left = count;
+        while left > 0 {
+            if reader.rest().first() == Some(&SETTLE) {
+                messages += self.settle_next(index, &mut reader, &mut left)?;
+            } else {
+                messages += self.apply_next(index, &mut reader, &mut patches)?;
+                left -= 1;
             }
-            messages += self.apply_next(index, &mut reader, &mut patches)?;
         }
         self.patch(index, &mut patches)?;
         self.witness(index, bytes);
@@ -78,13 +81,9 @@ impl State {
                 self.answer(index, stream, count, &status)?;
                 return Ok(Op::Answer { stream, count, status }.messages());
             }
-            [tag @ (DECIDE | SETTLE), ..] => {
+            [DECIDE, ..] => {
                 let (_, first, count, status): (u8, MessageId, u32, Status) = reader.read()?;
-                if tag == DECIDE {
-                    self.decide(index, first, count, &status, events);
-                } else {
-                    self.settle(index, first, count, &status, events);
-                }
+                self.decide(index, first, count, &status, events);
                 return Ok(count as usize);
             }
             [STATE, ..] => {
@@ -123,21 +122,32 @@ impl State {
         Ok(0)
     }
 
-    /// Fetches the messages that the next few changes settle, and says how many bytes follow those changes.
-    fn prefetch_settled(&self, changes: &[u8]) -> usize {
-        let (mut reader, mut settled) = (Reader::new(changes), SmallVec::<[_; PATCHES_AHEAD]>::new());
-        while settled.len() < PATCHES_AHEAD
-            && reader.rest().first() == Some(&SETTLE)
-            && let Ok((_, MessageId { stream, seq }, count, _)) = reader.read::<(u8, _, u32, Status)>()
-        {
-            self.outbox.prefetch(stream);
-            settled.push((stream, seq, count));
+    /// Applies the next few changes that settle, of those that are `left`. Their messages have gone cold, so all are
+    /// fetched first. Gives their number.
+    fn settle_next(
+        &mut self,
+        index: u64,
+        reader: &mut Reader,
+        left: &mut usize,
+    ) -> Result<usize, Unreadable> {
+        let mut settled = SmallVec::<[(u8, MessageId, u32, Status); SETTLES_AHEAD]>::new();
+        while settled.len() < SETTLES_AHEAD.min(*left) && reader.rest().first() == Some(&SETTLE) {
+            settled.push(reader.read()?);
+            self.outbox.prefetch(settled[settled.len() - 1].1.stream);
         }
-        for &(stream, seq, count) in &settled {
+        *left -= settled.len();
+        for &(_, MessageId { stream, seq }, count, _) in &settled {
             self.outbox.prefetch_places(stream, seq..seq.saturating_add(count.into()));
         }
-        settled.into_iter().for_each(|(stream, seq, count)| self.outbox.prefetch_items(stream, seq, count));
-        reader.rest().len()
+        for &(_, MessageId { stream, seq }, count, _) in &settled {
+            self.outbox.prefetch_items(stream, seq, count);
+        }
+        let mut messages = 0;
+        for &(_, first, count, ref status) in &settled {
+            self.settle(index, first, count, status, &mut Events(None));
+            messages += count as usize;
+        }
+        Ok(messages)
     }
 
     fn patch(&mut self, index: u64, patches: &mut Patches<'_>) -> Result<(), Unreadable> {

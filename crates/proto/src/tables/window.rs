@@ -92,6 +92,13 @@ impl<T> Window<T> {
         meter::walk(self.aside(range).chain((start..).zip(items)))
     }
 
+    /// The first items of this range that lie side by side, which is enough for a fetch.
+    #[inline]
+    pub(crate) fn near(&self, range: Range<u64>) -> impl Iterator<Item = &T> {
+        let first = range.start.max(self.base);
+        self.items.run((first - self.base) as usize).iter().take(range.end.saturating_sub(first) as usize)
+    }
+
     /// All its items, the latest first.
     pub(crate) fn backwards(&self) -> impl Iterator<Item = (u64, &T)> {
         let items = (self.base..self.end()).rev().filter_map(|seq| Some((seq, self.get(seq)?)));
