@@ -179,7 +179,9 @@ impl<'a> Delta<&'a [u8]> {
             let Edit { keep, insert, .. } = reader.read().ok()?;
             let (read, length) = (self.0.len() - reader.rest().len(), insert.len());
             end += keep + length;
-            state.make_mut().get_mut(end - length..end)?.swap_with_slice(&mut back[read - length..read]);
+            let place = state.make_mut().get_mut(end - length..end)?;
+            back[read - length..read].copy_from_slice(place);
+            place.copy_from_slice(insert);
         }
         Some(Delta(back))
     }

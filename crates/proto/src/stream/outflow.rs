@@ -333,12 +333,18 @@ impl Outflow {
         aside.into_iter().chain(range.start.max(self.base)..range.end.min(self.end()))
     }
 
+    /// Among its flights, of those that it has of this range.
+    #[inline]
+    fn places(&self, range: Range<u64>) -> Range<usize> {
+        let end = (range.end.saturating_sub(self.base) as usize).min(self.flights.len());
+        (range.start.saturating_sub(self.base) as usize).min(end)..end
+    }
+
     /// Leaves out those set aside.
+    #[inline]
     pub(super) fn range_mut(&mut self, range: Range<u64>) -> impl Iterator<Item = (u64, &mut Flight)> {
-        let start = range.start.clamp(self.base, self.end());
-        let end = range.end.clamp(start, self.end());
-        let flights = self.flights.range_mut((start - self.base) as usize..(end - self.base) as usize);
-        meter::walk((start..).zip(flights))
+        let places = self.places(range);
+        meter::walk((self.base + places.start as u64..).zip(self.flights.range_mut(places)))
     }
 
     /// Fetches the place of its next message.
@@ -349,7 +355,7 @@ impl Outflow {
     /// Leaves out those set aside.
     #[inline]
     pub(super) fn range(&self, range: Range<u64>) -> impl Iterator<Item = &Flight> + Clone {
-        (range.start.max(self.base)..range.end).map_while(|seq| self.flights.get((seq - self.base) as usize))
+        self.flights.range(self.places(range))
     }
 
     #[inline]

@@ -52,7 +52,7 @@ impl Seen {
     pub(crate) fn of(end: u64, epochs: Option<&Epochs>, runs: &[Run]) -> Self {
         let Some(epochs) = epochs else { return Self { end, epochs: Epochs::default() } };
         let first = runs.iter().map(|run| run.first).min().unwrap_or(end);
-        Self { end, epochs: Epochs(epochs.0[epochs.place_of(first)..].into()) }
+        Self { end, epochs: Epochs(SmallVec::from_slice(&epochs.0[epochs.place_of(first)..])) }
     }
 }
 

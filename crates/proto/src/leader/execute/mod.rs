@@ -51,6 +51,8 @@ pub(super) struct Executor {
     pub(super) late_sends: late_sends::LateSends,
     pub(super) plain: Plain,
     pub(super) runner: Runner,
+    /// It is kept for its buffers.
+    spare_unit: results::Unit,
     /// When work last came that could not wait for a tick.
     pressed_at: Instant,
     /// For the actors that turns spawn.
@@ -78,6 +80,7 @@ impl Executor {
             late_sends: Default::default(),
             plain: Plain::default(),
             runner: Runner::default(),
+            spare_unit: Default::default(),
             pressed_at: Instant::LONG_AGO,
             next_slot: Arc::new(first_free_slot.into()),
         }

@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use smallvec::SmallVec;
-
 use super::{
     Executor, Failed,
     compile::Compiler,
@@ -27,6 +25,9 @@ use crate::{
     state::{Op, State},
     stream::{MessageId, Outbound, Status, StreamKey},
 };
+
+/// A unit that has grown beyond this is not kept for the next batch.
+const SPARE_OPS_MAX: usize = 64;
 
 /// One actor's turns in a batch, as changes.
 #[derive(Default)]
@@ -71,9 +72,8 @@ impl Unit {
 }
 
 impl Changes {
-    /// Leaves a small unit its buffers, for the next.
-    fn add(&mut self, unit: &mut Unit, turns: usize, bundle_bytes: usize) {
-        let own = unit.bytes();
+    /// The unit takes `own` bytes, and its batch has about so many `ops`. A small unit keeps its buffers for the next.
+    fn add(&mut self, (unit, own): (&mut Unit, usize), (ops, turns): (usize, usize), bundle_bytes: usize) {
         if own > UNIT_BYTES_MAX || unit.round.is_none() && own + unit.rule_bytes > UNIT_BYTES_MAX {
             unit.ops.extend(decisions(std::mem::take(&mut unit.delivered)));
             return if own > UNIT_BYTES_MAX { &mut self.large } else { &mut self.heavy }
@@ -81,10 +81,10 @@ impl Changes {
         }
         let own = own + unit.rule_bytes;
         if self.bundles.last().is_none_or(|bundle| bundle.bytes + own > bundle_bytes) {
-            let room = turns.min(UNIT_BYTES_MAX / Op::OVERHEAD / 2);
+            let room = |all: usize| all.min(UNIT_BYTES_MAX / Op::OVERHEAD);
             self.bundles.push(Bundle {
-                ops: Vec::with_capacity(room),
-                delivered: Vec::with_capacity(room),
+                ops: Vec::with_capacity(room(ops)),
+                delivered: Vec::with_capacity(room(turns)),
                 failed: Vec::new(),
                 bytes: 0,
             });
@@ -235,20 +235,22 @@ impl Executor {
                 compiler.add_redo(cx, &mut batch.actors[redo.batch_actor], redo, &batch.effects, unit)
             })
         {
-            if !unit.failed.is_empty() && unit.bytes() + unit.rule_bytes > UNIT_BYTES_MAX {
+            let bytes = unit.bytes();
+            if !unit.failed.is_empty() && bytes + unit.rule_bytes > UNIT_BYTES_MAX {
                 let actor = self.occupancy(unit.slot);
                 (actor.live[Part::Body as usize], actor.suspect_turns[Part::Body as usize]) =
                     (None, turns.len() as u32);
                 return false;
             }
-            costs.observe_bytes(&batch.actors[turns[0].batch_actor], turns, unit.bytes());
+            costs.observe_bytes(&batch.actors[turns[0].batch_actor], turns, bytes);
             if let TurnEnd::Ran { started, .. } = turns[0].end
                 && cx.host.net.now() - started > LONG_TURN
-                && unit.bytes() <= UNIT_BYTES_MAX
+                && bytes <= UNIT_BYTES_MAX
             {
                 self.late_sends.note(cx.now, unit.slot, cx.timeline.at(started).upper, &unit.ops);
             }
-            changes.add(unit, batch.turns.len(), *bundle_bytes);
+            let ops = batch.actors.len().min(batch.turns.len()) + batch.effects.len();
+            changes.add((unit, bytes), (ops, batch.turns.len()), *bundle_bytes);
             return true;
         }
         false
@@ -329,7 +331,7 @@ impl Executor {
         if !batch.turns.is_sorted_by_key(|turn| turn.batch_actor) {
             batch.turns.sort_by_cached_key(|turn| turn.batch_actor as u32);
         }
-        let (changes, unit, next) = Default::default();
+        let (changes, unit, next) = (Changes::default(), std::mem::take(&mut self.spare_unit), 0);
         let is_crowded_out = !self.spawns.fit(cx.state(), staging, spawns::count(&batch.effects));
         Some(Returned { job, batch, redos, bundle_bytes, next, unit, changes, is_crowded_out })
     }
@@ -347,8 +349,11 @@ impl Executor {
         &mut self,
         cx: &mut Context,
         schedule: &mut Schedule,
-        Returned { job, batch, changes, .. }: Returned,
+        Returned { job, batch, changes, unit, .. }: Returned,
     ) -> Vec<(Vec<Op>, HeldActor)> {
+        if unit.ops.is_empty() && unit.ops.capacity() <= SPARE_OPS_MAX {
+            self.spare_unit = unit;
+        }
         let staged = changes.large;
         staged.iter().flat_map(|unit| &unit.items).for_each(|&item| schedule.await_log(item));
         let sends = batch.effects.iter().filter(|effect| matches!(effect, Effect::Send { .. })).count();
@@ -380,8 +385,7 @@ fn prefetch_batch(view: View, schedule: &Schedule, outbound: &Outbound, batch: &
         }
         _ => None,
     });
-    let streams: SmallVec<[_; 32]> = streams.collect();
-    for &stream in &streams {
+    for stream in streams.clone() {
         outbound.prefetch_stream(stream);
         view.state.outbox.prefetch(stream);
     }
