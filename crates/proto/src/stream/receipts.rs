@@ -155,7 +155,16 @@ impl Slot {
 
 /// Appends the statuses in `range` that rest on no entry after `index`.
 pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &mut Runs) {
+    // The next number, and the times of a success that has just been added. A run leaves thousands that are alike.
+    let mut last = None;
     window.visit(range, |seq, slot| {
+        if let &Slot::Done { status: Status::Delivered { from, until }, index: own } = slot
+            && own <= index
+            && last.replace((seq + 1, from, until)) == Some((seq, from, until))
+            && let Some(run) = out.last_mut()
+        {
+            return run.count += 1;
+        }
         let status = match slot {
             _ if slot.index() > index => return,
             Slot::Pending { inbound, .. } if inbound.waitlisted => &Status::Waitlisted,

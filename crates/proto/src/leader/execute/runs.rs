@@ -66,6 +66,8 @@ pub(in crate::leader) struct Runner {
     saving: Span,
     /// It follows what runs get through, since to seat an actor for nothing costs as much as a few turns.
     turns_max: usize,
+    /// How many the last was planned with.
+    last_turns: usize,
     /// By slot, each actor's place in the draft. It is kept for its memory.
     seats: DirectMap<u32, u16>,
 }
@@ -129,6 +131,7 @@ impl Default for Runner {
             actor_bytes: ACTOR_BYTES_GUESS,
             saving: SAVING_GUESS,
             turns_max: TURNS_MAX,
+            last_turns: 0,
             seats: DirectMap::default(),
         }
     }
@@ -219,7 +222,10 @@ impl Runner {
         let is_awaited = schedule.must_make_way(view.now.upper, WorkerId::FIRST, TAKES_MAX);
         self.seats.clear();
         RunDraft {
-            plan: RunPlan { frames: Vec::new(), turns: Vec::with_capacity(self.turns_max.min(256)) },
+            plan: RunPlan {
+                frames: Vec::new(),
+                turns: Vec::with_capacity(self.turns_max.min(self.last_turns * 3 / 2)),
+            },
             seats: std::mem::take(&mut self.seats),
             actors: Vec::new(),
             classes: Vec::new(),
@@ -330,7 +336,7 @@ impl Executor {
     /// Makes a batch of it, which must be started next.
     pub(in crate::leader) fn seat_run(&mut self, view: View, schedule: &Schedule, run: RunDraft) -> Draft {
         let RunDraft { plan, seats, actors, handlers, cost, takes, bytes_max, expires, .. } = run;
-        self.runner.seats = seats;
+        (self.runner.seats, self.runner.last_turns) = (seats, plan.turns.len());
         let run = Run {
             plan: Arc::new(plan),
             bytes_max,
