@@ -70,11 +70,7 @@ impl Message {
     /// The deadline to batch it by. A group needs most of its window to find a time that suits all its members.
     pub(crate) fn wanted_by(&self, tick: Span) -> UpperTime {
         let Some(group) = &self.group else {
-            return if self.is_tight(tick) {
-                self.expires().min(self.sent.upper + tick)
-            } else {
-                self.expires()
-            };
+            return crate::wire::wanted_alone_by(self.sent, self.deadline, tick);
         };
         let steps = if group.ordered { i64::from(group.size) } else { 0 };
         if self.deadline < tick * UNBATCHED_TICKS + tick / 2 * steps {

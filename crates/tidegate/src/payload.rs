@@ -120,26 +120,39 @@ pub(crate) fn encode<M: Message>(
     format: Format,
     thread: Option<Thread>,
 ) -> Result<Blob, CodecError> {
-    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
-    let failed = |why: &dyn std::fmt::Display| CodecError::new(format!("cannot encode {}: {why}", M::NAME));
     if format == Format::Json {
-        let text = shape::to_json(message).map_err(|why| failed(&why))?;
+        let text = shape::to_json(message).map_err(|why| cannot_encode::<M>(&why))?;
         return encode_json(Json { kind: crate::aliases::name_of(message), text: &text }, thread);
     }
+    with_postcard(message, thread, |bytes| bytes.into())
+}
+
+fn cannot_encode<M: Message>(why: &dyn std::fmt::Display) -> CodecError {
+    CodecError::new(format!("cannot encode {}: {why}", M::NAME))
+}
+
+/// Lends the payload that an actor can read.
+#[inline]
+pub(crate) fn with_postcard<M: Message, T>(
+    message: &M,
+    thread: Option<Thread>,
+    take: impl FnOnce(&[u8]) -> T,
+) -> Result<T, CodecError> {
+    thread_local!(static SCRATCH: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
     let shape = Shape::cached::<M>();
-    shape.vet(message).map_err(|why| failed(&why))?;
+    shape.vet(message).map_err(|why| cannot_encode::<M>(&why))?;
     let (fingerprint, mut bytes) = (shape.fingerprint.to_le_bytes(), SCRATCH.take());
     bytes.clear();
     match thread {
         None => append_postcard(&(SHAPED, fingerprint, message), &mut bytes),
         Some(thread) => append_postcard(&(SHAPED | THREADED, fingerprint, thread, message), &mut bytes),
     }
-    .map_err(|why| failed(&explain(why)))?;
-    let payload = Blob::from(&bytes[..]);
+    .map_err(|why| cannot_encode::<M>(&explain(why)))?;
+    let taken = take(&bytes);
     if bytes.capacity() <= SCRATCH_BYTES_MAX {
         SCRATCH.set(bytes);
     }
-    Ok(payload)
+    Ok(taken)
 }
 
 pub(crate) fn encode_json(json: Json<'_>, thread: Option<Thread>) -> Result<Blob, CodecError> {

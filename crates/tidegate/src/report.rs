@@ -64,6 +64,7 @@ impl Report {
 }
 
 impl From<proto::Report> for Report {
+    #[inline]
     fn from(
         proto::Report { ticket, to, kind, outcome, payload, held, before_takeover }: proto::Report,
     ) -> Self {

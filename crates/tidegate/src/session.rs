@@ -12,7 +12,7 @@ use crate::{
     ActorId, CodecError, Command, Directory, Endpoint, Group, Json, Message, QuestionId, Recipient, Report,
     Set, Signal, Terms,
     parcel::{Outlet, Parcel},
-    payload::Thread,
+    payload::{Thread, with_postcard},
     send_id,
     tally::Ledger,
 };
@@ -112,7 +112,18 @@ impl<'a> Session<'a> {
         message: &M,
         terms: Terms,
     ) -> Result<Ticket, CodecError> {
-        Ok(self.post(Parcel::one(to.into(), message, None)?, terms))
+        self.send_one(to.into(), message, terms)
+    }
+
+    #[inline]
+    fn send_one<M: Message>(&mut self, to: Address, message: &M, terms: Terms) -> Result<Ticket, CodecError> {
+        let (Address::Actor(actor), None) = (to, &self.ledgers) else {
+            return Ok(self.post(Parcel::one(to, message, None)?, terms));
+        };
+        let (times, kind) = ((self.now, self.called), message.kind());
+        with_postcard(message, None, |bytes| {
+            self.client.send_bytes(times, self.sender, (actor, kind, bytes), &terms.0)
+        })
     }
 
     /// Sends one message that is given as JSON.
@@ -186,6 +197,7 @@ impl<'a> Session<'a> {
     }
 
     /// The next thing that the client has been told.
+    #[inline]
     pub fn next_event(&mut self) -> Option<Event> {
         Some(match self.client.poll_event()? {
             ClientEvent::Report(report) => Event::Report(report.into()),

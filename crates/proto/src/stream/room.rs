@@ -96,8 +96,13 @@ impl Room {
     #[inline]
     pub(crate) fn admits(&self, memory: usize, share: Share) -> bool {
         let share = self.counted(share);
-        let least = memory / 16 * MEMORY_SHARE[Priority::Bulk as usize];
-        self.owners.is_empty() && self.held() + share.bytes <= least || self.admits_fairly(memory, share)
+        self.admits_any(memory, share.bytes) || self.admits_fairly(memory, share)
+    }
+
+    /// Whether so much fits, whoever's it is.
+    #[inline]
+    pub(crate) fn admits_any(&self, memory: usize, bytes: usize) -> bool {
+        self.owners.is_empty() && self.held() + bytes <= memory / 16 * MEMORY_SHARE[Priority::Bulk as usize]
     }
 
     fn admits_fairly(&self, memory: usize, share: Share) -> bool {

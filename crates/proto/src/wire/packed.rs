@@ -13,7 +13,7 @@
 
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
-use super::{INLINE_BYTES_MAX, Message, Track};
+use super::{INLINE_BYTES_MAX, MESSAGE_OVERHEAD, Message, Track};
 use crate::{Blob, Kind, Moment, Span};
 
 /// Fewer messages gain nothing from being packed, or from running together.
@@ -60,7 +60,29 @@ pub(crate) struct Record<'a> {
     after: &'a [u8],
 }
 
-impl Record<'_> {
+impl<'a> Record<'a> {
+    /// With no predecessors.
+    #[inline]
+    pub(crate) fn new(
+        (sender, target, kind): (u32, u32, Kind),
+        (sent, deadline): (Moment, Span),
+        payload: &'a [u8],
+    ) -> Self {
+        Self { sender, target, kind, sent, deadline, payload, after: &[] }
+    }
+
+    #[inline]
+    pub(crate) fn of(message: &'a Message) -> Self {
+        let &Message { sender, target, kind, ref payload, sent, deadline, .. } = message;
+        Self::new((sender, target, kind), (sent, deadline), payload)
+    }
+
+    /// What it takes of its sender's memory.
+    #[inline]
+    pub(crate) fn bytes(&self) -> usize {
+        self.payload.len() + MESSAGE_OVERHEAD
+    }
+
     /// Its channel's last message on each other track, unless known to have arrived.
     #[inline]
     pub(crate) fn after(&self) -> impl Iterator<Item = (Track, u64)> {
@@ -173,10 +195,10 @@ impl Packer {
         self.bytes.len()
     }
 
-    /// For a message that it [takes](Self::takes). False if that must begin another frame.
+    /// For a message that it [takes](Self::takes), with these predecessors. False if that must begin another frame.
     #[inline]
-    pub(crate) fn push(&mut self, message: &Message, after: &[(Track, u64)]) -> bool {
-        let &Message { sender, target, kind, ref payload, sent, deadline, .. } = message;
+    pub(crate) fn push(&mut self, record: &Record, after: &[(Track, u64)]) -> bool {
+        let &Record { sender, target, kind, payload, sent, deadline, .. } = record;
         if self.count == 0 {
             (self.base, self.terms) = (sent, Terms::default());
         }
@@ -242,9 +264,9 @@ mod tests {
         #[test]
         fn it_gives_back_what_was_packed_and_refuses_a_wrong_count_or_length(letters in letters(), cut: usize) {
             let mut packer = Packer::default();
-            prop_assert!(letters.iter().all(|(message, after)| packer.push(message, after)));
+            prop_assert!(letters.iter().all(|(message, after)| packer.push(&Record::of(message), after)));
             let (first, _) = &letters[0];
-            prop_assert!(!packer.push(&Message { sent: first.sent + Span::secs(3), ..first.clone() }, &[]), "too late");
+            prop_assert!(!packer.push(&Record { sent: first.sent + Span::secs(3), ..Record::of(first) }, &[]), "too late");
             let read = |packed: &Packed| postcard::from_bytes::<Packed>(&codec::exactly(packed));
             let packed = read(&packer.finish()).unwrap();
             let unpacked = packed.records().map(|it| (it.message(), Vec::from_iter(it.after())));

@@ -82,9 +82,14 @@ impl Track {
     }
 
     pub(crate) fn for_letter(letter: &Letter, terms: &Terms) -> Self {
+        Self::for_payload(letter.payload.len(), terms)
+    }
+
+    #[inline]
+    pub(crate) fn for_payload(bytes: usize, terms: &Terms) -> Self {
         let track = Self::of(terms.priority, terms.deadline);
         let is_patient = terms.priority == Priority::Control && terms.deadline > PRESSING_DEADLINE_MAX;
-        let is_large = letter.payload.len() > INLINE_BYTES_MAX && !track.is_safety();
+        let is_large = bytes > INLINE_BYTES_MAX && !track.is_safety();
         if is_large || is_patient && !track.is_long() { Self(track.0 | Self::ASIDE) } else { track }
     }
 
@@ -247,9 +252,8 @@ impl Message {
         self.sent.lower + self.deadline
     }
 
-    /// Whether batching, or one lost packet and its timeout, could take all of its time.
     pub(crate) fn is_tight(&self, tick: Span) -> bool {
-        self.deadline < tick * 9 / 2
+        is_tight(self.deadline, tick)
     }
 
     /// The release has surely come. With none, having arrived is proof enough.
@@ -270,6 +274,18 @@ impl Message {
     pub(crate) fn window_bytes(&self) -> usize {
         self.bytes().min(32 << 10)
     }
+}
+
+/// Whether batching, or one lost packet and its timeout, could take all of this time.
+#[inline]
+fn is_tight(deadline: Span, tick: Span) -> bool {
+    deadline < tick * 9 / 2
+}
+
+/// The deadline to batch a message by that is in no group.
+#[inline]
+pub(crate) fn wanted_alone_by(sent: Moment, deadline: Span, tick: Span) -> UpperTime {
+    sent.upper + if is_tight(deadline, tick) { deadline.min(tick) } else { deadline }
 }
 
 /// An [`Outcome`], with its times on a timeline.

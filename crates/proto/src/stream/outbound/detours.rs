@@ -43,6 +43,15 @@ impl Outbound {
         }
     }
 
+    /// Whether this sender's next message is sure to stay on its usual stream.
+    #[inline]
+    pub(super) fn needs_no_detour(&self, usual: StreamKey, sender: u32) -> bool {
+        match self.has_many_senders {
+            true => !self.occupants.contains_key(&usual) && !self.is_slow(usual),
+            false => self.first_sender == Some(sender),
+        }
+    }
+
     fn choose_stream(&mut self, usual: StreamKey, sender: u32, bytes: usize) -> StreamKey {
         let streams = usual.track.with_detours().map(|track| StreamKey { track, ..usual });
         let all = streams.map(|stream| (stream, self.occupancy(stream, sender), self.is_slow(stream)));

@@ -4,9 +4,15 @@ use super::{LINGERING_MAX, Outbound};
 use crate::{
     Instant, Settings, Ticket,
     net::{Net, Step},
-    stream::{Message, Party, StreamKey},
-    wire::Packer,
+    stream::{Message, Party, Record, StreamKey, outflow::Outflow},
+    wire::{Packer, wanted_alone_by},
 };
+
+/// Whether it is busy, and nothing is wrong with it.
+#[inline]
+fn is_flowing(step: Step, flow: &Outflow) -> bool {
+    step.now < flow.busy_until && flow.sent == flow.end() && flow.tries == 0 && flow.backed_up.is_none()
+}
 
 impl Outbound {
     /// Takes on and publishes a client's message, if its stream is busy and nothing is wrong there.
@@ -18,20 +24,44 @@ impl Outbound {
         ticket: Ticket,
         settings: &Settings,
     ) -> bool {
-        let is_flowing = self.flows.get(&stream).is_some_and(|flow| {
-            step.now < flow.busy_until
-                && flow.sent == flow.end()
-                && flow.tries == 0
-                && flow.backed_up.is_none()
-        });
-        let joins = is_flowing
-            && !stream.track.is_safety()
-            && Packer::takes(message)
-            && self.room.take_uncharged(settings.shard_memory, stream.track.priority(), message.bytes());
-        if !joins {
+        Packer::takes(message)
+            && self.flows.get(&stream).is_some_and(|flow| is_flowing(step, flow))
+            && self.append_record(step, (stream, &Record::of(message)), ticket, settings)
+    }
+
+    /// Likewise for one that has yet to be [posted](crate::stream::Poster), if nothing could refuse or divert it. That
+    /// is a busy stream's usual case, and spares it an allocation. Its payload must be inline.
+    #[inline]
+    pub(crate) fn append_unposted(
+        &mut self,
+        step: Step,
+        (stream, message): (StreamKey, &Record),
+        ticket: Ticket,
+        settings: &Settings,
+    ) -> bool {
+        let priority = stream.track.priority();
+        self.flows.get(&stream).is_some_and(|it| is_flowing(step, it) && it.is_free(stream.track, self.me))
+            && !self.embargo.refuses(priority, message.kind)
+            && self.room.admits_any(settings.shard_memory, message.bytes())
+            && self.needs_no_detour(stream, message.sender)
+            && self.append_record(step, (stream, message), ticket, settings)
+    }
+
+    #[inline(always)]
+    fn append_record(
+        &mut self,
+        step: Step,
+        (stream, message): (StreamKey, &Record),
+        ticket: Ticket,
+        settings: &Settings,
+    ) -> bool {
+        if stream.track.is_safety()
+            || !self.room.take_uncharged(settings.shard_memory, stream.track.priority(), message.bytes())
+        {
             return false;
         }
-        let (after, wanted_by) = (self.predecessors(stream, message), message.wanted_by(step.tick));
+        let after = self.predecessors(stream, (message.sender, message.target));
+        let wanted_by = wanted_alone_by(message.sent, message.deadline, step.tick);
         let flow = self.flows.get_mut(&stream).expect("it is flowing");
         if flow.tail.is_none() {
             self.tailed.push(stream);
@@ -39,7 +69,7 @@ impl Outbound {
         let unsent = flow.append((message, wanted_by), &after, ticket);
         // In a burst most are wanted no sooner than those that already wait.
         if wanted_by < flow.wanted_by || unsent == LINGERING_MAX + 1 || !self.urged.is_empty() {
-            self.list_published(step, stream, (wanted_by, message.expires()));
+            self.list_published(step, stream, (wanted_by, message.sent.upper + message.deadline));
         }
         true
     }

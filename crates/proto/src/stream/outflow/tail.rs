@@ -13,7 +13,7 @@ use std::collections::{VecDeque, vec_deque::Drain};
 use super::{Flight, Listener, Outflow, Told};
 use crate::{
     Instant, Kind, LowerTime, Settings, Ticket, UpperTime,
-    stream::{Epoch, Message, MessageId, Room, Status, StreamKey, Track},
+    stream::{Epoch, Message, MessageId, Record, Room, Status, StreamKey, Track},
     wire::{FRAME_BYTES_MAX, Packed, Packer},
 };
 
@@ -130,7 +130,7 @@ impl Outflow {
     #[inline]
     pub(in crate::stream) fn append(
         &mut self,
-        (message, wanted_by): (&Message, UpperTime),
+        (message, wanted_by): (&Record, UpperTime),
         after: &[(Track, u64)],
         ticket: Ticket,
     ) -> u64 {
@@ -139,9 +139,9 @@ impl Outflow {
             tail.close_frame();
         }
         tail.open.wanted_by = tail.open.wanted_by.min(wanted_by);
-        tail.open.expired = tail.open.expired.min(message.expired());
+        tail.open.expired = tail.open.expired.min(message.sent.lower + message.deadline);
         after.iter().for_each(|(track, _)| tail.open.lenders |= track.bit());
-        let &Message { sender, target, kind, .. } = message;
+        let &Record { sender, target, kind, .. } = message;
         tail.stubs.push_back(Stub { ticket, sender, target, kind, bytes: message.bytes() as u32 });
         (tail.bytes, tail.unsent) = (tail.bytes + message.bytes(), tail.unsent + 1);
         tail.unsent

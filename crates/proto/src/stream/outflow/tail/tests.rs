@@ -96,7 +96,7 @@ impl Both {
         match step {
             Step::Append(count) if are_flights_sent => (0..count).for_each(|at| {
                 let (message, ticket) = self.new_message(noise + at * at);
-                self.flow.append((&message, UpperTime::NEVER), &[], ticket);
+                self.flow.append((&Record::of(&message), UpperTime::NEVER), &[], ticket);
             }),
             Step::Append(_) | Step::Push => {
                 self.flow.spill(u64::MAX, &self.settings);
