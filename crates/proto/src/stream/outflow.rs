@@ -469,10 +469,15 @@ impl Outflow {
 
     /// Whether nothing holds its messages back.
     pub(super) fn is_free(&self, track: Track, from: Party) -> bool {
+        self.sliced.is_none() && self.is_free_but_sliced(track, from)
+    }
+
+    /// Likewise, except perhaps its client's own thread.
+    #[inline]
+    pub(super) fn is_free_but_sliced(&self, track: Track, from: Party) -> bool {
         self.throttle.is_none()
             && self.backed_up.is_none()
             && self.pace.is_none()
-            && self.sliced.is_none()
             && !self.is_shut(track, from)
     }
 

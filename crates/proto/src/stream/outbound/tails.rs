@@ -40,7 +40,12 @@ impl Outbound {
         settings: &Settings,
     ) -> bool {
         let priority = stream.track.priority();
-        self.flows.get(&stream).is_some_and(|it| is_flowing(step, it) && it.is_free(stream.track, self.me))
+        let is_open = |flow: &Outflow| {
+            is_flowing(step, flow)
+                && flow.is_free_but_sliced(stream.track, self.me)
+                && !flow.outruns_thread(step.now, message.deadline)
+        };
+        self.flows.get(&stream).is_some_and(is_open)
             && !self.embargo.refuses(priority, message.kind)
             && self.room.admits_any(settings.shard_memory, message.bytes())
             && self.needs_no_detour(stream, message.sender)
