@@ -28,6 +28,36 @@ pub fn fetch<T: ?Sized>(value: &T) {
     fetch_bytes(ptr::from_ref(value).cast(), size_of_val(value).min(FETCHED_BYTES_MAX));
 }
 
+/// Fetches the start of what a value of a program's own type seems to point to, such as its strings and lists. The value
+/// itself should be at hand. A word is taken for a pointer if it lies near the value's own address.
+#[inline]
+pub(crate) fn fetch_pointees<T: ?Sized>(_value: &T) {
+    #[cfg(target_arch = "x86_64")]
+    {
+        const WORDS_MAX: usize = 32;
+        const POINTEE_BYTES: usize = 4 * LINE_BYTES;
+        let start = ptr::from_ref(_value).cast::<*const u8>();
+        for place in
+            (0..WORDS_MAX.min(size_of_val(_value) / size_of::<usize>())).map(|at| start.wrapping_add(at))
+        {
+            let word: *const u8;
+            #[expect(unsafe_code, reason = "safe code cannot read a value's bytes")]
+            // SAFETY: the word lies within the value. Read so, it has some value even if it is padding.
+            unsafe {
+                std::arch::asm!(
+                    "mov {word}, [{place}]",
+                    word = lateout(reg) word,
+                    place = in(reg) place,
+                    options(nostack, readonly, preserves_flags),
+                );
+            }
+            if word.addr().abs_diff(start.addr()) < 1 << 32 {
+                fetch_bytes(word, POINTEE_BYTES);
+            }
+        }
+    }
+}
+
 /// Reads a large structure through, which the processor streams many times faster than it finds fields one by one.
 /// Asking for so many lines at once gains little, as `journal/plain-stream-sending.md` shows.
 #[inline]

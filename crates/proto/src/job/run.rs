@@ -10,7 +10,7 @@ use std::{
 use super::{Batch, Cause, NO_TURN, PlannedTurn, SCRATCH_BYTES, TurnEnd, guarded};
 use crate::{
     Blob, Clock, Input, Instant, Kind, Moment, Part, Span, Turn, UpperTime,
-    cache::fetch,
+    cache::{fetch, fetch_pointees},
     state::Op,
     stream::{Inbound, MESSAGE_OVERHEAD, Message, MessageId, Status, StreamKey},
     timer_lists::list_timers,
@@ -172,7 +172,11 @@ impl Batch {
         note(NO_TURN);
         let mut scratch = Vec::with_capacity(SCRATCH_BYTES);
         for at in 0..self.actors.len() {
-            self.actors.get(at + SAVES_AHEAD).into_iter().for_each(|ahead| fetch(&*ahead.saved));
+            if let Some(ahead) = self.actors.get(at + SAVES_AHEAD).filter(|it| it.ran) {
+                fetch(&*ahead.saved);
+                // A turn touches little of its actor, and a save all.
+                ahead.live.as_deref().into_iter().for_each(fetch_pointees);
+            }
             self.actors[at].spoiled |= run.has_failed && self.actors[at].ran;
             // An actor that cannot be saved does not count.
             _ = self.actors[at].save(Part::Body, &mut scratch);
