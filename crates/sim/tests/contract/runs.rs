@@ -132,6 +132,8 @@ struct Yard {
     posted: Vec<Posted>,
     /// By node: how many have run in runs under its earlier processes, and under this one.
     in_runs: [(u64, u64); NODES as usize],
+    /// Its clients send borrowed bytes, and no letters.
+    lends: bool,
 }
 
 /// What an audit has found.
@@ -164,7 +166,7 @@ impl Yard {
         });
         let clients = [lab.client, lab.add_client(Grant::everything())];
         lab.run_for(ms(100));
-        Self { lab, chains, clients, posted: Vec::new(), in_runs: Default::default() }
+        Self { lab, chains, clients, posted: Vec::new(), in_runs: Default::default(), lends: false }
     }
 
     fn letter(&self, to: ActorId, kind: Kind, bytes: usize, deed: Deed) -> Letter {
@@ -176,10 +178,12 @@ impl Yard {
     }
 
     fn send(&mut self, from @ (client, sender): (ClientId, u32), letter: Letter, terms: Terms) {
-        let letters = [letter.clone()];
-        let ticket = self
-            .lab
-            .with_client(client, |it, now| it.send(now, sender, letters, Together::Independent, terms));
+        let ticket = self.lab.with_client(client, |it, now| match letter.to {
+            Address::Actor(to) if self.lends => {
+                it.send_bytes((now, now), sender, (to, letter.kind, &letter.payload), &terms)
+            }
+            _ => it.send(now, sender, [letter.clone()], Together::Independent, terms),
+        });
         self.posted.push(Posted { from, ticket, at: self.lab.now(), letter, terms });
     }
 
@@ -481,8 +485,8 @@ static IN_RUNS: AtomicU64 = AtomicU64::new(0);
 static SENT: AtomicU64 = AtomicU64::new(0);
 static STRUCK_IN_JOBS: AtomicU64 = AtomicU64::new(0);
 
-fn swarm(seed: u64) {
-    let (mut yard, mut rng) = (Yard::new(seed), Rng::with_seed(seed).fork());
+fn send_under_faults(seed: u64, lends: bool) -> Yard {
+    let (mut yard, mut rng) = (Yard { lends, ..Yard::new(seed) }, Rng::with_seed(seed).fork());
     let (odd_in, strikes_in_10) = ([20, 300, 5_000][rng.usize(..3)], [0, 1, 3][rng.usize(..3)]);
     for _ in 0..30 {
         (0..rng.u32(1..3)).for_each(|_| send_burst(&mut yard, &mut rng, odd_in));
@@ -501,6 +505,11 @@ fn swarm(seed: u64) {
         yard.lab.run_for(up_to(&mut rng, ms(25)));
     }
     yard.lab.nodes().for_each(|node| yard.lab.cancel_pause_in_job(node));
+    yard
+}
+
+fn swarm(seed: u64) {
+    let mut yard = send_under_faults(seed, seed % 2 == 1);
     yard.lab.run_for(Span::secs(20));
     let record = yard.audit();
     IN_RUNS.fetch_add(record.in_runs, Relaxed);
@@ -513,6 +522,14 @@ fn promises_hold_for_uneven_bursts_under_faults() {
     mayhem::search("RUN_SEEDS", "0 8", swarm);
     eprintln!("{IN_RUNS:?} of {SENT:?} turns ran in runs, and {STRUCK_IN_JOBS:?} faults came during jobs");
     assert!(IN_RUNS.load(Relaxed) > SENT.load(Relaxed) / 10);
+}
+
+#[test]
+fn borrowed_bytes_leave_in_the_very_packets_that_letters_would() {
+    for seed in 0..4 {
+        let [letters, bytes] = [false, true].map(|lends| send_under_faults(seed, lends).lab.totals().digest);
+        assert_eq!(letters, bytes, "seed {seed}");
+    }
 }
 
 /// The audit fails if the two messages to carrier 60 change places.
