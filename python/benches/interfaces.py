@@ -66,6 +66,17 @@ class Awaits:
 
     count: int
     within_ms: int
+    text_bytes: int = 0
+    members: int = 0
+    """With any, each send is an atomic group."""
+
+    @property
+    def note(self) -> dict[str, Any]:
+        return {"text": "x" * self.text_bytes, "readings": []}
+
+    @property
+    def group(self) -> list[tuple[str, str, Any]]:
+        return [(f"member/{n}", "note", self.note) for n in range(self.members)]
 
 
 @dataclass
@@ -77,7 +88,6 @@ class Inspections:
 
 
 Trial = Flood | Stops | Awaits | Inspections
-EMPTY_NOTE: dict[str, Any] = {"text": "", "readings": []}
 
 TRIALS: dict[str, Trial] = {
     "small": Flood({"text": "MSKU 1234565", "readings": [20.5, 3.25]}, 500_000, 20_000, 1_000),
@@ -87,6 +97,11 @@ TRIALS: dict[str, Trial] = {
     "stop-busy": Stops(200, 3, busy_thread=True),
     "await": Awaits(300, 1_000),
     "await-far": Awaits(300, 3_600_000),
+    "await-64k": Awaits(100, 5_000, text_bytes=64 << 10),
+    "await-1m": Awaits(40, 5_000, text_bytes=1 << 20),
+    "group-2": Awaits(100, 5_000, members=2),
+    "group-64": Awaits(100, 5_000, members=64),
+    "group-1000": Awaits(30, 5_000, members=1_000),
     "inspect": Inspections(50, 100),
     "inspect-large": Inspections(5, 2_000_000),
 }
@@ -143,9 +158,11 @@ async def stops_asyncio(trial: Stops) -> list[float]:
 def awaits_blocking(trial: Awaits) -> list[float]:
     with tidegate.connect(*FILES) as client:
         terms, seconds = Terms("normal", within_ms=trial.within_ms), []
+        note, group = trial.note, trial.group
         for sink in islice(cycle(SINKS), trial.count):
             start = time.perf_counter()
-            assert client.send(sink, "note", EMPTY_NOTE, terms).outcome().delivered
+            sent = client.send_atomic(group, terms) if group else client.send(sink, "note", note, terms)
+            assert sent.outcome().delivered
             seconds.append(time.perf_counter() - start)
         return seconds
 
@@ -153,9 +170,11 @@ def awaits_blocking(trial: Awaits) -> list[float]:
 async def awaits_asyncio(trial: Awaits) -> list[float]:
     async with await aio.connect(*FILES) as client:
         terms, seconds = Terms("normal", within_ms=trial.within_ms), []
+        note, group = trial.note, trial.group
         for sink in islice(cycle(SINKS), trial.count):
             start = time.perf_counter()
-            assert (await client.send(sink, "note", EMPTY_NOTE, terms).outcome()).delivered
+            sent = client.send_atomic(group, terms) if group else client.send(sink, "note", note, terms)
+            assert (await sent.outcome()).delivered
             seconds.append(time.perf_counter() - start)
         return seconds
 
@@ -212,11 +231,13 @@ def stops_command_line(site: Site, trial: Stops) -> list[float]:
 def awaits_command_line(site: Site, trial: Awaits) -> list[float]:
     """From a line written to a running `send`, until its outcome's line is read."""
     with site.spawn(BINARY, "send", f"--within={trial.within_ms}ms") as send:
-        seconds = []
-        for sink in islice(cycle(SINKS), trial.count + 1):
+        group = [{"to": to, "kind": kind, "message": note} for to, kind, note in trial.group]
+        sends = ({"to": sink, "kind": "note", "message": trial.note} for sink in SINKS)
+        lines, seconds = map(json.dumps, [{"atomic": group}] if group else sends), []
+        for line in islice(cycle(lines), trial.count + 1):
             start = time.perf_counter()
-            write_line(send, json.dumps({"to": sink, "kind": "note", "message": EMPTY_NOTE}))
-            read_line(send)
+            write_line(send, line)
+            assert '"outcome":"delivered"' in read_line(send)
             seconds.append(time.perf_counter() - start)
         return seconds[1:]
 

@@ -19,6 +19,10 @@ type = "sink"
 count = 6
 
 [[actors]]
+type = "member"
+count = 1000
+
+[[actors]]
 type = "machine"
 count = 1
 equipment = true
@@ -67,6 +71,21 @@ impl Handle<Keep> for Sink {
 }
 
 #[derive(Default, Serialize, Deserialize)]
+struct Member;
+
+impl Actor for Member {
+    const NAME: &str = "member";
+    type Latch = ();
+}
+
+impl Handle<Note> for Member {
+    const BUDGET: Duration = micros(2);
+    fn handle(&mut self, _: Note, _: &mut Context<Self>) -> Handled {
+        Ok(())
+    }
+}
+
+#[derive(Default, Serialize, Deserialize)]
 struct Machine;
 
 impl Actor for Machine {
@@ -100,7 +119,7 @@ enum Cli {
 enum Trial {
     Flood { message: Note, count: usize, window: usize, within_ms: u64 },
     Stops { count: usize, gap_ms: u64 },
-    Awaits { count: usize, within_ms: u64 },
+    Awaits { count: usize, within_ms: u64, text_bytes: usize, members: usize },
     Inspections { count: usize, state_bytes: usize },
 }
 
@@ -138,12 +157,20 @@ async fn run(trial: Trial, style: Style) -> Result<serde_json::Value, Box<dyn Er
             }
             Ok(json!({"delivered": delivered, "seconds": start.elapsed().as_secs_f64()}))
         }
-        Trial::Awaits { count, within_ms } => {
-            let (note, mut seconds) = (Note { text: String::new(), readings: Vec::new() }, Vec::new());
+        Trial::Awaits { count, within_ms, text_bytes, members } => {
+            let (note, mut seconds) =
+                (Note { text: "x".repeat(text_bytes), readings: Vec::new() }, Vec::new());
+            let terms = Terms::normal(millis(within_ms));
             let sinks: Vec<_> = client.directory().all::<Sink>().collect();
             for &sink in sinks.iter().cycle().take(count) {
                 let start = Instant::now();
-                let report = style.outcome(client.send(sink, &note, Terms::normal(millis(within_ms)))?).await;
+                let sent = if members == 0 {
+                    client.send(sink, &note, terms)?
+                } else {
+                    let all = client.directory().all::<Member>().take(members);
+                    client.send_group(all.fold(Group::atomic(), |group, it| group.with(it, &note)), terms)?
+                };
+                let report = style.outcome(sent).await;
                 assert!(report.is_delivered(), "{report:?}");
                 seconds.push(start.elapsed().as_secs_f64());
             }
@@ -178,7 +205,11 @@ async fn run(trial: Trial, style: Style) -> Result<serde_json::Value, Box<dyn Er
     }
 }
 
+#[global_allocator]
+static HEAP: tidegate::Heap = tidegate::Heap;
+
 fn main() -> Result<ExitCode, Box<dyn Error>> {
+    tidegate::commands::prepare_process();
     match Cli::parse() {
         Cli::Trial { on_tokio } => {
             let trial = run(serde_json::from_reader(std::io::stdin().lock())?, Style { awaits: on_tokio });
@@ -188,6 +219,7 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
         Cli::Standard(command) => {
             let app = App::new()
                 .actor(ActorDef::<Sink>::default().handles::<Note>().handles::<Keep>())
+                .actor(ActorDef::<Member>::default().handles::<Note>())
                 .actor(ActorDef::<Machine>::default().handles_safety::<Stop>());
             Ok(command.run(&app.starter(ENTRIES, "# No rules.\n")))
         }

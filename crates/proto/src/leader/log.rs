@@ -58,6 +58,8 @@ pub(crate) struct LogTail {
     draining: bool,
     /// Those whose answers are not batched, and until when.
     waiting: Vec<(Party, crate::Instant)>,
+    /// The messages that they wait for, however long those take: the end of them in each stream.
+    urged: Vec<MessageId>,
 }
 
 /// A leader's log and state, at one moment.
@@ -86,6 +88,7 @@ impl LogTail {
             sealed_bytes: 0,
             draining: false,
             waiting: Vec::new(),
+            urged: Vec::new(),
         }
     }
 
@@ -405,13 +408,21 @@ impl LogWriter<'_> {
         self.after_commit(AfterCommit::Send { to, lane: Lane::Prompt, frame: Box::new(frame) });
     }
 
-    /// A party has sent something unbatched. For a tick, what it is told is not batched either.
-    pub(super) fn note_waiting(&mut self, party: Party) {
-        let now = self.step.now;
+    /// A party has sent the messages before `end` unbatched. Their outcomes are not batched either, nor is whatever else
+    /// it is told for a tick.
+    pub(super) fn note_waiting(&mut self, end: MessageId) {
+        let (now, party, urged) = (self.step.now, end.stream.party, &mut self.tail.urged);
         self.tail.waiting.retain(|&(other, until)| other != party && now < until);
         if self.tail.waiting.len() < WAITING_MAX && !self.step.strained {
             self.tail.waiting.push((party, now + self.step.tick));
+            let earlier = urged.extract_if(.., |it| it.stream == end.stream).max();
+            urged.drain(..urged.len().saturating_sub(WAITING_MAX - 1));
+            urged.push(earlier.map_or(end, |earlier| earlier.max(end)));
         }
+    }
+
+    pub(super) fn is_urged(&self, id: MessageId) -> bool {
+        self.tail.urged.iter().any(|end| end.stream == id.stream && id.seq < end.seq)
     }
 
     pub(super) fn is_waiting(&self, party: Party) -> bool {
@@ -421,7 +432,9 @@ impl LogWriter<'_> {
 
     /// Has these messages' statuses reported, and their entry committed, in time for `needed`.
     pub(super) fn report(&mut self, stream: StreamKey, range: Range<u64>, needed: UpperTime) {
-        let needed = if self.is_waiting(stream.party) { needed.min(self.now.upper) } else { needed };
+        let is_urged = self.is_urged(MessageId { stream, seq: range.start });
+        let needed =
+            if is_urged || self.is_waiting(stream.party) { needed.min(self.now.upper) } else { needed };
         self.seal_by(self.step.send_by(stream.track.priority(), needed - self.now.upper));
         self.after_commit(AfterCommit::Receipt { stream, range, needed });
     }

@@ -33,6 +33,37 @@ fn an_awaited_send_is_answered_within_half_a_tick_at_any_deadline() {
     });
 }
 
+fn time_when_awaited(lab: &mut Lab, letters: Vec<Letter>, together: Together) -> Span {
+    let (client, sent) = (lab.client, lab.send_all(letters, together, terms(Priority::Normal, 5_000)));
+    lab.with_client(client, |client, _| client.note_awaited(sent.ticket));
+    lab.expect_delivered(&sent);
+    lab.reports(&sent, 0).pop().unwrap().0 - sent.at
+}
+
+#[test]
+fn a_large_one_waits_for_no_tick_once_it_is_fetched() {
+    in_lab(|lab| {
+        for (bytes, within) in [(20_000, 9), (70_000, 9), (1 << 20, 25)].repeat(3) {
+            let letter = lab.letter(Address::Actor(planner(0, 0)), crate::puppet::QUIET, bytes);
+            let took = time_when_awaited(lab, vec![letter], Together::Independent);
+            assert!(took < ms(within), "{bytes} bytes took {took:?}");
+            lab.run_for(ms(13));
+        }
+    });
+}
+
+#[test]
+fn nor_does_the_outcome_of_a_long_turn_or_group() {
+    in_lab(|lab| {
+        for (members, together) in [(1, Together::Independent), (3, Together::Atomic)].repeat(3) {
+            let letters = (0..members).map(|home| lab.work(planner(home, 0), ms(15), ms(15))).collect();
+            let took = time_when_awaited(lab, letters, together);
+            assert!(took < ms(15 + 9), "{members} took {took:?}");
+            lab.run_for(ms(13));
+        }
+    });
+}
+
 #[test]
 fn one_that_nobody_awaits_is_batched() {
     in_lab(|lab| assert!(time_to_deliver(lab, 6, terms(Priority::Normal, 1_000), false) > ms(10)));

@@ -21,7 +21,8 @@ use crate::{
     observe::Hold,
     state::{FragmentQueue, Op},
     stream::{
-        Arrival, Epoch, Inbound, Message, MessageId, PACKED_MIN, Party, Slot, Status, StreamKey, Track,
+        Arrival, Epoch, INLINE_BYTES_MAX, Inbound, Message, MessageId, PACKED_MIN, Party, Slot, Status,
+        StreamKey, Track,
     },
 };
 
@@ -218,6 +219,9 @@ impl Router {
                 Arrival::Message { message, overtaken, epoch } => {
                     if heard.replace(epoch) != Some(epoch) {
                         self.hear(cx, id, epoch);
+                    }
+                    if message.payload.len() > INLINE_BYTES_MAX {
+                        admission::urge_again(cx, id);
                     }
                     visit.pass(&message, true);
                     forgetting::extend_horizon(cx, &self.executor, stream, message.deadline);
@@ -454,6 +458,7 @@ impl Router {
     fn finish_arrival(&mut self, cx: &mut Context, Arrived { id, inbound, ops, has_pieces }: Arrived) {
         let (message, priority) = (&inbound.message, inbound.priority);
         let cost = self.cost_of(cx, message);
+        admission::urge_again(cx, id);
         cx.log.make_room(Op::OVERHEAD);
         self.route(cx);
         self.admission.count_assembled(id.stream);
