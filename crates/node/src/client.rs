@@ -339,6 +339,11 @@ impl<T> ClientHandle<T> {
         result
     }
 
+    /// For work that has turned out to be more urgent than the lane that [`with`](Self::with) was given.
+    pub fn wake(&self, lane: Lane) {
+        self.alarm.ring(lane);
+    }
+
     /// Sends words about the layout, and gives those that have come since the last call. `None` ends the listening.
     pub fn exchange_words(&self, mail: Option<Mail>) -> Vec<(NodeId, Word)> {
         let State { client, overheard, .. } = &mut *self.state.lock();

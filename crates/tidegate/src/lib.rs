@@ -86,7 +86,7 @@ pub use layout::{ClusterFile, Layout};
 pub use message::{Json, Message, Terms, micros, millis, secs};
 pub use payload::{CodecError, QuestionId};
 pub use report::{Command, Report};
-pub use session::{Event, Session};
+pub use session::{Event, Session, TrySendError};
 pub use signal::{GoSafe, Signal};
 pub use tally::GroupTally;
 pub use tidegate_node::{

@@ -102,6 +102,7 @@ impl<'a> Parcel<'a> {
         }
     }
 
+    #[inline]
     pub(crate) fn hand_over(self, outlet: &mut impl Outlet, terms: Terms) -> Ticket {
         match self {
             Self::One(letter) => outlet.letters(std::iter::once(letter), Together::Independent, terms),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tidegate_proto::{
-    self as proto, Address, Blob, ClientEvent, Cluster, Instant, Kind, Letter, SendId, SetId, Ticket,
+    self as proto, Address, Blob, ClientEvent, Cluster, Instant, Kind, Letter, Reason, SendId, SetId, Ticket,
     Together,
 };
 
@@ -26,6 +26,17 @@ pub enum Event {
     Attached(Endpoint),
     /// Another client has attached under this name, or the key does not allow it.
     Detached(Endpoint),
+}
+
+/// Why [`try_send`](crate::Sender::try_send) has sent nothing.
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum TrySendError {
+    /// The client has refused it. No report follows.
+    #[error("the message was refused: {0:?}")]
+    Refused(Reason),
+    /// It could not be encoded.
+    #[error(transparent)]
+    Codec(#[from] CodecError),
 }
 
 /// A client at one moment. Code written against it runs unchanged on a real client's I/O thread and
@@ -124,6 +135,28 @@ impl<'a> Session<'a> {
         with_postcard(message, None, |bytes| {
             self.client.send_bytes(times, self.sender, (actor, kind, bytes), &terms.0)
         })
+    }
+
+    /// Sends one message, [unless the client can tell at once that it is refused](crate::Sender::try_send).
+    #[inline]
+    pub fn try_send<M: Message, Via>(
+        &mut self,
+        to: impl Recipient<M, Via>,
+        message: &M,
+        terms: Terms,
+    ) -> Result<Ticket, TrySendError> {
+        let to = to.into();
+        self.foresee(to, message.kind(), terms)?;
+        Ok(self.post(Parcel::one(to, message, None)?, terms))
+    }
+
+    #[inline]
+    pub(crate) fn foresee(&mut self, to: Address, kind: Kind, terms: Terms) -> Result<(), TrySendError> {
+        self.client.foresee(self.now, self.sender, (to, kind), &terms.0).map_err(TrySendError::Refused)
+    }
+
+    pub(crate) fn take_refusal(&mut self, ticket: Ticket) -> Option<Report> {
+        self.client.take_refusal(ticket).map(Report::from)
     }
 
     /// Sends one message that is given as JSON.

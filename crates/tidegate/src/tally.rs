@@ -60,6 +60,10 @@ impl Ledger {
         recipients.len() >= self.size || self.all_heard() && self.latest.iter().all(is_covered)
     }
 
+    pub(crate) fn is_for_one(&self) -> bool {
+        self.size == 1 && self.group.is_none()
+    }
+
     pub(crate) fn all_heard(&self) -> bool {
         self.reached[0] >= self.size
     }

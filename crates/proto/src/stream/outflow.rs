@@ -513,12 +513,16 @@ impl Outflow {
         self.throttle.is_none() && done > 0 && (now - since) / done as i64 * open as i64 <= deadline * 3 / 4
     }
 
-    /// Whether a new message would wait for a `window` of bytes, and use most of its time before it is taken.
-    pub(super) fn is_too_long_for(&mut self, now: Instant, window: usize, message: &Message) -> bool {
+    /// Whether a new message of these `bytes` would wait for a `window`, and use most of its time before it is taken.
+    pub(super) fn is_too_long_for(
+        &mut self,
+        now: Instant,
+        window: usize,
+        (bytes, deadline): (usize, Span),
+    ) -> bool {
         self.pace.take_if(|pace| pace.is_stale(now));
         let (open, Some(pace)) = (self.next() - self.unanswered, &self.pace) else { return false };
-        open as usize * message.window_bytes() >= window
-            && pace.time_for(open).is_some_and(|takes| takes > message.deadline * 3 / 4)
+        open as usize * bytes >= window && pace.time_for(open).is_some_and(|takes| takes > deadline * 3 / 4)
     }
 
     /// A step has sent some of it. `is_cut` says that the rest waits only for the next.

@@ -57,6 +57,15 @@ impl Poster<'_> {
         }
     }
 
+    /// Says if it would refuse a letter like this one now, whose payload is yet to be made. It takes no room.
+    #[inline]
+    pub(crate) fn foresee(&mut self, letter: &Letter, terms: &Terms) -> Result<(), Reason> {
+        let message = self.without_payload(letter, terms)?;
+        let usual = StreamKey { party: self.party(letter.to)?, track: Track::for_letter(letter, terms) };
+        let stream = self.outbound.clear_stream(usual, &message);
+        self.outbound.make_room::<false>(stream, &message, false, self.at.upper, &self.cluster.settings)
+    }
+
     #[inline]
     fn stream_for(
         &mut self,
@@ -67,7 +76,13 @@ impl Poster<'_> {
         asker: Option<Address>,
     ) -> Result<StreamKey, Reason> {
         let stream = self.outbound.clear_stream(StreamKey { party: self.party(to)?, track }, message);
-        self.outbound.make_room(stream, message, asker == Some(to), self.at.upper, &self.cluster.settings)?;
+        self.outbound.make_room::<true>(
+            stream,
+            message,
+            asker == Some(to),
+            self.at.upper,
+            &self.cluster.settings,
+        )?;
         self.outbound.book_report(stream, message, &self.cluster.settings)?;
         if terms.unbatched && !stream.track.is_safety() {
             self.outbound.urge(stream);

@@ -155,8 +155,8 @@ impl Throttle {
         }
     }
 
-    /// Whether this sender may add one message.
-    pub(super) fn grant(&mut self, sender: u32, target: u32, open: Open) -> bool {
+    /// Whether this sender may add one message. If it `takes` that, the message counts from now on.
+    pub(super) fn grant(&mut self, sender: u32, target: u32, open: Open, takes: bool) -> bool {
         let is_refuser = self.window.as_ref().is_some_and(|window| window.refusers.include(target));
         if !is_refuser && self.credit.is_none() {
             return true;
@@ -168,9 +168,11 @@ impl Throttle {
                 return false;
             }
         }
-        let seq = self.end(&open);
-        self.granted_until = seq + 1;
-        self.latest.insert(sender, seq);
+        if takes {
+            let seq = self.end(&open);
+            self.granted_until = seq + 1;
+            self.latest.insert(sender, seq);
+        }
         true
     }
 

@@ -61,6 +61,7 @@ mod queues;
 mod quiet;
 mod reach;
 mod recovery;
+mod refusals;
 mod repeated_stops;
 mod reports;
 mod restarts;

@@ -12,7 +12,7 @@ use tidegate_proto::{
 use super::{Broadcast, Connection, Sent, sent::Progress};
 use crate::{
     CodecError, Command, Group, Json, Message, QuestionId, ReadError, Recipient, Report, Session, Set, Terms,
-    millis,
+    TrySendError, millis,
     parcel::Parcel,
     payload::{Thread, json_letter, letter},
     send_id,
@@ -108,6 +108,22 @@ impl Sender {
         terms: Terms,
     ) -> Result<Sent, CodecError> {
         Ok(Sent(self.post(self.called(), Parcel::one(to.into(), message, None)?, terms)))
+    }
+
+    /// Like [`send`](Self::send), but fails at once if the client can tell that the message is refused, as when its
+    /// shard is flooded. Then it is not even encoded, so that costs a small part of a send. Any other refusal, and that
+    /// of a safety message, still comes through the ticket.
+    pub fn try_send<M: Message, Via>(
+        &self,
+        to: impl Recipient<M, Via>,
+        message: &M,
+        terms: Terms,
+    ) -> Result<Sent, TrySendError> {
+        let (called, to) = (self.called(), to.into());
+        self.connection().with(Lane::Lazy, |_, session| {
+            session.sender(self.identity.number).foresee(to, message.kind(), terms)
+        })?;
+        Ok(Sent(self.post(called, Parcel::one(to, message, None)?, terms)))
     }
 
     /// Sends one message that is given as JSON.
@@ -372,8 +388,11 @@ impl Sender {
             Priority::Bulk if can_wait => Lane::Lazy,
             _ => Lane::Prompt,
         };
-        let (ticket, progress) = connection.with(lane, |hub, session| {
-            let (ledger, ticket) = post(session.sender(self.identity.number).called(called));
+        let (ticket, progress, is_refused) = connection.with(Lane::Lazy, |hub, session| {
+            let (mut ledger, ticket) = post(session.sender(self.identity.number).called(called));
+            // In a flood the I/O thread would spend itself on passing these back.
+            let refusal = (lane != Lane::Safety && ledger.is_for_one()).then(|| session.take_refusal(ticket));
+            let is_refused = refusal.flatten().is_some_and(|report| ledger.record(session.now(), report));
             let awaits_reports = !ledger.all_settled();
             let progress = Progress::new(ledger);
             if lane == Lane::Safety {
@@ -387,8 +406,11 @@ impl Sender {
             if hub.has_ended() {
                 hub.pass_on_events(session);
             }
-            (ticket, progress)
+            (ticket, progress, is_refused)
         });
+        if !is_refused {
+            connection.handle.wake(lane);
+        }
         Broadcast { ticket, progress, connection }
     }
 }

@@ -159,7 +159,7 @@ impl Broadcast {
             && !handle.is_forked()
             && handle.with(Lane::Lazy, |_, client, _| client.note_awaited(self.ticket))
         {
-            handle.with(Lane::Prompt, |_, _, _| ());
+            handle.wake(Lane::Prompt);
         }
         self.progress.reports_once(ready).await
     }

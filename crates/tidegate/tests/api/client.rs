@@ -10,7 +10,7 @@ use std::{
 use futures_lite::future::{block_on, poll_once, zip};
 use tidegate::{
     AskError, Client, ClusterFile, Deployment, Detached, Disconnected, Error, Grant, Json, Layout,
-    NodeHandle, NodeId, NodeKeys, Priority, Signal, prelude::*, proto::Role,
+    NodeHandle, NodeId, NodeKeys, Priority, Signal, TrySendError, prelude::*, proto::Role,
 };
 
 use crate::terminal::*;
@@ -91,6 +91,20 @@ fn messages_arrive_in_order_and_survive_a_node() {
     cluster.nodes[0].stop().unwrap();
     let notes: Notes = client.blocking_ask(crane, &Query, patient()).unwrap();
     assert_eq!(notes.0, Vec::from_iter(100..1100));
+}
+
+#[test]
+fn try_send_fails_at_once_where_send_gives_the_message_back() {
+    let (cluster, client) = Cluster::start();
+    let (crane, overdue) = (cluster.crane(0), patient().backdate(secs(11)));
+    let refusal = client.try_send(crane, &Note(1), overdue).err();
+    assert!(matches!(refusal, Some(TrySendError::Refused(Reason::DeadlineTooShort { .. }))), "{refusal:?}");
+    let report = block_on(poll_once(client.send(crane, &Note(2), overdue).unwrap().outcome()));
+    assert_eq!(report.expect("it needs no other thread").message::<Note>().map(|note| note.0), Some(2));
+    delivered(client.try_send(crane, &Note(3), patient()).unwrap().blocking_outcome());
+    let stop = client.try_send(crane, &Stop, Terms::safety(secs(10)).backdate(secs(11))).unwrap();
+    assert!(stop.blocking_outcome().failure().is_some());
+    assert_eq!(client.blocking_ask::<Notes, _, _>(crane, &Query, patient()).unwrap().0, [3]);
 }
 
 #[test]
