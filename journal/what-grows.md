@@ -36,3 +36,14 @@ Roll calls, announcements and gateways' rounds stay within a zone.
 1. Samples that wake nobody, or that a client takes only from the shards that it may stop.
 2. A stop through each zone, after which a terminal's stop button needs fresh samples of few nodes.
 3. Traffic between zones that shares packets.
+
+## Fewer clock samples
+
+| Option | Verdict |
+|---|---|
+| Keep only the relays fresh, and have any other stop wait for a sample | [Left out before](resting.md#clients): it adds a round trip to most stops. |
+| One node passes on its zone's clocks | Not built. A tenth of the packets, but one broken clock would then spoil the bounds of ten nodes. |
+| Nodes send samples unasked | Not built. It saves 37%, and a node's own sends still grow with the clients. |
+| **A client takes at most about 500 samples a second, and its stop leaves with the sample that there is** | Chosen. |
+
+Up to 256 nodes nothing changes. Beyond, the time between samples grows to 1.9 s, which it reaches at 900 nodes. **The price** is doubt and not time: with the default `drift_ppm` a stop may seem 3.7 ms older than it is, where it was 1.2. One whose doubt would pass a quarter of its deadline waits for a sample as before. Each zone's first relay stays fresh, since a stop to the whole terminal has the least to spare.

@@ -24,8 +24,10 @@ const TELL_GAP_MIN: Span = Span::millis(100);
 const TELL_GAP_MAX: Span = Span::secs(2);
 /// Nodes that have the same reason to propose take turns, this far apart.
 const TURN: Span = Span::millis(300);
-/// After so many turns they begin again, since the first nodes may all be down.
+/// Up to so many nodes have a turn each.
 const TURNS: u32 = 16;
+/// Of more, only the first few have, and the rest draw theirs, since the first nodes may all be down.
+const FIXED_TURNS: u32 = 4;
 /// A proposer that has been silent for this long is taken for dead.
 const PROPOSER_SILENCE: Span = Span::secs(1);
 /// A command has this long to take its second step, before the nodes take it.
@@ -203,14 +205,21 @@ impl Registrar {
     }
 
     fn stand_back(&mut self, until: Instant) {
-        let lot = Span(self.random.i64(0..TURN.0)) * i64::from(self.me.0 >= TURNS);
-        (self.proposal, self.propose_at) = (None, until + TURN * i64::from(self.me.0 % TURNS) + lot);
+        // A proposer calls every node, so the lots must lie as far apart in any cluster. Few know of an abandoned drain.
+        let nodes = self.running.head().nodes.len() as u32;
+        let rivals = if self.is_drain_abandoned { TURNS - FIXED_TURNS } else { nodes };
+        let fixed = if nodes > TURNS { FIXED_TURNS } else { TURNS };
+        let lot = Span(self.random.i64(0..TURN.0)) * i64::from(if self.me.0 < fixed { 0 } else { rivals });
+        (self.proposal, self.propose_at) = (None, until + TURN * i64::from(self.me.0.min(fixed)) + lot);
     }
 
     pub fn take_news(&mut self, now: Instant, news: LayoutNews) {
         match news {
             LayoutNews::Abandoned(number) => {
-                self.is_drain_abandoned |= self.agreed().is_some_and(|id| id.number == number)
+                self.is_drain_abandoned |= self.agreed().is_some_and(|id| id.number == number);
+                if self.is_drain_abandoned {
+                    self.propose_at = self.propose_at.min(now + PROPOSER_SILENCE + TURN * i64::from(TURNS));
+                }
             }
             LayoutNews::Newer(_) if self.news.is_some() => {}
             LayoutNews::Newer(node) => self.mail.push((Peer::Node(node), Word::tell(self.agreed()))),

@@ -1,6 +1,9 @@
 //! Gets the first part of a thread's heap ready before the load comes.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering::Relaxed},
+};
 
 const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
@@ -14,17 +17,24 @@ pub(crate) fn warm_heap(bytes: usize, is_warm: &AtomicBool) {
     if is_warm.swap(true, Relaxed) {
         return;
     }
-    let pages: Vec<_> = (0..bytes / PAGE_BYTES).map(|_| vec![1_u8; PAGE_BYTES]).collect();
-    let mut starts: Vec<_> = pages.iter().map(|page| page.as_ptr().addr() & !(HUGE_PAGE_BYTES - 1)).collect();
-    starts.sort_unstable();
-    starts.dedup();
-    for start in starts {
-        // SAFETY: this advice changes no byte and no mapping. If the kernel declines, the pages stay small.
-        unsafe {
-            libc::madvise(std::ptr::without_provenance_mut(start), HUGE_PAGE_BYTES, libc::MADV_COLLAPSE)
-        };
+    // The heap grows upward, so the huge pages above each block are asked for before they are used. To collapse them
+    // afterwards would copy them, and each request for that waits for every core: minutes, where many nodes start.
+    let (mut pages, mut asked) = (Vec::with_capacity(bytes / PAGE_BYTES), BTreeSet::new());
+    for _ in 0..bytes / PAGE_BYTES {
+        let page = pages.push_mut(vec![1_u8; PAGE_BYTES]);
+        let above = (page.as_ptr().addr() | (HUGE_PAGE_BYTES - 1)) + 1;
+        if asked.insert(above) {
+            advise(above, libc::MADV_HUGEPAGE);
+        }
     }
+    // Those that it has stay, and no other comes on demand.
+    asked.into_iter().for_each(|start| advise(start, libc::MADV_NOHUGEPAGE));
     drop(std::hint::black_box(pages));
+}
+
+fn advise(huge_page: usize, advice: libc::c_int) {
+    // SAFETY: this advice changes no byte and no mapping. If the kernel declines, the pages stay small.
+    unsafe { libc::madvise(std::ptr::without_provenance_mut(huge_page), HUGE_PAGE_BYTES, advice) };
 }
 
 /// Gives the system the free pages of all the C library's heaps.

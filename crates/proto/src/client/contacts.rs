@@ -125,7 +125,7 @@ impl Contacts {
         }
         for _ in 0..self.kept.min(WARMED_PER_TICK) {
             self.next_warmed = (self.next_warmed + 1) % self.kept;
-            net.keep_fresh(self.nodes[self.next_warmed]);
+            net.keep_fresh_among(self.nodes[self.next_warmed], self.kept);
         }
         if self.open_at <= now && !self.nodes.is_empty() {
             let rounds = (self.nodes.len() + self.deputies.len()).div_ceil(LANES_OPENED_TOGETHER);

@@ -3,8 +3,12 @@
 //! One costs about seven datagrams, which no window can hold back. A cluster that starts has thousands to make, so if
 //! each were repeated while it waits in a queue, that queue would never end.
 
-use super::{CONNECT_EVERY, Net, congestion::BACK_OFF_MAX, link::LANES};
-use crate::{Instant, NodeId, Peer, Span, Transmit};
+use super::{
+    CONNECT_EVERY, Net,
+    congestion::BACK_OFF_MAX,
+    link::{LANES, Link},
+};
+use crate::{Instant, Lane, NodeId, Peer, Span, Transmit};
 
 /// So few handshakes can wait until they are needed.
 const FEW_NODES: u32 = 16;
@@ -14,6 +18,9 @@ const DOUBLINGS_MAX: u32 = 2;
 /// A process that calls many nodes in vain repeats about one call in this time. Where links queue, it makes no more than
 /// that for traffic that can wait.
 const CALLS_APART: Span = Span::millis(20);
+/// A node that every other asks is given this long for each of them beyond the first so many, before a question is repeated.
+const PATIENCE_EACH: Span = Span::millis(2);
+const IMPATIENT_NODES: usize = 64;
 
 #[derive(Debug, Default)]
 pub(super) struct Calls {
@@ -26,6 +33,22 @@ pub(super) struct Calls {
 }
 
 impl Net {
+    /// How long a node may take to answer while all others ask it too. Repeats would bury it, and it would answer none.
+    pub(crate) fn crowd_takes(&self) -> Span {
+        PATIENCE_EACH * self.cluster.nodes.len().saturating_sub(IMPATIENT_NODES) as i64
+    }
+
+    /// This is such a node.
+    pub(crate) fn note_crowded(&mut self, node: NodeId) {
+        let takes = self.crowd_takes();
+        self.links.get_or_insert_with(Peer::Node(node), Link::new).repeats_after = takes;
+    }
+
+    /// The least time before a question or a call to this node is repeated, unless a stop waits.
+    pub(crate) fn repeats_after(&self, node: NodeId) -> Span {
+        self.links.get(&Peer::Node(node)).map_or(Span::ZERO, |link| link.repeats_after)
+    }
+
     /// For a link with frames to send.
     pub(super) fn call_if_closed(&mut self, to: Peer) {
         let (Peer::Node(node), Some(link)) = (to, self.links.get(&to).filter(|link| !link.is_open())) else {
@@ -34,6 +57,8 @@ impl Net {
         let (now, most) =
             (self.now(), (CALLS_APART * self.calls.closed).clamp(CONNECT_EVERY * 4, BACK_OFF_MAX));
         let wait = (CONNECT_EVERY * (1 << link.calls.saturating_sub(2).min(5))).min(most) + self.back_off(1);
+        let is_patient = link.calls >= 2 && !link.has_frames(Lane::Safety);
+        let wait = if is_patient { wait.max(link.repeats_after) } else { wait };
         let can_wait =
             || LANES.into_iter().all(|lane| !link.has_frames(lane) || link.patience(lane).is_great());
         let is_crowded =
@@ -81,7 +106,8 @@ impl Net {
         }
         // One that is only stalled has to answer them all when it wakes.
         let wait = silence * (1 << link.calls.saturating_sub(1).min(DOUBLINGS_MAX));
-        if now - link.heard > silence && now - link.connected > wait.min(BACK_OFF_MAX) {
+        if now - link.heard > silence && now - link.connected > wait.min(BACK_OFF_MAX).max(link.repeats_after)
+        {
             self.call(node);
         }
     }
@@ -101,7 +127,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::{Cluster, Lane, net::frame::Frame};
+    use crate::{Cluster, net::frame::Frame};
 
     #[test]
     fn many_calls_that_are_not_answered_are_each_repeated_about_once_a_second() {

@@ -4,7 +4,7 @@ use super::{
     Net, Step,
     frame::{Frame, Path},
     link::Link,
-    sampling::FRESH_FOR,
+    sampling::{FRESH_FOR, WARM_FOR},
 };
 use crate::{Instant, Lane, NodeId, Peer, Span, Transmit, wire::Party};
 
@@ -96,6 +96,11 @@ impl Net {
             return;
         }
         let ((slack, is_new), round_trip) = (slack_of(frame), link.width.unwrap_or_default());
+        // Where the sample is only as old as was meant, a stop pays with a little of its slack and not with a round trip.
+        let silent = now - link.sampled;
+        if link.is_seldom_sampled && silent < WARM_FOR && silent.ppm(2 * drift_ppm) < slack / 4 {
+            return;
+        }
         // A request that is open may have been lost in a cut that has just ended.
         let is_doomed = is_new && (now - link.timed).ppm(2 * drift_ppm) > slack / 2;
         let is_first =

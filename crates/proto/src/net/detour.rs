@@ -17,6 +17,8 @@ use crate::{Instant, Lane, NodeId, Peer, ShardId, Span};
 /// For the answer to a ping, on a calm network.
 const PATIENCE: Span = Span::millis(100);
 pub(super) const PING_EVERY: Span = Span::millis(250);
+/// Where very many are silent, the fault is not theirs, and pings go no closer together than this on average.
+const PINGS_APART: Span = Span::millis(4);
 /// An answer clears a peer for this long, or two ends could keep each other on their detours.
 const CLEARED_FOR: Span = Span::secs(1);
 /// A peer that nothing has been sent to for this long is pinged no more. A client is, while it has a session.
@@ -93,6 +95,7 @@ impl Net {
             Peer::Client(_) => now - it.needed < FORGET_AFTER || self.links.get(peer).is_some(),
         });
         let every = PING_EVERY + self.back_off(2).max(self.unease() * suspects.len().min(8) as i64);
+        let every = every.max(PINGS_APART * suspects.len() as i64);
         for (&peer, suspect) in suspects.iter_mut().filter(|(_, it)| now - it.pinged >= every) {
             suspect.pinged = now;
             suspect.search.drop_old(now);

@@ -11,19 +11,35 @@ use crate::{Lane, NodeId, Peer, Span, Transmit, timeouts::CLIENT_IDLE_MAX};
 pub(super) const FRESH_FOR: Span = Span::millis(500);
 /// Any other link that is kept open gets one this often. So does a node from a client that sends it nothing.
 pub(super) const WARM_FOR: Span = Span::secs(2);
+/// A client that keeps in touch with more nodes than this samples each less often, so that it takes no more samples
+/// in all. Otherwise they would grow with the square of the cluster.
+const FRESH_NODES_MAX: usize = 256;
+/// But at least this often. That leaves time to get round to each node before it counts as silent.
+const SELDOM_FOR: Span = Span(WARM_FOR.0 / 8 * 7);
 
 impl Net {
     /// Opens a link, and keeps it open.
     pub(crate) fn keep_warm(&mut self, node: NodeId) {
-        self.sample(node, WARM_FOR);
+        self.sample(node, WARM_FOR, false);
     }
 
     /// Opens a link, and keeps its clock bound narrow enough for a stop.
     pub(crate) fn keep_fresh(&mut self, node: NodeId) {
-        self.sample(node, FRESH_FOR);
+        self.sample(node, FRESH_FOR, true);
     }
 
-    fn sample(&mut self, node: NodeId, every: Span) {
+    /// Likewise for one of so many. A zone's first relay stays fresh, since a wide stop has the least time to spare.
+    pub(crate) fn keep_fresh_among(&mut self, node: NodeId, nodes: usize) {
+        let is_seldom = nodes > FRESH_NODES_MAX && !self.is_first_relay(node);
+        let every = if is_seldom { FRESH_FOR * nodes as i64 / FRESH_NODES_MAX as i64 } else { FRESH_FOR };
+        let (every, link) =
+            (every.min(SELDOM_FOR), self.links.get_or_insert_with(Peer::Node(node), Link::new));
+        link.is_seldom_sampled = is_seldom;
+        link.repeats_after = if nodes > FRESH_NODES_MAX { every.min(SELDOM_FOR / 2) } else { Span::ZERO };
+        self.sample(node, every, true);
+    }
+
+    fn sample(&mut self, node: NodeId, every: Span, is_for_stops: bool) {
         let (now, peer) = (self.now(), Peer::Node(node));
         let link = self.links.get_or_insert_with(peer, Link::new);
         let expected = link.asked.is_some_and(|asked| now - asked > CONNECT_EVERY);
@@ -32,13 +48,13 @@ impl Net {
         // Urgent traffic in both directions does as well as a question and its answer.
         let is_due = match is_sound {
             true => now - link.pinged.max(link.sampled.min(link.offered)) >= every,
-            false => now - link.pinged >= CONNECT_EVERY * 4,
+            false => now - link.pinged >= link.repeats_after.max(CONNECT_EVERY * 4),
         };
         if !is_due {
             return;
         }
         // Calls grow rare to spare a stalled node. After a long cut the session is gone, and no stop passes before the next.
-        if every == FRESH_FOR
+        if is_for_stops
             && matches!(self.me, Peer::Client(_))
             && link.is_open()
             && now - link.heard > CLIENT_IDLE_MAX / 2

@@ -152,6 +152,10 @@ impl Replica {
         self.roll.has_run = true;
     }
 
+    pub fn has_run(&self) -> bool {
+        self.roll.has_run || self.log.last().index > 0
+    }
+
     pub(super) fn rest_of_zone(&self) -> Option<Vec<NodeId>> {
         Some(self.roll.zone.as_ref()?.iter().copied().filter(|&node| node != self.me).collect())
     }

@@ -30,6 +30,7 @@ mod histories;
 mod history;
 mod keys;
 mod lab;
+mod large_clusters;
 mod late_orders;
 mod layouts;
 mod leases;

@@ -74,7 +74,7 @@ impl<'a> Conductor<'a> {
                 return Ok(Some(format!("{} ({} processes in all)", some.join("; "), laggards.len())));
             }
             let parties: Vec<_> = laggards.into_iter().map(|(party, _)| party).collect();
-            self.fleet.sample(&parties);
+            self.fleet.sample_again(&parties);
         }
     }
 
@@ -178,7 +178,7 @@ impl<'a> Conductor<'a> {
                 let slice: Vec<_> =
                     self.fleet.parties().into_iter().skip(self.slice).step_by(SLICES).collect();
                 self.fleet.enforce(&slice)?;
-                self.fleet.sample(&slice);
+                self.fleet.sample_again(&slice);
                 self.progress.at(self.fleet.now());
                 (self.chore)(&mut self.fleet)?;
             }

@@ -57,6 +57,8 @@ struct Run {
     /// A node rightly stops when its disk fails.
     had_disk_fault: bool,
     latest: Option<Sample>,
+    /// It has been asked for a sample since.
+    owes_sample: bool,
     /// Messages delivered a second, and the reading from which that is next measured.
     pace: (f64, Reading),
 }
@@ -144,11 +146,18 @@ impl Fleet {
         self.order(parties, &Order::Sample);
     }
 
+    /// Leaves out those that have yet to answer. On a full host further questions would only queue, and slow them.
+    pub(super) fn sample_again(&mut self, parties: &[Party]) {
+        let owes = |party: &Party| self.members[party].run.as_ref().is_some_and(|run| run.owes_sample);
+        self.sample(&Vec::from_iter(parties.iter().copied().filter(|party| !owes(party))));
+    }
+
     fn order(&mut self, parties: &[Party], order: &Order) {
         for party in parties {
             let run = self.members.get_mut(party).and_then(|member| member.run.as_mut());
             // A paused process would let its pipe fill. It is directed when it resumes.
             if let Some(run) = run.filter(|run| !run.is_paused) {
+                run.owes_sample |= matches!(order, Order::Sample);
                 run.process.order(order);
             }
         }
@@ -220,15 +229,16 @@ impl Fleet {
             is_terminated: false,
             had_disk_fault: false,
             latest: None,
+            owes_sample: true,
             pace,
         });
         Ok(())
     }
 
-    /// Takes in what the children say, until this true time.
+    /// Takes in what the children say, until this true time. What has come is taken even if that has passed.
     pub(super) fn listen(&mut self, until: i64) -> Result<()> {
         loop {
-            let Ok(left) = u64::try_from(until - self.now()) else { return Ok(()) };
+            let left = u64::try_from(until - self.now()).unwrap_or(0);
             let Ok((party, number, heard)) = self.inbox.1.recv_timeout(Duration::from_nanos(left)) else {
                 return Ok(());
             };
@@ -318,6 +328,6 @@ impl Run {
             let seconds = (reading.at - mark.at) as f64 / SECOND as f64;
             self.pace = ((reading.counts.delivered - mark.counts.delivered) / seconds, reading.clone());
         }
-        self.latest = Some(sample);
+        (self.latest, self.owes_sample) = (Some(sample), false);
     }
 }

@@ -99,13 +99,14 @@ pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Re
     conductor.fleet.stop();
     // Also after a failure, when the logs are needed most.
     places.record.map_or(Ok(()), |dir| scratch::keep(records.path(), dir))?;
-    let (run, notes) = played?;
+    let (run, ready_after, notes) = played?;
 
     conductor.progress.doing("checking the records");
     let verdict =
         tidegate_check::check_dir(&plan, &run, records.path()).context("cannot read the records")?;
     let mode = Mode::Real { data_file_system: scratch::file_system(data.path())? };
     let mut report = Report::new(scenario, mode, verdict, &conductor.fleet.usage);
+    report.ready_after_s = Some(ready_after as f64 / SECOND as f64);
     report.crashes = std::mem::take(&mut conductor.fleet.crashes);
     report.notes.extend(notes.into_iter().chain(watched));
     Ok(report)
@@ -117,12 +118,14 @@ fn watcher(stage: &Stage) -> Result<Watcher> {
     Ok(Watcher::start(&layout, key)?)
 }
 
-fn play(conductor: &mut Conductor, plan: &Plan) -> Result<(Run, Vec<String>)> {
-    let nodes = i64::from(plan.scenario.cluster.nodes);
+/// Also gives how long the cluster took to become ready, and the notes.
+fn play(conductor: &mut Conductor, plan: &Plan) -> Result<(Run, i64, Vec<String>)> {
+    let (began, nodes) = (host_now(), i64::from(plan.scenario.cluster.nodes));
     let patience = PATIENCE + nodes * PATIENCE_PER_NODE;
-    if let Some(laggards) = conductor.muster("starting the cluster", host_now() + patience)? {
+    if let Some(laggards) = conductor.muster("starting the cluster", began + patience)? {
         bail!("the cluster did not become ready: {laggards}");
     }
+    let ready_after = host_now() - began;
     if plan.scenario.terminal.gateways {
         conductor.idle(host_now() + IDLE)?;
     }
@@ -131,7 +134,7 @@ fn play(conductor: &mut Conductor, plan: &Plan) -> Result<(Run, Vec<String>)> {
     let faults = conductor.perform(plan.scenario.incidents())?;
     conductor.wait(epoch + plan.drained())?;
     let notes = conductor.finish(host_now() + patience, host_now() + 2 * patience)?;
-    Ok((Run { epoch, faults }, notes))
+    Ok((Run { epoch, faults }, ready_after, notes))
 }
 
 /// The host's monotonic clock, which no injected fault touches.

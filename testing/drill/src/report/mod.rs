@@ -40,6 +40,9 @@ pub struct Report {
     pub mode: Mode,
     pub nodes: u32,
     pub seconds: f64,
+    /// From the start of the first process until all were ready. Only on one real machine.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ready_after_s: Option<f64>,
     /// CPU seconds of all nodes, clients and gateways, per second.
     pub cores: Option<f64>,
     /// The nodes' part of that.
@@ -186,6 +189,7 @@ impl Report {
             mode,
             verdict,
             crashes: Vec::new(),
+            ready_after_s: None,
             hosts_without_records: Vec::new(),
             notes: never.into_iter().collect(),
             scenario: scenario.clone(),

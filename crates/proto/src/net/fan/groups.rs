@@ -61,6 +61,11 @@ impl Net {
         Some([first, apart.or_else(|| sound.next())?])
     }
 
+    /// Whether this node is its group's first relay while all answer.
+    pub(in crate::net) fn is_first_relay(&mut self, node: NodeId) -> bool {
+        self.fans.groups.of(&self.cluster, node).is_some_and(|group| group[0] == node)
+    }
+
     /// One that has not answered the last stop is pinged, and passed over until it answers.
     pub(super) fn check_relay(&mut self, node: NodeId) {
         let (peer, given_up) = (Peer::Node(node), self.now() - self.patience());

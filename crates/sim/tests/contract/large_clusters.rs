@@ -1,0 +1,74 @@
+//! What a process sends does not grow with the cluster, even while others are slow to answer.
+
+use std::{cell::Cell, rc::Rc, sync::Arc};
+
+use tidegate_proto::*;
+use tidegate_sim::{Setup, World};
+
+use crate::{lab::*, layouts::bare_world, puppet::Puppets};
+
+/// Only the first five zones have shards, so that it is quick to simulate.
+fn sparse(nodes: u32) -> Arc<Cluster> {
+    Arc::new(Cluster { nodes: cluster(nodes).nodes, ..cluster(15) })
+}
+
+fn count_datagrams(world: &mut World, counts: impl Fn(Peer, Peer) -> bool + 'static) -> Rc<Cell<u32>> {
+    let count = Rc::new(Cell::new(0));
+    let own = count.clone();
+    world.queue_sends(move |from, to, _| {
+        own.set(own.get() + u32::from(counts(from, to)));
+        Some(Span::ZERO)
+    });
+    count
+}
+
+#[test]
+fn few_nodes_propose_the_first_layout_and_so_call_all_others() {
+    let mut world = bare_world(1, 270, |network| network.delay = ms(150));
+    world.run_for(Span::secs(1));
+    let callers = world.nodes().filter(|&it| world.sessions_of(Peer::Node(it)) > 200);
+    // Nine are informants.
+    let callers = Vec::from_iter(callers);
+    assert!(callers.len() <= 9 + 15, "{callers:?}");
+}
+
+#[test]
+fn an_informant_that_stalls_at_the_first_start_is_not_buried_in_questions() {
+    for stalls_after in [Span::ZERO, ms(30)] {
+        let mut world = World::new(Setup::new(1, sparse(600), Arc::new(Puppets::default())));
+        world.run_for(stalls_after);
+        world.pause(node(0));
+        world.run_for(Span::secs(1));
+        let asked = count_datagrams(&mut world, |from, to| (from, to) == (node(12), node(0)));
+        world.run_for(Span::secs(3));
+        assert!(asked.get() <= 15, "it was asked {} times", asked.get());
+        world.resume(node(0));
+        assert!(world.settle(Span::secs(3)));
+    }
+}
+
+#[test]
+fn a_client_samples_more_nodes_more_seldom_and_its_stops_are_no_slower() {
+    let measure = |nodes: u32| {
+        let mut lab = Lab::new(1, |setup| setup.cluster = sparse(nodes));
+        lab.run_for(Span::secs(2));
+        let client = Peer::Client(lab.client);
+        let sent = count_datagrams(&mut lab, move |from, _| from == client);
+        lab.run_for(Span::secs(4));
+        let (sent, mut slowest) = (sent.get(), Span::ZERO);
+        for zone in 0..5 {
+            lab.run_for(ms(370));
+            // The last has a dead leader.
+            if zone == 4 {
+                lab.kill(node(3 * zone));
+            }
+            let stop = lab.stop_zone(zone);
+            lab.expect_on_time(&stop);
+            let took = lab.reports(&stop, 5).pop().unwrap().0 - stop.at;
+            slowest = slowest.max(took);
+        }
+        (sent, slowest)
+    };
+    let (few, many) = (measure(255), measure(900));
+    assert!(many.0 < few.0 * 3 / 2 && many.1 < few.1 + Span::micros(300), "{few:?} {many:?}");
+}
