@@ -9,7 +9,7 @@ use super::{
 use crate::{
     Blob, Instant, Lane, Moment, Priority, Span, Timeline,
     net::{
-        Net, SendBy,
+        Net, SendBy, Step,
         download::{Downloader, ROUND_BYTES, widened},
         frame::{Credit, Download, Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
     },
@@ -101,8 +101,9 @@ pub(crate) struct Inflow {
     listed: bool,
     /// Its place among the streams of its priority.
     rank: u64,
-    /// What has been pulled since its receipts were last hurried.
+    /// What has been pulled since its receipts were last hurried, or for a client, within the last tick.
     pulled_bytes: usize,
+    pulled_since: Instant,
     /// When a full frame last waited.
     burst_at: Option<Instant>,
     /// The end of the messages that a rule may raise to safety, and to control.
@@ -509,13 +510,18 @@ impl Intake {
         ((end - id.seq) as u32, longest)
     }
 
-    /// Counts what was pulled. True each time that a shard has used half of its window.
-    pub(crate) fn fills_window(&mut self, stream: StreamKey, bytes: usize) -> bool {
-        let (Party::Shard(_), Some(flow)) = (stream.party, self.flows.get_mut(&stream)) else { return false };
+    /// Counts what was pulled. True each time that a shard has used half of its window, or a client a quarter within one
+    /// tick. Receipts that waited for the tick would hold such a client to less than its receiver can take.
+    pub(crate) fn fills_window(&mut self, step: Step, stream: StreamKey, bytes: usize) -> bool {
+        let Some(flow) = self.flows.get_mut(&stream) else { return false };
+        let is_client = matches!(stream.party, Party::Client(_));
+        if is_client && step.now - flow.pulled_since > step.tick {
+            (flow.pulled_bytes, flow.pulled_since) = (0, step.now);
+        }
         flow.pulled_bytes += bytes;
-        let fills = flow.pulled_bytes >= stream.track.window(stream.party) / 2;
+        let fills = flow.pulled_bytes >= stream.track.window(stream.party) / if is_client { 4 } else { 2 };
         if fills {
-            flow.pulled_bytes = 0;
+            (flow.pulled_bytes, flow.pulled_since) = (0, step.now);
         }
         fills
     }

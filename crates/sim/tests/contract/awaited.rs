@@ -44,7 +44,11 @@ fn time_when_awaited(lab: &mut Lab, letters: Vec<Letter>, together: Together) ->
 fn a_large_one_waits_for_no_tick_once_it_is_fetched() {
     in_lab(|lab| {
         for (bytes, within) in [(20_000, 9), (70_000, 9), (1 << 20, 25)].repeat(3) {
-            let letter = lab.letter(Address::Actor(planner(0, 0)), crate::puppet::QUIET, bytes);
+            let letter = lab.letter(
+                Address::Actor(planner(0, 0)),
+                crate::puppet::kind_with_budget(Span::micros(20)),
+                bytes,
+            );
             let took = time_when_awaited(lab, vec![letter], Together::Independent);
             assert!(took < ms(within), "{bytes} bytes took {took:?}");
             lab.run_for(ms(13));
