@@ -99,14 +99,17 @@ impl Net {
 
     /// An answer is overdue. If the node has been silent too, it may have restarted.
     pub(crate) fn doubt(&mut self, node: NodeId) {
-        let (now, silence) = (self.now(), CONNECT_EVERY * 4 + self.back_off(3));
+        // Where a large cluster queues for cores, all are that silent, and each call would make them more so.
+        let crowd = if self.load.is_waiting() { self.crowd_takes() } else { Span::ZERO };
+        let (now, silence) = (self.now(), CONNECT_EVERY * 4 + self.back_off(3) + crowd);
         let Some(link) = self.links.get_mut(&Peer::Node(node)) else { return };
         if link.heard > link.connected {
             link.calls = 0;
         }
         // One that is only stalled has to answer them all when it wakes.
         let wait = silence * (1 << link.calls.saturating_sub(1).min(DOUBLINGS_MAX));
-        if now - link.heard > silence && now - link.connected > wait.min(BACK_OFF_MAX).max(link.repeats_after)
+        if now - link.heard > silence
+            && now - link.connected > wait.min(BACK_OFF_MAX).max(link.repeats_after).max(crowd)
         {
             self.call(node);
         }
