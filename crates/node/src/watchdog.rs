@@ -62,7 +62,7 @@ impl Watchdog {
         }
     }
 
-    /// The thread will skip its ticks by choice.
+    /// The thread will skip its ticks by choice, or nothing waits for them.
     pub(crate) fn call_off(&mut self) {
         if self.wary_until.take().is_some() {
             self.set_period(Span::ZERO);

@@ -383,6 +383,10 @@ impl Wire {
         (may_sleep && !self.may_oversleep && overslept >= Span::ZERO).then_some(overslept)
     }
 
+    pub(crate) fn call_off_watchdog(&mut self) {
+        self.watchdog.call_off();
+    }
+
     /// For a thread that ticks, after each [`wait`](Self::wait).
     pub(crate) fn feed_watchdog(&mut self, overslept: Option<Span>, is_overcrowded: bool) {
         self.watchdog.feed(self.woke, overslept.unwrap_or_default(), is_overcrowded);
