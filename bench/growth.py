@@ -4,9 +4,11 @@
     cargo build --release -p tidegate-drill --example cost -p tidegate-cli --bin tidegate
     bench/growth.py traffic 50 200 1000
     bench/growth.py process 50 200 1000
+    bench/growth.py drill 200 1000
 
 `traffic` simulates thousand.toml with gateways, cut to each size, at `--share` of its rates. `process` runs `check` and
-one real node on a cluster file of each size, with no other node running.
+one real node on a cluster file of each size, with no other node running. `drill` runs the same scenario without
+gateways on real processes, which take 100 MB of memory each.
 """
 
 import argparse
@@ -54,6 +56,16 @@ def count_traffic(nodes: int, share: float, scratch: Path) -> None:
         )
 
 
+def run_drill(nodes: int, share: float, scratch: Path) -> None:
+    file, result = scratch / "scenario.toml", scratch / "report.json"
+    settings: Table = {"terminal.gateways": False, "warmup": "10s", "duration": "20s"}
+    file.write_text(as_toml(with_settings(cut_to(nodes, share), settings)))
+    subprocess.run([BUILT / "tidegate", "drill", file, "--data", "/dev/shm", "--json", result], check=False)
+    print(
+        f"{nodes} nodes were ready after {json.loads(result.read_text())['ready_after_s']:.1f} s", flush=True
+    )
+
+
 def cluster_file(nodes: int) -> Table:
     zones = [f"zone-{number}" for number in range(nodes // ZONE_NODES)]
     return {
@@ -93,7 +105,7 @@ def count_process(nodes: int, scratch: Path) -> None:
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("what", choices=["traffic", "process"])
+    parser.add_argument("what", choices=["traffic", "process", "drill"])
     parser.add_argument("nodes", type=int, nargs="+", help=f"multiples of {ZONE_NODES}, from 50 on")
     parser.add_argument("--share", type=float, default=0.05)
     arguments = parser.parse_args()
@@ -101,6 +113,8 @@ def main() -> None:
         with tempfile.TemporaryDirectory() as scratch:
             if arguments.what == "traffic":
                 count_traffic(nodes, arguments.share, Path(scratch))
+            elif arguments.what == "drill":
+                run_drill(nodes, arguments.share, Path(scratch))
             else:
                 count_process(nodes, Path(scratch))
 

@@ -1,6 +1,6 @@
 """Times each client interface against three nodes on this machine.
 
-    cargo build --release --package tidegate --example client-timing
+    cargo build --release --package tidegate --example client-timing --package tidegate-c --lib
     pip install ./python
     PYTHONPATH=python/tests python python/benches/interfaces.py
 
@@ -24,6 +24,7 @@ from itertools import cycle, islice
 from pathlib import Path
 from typing import Any, TypedDict
 
+from c_client import time_sends
 from local_cluster import Site, read_line, write_line
 
 import tidegate
@@ -186,6 +187,9 @@ def spin() -> None:
 
 def run_python(trial: Trial, form: str) -> Flooded | list[float]:
     assert not isinstance(trial, Inspections), "only Rust runs these"
+    if isinstance(trial, Awaits) and form == "library":
+        sends = [trial.group] if trial.members else [[(sink, "note", trial.note)] for sink in SINKS]
+        return time_sends(FILES, islice(cycle(sends), trial.count), trial.within_ms)
     if isinstance(trial, Awaits):
         return asyncio.run(awaits_asyncio(trial)) if form == "asyncio" else awaits_blocking(trial)
     if isinstance(trial, Flood):
@@ -303,7 +307,8 @@ def main() -> None:
     for name in options.trials:
         rounds, loads = defaultdict[str, list[dict[str, float]]](list), []
         only = {"stop-busy": "Python", "inspect": "Rust", "inspect-large": "Rust"}.get(name, options.only)
-        for interface in [i for i in interfaces if only in i] * options.rounds:
+        able = [*interfaces, "C library"] if isinstance(TRIALS[name], Awaits) else interfaces
+        for interface in [i for i in able if only in i] * options.rounds:
             rounds[interface].append(measure(interface, name, options.data))
             loads.append(os.getloadavg()[0])
         print(
