@@ -83,6 +83,25 @@ fn and_in_a_flood_of_a_lower_priority() {
 }
 
 #[test]
+fn a_node_that_the_actors_of_many_shards_flood_misses_nothing_that_it_has_accepted() {
+    let text = "name = 'actors'
+        warmup = '400ms'
+        duration = '1s'
+        cluster = { nodes = 24 }
+        terminal = { zones = 8, carriers = 240, planners = 300 }
+        network = { delay = '250us' }
+        processors = { cores = 2, shared = false, slowdown = 4 }
+        traffic = [
+            { name = 'flood', kind = 'message', from = 'carrier', to = 'planner', target_node = 0, bytes = 1000, rate = 100000, priority = 'control', deadline = '50ms' },
+            { name = 'stop', kind = 'stop', from = 'client', rate = 40, priority = 'safety', deadline = '20ms' },
+        ]";
+    let report = simulated::run(&Scenario::parse("test", text).unwrap(), None).unwrap();
+    let (flood, stops) = (&report.verdict.traffic["flood"], &report.verdict.traffic["stop"]);
+    assert!(flood.accepted_then_missed == 0 && stops.on_time == stops.offered, "{report}");
+    assert!(flood.on_time > 30_000, "{report}");
+}
+
+#[test]
 fn what_queues_during_a_stall_is_no_flood() {
     let text = "name = 'stalls'
         duration = '3s'

@@ -33,6 +33,8 @@ const UNREAD_HALF_TICKS: i64 = 3;
 const FLOOD_BYTES_MIN: usize = 256 << 10;
 /// The part of a window's error that is mended in the time that the change takes to show. More would make it swing.
 const GAIN: f64 = 0.5;
+/// Shards' windows all swing together, and a swing costs more than it does a client's: what they send has been committed.
+const GAIN_OF_SHARDS: f64 = 0.125;
 /// Windows gain this many messages in that time, so that those which share one queue become equal.
 const EVENING: f64 = 0.5;
 /// A window of under one message gets one now and then, and at least once in about ten ticks.
@@ -166,6 +168,12 @@ impl Credits {
         self.accounts.get(&stream).is_some_and(|account| account.window.is_some())
     }
 
+    /// Whether any stream's messages have lately queued here.
+    #[inline]
+    pub(in crate::leader) fn is_flooded(&self) -> bool {
+        !self.accounts.is_empty()
+    }
+
     /// True if credit is due for [review](Self::review).
     #[inline]
     pub(in crate::leader) fn end_step(&mut self, net: &mut Net, has_left_any: bool) -> bool {
@@ -210,6 +218,7 @@ impl Credits {
                 Party::Client(_) => tick / 4,
             };
             let lag = net.round_trip(stream.party) + waits_for;
+            let gain = if let Party::Shard(_) = stream.party { GAIN_OF_SHARDS } else { GAIN };
             let was_limited = account.window.is_some();
             if is_barred(&stream) {
                 *account = Account {
@@ -217,7 +226,7 @@ impl Credits {
                     told: account.told,
                     ..Account::new(now, Span::ZERO, account.target)
                 };
-            } else if !account.adjust(now, tick, lag) {
+            } else if !account.adjust(now, tick, lag, gain) {
                 if was_limited {
                     intake.grant(net, stream, Credit::UNLIMITED);
                 }
@@ -267,7 +276,7 @@ impl Account {
     }
 
     /// `lag` is about how long credit takes to come back as messages. False once the stream needs no account.
-    fn adjust(&mut self, now: Instant, tick: Span, lag: Span) -> bool {
+    fn adjust(&mut self, now: Instant, tick: Span, lag: Span, gain: f64) -> bool {
         let (began, waited_then, taken) = self.round;
         let took = now - began;
         if took
@@ -299,7 +308,7 @@ impl Account {
         let shows_in = lag + self.queued.max(self.target);
         let (error, part) =
             (ratio(self.target - self.queued, shows_in), ratio(took, lag + self.target).min(1.0));
-        let change = if self.queued < self.target / 4 { 1.0 } else { error * GAIN };
+        let change = if self.queued < self.target / 4 { 1.0 } else { error * gain };
         // A window that its sender has not been using says nothing of the queue, and would take long to come down.
         let most = match self.queued > self.target {
             true => (used * UNUSED_MAX_IN_QUEUE).max(*window / 2.0).max(WINDOW_MIN),

@@ -356,6 +356,7 @@ impl Router {
         Hindrances {
             is_actor_logging: !self.staging.is_idle() && self.staging.wants_actor(message.target),
             has_groups: self.participant.has_groups(message.target),
+            is_flooded: self.admission.credits.is_flooded(),
             is_log_full: !cx.host.room.admits(cx.shard, priority)
                 || link_share::is_lost_on(cx, priority, message.bytes()),
         }
