@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// The runtime's own kinds.
-const RESERVED: &[Kind] = &[UNANSWERED, JOINED, FOR_MEMBER[0], FOR_MEMBER[1], FOR_MEMBER[2]];
+const RESERVED: &[Kind] = &[UNANSWERED, JOINED, FOR_MEMBER[0], FOR_MEMBER[1], FOR_MEMBER[2], FOR_MEMBER[3]];
 /// As for the cluster file's settings.
 const RETAINED_FOR: std::ops::RangeInclusive<std::time::Duration> =
     crate::secs(1)..=crate::secs(366 * 24 * 3600);

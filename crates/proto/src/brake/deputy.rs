@@ -162,7 +162,7 @@ impl Deputy {
                 continue;
             }
             let is_meant = match Listing::of(message.kind) {
-                None | Some(Listing::Listed) => true,
+                None | Some(Listing::Listed | Listing::Fixed) => true,
                 Some(Listing::Witness) => false,
                 // This trips machines that may be anywhere, so the sender's own bad link must not be the only sign.
                 Some(Listing::Unknown) => {

@@ -120,9 +120,10 @@ impl Client {
         (now, called): (Instant, Instant),
         sender: u32,
         (cluster, set, members): (&Arc<Cluster>, SetId, &[ActorId]),
-        (kind, payload): (Kind, Blob),
+        message: (Kind, Blob),
         terms: Terms,
     ) -> Ticket {
+        let (kind, payload) = sets::for_fixed_set(set, message);
         let copy = |&to| Letter { to: Address::Actor(to), kind, payload: payload.clone() };
         let ticket =
             self.send_called(now, called, sender, members.iter().map(copy), Together::Independent, terms);

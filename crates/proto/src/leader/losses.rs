@@ -129,10 +129,7 @@ pub(super) fn repeat_displaced_stops(cx: &mut Context, settled: Vec<Settled>) ->
 fn alarm_for_stop(view: View, id: MessageId) -> Option<Alarm> {
     let message = &view.state.outbox.item(id.stream, id.seq)?.as_ref()?.outgoing.message;
     let to @ Address::Actor(target) = id.stream.party.address(message.target) else { return None };
-    let (member_of, kind, payload) = match sets::unwrap(message.kind, &message.payload) {
-        Some((set, kind, payload)) => (Some(set), kind, payload),
-        None => (None, message.kind, &message.payload[..]),
-    };
+    let (member_of, kind, payload) = sets::unwrap_changing(message.kind, &message.payload);
     let (rules, true_kind) = (view.host.rules, view.host.program.true_kind(kind, payload));
     let is_stop = rules.only_stops(target, true_kind) || true_kind == STOP && !rules.resumes(target, STOP);
     (is_stop && message.group.is_none()).then(|| Alarm {

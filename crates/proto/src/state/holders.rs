@@ -22,15 +22,25 @@ const SET_RESUMES_MAX: usize = 256;
 pub(crate) struct ActorStop {
     /// The [digest](Mark::digest) of what it closed.
     pub holder: u64,
-    /// The changing set whose stop it is, while the actor stays in that.
+    /// The set whose stop it is, while the actor stays in that.
     pub set: Option<SetId>,
+    /// It came while the actor was entering that set, when its resume can still pass the actor by. So it holds the
+    /// actor like a member's, but does not show that the set is stopped.
+    pub is_early: bool,
     pub stop: KeptStop,
+}
+
+impl ActorStop {
+    /// Whether it shows that its holder has stopped this set.
+    pub(crate) fn speaks_for(&self, set: SetId) -> bool {
+        self.set == Some(set) && !self.is_early
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct ActorResume {
     pub holder: u64,
-    /// `None` if it was sent to the actor alone, or to a fixed set.
+    /// `None` if it was sent to the actor alone.
     pub set: Option<SetId>,
     pub sent: Moment,
 }
@@ -118,7 +128,9 @@ impl State {
         match *change {
             HolderChange::StopActor(slot, ref new) => self.edit_actor_stops(index, slot, |all| {
                 let at = all.stops.iter().position(|it| (it.holder, it.set) == (new.holder, new.set));
-                all.is_full |= !put(&mut all.stops, at, new.clone(), |it| &mut it.stop);
+                let is_early = new.is_early && at.is_none_or(|at| all.stops[at].is_early);
+                let new = ActorStop { is_early, ..new.clone() };
+                all.is_full |= !put(&mut all.stops, at, new, |it| &mut it.stop);
             }),
             HolderChange::ResumeActor { slot, ref ended, resume, is_partly_resumed, .. } => self
                 .edit_actor_stops(index, slot, |all| {
@@ -133,7 +145,7 @@ impl State {
             HolderChange::Leave(slot, set) => self.edit_actor_stops(index, slot, |all| {
                 for left in Vec::from_iter(all.stops.extract_if(.., |it| it.set == Some(set))) {
                     if all.stops.iter().all(|it| it.holder != left.holder) {
-                        all.stops.push(ActorStop { set: None, ..left });
+                        all.stops.push(ActorStop { set: None, is_early: false, ..left });
                     }
                 }
             }),

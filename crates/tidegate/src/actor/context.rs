@@ -83,12 +83,12 @@ impl Outlet for proto::Turn<'_> {
 
     fn copies(
         &mut self,
-        _: (&std::sync::Arc<proto::Cluster>, SetId),
+        (_, set): (&std::sync::Arc<proto::Cluster>, SetId),
         to: &[proto::ActorId],
         message: (Kind, proto::Blob),
         terms: Terms,
     ) -> Ticket {
-        self.broadcast_to(to, message, terms.0)
+        self.broadcast_to((set, to), message, terms.0)
     }
 }
 

@@ -41,7 +41,7 @@ pub struct Stops {
 #[derive(Clone, Debug, Serialize)]
 #[non_exhaustive]
 pub struct StopView {
-    /// The changing set that it stops, whose joiners get it too.
+    /// The set whose resume ends it. The joiners of a changing one get it too.
     pub set: Option<String>,
     /// The kind of message.
     pub kind: String,
@@ -101,7 +101,10 @@ impl Client {
 fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> {
     let mut all = BTreeMap::<_, StopView>::new();
     for (shard, Standing { set, holder, stop, former_rule }) in found {
-        let set = set.and_then(|set| Some(names.cluster().changing_sets.get(&set)?.name.clone()));
+        let set = set.and_then(|set| {
+            let fixed = || names.cluster().sets.keys().find(|it| tidegate_proto::name_hash(it) == set.0);
+            names.cluster().changing_sets.get(&set).map(|it| &it.name).or_else(fixed).cloned()
+        });
         let value =
             |key: &str, text| if key == "@sender" { super::inspect::sender_named(names, text) } else { text };
         let holder =

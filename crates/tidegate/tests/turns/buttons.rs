@@ -84,6 +84,58 @@ fn one_button_that_has_stopped_two_sets_must_resume_both() {
     assert!(zone.moves(3, 0));
 }
 
+#[test]
+fn the_resume_of_one_set_ends_no_stop_of_another_even_if_one_is_fixed() {
+    for (pairing, [stopped, other]) in
+        [Pairing::Field, Pairing::Sender].into_iter().flat_map(|it| [(it, SETS), (it, ["quay", "yard"])])
+    {
+        let mut zone = Zone::new(FIXED_YARD, pairing);
+        zone.join(3, "quay");
+        zone.stop(0, stopped);
+        zone.resume(0, other);
+        zone.black_out();
+        assert!(!zone.moves(3, 0), "{pairing:?} {stopped}");
+        assert_eq!(zone.holders(3), ["button-0"]);
+        zone.resume(0, stopped);
+        assert!(zone.moves(3, 0), "{pairing:?} {stopped}");
+        zone.stop(0, stopped);
+        zone.resume_alone(0, 3);
+        assert!(zone.moves(3, 0), "its own resume frees it in every set");
+    }
+}
+
+#[test]
+fn a_fixed_sets_stop_awaits_that_set_at_those_whom_an_edit_adds_and_not_at_those_that_it_takes_out() {
+    let mut zone = Zone::new("members = ['rig/3', 'rig/4']", Pairing::Sender);
+    [1, 4].into_iter().for_each(|rig| zone.join(rig, "quay"));
+    zone.stop(0, "yard");
+    zone.edit("members = ['rig/1', 'rig/3']", Pairing::Sender);
+    assert!(!zone.moves(4, 0));
+    zone.resume(0, "quay");
+    assert_eq!([1, 4].map(|rig| zone.moves(rig, 0)), [false, true]);
+    zone.resume(0, "yard");
+    assert!(zone.moves(1, 0));
+}
+
+/// The stops fall before and after the warden's answer to the joiner.
+#[test]
+fn a_stop_that_races_a_join_does_not_end_with_its_buttons_resume_of_another_set() {
+    for (pairing, wait) in [Pairing::Field, Pairing::Sender].into_iter().cycle().zip((1100..1400).step_by(15))
+    {
+        let mut zone = Zone::new(YARD, pairing);
+        zone.tell(4, Step::Join("quay".into()));
+        zone.sim.run_for(millis(wait));
+        zone.send(0, "quay", &Stop { by: "0".into() }, urgent());
+        zone.sim.run_for(millis(20));
+        zone.send(0, "yard", &Resume { by: "0".into() }, urgent());
+        zone.sim.run_for(millis(20));
+        assert!(!zone.moves(4, 0), "{pairing:?} {wait}");
+        zone.sim.run_for(secs(1));
+        zone.resume(0, "quay");
+        assert!(zone.moves(4, 0), "{pairing:?} {wait}");
+    }
+}
+
 /// A reboot sets the clock of the warden's host far from that of the member's. No earlier resume may pass for a later one.
 #[test]
 fn a_member_that_a_stop_has_passed_by_gets_it_from_the_set() {

@@ -178,7 +178,9 @@ impl Additions {
                     let Some(spec) = trips.in_set((actor, None), stop, |_| false) else { continue };
                     stops::owe_default_stop(cx, actor, stop, spec.default.clone());
                 }
-                kept.iter().for_each(|stop| holders::replay(cx, (slot, None), stop));
+                kept.iter().for_each(|stop| {
+                    holders::replay(cx, (slot, is_fixed(cx.view(), set).then_some(set)), stop)
+                });
             }
         }
         if is_stopped {

@@ -6,7 +6,7 @@
 //! leaves another holder's stop standing until the last resume, only a stop's commands pass. That is decided from the
 //! cells as they are before the resume's turn, which shares its batch with no other safety turn of its actor.
 
-use super::{is_in, news, spec};
+use super::{is_in, lists, news, spec};
 use crate::{
     Address, Kind, Moment, Priority, Reason, SetId,
     leader::context::{Context, View},
@@ -33,7 +33,7 @@ pub(super) fn wall_time(view: View) -> crate::history::WallTime {
     view.host.observer.wall_time(view.host.net.now())
 }
 
-/// The changes for a safety turn whose message was `sent` then, perhaps to a changing `set`. True for a resume that
+/// The changes for a safety turn whose message was `sent` then, perhaps to a `set`. True for a resume that
 /// leaves a holder of which nothing is kept.
 pub(super) fn note_turn(
     view: View,
@@ -48,17 +48,22 @@ pub(super) fn note_turn(
         ops.extend(resume(view, (slot, set), &marks, sent));
         return holders(view).unlisted(slot).iter().any(|(_, left)| marks.iter().all(|it| !it.is_same(left)));
     } else if !marks.is_empty() {
-        let sets = match message.from {
+        let is_entering = set.is_some_and(|it| news::is_entering(view, slot, it));
+        let (sets, is_early) = match message.from {
             // A default stop names no set. It stands for the stop of each that the actor is noted to be under.
-            Stopper::Nobody => news::stopped_in(view, slot, message.kind),
-            // A resume can pass by one that is still entering. It is given a stop again only once that cannot be.
-            _ => Vec::from_iter(
-                set.filter(|&it| is_in(view, slot, it) || is_replay && news::is_entering(view, slot, it)),
+            Stopper::Nobody => (news::stopped_in(view, slot, message.kind), false),
+            // One that is entering is given a stop again only once no resume can pass it by.
+            _ => (
+                Vec::from_iter(
+                    set.filter(|&it| is_entering || is_in(view, slot, it) || lists::is_fixed(view, it)),
+                ),
+                is_entering && !is_replay,
             ),
         };
         let (holder, own) = (Mark::digest(&marks), sets.is_empty().then_some(None));
         for set in sets.into_iter().map(Some).chain(own) {
-            ops.push(change(HolderChange::StopActor(slot, ActorStop { holder, set, stop: message.clone() })));
+            let stop = ActorStop { holder, set, is_early, stop: message.clone() };
+            ops.push(change(HolderChange::StopActor(slot, stop)));
         }
     }
     false
@@ -73,8 +78,11 @@ fn resume(view: View, (slot, set): (u32, Option<SetId>), opened: &[Mark], sent: 
         let marks = holders.marks(slot, &stop.stop);
         let is_opened = marks.iter().any(|mark| opened.iter().any(|it| it.is_same(mark)));
         // One holder may have stopped two sets that the actor is in, and each needs its own resume. That cannot be
-        // asked once an edit or a new program has changed what the rules read of the stop.
-        let awaits_its_set = stop.set.is_some_and(|own| !is_opened || set.is_some_and(|it| it != own))
+        // asked once an edit or a new program has changed what the rules read of the stop, or has taken the actor out of the set.
+        let awaits_its_set = stop
+            .set
+            .filter(|&own| spec(view, own).is_some() || lists::is_in_fixed(view, slot, own))
+            .is_some_and(|own| !is_opened || set.is_some_and(|it| it != own))
             && Mark::digest(&marks) == stop.holder;
         if marks.iter().any(stays) {
             left.extend(marks.into_iter().filter(|it| it.is_whole && stays(it)));
@@ -128,7 +136,7 @@ pub(super) fn member_stops(view: View, set: SetId) -> MemberStops {
     let members = own.filter(|it| view.host.rules.has_any_holders() && is_in(view, it.slot, set));
     let mut known = Vec::new();
     for slot in members.map(|it| it.slot) {
-        let listed = holders(view).standing(slot).map(|it| it.0).filter(|it| it.set == Some(set));
+        let listed = holders(view).standing(slot).map(|it| it.0).filter(|it| it.speaks_for(set));
         let listed = listed.map(|it| (it.holder, it.stop.clone()));
         // Only a default stop can stand for a holder of which nothing is kept.
         let unlisted = holders(view).unlisted(slot).into_iter().map(|it| it.0);
@@ -163,8 +171,9 @@ pub(super) fn is_due(view: View, (slot, set): (u32, SetId), stop: &KeptStop, sen
 /// Whether the actor is under this holder's stop of the set already, or is about to be.
 fn has(view: View, to @ (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> bool {
     let holder = Mark::digest(&holders(view).marks(slot, stop));
-    set.is_some() && view.state.actor_stops(slot).iter().any(|it| (it.holder, it.set) == (holder, set))
-        || view.state.added.alarms.contains_key(&replay_of(view, to, stop).key())
+    set.is_some_and(|set| {
+        view.state.actor_stops(slot).iter().any(|it| it.holder == holder && it.speaks_for(set))
+    }) || view.state.added.alarms.contains_key(&replay_of(view, to, stop).key())
 }
 
 /// Owes an actor a stop as its holder sent it, if it has that trip and lacks the stop. Its ordinary turns wait behind that.

@@ -34,6 +34,10 @@ pub(super) fn is_fixed(view: View, set: SetId) -> bool {
     spec(view, set).is_none()
 }
 
+pub(super) fn is_in_fixed(view: View, slot: u32, set: SetId) -> bool {
+    is_fixed(view, set) && members(&view.host.net.cluster, set).0.binary_search(&view.actor(slot)).is_ok()
+}
+
 /// This shard's living actors whom the set's broadcasts reach.
 pub(super) fn present(view: View<'_>, set: SetId) -> impl Iterator<Item = u32> {
     slots(members(&view.host.net.cluster, set).1, view.shard).filter(move |&slot| {

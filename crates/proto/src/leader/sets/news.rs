@@ -145,6 +145,10 @@ pub(super) fn end_entering(cx: &mut Context, slot: u32, set: SetId) {
 /// that are none, so a stop or resume that counts for nothing is refused here.
 #[inline]
 pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) -> Result<(), Reason> {
+    if Listing::of(message.kind) == Some(Listing::Fixed) {
+        note_fixed_set(cx, id, message);
+        return Ok(());
+    }
     let (view, slot, priority) = (cx.view(), message.target, id.stream.track.priority());
     let Some(broadcast @ (set, kind, _)) = declared(view, message.kind, &message.payload, priority) else {
         return if sets::unwrap(message.kind, &message.payload).is_some() {
@@ -186,6 +190,17 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
     }
     ops.into_iter().for_each(|op| cx.log.record(op));
     Ok(())
+}
+
+/// A fixed set has no warden to tell. But where rules pair stops, the turn must know which set's this one is.
+fn note_fixed_set(cx: &mut Context, id: MessageId, message: &Message) {
+    if cx.host.rules.has_any_holders()
+        && let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload)
+        && cx.host.rules.has_holders(cx.host.program.true_kind(kind, payload))
+        && spec(cx.view(), set).is_none()
+    {
+        cx.log.record(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
+    }
 }
 
 /// A key that reaches only some members is no holder of the whole set, since its resume could not end such a stop.
@@ -244,7 +259,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
     // An edit may have dropped the rules under which the actor's stops were listed.
     let is_listed = view.host.rules.has_holders(kind) || added.actor_stops.contains_key(&slot);
     let message = is_listed.then(|| as_kept(view, item)).flatten();
-    match (view.host.rules.trips().is_stop(kind), set) {
+    match (view.host.rules.trips().is_stop(kind), set.filter(|&it| spec(view, it).is_some())) {
         // A message was noted when it came.
         (Some(true), Some(set)) if item.message().is_none() => {
             hold(view, (slot, set, kind), None, view.now, ops)

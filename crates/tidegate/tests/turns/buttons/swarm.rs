@@ -23,6 +23,8 @@ struct Press {
 
 struct Trial {
     zone: Zone,
+    /// Whether the yard is the [`FIXED_YARD`].
+    is_fixed: bool,
     rng: Rng,
     presses: Vec<Press>,
     /// Each rig's moves, with a time by which its gateway had them.
@@ -41,6 +43,9 @@ impl Trial {
     }
 
     fn tell(&mut self, rig: u32, step: Step) {
+        if self.is_fixed && matches!(&step, Step::Join(set) | Step::Leave(set) if set == "yard") {
+            return;
+        }
         let (to, step) = (self.zone.rig(rig), Do(step, self.tag()));
         self.zone.sim.send(to, &step, Terms::control(millis(300)));
     }
@@ -110,6 +115,10 @@ impl Trial {
         let journal = self.zone.sim.world().journal(self.zone.buttons[*button]);
         let reports = || journal.reports.iter().filter(|(_, it)| it.ticket == *ticket);
         let own = reports().find(|(_, it)| it.to == to && matches!(it.outcome, Outcome::Delivered { .. }));
+        // A fixed set spreads no stop.
+        if self.is_fixed && self.presses[stop].set == "yard" {
+            return own.map(|(at, _)| at.to_duration());
+        }
         let counts = |outcome: &Outcome| {
             matches!(outcome, Outcome::Delivered { .. } | Outcome::Refused(Reason::NotAMember))
         };
@@ -124,7 +133,8 @@ impl Trial {
 
     /// Gives the first move that a standing stop forbade.
     fn judge(&mut self) -> Option<String> {
-        for (rig, Move { by, tag, sets }, taken) in std::mem::take(&mut self.moves) {
+        for (rig, Move { by, tag, mut sets }, taken) in std::mem::take(&mut self.moves) {
+            sets.extend((self.is_fixed && (2..5).contains(&rig)).then(|| ("yard".into(), 0)));
             for at in 0..self.presses.len() {
                 let Press { button, set, is_stop, sent, .. } = self.presses[at];
                 let is_its_resume =
@@ -163,13 +173,14 @@ impl Trial {
 }
 
 /// Gives how many moves it has judged.
-fn trial(seed: u64) -> Result<usize, String> {
+fn trial(seed: u64, is_fixed: bool) -> Result<usize, String> {
     let mut rng = Rng::with_seed(seed);
     let pairing = [Pairing::Field, Pairing::Sender, Pairing::Key][rng.usize(..3)];
     let (yard, scope) = ([YARD, EMPTY_YARD][rng.usize(..2)], ["'yard', 'quay'", "'rig'"][rng.usize(..2)]);
+    let yard = if is_fixed { FIXED_YARD } else { yard };
     let (zone, has_faults) = (Zone::under(yard, pairing, scope, seed), rng.u8(..4) > 0);
     let (presses, moves, faults, leavers, outages) = Default::default();
-    let mut trial = Trial { zone, rng, presses, moves, faults, leavers, outages };
+    let mut trial = Trial { zone, is_fixed, rng, presses, moves, faults, leavers, outages };
     trial.zone.end_default_stops();
     // So that the first members know where they are.
     [(2, "quay"), (3, "yard"), (4, "yard")].into_iter().take(if yard == YARD { 3 } else { 1 }).for_each(
@@ -202,7 +213,7 @@ fn trial(seed: u64) -> Result<usize, String> {
     (0..6).for_each(|rig| trial.tell(rig, Step::Join("yard".into())));
     trial.zone.sim.run_for(secs(3));
     for rig in 0..6 {
-        let has_joined = trial.zone.sim.state(trial.zone.rig(rig)).sets.contains_key("yard");
+        let has_joined = is_fixed || trial.zone.sim.state(trial.zone.rig(rig)).sets.contains_key("yard");
         if !has_joined || !(0..BUTTONS).all(|button| trial.zone.moves(rig, button)) {
             return fail(format!("rig {rig} does not move, and is held by {:?}", trial.zone.holders(rig)));
         }
@@ -212,9 +223,19 @@ fn trial(seed: u64) -> Result<usize, String> {
 
 #[test]
 fn no_machine_moves_in_a_set_until_all_its_stops_have_ended() {
+    search(false);
+}
+
+#[test]
+fn nor_where_a_fixed_set_overlaps_one_that_changes() {
+    search(true);
+}
+
+fn search(is_fixed: bool) {
     let seeds = std::env::var("SEEDS").unwrap_or_else(|_| "0..6".into());
     let (first, end) = seeds.split_once("..").expect("SEEDS is like 0..1000");
-    let results = Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(trial));
+    let results =
+        Vec::from_iter((first.parse().unwrap()..end.parse().unwrap()).map(|it| trial(it, is_fixed)));
     let failures = Vec::from_iter(results.iter().filter_map(|it| it.clone().err()));
     assert!(failures.is_empty(), "{} of {} fail:\n{}", failures.len(), results.len(), failures.join("\n"));
     let judged: usize = results.into_iter().flatten().sum();

@@ -19,6 +19,7 @@ use tidegate_sim::{Conditions, DiskImage, Impairment};
 
 pub(super) const YARD: &str = "members = ['rig/3', 'rig/4'], may_join = ['rig'], kept_by = ['rig/3']";
 pub(super) const EMPTY_YARD: &str = "members = [], may_join = ['rig'], kept_by = ['rig/3']";
+pub(super) const FIXED_YARD: &str = "members = ['rig/2', 'rig/3', 'rig/4']";
 pub(super) const SETS: [&str; 2] = ["yard", "quay"];
 pub(super) const BUTTONS: usize = 3;
 
