@@ -1,7 +1,7 @@
 # drill-11: a host that rejoins a drill at once can find its port taken
 
-Status: open
+Status: fixed
 
-`hosts_share_a_drill_and_one_rejoins_after_a_crash` failed once, at a load of about 150 on 32 cores. The restarted host's node could not bind its first port, and was counted as a crash. The killed host's node had probably not ended yet, since the kernel kills it only after its parent. That was not confirmed. The test passed in the next whole run, on a quieter machine.
+`hosts_share_a_drill_and_one_rejoins_after_a_crash` failed once, at a load of about 150 on 32 cores. The restarted host's node could not bind its first port, and was counted as a crash.
 
-There is no test that shows it reliably.
+By reading, the test was wrong. It took the killed node for ended once `/proc` showed no working directory for it. That goes with the first thread, and the sockets go with the last. The test now waits until every thread has ended. The failure never repeated, so the cause is not proven.

@@ -3,7 +3,7 @@
 
 use std::{
     fs,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::atomic::{AtomicU16, Ordering::Relaxed},
     thread::sleep,
@@ -41,6 +41,16 @@ impl Drop for Running {
     }
 }
 
+fn state_of(process: &Path) -> Option<char> {
+    fs::read_to_string(process.join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
+}
+
+/// A process leaves its directory with its first thread, but keeps its ports until the last has ended.
+fn has_ended(process: &Path) -> bool {
+    let threads = fs::read_dir(process.join("task")).map_or(0, Iterator::count);
+    threads <= 1 && matches!(state_of(process), None | Some('Z'))
+}
+
 impl Yard {
     fn new(faults: &str) -> Self {
         let dir = tempfile::tempdir().unwrap();
@@ -68,12 +78,14 @@ impl Yard {
 
     /// The state letter of each live process whose working directory this is.
     fn processes(&self) -> Vec<char> {
+        self.in_proc().iter().filter_map(|it| state_of(it)).collect()
+    }
+
+    /// The folder in /proc of each of those processes.
+    fn in_proc(&self) -> Vec<PathBuf> {
         let here = self.0.path().canonicalize().unwrap();
-        let state = |process: &Path| {
-            fs::read_link(process.join("cwd")).ok().filter(|dir| *dir == here)?;
-            fs::read_to_string(process.join("stat")).ok()?.rsplit_once(") ")?.1.chars().next()
-        };
-        fs::read_dir("/proc").unwrap().filter_map(|entry| state(&entry.ok()?.path())).collect()
+        let all = fs::read_dir("/proc").unwrap().filter_map(|entry| Some(entry.ok()?.path()));
+        all.filter(|it| fs::read_link(it.join("cwd")).is_ok_and(|dir| dir == here)).collect()
     }
 
     /// Gives what starts each of three hosts of one drill.
@@ -209,8 +221,9 @@ fn hosts_share_a_drill_and_one_rejoins_after_a_crash() {
     let host = yard.hosts();
     let [first, second, third] = [0, 1, 2].map(host);
     wait_until("a node was paused", || yard.processes().contains(&'T'));
+    let before = yard.in_proc();
     drop(second);
-    wait_until("the host's node ended", || yard.processes().len() == 5);
+    wait_until("the host's node ended", || before.iter().filter(|it| !has_ended(it)).count() == 5);
     for mut host in [first, host(1), third] {
         assert!(host.0.wait().unwrap().success());
     }
