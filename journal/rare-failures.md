@@ -15,3 +15,12 @@ Two whole runs of CI failed, each on one test in real time that had passed on th
 The first guess was that the third node had crashed on a log that it could not match. It had not. The two old disks are a majority, and elect a leader if they do not hear the third at once. When they meet it within the next second, the shard has two histories and nothing to tell them apart. It waits for an operator, as the manual says. So the product was right, and the script was wrong to demand a healthy cluster.
 
 The script now answers a fork as the worst operator would, by giving up the only copy that has the stop. It still demands a healthy cluster after that, and that the machine does not drive. `--apart` is new: the pair serves for longer, and its history wins.
+
+## The rest
+
+| On four cores, beside a load of 70 to 150 | Runs | Failed |
+|---|---|---|
+| Each of CI's scripts but the one that fills a disk | 15 times 34 | 0 |
+| Every Rust test on real nodes, six at a time | 6 times 297 or 298 | 0 |
+
+One of those tests failed once elsewhere in the same hour. That was [a real bug](bugs/early-panic-1.md), which six clean runs had not shown.

@@ -27,7 +27,7 @@ pub struct Detached;
 #[derive(Default)]
 pub(super) struct Post {
     attached: AtomicBool,
-    /// Its program has seen that it is attached. Until then it is a request, which may be given up at no cost.
+    /// Its program has taken a signal, or seen that it is attached. Until then it may be given up at no cost.
     served: AtomicBool,
     detached: AtomicBool,
     ended: AtomicBool,
@@ -163,11 +163,10 @@ impl Attachment {
             if let Some(signal) = taken {
                 // Its receipt is to leave now.
                 self.connection.with(Lane::Prompt, |_, _| ());
-                let is_command = matches!(signal, Signal::Command(_));
-                if is_command {
+                if matches!(signal, Signal::Command(_)) {
                     self.quiet.restart();
                 }
-                self.post.served.fetch_or(is_command || self.post.attached.load(SeqCst), SeqCst);
+                self.post.served.store(true, SeqCst);
                 return Ok(signal);
             }
             let has_ended = self.post.ended.load(SeqCst);

@@ -216,7 +216,8 @@ fn a_gateway_that_panics_costs_a_resume_even_if_its_own_client_attaches_again() 
         let endpoint = client.directory().endpoint(&format!("hoist/{number}")).unwrap();
         let mut hoist = client.attach(endpoint);
         let gateway = std::thread::spawn(move || {
-            hoist.blocking_next().unwrap();
+            // A gateway that spins can take its first signal before the client has told it that it is attached.
+            std::iter::repeat_with(|| block_on(poll_once(hoist.next()))).flatten().next().unwrap().unwrap();
             panic!("the controller does not answer");
         });
         assert!(gateway.join().is_err());
