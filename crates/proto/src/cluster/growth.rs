@@ -26,7 +26,7 @@ pub struct Growth {
     /// The last step at which present actors of a shard joined a set, and likewise left one.
     joins: BTreeMap<(ShardId, SetId), u32>,
     leaves: BTreeMap<(ShardId, SetId), u32>,
-    /// Likewise for each actor that had to be parked for that.
+    /// The last step for which each actor had to be parked. It moved or retired then, or one of its own endpoints retired.
     movers: BTreeMap<ActorId, u32>,
     /// The latest of those leaves.
     last_leave: u32,
@@ -105,9 +105,9 @@ impl Growth {
         of_shard(&self.leaves, shard).map(|it| it.1).max().unwrap_or(0)
     }
 
-    /// The last step at which one of this shard's actors joined a set or left one.
+    /// The last step at which one of this shard's actors left a set, or had to be parked.
     pub fn last_move_of(&self, shard: ShardId) -> u32 {
-        of_shard(&self.joins, shard).map(|it| it.1).fold(self.last_leave_of(shard), u32::max)
+        self.movers_in(shard).map(|it| it.1).fold(self.last_leave_of(shard), u32::max)
     }
 
     /// The sets that this shard's present actors have joined after that step.
@@ -115,10 +115,15 @@ impl Growth {
         of_shard(&self.joins, shard).filter(move |it| it.1 > step).map(|it| it.0)
     }
 
-    /// This shard's actors that have moved after that step.
-    pub(crate) fn moved_after(&self, shard: ShardId, step: u32) -> impl Iterator<Item = u32> {
+    /// Each of this shard's actors that had to be parked, with the last step for which it had to.
+    pub(crate) fn movers_in(&self, shard: ShardId) -> impl Iterator<Item = (u32, u32)> {
         let own = self.movers.range(ActorId { shard, slot: 0 }..=ActorId { shard, slot: u32::MAX });
-        own.filter(move |it| *it.1 > step).map(|it| it.0.slot)
+        own.map(|(actor, &step)| (actor.slot, step))
+    }
+
+    /// The actors that must be parked before the version that begins this change.
+    pub fn to_be_parked(&self) -> BTreeSet<ActorId> {
+        self.movers.iter().filter(|it| *it.1 == self.step).map(|it| *it.0).collect()
     }
 
     pub(crate) fn has_left(&self, shard: ShardId, set: SetId) -> bool {
@@ -185,6 +190,11 @@ impl Cluster {
                 (growth.last_leave, growth.taken) = (step, growth.taken + 2);
             }
         }
+        let [was, is] = [old, self].map(|it| &it.retirements);
+        let owners =
+            is.endpoints.difference(&was.endpoints).filter_map(|it| self.endpoints[it.0 as usize].actor);
+        let retiring = is.actors.difference(&was.actors).copied().chain(owners);
+        growth.movers.extend(retiring.filter(|&it| before.has(it)).map(|it| (it, step)));
         for name in before.changed.keys().filter(|name| !self.sets.contains_key(*name)) {
             growth.removed.insert(SetId(name_hash(name)));
             growth.taken += 2;

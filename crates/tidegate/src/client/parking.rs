@@ -45,12 +45,7 @@ impl Client {
     /// Ends the [parking](Self::blocking_park), if there is one. The machine stays stopped until its next resume.
     pub fn blocking_unpark(&self, actor: &str, within: Duration) -> Result<(), ParkError> {
         let (names, mut first) = (self.directory(), None);
-        let (id, cluster) = (names.actor(actor)?, names.cluster());
-        // Its shard may not have heard yet that it has retired or moved.
-        if cluster.retirements.actors.contains(&id) {
-            return Err(Unknown::new("living actor", actor).into());
-        }
-        let step = cluster.growth.last_move_of(id.shard);
+        let step = names.cluster().growth.last_move_of(names.actor(actor)?.shard);
         self.steer(actor, within, |slot, parking| match parking {
             Some(mark) if *first.get_or_insert(mark) != mark => Err(ParkError::ParkedAgain),
             _ => Ok(parking.map(|mark| Order::Unpark { slot, mark, step })),

@@ -13,6 +13,7 @@ use super::{growth::grown, parking};
 use crate::{
     ActorId, Order, Peer, Reason, SetId, Span,
     leader::context::{Context, View},
+    sets,
     state::{Grown, Reports},
     stream::{Message, MessageId, Party},
 };
@@ -23,7 +24,8 @@ const MARGIN: Span = Span::secs(1);
 /// Somebody may have unparked them since the command looked.
 pub(super) fn park_movers(cx: &mut Context) {
     let cluster = cx.host.net.cluster.clone();
-    for slot in cluster.growth.moved_after(cx.shard, finished(cx.view())) {
+    let finished = finished(cx.view());
+    for (slot, _) in cluster.growth.movers_in(cx.shard).filter(|it| it.1 > finished) {
         parking::obey_parking(cx, Order::Park(slot));
     }
 }
@@ -77,12 +79,14 @@ pub(super) fn withhold_while_stale(cx: &mut Context, grown: Grown) {
         let Party::Shard(shard) = stream.party else { continue };
         for outgoing in outbox.iter().filter_map(|(_, it)| Some(&it.as_ref()?.outgoing)) {
             let message @ Message { target, kind, payload, sent, .. } = &outgoing.message;
+            let (kind, payload) =
+                sets::unwrap(*kind, payload).map_or((*kind, &payload[..]), |it| (it.1, it.2));
             if matches!(outgoing.reports, Reports::OfCopy { .. })
                 && grown.reach_at(*sent) < grown.reach
                 && view
                     .host
                     .rules
-                    .resumes(ActorId { shard, slot: *target }, view.host.program.true_kind(*kind, payload))
+                    .resumes(ActorId { shard, slot: *target }, view.host.program.true_kind(kind, payload))
             {
                 left = left.max(message.expires() - view.now.upper + MARGIN);
             }

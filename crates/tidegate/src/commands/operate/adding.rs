@@ -6,7 +6,7 @@ use futures_lite::future::block_on;
 use miette::{bail, ensure};
 use tidegate_node::layout::{Version, in_brief};
 use tidegate_proto::{
-    ActorId, Address, Cluster, EndpointSpec, Role, SetId, ShardId,
+    ActorId, Address, Cluster, Role, SetId, ShardId,
     inquiry::{Finding, Freshness, Query, Reply},
     name_hash,
 };
@@ -24,25 +24,12 @@ pub(super) fn touched_shards(old: &Cluster, new: &Cluster) -> Vec<ShardId> {
             touched.extend(new.shards_around(shard, had as u32));
         }
     }
-    touched.extend(to_be_parked(old, new).iter().map(|it| it.shard));
+    touched.extend(new.growth.to_be_parked().iter().map(|it| it.shard));
     let joined = BTreeSet::from_iter(new.moves().filter(|it| it.joins).map(|it| SetId(name_hash(it.set))));
     touched.extend(joined.into_iter().flat_map(|set| new.shards_of(set)));
-    touched.extend(retiring_endpoints(old, new).flat_map(|spec| &spec.shards));
-    touched.into_iter().filter(|&shard| old.shard(shard).is_some()).collect()
-}
-
-fn retiring_endpoints<'a>(old: &'a Cluster, new: &'a Cluster) -> impl Iterator<Item = &'a EndpointSpec> {
     let retiring = new.retirements.endpoints.difference(&old.retirements.endpoints);
-    retiring.filter_map(|id| old.endpoints.get(id.0 as usize))
-}
-
-/// The present actors that move or retire, or whose own endpoints retire. `new` is the cluster of the first step.
-pub(super) fn to_be_parked(old: &Cluster, new: &Cluster) -> BTreeSet<ActorId> {
-    let owners = retiring_endpoints(old, new).filter_map(|spec| spec.actor);
-    let all = new.moves().map(|it| it.actor).chain(new.retirements.actors.iter().copied()).chain(owners);
-    let is_present =
-        |it: &ActorId| old.shard(it.shard).is_some_and(|spec| (it.slot as usize) < spec.actors.len());
-    all.filter(|it| is_present(it) && !old.retirements.actors.contains(it)).collect()
+    touched.extend(retiring.flat_map(|it| &new.endpoints[it.0 as usize].shards));
+    touched.into_iter().filter(|&shard| old.shard(shard).is_some()).collect()
 }
 
 /// Senders take the new lists one by one, so meanwhile a stop of either set could pass a running machine by.

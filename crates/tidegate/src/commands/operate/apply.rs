@@ -97,7 +97,7 @@ impl Apply {
             touched = adding::touched_shards(old, new);
             operator.survey(&touched)?;
             operator.require_leaders(&touched)?;
-            adding::require_parked(&operator, &adding::to_be_parked(old, new))?;
+            adding::require_parked(&operator, &new.growth.to_be_parked())?;
             moves = new.moves().next().is_some();
             adds = new.before_building().is_some_and(|it| {
                 it.shards != new.shards || it.changing_sets.len() != new.changing_sets.len()

@@ -222,22 +222,25 @@ fn a_zone_retires_into_another_and_its_machines_run_on_without_its_nodes() {
 }
 
 #[test]
-fn a_shard_that_has_missed_a_move_does_not_unpark_for_an_operator_who_knows_of_it() {
-    let mut port = Port::new(1, TRIPS, with_dock);
-    assert!(port.park(2));
-    let (mark, shard) = (port.parking(2).flatten().unwrap(), port.cart(2).shard);
-    let side = ZONES[1].1.clone().map(node).chain([Peer::Client(port.gateway)]).collect();
-    let cut = port.isolate(side, port.operator);
-    assert!(port.propose(&entering(2, "west")));
-    port.join();
-    // The second order is that of an operator in the zone, who has missed the move too.
-    for step in [port.agreed().head().growth().last_move_of(shard), 0] {
-        port.order(2, |slot| Order::Unpark { slot, mark, step });
-        port.run(secs(1));
-        assert!(port.tell(2, &Resume {}, Terms::safety(millis(50))));
-        assert_eq!(port.probe(step).contains(&2), step == 0);
+fn a_shard_that_has_missed_a_change_does_not_unpark_for_an_operator_who_knows_of_it() {
+    for entries in [entering(2, "west"), retiring("endpoints", "motor/2"), retiring("actors", "cart/2")] {
+        let mut port = Port::new(1, TRIPS, with_dock);
+        assert!(port.park(2));
+        let (mark, shard) = (port.parking(2).flatten().unwrap(), port.cart(2).shard);
+        let side = ZONES[1].1.clone().map(node).chain([Peer::Client(port.gateway)]).collect();
+        let cut = port.isolate(side, port.operator);
+        assert!(port.propose(&entries));
+        port.join();
+        // The second order is that of an operator in the zone, who has missed the change too.
+        for (step, moves) in [(port.agreed().head().growth().last_move_of(shard), false), (0, true)] {
+            port.order(2, |slot| Order::Unpark { slot, mark, step });
+            port.run(secs(1));
+            assert!(port.tell(2, &Resume {}, Terms::safety(millis(50))));
+            assert_eq!(port.probe(moves.into()).contains(&2), moves, "{entries}");
+        }
+        port.world.heal(cut);
+        port.finish();
+        assert_ne!(port.parking(2), Some(None), "the shard parks it again");
+        assert!(!port.probe(2).contains(&2));
     }
-    port.world.heal(cut);
-    port.finish();
-    assert!(port.parking(2).flatten().is_some(), "the shard parks it again");
 }

@@ -214,12 +214,13 @@ impl Swarm<'_> {
 
     /// An order that is not confirmed may count all the same.
     fn unpark(&mut self) {
-        let names = self.port.names(self.port.operator);
-        let lives = |cart: &u32| {
-            let id = names.actor(&format!("cart/{cart}"));
-            id.is_ok_and(|it| !names.cluster().retirements.actors.contains(&it))
-        };
-        for cart in Vec::from_iter(self.model.parked.iter().copied().filter(lives)) {
+        // An operator gives it once `apply` has returned, and so with that version.
+        let (step, began) = (self.port.agreed().head().growth().step, self.port.world.now());
+        while self.port.names(self.port.operator).cluster().growth.step < step {
+            assert!(self.port.world.now() - began < Span::secs(40), "the operator does not follow");
+            self.port.run(millis(20));
+        }
+        for cart in self.model.parked.clone() {
             if self.port.unpark(cart) || self.port.parking(cart).flatten().is_none() {
                 self.model.parked.remove(&cart);
             }
