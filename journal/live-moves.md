@@ -20,18 +20,14 @@ The fence compares one number, the sum of all sets' sizes. A leave would lower t
 
 ## The stale resume
 
-A message does not say to which fixed set it went. Keys do not help, since one may name every target.
+When this was first built, a message did not say to which fixed set it went. Keys do not help, since one may name every target.
 
 | Option | Why or why not |
 |---|---|
-| Every broadcast names its set, as those to dynamic sets do | Eight bytes and a copy for each letter of every zone stop, and no broadcast could go as a run. A client does not know which kinds are resumes. |
 | Senders that know of the move mark their messages to the leaver | Every send would look that up, and the leaver's stops would be wrapped for good. |
 | Compare the send time with when the sender learned the layout | A new client's first resume lies within the clocks' error of that moment. |
-| **Each process announces the last leave that all its open broadcasts knew of (built)** | It goes ahead of frames, as the fence does, and only once. The leaver's shard refuses the resumes of a process that is behind. A cluster in which nothing has left compares one field with zero for each message that it vets. |
-
-A node speaks for the shards that it leads. A new leader may inherit a resume that a stale one broadcast, so it withdraws its node's announcement until that has expired.
-
-The refusal covers all actors of the shard, and single resumes too. Listing the leavers would put every member of a set that is taken out in the layout's head for good. A sender that reaches the shard learns the layout from it at once, so that costs one repeat.
+| Each process announces the last leave that all its open broadcasts knew of, and the leaver's shard refuses the resumes of one that is behind (built first, in 4e5f9c6c) | It put no byte on a stop's path. But it refused every resume to that shard, and a new leader had to withdraw its node's word while it held a stale one. |
+| **A broadcast names its set, and the leaver refuses a resume of that set (built)** | I had ruled it out for its eight bytes on each letter of a zone stop. Paired stops then needed the name anyway. It is exact, and one test took the place of the announcements. |
 
 A stale broadcast that is no resume still reaches the leaver. It cannot move a stopped machine, and its sender is told `Unconfirmed`.
 
@@ -48,7 +44,9 @@ A set that is taken out needs no parking, if nobody can take a broadcast to it f
 
 ## A wrong guess
 
-I took it that a shard which had just confirmed the parking would hear of the move. Seed 1031 of the swarm cut its zone off in between. The operator then unparked the leaver there, and the old set's resume moved it. Now an order to unpark names the last move that the operator knows of, and `apply` fails while a shard that it touches is silent.
+I took it that a shard which had just confirmed the parking would hear of the move. Seed 1031 of the swarm cut its zone off in between. The operator then unparked the leaver there, and the old set's resume moved it. Now an order to unpark names the last change that the operator knows of, and `apply` fails while a shard that it touches is silent.
+
+The first fix covered only moves. In seed 11080 a node had the version 1.5 s late, and meanwhile let a machine be unparked whose endpoint had retired. So the layout now lists every actor that had to be parked, and the command, the shard and the order all read that one list.
 
 An operator inside that zone, who has missed the move too, can still unpark the machine while `apply` is failing elsewhere. For that zone the move has not happened yet, but the old set's other senders already skip the machine. Only a lock in the shard ahead of the version would end that, with a way to lift it when the command dies. The manual says to unpark once `apply` has succeeded.
 

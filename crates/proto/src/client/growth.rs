@@ -139,9 +139,6 @@ impl Client {
         (kind, payload): (Kind, Blob),
         terms: Terms,
     ) {
-        if cluster.growth.last_leave() < self.net.cluster.growth.last_leave() {
-            self.net.withhold_leaves(called);
-        }
         let broadcasts = &mut self.events.broadcasts;
         if broadcasts.is_short(&cluster) {
             broadcasts.last_stale = ticket.0;
@@ -160,26 +157,6 @@ impl Client {
             broadcasts.recent.retain(|it| open.contains(&it.ticket) || it.is_stale && it.stop.is_some());
             broadcasts.sweep_at = 2 * broadcasts.recent.len() + open.len() / 16;
         }
-    }
-
-    /// Tells the nodes that it knows who has left a set, once none of its open broadcasts still goes to such an actor.
-    #[inline]
-    pub(super) fn tell_of_leaves(&mut self) {
-        if self.net.has_leave_to_announce() && !self.has_broadcast_to_leavers() {
-            self.net.announce_leaves();
-        }
-    }
-
-    #[cold]
-    fn has_broadcast_to_leavers(&mut self) -> bool {
-        let last_leave = self.net.cluster.growth.last_leave();
-        let earlier =
-            self.events.broadcasts.recent.iter().filter(|it| it.cluster.growth.last_leave() < last_leave);
-        let earlier = Vec::from_iter(earlier.map(|it| it.ticket));
-        if !earlier.is_empty() {
-            self.outbound.spill_all(&self.net.cluster.settings, |_| true);
-        }
-        self.outbound.unsettled().any(|(_, flight)| earlier.binary_search(&flight.ticket).is_ok())
     }
 
     /// Call it before the frames of an envelope.
@@ -245,7 +222,6 @@ impl Client {
         self.contacts.follow(&self.net.cluster);
         self.follow_sets();
         self.endpoints.follow(&self.net);
-        self.tell_of_leaves();
         self.send_owed_stops();
     }
 }

@@ -23,13 +23,12 @@ pub struct Growth {
     /// How many actors each shard had before the steps after that.
     founded: Vec<u32>,
     building: Option<Before>,
-    /// The last step at which present actors of a shard joined a set, and likewise left one.
+    /// The last step at which present actors of a shard joined a set.
     joins: BTreeMap<(ShardId, SetId), u32>,
-    leaves: BTreeMap<(ShardId, SetId), u32>,
+    /// The sets that actors of each shard have left.
+    leaves: BTreeSet<(ShardId, SetId)>,
     /// The last step for which each actor had to be parked. It moved or retired then, or one of its own endpoints retired.
     movers: BTreeMap<ActorId, u32>,
-    /// The latest of those leaves.
-    last_leave: u32,
     /// Fixed sets that have been taken out.
     removed: BTreeSet<SetId>,
     /// Twice the members and sets that have been taken out, so that each raises the [reach](Cluster::reach) by one.
@@ -94,25 +93,15 @@ impl Growth {
         Self { step: self.step, since: self.step, taken: self.taken, ..Self::default() }
     }
 
-    /// The last step at which an actor left a set.
-    #[inline]
-    pub(crate) fn last_leave(&self) -> u32 {
-        self.last_leave
-    }
-
-    /// Likewise for this shard's actors.
-    pub(crate) fn last_leave_of(&self, shard: ShardId) -> u32 {
-        of_shard(&self.leaves, shard).map(|it| it.1).max().unwrap_or(0)
-    }
-
-    /// The last step at which one of this shard's actors left a set, or had to be parked.
+    /// The last step at which one of this shard's actors had to be parked.
     pub fn last_move_of(&self, shard: ShardId) -> u32 {
-        self.movers_in(shard).map(|it| it.1).fold(self.last_leave_of(shard), u32::max)
+        self.movers_in(shard).map(|it| it.1).max().unwrap_or(0)
     }
 
     /// The sets that this shard's present actors have joined after that step.
     pub(crate) fn joined_after(&self, shard: ShardId, step: u32) -> impl Iterator<Item = SetId> {
-        of_shard(&self.joins, shard).filter(move |it| it.1 > step).map(|it| it.0)
+        let own = self.joins.range((shard, SetId(0))..=(shard, SetId(u32::MAX)));
+        own.filter(move |it| *it.1 > step).map(|it| it.0.1)
     }
 
     /// Each of this shard's actors that had to be parked, with the last step for which it had to.
@@ -126,8 +115,9 @@ impl Growth {
         self.movers.iter().filter(|it| *it.1 == self.step).map(|it| *it.0).collect()
     }
 
+    #[inline]
     pub(crate) fn has_left(&self, shard: ShardId, set: SetId) -> bool {
-        self.leaves.contains_key(&(shard, set))
+        self.leaves.contains(&(shard, set))
     }
 
     /// Whether `apply` has taken this set out.
@@ -145,10 +135,6 @@ impl Growth {
     pub fn moves_nobody(&self) -> bool {
         self.building.as_ref().is_none_or(|before| before.changed.is_empty())
     }
-}
-
-fn of_shard(steps: &BTreeMap<(ShardId, SetId), u32>, shard: ShardId) -> impl Iterator<Item = (SetId, u32)> {
-    steps.range((shard, SetId(0))..=(shard, SetId(u32::MAX))).map(|(key, &step)| (key.1, step))
 }
 
 /// Those of a sorted list that another lacks.
@@ -183,11 +169,13 @@ impl Cluster {
         let founded = if old.growth.has_grown() { &old.growth.founded } else { &before.actors }.clone();
         let mut growth = Growth { step, founded, ..old.growth.clone() };
         for Move { actor, set, joins } in self.moves_since(&before) {
-            let steps = if joins { &mut growth.joins } else { &mut growth.leaves };
-            steps.insert((actor.shard, SetId(name_hash(set))), step);
+            let key = (actor.shard, SetId(name_hash(set)));
             growth.movers.extend(self.sets.contains_key(set).then_some((actor, step)));
-            if !joins {
-                (growth.last_leave, growth.taken) = (step, growth.taken + 2);
+            if joins {
+                growth.joins.insert(key, step);
+            } else {
+                growth.leaves.insert(key);
+                growth.taken += 2;
             }
         }
         let [was, is] = [old, self].map(|it| &it.retirements);
@@ -382,7 +370,7 @@ impl Cluster {
     pub fn shards_of(&self, set: SetId) -> impl Iterator<Item = ShardId> {
         let actors = self.lists().filter(move |it| it.0 == set).flat_map(|it| it.1);
         let keepers = self.changing_sets.get(&set).into_iter().flat_map(|it| it.keepers.iter().copied());
-        let former = self.growth.leaves.keys().filter(move |it| it.1 == set).map(|it| it.0);
+        let former = self.growth.leaves.iter().filter(move |it| it.1 == set).map(|it| it.0);
         actors.map(|it| it.shard).chain(keepers).chain(former)
     }
 

@@ -56,10 +56,8 @@ pub(super) struct Editions {
     /// The last node that was heard to have a newer one, and when that was last passed on.
     newer: Option<(NodeId, Instant)>,
     news: VecDeque<LayoutNews>,
-    /// A client has had a fence or a leave to announce.
+    /// A client has had a fence to announce.
     has_spoken: bool,
-    /// Until then it announces no leave.
-    withheld_until: Option<Instant>,
 }
 
 /// Nodes take nothing from each other's edits until those are agreed. A client must reach whichever node a shard is on.
@@ -109,34 +107,6 @@ impl Net {
         theirs.is_some_and(|it| it.fence >= fence && it.edition.number >= self.cluster.growth.step)
     }
 
-    /// The [last leave](Announcement::last_leave) that this peer, or this process, has announced.
-    pub(crate) fn leave_known_to(&self, peer: Peer) -> u32 {
-        let theirs = || self.links.get(&peer).and_then(|link| link.announced.as_deref());
-        if peer == self.me { Some(&self.editions.own) } else { theirs() }.map_or(0, |it| it.last_leave)
-    }
-
-    #[inline]
-    pub(crate) fn has_leave_to_announce(&self) -> bool {
-        self.editions.own.last_leave != self.cluster.growth.last_leave()
-    }
-
-    /// Call it while no broadcast from an earlier layout is open.
-    pub(crate) fn announce_leaves(&mut self) {
-        if self.editions.withheld_until.is_none_or(|until| until <= self.now()) {
-            self.announce(Announcement { last_leave: self.cluster.growth.last_leave(), ..self.editions.own });
-            // Its next resume may go by way of another node.
-            for peer in Vec::from_iter(self.links.keys().copied().filter(|it| matches!(it, Peer::Node(_)))) {
-                self.send(peer, self.step.at_once(Lane::Prompt), Frame::Ping);
-            }
-        }
-    }
-
-    /// A broadcast from an earlier layout is open, at least until then.
-    pub(crate) fn withhold_leaves(&mut self, until: Instant) {
-        self.editions.withheld_until = self.editions.withheld_until.max(Some(until));
-        self.announce(Announcement { last_leave: 0, ..self.editions.own });
-    }
-
     pub(crate) fn announced_rules(&self) -> RuleFiles {
         self.editions.own.rules
     }
@@ -148,7 +118,7 @@ impl Net {
     fn announce(&mut self, own: Announcement) {
         if own != self.editions.own {
             self.editions.own = Announcement { serial: own.serial + 1, ..own };
-            self.editions.has_spoken |= own.fence > 0 || own.last_leave > 0;
+            self.editions.has_spoken |= own.fence > 0;
             let unnoted = self.edition_to_tell();
             self.links.values_mut().for_each(|link| link.unnoted = unnoted.clone());
             Vec::from_iter(self.links.keys().copied())

@@ -112,9 +112,6 @@ impl Node {
             let cluster = self.host.net.cluster.clone();
             self.host.permits_mut().renew_some(&cluster);
         }
-        if self.host.net.has_leave_to_announce() && !self.leads_under_old_rules() {
-            self.host.net.announce_leaves();
-        }
         let (now, files) = (self.host.net.now(), self.host.rules().files());
         if self.host.net.announced_rules() == files && self.old_groups.is_none()
             || self.leads_under_old_rules()

@@ -8,7 +8,7 @@ use crate::{
         gateways::unwrap_default_stop,
         rules::RuleGate,
         schedule::{Cost, Costs},
-        sets::{check_sender, is_granted, overhear, unwrap_for_member},
+        sets::{is_granted, overhear, unwrap_for_member},
     },
     rules::Tightened,
     stream::{Inbound, Message, MessageId, Party},
@@ -66,7 +66,6 @@ pub(in crate::leader) fn vet(
             return Err(Reason::Forbidden);
         }
     }
-    check_sender(view, id, message)?;
     message.deadline = tightened.deadline.map_or(message.deadline, |deadline| deadline.min(message.deadline));
     message.release = message.release.max(tightened.release.unwrap_or_default());
     let (part, limit) =

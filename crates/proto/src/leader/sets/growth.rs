@@ -9,7 +9,7 @@
 //!
 //! A term logs its step before all that follows from that, and a node with a smaller layout does not lead.
 
-use super::{Sets, fences::Fencing, moves, parking};
+use super::{Sets, fences::Fencing, parking};
 use crate::{
     SetId, ShardId, Span,
     leader::context::{Context, View},
@@ -78,7 +78,6 @@ impl Sets {
         }
         note(cx, new);
         cx.host.net.raise_fence(new.fence);
-        moves::withhold_while_stale(cx, new);
         let due = cluster.joined_actors(cx.shard);
         let sets = cluster.sets_with_new(cx.shard, new.born).filter(|_| new.born < due);
         let due_move =
@@ -112,7 +111,7 @@ impl Sets {
             let slots = new.born..due.clamp(new.born, new.born + BIRTHS_MAX);
             (new.born, new.is_settled) = (slots.end, false);
             if new.moved < due_move {
-                (new.moved, new.left) = (due_move, cx.host.net.cluster.growth.last_leave_of(cx.shard));
+                new.moved = due_move;
                 // The checks read that. The births count only with their stops.
                 note(cx, Grown { born: slots.start, ..new });
             }

@@ -5,21 +5,14 @@
 //! Such an actor is parked before any sender has the new lists, and cannot be unparked until its shard has
 //! [finished](super::growth) the move. By then no stop of its new set can pass it by and be confirmed.
 //!
-//! A sender that has missed the move still reaches it by the old set, and a message does not say to which set it went. A
-//! stop does no harm, but a resume could undo the new set's stop. So each process announces the last leave that all its
-//! open broadcasts knew of, and the leaver's shard refuses the resumes of one that is behind.
+//! A sender that has missed the move still reaches it by the old set. A stop does no harm, but a resume could undo the new
+//! set's stop. A broadcast names its set, so the leaver's shard refuses that resume.
 
-use super::{growth::grown, parking};
+use super::{growth::grown, lists, parking};
 use crate::{
-    ActorId, Order, Peer, Reason, SetId, Span,
+    Kind, Order, Reason, SetId,
     leader::context::{Context, View},
-    sets,
-    state::{Grown, Reports},
-    stream::{Message, MessageId, Party},
 };
-
-/// Covers the clocks' error, and the way of a message that has just expired.
-const MARGIN: Span = Span::secs(1);
 
 /// Somebody may have unparked them since the command looked.
 pub(super) fn park_movers(cx: &mut Context) {
@@ -46,54 +39,21 @@ pub(super) fn is_joining(view: View, set: SetId, slot: u32) -> bool {
     joined.any(|it| it == set) && view.state.added.set_lists.get(&set).is_none_or(|list| !list.has(slot))
 }
 
-/// Refuses a resume that may be meant for a set which its target has left.
+/// Refuses a resume that was broadcast to a fixed set which its target has left.
 #[inline]
-pub(in crate::leader) fn check_sender(view: View, id: MessageId, message: &Message) -> Result<(), Reason> {
-    if view.host.net.cluster.growth.last_leave() > 0 && is_stale_resume(view, id.stream.party, message) {
-        let waited_for = "a sender that has the newest layout, since an actor has left a set".into();
+pub(super) fn check_resume(
+    view: View,
+    set: SetId,
+    slot: u32,
+    (kind, payload): (Kind, &[u8]),
+) -> Result<(), Reason> {
+    if view.host.net.cluster.growth.has_left(view.shard, set)
+        && !lists::is_in_fixed(view, slot, set)
+        && view.host.rules.resumes(view.actor(slot), view.host.program.true_kind(kind, payload))
+    {
+        // `NotAMember` would be hidden, and so a resume of a set that is gone would pass for a success.
+        let waited_for = "a sender that has the newest layout, since this actor has left the set".into();
         return Err(Reason::Constraint { rule: "layout".into(), waited_for });
     }
     Ok(())
-}
-
-fn is_stale_resume(view: View, from: Party, message: &Message) -> bool {
-    let (net, left) = (&view.host.net, grown(view).map_or(0, |it| it.left));
-    let sender = || match from {
-        Party::Client(client) => Some(Peer::Client(client)),
-        Party::Shard(shard) if shard == view.shard => Some(net.me),
-        Party::Shard(shard) => net.route(shard).map(|route| Peer::Node(route.leader.node)),
-    };
-    left > 0
-        && view.host.rules.resumes(view.actor(message.target), message.kind)
-        && sender().is_none_or(|it| net.leave_known_to(it) < left)
-}
-
-/// A new leader may have resumes to send that were broadcast under an earlier layout.
-pub(super) fn withhold_while_stale(cx: &mut Context, grown: Grown) {
-    let view = cx.view();
-    if view.host.net.cluster.growth.last_leave() == 0 {
-        return;
-    }
-    let mut left = Span::ZERO;
-    for (stream, outbox) in view.state.outbox.iter() {
-        let Party::Shard(shard) = stream.party else { continue };
-        for outgoing in outbox.iter().filter_map(|(_, it)| Some(&it.as_ref()?.outgoing)) {
-            let message @ Message { target, kind, payload, sent, .. } = &outgoing.message;
-            let (kind, payload) =
-                sets::unwrap(*kind, payload).map_or((*kind, &payload[..]), |it| (it.1, it.2));
-            if matches!(outgoing.reports, Reports::OfCopy { .. })
-                && grown.reach_at(*sent) < grown.reach
-                && view
-                    .host
-                    .rules
-                    .resumes(ActorId { shard, slot: *target }, view.host.program.true_kind(kind, payload))
-            {
-                left = left.max(message.expires() - view.now.upper + MARGIN);
-            }
-        }
-    }
-    if left > Span::ZERO {
-        let until = cx.host.net.now() + left;
-        cx.host.net.withhold_leaves(until);
-    }
 }
