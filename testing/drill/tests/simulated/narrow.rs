@@ -237,6 +237,28 @@ fn the_first_stops_on_a_shared_link_draw_no_storm_of_repeats() {
     }
 }
 
+/// No window paces so fast a link, so only the queue that stands on it can hold bulk back.
+#[test]
+fn bulk_gives_way_on_a_link_that_is_too_fast_to_pace() {
+    let text = "name = 'fast'
+        warmup = '1s'
+        duration = '500ms'
+        cluster = { nodes = 3 }
+        terminal = { zones = 1, carriers = 12, planners = 30 }
+        network = { delay = '250us', mbit_per_s = 400, queue = '3s' }
+        traffic = [
+            { name = 'position', kind = 'message', from = 'carrier', to = 'planner', rate = 2000, \
+              priority = 'control', deadline = '100ms' },
+            { name = 'flood', kind = 'message', from = 'planner', to = 'planner', rate = 4000, \
+              priority = 'bulk', deadline = '2s', bytes = 16000 },
+        ]";
+    for seed in 1..=3 {
+        let report =
+            simulated::run(&Scenario { seed, ..Scenario::parse("test", text).unwrap() }, None).unwrap();
+        assert!(on_time(&report, "position") >= 990 && on_time(&report, "flood") >= 300, "{report}");
+    }
+}
+
 #[test]
 fn one_nodes_bulk_gives_way_to_its_neighbours_control() {
     let bulk = [1, 2, 3, 4].map(|seed| {
