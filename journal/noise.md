@@ -112,6 +112,36 @@ The aim was also to delete the older parts. Each was switched off in turn, on th
 
 So none is deleted. The slope is too coarse to pace by, and cannot find a share of a common link. The rules for a spell's end, the jitter and the standing queue show little gain here, but they serve cases that these runs lack: noise on a full link, and a shared link that is too fast to pace. They are the next to try. [noise-ablations.patch](noise-ablations.patch) has the switches, for 69bb1a2a.
 
+### The next to try, tried
+
+Each was switched off again, at 05a5d212, in cases that were made for it. Cells are normal and bulk in percent, on two seeds.
+
+| off | 4,000 packets a second, with spells | 3,500, with 3 ms of jitter | shared 8,000 | shared, with spells of 300 ms | 400 Mbit/s, flooded |
+|---|---|---|---|---|---|
+| nothing | 97, 65 | 99, 95 | 79, 15 | 98, 91 | 93, 80 |
+| the rules for a spell's end | 98, **56** | 99, 92 | 77, 13 | 99, 90 | |
+| the shedder's relenting | 98, 68 | 99, 93 | **42, 5** | 97, 89 | |
+| taking jitter off | 97, **50** | **35, 3** | 75, 13 | 97, 91 | |
+| longer ways, and forgetting a peak of jitter | 97, 65 | 99, 92 | 78, 10 | **95**, 91 | |
+| the standing queue's pressure | 97, 69 | 99, 94 | 78, 15 | 98, 90 | **76, 16** |
+
+**Again none is needless.** Without the rules for a spell's end, two tests in `narrow` fail too. The standing queue's pressure had never shown a gain, passed every test of links when off, and was about to be deleted. But it is all that holds back a flood on a link too fast to pace: without it 25 of 61 stops were confirmed for 59, and 7,430 reports were late for 129. It now has a test. The estimator says whose a wait is, and these parts say what to do about it, so it replaces none of them.
+
+## On fresh seeds
+
+a5cff709, seeds 7301 to 7305, whole scenarios. No run broke a promise.
+
+| | bulk, % | normal, % | small groups | wide groups | lifts, % | stops confirmed |
+|---|---|---|---|---|---|---|
+| `noisy-network` | 100 | 100 | 1,517 of 1,525 | 241 of 241 | 97.2 | 771 of 971 |
+| `noisy-hosts` | 100 | 100 | all 1,525 | all | 99.7 | 970 |
+| the same with no spells | 100 | 100 | all | all | 100 | 971 |
+| `stolen-time` | 100 | 100 | all | all | 99.95 | 958 |
+| 200 nodes, 1% of the peak's messages, steal with freezes of 4 ms | 100 | 99.99 | all 7,556 | 247 of 248 | 100 | 990 of 1,009 |
+| `narrow-links` | 12.1 | | | | | all 2,968 |
+| `shared-link` | 98.8 | 100 | all 441 | all 140 | 100 | 273 of 277 |
+| `whole-load` | 11.2 | 99.07 | all 441 | all 140 | 99.8 | 262 of 277 |
+
 ## The window on loopback
 
 A prototype of runs was held to 1.35 million messages a second by the window. The runs that were built since are not. On a quiet 32-core machine, with real processes and every wait counted as the process's own, three runs of `bare` carried 3.0 million a second, all on time. The gauge showed 2 to 4 Gbit/s, and something had lately waited for the window in 1% to 2% of samples. The prototype's limit was not traced.
@@ -121,5 +151,6 @@ Passing the window by gave only 1.5 to 1.6 million. The gauge then learns nothin
 ## What is left
 
 - **Noise on a link that may be full still counts.** The bound would have to hold to within a few percent there, and the slope wanders by a fifth or more.
-- **Stolen time can pass for a lack of processors.** It is taken off idle time in each 100 ms, so one freeze may make a half-idle host seem full. The 200 machines refused almost no control, so that cannot have lasted long there. The simulator has no stolen time. A drill's `ticks_short_of_processors` and `ticks_short_of_links` will tell the two apart.
+- Stolen time passed for a lack of processors, which has [its own entry](stolen-time.md).
+- **Two stops close together on a shared link of 7,000 packets a second** cost over 1% of that second's control in 2 or 3 of 16 seeds, and some such runs break a promise. `one_nodes_bulk_gives_way_to_its_neighbours_control` has one seed at that edge, which any change of timing can tip.
 - A host's cost for each datagram counts as its link's. A tunnel that takes 55% of each second is taken for a full link.

@@ -1,12 +1,16 @@
-# noise-2: stolen time passes for a shortage of processors
+# noise-2: stolen time costs refusals and deadlines
 
-Status: open
+Status: partly fixed
 
-Found by the project's own benchmarks, on [200 virtual machines](../where-the-time-goes.md#d139a296-beside-the-earlier-build).
+Found by the project's own benchmarks, on [200 virtual machines](../where-the-time-goes.md#d139a296-beside-the-earlier-build). Nodes that were idle 82% of the time refused 5.1% of bulk, 85 accepted operations missed, 21 reports were late, and leaders changed 5,300 times for eight faults.
 
-- **Refusals.** Nodes whose I/O threads were idle 82% of the time refused 5.1% of bulk, 1.0% of normal messages and 14% of wide groups as `overloaded`. They counted 274,787 ticks as short of processors, and none as short of links. The suspect is `node/src/idle.rs`, which takes stolen time off idle time in each 100 ms, so that one freeze can make a half-idle host look full. That is not proven: a tenth of the hosts were over 84% busy, mostly outside their nodes. The simulator has no stolen time.
-- **Leaders.** There were 3,276 takeovers and 2,026 hand-overs for eight faults.
-- **Broken promises.** 85 accepted operations missed with no excuse, and the listed ones were messages of 50 ms between carriers. 21 reports were late, by up to 123 ms, where the earlier build had one. The five worst belong to planners 1023, 1223, 1823, 2223 and 2823, which probably share a shard. Neither was traced.
-- **Stops.** 315 were refused as `deadline_too_short`, and 152 as `clock_too_uncertain`.
+[The journal](../stolen-time.md) has the causes and the fixes. `processors::stolen_time_refuses_nothing_on_hosts_that_have_room` and `groups::nor_is_one_whose_actor_waits_for_a_decider_that_has_stalled` test them.
 
-There is no test.
+What is left:
+
+- **The 200 machines have not been run again.** On twenty, three runs refused 0, 0 and 269 messages of 2.3 million, and broke no promise.
+- **Stalls still cost deadlines.** Those runs lost 0.1% to 0.3% of 50 ms messages and 0.2% to 0.4% of lifts, and confirmed 84% to 93% of stops.
+- **The late reports were not reproduced.** [calm-1](calm-1.md) is their likely cause.
+- **A message that is accepted before a group's hold begins,** and is not released or not cheap by then, can still miss if the decider stalls. Across hosts the checker knows no holds, and calls that a broken promise.
+
+There is no test of what is left.
