@@ -147,7 +147,7 @@ impl<'a> Session<'a> {
     ) -> Result<Ticket, TrySendError> {
         let to = to.into();
         self.foresee(to, message.kind(), terms)?;
-        Ok(self.post(Parcel::one(to, message, None)?, terms))
+        Ok(self.send_one(to, message, terms)?)
     }
 
     #[inline]
