@@ -16,7 +16,7 @@ WORK, LOCK, LIFT, STOP, QUESTION = range(5)
 # `by` is the turn that sent or heard it, or 0 at a client. A send was made between `before` and `after`.
 Send = namedtuple("Send", "to sender by group before after terms")
 Turn = namedtuple("Turn", "actor prev id fails is_sound began ended")
-Told = namedtuple("Told", "id what why at by answer spare")
+Told = namedtuple("Told", "id what why at by answer age")
 
 
 @cache
@@ -132,6 +132,9 @@ class Judge:
                     self.need("ran_after_unconfirmed", not turn or turn.ended <= told.at, send, turn, told)
                 else:
                     self.need("false_outcome", (told.what == "done") == bool(turn), send, turn, told)
+                if told.age and turn:
+                    least, most = (it * 1000 for it in divmod(told.age, 1 << 32))
+                    self.need("false_age", told.at - most <= turn.began <= turn.ended <= told.at - least, turn, told)
                 if told.why == "handler_" and not send.group:
                     self.figures[("", "handler_", "own" if number in failing else "for time")] += 1
 

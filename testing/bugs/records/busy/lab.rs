@@ -1,6 +1,7 @@
 //! Actors whose turns are cheap enough for runs, and a client that sends them bursts with everything else mixed in.
 //!
-//! `client SEED SECONDS MIX` is that client, and `ends` prints each actor's last turns. `node` also writes its counters.
+//! `client SEED SECONDS MIX` is that client, and so is [`session`]. `ends` prints each actor's last turns. `node` also
+//! writes its counters.
 
 use std::{fs, io::Write, net::SocketAddr, process::ExitCode, sync::Arc, thread};
 
@@ -13,6 +14,7 @@ use tidegate::{
 };
 use trace::{Row, fresh, now, write};
 
+mod session;
 mod trace;
 
 const KINDS: [&str; 5] = ["work", "lock", "lift", "stop", "question"];
@@ -170,6 +172,110 @@ struct Mix {
     groups_after: usize,
     /// How often in a hundred a burst is one of [`Load::edge`].
     edges: u8,
+    /// The most bytes that a large message may have.
+    sizes: Vec<usize>,
+    /// A burst's messages are backdated by up to one of these percentages of their deadlines.
+    backdates: Vec<u64>,
+}
+
+/// Chooses what is sent.
+struct Draws {
+    actors: Vec<(u64, Address)>,
+    mix: Mix,
+    rng: Rng,
+}
+
+struct Burst {
+    count: usize,
+    /// Which of the client's senders sends it.
+    lane: usize,
+    usual: (Priority, u64),
+    specials: u32,
+    backdate: u64,
+    wants_group: bool,
+}
+
+struct Draft {
+    actor: u64,
+    to: Address,
+    work: Work,
+    terms: Terms,
+    packed: u64,
+    backdate_ns: u64,
+}
+
+impl Draft {
+    fn record(&self, sender: u64, before: u64, after: u64) {
+        let [before, after] = [before, after].map(|it| it - self.backdate_ns);
+        write(self.work.id, Row::Send, [self.actor, sender, 0, 0, before, after, self.packed]);
+    }
+}
+
+fn one<T: Copy>(rng: &mut Rng, of: &[T]) -> T {
+    of[rng.usize(..of.len())]
+}
+
+impl Draws {
+    const LANES: usize = 4;
+
+    fn new(names: &Directory, mix: Mix, seed: u64) -> Self {
+        let numbers = (FIRST_PLANNER..FIRST_PLANNER + mix.planners).chain(0..mix.cranes);
+        Self { actors: numbers.map(|it| (it, address(names, it))).collect(), mix, rng: Rng::with_seed(seed) }
+    }
+
+    /// The first actors get most. Planners come first.
+    fn actor(&mut self, first: usize) -> (u64, Address) {
+        self.actors[first + (self.rng.f64().powi(3) * (self.actors.len() - first) as f64) as usize]
+    }
+
+    fn terms(&mut self) -> (Priority, u64) {
+        let priorities = [Priority::Control, Priority::Control, Priority::Normal, Priority::Bulk];
+        (one(&mut self.rng, &priorities), one(&mut self.rng, &self.mix.withins_ms))
+    }
+
+    fn pause_ms(&mut self) -> u64 {
+        one(&mut self.rng, &self.mix.pauses_ms)
+    }
+
+    fn burst(&mut self) -> Burst {
+        Burst {
+            count: one(&mut self.rng, &self.mix.bursts),
+            lane: self.rng.usize(..Self::LANES),
+            usual: self.terms(),
+            specials: one(&mut self.rng, &self.mix.specials),
+            backdate: one(&mut self.rng, &self.mix.backdates),
+            wants_group: false,
+        }
+    }
+
+    fn message(&mut self, burst: &mut Burst) -> Draft {
+        let (mut work, (mut priority, mut within), mut release) = (Work::default(), burst.usual, 0);
+        let (mut bytes, cranes) = (self.rng.usize(..24), self.mix.planners as usize);
+        match if self.rng.u32(..1_000_000) < burst.specials { self.rng.u8(..16) } else { u8::MAX } {
+            0 => (work.kind, priority) = (STOP, Priority::Safety),
+            1 => work.kind = self.rng.u8(1..=2),
+            2 => work.fails = true,
+            3 => release = 20,
+            4 => {
+                let most = one(&mut self.rng, &self.mix.sizes);
+                bytes = self.rng.usize(most / 4..=most);
+            }
+            5 => burst.wants_group = true,
+            6 => burst.usual = self.terms(),
+            7 | 8 => burst.lane = self.rng.usize(..Self::LANES),
+            9..=11 => (priority, within) = self.terms(),
+            12 => work.onward = (80, self.actor(0).0),
+            13..=15 => work.onward = (1, self.actor(0).0),
+            _ => {}
+        }
+        let (actor, to) = self.actor(if work.kind == WORK { 0 } else { cranes });
+        let backdate = millis(if release > 0 { 0 } else { self.rng.u64(..=within * burst.backdate / 100) });
+        let id = fresh();
+        (work.id, work.pad, within) = (id, padding(id, bytes), within + release);
+        let terms = Terms::new(priority, millis(within)).release(millis(release)).backdate(backdate);
+        let (packed, backdate_ns) = (packed(work.kind, within, release), backdate.as_nanos() as u64);
+        Draft { actor, to, work, terms, packed, backdate_ns }
+    }
 }
 
 struct Load {
@@ -177,9 +283,7 @@ struct Load {
     tasks: tokio::runtime::Handle,
     open: Vec<tokio::task::JoinHandle<()>>,
     senders: Vec<(u64, Sender)>,
-    actors: Vec<(u64, Address)>,
-    mix: Mix,
-    rng: Rng,
+    draws: Draws,
 }
 
 fn tell(id: u64, outcome: &Outcome) {
@@ -200,32 +304,19 @@ async fn follow(id: u64, sent: Broadcast) {
 }
 
 impl Load {
-    fn one<T: Copy>(rng: &mut Rng, of: &[T]) -> T {
-        of[rng.usize(..of.len())]
-    }
-
-    /// The first actors get most. Planners come first.
-    fn actor(&mut self, first: usize) -> (u64, Address) {
-        self.actors[first + (self.rng.f64().powi(3) * (self.actors.len() - first) as f64) as usize]
-    }
-
-    fn terms(&mut self) -> (Priority, u64) {
-        let priorities = [Priority::Control, Priority::Control, Priority::Normal, Priority::Bulk];
-        (Self::one(&mut self.rng, &priorities), Self::one(&mut self.rng, &self.mix.withins_ms))
-    }
-
     fn group(&mut self, lane: usize) {
-        let (size, is_ordered) = (Self::one(&mut self.rng, &self.mix.groups), self.rng.u8(..4) == 0);
+        let (size, is_ordered) =
+            (one(&mut self.draws.rng, &self.draws.mix.groups), self.draws.rng.u8(..4) == 0);
         let (mut group, mut members) = (if is_ordered { Group::ordered() } else { Group::atomic() }, vec![]);
         while members.len() < size {
-            let ((actor, to), fails) = (self.actor(0), self.rng.usize(..size * 30) == 0);
+            let ((actor, to), fails) = (self.draws.actor(0), self.draws.rng.usize(..size * 30) == 0);
             if members.iter().all(|&(_, other)| other != actor) {
                 let id = fresh();
                 group = group.with(to, &Work { id, fails, ..Work::default() });
                 members.push((id, actor));
             }
         }
-        let ((priority, within), first, before) = (self.terms(), members[0].0, now());
+        let ((priority, within), first, before) = (self.draws.terms(), members[0].0, now());
         let (name, sender) = &self.senders[lane];
         for &(id, actor) in &members {
             let group = first << 1 | u64::from(is_ordered);
@@ -238,11 +329,11 @@ impl Load {
 
     /// Asks one question again and again under one id, from senders of its own.
     fn question(&mut self) {
-        let ((actor, to), id, client) = (self.actor(0), fresh(), self.client.clone());
+        let ((actor, to), id, client) = (self.draws.actor(0), fresh(), self.client.clone());
         write(id, Row::Send, [actor, id, 0, 0, now(), now(), packed(QUESTION, 900_000, 0)]);
         for _ in 0..4 {
-            let (client, (priority, within)) = (client.clone(), self.terms());
-            let wait = millis(Self::one(&mut self.rng, &[0, 0, 2, 50, 500, 3000]));
+            let (client, (priority, within)) = (client.clone(), self.draws.terms());
+            let wait = millis(one(&mut self.draws.rng, &[0, 0, 2, 50, 500, 3000]));
             self.open.push(self.tasks.spawn(async move {
                 tokio::time::sleep(wait).await;
                 let (work, terms) = (Work { id, kind: QUESTION, ..Work::default() }, millis(within * 2));
@@ -258,29 +349,29 @@ impl Load {
 
     /// Short stretches of two priorities to one actor, around the moments at which its stream begins and ends to be busy.
     fn edge(&mut self) {
-        let ((actor, to), mut sends) = (self.actor(0), Vec::new());
+        let ((actor, to), mut sends) = (self.draws.actor(0), Vec::new());
         for _ in 0..12 {
-            let (count, release) = Self::one(&mut self.rng, &[(70, 0), (1, 0), (1, 0), (1, 10)]);
-            let is_other = count == 1 && self.rng.u8(..3) == 0;
+            let (count, release) = one(&mut self.draws.rng, &[(70, 0), (1, 0), (1, 0), (1, 10)]);
+            let is_other = count == 1 && self.draws.rng.u8(..3) == 0;
             let priority = if is_other { Priority::Normal } else { Priority::Control };
             let terms = Terms::new(priority, millis(300)).release(millis(release)).unbatched();
             // The first sender only keeps the stream busy, so that the others' messages are few.
             let (name, sender) =
-                &self.senders[if count > 1 { 0 } else { self.rng.usize(1..self.senders.len()) }];
+                &self.senders[if count > 1 { 0 } else { self.draws.rng.usize(1..self.senders.len()) }];
             for _ in 0..count {
                 let id = fresh();
                 write(id, Row::Send, [actor, *name, 0, 0, now(), 0, packed(WORK, 300, release)]);
                 sends.push((id, sender.send(to, &Work { id, ..Work::default() }, terms).unwrap()));
                 trace::amend(id, 5, now());
             }
-            thread::sleep(micros(Self::one(&mut self.rng, &[0, 0, 0, 50, 200])));
+            thread::sleep(micros(one(&mut self.draws.rng, &[0, 0, 0, 50, 200])));
         }
         self.follow_later(sends);
     }
 
     /// A send that is awaited does not wait for others, so most bursts are left alone at first.
     fn follow_later(&mut self, sends: Vec<(u64, Sent)>) {
-        let wait = millis(Self::one(&mut self.rng, &[0, 30, 30, 30]));
+        let wait = millis(one(&mut self.draws.rng, &[0, 30, 30, 30]));
         self.open.push(self.tasks.spawn(async move {
             tokio::time::sleep(wait).await;
             for (id, sent) in sends {
@@ -290,39 +381,23 @@ impl Load {
     }
 
     fn burst(&mut self) {
-        let (mut lane, mut usual) = (self.rng.usize(..self.senders.len()), self.terms());
-        let (specials, mut sends) = (Self::one(&mut self.rng, &self.mix.specials), Vec::new());
-        for _ in 0..Self::one(&mut self.rng, &self.mix.bursts) {
-            let (mut work, (mut priority, mut within), mut release) = (Work::default(), usual, 0);
-            let (mut bytes, cranes) = (self.rng.usize(..24), self.mix.planners as usize);
-            match if self.rng.u32(..1_000_000) < specials { self.rng.u8(..16) } else { u8::MAX } {
-                0 => (work.kind, priority) = (STOP, Priority::Safety),
-                1 => work.kind = self.rng.u8(1..=2),
-                2 => work.fails = true,
-                3 => release = 20,
-                4 => bytes = Self::one(&mut self.rng, &[500, 3000, 20_000]),
-                5 => self.group(lane),
-                6 => usual = self.terms(),
-                7 | 8 => lane = self.rng.usize(..self.senders.len()),
-                9..=11 => (priority, within) = self.terms(),
-                12 => work.onward = (80, self.actor(0).0),
-                13..=15 => work.onward = (1, self.actor(0).0),
-                _ => {}
+        let (mut burst, mut sends) = (self.draws.burst(), Vec::new());
+        for _ in 0..burst.count {
+            let draft = self.draws.message(&mut burst);
+            let (id, (name, sender)) = (draft.work.id, &self.senders[burst.lane]);
+            draft.record(*name, now(), now());
+            sends.push((id, sender.send(draft.to, &draft.work, draft.terms).unwrap()));
+            trace::amend(id, 5, now() - draft.backdate_ns);
+            if std::mem::take(&mut burst.wants_group) {
+                self.group(burst.lane);
             }
-            let (actor, to) = self.actor(if work.kind == WORK { 0 } else { cranes });
-            let (id, (name, sender)) = (fresh(), &self.senders[lane]);
-            (work.id, work.pad, within) = (id, padding(id, bytes), within + release);
-            write(id, Row::Send, [actor, *name, 0, 0, now(), 0, packed(work.kind, within, release)]);
-            let sent = sender.send(to, &work, Terms::new(priority, millis(within)).release(millis(release)));
-            trace::amend(id, 5, now());
-            sends.push((id, sent.unwrap()));
         }
         self.follow_later(sends);
-        for _ in 0..self.rng.usize(..=self.mix.groups_after) {
-            let lane = self.rng.usize(..self.senders.len());
+        for _ in 0..self.draws.rng.usize(..=self.draws.mix.groups_after) {
+            let lane = self.draws.rng.usize(..self.senders.len());
             self.group(lane);
         }
-        if self.rng.u8(..4) == 0 {
+        if self.draws.rng.u8(..4) == 0 {
             self.question();
         }
     }
@@ -336,18 +411,17 @@ fn client(seed: u64, seconds: u64, mix: Mix) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     let (tasks, client) = (runtime.handle().clone(), connect());
     thread::spawn(move || runtime.block_on(std::future::pending::<()>()));
-    let numbers = (FIRST_PLANNER..FIRST_PLANNER + mix.planners).chain(0..mix.cranes);
-    let actors = numbers.map(|it| (it, address(client.directory(), it))).collect();
-    let senders = (0..4).map(|_| (fresh(), client.new_sender())).collect();
-    let mut load = Load { client, tasks, open: vec![], senders, actors, mix, rng: Rng::with_seed(seed) };
+    let senders = (0..Draws::LANES).map(|_| (fresh(), client.new_sender())).collect();
+    let draws = Draws::new(client.directory(), mix, seed);
+    let mut load = Load { client, tasks, open: vec![], senders, draws };
     let end = now() + seconds * 1_000_000_000;
     while now() < end {
-        if load.rng.u8(..100) < load.mix.edges {
+        if load.draws.rng.u8(..100) < load.draws.mix.edges {
             load.edge()
         } else {
             load.burst()
         }
-        thread::sleep(millis(Load::one(&mut load.rng, &load.mix.pauses_ms)));
+        thread::sleep(millis(load.draws.pause_ms()));
     }
     load.open.into_iter().for_each(|task| load.tasks.block_on(task).unwrap());
 }
@@ -369,11 +443,10 @@ fn main() -> ExitCode {
     match args.get(1).map(String::as_str) {
         Some("node") => node(&args[2]).unwrap(),
         Some("ends") => ends(&args[2..]),
-        Some("client") => client(
-            args[2].parse().unwrap(),
-            args[3].parse().unwrap(),
-            serde_json::from_str(&args[4]).unwrap(),
-        ),
+        Some(role @ ("client" | "session")) => {
+            let run = if role == "client" { client } else { session::client };
+            run(args[2].parse().unwrap(), args[3].parse().unwrap(), serde_json::from_str(&args[4]).unwrap())
+        }
         _ => return tidegate::main(app()),
     }
     ExitCode::SUCCESS

@@ -57,6 +57,7 @@ def changes(j):
         early=lambda: turn(release, began=0),
         uncounted_seen=uncounted,
         false_answer=lambda: told("", answer=1),
+        false_age=lambda: told("done", age=1),
         no_outcome=unreported,
         two_outcomes=lambda: told("done"),
         false_outcome=lambda: turn(plain, id=0),

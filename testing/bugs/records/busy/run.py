@@ -26,12 +26,17 @@ RUNS = dict(
     bursts=[1, 30, 100, 300, 300, 1500], pauses_ms=[0, 2, 20, 60, 150], withins_ms=[20, 100, 300, 2000]
 )
 RUNS |= dict(specials=[0, 2000, 2000, 20_000, 200_000], groups=[2, 3, 20], groups_after=0, edges=10)
+RUNS |= dict(sizes=[500, 3000, 20_000], backdates=[0, 0, 0, 40])
 PROFILES = dict(
     runs=RUNS,
     # Streams turn busy and idle all the time, and their messages wait for those of other priorities.
     mixed=RUNS | dict(bursts=[30, 100, 300, 600], pauses_ms=[0, 1, 3, 8, 20], specials=[0, 50_000, 200_000]),
     edges=RUNS | dict(edges=100, pauses_ms=[0, 3, 20]),
     flood=RUNS | dict(bursts=[100, 3000, 30_000], pauses_ms=[0, 0, 0, 1200], specials=[0, 200, 2000]),
+    # Many messages are overdue, or nearly so, when they are offered.
+    arrears=RUNS | dict(bursts=[100, 1000, 3000], pauses_ms=[0, 1, 5, 40], backdates=[0, 50, 100, 300]),
+    large=RUNS
+    | dict(bursts=[1, 30, 100, 300], specials=[2000, 50_000], sizes=[9000, 9000, 70_000, 500_000, 4_000_000]),
     groups=RUNS | dict(bursts=[0, 0, 3, 100], groups=[2] * 8 + [3, 3, 4, 8, 16, 30, 70], groups_after=5),
 )
 FAULTS = "kill,kill,pause,pause,stutter,cut,mute,deaf,link,loss,overlap,handover,two,wipe"
@@ -71,7 +76,8 @@ class World(Faults):
         self.ready()
         args, end = self.args, time.time() + self.args.seconds
         for n in range(args.clients):
-            words = ["client", str(args.seed * 10 + n), str(args.seconds), json.dumps(self.mix)]
+            role = "session" if n < args.sessions else "client"
+            words = [role, str(args.seed * 10 + n), str(args.seconds), json.dumps(self.mix)]
             self.others.append(subprocess.Popen([self.lab, *words], cwd=self.dir))
         time.sleep(1)
         while time.time() < end and args.faults != "none":
@@ -97,7 +103,7 @@ def main():
     parser.add_argument("--lab", default="target/checks/busy-lab")
     parser.add_argument("--gap", type=float, default=1.5, help="the most seconds between two faults")
     parser.add_argument("--prove", action="store_true", help="then corrupt the record for each check")
-    for name, default in dict(seconds=20, clients=2, nodes=3, stretch=1, seed=1).items():
+    for name, default in dict(seconds=20, clients=2, sessions=1, nodes=3, stretch=1, seed=1).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     args = parser.parse_args(namespace=argparse.Namespace(upgrade_from=None))
     random.seed(args.seed)

@@ -1,0 +1,340 @@
+#!/usr/bin/env python3
+"""Moves and retires machines and a zone by `apply`, while nodes fail and buttons that have missed it stop and resume."""
+
+import argparse
+import json
+import random
+import signal
+import subprocess
+import sys
+import threading
+from collections import Counter
+from collections.abc import Callable, Iterator
+from contextlib import ExitStack
+from typing import Any
+
+sys.dont_write_bytecode = True
+import verdicts
+from faults import CAUGHT_UP_S, dropping
+from rig import Button, Cluster, need, now, say, sleep, udp_ports, wait_for
+from world import Fields, Gateway, rules
+
+FOREVER = float("inf")
+SETS = ["quay", "yard"]
+MACHINES = [f"carrier/{n}" for n in range(7)]
+# Each set keeps one member, from which a joiner can learn its stops.
+ANCHORS = dict(zip(MACHINES, SETS))
+ABSENCES = ["paused", "cut", "deaf", "half"]
+HOLDERS = [*ABSENCES, "late", "steady", "keeper"]
+
+
+def wheels(machine: str) -> str:
+    return machine.replace("carrier", "wheels")
+
+
+class Port:
+    def __init__(self, seed: int) -> None:
+        self.rng = rng = random.Random(seed)
+        self.zones = ["west"] * 3 + ["east"] * 3 * (seed % 2)
+        self.nodes, self.retirements = [*range(len(self.zones))], ""
+        self.homes = {it: rng.choice(self.nodes) for it in MACHINES}
+        self.sets = {it: [ANCHORS.get(it) or rng.choice(SETS)] for it in MACHINES}
+        self.machines = [*MACHINES]
+        self.cluster = cluster = Cluster(self.entries(), rules("field", ["carrier"]), self.zones)
+        cluster.write("first.toml", cluster.read("cluster.toml"))
+        self.head = cluster.read("cluster.toml").removesuffix(self.entries())
+        self.gateways = {it: Gateway(cluster, wheels(it), n) for n, it in enumerate(MACHINES)}
+        # A stay lasts from an `unpark` to the next `park`. Its sets are in force from some time after `since`.
+        self.stays = {
+            it: [dict(sets=self.sets[it], since=0, began=0, ended=FOREVER, parked=FOREVER)] for it in MACHINES
+        }
+        signals = {it: gateway.record["signals"] for it, gateway in self.gateways.items()}
+        self.record: Fields = dict(sends=[], probes=[], stays=self.stays, signals=signals)
+        self.buttons = {it: self.old_button() for it in ABSENCES}
+        self.operator, self.is_over = Button(cluster), threading.Event()
+
+    def entries(self) -> str:
+        actor = '[[actors]]\ntype = "carrier"\ncount = 1\nequipment = true\nnode = "n{}"\n'
+        text = "".join(map(actor.format, self.homes.values()))
+        for name in SETS:
+            members = json.dumps([it for it in MACHINES if name in self.sets[it]])
+            text += f'[[set]]\nname = "{name}"\nmembers = {members}\n'
+        return text + '[[endpoint]]\nname = "wheels"\neach = "carrier"\n' + self.retirements
+
+    def old_button(self) -> Button:
+        return Button(self.cluster, "-c", "first.toml", "--braked")
+
+    def send(self, button: Button, by: str, to: str, kind: str, then: Callable[[], object] = int) -> bool:
+        record: Fields = dict(by=by, to=to, kind=kind, sent=now(), done=FOREVER, outcomes={}, succeeded=False)
+        self.record["sends"].append(record)
+        line = button.post(to, kind, dict(kind=kind, by=by), "safety", 300, "broadcast" if to in SETS else "to")
+        then()
+        button.sync()
+        said = button.out.get(line, [])
+        outcomes = {it["to"]: it["outcome"] for it in said if "outcome" in it}
+        not_braked = next((it["not_braked"] for it in said if "not_braked" in it), None)
+        succeeded = {*outcomes.values()} == {"delivered"}
+        record.update(done=now(), outcomes=outcomes, not_braked=not_braked, succeeded=succeeded)
+        return succeeded
+
+    def insist(self, by: str, to: str, kind: str = "resume") -> None:
+        any(self.send(self.operator, by, to, kind) or sleep(0.05) for _ in range(40))
+
+    def keep_driving(self) -> None:
+        rng, button = random.Random(self.rng.random()), Button(self.cluster, "-c", "first.toml")
+        while not self.is_over.wait(rng.expovariate(200)):
+            machine = rng.choice(MACHINES + self.machines[-1:] * 4)
+            command = dict(to=wheels(machine), priority="control", release_ms=0, within_ms=500, brakes=False)
+            button.post(machine, "drive", dict(kind="drive", by="driver", commands=[command]), "control", 100)
+
+    def keep_stopping(self) -> None:
+        """One holder stops one set or both, and resumes them one by one."""
+        rng, button = random.Random(self.rng.random()), self.old_button()
+        while not self.is_over.wait(rng.uniform(0.5, 2)):
+            stopped = rng.sample(SETS, rng.randint(1, 2))
+            for name in stopped:
+                self.send(button, "steady", name, "stop")
+            for name in rng.sample(stopped, len(stopped)):
+                sleep(rng.choice([0.05, 0.3, 0.3, 1.5]))
+                any(self.send(button, "steady", name, "resume") or sleep(0.05) for _ in range(100))
+
+    def free(self, machine: str) -> None:
+        for holder in HOLDERS * (machine not in ANCHORS):
+            self.insist(holder, machine)
+
+    def drive_all(self) -> None:
+        since, unmoved = now(), self.machines
+        while unmoved and now() < since + 25:
+            for machine in unmoved:
+                self.insist("default", machine)
+                if now() > since + 3:  # A stop of its old set may have reached it after it was parked.
+                    self.free(machine)
+            sleep(0.2)
+            unmoved = [it for it in unmoved if max(moves(self.record, it), default=0) < since]
+        self.record["probes"].append((unmoved, self.cluster.run("actors").stdout if unmoved else ""))
+
+    def order(self, *words: str) -> None:
+        wait_for(f"success of {words}", lambda: self.cluster.run(*words).returncode == 0, 40)
+
+    def fail_node(self) -> str:
+        cluster, rng = self.cluster, self.rng
+        n, how = rng.choice(self.nodes), rng.choice(["kill", "kill", "pause", "cut", "wipe", "calm"])
+        with ExitStack() as undo:
+            if how in ("kill", "wipe"):
+                cluster.kill(n)
+                undo.callback(cluster.start, n, args=["-c", "first.toml"])
+            if how == "wipe":
+                cluster.copy("nothing", f"data/n{n}")
+            if how == "pause":
+                cluster.pause(n)
+                undo.callback(cluster.unpause, n)
+            if how == "cut":
+                undo.enter_context(dropping("node", f"ip saddr {cluster.ip(n)}", f"ip daddr {cluster.ip(n)}"))
+            sleep(rng.choice([0.1, 0.5, 2, 4]))
+        sleep(CAUGHT_UP_S * (how == "wipe"))
+        return how
+
+    def apply(self, what: str) -> None:
+        """A node fails during the command, which may be killed too."""
+        cluster, words = self.cluster, ["apply", "-c", "next.toml", "--timeout", "30"]
+        cluster.run("layout")
+        cluster.write("next.toml", self.head + self.entries())
+        first = cluster.spawn(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+        sleep(self.rng.uniform(0, 2))
+        if self.rng.random() < 0.3:
+            first.kill()
+        how = self.fail_node()
+        first.wait()
+        done = cluster.run(*words)
+        need(done.returncode == 0, done.stdout + done.stderr)
+        cluster.write("cluster.toml", cluster.read("next.toml"))
+        say(what, "through a", how)
+
+    def park(self, machine: str) -> None:
+        self.stays[machine][-1]["ended"] = now()
+        self.order("park", machine)
+        self.stays[machine][-1]["parked"] = now()
+        self.machines = [it for it in self.machines if it != machine]
+
+    def go_away(self, name: str, undo: ExitStack) -> None:
+        process = self.buttons[name].proc
+        if name == "paused":
+            process.send_signal(signal.SIGSTOP)
+            undo.callback(process.send_signal, signal.SIGCONT)
+            return
+        ports = "{" + ",".join(map(str, udp_ports(process.pid))) + "}"
+        some = "{" + ",".join(map(self.cluster.ip, self.rng.sample(self.nodes, len(self.nodes) - 1))) + "}"
+        matches = dict(
+            cut=[f"udp dport {ports}", f"udp sport {ports}"],
+            deaf=[f"udp dport {ports}"],
+            half=[f"udp dport {ports} ip saddr {some}", f"udp sport {ports} ip daddr {some}"],
+        )
+        undo.enter_context(dropping(name, *matches[name]))
+
+    def move(self) -> None:
+        rng = self.rng
+        machine = rng.choice([it for it in self.machines if it not in ANCHORS])
+        old = self.sets[machine]
+        new = rng.choice([it for it in (SETS[:1], SETS[1:], SETS[:1], SETS[1:], SETS) if it != old])
+        joined, left = rng.choice([it for it in new if it not in old] or new), rng.choice(old)
+        with ExitStack() as absences:
+            undo = {it: absences.enter_context(ExitStack()) for it in ABSENCES}
+            for name in ABSENCES:
+                self.go_away(name, undo[name])
+            names = rng.sample([*ABSENCES, "late"], 5)
+
+            def come_back(by: str | None, to: str, kind: str) -> str:
+                name = names.pop()
+                button = self.buttons.get(name) or self.old_button()
+                self.send(button, by or name, to, kind, undo.get(name, ExitStack()).close)
+                sleep(0.3)
+                if name == "late":
+                    button.proc.kill()
+                return name
+
+            if is_held_early := rng.random() < 0.5:
+                self.insist("keeper", joined, "stop")
+            self.park(machine)
+            self.free(machine)
+            self.sets[machine], since = new, now()
+            self.apply(f"{machine} moved from {old} to {new}")
+            self.stays[machine].append(dict(sets=new, since=since, began=now(), ended=FOREVER, parked=FOREVER))
+            self.order("unpark", machine)
+            self.machines = [*self.machines, machine]
+            if not is_held_early:
+                come_back("default", left, "resume")
+                self.insist("keeper", joined, "stop")
+            self.insist("default", machine)
+            sleep(0.3)
+            come_back("keeper", left, "resume")
+            self.insist("keeper", joined)
+            while names:
+                self.drive_all()
+                name = come_back(None, joined, "stop")
+                self.insist(name, joined)
+                for other in (it for it in self.machines if joined not in self.sets[it] and it not in ANCHORS):
+                    self.insist(name, other)
+
+    def retire_machine(self) -> None:
+        self.park(machine := self.rng.choice([it for it in self.machines if it not in ANCHORS]))
+        self.retirements += f'[[retired]]\nactors = ["{machine}"]\n'
+        self.apply(f"{machine} retired")
+        self.insist("default", self.sets[machine][0])
+
+    def retire_zone(self) -> None:
+        self.retirements += '[[retired]]\nzone = "east"\ninto = "west"\n'
+        self.apply("east merged")
+        self.cluster.healthy()
+        self.head = self.head.replace('zone = "east"\n', 'zone = "east"\nretired = true\n')
+        self.nodes = self.nodes[:3]
+        self.apply("east's nodes retired")
+        self.cluster.healthy()
+        self.cluster.kill(3, 4, 5)
+
+    def change(self) -> None:
+        changes = [self.move] * 5 + [self.retire_machine] * (len(self.machines) > 4)
+        self.rng.choice(changes + [self.retire_zone] * (len(self.nodes) > 3))()
+        self.cluster.healthy()
+        self.drive_all()
+
+
+def one_round(args: argparse.Namespace) -> Fields:
+    port, end = Port(args.seed), now() + args.seconds
+    loads = [threading.Thread(target=it, daemon=True) for it in (port.keep_driving, port.keep_stopping)]
+    loads[0].start()
+    port.drive_all()
+    loads[1].start()
+    while now() < end:
+        port.change()
+    port.record["is_load_alive"] = all(it.is_alive() for it in loads)
+    port.is_over.set()
+    for load in loads:
+        load.join()
+    for gateway in port.gateways.values():
+        gateway.end("leave")
+    broadcasts = (it for it in port.record["sends"] if it["to"] in SETS)
+    print(dict(Counter((it["by"], it["kind"], *sorted({*it["outcomes"].values()})) for it in broadcasts)))
+    return port.record
+
+
+def moves(record: Fields, machine: str) -> list[float]:
+    """When the turns began whose commands the machine's gateway was handed."""
+    return [it["more"]["began"] for it in record["signals"][machine] if it["what"] == "command"]
+
+
+def first_resume(record: Fields, by: str, targets: list[str], since: float) -> float:
+    resumes = (it for it in record["sends"] if (it["kind"], it["by"]) == ("resume", by))
+    return min((it["sent"] for it in resumes if it["to"] in targets and it["done"] > since), default=FOREVER)
+
+
+def check_stays(record: Fields, machine: str) -> Iterator[tuple[Any, ...]]:
+    stays, moved = record["stays"][machine], moves(record, machine)
+    for stay, later in zip(stays, [*stays[1:], None]):
+        unparked = later["began"] if later else FOREVER
+        if stay["parked"] < FOREVER:
+            wrong = [it for it in moved if stay["parked"] < it < unparked]
+            yield "parked_machine_moves", not wrong, machine, stay, wrong[:1]
+        if later:
+            resumed = first_resume(record, "default", [machine, *later["sets"]], unparked)
+            wrong = [it for it in moved if unparked < it < resumed]
+            yield "moves_before_resume", not wrong, machine, later, wrong[:1]
+
+
+def check_stop(record: Fields, stop: Fields, machine: str) -> Iterator[tuple[Any, ...]]:
+    name, moved = stop["to"], moves(record, machine)
+    stays = [it for it in record["stays"][machine] if name in it["sets"]]
+    is_running = any(
+        stop["done"] < stay["ended"] and any(stay["began"] < it < stop["sent"] for it in moved) for stay in stays
+    )
+    if stop["succeeded"] and is_running:
+        yield "stop_skips_machine", machine in stop["outcomes"], machine, stop
+    not_braked = stop.get("not_braked")
+    if not_braked == [] and is_running or machine in {*stop["outcomes"]} - {*(not_braked or MACHINES)}:
+        trips = (it for it in record["signals"][machine] if it["what"] == "trip")
+        yield "false_braked", any(it["before"] < stop["done"] and stop["sent"] < it["at"] for it in trips), stop
+
+    # A resume to the machine alone does not end a stop that it is given when it joins later.
+    spans = [(stop["sent"], 0.0, FOREVER)] * (stop["outcomes"].get(machine) == "delivered")
+    for stay in stays if stop["succeeded"] else []:
+        before = [it for it in record["stays"][machine] if it["began"] < stay["began"]][-1:]
+        joined = stay["since"] if before and name not in before[0]["sets"] else None
+        if joined or stay["began"] < stop["sent"]:
+            spans.append((max(stop["sent"], joined or 0), stay["began"], stay["ended"]))
+    set_resumed = first_resume(record, stop["by"], [name], stop["sent"])
+    for since, began, ended in spans:
+        ended = min(ended, set_resumed, first_resume(record, stop["by"], [machine], since))
+        if (began := max(began, stop["done"])) < ended:
+            wrong = [it for it in moved if began < it < ended]
+            between = [it for it in record["sends"] if wrong and it["by"] == stop["by"] and since < it["sent"]]
+            yield "moves_while_stopped", not wrong, machine, stop, wrong[:1], between[:3]
+
+
+def checks(record: Fields) -> Iterator[tuple[Any, ...]]:
+    yield "load_failed", record["is_load_alive"]
+    for unmoved, listing in record["probes"]:
+        yield "stuck", not unmoved, unmoved, listing
+    for machine in MACHINES:
+        yield from check_stays(record, machine)
+        for stop in (it for it in record["sends"] if it["kind"] == "stop"):
+            yield from check_stop(record, stop, machine)
+
+
+def forget_resumes(record: Fields) -> None:
+    record["sends"] = [it for it in record["sends"] if it["kind"] != "resume"]
+
+
+def forget_trips(record: Fields) -> None:
+    record["signals"][MACHINES[0]] = [it for it in record["signals"][MACHINES[0]] if it["what"] != "trip"]
+
+
+CHANGES = dict(
+    moves_before_resume=forget_resumes,
+    moves_while_stopped=forget_resumes,
+    false_braked=forget_trips,
+    parked_machine_moves=lambda record: record["stays"][MACHINES[0]][0].update(parked=0),
+    stop_skips_machine=lambda record: [it["outcomes"].pop(MACHINES[0], None) for it in record["sends"]],
+    stuck=lambda record: record["probes"].append((MACHINES[:1], "")),
+)
+
+if __name__ == "__main__":
+    verdicts.main(__doc__, one_round, checks, CHANGES)
