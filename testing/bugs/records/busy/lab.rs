@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidegate::{
     Address, Broadcast, Client, ClusterFile, Deployment, Directory, Kind, NodeKeys, Priority, Sender, Sent,
-    Turn, prelude::*, proto::name_hash,
+    TrySendError, Turn, prelude::*, proto::name_hash,
 };
 use trace::{Row, fresh, now, write};
 
@@ -193,6 +193,8 @@ struct Burst {
     specials: u32,
     backdate: u64,
     wants_group: bool,
+    /// It is sent by `try_send`.
+    tries: bool,
 }
 
 struct Draft {
@@ -245,6 +247,7 @@ impl Draws {
             specials: one(&mut self.rng, &self.mix.specials),
             backdate: one(&mut self.rng, &self.mix.backdates),
             wants_group: false,
+            tries: self.rng.u8(..3) == 0,
         }
     }
 
@@ -289,6 +292,14 @@ struct Load {
 fn tell(id: u64, outcome: &Outcome) {
     let [what, why] = words(outcome);
     write(fresh(), Row::Told, [id, what, why, now(), 0, 0, 0]);
+}
+
+fn unless_refused<T>(id: u64, tried: Result<T, TrySendError>) -> Option<T> {
+    if let Err(TrySendError::Refused(why)) = tried {
+        tell(id, &Outcome::Refused(why));
+        return None;
+    }
+    Some(tried.unwrap())
 }
 
 async fn follow(id: u64, sent: Broadcast) {
@@ -386,7 +397,12 @@ impl Load {
             let draft = self.draws.message(&mut burst);
             let (id, (name, sender)) = (draft.work.id, &self.senders[burst.lane]);
             draft.record(*name, now(), now());
-            sends.push((id, sender.send(draft.to, &draft.work, draft.terms).unwrap()));
+            let sent = if burst.tries {
+                unless_refused(id, sender.try_send(draft.to, &draft.work, draft.terms))
+            } else {
+                Some(sender.send(draft.to, &draft.work, draft.terms).unwrap())
+            };
+            sends.extend(sent.map(|sent| (id, sent)));
             trace::amend(id, 5, now() - draft.backdate_ns);
             if std::mem::take(&mut burst.wants_group) {
                 self.group(burst.lane);

@@ -11,7 +11,7 @@ use tidegate_node::{ClientSetup, run_client};
 use crate::{
     Draws, Mix, secs, tell,
     trace::{Row, fresh, now, write},
-    words,
+    unless_refused, words,
 };
 
 /// Its last field has the bounds on the turn, in microseconds before `at`. The report was made after `since`.
@@ -39,8 +39,13 @@ pub fn client(seed: u64, seconds: u64, mix: Mix) {
             for _ in 0..burst.count {
                 let draft = draws.message(&mut burst);
                 draft.record(senders[burst.lane], steps[1], steps[2]);
-                let ticket = session.sender(burst.lane as u32).send(draft.to, &draft.work, draft.terms);
-                assert!(open.insert(ticket.unwrap(), draft.work.id).is_none(), "a ticket came twice");
+                let (id, sender) = (draft.work.id, session.sender(burst.lane as u32));
+                let ticket = if burst.tries {
+                    unless_refused(id, sender.try_send(draft.to, &draft.work, draft.terms))
+                } else {
+                    Some(sender.send(draft.to, &draft.work, draft.terms).unwrap())
+                };
+                assert!(ticket.and_then(|it| open.insert(it, id)).is_none(), "a ticket came twice");
             }
             *next = at + Span::millis(draws.pause_ms() as i64);
         }

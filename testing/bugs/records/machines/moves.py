@@ -305,8 +305,7 @@ def check_stop(record: Fields, stop: Fields, machine: str) -> Iterator[tuple[Any
         ended = min(ended, set_resumed, first_resume(record, stop["by"], [machine], since))
         if (began := max(began, stop["done"])) < ended:
             wrong = [it for it in moved if began < it < ended]
-            between = [it for it in record["sends"] if wrong and it["by"] == stop["by"] and since < it["sent"]]
-            yield "moves_while_stopped", not wrong, machine, stop, wrong[:1], between[:3]
+            yield "moves_while_stopped", not wrong, machine, stop, wrong[:1], record["stays"][machine]
 
 
 def checks(record: Fields) -> Iterator[tuple[Any, ...]]:
