@@ -87,6 +87,9 @@ BUSY = [
     "flood --clients 3",
     "mixed",
     "edges",
+    "arrears --sessions 2",
+    "large",
+    "mixed --sessions 2",
     "runs --nodes 5",
     "groups --nodes 5",
 ]
@@ -96,10 +99,10 @@ LISTS = {
     "ledgers": ("ledgers", "ledgers", LEDGERS),
     "streams": ("ledgers", "ledgers", STREAMS),
     "busy": ("busy", "busy", BUSY),
-    "changes": ("machines", "machines", ["growth", "rests"]),
+    "changes": ("machines", "machines", ["growth", "moves", "rests"]),
 }
 # These rounds have scripts of their own.
-SCRIPTS = {"skewed", "growth", "rests"}
+SCRIPTS = {"skewed", "growth", "moves", "rests"}
 # Their records have up to 100,000 rows a second.
 BUSY_ROUND_S = 15
 TIMED = {"late_actor_report", "late_client_report", "late_timer", "rested_stop_missed", *MISSES}

@@ -134,7 +134,9 @@ class Judge:
                     self.need("false_outcome", (told.what == "done") == bool(turn), send, turn, told)
                 if told.age and turn:
                     least, most = (it * 1000 for it in divmod(told.age, 1 << 32))
-                    self.need("false_age", told.at - most <= turn.began <= turn.ended <= told.at - least, turn, told)
+                    self.need(
+                        "false_age", told.at - most <= turn.began <= turn.ended <= told.at - least, turn, told
+                    )
                 if told.why == "handler_" and not send.group:
                     self.figures[("", "handler_", "own" if number in failing else "for time")] += 1
 

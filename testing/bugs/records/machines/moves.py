@@ -32,6 +32,11 @@ def wheels(machine: str) -> str:
     return machine.replace("carrier", "wheels")
 
 
+def ports_of(*processes: subprocess.Popen[str]) -> str:
+    running = (it for it in processes if it.poll() is None)
+    return "{" + ",".join(str(port) for it in running for port in udp_ports(it.pid)) + "}"
+
+
 class Port:
     def __init__(self, seed: int) -> None:
         self.rng = rng = random.Random(seed)
@@ -40,6 +45,8 @@ class Port:
         self.homes = {it: rng.choice(self.nodes) for it in MACHINES}
         self.sets = {it: [ANCHORS.get(it) or rng.choice(SETS)] for it in MACHINES}
         self.machines = [*MACHINES]
+        # A node that hears only the gateways and the button `half`, which reaches no other node.
+        self.island: int | None = None
         self.cluster = cluster = Cluster(self.entries(), rules("field", ["carrier"]), self.zones)
         cluster.write("first.toml", cluster.read("cluster.toml"))
         self.head = cluster.read("cluster.toml").removesuffix(self.entries())
@@ -67,7 +74,9 @@ class Port:
     def send(self, button: Button, by: str, to: str, kind: str, then: Callable[[], object] = int) -> bool:
         record: Fields = dict(by=by, to=to, kind=kind, sent=now(), done=FOREVER, outcomes={}, succeeded=False)
         self.record["sends"].append(record)
-        line = button.post(to, kind, dict(kind=kind, by=by), "safety", 300, "broadcast" if to in SETS else "to")
+        line = button.post(
+            to, kind, dict(kind=kind, by=by), "safety", 300, "broadcast" if to in SETS else "to"
+        )
         then()
         button.sync()
         said = button.out.get(line, [])
@@ -119,6 +128,8 @@ class Port:
     def fail_node(self) -> str:
         cluster, rng = self.cluster, self.rng
         n, how = rng.choice(self.nodes), rng.choice(["kill", "kill", "pause", "cut", "wipe", "calm"])
+        if self.island is not None:
+            return "island"
         with ExitStack() as undo:
             if how in ("kill", "wipe"):
                 cluster.kill(n)
@@ -148,7 +159,7 @@ class Port:
         done = cluster.run(*words)
         need(done.returncode == 0, done.stdout + done.stderr)
         cluster.write("cluster.toml", cluster.read("next.toml"))
-        say(what, "through a", how)
+        say(what, "with the fault", how)
 
     def park(self, machine: str) -> None:
         self.stays[machine][-1]["ended"] = now()
@@ -162,8 +173,15 @@ class Port:
             process.send_signal(signal.SIGSTOP)
             undo.callback(process.send_signal, signal.SIGCONT)
             return
-        ports = "{" + ",".join(map(str, udp_ports(process.pid))) + "}"
-        some = "{" + ",".join(map(self.cluster.ip, self.rng.sample(self.nodes, len(self.nodes) - 1))) + "}"
+        ports = ports_of(process)
+        near = self.rng.choice(self.nodes)
+        some = "{" + ",".join(self.cluster.ip(n) for n in self.nodes if n != near) + "}"
+        if name == "half" and self.rng.random() < 0.35:
+            self.island, address = near, self.cluster.ip(near)
+            heard = ports_of(process, *(it.proc for it in self.gateways.values()))
+            links = f"ip saddr {address} udp dport != {heard}", f"ip daddr {address} udp sport != {heard}"
+            undo.enter_context(dropping("island", *links))
+            undo.callback(setattr, self, "island", None)
         matches = dict(
             cut=[f"udp dport {ports}", f"udp sport {ports}"],
             deaf=[f"udp dport {ports}"],
@@ -186,7 +204,10 @@ class Port:
             def come_back(by: str | None, to: str, kind: str) -> str:
                 name = names.pop()
                 button = self.buttons.get(name) or self.old_button()
-                self.send(button, by or name, to, kind, undo.get(name, ExitStack()).close)
+                end_absence = undo.get(name, ExitStack()).close
+                is_still_away = name == "half" and rng.random() < 0.7
+                self.send(button, by or name, to, kind, int if is_still_away else end_absence)
+                end_absence()
                 sleep(0.3)
                 if name == "late":
                     button.proc.kill()
@@ -198,7 +219,9 @@ class Port:
             self.free(machine)
             self.sets[machine], since = new, now()
             self.apply(f"{machine} moved from {old} to {new}")
-            self.stays[machine].append(dict(sets=new, since=since, began=now(), ended=FOREVER, parked=FOREVER))
+            self.stays[machine].append(
+                dict(sets=new, since=since, began=now(), ended=FOREVER, parked=FOREVER)
+            )
             self.order("unpark", machine)
             self.machines = [*self.machines, machine]
             if not is_held_early:
@@ -212,7 +235,9 @@ class Port:
                 self.drive_all()
                 name = come_back(None, joined, "stop")
                 self.insist(name, joined)
-                for other in (it for it in self.machines if joined not in self.sets[it] and it not in ANCHORS):
+                for other in (
+                    it for it in self.machines if joined not in self.sets[it] and it not in ANCHORS
+                ):
                     self.insist(name, other)
 
     def retire_machine(self) -> None:
@@ -284,14 +309,19 @@ def check_stop(record: Fields, stop: Fields, machine: str) -> Iterator[tuple[Any
     name, moved = stop["to"], moves(record, machine)
     stays = [it for it in record["stays"][machine] if name in it["sets"]]
     is_running = any(
-        stop["done"] < stay["ended"] and any(stay["began"] < it < stop["sent"] for it in moved) for stay in stays
+        stop["done"] < stay["ended"] and any(stay["began"] < it < stop["sent"] for it in moved)
+        for stay in stays
     )
     if stop["succeeded"] and is_running:
         yield "stop_skips_machine", machine in stop["outcomes"], machine, stop
     not_braked = stop.get("not_braked")
     if not_braked == [] and is_running or machine in {*stop["outcomes"]} - {*(not_braked or MACHINES)}:
         trips = (it for it in record["signals"][machine] if it["what"] == "trip")
-        yield "false_braked", any(it["before"] < stop["done"] and stop["sent"] < it["at"] for it in trips), stop
+        yield (
+            "false_braked",
+            any(it["before"] < stop["done"] and stop["sent"] < it["at"] for it in trips),
+            stop,
+        )
 
     # A resume to the machine alone does not end a stop that it is given when it joins later.
     spans = [(stop["sent"], 0.0, FOREVER)] * (stop["outcomes"].get(machine) == "delivered")
