@@ -30,6 +30,12 @@ const ASK_AGAIN: Span = Span::millis(200);
 /// A node that has answered none of so many rounds of a poll counts as silent.
 const SILENT_ROUNDS: u64 = 3;
 
+/// How many times as long as usual a proposal's steps are given. For a first version the proposer has yet to call every
+/// node, while all are starting.
+pub(crate) fn slowness(parent: Option<&Version>, own: &Version) -> i64 {
+    1 + if parent.is_none() { own.head().nodes.len() as i64 / 100 } else { 0 }
+}
+
 /// How many of `voters` nodes share one with every majority.
 pub(crate) fn blocking(voters: usize) -> usize {
     voters - voters / 2
@@ -253,7 +259,8 @@ impl Proposal {
     }
 
     fn ask(&mut self, now: Instant, mail: &mut Mail) {
-        (self.round, self.ask_at) = (self.round + 1, now + ASK_AGAIN);
+        (self.round, self.ask_at) =
+            (self.round + 1, now + ASK_AGAIN * slowness(self.parent.as_ref(), &self.own));
         let (parent, ballot) = (self.parent_id(), self.ballot);
         let request = match &self.phase {
             Phase::Polling => Request::Learn(parent),

@@ -60,6 +60,7 @@ const LOWERING_TAKES: Span = Span::micros(100);
 /// After this long, other threads get a moment.
 const RAISED_MAX: Span = Span::millis(46);
 const BREAK: Duration = Duration::from_millis(1);
+const STRANGER_PAUSE_MAX: Span = Span::millis(100);
 /// Sessions that share a slot push each other out. Their stops then wait for the I/O thread to see them.
 const SESSION_SLOTS: usize = 8192;
 /// A datagram of this size holds no frame. It only samples a clock.
@@ -80,6 +81,19 @@ struct Shared {
     closed: AtomicBool,
     bell: OwnedFd,
     sessions: Box<[AtomicU32]>,
+}
+
+/// The start of the last datagram that the watcher could not place, and since when that has been the socket's next.
+#[derive(Default)]
+struct Stranger(Option<([u8; 16], Instant)>);
+
+impl Stranger {
+    /// The longer that the I/O thread leaves one unread, the longer the watcher sleeps. On a host with many nodes the
+    /// watchers would otherwise take the very cores that those threads wait for.
+    fn pause(&mut self, now: Instant, start: [u8; 16]) -> Span {
+        self.0.take_if(|(known, _)| *known != start);
+        ((now - self.0.get_or_insert((start, now)).1) / 4).clamp(BREAK.into(), STRANGER_PAUSE_MAX)
+    }
 }
 
 /// Dropping it ends the watching thread.
@@ -180,21 +194,22 @@ impl Shared {
     }
 
     /// Whether the socket's next datagram may be a stop. If it cannot, this gives the I/O thread time to read it.
-    fn may_hold_stop(&self, socket: impl AsFd) -> bool {
+    fn may_hold_stop(&self, socket: impl AsFd, stranger: &mut Stranger) -> bool {
         let peek = || {
-            let mut start = [0; 8];
+            let mut start = [0; 16];
             let (_, bytes) =
                 recv(&socket, &mut start, RecvFlags::PEEK | RecvFlags::TRUNC | RecvFlags::DONTWAIT).ok()?;
             let is_known = |session: u32| session != 0 && self.slot(session).load(Relaxed) == session;
-            Some((claimed_session(&start).is_some_and(is_known), bytes))
+            Some((claimed_session(&start).is_some_and(is_known), bytes, start))
         };
         match peek() {
-            Some((true, bytes)) if bytes <= EMPTY_BYTES_MAX => {
+            Some((true, bytes, _)) if bytes <= EMPTY_BYTES_MAX => {
                 thread::sleep(EMPTY_PATIENCE);
-                matches!(peek(), Some((true, _)))
+                matches!(peek(), Some((true, ..)))
             }
-            Some((false, _)) => {
-                thread::sleep(BREAK);
+            Some((false, _, start)) => {
+                let pause = timespec(stranger.pause(host_now(), start));
+                let _ = poll(&mut [PollFd::new(&self.bell, PollFlags::IN)], Some(&pause));
                 false
             }
             found => found.is_some(),
@@ -216,6 +231,7 @@ impl Shared {
         let Ok(_own) = RealTime::raise(gettid(), WATCHER).inspect_err(|error| note_refusal(error)) else {
             return;
         };
+        let mut stranger = Stranger::default();
         while !self.closed.load(Relaxed) {
             let files = [self.bell.as_fd(), starving.as_fd(), socket.as_fd()];
             let mut watched = files.map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
@@ -223,7 +239,7 @@ impl Shared {
             self.hush(&watched[0]);
             let is_starving =
                 !watched[1].revents().is_empty() && rustix::io::read(&starving, &mut [0; 8]).is_ok();
-            let is_wanted = || self.seen.load(Relaxed) || self.may_hold_stop(&socket);
+            let mut is_wanted = || self.seen.load(Relaxed) || self.may_hold_stop(&socket, &mut stranger);
             if !is_starving && (self.yielding.load(Relaxed) || !is_wanted()) {
                 continue;
             }

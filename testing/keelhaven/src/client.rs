@@ -214,8 +214,10 @@ impl ClientLoad {
         {
             session.attach(gateway);
         }
-        if self.roll.call == RollCall::Ready {
-            self.linked = session.nodes_connected() >= self.site.plan.scenario.founders() as usize;
+        let nodes = self.site.plan.scenario.founders() as usize;
+        // To count very many in every step would take cores from their start.
+        if self.roll.call == RollCall::Ready && (nodes <= 256 || self.roll.absent() == 0) {
+            self.linked = session.nodes_connected() >= nodes;
         }
     }
 

@@ -15,7 +15,7 @@ use crate::{
     Enforced, Extent, Mail, Stance, Stored, Version, VersionId, Word,
     download::{self, Download},
     handout::Handout,
-    proposal::{Motion, Proposal, Verdict, blocking},
+    proposal::{Motion, Proposal, Verdict, blocking, slowness},
     words::{Ballot, Request, Vote},
 };
 
@@ -210,7 +210,12 @@ impl Registrar {
         let rivals = if self.is_drain_abandoned { TURNS - FIXED_TURNS } else { nodes };
         let fixed = if nodes > TURNS { FIXED_TURNS } else { TURNS };
         let lot = Span(self.random.i64(0..TURN.0)) * i64::from(if self.me.0 < fixed { 0 } else { rivals });
-        (self.proposal, self.propose_at) = (None, until + TURN * i64::from(self.me.0.min(fixed)) + lot);
+        (self.proposal, self.propose_at) =
+            (None, until + (TURN * i64::from(self.me.0.min(fixed)) + lot) * self.slowness());
+    }
+
+    fn slowness(&self) -> i64 {
+        slowness(self.stored.agreed.as_ref(), &self.running)
     }
 
     pub fn take_news(&mut self, now: Instant, news: LayoutNews) {
@@ -307,7 +312,7 @@ impl Registrar {
         }
         self.promise(ballot);
         if from != Peer::Node(self.me) {
-            self.stand_back(now + PROPOSER_SILENCE);
+            self.stand_back(now + PROPOSER_SILENCE * self.slowness());
         }
         if let Request::Accept { version, .. } = request
             && self.stored.accepted.as_ref().is_none_or(|(accepted, _)| *accepted != ballot)
@@ -454,10 +459,11 @@ impl Registrar {
             self.proposal =
                 self.motion().map(|(own, motion)| (Proposal::new(now, nonce, parent, own, motion), now));
         }
+        let slowness = self.slowness();
         let Some((proposal, began)) = &mut self.proposal else { return };
         match proposal.advance(now, &mut self.mail) {
             Some(Verdict::Agreed(version)) => self.adopt(now, version),
-            None if now - *began < if proposal.is_polling() { POLL_FOR } else { PROPOSE_FOR } => {}
+            None if now - *began < if proposal.is_polling() { POLL_FOR } else { PROPOSE_FOR } * slowness => {}
             _ => {
                 let pause = PROPOSER_SILENCE + Span(self.random.i64(0..TURN.0));
                 self.stand_back(now + pause)

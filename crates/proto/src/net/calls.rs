@@ -18,6 +18,8 @@ const DOUBLINGS_MAX: u32 = 2;
 /// A process that calls many nodes in vain repeats about one call in this time. Where links queue, it makes no more than
 /// that for traffic that can wait.
 const CALLS_APART: Span = Span::millis(20);
+/// Where it calls more than [`MANY_NODES`] in vain, each further one makes all its repeats this much later.
+const REPEATS_APART: Span = Span::millis(6);
 /// A node that every other asks is given this long for each of them beyond the first so many, before a question is repeated.
 const PATIENCE_EACH: Span = Span::millis(2);
 const IMPATIENT_NODES: usize = 64;
@@ -58,7 +60,8 @@ impl Net {
             (self.now(), (CALLS_APART * self.calls.closed).clamp(CONNECT_EVERY * 4, BACK_OFF_MAX));
         let wait = (CONNECT_EVERY * (1 << link.calls.saturating_sub(2).min(5))).min(most) + self.back_off(1);
         let is_patient = link.calls >= 2 && !link.has_frames(Lane::Safety);
-        let wait = if is_patient { wait.max(link.repeats_after) } else { wait };
+        let least = link.repeats_after.max(REPEATS_APART * (self.calls.closed - i64::from(MANY_NODES)));
+        let wait = if is_patient { wait.max(least) } else { wait };
         let can_wait =
             || LANES.into_iter().all(|lane| !link.has_frames(lane) || link.patience(lane).is_great());
         let is_crowded =
