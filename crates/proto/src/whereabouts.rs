@@ -40,7 +40,7 @@ impl Whereabouts {
             now < self.until && !holds(shard) && !is_elsewhere
         });
         if now >= self.ask_at {
-            self.ask_at = now + ASK_EVERY;
+            self.ask_at = now + ASK_EVERY + net.crowd_takes();
             for &(shard, _) in &self.unknown {
                 for node in net.cluster.nodes_near(shard) {
                     net.send(Peer::Node(node), net.step.at_once(Lane::Lazy), Frame::Where(shard));

@@ -100,6 +100,7 @@ pub struct ClientLoad {
     asked_to_attach: bool,
     attached: bool,
     linked: bool,
+    counted_at: Instant,
 }
 
 impl ClientLoad {
@@ -128,6 +129,7 @@ impl ClientLoad {
             asked_to_attach: false,
             attached: site.gateway(zone).is_none(),
             linked: false,
+            counted_at: Instant::LONG_AGO,
             site,
         }
     }
@@ -216,7 +218,9 @@ impl ClientLoad {
         }
         let nodes = self.site.plan.scenario.founders() as usize;
         // To count very many in every step would take cores from their start.
-        if self.roll.call == RollCall::Ready && (nodes <= 256 || self.roll.absent() == 0) {
+        let is_due = nodes <= 256 || !self.linked && self.counted_at + Span::millis(100) <= session.now();
+        if self.roll.call == RollCall::Ready && is_due {
+            self.counted_at = session.now();
             self.linked = session.nodes_connected() >= nodes;
         }
     }

@@ -32,6 +32,7 @@ const FIXED_TURNS: u32 = 4;
 const PROPOSER_SILENCE: Span = Span::secs(1);
 /// A command has this long to take its second step, before the nodes take it.
 const SECOND_STEP_AFTER: Span = Span::secs(2);
+const FEW_NODES: usize = 64;
 const NAMES_IN_A_WORD: usize = 100;
 const OBJECTION_CHARS_MAX: usize = 2000;
 const POLL_FOR: Span = Span::secs(1);
@@ -280,8 +281,12 @@ impl Registrar {
                 }
                 self.hear_of_lease(now, node, round, (stance, has_accepted), left)
             }
-            (Word::Fetch { .. }, _) => {
-                if matches!(rights, Rights::Read | Rights::Change) {
+            (&Word::Fetch { part, .. }, _) => {
+                // Every new client fetches the head, which needs no lease. Among many nodes one is too dear to get ahead of need.
+                let is_head =
+                    self.stored.agreed.iter().chain([&self.running]).any(|it| it.id().digest == part);
+                let can_wait = is_head && self.running.head().nodes.len() > FEW_NODES;
+                if matches!(rights, Rights::Read | Rights::Change) && !can_wait {
                     self.want_lease(now);
                 }
                 let Stored { agreed, accepted, .. } = &self.stored;

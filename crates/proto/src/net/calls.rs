@@ -40,7 +40,13 @@ impl Net {
         PATIENCE_EACH * self.cluster.nodes.len().saturating_sub(IMPATIENT_NODES) as i64
     }
 
-    /// This is such a node.
+    /// That, if this is one of very many nodes and it queues for a core. The others' silence is then only their own wait.
+    pub(crate) fn crowd_delay(&self) -> Span {
+        let is_crowded = self.load.is_waiting() && self.cluster.nodes.len() > MANY_NODES as usize;
+        if is_crowded { self.crowd_takes() } else { Span::ZERO }
+    }
+
+    /// All others ask this node too.
     pub(crate) fn note_crowded(&mut self, node: NodeId) {
         let takes = self.crowd_takes();
         self.links.get_or_insert_with(Peer::Node(node), Link::new).repeats_after = takes;
@@ -102,8 +108,7 @@ impl Net {
 
     /// An answer is overdue. If the node has been silent too, it may have restarted.
     pub(crate) fn doubt(&mut self, node: NodeId) {
-        // Where a large cluster queues for cores, all are that silent, and each call would make them more so.
-        let crowd = if self.load.is_waiting() { self.crowd_takes() } else { Span::ZERO };
+        let crowd = self.crowd_delay();
         let (now, silence) = (self.now(), CONNECT_EVERY * 4 + self.back_off(3) + crowd);
         let Some(link) = self.links.get_mut(&Peer::Node(node)) else { return };
         if link.heard > link.connected {

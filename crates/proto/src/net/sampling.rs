@@ -62,11 +62,15 @@ impl Net {
             link.calls = 0;
         }
         let was_ignored = link.pinged > link.heard;
+        // One of very many is asked again, before it costs a handshake and pings.
+        let is_only_late = link.repeats_after > Span::ZERO && now - link.heard < WARM_FOR * 3;
         link.note_ping(now);
         link.wants_reply = true;
         let can_wait = is_sound && matches!(self.me, Peer::Client(_)) && now - link.offered < WARM_FOR;
         self.schedule(peer, self.step.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
-        if unanswered {
+        if is_only_late {
+            return;
+        } else if unanswered {
             self.doubt(node);
         }
         // So a client knows before it sends that it must go round.

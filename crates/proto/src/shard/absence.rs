@@ -48,7 +48,7 @@ impl Shard {
     /// A leader's part.
     pub(super) fn look_for_absence(&mut self, host: &mut Host) {
         for node in self.replica.others() {
-            if self.silence_of(host, node) >= HAIL_AFTER {
+            if self.silence_of(host, node) >= HAIL_AFTER + host.net.crowd_delay() {
                 self.hail(host, node);
                 for other in self.replica.others().filter(|&other| other != node) {
                     host.send_operation(Peer::Node(other), self.id, Operation::Missing(node));
