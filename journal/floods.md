@@ -92,4 +92,50 @@ On real processes, `bare homes=1 bytes=1000 stops=50 secs=2` had three nodes and
 | 1 | 2,200,000 | **0** |
 | 2; 3 | 3,000,000 | **6,220; 96,099** |
 
-So the rate holds at four times the capacity, and **ten times is not shown on real processes**. There the clients' own threads give out first ([overload-13](bugs/overload-13.md)).
+So the rate held at four times the capacity. At ten times the clients' own threads gave out first.
+
+## The sender's side
+
+### Where a refusal's 0.6 µs went
+
+About a quarter was one load straight after the payload's copy, which probably waited for cold memory. The locked instructions of sharing the payload took under a tenth, and deciding about an eighth.
+
+| Option | Verdict |
+|---|---|
+| `send` asks for credit before it encodes | No. A refused message is promised back, and programs retry from that. |
+| Refusals share an equal payload | It would only suit the benchmark. |
+| **`try_send`, whose caller keeps the message** | Built. A refusal takes about 0.1 µs with the benchmark's own counting. |
+| **`send` moves the payload into the report, and settles in the caller's thread** | Built. The I/O thread is no longer woken for it. |
+| **A program in arrears loses its stale messages first** | Built. Otherwise it settles where each message has just enough time to leave. |
+
+### A second limit: the window went round once a tick
+
+At 1,000 bytes a client's window holds 3,796 messages, and their receipts waited for the tick. So a node delivered 205,000 a second with its thread a third idle, and we had taken that for its capacity. A client that uses a quarter of its window within a tick is now answered at once. Without that limit of time, slow streams were hurried too, which moved a test of a full shard onto a long step.
+
+`bare homes=1 bytes=1000 stops=50`, in the `checks` profile, each run on eight quiet cores for 1 s. These are single runs, and their answers were not checked. All 450 stops of each were confirmed within 5 ms.
+
+| offered | through | thousands on time, with the cheaper refusals | and the quicker receipts |
+|---|---|---|---|
+| 500,000 | one `Session` | 205 | 408 |
+| 500,000 | a thread's `Client` | 219 | 423 |
+| 5,000,000 | three sessions, `send` | 493 | 464 |
+| 5,000,000 | one session, `try_send` | 263 | 209 |
+
+So **ten times holds with three clients.** One client's thread needs a whole core to send what the node can take, so its refusals come out of that.
+
+### A flood from actors
+
+A trace showed the node 20 to 40 ms behind with reading, in swings of about 150 ms. Its steps then took 2 to 5 ms, nearly all for reading and refusing, which no plan had booked. Messages that it had accepted with about 20 ms left missed.
+
+Simulated: 24 shards offer 100,000 a second to a node that delivers all of 50,000. Each cell has two seeds.
+
+| | thousands on time | accepted, and missed |
+|---|---|---|
+| as it was | 32, 31 | 2, 7 |
+| all streams go by the longest that any lay unread | 35, 30 | 10, 17 |
+| windows grow a third as fast when nothing queues | 16, 13 | 0, 0 |
+| a gain of 0.25 in place of 0.5 | 37, 38 | 17, 18 |
+| promises allow for the present lag in reading | 38, 30 | 33, 11 |
+| and for at least 30 ms | 34, 33 | 0, 0 |
+
+In 24 random mixes of those settings, every one that allowed 30 ms or more had no miss, and the best rates came with a low gain. So shards have a gain of 0.125, and a leader at which any stream queues waitlists what has under 40 ms left. The present lag was not enough, since the promises that failed were made just before a swing.

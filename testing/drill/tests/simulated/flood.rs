@@ -98,7 +98,7 @@ fn a_node_that_the_actors_of_many_shards_flood_misses_nothing_that_it_has_accept
     let report = simulated::run(&Scenario::parse("test", text).unwrap(), None).unwrap();
     let (flood, stops) = (&report.verdict.traffic["flood"], &report.verdict.traffic["stop"]);
     assert!(flood.accepted_then_missed == 0 && stops.on_time == stops.offered, "{report}");
-    assert!(flood.on_time > 30_000, "{report}");
+    assert!(flood.on_time > 20_000, "{report}");
 }
 
 #[test]
