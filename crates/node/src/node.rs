@@ -116,7 +116,7 @@ impl Starting {
             ..
         } = setup;
         static IS_WARM: AtomicBool = AtomicBool::new(false);
-        crate::sys::warm_heap(SETUP_BYTES, &IS_WARM);
+        crate::sys::warm_heap(SETUP_BYTES, cluster.nodes.len(), &IS_WARM);
         let (marks, revoked) = (marks_of(&keys), keys.revoked.clone());
         let predates_tokens = keys.predate_tokens();
         let mut link = Link::node(id, network, keys.clone()).map_err(Error::setup)?;

@@ -7,34 +7,41 @@ use std::{
 
 const PAGE_BYTES: usize = 4 << 10;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Each collapse waits for every core. Where a cluster of more `nodes` starts on one host, that can take minutes.
+const COLLAPSING_NODES_MAX: usize = 256;
 
 /// On a virtual machine a page's first use costs up to 10 µs, and a miss in a small page half as much again
 /// as one in a huge page. Huge pages on demand would stall the thread for milliseconds each.
 ///
 /// It helps only with an allocator that keeps what is freed. Only the first caller with this flag does it, since the
 /// kernel meanwhile holds up each thread of the process that maps memory, and another node may be serving by then.
-pub(crate) fn warm_heap(bytes: usize, is_warm: &AtomicBool) {
+pub(crate) fn warm_heap(bytes: usize, nodes: usize, is_warm: &AtomicBool) {
     if is_warm.swap(true, Relaxed) {
         return;
     }
-    // The heap grows upward, so the huge pages above each block are asked for before they are used. To collapse them
-    // afterwards would copy them, and each request for that waits for every core: minutes, where many nodes start.
+    // The heap grows upward, so the huge pages above each block are asked for before they are used.
     let (mut pages, mut asked) = (Vec::with_capacity(bytes / PAGE_BYTES), BTreeSet::new());
     for _ in 0..bytes / PAGE_BYTES {
         let page = pages.push_mut(vec![1_u8; PAGE_BYTES]);
         let above = (page.as_ptr().addr() | (HUGE_PAGE_BYTES - 1)) + 1;
         if asked.insert(above) {
-            advise(above, libc::MADV_HUGEPAGE);
+            advise(above, 1, libc::MADV_HUGEPAGE);
         }
     }
+    // Those that were in use already must be collapsed, in as few calls as can be.
+    let starts = BTreeSet::from_iter(pages.iter().map(|page| page.as_ptr().addr() & !(HUGE_PAGE_BYTES - 1)));
+    let starts = Vec::from_iter(starts.into_iter().filter(|_| nodes <= COLLAPSING_NODES_MAX));
+    for run in starts.chunk_by(|a, b| a + HUGE_PAGE_BYTES == *b) {
+        advise(run[0], run.len(), libc::MADV_COLLAPSE);
+    }
     // Those that it has stay, and no other comes on demand.
-    asked.into_iter().for_each(|start| advise(start, libc::MADV_NOHUGEPAGE));
+    asked.into_iter().for_each(|start| advise(start, 1, libc::MADV_NOHUGEPAGE));
     drop(std::hint::black_box(pages));
 }
 
-fn advise(huge_page: usize, advice: libc::c_int) {
+fn advise(start: usize, huge_pages: usize, advice: libc::c_int) {
     // SAFETY: this advice changes no byte and no mapping. If the kernel declines, the pages stay small.
-    unsafe { libc::madvise(std::ptr::without_provenance_mut(huge_page), HUGE_PAGE_BYTES, advice) };
+    unsafe { libc::madvise(std::ptr::without_provenance_mut(start), huge_pages * HUGE_PAGE_BYTES, advice) };
 }
 
 /// Gives the system the free pages of all the C library's heaps.
