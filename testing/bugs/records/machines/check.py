@@ -134,8 +134,8 @@ class Judge:
             drives = (it for it in self.drives(machine) if it["endpoint"] == gateway["endpoint"])
             for drive in [it for it in drives if has_served and it["at"] > gateway["ended"]][:1]:
                 holds = self.is_default_resumed(machine, ended, drive["at"])
-                is_lost = any(ended < it["started"] < drive["at"] for it in self.rollbacks())
-                self.need("moves_after_crash", holds or is_lost, gateway["how"], ended, drive)
+                if not any(ended < it["started"] < drive["at"] for it in self.rollbacks()):
+                    self.need("moves_after_crash", holds, gateway["how"], ended, drive)
 
     def rollbacks(self) -> list[Fields]:
         return [it for it in self.record["restarts"] if "lost_since" in it]
