@@ -114,6 +114,32 @@ fn it_is_on_time_though_either_relay_or_both_have_just_died() {
 }
 
 #[test]
+fn one_relay_s_death_does_not_leave_it_to_the_node_that_takes_over() {
+    let in_cells = |setup: &mut tidegate_sim::Setup| {
+        let mut cluster = cluster(ALL);
+        (0..)
+            .zip(&mut cluster.nodes)
+            .for_each(|(node, spec): (u32, _)| spec.zone = format!("zone-{}", node / 9));
+        setup.cluster = Arc::new(cluster);
+    };
+    Lab::new(1, in_cells).run(|lab| {
+        lab.kill(node(9));
+        let client = Peer::Client(lab.client);
+        // The sender's repeats would go straight to the replicas.
+        let is_slow =
+            move |from, to| from == node(10) || from == client && (13..18).map(node).any(|it| it == to);
+        let slow = lab.impair_each(move |from, to| Conditions {
+            delay: ms(25) * i64::from(is_slow(from, to)),
+            ..Conditions::PERFECT
+        });
+        let sent = lab.send_stop(machines().filter(|it| !(9..12).any(|home| *it == carrier(home, 0))));
+        lab.expect_on_time(&sent);
+        lab.heal(slow);
+        lab.restart(NodeId(9));
+    });
+}
+
+#[test]
 fn it_brakes_the_machines_of_a_zone_that_has_just_died() {
     in_terminal(|lab| {
         lab.attach_gateway();

@@ -5,6 +5,8 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use smallvec::SmallVec;
+
 use crate::{Cluster, NodeId, Peer, net::Net, wire::Party};
 
 /// Two relays would save a smaller zone's sender next to nothing.
@@ -17,6 +19,8 @@ pub(super) struct Groups {
     made_from: Weak<Cluster>,
     /// By node.
     groups: Vec<Option<Arc<[NodeId]>>>,
+    /// By node: those that the layout gives a shard with it.
+    fellows: Vec<SmallVec<[NodeId; 4]>>,
 }
 
 impl Groups {
@@ -40,7 +44,16 @@ impl Groups {
                 group.iter().for_each(|node| groups[node.0 as usize] = Some(group.clone()));
             }
         }
-        Self { made_from: Arc::downgrade(cluster), groups }
+        let mut fellows = vec![SmallVec::new(); groups.len()];
+        for members in cluster.shards.iter().map(|shard| shard.members) {
+            for node in members {
+                let Some(own) = fellows.get_mut(node.0 as usize) else { continue };
+                for other in members {
+                    own.extend((!own.contains(&other)).then_some(other));
+                }
+            }
+        }
+        Self { made_from: Arc::downgrade(cluster), groups, fellows }
     }
 }
 
@@ -50,6 +63,8 @@ impl Net {
     }
 
     /// The first two of its group that answer, from two failure domains if it can. `None` for this node's own group.
+    ///
+    /// They share no shard if it can, since a node that has just taken over from the other has a queue on its link.
     pub(crate) fn relays_to(&mut self, node: NodeId) -> Option<[NodeId; 2]> {
         let group = self.fans.groups.of(&self.cluster, node)?;
         if group.iter().any(|&it| Peer::Node(it) == self.me) {
@@ -57,8 +72,13 @@ impl Net {
         }
         let mut sound = group.iter().copied().filter(|&it| !self.ignores_us(it));
         let first = sound.next()?;
-        let apart = sound.clone().find(|&it| self.cluster.shared_domain([first, it]).is_none());
-        Some([first, apart.or_else(|| sound.next())?])
+        let is_apart = |&it: &NodeId| self.cluster.shared_domain([first, it]).is_none();
+        let fellows = &self.fans.groups.fellows[first.0 as usize];
+        let strangers = || {
+            group.iter().copied().filter(|it| !fellows.contains(it) && *it != first && !self.ignores_us(*it))
+        };
+        let apart = strangers().find(is_apart).or_else(|| sound.clone().find(is_apart));
+        Some([first, apart.or_else(|| strangers().next()).or_else(|| sound.next())?])
     }
 
     /// Whether this node is its group's first relay while all answer.
