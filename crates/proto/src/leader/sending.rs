@@ -33,8 +33,8 @@ use crate::{
 
 /// No true stream gets this far, and a broken client's word must leave numbers for the rest.
 const SKIP_MAX: u64 = SEQ_MAX >> 6;
-/// Inherited messages that one step takes on.
-const SLICE: usize = 2048;
+/// Inherited messages that one step takes on. A stop waits for three steps, and its followers for only 4 ms.
+const SLICE: usize = 512;
 /// So few to one party are taken on for the sake of a safety message, which then need not supersede them.
 const OUT_OF_TURN: usize = 128;
 /// So many receipts, of so many messages each, are read together. A stop may have to wait for that.

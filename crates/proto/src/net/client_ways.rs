@@ -88,6 +88,20 @@ impl Net {
         }
     }
 
+    /// A gateway has left a command of this shard unanswered. On a wire that is rare, and the command cannot wait for a
+    /// ping to fail. So all goes through the followers too, until the ping is answered.
+    pub(crate) fn hurry_round(&mut self, shard: ShardId, gateway: ClientId) {
+        let to = Peer::Client(gateway);
+        if !self.is_near(to) || self.is_queueing() || self.load.is_short() {
+            return;
+        }
+        let (me, replicas) = (self.me, self.replicas(shard));
+        if let Some(suspect) = self.suspect(to).filter(|it| it.relays.is_empty()) {
+            suspect.is_cut_off = true;
+            suspect.relays = replicas.into_iter().filter(|&node| Peer::Node(node) != me).collect();
+        }
+    }
+
     /// A peer that is heard is probably just slow, and copies would slow it more. If not, it will soon show that.
     fn needs_detour(&mut self, peer: Peer) -> bool {
         let Some(suspect) = self.suspects.get_mut(&peer) else { return false };

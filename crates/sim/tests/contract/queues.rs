@@ -146,3 +146,21 @@ fn a_queue_between_zones_holds_up_no_second_chance_to_brake() {
         });
     }
 }
+
+#[test]
+fn a_gateway_that_loses_its_link_to_a_leader_is_reached_through_the_followers_at_once() {
+    with_trips(|quay| {
+        quay.lab.run_for(Span::secs(2));
+        assert!(quay.drives());
+        let gateway = Ends::only([quay.gateway_peer()]);
+        let cut = quay.lab.impair(gateway, Ends::only([node(0)]), false, Conditions::CUT);
+        let is_lost = |_: &u32| {
+            let drive = quay.drive(20);
+            quay.lab.run_for(ms(20));
+            !quay.handed().contains(&drive)
+        };
+        let lost = (0..50).filter(is_lost).count();
+        assert_eq!(lost, 0);
+        quay.lab.heal(cut);
+    });
+}

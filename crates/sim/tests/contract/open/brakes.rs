@@ -22,25 +22,6 @@ fn under_loss_with_a_follower_dead_99_of_100_brakes_take_under_5_ms() {
 }
 
 #[test]
-#[should_panic(expected = "known-34")]
-fn a_gateway_that_loses_its_link_to_a_leader_is_reached_through_the_followers_at_once() {
-    with_trips(|quay| {
-        quay.lab.run_for(Span::secs(2));
-        assert!(quay.drives());
-        let gateway = Ends::only([quay.gateway_peer()]);
-        let cut = quay.lab.impair(gateway, Ends::only([node(0)]), false, Conditions::CUT);
-        let is_lost = |_: &u32| {
-            let drive = quay.drive(20);
-            quay.lab.run_for(ms(20));
-            !quay.handed().contains(&drive)
-        };
-        let lost = (0..50).filter(is_lost).count();
-        assert_eq!(lost, 0, "known-34");
-        quay.lab.heal(cut);
-    });
-}
-
-#[test]
 #[should_panic(expected = "swarm-5")]
 fn entries_whose_repeat_was_lost_too_are_sent_again_once_the_link_is_whole() {
     let late_beside = |delay: Span| {
