@@ -48,11 +48,19 @@ I took it that a shard which had just confirmed the parking would hear of the mo
 
 The first fix covered only moves. In seed 11080 a node had the version 1.5 s late, and meanwhile let a machine be unparked whose endpoint had retired. So the layout now lists every actor that had to be parked, and the command, the shard and the order all read that one list.
 
-An operator inside that zone, who has missed the move too, can still unpark the machine while `apply` is failing elsewhere. For that zone the move has not happened yet, but the old set's other senders already skip the machine. Only a lock in the shard ahead of the version would end that, with a way to lift it when the command dies. The manual says to unpark once `apply` has succeeded.
+An operator inside that zone, who has missed the move too, can still unpark the machine while `apply` is failing elsewhere. For that zone the move has not happened yet, but the old set's other senders already skip the machine. Only a lock in the shard ahead of the version would end that, with a way to lift it when the command dies. The manual says to unpark once `apply` has succeeded, and [moves-1](bugs/moves-1.md) is open for it.
 
 ## Evidence
 
-The swarm (test `growing::swarm` of `turns`) makes three random changes of all these kinds for each seed, under random faults. `parked_machines_move_and_retire_and_so_does_their_zone` takes the same steps on real processes.
+The swarm (test `growing::swarm` of `turns`) makes three random changes of all these kinds for each seed, under random faults. `parked_machines_move_and_retire_and_so_does_their_zone` takes the same steps on real processes, and passed 10 of 10 runs on four busy cores.
+
+| Seeds | Build | Result |
+|---|---|---|
+| 1000 to 1389 | The first with zones | 1031 moved a leaver. 1127 was the test's own error: it left a machine parked. |
+| 10000 to 12999 | With the first fix | 11080 moved a machine whose endpoint had retired. |
+| 0 to 39 | Planted: a leaver takes every resume, and every `unpark` counts | 6 seeds failed, and so did 5 of the 11 tests in `growing::moving`. The two errors were not planted apart. |
+
+No run measured what a move costs under load. In the simulator, no stop of either set failed during one. Python and C have no test of their own for moves.
 
 ## Not built
 
