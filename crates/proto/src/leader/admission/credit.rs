@@ -50,7 +50,8 @@ const UNUSED_MAX_IN_QUEUE: f64 = 1.25;
 const REPEAT_TICKS: i64 = 2;
 /// A smaller window moves on only once a tick. Its senders may be many, and each packet costs as much as many messages.
 const OFTEN_ABOVE: f64 = 128.0;
-/// A stream is free again once its messages have not queued for this long.
+/// A stream is free again once its messages have not queued for this long, and the node has time to spare. Until then
+/// its window may be all that holds a flood back.
 const CALM_FOR: Span = Span::millis(500);
 
 #[derive(Debug)]
@@ -226,7 +227,7 @@ impl Credits {
                     told: account.told,
                     ..Account::new(now, Span::ZERO, account.target)
                 };
-            } else if !account.adjust(now, tick, lag, gain) {
+            } else if !(account.adjust(now, tick, lag, gain) || was_limited && net.load.is_short()) {
                 if was_limited {
                     intake.grant(net, stream, Credit::UNLIMITED);
                 }
