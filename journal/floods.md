@@ -139,3 +139,7 @@ Simulated: 24 shards offer 100,000 a second to a node that delivers all of 50,00
 | and for at least 30 ms | 34, 33 | 0, 0 |
 
 In 24 random mixes of those settings, every one that allowed 30 ms or more had no miss, and the best rates came with a low gain. So shards have a gain of 0.125, and a leader at which any stream queues waitlists what has under 40 ms left. The present lag was not enough, since the promises that failed were made just before a swing.
+
+## A window that was dropped for working
+
+With deadlines of 20 ms, two of eight seeds lost 300 ms of a flood almost whole. The window had kept the queue short for 500 ms, which counted as calm, so it was dropped. The flood came back at once, all of it late. Nothing was taken in that round, so the next window began at four messages, and took 260 ms to grow. A window now stays while its node is short of time. Those seeds then delivered 31,385 and 31,583 messages in 500 ms, for 15,539 and 14,655, and all of sixteen had over 29,000.
