@@ -8,7 +8,7 @@
 
 `traffic` simulates thousand.toml with gateways, cut to each size, at `--share` of its rates. `process` runs `check` and
 one real node on a cluster file of each size, with no other node running. `drill` runs the same scenario without
-gateways on real processes, which take 100 MB of memory each.
+gateways on real processes, which take over 120 MB of memory each.
 """
 
 import argparse

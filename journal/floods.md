@@ -121,6 +121,8 @@ At 1,000 bytes a client's window holds 3,796 messages, and their receipts waited
 | 5,000,000 | three sessions, `send` | 493 | 464 |
 | 5,000,000 | one session, `try_send` | 263 | 209 |
 
+On four busy cores, with every answer checked, three sessions with `try_send` had 263,000 of 4,000,000 on time, where one had 204,000 of 400,000. All 600 stops of each were confirmed.
+
 So **ten times holds with three clients.** One client's thread needs a whole core to send what the node can take, so its refusals come out of that.
 
 ### A flood from actors
@@ -139,6 +141,13 @@ Simulated: 24 shards offer 100,000 a second to a node that delivers all of 50,00
 | and for at least 30 ms | 34, 33 | 0, 0 |
 
 In 24 random mixes of those settings, every one that allowed 30 ms or more had no miss, and the best rates came with a low gain. So shards have a gain of 0.125, and a leader at which any stream queues waitlists what has under 40 ms left. The present lag was not enough, since the promises that failed were made just before a swing.
+
+| at the end, on five seeds; before, on three | thousands on time | before | accepted, and missed | before |
+|---|---|---|---|---|
+| 100,000 offered | 31 to 40 | 31 to 34 | 0 | 2, 7, 54 |
+| 400,000 | 25 to 29 | 25 to 32 | 0 | 278, 11, 44 |
+
+So the misses are gone, but the lower gain is worth less than two seeds had suggested, and at 400,000 nothing.
 
 ## A window that was dropped for working
 

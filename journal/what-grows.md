@@ -47,3 +47,10 @@ Roll calls, announcements and gateways' rounds stay within a zone.
 | **A client takes at most about 500 samples a second, and its stop leaves with the sample that there is** | Chosen. |
 
 Up to 256 nodes nothing changes. Beyond, the time between samples grows to 1.9 s, which it reaches at 900 nodes. **The price** is doubt and not time: with the default `drift_ppm` a stop may seem 3.7 ms older than it is, where it was 1.2. One whose doubt would pass a quarter of its deadline waits for a sample as before. Each zone's first relay stays fresh, since a stop to the whole terminal has the least to spare.
+
+| simulated at a twentieth of the rate: datagrams a second | 200 nodes | 1,000 | ratio | before |
+|---|---|---|---|---|
+| a node | 428 | 548 | 1.28 | 1.34 |
+| with its tenth of a client | 470 | 619 | 1.32 | 1.54 |
+
+**The aim is still missed.** Of a node's further 120 datagrams, 63 are there when it is idle, and about half of those are samples. The other 57 are sparse links, which only traffic between zones that shares packets would save. The rest of the idle growth was not traced.

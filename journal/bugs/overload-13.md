@@ -1,11 +1,11 @@
-# overload-13: a flood can outrun its own client, and a flood from actors makes accepted messages miss
+# overload-13: a flood can outrun its own client, and a flood from actors halves a node's rate
 
 Status: open
 
-Found by the project's own benchmarks. These are what [credit](../floods.md) leaves.
+Found by the project's own benchmarks. These are what [credit and the cheaper refusals](../floods.md#the-senders-side) leave. Three clients that offer ten times a node's capacity get all of it, and every stop.
 
-- **A client's thread.** It takes about 0.6 µs to encode and refuse a message of 1,000 bytes. `bare homes=1 bytes=1000 rate=2200000` offers more than that allows, so each send is already overdue, and none is on time. Three clients with a million each delivered 96,099 of about 350,000, on four cores that they shared with the nodes. Stops from another client were on time. A next step is to ask for credit before encoding, and to measure with a core for each client.
-- **Actors.** When 24 shards flood one slow node in the simulator, it keeps its rate, but 4 to 274 accepted messages missed in 2 s, over several forms of the window. That was not traced.
+- **One client's thread.** To send a node's capacity in messages of 1,000 bytes takes it about a core. `bare homes=1 bytes=1000 rate=5000000 try=1` delivered 209,000 a second of about 450,000. `send` must encode what it refuses, to give it back. At 3.5 million it delivered 11,000 from a session, and none from a thread. Stops from another client were on time. Python and C have no `try_send`.
+- **Actors.** When 24 shards flood one slow node in the simulator, their windows swing together. It delivers all of 50,000 a second, but 31,000 to 40,000 of 100,000, and 25,000 to 29,000 of 400,000. No accepted message missed in ten runs. A next step is one window for all shards, which they share.
 - **Kinds.** Credit holds back a stream whatever its messages are. A rare kind that shares a stream with a flood is spared only if its sender has nothing else unanswered.
 
 There is no test.
