@@ -64,6 +64,8 @@ Each by itself, in `stolen-time`:
 
 The last lost. In `noisy-network` it took failures from 0.78% to 0.66% for a tenth more processor time, and on a full shared link it cost normal traffic four points. [It is kept as a patch](batching-by-delay.patch). The second now asks for a third of the time idle, since real hosts in a bad spell were about half busy.
 
+**A full host protects stops as before.** With one core each and a runtime ten times as slow, `stolen-time` ran for 3 s on two seeds. The old rules confirmed 80 of 120 stops and braked 106, and the new ones 81 and 107. Control was 96.6% and 97.6% on time, and then 96.3% and 97.9%. The old had 16 accepted misses, all excused. The new had two, of which one was not.
+
 ## On twenty real hosts
 
 Two zones of the peak with no fault, 20 stops a second and groups of 100, for 60 s on two cores each. Runs are in their order, and all are `checks` builds. None has the third change. A *bad period* is 200 ms in which a host lost 80 or more.
