@@ -18,6 +18,6 @@ Fix: the wrapper names the set, under a kind of its own, so no membership is che
 
 Cost: 8 bytes in each letter, which up to 16 letters of a frame share, and a copy of the payload for each member. That was not measured. A holder that stops the whole terminal can no longer resume it zone by zone.
 
-What is left: a rule's alarm to a fixed set is compiled into one for each member, and an actor's stop that is raised again after a loss of turns drops a fixed set's name. Both are then the member's own stops, which any resume of their holder ends.
+Two more paths dropped a fixed set's name: a rule's alarm to the set, and an actor's stop that is raised again after a loss of turns. Both now keep it where rules pair that kind. `buttons::nor_one_that_a_rules_alarm_has_sent_to_a_set` shows the first. The second has no test.
 
 Tests, in `crates/tidegate/tests/turns`: `buttons::the_resume_of_one_set_ends_no_stop_of_another_even_if_one_is_fixed`, the one after it, and `buttons::swarm::nor_where_a_fixed_set_overlaps_one_that_changes`. All three fail without the fix.

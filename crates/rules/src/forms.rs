@@ -6,7 +6,7 @@ use std::{
 };
 
 use tidegate_proto::{
-    ActorId, Address, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Kind, Part, Priority, Span, name_hash,
+    ActorId, Address, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Kind, Part, Priority, SetId, Span, name_hash,
     rules::{Alarm, Form, Key, Recurring, Requires, Role, Tightened},
 };
 
@@ -217,7 +217,7 @@ impl<'s> Reader<'_, 's> {
         let keepers = names.select(&self.table.items("kept_by")?)?.actors;
         let senders = || self.matchers.iter().flat_map(|matcher| &matcher.to.actors).chain(&keepers).copied();
         let (mut to, mut actors, mut written) = (Vec::new(), BTreeSet::new(), Vec::new());
-        let mut sets = BTreeMap::new();
+        let (mut sets, mut in_fixed_sets) = (BTreeMap::new(), BTreeSet::new());
         for item in table.items("to")? {
             let name = item.text()?;
             written.push(name);
@@ -239,7 +239,11 @@ impl<'s> Reader<'_, 's> {
                     }
                     to.push(Address::Endpoint(EndpointId(id)));
                 }
-                None => actors.extend(names.select_listed(&[item])?.actors),
+                None => {
+                    actors.extend(names.select_listed(&[item])?.actors);
+                    let members = names.cluster.sets.get(name).into_iter().flatten();
+                    in_fixed_sets.extend(members.map(|&actor| (actor, SetId(name_hash(name)))));
+                }
             }
         }
         to.extend(actors.iter().copied().map(Address::Actor));
@@ -273,6 +277,7 @@ impl<'s> Reader<'_, 's> {
         let alarm = Alarm {
             to,
             sets,
+            in_fixed_sets: Vec::from_iter(in_fixed_sets),
             kind: Kind(name_hash(&kind.name)),
             payload: payload.into(),
             priority,

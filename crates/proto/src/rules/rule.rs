@@ -104,6 +104,9 @@ pub struct Alarm {
     pub to: Vec<Address>,
     /// Changing sets, each with the number of those who may join it.
     pub sets: Vec<(SetId, usize)>,
+    /// Sorted. Each actor in `to` that is named by a fixed set, with that set. Digests of rules leave it out.
+    #[serde(skip)]
+    pub in_fixed_sets: Vec<(ActorId, SetId)>,
     pub kind: Kind,
     pub payload: Blob,
     pub priority: Priority,
@@ -117,7 +120,8 @@ impl Alarm {
     pub const PAYLOAD_BYTES_MAX: usize = crate::SAFETY_BYTES_MAX - 128;
 
     pub fn bytes(&self) -> usize {
-        let copies = self.to.len() + self.sets.iter().map(|(_, candidates)| candidates).sum::<usize>();
+        let copies = self.to.len().max(self.in_fixed_sets.len())
+            + self.sets.iter().map(|(_, candidates)| candidates).sum::<usize>();
         copies.max(1) * (self.payload.len() + 128)
     }
 }

@@ -26,7 +26,8 @@ pub(crate) struct Alarm {
     /// In whose name it is sent.
     pub from: ActorId,
     pub to: Address,
-    /// It is void unless its recipient is in this set when it reaches that one's shard.
+    /// The set to which it is sent. If that is a changing one, it is void unless its recipient is a member when it
+    /// reaches that one's shard.
     pub member_of: Option<SetId>,
     pub kind: Kind,
     pub payload: Blob,

@@ -105,6 +105,21 @@ fn the_resume_of_one_set_ends_no_stop_of_another_even_if_one_is_fixed() {
 }
 
 #[test]
+fn nor_one_that_a_rules_alarm_has_sent_to_a_set() {
+    for yard in [FIXED_YARD, YARD] {
+        let mut zone = Zone::with_watchdog(yard);
+        zone.join(3, "quay");
+        assert!(zone.moves(3, 0), "{yard}");
+        zone.creep(0);
+        zone.sim.run_for(secs(1));
+        zone.resume(0, "quay");
+        assert!(!zone.moves(3, 0), "the other set's resume has freed it: {yard}");
+        zone.resume(0, "yard");
+        assert!(zone.moves(3, 0), "{yard}");
+    }
+}
+
+#[test]
 fn a_fixed_sets_stop_awaits_that_set_at_those_whom_an_edit_adds_and_not_at_those_that_it_takes_out() {
     let mut zone = Zone::new("members = ['rig/3', 'rig/4']", Pairing::Sender);
     [1, 4].into_iter().for_each(|rig| zone.join(rig, "quay"));

@@ -96,7 +96,8 @@ impl HandOvers {
             return Err(absence);
         } else {
             leader::sets::adopted_news(cx.view(), &alarm, raisings.last, &mut ops);
-            if alarm.member_of.is_none_or(|set| leader::sets::is_member(cx.view(), set, message)) {
+            let set = leader::sets::changing_set_of(cx.view(), &alarm);
+            if set.is_none_or(|set| leader::sets::is_member(cx.view(), set, message)) {
                 ops.extend(alarm.raise_armed(armed, raisings));
             }
         }

@@ -38,6 +38,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
     };
     let alarms = match to {
         Recipient::One(to) => vec![alarm(to, None)],
+        Recipient::InFixedSet(to, set) => vec![alarm(Address::Actor(to), Some(set))],
         Recipient::Members(set) => {
             let candidates = leader::sets::recipients(view, set, view.now).into_iter();
             candidates.map(|to| alarm(Address::Actor(to), Some(set))).collect()
@@ -60,7 +61,7 @@ pub(in crate::leader) fn armed_at(armed: Armed, raised: Moment) -> Moment {
 /// Whether it is for a member of a set, and this shard knows that its recipient is none.
 fn is_void(view: View, alarm: &Alarm) -> bool {
     let is_outside = |(set, slot)| !leader::sets::is_member(view, set, &message_of(view, alarm, slot));
-    alarm.member_of.zip(own_recipient(view, alarm)).is_some_and(is_outside)
+    leader::sets::changing_set_of(view, alarm).zip(own_recipient(view, alarm)).is_some_and(is_outside)
 }
 
 pub(in crate::leader) fn own_recipient(view: View, alarm: &Alarm) -> Option<u32> {

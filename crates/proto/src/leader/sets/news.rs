@@ -91,8 +91,8 @@ pub(in crate::leader) fn broadcast_news(
 
 /// Likewise for an alarm that another shard has handed over, and may be unable to tell the warden of.
 pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
-    if let Some(set) =
-        alarm.member_of.filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
+    if let Some(set) = super::changing_set_of(view, alarm)
+        .filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
     {
         set_news(view, (set, alarm.kind, &alarm.payload), &Stopper::Actor(alarm.from), raised, ops);
     }
@@ -101,7 +101,8 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
 
 /// The changes for an alarm, if it is a set's resume for one of this shard's actors.
 pub(in crate::leader) fn alarm_offer(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
-    if let (Some(set), Address::Actor(to), Priority::Safety) = (alarm.member_of, alarm.to, alarm.priority)
+    if let (Some(set), Address::Actor(to), Priority::Safety) =
+        (super::changing_set_of(view, alarm), alarm.to, alarm.priority)
         && to.shard == view.shard
         && view.host.rules.trips().is_stop(alarm.kind) == Some(false)
         && view.host.program.handler(view.state.actor_type(to.slot), alarm.kind).is_some()

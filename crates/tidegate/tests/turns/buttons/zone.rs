@@ -160,7 +160,7 @@ pub(super) fn node(number: u32) -> Peer {
 }
 
 /// `yard` is its entry's other keys. Rig `n` is led from node `n`, and nodes 0 to 2 are one zone.
-fn deploy(yard: &str, pairing: Pairing, scope: &str) -> Deployment {
+fn deploy(yard: &str, pairing: Pairing, scope: &str, more_rules: &str) -> Deployment {
     let each = |text: fn(usize) -> String| (0..6).map(text).collect::<String>();
     let nodes =
         each(|n| format!("{{ name = 'n{n}', address = '127.0.0.1:{}', zone = 'z{}' }},", 1 + 3 * n, n / 3));
@@ -178,7 +178,8 @@ fn deploy(yard: &str, pairing: Pairing, scope: &str) -> Deployment {
     let rules = format!(
         "[[synchronizer]]\nname = 'zone'\nscope = [{scope}]
          trips = [{{ message = 'stop', default = {{ by = 'default' }}, resume = 'resume' }}]
-         interlock = [{{ message = 'drive', after = 'stop', until = 'resume', {pairing} }}]"
+         interlock = [{{ message = 'drive', after = 'stop', until = 'resume', {pairing} }}]
+{more_rules}"
     );
     let rig = ActorDef::<Rig>::default().handles::<Do>().handles::<Drive>();
     let app = App::new().actor(rig.handles_safety::<Stop>().handles_safety::<Resume>());
@@ -204,8 +205,21 @@ impl Zone {
     }
 
     pub(super) fn under(yard: &str, pairing: Pairing, scope: &str, seed: u64) -> Self {
-        let deployment = deploy(yard, pairing, scope);
-        let mut sim = Simulation::of(&deployment, seed);
+        Self::of(&deploy(yard, pairing, scope, ""), pairing, seed)
+    }
+
+    /// A rule stops the yard in the first button's name, soon after rig 0 has been told anything.
+    pub(super) fn with_watchdog(yard: &str) -> Self {
+        let watchdog = "[[synchronizer]]\nname = 'watchdog'\nscope = ['rig/0']
+             [[synchronizer.demand]]\nafter = 'do'\nexpect = 'drive'\nwithin = '100ms'
+             otherwise = { send = 'stop', with = { by = '0' }, to = ['yard'], deadline = '50ms' }";
+        let mut zone = Self::of(&deploy(yard, Pairing::Field, "'yard', 'quay'", watchdog), Pairing::Field, 0);
+        zone.end_default_stops();
+        zone
+    }
+
+    fn of(deployment: &Deployment, pairing: Pairing, seed: u64) -> Self {
+        let mut sim = Simulation::of(deployment, seed);
         let buttons = std::array::from_fn(|n| {
             sim.world().add_client_with_key(&format!("button-{n}"), Grant::everything())
         });
