@@ -152,3 +152,41 @@ Another model, which wrote none of them, read the difference from f52c1c4b to 7f
 | The simulator's I/O thread | It reads lazy packets at once while it rests, and leaves out a lane on which it is behind in a cycle with a stop. | Follows the node, and is a little kinder | After a stop's job it may leave a lane out twice running. A real node does read then, if a tick has come due. |
 | The witness's `held` | It adds `before_takeover`. | As strict | Together they are 0.7.0's `held`. |
 | The scripts of `testing/bugs`, and the costs | They build the profile `checks`, and two run `found`. | As strict | That is the former release profile. So none of them runs the binary with fat LTO. |
+
+## The changes since 0643c49c
+
+A third model, which wrote none of them, read the difference from 0643c49c to 91c0a032 in the same way. It built and ran nothing, so every verdict is from reading. No mutant was removed, and no existing scenario file changed.
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| `narrow::one_nodes_bulk_gives_way_...` | After a failure, it wants 99% of the mean of eight seeds, and not of each of four. | The test was wrong. **Weaker** | Three of 16 seeds failed the old bound at 0643c49c too. But with the mean alone, one seed could have 92%. A floor of 97% for each, and the old bound as an expected failure of [queues-2](bugs/queues-2.md), would be near the old strength. |
+| `growing`'s `join` | It dropped its assertion that the second step was agreed. | **Weaker** | `a_new_machine_waits_for_a_shard_...` asserts that a resume fails, which it also does with no second step. The four old callers need the assertion. |
+| `growing::swarm` | Rewritten, with moves, retirements and islands | Stricter in its subject, and **weaker** in two checks | Its model lets a resume free a new machine that no sender knows of yet. Its last check first resumes each machine by name from each button, so it no longer shows that a set's resume ends a button's stop. It unparks only as the manual says, so it cannot meet [moves-1](bugs/moves-1.md). |
+| The simulated drill's start | Where hosts stall, a shard need only serve. At 20% loss it now has twice the time. | Test of the new rule for stalls. **Weaker** for loss | A shard no longer returns to a home that keeps stalling. Nothing calls for the longer wait under loss. No bound on traffic changed. |
+| `machine-restarts-by-itself.py --two` | After a failure, it answers a forked history with `go-on-without`. `--apart` is new. | The test was wrong. As strict for moves. | The manual says that [such a shard waits](rare-failures.md). The machine must still not drive, after the worse choice. A needless fork would now pass. |
+| The drill's `hosts_share_a_drill_...` | It waits for a killed node's last thread. | The test was wrong. As strict. | The node's next start raced with the old process for its ports. The assertions are the same. |
+| The machines' `moves_after_crash`, and its self-test | A case that a rollback excuses no longer counts as judged. | As strict | The same records fail. The self-test skips this check only in a round whose every case is excused, where no corruption could show. |
+| `a_gateway_that_panics_costs_a_resume_...` | Its gateway spins for its first signal. | Stricter | That provokes [early-panic-1](bugs/early-panic-1.md). |
+| The test of known-34 | It is no longer expected to fail. | Stricter | The same assertion |
+| The budgets | Four fell. | Stricter | |
+| `applying::a_file_that_cannot_be_applied_...`, `growing::what_no_running_cluster_can_take_...` | Other examples or words of refusal | Test of the new rule | A parked machine may now move between fixed sets. Each old reason is still asserted. |
+| `growing::a_zone_that_is_cut_off_...` | Its last assertion reads only the belt's commands. | As strict in its subject | It no longer notices a stray command to a motor. The case now runs with an ordinary broadcast too. |
+| `runs::promises_hold_for_uneven_bursts_...` | Odd seeds send borrowed bytes. | As strict | A new test shows the same packets for both ways. |
+| The swarm of `buttons`, the property test of `direct`, the `busy` records | More cases, and the check `false_age` | Stricter | The old cases remain. |
+| The tests of `idle` and `load` | Stolen time is counted apart, and a thread must be restless for several readings. | Test of the new rule | New tests show that stolen time hides no full host. |
+| The simulator's stolen time | Its freezes count as stalls from outside. | A new excuse, in new tests only | It is off by default, and then draws no random number. |
+| The real drill | It asks no process for a sample while that owes one. | As strict | It still takes every sample that comes. |
+| Two mutants; the tests of `chunks`, `packed`, parking, and the manual's gateway | They follow the code or the page. | As strict | |
+| [The outside scripts](outside-scripts-of-0.8.0.md) that need `found`, `release restart` or `go-on-without` | They give that order. | As strict, or stricter | With no release, the hold alone would pass them. |
+| The outside script of gateways-1 | A "go safe" counts as the brake. | As strict | No older drive may follow either. Its author saw the drive with the stop left out. |
+| Those of admitted-22, users-3 and a parked machine | An old key is refused, programs call `leave`, and an operator parks. | Tests of new rules | They no longer show the old complaints as mended for a user who changes nothing. |
+
+**Three promises are weaker.** No checker changed, but what is not called `Accepted` cannot count as an accepted miss. So counts of such misses cannot be compared with earlier ones, while shares on time can. The manual or the changelog states each.
+
+| Now best-effort | What its sender loses |
+|---|---|
+| A stop that arrives with under half of its deadline, and under 10 ms, left | Only the word. It keeps its time and its worker, and is `Refused` where it was `Missed`. |
+| A message with under 250 ms left, whose actor a group has locked | Likewise |
+| An ordinary message with under 40 ms left, while any stream queues at its leader | The word and its reserved time, even if the flood has a lower priority |
+
+**Two new tests in real time had races.** Neither was seen to fail. `wiped_nodes_on_loopback_...` killed its nodes once they were ready, which can be before they have saved a layout. `parked_machines_move_and_retire_...` used a client's new names as soon as `apply` had returned, and that waits only for nodes. Each needs a wait for the thing itself.
