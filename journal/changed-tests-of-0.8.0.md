@@ -190,3 +190,5 @@ A third model, which wrote none of them, read the difference from 0643c49c to 91
 | An ordinary message with under 40 ms left, while any stream queues at its leader | The word and its reserved time, even if the flood has a lower priority |
 
 **Two new tests in real time had races.** Neither was seen to fail. `wiped_nodes_on_loopback_...` killed its nodes once they were ready, which can be before they have saved a layout. `parked_machines_move_and_retire_...` used a client's new names as soon as `apply` had returned, and that waits only for nodes. Each needs a wait for the thing itself.
+
+The mends that the reader gave for the two races, the lost assertion, the manual and the floor of 970 were applied.

@@ -92,6 +92,8 @@ pub(crate) fn parked_machines_move_and_retire_and_so_does_their_zone(site: &Site
     write(site, "new.toml", read(site, "cluster.toml") + &far);
     let far = [0, 1, 2].map(|n| site.spawn(&format!("node far-{n} --log error -c new.toml")));
     site.run("apply new.toml").unwrap();
+    // `apply` waits for the nodes, and not for this client.
+    eventually(|| client.directory().nth::<Crane>(3).is_ok());
     assert!(takes_note(&client, 3));
 
     let entries = "\n[[set]]\nname = 'yard'\nwithout = ['crane/3']\n[[set]]\nname = 'quay'\nmembers = ['crane/3']\n\

@@ -293,9 +293,13 @@ pub(crate) fn a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_l
 }
 
 pub(crate) fn wiped_nodes_on_loopback_start_no_second_cluster_beside_one_that_is_down(site: &Site) {
-    drop(site.nodes());
-    let cluster = fs::read_dir(site.path("keys/layouts")).unwrap().flatten().find(|it| it.path().is_dir());
-    let files = fs::read_dir(cluster.unwrap().path()).unwrap().flatten();
+    let (nodes, layouts) = (site.nodes(), site.path("keys/layouts"));
+    let clusters = || fs::read_dir(&layouts).into_iter().flatten().flatten().map(|it| it.path());
+    let with_copy = || clusters().find(|it| it.join("node-2.version").exists());
+    // A node can be ready before the first version is agreed and saved.
+    eventually(|| with_copy().is_some());
+    drop(nodes);
+    let files = fs::read_dir(with_copy().unwrap()).unwrap().flatten();
     for file in files.filter(|it| !it.file_name().to_string_lossy().starts_with("node-2")) {
         fs::remove_file(file.path()).unwrap();
     }

@@ -259,18 +259,26 @@ fn bulk_gives_way_on_a_link_that_is_too_fast_to_pace() {
     }
 }
 
-/// On about one seed in seven, control has only 97% to 99% in this second (queues-2). So it is judged over all seeds.
+/// Of each thousand, how much control and how much bulk is on time.
+fn beside_a_neighbours_bulk(seed: u64) -> (u64, u64) {
+    let report = start_of("shared-link", |it| {
+        (it.seed, it.warmup, it.capacity.packets_per_s) = (seed, it.duration * 2, Some(7_000.0));
+    });
+    let [position, proximity, bulk] = ["position", "proximity", "planning"].map(|it| on_time(&report, it));
+    ((position * 2 + proximity) / 3, bulk)
+}
+
+/// A known issue. About one seed in seven shows it.
+#[test]
+#[should_panic(expected = "queues-2")]
+fn control_has_no_bad_second_on_a_shared_link() {
+    (1..200).for_each(|seed| assert!(beside_a_neighbours_bulk(seed).0 >= 990, "queues-2: seed {seed}"));
+}
+
 #[test]
 fn one_nodes_bulk_gives_way_to_its_neighbours_control() {
-    let run = |seed| {
-        let report = start_of("shared-link", |it| {
-            (it.seed, it.warmup, it.capacity.packets_per_s) = (seed, it.duration * 2, Some(7_000.0));
-        });
-        let [position, proximity, bulk] =
-            ["position", "proximity", "planning"].map(|it| on_time(&report, it));
-        ((position * 2 + proximity) / 3, bulk)
-    };
-    let (control, bulk): (Vec<_>, Vec<_>) = (1..=8).into_par_iter().map(run).unzip();
+    let (control, bulk): (Vec<_>, Vec<_>) = (1..=8).into_par_iter().map(beside_a_neighbours_bulk).unzip();
+    assert!(control.iter().all(|&it| it >= 970), "{control:?}");
     assert!(control.iter().sum::<u64>() / 8 >= 990, "{control:?}");
     // In any one second, bulk gets from a thirtieth to two fifths through.
     assert!(bulk.iter().sum::<u64>() / 8 < 400, "{bulk:?}");

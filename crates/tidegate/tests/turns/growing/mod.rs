@@ -129,7 +129,7 @@ fn broadcast_from_a_zone_that_has_missed_an_addition(cue: &impl Message) {
     });
     let all = port.world.partition(east());
     assert!(port.propose(&carts(1, "w", "'west'").replace("zone = 'w'", "node = 'n0'")));
-    port.join();
+    assert!(port.join());
     assert!(port.resume(port.operator, "west"));
     assert_eq!(port.probe(1), [0, 1, 4]);
 
@@ -194,7 +194,7 @@ fn new_shards_and_a_new_zone_start_while_another_zone_is_cut_off() {
     assert!(port.propose(&[carts(2, "w", "'west'"), nodes_of(2), carts(3, "n", "'west'")].concat()));
     port.start_third_zone();
     port.run(secs(3));
-    port.join();
+    assert!(port.join());
     assert!(port.resume(port.operator, "west"));
     assert_eq!(port.probe(1), [0, 1, 4, 5, 6, 7, 8]);
 }
@@ -204,7 +204,7 @@ fn a_new_machine_waits_for_a_shard_of_its_set_that_lacks_the_fence() {
     let mut port = Port::new(1, TRIPS, |it| it);
     let cut = port.world.partition(ZONES[1].1.clone().map(node));
     assert!(port.propose(&carts(1, "w", "'east'")));
-    port.join();
+    assert!(port.join());
     assert!(!port.tell(4, &Resume {}, Terms::safety(millis(50))));
     port.world.heal(cut);
     port.finish();
@@ -291,7 +291,7 @@ fn a_shared_interlock_binds_new_machines_while_another_zone_is_cut_off() {
     let (mut port, terms) = (Port::new(1, &[TRIPS, LANE].concat(), apart), Terms::control(millis(300)));
     port.world.partition(ZONES[1].1.clone().map(node));
     assert!(port.propose(&carts(1, "w", "'west'").replace("zone = 'w'", "node = 'n0'")));
-    port.join();
+    assert!(port.join());
     assert!(port.has_grown_on(0..4));
     assert!(port.tell(4, &Enter, terms) && !port.tell(1, &Enter, terms));
     assert!(port.tell(4, &Cleared, terms) && port.tell(1, &Enter, terms));

@@ -343,12 +343,13 @@ impl Port {
         is_agreed
     }
 
-    /// Takes the second step as the command does, which the nodes would not while one is silent.
-    pub(super) fn join(&mut self) {
+    /// Takes the second step as the command does, which the nodes would not while one is silent. True if it was agreed.
+    pub(super) fn join(&mut self) -> bool {
         self.run(secs(1));
         let parent = self.agreed();
-        parent.second_step().into_iter().for_each(|next| _ = self.amend(parent.clone(), next));
+        let is_agreed = parent.second_step().is_some_and(|next| self.amend(parent.clone(), next));
         self.run(secs(4));
+        is_agreed
     }
 
     /// What the belt has been told of broadcasts since the last call.
