@@ -117,3 +117,7 @@ This was another set of hosts, and a noisier one, so f52c1c4b ran again on it st
 | 336 | 52.629 | 46.367 | 18,808 |
 | 130 | 88.938 | 84.681 | 39,245 |
 | 269 | 68.195 | 63.954 | 28,695 |
+
+## The question for a third run
+
+[Stolen time](stolen-time.md) no longer passes for a shortage on twenty hosts, and shards keep serving while their hosts stall. But twenty hosts carry one or two zones: they have no wide groups, no stop from far across the terminal, and a tenth of the chances to meet a bad host. Only all 200 can show whether the main job now reaches 399,000 messages a second with no broken promise, and what is left if not.
