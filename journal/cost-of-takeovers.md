@@ -55,6 +55,8 @@ Stops alone, with time stolen only from the nodes: 24 seeds of 120 s, and 42,958
 
 The last two are [calm-1](bugs/calm-1.md). With two of three hosts paused for 3 to 100 ms at a time, the longest wait for a commit while two ran fell from 189 ms to 61, and waits of over 70 ms from 61 to none, in 40 s. With all three, the longest fell from 112 ms to 81.
 
+`noisy-hosts` on seeds 90301 to 90305 then had 5, 9, 11, 11 and 6 changes of leader. All 989 stops braked, and 987 were confirmed in time.
+
 ## What lost
 
 On top of those changes. About 340 of the failures remain under every setting, presumably where two replicas stalled at once.

@@ -39,6 +39,8 @@ A join's canvass is now given up after 10 s, and the joiner gets every stop. Tha
 | With deputies, seed 77 | 294 of 294 | 1.8 ms | 9.5 ms | 359 |
 | With deputies that senders turned to sooner (see below) | 295 of 295 | 2.0 ms | 15.6 ms | 362 |
 
+Three later runs of a build of 0.8.0, seeds 90201 to 90203, on three cores at a load average of over 110, braked all 919 stops. Their slowest took 11.7, 11.4 and 12.4 ms.
+
 By count, an idle gateway sends 6.25 datagrams a second in place of 6. The drill's idle spell is shorter than 8 s, so it does not see all of that.
 
 `bench/cost.py stop` counts 91.0 allocations and 6.90 datagrams for each machine, against 92 and 6.9 in the manual and budgets of 96 and 7.25. Its instructions were counted only in a build without link-time optimisation, which gave 377,000 and cannot be compared with the budget. The deputies' own functions had 214 of those, without what was inlined elsewhere.

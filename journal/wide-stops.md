@@ -48,6 +48,20 @@ A simulated second of 1,000 nodes takes over two minutes of one core, even with 
 
 `terminal-stop-200`, with the hosts and links of the first table, braked 16 of 16 stops after 2.9 ms at the median and 3.8 at most. It confirmed them after 5.4 ms. A stop to fewer than 64 shards takes the path that it always took.
 
+### Under the whole load
+
+`terminal-stop` with all its traffic, a warm-up of 0.4 s and 1 s measured. A relay is dead from 0.1 s to 0.9 s, and a node is paused from 0.5 s to 0.8 s. A run takes 8 minutes of one core and 11 GB, so each seed ran once, on the build of its hour.
+
+| seed | relays | braked in 20 ms | median; slowest, ms | confirmed in 20 ms |
+|---|---|---|---|---|
+| 90101 | the zone's first two | 3 of 3 | 9.7; 11.5 | 3 |
+| 90102 | the same | **9 of 10** | 10.3; 25.1 | 4 |
+| 90102 | two that share no shard | 10 of 10 | 10.2; 16.3 | 2 |
+| 90103 | the same | 6 of 6 | 10.8; 11.8 | 1 |
+| 90104 | the same | 4 of 4 | 13.0; 16.2 | 0 |
+
+The miss is [relays-1](bugs/relays-1.md). Every zone stop braked. Three of these runs had one or two accepted misses, and the last also five late reports. All those that were read came in the warm-up, when the load meets links that are not open yet.
+
 ## On one machine the sender is not the limit
 
 We expected relays to bring `terminal-stop-200` within 20 ms on 32 cores. None of 104 stops braked in time. A stop costs about 0.6 ms of processor time for each machine, with its three replicas and its gateway, so 1,260 take 32 cores about 23 ms. The profile is flat: the kernel has half, and no function of ours over 2%. The brakes alone are about a third of that work.
