@@ -61,7 +61,7 @@ After that, 48 seeds of the swarm passed it.
 
 Counting prompt commits by the line that asked for them found one that nothing needs. A stream's receipts are hurried each time that half a window of bytes has passed, however long that took. So slow bulk streams caused 40 commits a second in a zone, as many as all lifts.
 
-[The patch](hurried-receipts.patch) lets that count leak away as fast as lazy receipts open the window. It is the last column above: 11% fewer wake-ups, about 3% of a node. With it, seed 100 of `tuning::a_stop_passes_large_payloads_on_any_seed` has one late stop, which was not traced. On a narrow link receipts can take longer than the 500 ms that the leak assumes. Next: no leak while the link is short, or for payloads that are fetched, and then the whole suite.
+The patch lets that count leak away as fast as lazy receipts open the window. It is the last column above: 11% fewer wake-ups, about 3% of a node. With it, seed 100 of `tuning::a_stop_passes_large_payloads_on_any_seed` has one late stop, which was not traced. On a narrow link receipts can take longer than the 500 ms that the leak assumes. Next: no leak while the link is short, or for payloads that are fetched, and then the whole suite. [It has since gone in](cold-ticks.md#what-changed).
 
 ## Not built
 

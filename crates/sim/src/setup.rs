@@ -23,6 +23,10 @@ pub struct Setup {
     /// Lets shards rest sooner than real ones do. `SIM_RESTS_AFTER_MS` sets it for every world.
     pub rests_after: Option<Span>,
     /// Whether nodes [audit their steps](tidegate_proto::Node::audit_steps). `SIM_AUDITS_STEPS` turns that on everywhere.
+    ///
+    /// It finds a replica that a step left out although it had urgent work. It is off since it runs those very replicas,
+    /// so that timers fire sooner than on a real node, and the searches would no longer test the steps that users get.
+    /// Turn it on after a change to what stirs a replica, or to its `next_wake`. See `journal/needed-wake-ups.md`.
     pub audits_steps: bool,
     /// The world sets it. Give a clone to whatever needs true time, such as handlers that keep a record.
     pub true_clock: TrueClock,

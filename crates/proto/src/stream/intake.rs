@@ -101,9 +101,7 @@ pub(crate) struct Inflow {
     listed: bool,
     /// Its place among the streams of its priority.
     rank: u64,
-    /// What has been pulled since its receipts were last hurried, or for a client, within the last tick.
-    pulled_bytes: usize,
-    pulled_since: Instant,
+    window_use: super::window_use::WindowUse,
     /// When a full frame last waited.
     burst_at: Option<Instant>,
     /// The end of the messages that a rule may raise to safety, and to control.
@@ -510,20 +508,14 @@ impl Intake {
         ((end - id.seq) as u32, longest)
     }
 
-    /// Counts what was pulled. True each time that a shard has used half of its window, or a client a quarter within one
-    /// tick. Receipts that waited for the tick would hold such a client to less than its receiver can take.
+    /// Counts what was pulled. True if the sender [may run out](super::window_use) of its window.
     pub(crate) fn fills_window(&mut self, step: Step, stream: StreamKey, bytes: usize) -> bool {
         let Some(flow) = self.flows.get_mut(&stream) else { return false };
-        let is_client = matches!(stream.party, Party::Client(_));
-        if is_client && step.now - flow.pulled_since > step.tick {
-            (flow.pulled_bytes, flow.pulled_since) = (0, step.now);
+        let window = stream.track.window(stream.party);
+        match stream.party {
+            Party::Shard(_) => flow.window_use.fills(step.now, bytes, window),
+            Party::Client(_) => flow.window_use.fills_within_tick(step, bytes, window),
         }
-        flow.pulled_bytes += bytes;
-        let fills = flow.pulled_bytes >= stream.track.window(stream.party) / if is_client { 4 } else { 2 };
-        if fills {
-            (flow.pulled_bytes, flow.pulled_since) = (0, step.now);
-        }
-        fills
     }
 
     /// Whether a safety message has stood back for one pass over the streams, and must be pulled again.

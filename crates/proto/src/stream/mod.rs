@@ -18,6 +18,7 @@ mod room;
 pub(crate) mod send_budget;
 mod send_times;
 pub(crate) mod throttle;
+mod window_use;
 
 pub(crate) use crate::timeouts::SHORT_DEADLINE_MAX;
 pub use crate::wire::Status;
