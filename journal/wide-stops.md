@@ -59,8 +59,9 @@ A simulated second of 1,000 nodes takes over two minutes of one core, even with 
 | 90102 | two that share no shard | 10 of 10 | 10.2; 16.3 | 2 |
 | 90103 | the same | 6 of 6 | 10.8; 11.8 | 1 |
 | 90104 | the same | 4 of 4 | 13.0; 16.2 | 0 |
+| 90105 | the same | 2 of 2 | 9.2; 11.3 | 2 |
 
-The miss is [relays-1](bugs/relays-1.md). Every zone stop braked. Three of these runs had one or two accepted misses, and the last also five late reports. All those that were read came in the warm-up, when the load meets links that are not open yet.
+The miss is [relays-1](bugs/relays-1.md). Every zone stop braked. Four of these runs had one or two accepted misses, and 90104 also five late reports. All those that were read came in the warm-up, when the load meets links that are not open yet.
 
 ## On one machine the sender is not the limit
 
