@@ -127,13 +127,21 @@ class Port:
 
     def fail_node(self) -> str:
         cluster, rng = self.cluster, self.rng
-        n, how = rng.choice(self.nodes), rng.choice(["kill", "kill", "pause", "cut", "wipe", "calm"])
+        n, how = (
+            rng.choice(self.nodes),
+            rng.choice(["kill", "kill", "pause", "cut", "wipe", "calm", "blackout"]),
+        )
         if self.island is not None:
             return "island"
         with ExitStack() as undo:
             if how in ("kill", "wipe"):
                 cluster.kill(n)
                 undo.callback(cluster.start, n, args=["-c", "first.toml"])
+            if how == "blackout":
+                cluster.kill(*self.nodes)
+                undo.callback(cluster.release)
+                undo.callback(cluster.healthy)
+                undo.callback(cluster.start, *self.nodes, args=["-c", "first.toml"])
             if how == "wipe":
                 cluster.copy("nothing", f"data/n{n}")
             if how == "pause":
@@ -148,6 +156,8 @@ class Port:
     def apply(self, what: str) -> None:
         """A node fails during the command, which may be killed too."""
         cluster, words = self.cluster, ["apply", "-c", "next.toml", "--timeout", "30"]
+        if self.island is None:
+            cluster.healthy()
         cluster.run("layout")
         cluster.write("next.toml", self.head + self.entries())
         first = cluster.spawn(words, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
@@ -189,12 +199,27 @@ class Port:
         )
         undo.enter_context(dropping(name, *matches[name]))
 
+    def relocate(self, machine: str, sets: list[str]) -> None:
+        self.park(machine)
+        self.free(machine)
+        self.sets[machine], since = sets, now()
+        self.apply(f"{machine} moved to {sets}")
+        self.stays[machine].append(dict(sets=sets, since=since, began=now(), ended=FOREVER, parked=FOREVER))
+        self.order("unpark", machine)
+        self.machines = [*self.machines, machine]
+
     def move(self) -> None:
         rng = self.rng
         machine = rng.choice([it for it in self.machines if it not in ANCHORS])
         old = self.sets[machine]
         new = rng.choice([it for it in (SETS[:1], SETS[1:], SETS[:1], SETS[1:], SETS) if it != old])
         joined, left = rng.choice([it for it in new if it not in old] or new), rng.choice(old)
+        # The buttons may miss two moves, of which the second may undo the first.
+        other = rng.choice([machine, *(it for it in self.machines if it not in ANCHORS)])
+        earlier = [(other, rng.choice([SETS[:1], SETS[1:], SETS]))] * (rng.random() < 0.4)
+        if earlier and other == machine and rng.random() < 0.5:
+            new = old
+            joined, left = rng.choice(old), rng.choice(SETS)
         with ExitStack() as absences:
             undo = {it: absences.enter_context(ExitStack()) for it in ABSENCES}
             for name in ABSENCES:
@@ -215,15 +240,8 @@ class Port:
 
             if is_held_early := rng.random() < 0.5:
                 self.insist("keeper", joined, "stop")
-            self.park(machine)
-            self.free(machine)
-            self.sets[machine], since = new, now()
-            self.apply(f"{machine} moved from {old} to {new}")
-            self.stays[machine].append(
-                dict(sets=new, since=since, began=now(), ended=FOREVER, parked=FOREVER)
-            )
-            self.order("unpark", machine)
-            self.machines = [*self.machines, machine]
+            for moved, sets in [*earlier, (machine, new)]:
+                self.relocate(moved, sets)
             if not is_held_early:
                 come_back("default", left, "resume")
                 self.insist("keeper", joined, "stop")
