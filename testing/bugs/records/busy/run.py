@@ -36,7 +36,11 @@ PROFILES = dict(
     # Many messages are overdue, or nearly so, when they are offered.
     arrears=RUNS | dict(bursts=[100, 1000, 3000], pauses_ms=[0, 1, 5, 40], backdates=[0, 50, 100, 300]),
     large=RUNS
-    | dict(bursts=[1, 30, 100, 300], specials=[2000, 50_000], sizes=[9000, 9000, 70_000, 500_000, 4_000_000]),
+    | dict(
+        bursts=[1, 30, 100, 300],
+        specials=[2000, 50_000, 400_000],
+        sizes=[9000, 9000, 70_000, 500_000, 4_000_000],
+    ),
     groups=RUNS | dict(bursts=[0, 0, 3, 100], groups=[2] * 8 + [3, 3, 4, 8, 16, 30, 70], groups_after=5),
 )
 FAULTS = "kill,kill,pause,pause,stutter,cut,mute,deaf,link,loss,overlap,handover,two,wipe"
