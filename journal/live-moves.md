@@ -58,7 +58,10 @@ The swarm (test `growing::swarm` of `turns`) makes three random changes of all t
 |---|---|---|
 | 1000 to 1389 | The first with zones | 1031 moved a leaver. 1127 was the test's own error: it left a machine parked. |
 | 10000 to 12999 | With the first fix | 11080 moved a machine whose endpoint had retired. |
+| 20000 to 22999 | With both fixes | All passed. They had 5,035 moves, 1,605 retirements and 884 retired zones. 2,447 stops lacked a running member, and 362 resumes reached a stopped leaver. Two of the checks were made stricter afterwards, and seeds 30000 to 30199 passed those. |
 | 0 to 39 | Planted: a leaver takes every resume, and every `unpark` counts | 6 seeds failed, and so did 5 of the 11 tests in `growing::moving`. The two errors were not planted apart. |
+
+A joiner of a fixed set gets every paired stop that a member is under, also one of that member's other set. Only that button's resume to the machine itself ends it. That is safe, and may surprise.
 
 No run measured what a move costs under load. In the simulator, no stop of either set failed during one. Python and C have no test of their own for moves.
 

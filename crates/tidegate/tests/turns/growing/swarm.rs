@@ -40,6 +40,9 @@ struct Model {
     /// No resume has been sent to these since they were added, parked or stopped.
     held: BTreeSet<u32>,
     parked: BTreeSet<u32>,
+    /// They may hold stops of a set that they are not in. A leaver keeps its own, and a fixed set's joiner gets all that any
+    /// member is under.
+    strangers: BTreeSet<u32>,
     /// They have retired, or their motors have.
     scrapped: BTreeSet<u32>,
     /// The entries of further sets, which may be taken out again.
@@ -158,6 +161,7 @@ impl Swarm<'_> {
                 &if has_island { added.replace(&format!("zone = '{zone}'"), "node = 'n0'") } else { added };
             let new = model.count..model.count + count;
             model.members.get_mut(set).into_iter().for_each(|it| it.extend(new.clone()));
+            model.strangers.extend(new.clone().filter(|_| [WEST, DOCK].contains(&set)));
             model.held.extend(new);
             model.count += count;
         }
@@ -172,7 +176,7 @@ impl Swarm<'_> {
     /// Parks the cart as an operator would, and gives the entries.
     fn move_or_retire(&mut self) -> String {
         let (cart, kind) = (self.rng.u32(..self.model.count), self.rng.u8(..8));
-        let Model { members, scrapped, extra_sets, .. } = &mut self.model;
+        let Model { members, strangers, scrapped, extra_sets, .. } = &mut self.model;
         if kind == 0 && !extra_sets.is_empty() {
             self.port.file =
                 self.port.file.replace(&extra_sets.remove(self.rng.usize(..extra_sets.len())), "");
@@ -191,6 +195,7 @@ impl Swarm<'_> {
             entries = retiring("actors", &name);
         } else {
             for set in [WEST, DOCK].into_iter().filter(|_| self.rng.u8(..5) > 0) {
+                strangers.insert(cart);
                 if members[set].insert(cart) {
                     entries += &entering(cart, SETS[set]);
                 } else if members[set].len() > 1 && members[set].remove(&cart) {
@@ -248,7 +253,7 @@ impl Swarm<'_> {
         let free = &self.model.members[WEST] - &self.model.parked;
         let is_resumed = |cart: &u32| self.port.tell(*cart, &Resume {}, Terms::safety(millis(100)));
         let running = &BTreeSet::from_iter(free.into_iter().filter(is_resumed)) - &self.model.scrapped;
-        self.note_resume(WEST);
+        self.note_resume(WEST, self.model.count);
         match island {
             Island::Relay(cut) => {
                 let button = self.buttons[WEST].client;
@@ -308,9 +313,15 @@ impl Swarm<'_> {
         names.members(names.set(SETS[set]).unwrap()).iter().filter_map(number).collect()
     }
 
-    fn note_resume(&mut self, set: usize) {
+    /// By this client's layout, or the operator's.
+    fn known_carts(&mut self, client: ClientId) -> u32 {
+        self.port.count().max(self.port.names(client).all::<Cart>().len() as u32)
+    }
+
+    /// Its sender knows of so many carts.
+    fn note_resume(&mut self, set: usize, known: u32) {
         let Model { members, held, parked, .. } = &mut self.model;
-        held.retain(|cart| parked.contains(cart) || !members[set].contains(cart));
+        held.retain(|cart| *cart >= known || parked.contains(cart) || !members[set].contains(cart));
     }
 
     /// By each button that is in touch, or else by one that is cut off until just then.
@@ -319,19 +330,22 @@ impl Swarm<'_> {
         let Button { client, set, .. } = self.buttons[number];
         // A probe that is still on its way could move a cart that this resumes.
         self.port.run(millis(300));
-        self.note_resume(set);
         if self.port.has_grown()
             && let Some(cut) = self.buttons[number].cut.take()
         {
             let left = &(&self.known_members(client, set) - &self.model.members[set]) - &self.model.parked;
             let reaches = set != EAST && left.iter().any(|it| self.model.held.contains(it));
             self.coverage.resumes_that_reached_a_leaver += u32::from(reaches);
+            let known = self.known_carts(client);
+            self.note_resume(set, known);
             self.port.broadcast(client, SETS[set], &Resume {}, millis(1500));
             self.port.world.heal(cut);
             self.port.run(millis(1500));
         } else {
             let reachable = self.buttons.iter().filter(|it| it.set == set && it.cut.is_none());
             for client in Vec::from_iter(reachable.map(|it| it.client).chain([self.port.operator])) {
+                let known = self.known_carts(client);
+                self.note_resume(set, known);
                 self.port.resume(client, SETS[set]);
             }
         }
@@ -385,8 +399,9 @@ impl Swarm<'_> {
         port.run(secs(1));
         for &Button { client, set, .. } in &self.buttons {
             assert!(port.resume(client, SETS[set]), "a resume has failed");
-            (0..count)
-                .for_each(|cart| _ = port.send_as(client, cart, &Resume {}, Terms::safety(millis(200))));
+            for &cart in &self.model.strangers {
+                port.send_as(client, cart, &Resume {}, Terms::safety(millis(200)));
+            }
         }
         port.resume_all();
         assert_eq!(port.probe(u32::MAX), running, "every cart runs");
