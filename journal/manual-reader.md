@@ -16,7 +16,7 @@ A gateway that was killed needed a resume, and one that left on SIGTERM did not,
 
 ## What failed
 
-**`tidegate stops` keeps listing a retired machine.** This is not fixed, and has no test yet.
+**`tidegate stops` keeps listing a retired machine.** It has since been [fixed](bugs/retired-stops-1.md).
 
 1. Move `carrier/6` to a set `yard`, and broadcast a stop to `yard` with the operator's key.
 2. Park the carrier, and retire it.
@@ -38,6 +38,6 @@ The line was still there 90 s later. A later stop of the quay with the same key 
 
 ## The product's wording, left as it is
 
-- `unpark` succeeds with `carrier/6 is not parked`, which reads like a refusal.
+- `unpark` succeeds with `carrier/6 is not parked`, which reads like a refusal. It has since become `is unparked`.
 - With old files, `check` says that a node "does not leave out actor carrier/6, leave out endpoint drive/6, change set quay".
 - After the restore, `status` gave 3 under `STOPS` and 9 under `FAILED`.

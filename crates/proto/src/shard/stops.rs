@@ -39,6 +39,8 @@ impl Inspector {
                 all.push(Standing::new(self.set_of(&stop), Vec::new(), stop));
             }
         }
+        // The history keeps the stop of a listed actor that has retired, which no resume can reach.
+        all.retain(|it| it.stop.slot.is_some_and(|slot| self.state.actors.contains_key(&slot)));
         all.sort_by_key(|it| (it.stop.at, it.stop.slot));
         all
     }

@@ -158,6 +158,12 @@ impl Equipment {
         })
     }
 
+    /// A retirement leaves no record, so a feed does not read its stops again for one.
+    fn has_retired(&self, stop: &Event) -> bool {
+        let actor = stop.actor.as_ref().and_then(|name| self.layout.directory().actor(name).ok());
+        actor.is_some_and(|it| self.layout.cluster().retirements.actors.contains(&it))
+    }
+
     /// Takes the answers so far, and asks again.
     pub(super) fn poll(&mut self, now: Instant, inquiries: &Inquiries) {
         std::iter::from_fn(|| inquiries.try_next()).for_each(|(shard, answer)| self.take(now, shard, answer));
@@ -251,9 +257,8 @@ impl Equipment {
         let mut stopped = BTreeMap::<_, Vec<&Event>>::new();
         for feed in &self.feeds {
             let unheard_s = feed.heard.filter(|_| feed.is_unknown(now)).map(|heard| (now - heard).as_secs());
-            for stop in
-                feed.stops.iter().filter(|it| unheard_s.is_some() || self.machine(it) != Machine::Running)
-            {
+            let stops = feed.stops.iter().filter(|it| !self.has_retired(it));
+            for stop in stops.filter(|it| unheard_s.is_some() || self.machine(it) != Machine::Running) {
                 stopped.entry((&feed.zone, &stop.from, &stop.kind, unheard_s)).or_default().push(stop);
             }
         }

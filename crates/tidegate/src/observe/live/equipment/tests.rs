@@ -8,10 +8,14 @@ use tidegate_proto::{
 use super::*;
 use crate::{ClusterFile, millis};
 
-fn equipment() -> Equipment {
+fn layout(entries: &str) -> Layout {
     let node = |n| format!("[[node]]\nname = 'node-{n}'\naddress = '127.0.0.1:{}'\n", 7400 + 3 * n);
     let file = (0..3).map(node).collect::<String>() + "[[actors]]\ntype = 'crane'\ncount = 1\n";
-    Equipment::new(&ClusterFile::parse("cluster.toml", &file).unwrap().layout)
+    ClusterFile::parse("cluster.toml", &(file + entries)).unwrap().layout
+}
+
+fn equipment() -> Equipment {
+    Equipment::new(&layout(""))
 }
 
 fn told(ago: Duration, what: Happened) -> Told {
@@ -72,6 +76,15 @@ fn after(pause: Duration, found: Vec<Found>) -> Value {
 
 fn records(ago: Duration, all: impl IntoIterator<Item = Happened>) -> Vec<Found> {
     all.into_iter().map(|what| Found::Record(told(ago, what).into())).collect()
+}
+
+#[test]
+fn a_stop_that_was_read_earlier_is_not_shown_once_its_machine_has_retired() {
+    let (mut equipment, now) = (equipment(), Instant::now());
+    let before = give(&mut equipment, now, standing(vec![told(Duration::ZERO, stop())]));
+    assert_eq!(before["stopped"][0]["actors"], json!(["crane/0"]));
+    equipment.layout = layout("[[retired]]\nactors = ['crane/0']\n");
+    assert_eq!(equipment.to_json(now)["stopped"], json!([]));
 }
 
 #[test]
