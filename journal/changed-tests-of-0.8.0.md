@@ -192,3 +192,29 @@ A third model, which wrote none of them, read the difference from 0643c49c to 91
 **Two new tests in real time had races.** Neither was seen to fail. `wiped_nodes_on_loopback_...` killed its nodes once they were ready, which can be before they have saved a layout. `parked_machines_move_and_retire_...` used a client's new names as soon as `apply` had returned, and that waits only for nodes. Each needs a wait for the thing itself.
 
 The mends that the reader gave for the two races, the lost assertion, the manual and the floor of 970 were applied.
+
+### From 91c0a032 to e8a2d854
+
+Another model, which wrote none of them, read this difference, and two earlier changes of unit tests. It built and ran nothing. No budget, mutant, scenario file or checker's verdict changed, and no test was removed.
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| `narrow::one_nodes_bulk_gives_way_...` | Each seed needs 97%. The old 99% is an expected failure. | Stricter | It is still weaker than at 0643c49c. The expected failure needs only one bad seed of 199, so it bounds nothing. The worst second on record has 97.4%, so a change of timing may cross the floor. |
+| `growing`'s `join` | It says whether the second step was agreed, and the four old callers assert that. | Stricter | The lost assertion is back. Only the swarm ignores the answer, since its island may prevent the step. |
+| `growing::swarm` | A resume frees no machine that neither its sender nor the operator knows of. At the end, buttons resume by name only the machines that may have joined or left a fixed set. | Stricter | For those machines it still does not show that a set's resume ends a button's stop. |
+| The simulated drill's start | Loss alone gets no second wait. | Stricter | Under loss it is as at 0643c49c. |
+| `wiped_nodes_on_loopback_...`, `parked_machines_move_and_retire_...` | They wait for the saved layout, and for the client's new names. | The tests were wrong. As strict. | Each waits for the thing itself, and the assertions are the same. |
+| The machines' `moves.py` | Outages of all nodes, and two moves in one absence. It waits for health before an `apply` with no island. | Stricter | The checks are the same. Each change already began in health, and a fault still strikes during the command. An old seed now draws another round. |
+| The `busy` records' profile `large` | A third rate of special messages | Stricter | The old rates remain, each in a third of the bursts and not half. |
+| The fixtures of `buttons`, `equipment` and `yard` | They take further rules or entries, or have new words. | As strict | The old callers get the same files. |
+| `load::a_thread_that_never_rests_...` (ec9ff825) | Three readings without rest, and not one | Test of the new rule | Refusals begin about four ticks later. `one_freeze_of_a_thread_...` shows that two are too few. The test counts by `RESTLESS_READINGS_MIN`, so it would pass however far that rose. A literal 3 would hold it. |
+| `idle::only_the_allowed_cores_count` (ec9ff825) | It asserts busy, idle and stolen ticks, and not idle less stolen. | Test of the new rule | The input is the same, and the old 500 follows from 550 and 50. `stolen_time_is_not_idle_time_...` shows that stolen time makes no room. |
+
+**None is weaker, and no new test runs in real time.** The four new tests of behaviour and the expected failure use simulated or given time. No race was found in the new cases of `moves.py`.
+
+**`changing_set_of` leaves two gaps.** Both are from reading, and neither has been shown by a test.
+
+- **A rule's resume can reach a machine that has left its fixed set.** An alarm for a known fixed set is taken with no check of membership, and only broadcasts pass `moves::check_resume`. So a shard that has missed a move can resume the leaver, if its demand was armed after the machine's last stop. The new set's paired stops still hold, but an unpaired one does not. The gap is older than this function, yet [the manual](../docs/applying.md#moving-a-machine) says that a resume of the old set never moves the machine. `take_over` could make the same check. For that an unpaired resume must name its set too.
+- **A stop can be dropped, and answered as delivered.** The raiser names a fixed set if its own rules pair that kind. A shard that does not know the set takes the stop only if its own rules pair it too. So one that lags behind an `apply` which adds both the set and the pairing drops it. Before f6a0bbef it took it. The test also reads the alarm's kind, where `alarm_for_stop` reads the true one. Taking every stop, by its true kind, for a set that is unknown would close both.
+
+A resume for a set that the shard does not know is dropped, which leaves the machine stopped. Alarms for a known changing set are judged as before.
