@@ -121,3 +121,53 @@ This was another set of hosts, and a noisier one, so f52c1c4b ran again on it st
 ## The question for a third run
 
 [Stolen time](stolen-time.md) no longer passes for a shortage on twenty hosts, and shards keep serving while their hosts stall. But twenty hosts carry one or two zones: they have no wide groups, no stop from far across the terminal, and a tenth of the chances to meet a bad host. Only all 200 can show whether the main job now reaches 399,000 messages a second with no broken promise, and what is left if not.
+
+## c843d77d
+
+One whole run on a third set of hosts, in a release build. No earlier build ran on this set, so the probe beside each run is the only measure of their noise. By it, and by stolen time, the two sets were much alike.
+
+| | d139a296 | c843d77d | the limit, beside c843d77d |
+|---|---|---|---|
+| messages on time a second | 390,634 | 398,647 | 400,000 offered |
+| cores; µs a message | 45.5; 116 | 44.0; 110 | 5.4; 13.6 |
+| last machine braked: median; p99, ms | 9.2; 75.3 | 8.5; 75.1 | 7.5; 73.0 |
+| stops not braked in 20 ms | 12.0% (probe 11.3%) | 11.6% | 10.7% |
+| stops not confirmed in 20 ms | 12.4% (probe 17.9%) | 10.4% | 15.3% |
+| bulk; normal | 94.9%; 99.0% | 99.53%; 99.91% | |
+| control of 100 ms; of 50 ms; lifts | 99.89%; 99.39%; 99.50% | 99.96%; 99.70%; 99.65% | |
+| groups of 4; of 300 | 99.5%; 83.6% | 99.6%; 96.1% | |
+| takeovers; hand-overs | 3,276; 2,026 | 3,139; 2,065 | about 16 of each |
+| accepted misses, unexcused; excused by stalls | 85; 580 | 0; 173 | 0 |
+| late reports, unexcused | 21 | 2 | 0 |
+| stops refused; unconfirmed | 497; 403 | **607; 500** | |
+| default stops | 11,018 | **20,394** | |
+| largest node, MB | 170 | **181** | |
+
+The misses are not comparable: some work that was called `Accepted` now [runs without that word](stolen-time.md). The shares on time are.
+
+| phase, c843d77d: typical; slowest 1% | half | 90% | the last | the tail |
+|---|---|---|---|---|
+| brake at the gateway | 4.0; 18.9 | 6.7; 36.7 | 8.5; 75.1 | 1.1; 49.3 |
+| the actor's turn begins | 2.1; never | 2.9; never | 3.3; never | 0.1; never |
+| its command at the gateway | 8.3; never | 12.2; never | 14.7; never | 1.2; never |
+| sender holds every receipt | | | 9.9; late | |
+
+| of each second, mean over the nodes | d139a296 | c843d77d |
+|---|---|---|
+| computing | 10.8% | 10.6% |
+| sending; receiving | 1.9%; 0.4% | 1.9%; 0.4% |
+| writing and syncing, on a processor | 1.5% | 1.5% |
+| falling asleep and waking; other kernel | 2.4%; 1.5% | 2.3%; 1.5% |
+| the I/O thread queued for a processor | 4.1% | 5.6% |
+| the I/O thread waiting for packets or timers | 81.6% | 80.3% |
+| the busiest log blocked on the disk | 13.5% | 12.8% |
+| the host: busy; stolen | 43%; 7.2% | 44.5%; 7.0% |
+
+**Why the last were last** is again a few hosts: six ended 156 of the 313 slowest brakes.
+
+### What stands in the way
+
+1. **Refusals by hosts that lose most of their time,** probably. 240,000 messages were still refused as `overloaded`, which is over half of the 1,353 a second that were not on time. Ticks short of processors fell from 274,787 to 34,743. Which hosts refused was not looked at.
+2. **The hosts' own stalls.** Brakes are within 1.1 of the probe's, and [no protocol can mend most of the rest](cost-of-takeovers.md).
+3. **More stops never ran, and that is not traced.** In over 1% of stops, half of the actors never ran them, and in over 0.1% half of the gateways have no brake on record for that stop. Neither was so before. Default stops nearly doubled. One sender's host that stalled for long would explain it, and so would a regression.
+4. **Cost.** [Fewer instructions](cheaper-messages.md) saved no time, since [ticks run cold](cold-ticks.md).

@@ -18,6 +18,6 @@ Fix: the wrapper names the set, under a kind of its own, so no membership is che
 
 Cost: 8 bytes in each letter, which up to 16 letters of a frame share, and a copy of the payload for each member. That was not measured. A holder that stops the whole terminal can no longer resume it zone by zone.
 
-Two more paths dropped a fixed set's name: a rule's alarm to the set, and an actor's stop that is raised again after a loss of turns. Both now keep it where rules pair that kind. `buttons::nor_one_that_a_rules_alarm_has_sent_to_a_set` shows the first. The second has no test. A second reading found that the first form of this fix dropped such an alarm at a shard that did not know the set. A paired stop is now taken there, and a resume still is not. That has no test either.
+Two more paths dropped a fixed set's name: a rule's alarm to the set, and an actor's stop that is raised again after a loss of turns. Both now keep it where rules pair that kind. `buttons::nor_one_that_a_rules_alarm_has_sent_to_a_set` shows the first. The second has no test. A second reading found that the first form of this fix dropped such an alarm at a shard that did not know the set. Any stop is now taken there, and a resume still is not. That has no test either.
 
 Tests, in `crates/tidegate/tests/turns`: `buttons::the_resume_of_one_set_ends_no_stop_of_another_even_if_one_is_fixed`, the one after it, and `buttons::swarm::nor_where_a_fixed_set_overlaps_one_that_changes`. All three fail without the fix.

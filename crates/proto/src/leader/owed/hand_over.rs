@@ -96,8 +96,7 @@ impl HandOvers {
             return Err(absence);
         } else {
             leader::sets::adopted_news(cx.view(), &alarm, raisings.last, &mut ops);
-            let set = leader::sets::changing_set_of(cx.view(), &alarm);
-            if set.is_none_or(|set| leader::sets::is_member(cx.view(), set, message)) {
+            if leader::sets::is_due(cx.view(), &alarm, message) {
                 ops.extend(alarm.raise_armed(armed, raisings));
             }
         }
