@@ -177,3 +177,56 @@ The record gave the cause. The later message ended a batch in which the earlier 
 | Topics | 297,113 records through 22 faults, none lost or doubled |
 
 The drill's swarm passed seeds 771000 to 771599. Of its 1,500 random workloads from 2007710000, one failed: two accepted messages missed in 2007711486. That is the rate of [drill-6](bugs/drill-6.md).
+
+## Moves, sessions, refusals and large payloads
+
+A model that wrote none of these checked them on real processes. All rounds shared four cores, two to five at a time and often beside a build, on a host whose load was mostly over 100 on 32. So nothing here measures speed. **No new wrong answer was found.**
+
+### What the rounds lacked
+
+- **No round reached the fast send path.** Only a `Session` takes it, and every client of the record check was a `Client`. So `busy` now has [a client on the I/O thread](../testing/bugs/records/busy/session.rs), which draws the same bursts. A profile of one round had samples in `client::busy`. No counter gives its share.
+- A stretch of successes shares one bound on the age of its turns. `false_age` holds each report of a session against the times that the handler read.
+- A third of the bursts go by `try_send`, and some are backdated. In `arrears` that is by up to three deadlines. `large` has payloads of up to 4 MB among small ones.
+- [`moves.py`](../testing/bugs/records/machines/moves.py) moves seven carriers between two fixed sets that may overlap, and retires carriers and a zone. A node is killed, wiped, paused or cut off during `apply`, or all are killed. Five buttons miss one or two moves. One may reach only a node that hears nothing but it and the gateways. It judges by what gateways were handed.
+
+With `--prove` on e8a2d854, 19 checks of `busy` and 6 of `moves.py` each noticed a corrupted record.
+
+`moves.py` also noticed a real bug, [the resume of another fixed set](bugs/fixed-set-resume.md), which was known and not yet fixed at 7fc77f6b. There it failed `moves_while_stopped` in all three rounds that were judged, with 6, 13 and 27 cases. The nine that were read all had a carrier in both sets. None of the 26 rounds since the fix failed.
+
+### What ran
+
+| commit | `busy`: rounds, million turns | `moves.py`: rounds, moves | other rounds | failed |
+|---|---|---|---|---|
+| 7fc77f6b | 3, 2.0 | see above | | |
+| c7f22d41 | 7, 4.2 | 6, 40 | 5 | |
+| 8b247d3a | 28, 14.7 | 6, 36 | 8 | 1 `late_client_report_in_stall`, at 54.1 ms |
+| a65ad50d | 22, 14.0 | 8, 46 | 7 | |
+| 67e2fffa | 4, 2.9 | 3, 16 | 5 | 1 `late_client_report_in_stall`, at 52.9 ms |
+| e8a2d854 | 10, 5.3 | 3, 15 | 7 | |
+
+The other rounds are those of `witness`, `ledgers`, `streams`, `machines`, `growth.py` and `rests.py`, and each list ran on e8a2d854. Both late reports came while threads waited for a core.
+
+In all, `busy` had 43 million turns, 16 million of them in runs, with 20 million refusals, 505 faults and 1,386 takeovers. It saw no swap of send order. Since the fix, `moves.py` also retired 30 carriers and 7 zones, and held 3,560 claims of `braked` against gateways. A few of its moves leave a carrier in the sets that it had.
+
+### The manual
+
+The pages on guarantees, brakes, buttons, resuming, gateways, ids, topics, backups and restarts were compared with their text at 0643c49c. 58317ce0 mended five places.
+
+| The rewrite had | |
+|---|---|
+| widened | A safety message "never" cancels an earlier stop. It does if that kind can also open a rule. |
+| widened | A stack overflow delays no other stop. The old text said that only of a handler that overruns or hangs. |
+| dropped | Low priorities are refused first, from the promise on load. |
+| dropped | What an earlier turn sends never arrives after what a stop sends. |
+| dropped | A backup replaces no other kind of file. |
+
+### A wrong guess
+
+`apply` seemed to hang on a node that was cut off from the other nodes. The command itself could still reach that node, so it waited for it, and said so. That round could not be judged. The cut now keeps the operator out too.
+
+### Not checked
+
+- In moves: stops that are paired by sender or key, stops that actors or alarms broadcast, dynamic sets, retired sets and lone endpoints, gateways that are cut off, and a restore. So no round takes the path that e8a2d854 itself mends.
+- [An unparking during a move](bugs/moves-1.md). The operator here keeps to the manual.
+- Groups and ids through a `Session`, and clients in Python or C.
+- Elections beyond what random faults bring about, on at most seven nodes. Upgrades from 0.7.0, and the later profiles of `witness` and `ledgers`, did not run.
