@@ -106,7 +106,7 @@ This was another set of hosts, and a noisier one, so f52c1c4b ran again on it st
 1. **Stolen time, probably.** No tick was short of links, so that fix held. 274,787 were short of processors, on nodes that were mostly idle, and 2.6 million messages were refused. The simulator's 100% was no guide here, since it has no steal. This is [noise-2](bugs/noise-2.md), and [was confirmed](stolen-time.md).
 2. **Leaders.** The simulator's changes fell to a sixth, and these only to three fifths. Real hosts all stall, which is the case in which the simulator gained least too.
 3. **Control got slightly worse** as more bulk was let in, mostly by `deadline_too_short` and `expired`. One run each cannot tell that from chance.
-4. **Cost hardly moved.** A message of the peak still takes 43,500 instructions, and [`peak-fifth`](../docs/performance.md#one-machine) 0.91 of 0.7.0's time. The build's gains had been put at 0.85, and the cheaper step's on top of that, but both were measured on four shared cores. One machine, with every node queued for a processor, now carries half of the job where it carried a quarter to three eighths. [The floor](message-floor.md) and [the wake-ups](needed-wake-ups.md) say what is left.
+4. **Cost hardly moved.** A message of the peak still takes 43,500 instructions, and [`peak-fifth`](one-machine-runs.md) 0.91 of 0.7.0's time. The build's gains had been put at 0.85, and the cheaper step's on top of that, but both were measured on four shared cores. One machine, with every node queued for a processor, now carries half of the job where it carried a quarter to three eighths. [The floor](message-floor.md) and [the wake-ups](needed-wake-ups.md) say what is left.
 
 ### On a host that withheld more
 

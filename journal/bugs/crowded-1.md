@@ -2,7 +2,7 @@
 
 Status: open
 
-Found by the project's own benchmarks. `peak-equipment` ran for 25 s on 32 virtual cores. In [the first runs](../../docs/performance.md#one-machine) 0.7.0 braked all 2,528 stops three times, and d139a296 failed 10, 14 and 0. That looked like a regression, and the suspect was that gateways' rounds no longer raise a node's I/O thread.
+Found by the project's own benchmarks. `peak-equipment` ran for 25 s on 32 virtual cores. In [the first runs](../one-machine-runs.md) 0.7.0 braked all 2,528 stops three times, and d139a296 failed 10, 14 and 0. That looked like a regression, and the suspect was that gateways' rounds no longer raise a node's I/O thread.
 
 **It is no regression.** The two builds took turns again, beside a real-time thread on each core that noted when it woke late. The counts include each drill's start and end.
 
