@@ -50,7 +50,7 @@ COLUMNS = ["instructions", "fetches", "misses", "hashing", "allocations"]
 LEGEND = """fetches: lines of code that were not in the first cache; misses: lines of data that were in no cache;
 hashing: instructions inside hash tables"""
 
-PROTOCOL = re.compile(r"<?tidegate_proto::")
+PROTOCOL = re.compile(r"<?tidegate_(base|replication|rules|proto)::")
 OUTSIDE = re.compile(r"<?(tidegate(_sim|_drill|_check|_scenario)?|keelhaven)::(?!heap)")
 ALLOCATES = re.compile(r"Heap as .*GlobalAlloc>::alloc$")
 HASH_TABLE = re.compile(r"hashbrown|rustc-hash|collections/hash")
@@ -157,7 +157,7 @@ def report(profile: Path, messages: int, top: int, by: str) -> Costs:
     rows = sorted(charged.items(), key=lambda row: -row[1][by])[:top]
     print(*(f"{column:>12}" for column in COLUMNS))
     for name, costs in [(f"each of {messages} messages", total), *rows]:
-        name = re.sub(r"tidegate_proto::|\w+::(?=<impl)|serde_core::\w+::", "", name)
+        name = re.sub(r"tidegate_(base|proto)::|\w+::(?=<impl)|serde_core::\w+::", "", name)
         print(*(f"{costs[column] / messages:12.1f}" for column in COLUMNS), name)
     print(LEGEND)
     return total

@@ -35,7 +35,7 @@ For one message of `peak`. Other work landed between the steps, and is in these 
 For `plain`, instructions went from 23,200 to 19,700 after step 3, 20,200 after step 4 and 19,700 after step 5. Misses went from 113 to 96. At 6f12ee8 it has 18,500 instructions and 72 misses.
 
 1. **Gathering** ([`stream/gathering.rs`](../crates/proto/src/stream/gathering.rs)). Lazy frames already lingered on their link, which saves packets but no frame. Now a busy shard spends three quarters of that time, and at most eight ticks, before the frame is made. `Submit`s fell by 19% and receipts by 20%. We had hoped for half, but control messages have no tick to spare. The price is latency that nobody was promised: the median of bulk went from 62 ms to 101, and of normal from 44 to 52. Its first form failed a burst whose stream was limited by its window, because the sender judges a jam by the pace of receipts. Such a priority now rests from gathering.
-2. **The reader** ([`codec/reader.rs`](../crates/proto/src/codec/reader.rs)) reads postcard's bytes, so nothing stored changed. A bad number sets a flag and counts as zero, which lets the compiler drop an error path from every field. Writing numbers fell from 3,950 instructions to 1,640, only by testing for one byte first where the type is nearly always small.
+2. **The reader** ([`codec/reader.rs`](../crates/base/src/codec/reader.rs)) reads postcard's bytes, so nothing stored changed. A bad number sets a flag and counts as zero, which lets the compiler drop an error path from every field. Writing numbers fell from 3,950 instructions to 1,640, only by testing for one byte first where the type is nearly always small.
 3. **The open entry** ([`leader/log/open_entry.rs`](../crates/proto/src/leader/log/open_entry.rs)) holds bytes and a few gaps. An item that its own entry replaces needs no way back, so a delivered message is freed while it is warm. On `plain`, `Arc::make_mut` had 5% of the nodes' time, since it takes a locked instruction on a cold line to learn that nobody shares it. `Blob` now uses `triomphe`, which only reads. Some of that time seems to have moved to the next read of the same line.
 4. **Lingering links.** Every flush looked at each link with a lazy frame. That only shows at full size, where it was the dearest line, at under 2% of the protocol.
 

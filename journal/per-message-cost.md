@@ -28,7 +28,7 @@ differed by up to 2% there. The builds differ in other changes to the protocol t
 | change | measured, old against new |
 |---|---|
 | A turn patches its actor's state in place, and the journal keeps the way back. A run of changes to a stream is journaled once. Followers decode a few changes at a time. A shard's floor is logged in steps of eight. | with the shelves: sparse 1.05, 0.99 against 1.03, 0.96 cores |
-| Before a batch of work, a short loop [fetches](../crates/proto/src/cache.rs) what all of it will touch. | with the above: dense 2.44 against 2.21; `plain` at 300,000 a second 2.12 against 1.86; sparse no further gain |
+| Before a batch of work, a short loop [fetches](../crates/base/src/cache.rs) what all of it will touch. | with the above: dense 2.44 against 2.21; `plain` at 300,000 a second 2.12 against 1.86; sparse no further gain |
 | The command's [code is in huge pages](../crates/tidegate/src/commands/code.rs), shared by all its processes. | sparse 1.05, 1.06, 1.10 against 0.98, 0.98, 1.02 |
 | A step admits one batch, and entries are sealed between batches. Before, most of `plain`'s payloads went through the log, since an entry filled before their turns ran. | with the shelves: 289 bytes sent for each message on time against 169; 44% on time at 1,000,000 a second against 54%, one after the other |
 | Each thread [shelves](../crates/tidegate/src/heap/shelves.rs) its freed blocks, and fetches the next ahead. | half of `peak-dense` on a starved machine: 123, 118, 118 against 149, 131, 134 thousand on time a second; no clear gain on sparse or `plain` |

@@ -27,7 +27,7 @@ The first row is mostly the change of rule. The second broke 0.5.0's own.
 
 Order by the *decision*: the turn that set the timer or armed the alarm, or the sending of the message. A turn is in the log, with a
 reading of a clock that only grows along it. So two turns of one shard compare exactly, however much time was lost between them.
-Anything from elsewhere must be surely younger than the closing. [`rules/dates.rs`](../crates/proto/src/rules/dates.rs) has it.
+Anything from elsewhere must be surely younger than the closing. [`rules/dates.rs`](../crates/rules/src/engine/dates.rs) has it.
 
 ## Options
 

@@ -23,7 +23,7 @@ The log's format did not change. `Op::Answer` already moved a stream's end with 
 
 | part | what it replaces for each message |
 |---|---|
-| [Packed frames](../crates/proto/src/wire/packed.rs), from 24 messages in a row | Coding eleven numbers, and an allocation at the receiver. A record has 15 bytes beside its payload. |
+| [Packed frames](../crates/base/src/wire/packed.rs), from 24 messages in a row | Coding eleven numbers, and an allocation at the receiver. A record has 15 bytes beside its payload. |
 | [The run](../crates/proto/src/leader/execute/runs.rs) | Vetting, a claim, two records and one of two clock readings. An actor is vetted and saved once for up to 4,096 turns, where a batch has 256. |
 | Outcomes by the chunk | A row that three replicas each pushed and popped. Whole chunks of 64 equal rows now share one allocation. |
 | [The tail](../crates/proto/src/stream/outflow/tail.rs) | A client's flight of 128 bytes, and a payload that lived for 10 to 20 ms. |

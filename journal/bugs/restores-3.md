@@ -8,6 +8,6 @@ Cause: such a disk has no ancestry, so it claims only the first entry, which eve
 
 Fix: a replica whose log has gone on under this release takes such a claim for a rival.
 
-Test: `a_disk_of_an_earlier_release_has_news_only_for_a_log_of_such_a_release` in `crates/proto/src/replication/claims.rs`.
+Test: `a_disk_of_an_earlier_release_has_news_only_for_a_log_of_such_a_release` in `crates/replication/src/claims.rs`.
 
 Cost: none known. The fix was not whole: see [seats-1](seats-1.md).

@@ -2,8 +2,8 @@
 
 use std::time;
 
+use tidegate_base::{Grant, Instant, Lane, NodeId, Peer, Transmit};
 use tidegate_link::{Digest, LANES, Link, MTU_DEFAULT, Network, NodeKeys};
-use tidegate_proto::{Grant, Instant, Lane, NodeId, Peer, Transmit};
 
 /// Gives the number of sessions and envelopes that arrived.
 fn carry(from: &mut Link, to: &mut Link, buffer: &mut Vec<u8>) -> usize {

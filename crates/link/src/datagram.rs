@@ -1,7 +1,7 @@
 //! The first five bytes of every datagram: its type and lane, then its session.
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Instant, Lane};
+use tidegate_base::{Instant, Lane};
 
 use crate::LANES;
 
@@ -26,13 +26,13 @@ pub(crate) enum Type {
     LastPiece,
     /// Of a [long Hello](crate::long_hello).
     HelloPart,
-    /// Like `Whole`, for a [routine](tidegate_proto::is_routine) envelope on the safety lane.
+    /// Like `Whole`, for a [routine](tidegate_base::is_routine) envelope on the safety lane.
     Routine,
 }
 
 /// Tells most foreign traffic apart at once.
 const MARK: u8 = 0b1010_0000;
-/// By this a thread with no keys, or the kernel, knows a datagram that is [no part of a stop](tidegate_proto::is_routine).
+/// By this a thread with no keys, or the kernel, knows a datagram that is [no part of a stop](tidegate_base::is_routine).
 pub const ROUTINE_FIRST_BYTE: u8 = Prefix { kind: Type::Routine, lane: Lane::Safety, session: 0 }.encode()[0];
 
 #[derive(Clone, Copy, Debug)]

@@ -6,7 +6,7 @@
 //! purpose. So a node withholds those two rights from every key that an early release could have issued. It refuses
 //! nothing else, since a stop must still get through.
 
-use tidegate_proto::{Grant, Kinds, Priority};
+use tidegate_base::{Grant, Kinds, Priority};
 
 use crate::{Secret, keys::KeyClaim};
 
@@ -61,7 +61,7 @@ pub(crate) fn reissue_command(KeyClaim { name, grant, .. }: &KeyClaim) -> String
 
 #[cfg(test)]
 mod tests {
-    use tidegate_proto::EndpointId;
+    use tidegate_base::EndpointId;
 
     use super::*;
 

@@ -16,7 +16,7 @@
 use std::ops::RangeInclusive;
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
+use tidegate_base::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
 
 use crate::{
     ClientKey, Descent, Digest, Network, NodeKeys, Secret,

@@ -9,7 +9,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tidegate_proto::{CLUSTER_KEY_PREFIX, Grant, Kinds};
+use tidegate_base::{CLUSTER_KEY_PREFIX, Grant, Kinds};
 
 use crate::{
     crypto::{Key, Purpose},

@@ -1,7 +1,7 @@
 //! Secure sessions over UDP, without the sockets.
 //!
 //! A [`Link`] turns envelopes into sealed datagrams and back, and keeps the duties that are written on
-//! [`Transmit`](tidegate_proto::Transmit). It draws random numbers, but reads no clock and does no I/O.
+//! [`Transmit`](tidegate_base::Transmit). It draws random numbers, but reads no clock and does no I/O.
 
 mod crypto;
 mod datagram;

@@ -4,7 +4,7 @@ use std::{borrow::Cow, hash::BuildHasher, net::SocketAddr};
 
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
+use tidegate_base::{ENVELOPE_BYTES_MAX, Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
 
 use crate::{
     ClientKey, Descent, HeardRestores, KeyError, LANES, Network, NetworkError, NodeKeys, Outbox, Refusal,
@@ -209,7 +209,7 @@ impl Link {
         self.peers.readdress(Peer::Node(node), self.addresses(node));
     }
 
-    /// The versions of the wire that it offers and accepts. Until it is told, only [this release's](tidegate_proto::WIRE_VERSION).
+    /// The versions of the wire that it offers and accepts. Until it is told, only [this release's](tidegate_base::WIRE_VERSION).
     pub fn speak(&mut self, versions: std::ops::RangeInclusive<u16>) {
         self.me.versions = versions;
     }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, net::SocketAddr, ops::RangeInclusive};
 
 use ring::digest;
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Lane, NodeId};
+use tidegate_base::{Lane, NodeId};
 
 pub const MTU_DEFAULT: usize = 1500;
 pub const MTU_RANGE: RangeInclusive<usize> = 576..=65_000;

@@ -4,7 +4,7 @@
 //! path carries, and a path that changes costs them nothing. The lazy lane uses the configured size, and checks
 //! it with a padded probe while it does. A lost probe only makes packets smaller until the next is answered.
 
-use tidegate_proto::{Instant, Lane, Span};
+use tidegate_base::{Instant, Lane, Span};
 
 use crate::MTU_RANGE;
 

@@ -9,7 +9,7 @@ use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use tidegate_proto::{CLIENT_IDLE_MAX, Instant, Lane, NodeId, Peer, Span, cache::fetch};
+use tidegate_base::{CLIENT_IDLE_MAX, Instant, Lane, NodeId, Peer, Span, cache::fetch};
 
 use crate::{
     NewSession, SESSIONS_MAX,

@@ -1,6 +1,6 @@
 //! The proof that a node has planned a backup's cut.
 
-use tidegate_proto::Notary;
+use tidegate_base::Notary;
 
 use crate::NodeKeys;
 

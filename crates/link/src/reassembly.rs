@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, hash_map::Entry};
 
 use rustc_hash::FxHashMap;
-use tidegate_proto::{ENVELOPE_BYTES_MAX, Instant, Span};
+use tidegate_base::{ENVELOPE_BYTES_MAX, Instant, Span};
 
 use crate::datagram::Dropped;
 

@@ -39,7 +39,7 @@ impl ReplayWindow {
     }
 
     pub(crate) fn prefetch(&self) {
-        tidegate_proto::cache::fetch(&self.latest);
+        tidegate_base::cache::fetch(&self.latest);
     }
 
     pub(crate) fn highest(&self) -> u32 {

@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::NodeId;
+use tidegate_base::NodeId;
 
 /// One node may have been restored by mistake, and can serve nothing alone. So it takes this many to overrule others.
 const WITNESSES: usize = 2;

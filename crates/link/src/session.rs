@@ -11,7 +11,7 @@
 use std::{net::SocketAddr, time::UNIX_EPOCH};
 
 use ring::aead::{Aad, LessSafeKey, Nonce};
-use tidegate_proto::{Lane, cache::fetch, is_routine};
+use tidegate_base::{Lane, cache::fetch, is_routine};
 
 use crate::{
     Outbox,

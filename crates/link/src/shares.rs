@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
-use tidegate_proto::{Grant, Priority};
+use tidegate_base::{Grant, Priority};
 
 /// A node gives no key more than this many sessions.
 pub const SESSIONS_MAX: usize = 16_384;

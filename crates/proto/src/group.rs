@@ -10,76 +10,14 @@ use std::hash::Hash;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Lane, Moment, ShardId, Span, Term, Ticket, UpperTime,
+    Lane, ShardId, Ticket,
     rules::across::{GroupPlace, RuleMessage},
     sets::{SetWord, StopWord},
-    wire::{Leadership, Message, Stamp, Status},
+    wire::{Leadership, Stamp, Status},
 };
 
 pub use self::words::*;
-
-pub(crate) const WIDE: u16 = 16;
-const UNBATCHED_TICKS: i64 = 12;
-/// Enough to go by ticks, and too little to linger.
-const BATCHED_TICKS: i64 = 6;
-
-impl GroupMembership {
-    pub(crate) fn gathered(place: GroupPlace) -> Self {
-        let GroupPlace { group, formed, window, index, size, ordered, next } = place;
-        let (ticket, formed) = (Ticket(group.number), Some((group.term, formed)));
-        Self { ticket, decider: group.shard, index, size, ordered, next, deadline: window, formed }
-    }
-
-    pub(crate) fn group(&self, sender: Address) -> GroupId {
-        let keeper = Address::Actor(ActorId { shard: self.decider, slot: u32::MAX });
-        let (from, term) = self.formed.map_or((sender, Term(0)), |(term, _)| (keeper, term));
-        GroupId { ticket: self.ticket, from, term }
-    }
-
-    /// So many members that the verdict takes several ticks, and a second round is dear.
-    pub(crate) fn is_wide(&self) -> bool {
-        self.size >= WIDE
-    }
-
-    /// When the group's window began, for a member that was `sent` then.
-    pub(crate) fn began(&self, sent: Moment) -> Moment {
-        self.formed.map_or(sent, |(_, formed)| formed)
-    }
-
-    /// One for each member. The decider is one of their shards, chosen so that the work spreads.
-    pub(crate) fn of(
-        group: GroupId,
-        members: &[ActorId],
-        ordered: bool,
-        deadline: Span,
-    ) -> impl Iterator<Item = Self> {
-        (0..members.len()).map(move |index| Self {
-            ticket: group.ticket,
-            decider: members[scatter(group, members.len() as u64) as usize].shard,
-            index: index as u16,
-            size: members.len() as u16,
-            ordered,
-            next: members.get(index + 1).filter(|_| ordered).map(|next| next.shard),
-            deadline,
-            formed: None,
-        })
-    }
-}
-
-impl Message {
-    /// The deadline to batch it by. A group needs most of its window to find a time that suits all its members.
-    pub(crate) fn wanted_by(&self, tick: Span) -> UpperTime {
-        let Some(group) = &self.group else {
-            return crate::wire::wanted_alone_by(self.sent, self.deadline, tick);
-        };
-        let steps = if group.ordered { i64::from(group.size) } else { 0 };
-        if self.deadline < tick * UNBATCHED_TICKS + tick / 2 * steps {
-            self.sent.upper
-        } else {
-            self.sent.upper + (self.deadline / 4).max(tick * BATCHED_TICKS)
-        }
-    }
-}
+pub(crate) use crate::wire::WIDE;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum GroupMessage {
@@ -170,4 +108,10 @@ impl GroupMessage {
             _ => None,
         }
     }
+}
+
+pub(crate) fn gathered_membership(place: GroupPlace) -> GroupMembership {
+    let GroupPlace { group, formed, window, index, size, ordered, next } = place;
+    let (ticket, formed) = (Ticket(group.number), Some((group.term, formed)));
+    GroupMembership { ticket, decider: group.shard, index, size, ordered, next, deadline: window, formed }
 }

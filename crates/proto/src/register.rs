@@ -4,20 +4,7 @@
 //!
 //! The register's only entry is the note of the node's [deputy](crate::brake::deputy).
 
-use crate::{Blob, Entry, Lane, Output, Pool, Position, ShardId, StoredShard, Write};
-
-impl ShardId {
-    /// The store keeps a node's register as the meta of a shard with this number.
-    pub const REGISTER: Self = Self(u32::MAX);
-}
-
-/// Follows the bits, whose own last byte is never zero.
-const DAMAGED: u8 = 0;
-
-/// What a store makes of the register when it finds that this, or writes to it, were lost.
-pub fn mark_register_damaged(meta: &Blob) -> Blob {
-    [meta.strip_suffix(&[DAMAGED]).unwrap_or(meta), &[DAMAGED]].concat().into()
-}
+use crate::{Blob, Entry, Lane, Output, Pool, Position, ShardId, StoredShard, Write, disk::REGISTER_DAMAGED};
 
 #[derive(Debug, Default)]
 pub(crate) struct Register {
@@ -35,7 +22,7 @@ impl Register {
         let mut register =
             Self { bits: stored.map_or_else(Vec::new, |stored| stored.meta.to_vec()), ..Self::default() };
         register.note = stored.and_then(|it| Some(it.entries.first()?.bytes.clone())).unwrap_or_default();
-        if register.bits.pop_if(|last| *last == DAMAGED).is_some() {
+        if register.bits.pop_if(|last| *last == REGISTER_DAMAGED).is_some() {
             (0..shards as u32).for_each(|shard| register.note_run(ShardId(shard)));
             register.is_unwritten = true;
         }

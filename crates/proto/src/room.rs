@@ -4,20 +4,19 @@
 //! refused, then normal work, then control. Safety never is: the store holds space for it, and for the snapshots that
 //! free that space again.
 
-use crate::{DiskRoom, Instant, Pool, Priority, ShardId, Span, observe::Trouble};
+use crate::{
+    DiskRoom, Instant, Pool, Priority, SMALL_SNAPSHOT_BYTES, SPARE_BYTES_MAX, ShardId, Span,
+    held_snapshot_bytes, observe::Trouble,
+};
 
 pub(crate) const DISK_SHORT: Trouble = Trouble::condition(
     "disk_short",
     "free or add space, up to three times the node's state plus 500 MB. Meanwhile it refuses low priorities",
 );
 
-/// A store writes a snapshot of up to this size even on a full disk.
-pub const SMALL_SNAPSHOT_BYTES: usize = 1 << 20;
 pub(crate) const MIB: u64 = 1 << 20;
 /// Bulk, normal work and control each need this much to spare.
-const SPARE: [u64; 3] = [48 * MIB, 40 * MIB, 32 * MIB];
-/// With this much free beyond the next snapshots, no work is refused for want of space.
-pub const SPARE_BYTES_MAX: u64 = SPARE[0];
+const SPARE: [u64; 3] = [SPARE_BYTES_MAX, 40 * MIB, 32 * MIB];
 /// With less, even accepted turns wait, so that what is left lasts for stops and for a start.
 const EXHAUSTED: u64 = 20 * MIB;
 /// Likewise, they may find this much that the disk has yet to write or to file.
@@ -29,11 +28,6 @@ const BEHIND_MAX: Span = Span::secs(15);
 /// The log that stays in memory for followers that are catching up: for one shard at least and at most, and for all.
 const PINNED: [usize; 2] = [8 << 20, 128 << 20];
 const PINNED_IN_ALL: usize = 160 << 20;
-
-/// A store holds the space of a shard's next snapshot up to this size, and for equipment beyond it if the disk is ample.
-pub fn held_snapshot_bytes(pool: Pool) -> usize {
-    if pool == Pool::Equipment { 16 << 20 } else { SMALL_SNAPSHOT_BYTES }
-}
 
 /// The lowest priority that is within its limit. They are bulk's, normal work's and control's.
 pub(crate) fn lowest_within(limits: [u64; 3], is_within: impl Fn(u64) -> bool) -> Priority {

@@ -14,7 +14,7 @@ use crate::{
     program::Effect,
 };
 pub use crate::{
-    topic_files::{TopicDisk, TopicFile},
+    disk::{TopicDisk, TopicFile},
     topic_names::{BadTopic, check_name, check_pattern, matches},
 };
 
@@ -33,15 +33,13 @@ pub struct Published<'a> {
 }
 
 impl<'a> Published<'a> {
+    /// Adds it to a turn's changes. Readers see it once that turn counts.
+    pub fn publish_in(self, turn: &mut Turn<'_>) {
+        turn.effects.push(Effect::Publish(codec::exactly(&self)));
+    }
+
     pub(crate) fn topic_of(encoded: &'a [u8]) -> &'a str {
         codec::Reader::new(encoded).read().unwrap_or_default()
-    }
-}
-
-impl Turn<'_> {
-    /// Adds a record for readers, who see it once this turn counts.
-    pub fn publish(&mut self, record: Published<'_>) {
-        self.effects.push(Effect::Publish(codec::exactly(&record)));
     }
 }
 

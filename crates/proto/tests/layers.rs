@@ -84,7 +84,11 @@ fn imports() -> Imports {
         let syn::Item::Use(item) = item else { continue };
         for path in leaves(&item.tree, &[]) {
             let (module, name) = (&path[0], &path[path.len() - 1]);
-            let names = if name == "*" { words(&source.join(module)) } else { vec![name.clone()] };
+            let names = match (name.as_str(), module.strip_prefix("tidegate_")) {
+                ("*", Some(lower)) => words(&source.join("../..").join(lower).join("src").join(&path[1])),
+                ("*", None) => words(&source.join(module)),
+                _ => vec![name.clone()],
+            };
             homes.extend(names.into_iter().map(|name| (name, module.clone())));
         }
     }

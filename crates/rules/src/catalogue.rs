@@ -1,6 +1,6 @@
 //! What a program offers for rules to name.
 
-use tidegate_proto::{Kind, name_hash};
+use tidegate_base::{Kind, name_hash};
 
 /// A program's actor types and message kinds. Ids are the `name_hash` of these names.
 #[derive(Clone, Debug, Default)]

@@ -1,9 +1,7 @@
 //! Rejects a rule that is wrong taken alone.
 
-use tidegate_proto::{
-    Priority,
-    rules::{Form, Key, Role},
-};
+use crate::engine::{Form, Key, Role};
+use tidegate_base::Priority;
 
 use crate::{Error, forms::Draft, names::Names, pattern::Matcher};
 

@@ -2,10 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidegate_proto::{
-    Kind, Span,
-    rules::{Form, Key, Recurring, Role, Target},
-};
+use crate::engine::{Form, Key, Recurring, Role, Target};
+use tidegate_base::{Kind, Span};
 
 use crate::{Error, forms::Draft, names::Names, pattern::Matcher, words::time};
 

@@ -5,9 +5,9 @@ use std::{
     num::NonZeroU32,
 };
 
-use tidegate_proto::{
+use crate::engine::{Alarm, Form, Key, Recurring, Requires, Role, Tightened};
+use tidegate_base::{
     ActorId, Address, EndpointId, GROUP_MEMBERS_MAX, HORIZON, Kind, Part, Priority, SetId, Span, name_hash,
-    rules::{Alarm, Form, Key, Recurring, Requires, Role, Tightened},
 };
 
 use crate::{

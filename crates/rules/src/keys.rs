@@ -1,6 +1,6 @@
 //! Rejects a rule whose keys can never be equal, since it would hold nothing back, or everything.
 
-use tidegate_proto::rules::{Form, Key, Role, Senders};
+use crate::engine::{Form, Key, Role, Senders};
 
 use crate::{Error, KeyType, forms::Draft, pattern::Matcher};
 

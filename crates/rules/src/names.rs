@@ -2,9 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidegate_proto::{
-    ActorId, ActorSpec, ActorType, ChangingSet, Cluster, Part, SetId, ShardId, name_hash, rules::Target,
-};
+use crate::engine::Target;
+use tidegate_base::{ActorId, ActorSpec, ActorType, ChangingSet, Cluster, Part, SetId, ShardId, name_hash};
 
 use crate::{
     ActorTypeInfo, Catalogue, Error, KindInfo,

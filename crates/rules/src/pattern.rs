@@ -1,9 +1,7 @@
 //! Reads the patterns that say which messages a rule is about.
 
-use tidegate_proto::{
-    ActorId, Kind, Part, name_hash,
-    rules::{Key, Pattern, Role, Senders, Target},
-};
+use crate::engine::{Key, Pattern, Role, Senders, Target};
+use tidegate_base::{ActorId, Kind, Part, name_hash};
 
 use crate::{
     Error, KindInfo,

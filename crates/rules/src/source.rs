@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tidegate_proto::Span;
+use tidegate_base::Span;
 use toml::{
     Spanned,
     de::{DeTable, DeValue, ValueDeserializer},

@@ -2,10 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use tidegate_proto::{
-    Address, Kind, Priority, name_hash,
-    rules::{Form, Role, Target},
-};
+use crate::engine::{Form, Role, Target};
+use tidegate_base::{Address, Kind, Priority, name_hash};
 
 use crate::{
     Error, PlainWords, forms::Draft, names::Names, pattern::Matcher, source::Source, trips::Declared,

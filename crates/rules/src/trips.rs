@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use tidegate_proto::{
+use crate::engine::{Form, Role};
+use tidegate_base::{
     ActorType, Address, EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, Trips, name_hash,
-    rules::{Form, Role},
 };
 
 use crate::{
@@ -68,7 +68,7 @@ pub(crate) fn read(
     let endpoints = (0..).map(EndpointId).zip(&names.cluster.endpoints).filter(|(_, it)| is_named(&it.name));
     let owned = endpoints.filter_map(|(endpoint, spec)| Some((endpoint, spec.actor?)));
     let (kinds, default) =
-        ([stop, resume].map(|kind| Kind(name_hash(&kind.name))), tidegate_proto::Blob::from(default));
+        ([stop, resume].map(|kind| Kind(name_hash(&kind.name))), tidegate_base::Blob::from(default));
     let specs: Vec<_> = (owned.filter(|(_, actor)| scope.actors.contains(actor)))
         .map(|(endpoint, actor)| TripSpec {
             actor,

@@ -1,9 +1,7 @@
 //! Says a rule back in plain words. They are made from what was compiled, so they show a misreading.
 
-use tidegate_proto::{
-    Priority, Span,
-    rules::{Form, Key, Recurring, Requires, Role, Tightened},
-};
+use crate::engine::{Form, Key, Recurring, Requires, Role, Tightened};
+use tidegate_base::{Priority, Span};
 
 use crate::{forms::Draft, pattern::Matcher};
 

@@ -10,7 +10,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use tidegate_proto::{Blob, Entry, Lane, Pool, Position, Rope, ShardId, Snapshot, Term, Write};
+use tidegate_base::{Blob, Entry, Lane, Pool, Position, Rope, ShardId, Snapshot, Term, Write};
 use tidegate_store::{Event, Identity, Store};
 
 const EQUIPMENT: ShardId = ShardId(0);

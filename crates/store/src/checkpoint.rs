@@ -1,7 +1,8 @@
 //! A shard's state after some write: its meta, its latest entries, and the names of the files with the rest.
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Blob, Entry, Position, ShardId, mark_register_damaged, replication::mark_damaged};
+use tidegate_base::{Blob, Entry, Position, ShardId, mark_register_damaged};
+use tidegate_replication::mark_damaged;
 
 use crate::{
     DiskError,

@@ -1,6 +1,6 @@
 //! Slow file work, which a log hands to other threads.
 
-use tidegate_proto::{Rope, ShardId};
+use tidegate_base::{Rope, ShardId};
 
 use crate::{
     DiskError,

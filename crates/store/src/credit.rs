@@ -5,7 +5,7 @@
 //! hold beyond the log's debt. Filing leaves that as it is, and only a snapshot raises it. A snapshot has
 //! [space of its own](crate::next_snapshots), and passes the entries that wait for credit.
 
-use tidegate_proto::{Pool, SPARE_BYTES_MAX, ShardId};
+use tidegate_base::{Pool, SPARE_BYTES_MAX, ShardId};
 
 use crate::{checkpoint::OWN_BYTES_MAX, disk::Directories, store::POOLS};
 

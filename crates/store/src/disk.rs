@@ -11,7 +11,7 @@ use std::{
 };
 
 use rustix::fs::{CWD, FallocateFlags, RenameFlags};
-use tidegate_proto::{Pool, ShardId};
+use tidegate_base::{Pool, ShardId};
 
 use crate::{
     DiskError,

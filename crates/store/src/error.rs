@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use tidegate_proto::{STATE_VERSION, ShardId};
+use tidegate_base::{STATE_VERSION, ShardId};
 
 use crate::{
     BACKLOG_BYTES_MAX, FORMAT_VERSION, Identity,

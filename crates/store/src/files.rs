@@ -1,6 +1,6 @@
 //! Writes and reads a shard's files: its checkpoint, its snapshot, and stretches of entries between them.
 
-use tidegate_proto::{Entry, Rope, SMALL_SNAPSHOT_BYTES, ShardId, Snapshot, StoredShard};
+use tidegate_base::{Entry, Rope, SMALL_SNAPSHOT_BYTES, ShardId, Snapshot, StoredShard};
 
 use crate::{
     DiskError,

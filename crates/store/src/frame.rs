@@ -1,7 +1,7 @@
 //! The bytes of a segment: one checksummed frame for each batch of records.
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Blob, Entry};
+use tidegate_base::{Blob, Entry};
 
 use crate::disk::{AlignedBuffer, BLOCK};
 

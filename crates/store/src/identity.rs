@@ -3,7 +3,7 @@
 use std::{fmt, path::Path, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{STATE_VERSION, ShardId};
+use tidegate_base::{STATE_VERSION, ShardId};
 
 use crate::{
     DiskError, OpenError,

@@ -8,7 +8,7 @@
 
 use std::collections::BTreeMap;
 
-use tidegate_proto::{Lane, Pool, ShardId, cache::read_through};
+use tidegate_base::{Lane, Pool, ShardId, cache::read_through};
 
 use crate::{
     DiskError,

@@ -16,7 +16,7 @@
 use std::{collections::BTreeMap, io, path::PathBuf, sync::Arc};
 
 use parking_lot::Mutex;
-use tidegate_proto::{Pool, SMALL_SNAPSHOT_BYTES, ShardId, held_snapshot_bytes};
+use tidegate_base::{Pool, SMALL_SNAPSHOT_BYTES, ShardId, held_snapshot_bytes};
 
 use crate::{disk::Disk, files};
 

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use tidegate_proto::{Pool, StoredShard};
+use tidegate_base::{Pool, StoredShard};
 
 use crate::{
     Event, Identity, OpenError, Record, Store, Unread,

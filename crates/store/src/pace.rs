@@ -13,7 +13,7 @@ use std::{
 };
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use tidegate_proto::Pool;
+use tidegate_base::Pool;
 
 use crate::speed::Speed;
 

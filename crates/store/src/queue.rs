@@ -2,7 +2,7 @@
 
 use std::collections::{HashSet, VecDeque};
 
-use tidegate_proto::{
+use tidegate_base::{
     Lane, Pool, Position, Rope, ShardId, Snapshot, Write,
     cache::{fetch_back, fetch_end},
 };

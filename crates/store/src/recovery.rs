@@ -5,7 +5,8 @@ use std::{
     fmt,
 };
 
-use tidegate_proto::{Pool, ShardId, StoredShard, replication::mark_copy};
+use tidegate_base::{Pool, ShardId, StoredShard};
+use tidegate_replication::mark_copy;
 
 use crate::{
     DiskError,

@@ -11,7 +11,7 @@ use std::{
     sync::Arc,
 };
 
-use tidegate_proto::{Pool, ShardId, StoredShard, topics::TopicFile};
+use tidegate_base::{Pool, ShardId, StoredShard, disk::TopicFile};
 
 use crate::{
     DiskError, Identity, OpenError, Record,

@@ -6,7 +6,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidegate_proto::DiskRoom;
+use tidegate_base::DiskRoom;
 
 use crate::{disk::Directory, log::Log, reserve::Reserve};
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Pool, ShardId};
+use tidegate_base::{Pool, ShardId};
 
 use crate::{
     DiskError,

@@ -3,7 +3,7 @@
 //! It has no checksum, and may hold anything: the node checks each block that it reuses. When the snapshot is
 //! installed, this file becomes it, and only the rest is written.
 
-use tidegate_proto::{Rope, ShardId};
+use tidegate_base::{Rope, ShardId};
 
 use crate::{DiskError, disk::Directory, reserve::WhenFull};
 

@@ -1,6 +1,6 @@
 //! What the two files with a node's [tokens](crate::tokens) say. Each has one number on each line.
 
-use tidegate_proto::ShardId;
+use tidegate_base::ShardId;
 
 use crate::{DiskError, checkpoint::random, disk::Directory, frame::Reach};
 

@@ -26,7 +26,7 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tidegate_proto::{Lane, ShardId, Write};
+use tidegate_base::{Lane, ShardId, Write};
 
 use crate::{
     Anchor, DiskError, LayoutsOwner, Writing,

@@ -5,9 +5,9 @@ use std::{
     sync::{Arc, Weak},
 };
 
-use tidegate_proto::{
+use tidegate_base::{
     SPARE_BYTES_MAX, ShardId,
-    topics::{TopicDisk, TopicFile},
+    disk::{TopicDisk, TopicFile},
 };
 
 use crate::{

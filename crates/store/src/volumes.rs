@@ -1,4 +1,4 @@
-//! A snapshot's [slabs](tidegate_proto::Slab) lie in *volumes*, which its successors share. Its own file has the rest.
+//! A snapshot's [slabs](tidegate_base::Slab) lie in *volumes*, which its successors share. Its own file has the rest.
 //!
 //! # Why it is safe
 //!
@@ -11,7 +11,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidegate_proto::{Piece, Rope, ShardId, SlabHash};
+use tidegate_base::{Piece, Rope, ShardId, SlabHash};
 
 use crate::checkpoint::random;
 

@@ -15,7 +15,7 @@ use std::{
 };
 
 use parking_lot::{Mutex, MutexGuard};
-use tidegate_proto::{Pool, ShardId};
+use tidegate_base::{Pool, ShardId};
 
 use crate::{
     BACKLOG_BYTES_MAX, DiskError, Event,

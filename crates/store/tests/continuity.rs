@@ -8,10 +8,8 @@ use std::{
 };
 
 use tempfile::TempDir;
-use tidegate_proto::{
-    Entry, Lane, NodeId, Pool, Position, ShardId, StoredShard, Write,
-    replication::{Action, Replica, mark_copy},
-};
+use tidegate_base::{Entry, Lane, NodeId, Pool, Position, ShardId, StoredShard, Write};
+use tidegate_replication::{Action, Replica, mark_copy};
 use tidegate_store::{Anchor, Identity, OpenError, Opening, Store};
 
 const SHARDS: usize = 4;

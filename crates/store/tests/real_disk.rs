@@ -7,8 +7,8 @@ use std::{
     time::Duration,
 };
 
+use tidegate_base::{Entry, Lane, Pool, Position, ShardId, Snapshot, StoredShard, Term, Write};
 use tidegate_faults::DiskFaults;
-use tidegate_proto::{Entry, Lane, Pool, Position, ShardId, Snapshot, StoredShard, Term, Write};
 use tidegate_store::{BACKLOG_BYTES_MAX, DiskError, Event, Identity, OpenError, Store, copy_live, damage};
 
 const CRANES: ShardId = ShardId(0);
@@ -359,7 +359,7 @@ fn a_directory_of_an_earlier_version_opens_and_is_marked_as_this_one() {
     node.append(YARD, 1);
     node.close();
     let current = fs::read_to_string(&file).unwrap();
-    let earlier = current.replace(&format!("state = {}", tidegate_proto::STATE_VERSION), "state = 1");
+    let earlier = current.replace(&format!("state = {}", tidegate_base::STATE_VERSION), "state = 1");
     let earlier = earlier.replace(&format!("format = {}", tidegate_store::FORMAT_VERSION), "format = 1");
     assert_ne!(earlier, current);
     fs::write(&file, &earlier).unwrap();
@@ -387,8 +387,8 @@ fn a_directory_of_another_cluster_with_the_same_names_is_refused() {
 #[test]
 fn a_directory_that_is_copied_back_says_so_in_each_shard() {
     // An epoch and three seats.
-    let meta = tidegate_proto::Blob::from(vec![1, 0, 1, 2, 0, 0, 0]);
-    let marked = tidegate_proto::replication::mark_copy(&meta);
+    let meta = tidegate_base::Blob::from(vec![1, 0, 1, 2, 0, 0, 0]);
+    let marked = tidegate_replication::mark_copy(&meta);
     assert_ne!(marked, meta);
     for (restore, expected) in [
         ("mv node moved && mv moved node", &meta),
@@ -426,7 +426,7 @@ fn a_register_that_is_lost_does_not_pass_for_a_new_one() {
             assert_eq!(Node::open(scratch.path(), None).found, []);
         }
         lost.iter().for_each(|pool| fs::remove_dir_all(scratch.path().join(pool)).unwrap());
-        let meta = tidegate_proto::mark_register_damaged(&Default::default());
+        let meta = tidegate_base::mark_register_damaged(&Default::default());
         let register = StoredShard { shard: ShardId::REGISTER, meta, ..StoredShard::default() };
         for _ in 0..2 {
             assert_eq!(Node::open(scratch.path(), None).found, std::slice::from_ref(&register));

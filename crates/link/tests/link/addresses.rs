@@ -2,7 +2,7 @@
 
 use std::net::IpAddr;
 
-use tidegate_proto::{Lane, Span};
+use tidegate_base::{Lane, Span};
 
 use crate::net::*;
 

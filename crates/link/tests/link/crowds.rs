@@ -1,7 +1,7 @@
 //! Keys that open more sessions, or begin more envelopes, than a node can hold.
 
+use tidegate_base::{ENVELOPE_BYTES_MAX, Grant, Lane, Priority, Span};
 use tidegate_link::{SESSIONS_ASSURED, SESSIONS_MAX};
-use tidegate_proto::{ENVELOPE_BYTES_MAX, Grant, Lane, Priority, Span};
 
 use crate::net::*;
 

@@ -5,8 +5,8 @@
 
 use std::{fs, path::Path};
 
+use tidegate_base::{Grant, Kinds};
 use tidegate_link::*;
-use tidegate_proto::{Grant, Kinds};
 
 use crate::net::*;
 

@@ -1,8 +1,8 @@
 //! What an open session carries, and what it drops.
 
 use proptest::prelude::*;
+use tidegate_base::{ENVELOPE_BYTES_MAX, Lane, Span};
 use tidegate_link::*;
-use tidegate_proto::{ENVELOPE_BYTES_MAX, Lane, Span};
 
 use crate::net::*;
 

@@ -1,7 +1,7 @@
 //! Peers that know less than the cluster file says, or speak other versions.
 
+use tidegate_base::{Grant, NodeId, Span, WIRE_VERSION};
 use tidegate_link::*;
-use tidegate_proto::{Grant, NodeId, Span, WIRE_VERSION};
 
 use crate::net::*;
 
@@ -72,14 +72,14 @@ fn a_named_node_is_looked_for_only_while_it_is_lost_and_is_then_reached() {
 
 #[test]
 fn a_node_that_calls_from_elsewhere_and_hears_no_answer_is_reported() {
-    for from in [lane_address(address(A), tidegate_proto::Lane::Prompt), ([127, 0, 0, 1], 4000).into()] {
+    for from in [lane_address(address(A), tidegate_base::Lane::Prompt), ([127, 0, 0, 1], 4000).into()] {
         let (mut net, mut found) = (Net::new(), Vec::new());
         for _ in 0..5 {
             net.connect(A, B);
             net.hold().into_iter().for_each(|hello| net.deliver(Datagram { from, ..hello }));
             net.hold();
             found.push(net.links[B].poll_misrouted().map(|it| it.from));
-            net.pass(tidegate_proto::Span::secs(1));
+            net.pass(tidegate_base::Span::secs(1));
         }
         assert_eq!(found, [None, None, None, None, (from.port() == 4000).then_some(from)]);
     }
@@ -99,7 +99,7 @@ fn a_node_whose_published_ports_lead_nowhere_gets_a_session() {
                 net.deliver(Datagram { from: translated, ..datagram });
             }
         }
-        net.pass(tidegate_proto::Span::secs(1));
+        net.pass(tidegate_base::Span::secs(1));
     }
     assert!(!net.sessions(B).is_empty(), "known-23");
 }

@@ -3,8 +3,8 @@ use std::{
     os::unix::fs::{MetadataExt, PermissionsExt, chown, symlink},
 };
 
+use tidegate_base::{EndpointId, Grant};
 use tidegate_link::*;
-use tidegate_proto::{EndpointId, Grant};
 
 #[test]
 fn keys_are_saved_privately_and_load_after_any_editor() {

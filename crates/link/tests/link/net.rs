@@ -1,7 +1,7 @@
 use std::{collections::VecDeque, net::SocketAddr};
 
+use tidegate_base::{Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
 use tidegate_link::*;
-use tidegate_proto::{Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
 
 pub(crate) const A: usize = 0;
 pub(crate) const B: usize = 1;

@@ -1,7 +1,7 @@
 //! Paths that drop large packets without a word.
 
+use tidegate_base::{Grant, Lane, Span};
 use tidegate_link::*;
-use tidegate_proto::{Grant, Lane, Span};
 
 use crate::net::*;
 

@@ -1,7 +1,7 @@
 //! The duties that recovery rests on: runs of a peer only move forward.
 
 use proptest::prelude::*;
-use tidegate_proto::{Lane, Span, Transmit};
+use tidegate_base::{Lane, Span, Transmit};
 
 use crate::net::*;
 

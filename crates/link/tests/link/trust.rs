@@ -1,7 +1,7 @@
 //! Who gets a session, and who loses one.
 
+use tidegate_base::{Grant, Peer, Priority, Span};
 use tidegate_link::*;
-use tidegate_proto::{Grant, Peer, Priority, Span};
 
 use crate::net::*;
 
@@ -124,7 +124,7 @@ fn a_secret_is_rotated_one_node_at_a_time() {
 fn an_idle_client_is_forgotten_and_can_come_back() {
     let mut net = Net::joined(CLIENT, B);
     assert!(net.opens(A, B) && net.carries(CLIENT, B));
-    net.pass(tidegate_proto::CLIENT_IDLE_MAX);
+    net.pass(tidegate_base::CLIENT_IDLE_MAX);
     assert_eq!(net.links[B].expire(net.now), []);
     net.pass(Span::secs(1));
     assert_eq!(net.links[B].expire(net.now), [net.links[CLIENT].id()]);

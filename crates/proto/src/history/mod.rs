@@ -9,11 +9,9 @@ mod page;
 use serde::{Deserialize, Serialize};
 
 pub use self::page::{Filter, Found, Gap, Page, RingMark, Seam, Told};
+pub use crate::WallTime;
+pub(crate) use crate::trips::{RESUME, STOP};
 use crate::{ActorId, Blob, EndpointId, Kind, Order, Priority, Reason, Span};
-
-/// What stops and resumes an actor that has no trips.
-pub(crate) const STOP: Kind = Kind(crate::name_hash("stop"));
-pub(crate) const RESUME: Kind = Kind(crate::name_hash("resume"));
 
 /// Each has its own room, so no flood of other events pushes out a stop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,9 +32,6 @@ impl Ring {
         }
     }
 }
-
-/// Microseconds since 1970 on the wall clock of whoever led then. No promise rests on it.
-pub type WallTime = i64;
 
 /// Rings hold it encoded, and one that cannot be decoded is skipped as unknown. So variants may be appended.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

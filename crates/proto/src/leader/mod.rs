@@ -34,6 +34,7 @@ mod topics;
 mod traces;
 mod waits;
 
+pub(crate) use self::admission::{outcomes_assured, unsettled_max};
 pub(crate) use self::log::{LogTail, LogWriter};
 pub(crate) use self::{context::Context, route::Router};
 

@@ -15,17 +15,7 @@ use serde::{
     de::{Error, SeqAccess, Visitor},
 };
 
-use crate::Peer;
-
-/// Makes the proofs of cuts, from a secret that all nodes have and no client has.
-pub trait Notary: Send {
-    fn prove(&self, cut: u32) -> u64;
-
-    /// Whether any node may have made this proof.
-    fn accepts(&self, cut: u32, proof: u64) -> bool {
-        self.prove(cut) == proof
-    }
-}
+use crate::{Notary, Peer};
 
 fn cut_of(era: u64) -> u32 {
     (era >> u32::BITS) as u32

@@ -46,9 +46,11 @@ impl Live for Idle {
     }
 }
 
-impl Clock for Cell<Instant> {
+struct SetClock(Cell<Instant>);
+
+impl Clock for SetClock {
     fn now(&self) -> Instant {
-        self.get()
+        self.0.get()
     }
 
     fn spend(&self, _: Span) {}
@@ -56,7 +58,7 @@ impl Clock for Cell<Instant> {
 
 struct Bench {
     nodes: [Node; 3],
-    clock: Cell<Instant>,
+    clock: SetClock,
     /// The client that speaks.
     client: ClientId,
 }
@@ -86,7 +88,7 @@ impl Bench {
             }
             node
         });
-        let mut bench = Self { nodes, clock: Cell::new(now), client: CLIENT };
+        let mut bench = Self { nodes, clock: SetClock(Cell::new(now)), client: CLIENT };
         bench.run(1_000);
         assert_eq!(bench.nodes[0].status(now).shards[0].role, Role::Leader);
         bench
@@ -94,8 +96,8 @@ impl Bench {
 
     fn run(&mut self, millis: usize) {
         for at in (0..3).cycle().take(millis * 15) {
-            let now = self.clock.get() + Span::millis(1) / 15;
-            self.clock.set(now);
+            let now = self.clock.0.get() + Span::millis(1) / 15;
+            self.clock.0.set(now);
             self.nodes[at].advance(now);
             while let Some(output) = self.nodes[at].poll_output() {
                 match output {
@@ -119,12 +121,12 @@ impl Bench {
     fn switch_to(&mut self, client: u64) {
         self.client = ClientId(client);
         for node in &mut self.nodes {
-            node.handle_session(self.clock.get(), Peer::Client(self.client), 1, Grant::everything());
+            node.handle_session(self.clock.0.get(), Peer::Client(self.client), 1, Grant::everything());
         }
     }
 
     fn say_bytes(&mut self, node: usize, frames: &[u8]) {
-        let now = self.clock.get();
+        let now = self.clock.0.get();
         let header = Header {
             number: [0; 2],
             yours_waited: None,
@@ -158,7 +160,7 @@ impl Bench {
             made_in: 0,
             stream: StreamId { from: Party::Client(self.client), to: Party::Shard(SHARD), track },
             leader: None,
-            stamp: Stamp { at: self.clock.get(), moment: Moment::default() },
+            stamp: Stamp { at: self.clock.0.get(), moment: Moment::default() },
             floor: 0,
             closed: 0,
             skipped: 0,
@@ -189,7 +191,7 @@ impl Bench {
     }
 
     fn total(&self, count: impl Fn(&Counters) -> u64) -> u64 {
-        self.nodes.iter().map(|node| count(&node.status(self.clock.get()).counters)).sum()
+        self.nodes.iter().map(|node| count(&node.status(self.clock.0.get()).counters)).sum()
     }
 
     fn dropped(&self) -> u64 {
@@ -313,7 +315,7 @@ fn nor_can_many_and_higher_priorities_keep_their_room() {
 fn one_step_turns_away_only_so_many() {
     let mut bench = Bench::with_memory(Priority::Safety, Settings::default().shard_memory);
     bench.say(0, Submit { closed: 500_000, ..bench.submit(Priority::Safety) });
-    bench.nodes[0].advance(bench.clock.get());
+    bench.nodes[0].advance(bench.clock.0.get());
     assert!((1..=100_000).contains(&bench.refused()), "{}", bench.refused());
     bench.run(20);
     assert_eq!(bench.refused(), 500_000);
@@ -401,7 +403,7 @@ fn a_floor_above_a_message_that_its_own_entry_decides_leaves_the_replicas_equal(
     // One entry refuses the first, accepts the second, raises the floor, and has the stop supersede the second.
     bench.run(3);
     bench.say(0, Submit { stamp: bench.submit(Priority::Normal).stamp, ..two });
-    bench.nodes[0].advance(bench.clock.get());
+    bench.nodes[0].advance(bench.clock.0.get());
     bench.say(0, Submit { floor: 7, items: Vec::new(), ..bench.submit(Priority::Normal) });
     bench.say(0, bench.submit(Priority::Safety));
     bench.run(300);

@@ -13,10 +13,10 @@ use rustc_hash::FxBuildHasher;
 
 use super::{Shard, transfer::Transfers};
 use crate::{
-    Instant, Job, Lane, Output, Pool, Priority, Snapshot, Span, Write,
+    Instant, Job, Lane, Output, Pool, Priority, Snapshot, Span, Write, held_snapshot_bytes,
     host::Host,
     job::Task,
-    room::{MIB, held_snapshot_bytes, lowest_within},
+    room::{MIB, lowest_within},
 };
 
 /// A small state is compacted after about this many bytes, or twice its size if that is more...

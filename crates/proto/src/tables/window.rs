@@ -420,10 +420,6 @@ mod tests {
 
     impl Numbered for () {}
 
-    impl Prefetch for u64 {
-        fn prefetch(&self) {}
-    }
-
     proptest! {
         #[test]
         fn it_acts_as_a_map_and_undoes_each_step(steps in prop::collection::vec((0u8..5, 0u64..60, 1u64..5, any::<bool>()), 1..60)) {

@@ -1,15 +1,17 @@
-//! The plain values that travel between processes and lie in logs. They know nothing of who handles them.
+//! The [plain values](tidegate_base::wire) that travel between processes, with those that only the protocol knows.
 
-mod epochs;
 pub(crate) mod gateway;
-mod group;
-pub(crate) mod line;
-mod outages;
-mod packed;
-mod send_id;
-mod sieve;
-mod stream;
 mod transfer;
 
-pub(crate) use self::{epochs::*, outages::*, packed::*, sieve::*, transfer::*};
-pub use self::{group::*, send_id::*, stream::*};
+use serde::{Deserialize, Serialize};
+pub use tidegate_base::wire::*;
+
+pub(crate) use self::transfer::*;
+use crate::{Instant, Moment};
+
+/// A reading of some timeline, and when it was taken on the clock of whoever holds the stamp.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Stamp {
+    pub at: Instant,
+    pub moment: Moment,
+}

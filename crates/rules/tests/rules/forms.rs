@@ -1,4 +1,5 @@
-use tidegate_proto::{rules::*, *};
+use tidegate_base::*;
+use tidegate_rules::engine::*;
 
 use crate::yard::*;
 

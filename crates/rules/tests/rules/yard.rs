@@ -1,6 +1,7 @@
 //! A small cluster and program for rules to be about, and one shard's cells.
 
-use tidegate_proto::{rules::*, *};
+use tidegate_base::*;
+use tidegate_rules::engine::*;
 use tidegate_rules::{ActorTypeInfo, Catalogue, Compiled, Error, KindInfo};
 
 const CRANE_KINDS: [&str; 5] = ["Lift", "Locked", "Unlock", "Beat", "Lower"];

@@ -87,7 +87,7 @@ impl Reader {
 
 /// Publishes the note of a turn's letter, in at least so many bytes.
 pub(crate) fn publish(turn: &mut Turn<'_>, topic: &str, note: u32, bytes: usize) {
-    turn.publish(Published { topic, kind: "note", json: &(note.to_string() + &" ".repeat(bytes)) });
+    Published { topic, kind: "note", json: &(note.to_string() + &" ".repeat(bytes)) }.publish_in(turn);
 }
 
 fn publishing(lab: &mut Lab, to: ActorId, topic: &str, bytes: usize) -> Letter {

@@ -3,9 +3,8 @@
 use std::collections::BTreeMap;
 
 use fastrand::Rng;
-use tidegate_proto::{
-    Lane, Pool, Position, Rope, ShardId, Slab, Snapshot, StoredShard, Term, Write, replication::mark_damaged,
-};
+use tidegate_base::{Lane, Pool, Position, Rope, ShardId, Slab, Snapshot, StoredShard, Term, Write};
+use tidegate_replication::mark_damaged;
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
 use crate::{

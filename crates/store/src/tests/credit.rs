@@ -3,7 +3,7 @@
 use std::convert::Infallible;
 
 use fastrand::Rng;
-use tidegate_proto::{Lane, Pool, ShardId, Snapshot, Write};
+use tidegate_base::{Lane, Pool, ShardId, Snapshot, Write};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, commit, directories, entry};
 use crate::{

@@ -1,6 +1,6 @@
 //! A disk that something else fills.
 
-use tidegate_proto::{Lane, Pool, Snapshot};
+use tidegate_base::{Lane, Pool, Snapshot};
 
 use super::{
     SEGMENT_BYTES, SimulatedDisk, commit, directories, directory, open,

@@ -1,6 +1,6 @@
 //! How much of a small disk the files for the next snapshots take.
 
-use tidegate_proto::{Lane, Pool, SPARE_BYTES_MAX, ShardId, Snapshot, Write};
+use tidegate_base::{Lane, Pool, SPARE_BYTES_MAX, ShardId, Snapshot, Write};
 
 use super::{
     SEGMENT_BYTES, SimulatedDisk, directories, directory, open,

@@ -1,7 +1,7 @@
 //! The parsers, on bytes that the store did not write.
 
 use proptest::{collection::vec, prelude::*};
-use tidegate_proto::{Pool, ShardId, StoredShard};
+use tidegate_base::{Pool, ShardId, StoredShard};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, directory, entry, open};
 use crate::{

@@ -1,6 +1,7 @@
 //! Acknowledged writes that are lost never go unnoticed, unless nothing was written after them.
 
-use tidegate_proto::{Blob, Lane, Pool, ShardId, Write, replication::mark_damaged};
+use tidegate_base::{Blob, Lane, Pool, ShardId, Write};
+use tidegate_replication::mark_damaged;
 
 use super::{
     SEGMENT_BYTES, SimulatedDisk, open,

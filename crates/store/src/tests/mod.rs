@@ -13,7 +13,7 @@ mod spares;
 
 use std::sync::Arc;
 
-use tidegate_proto::{Entry, Pool, Position, StoredShard, Term};
+use tidegate_base::{Entry, Pool, Position, StoredShard, Term};
 
 use crate::{
     DiskError,

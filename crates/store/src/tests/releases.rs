@@ -4,7 +4,7 @@ use std::{convert::Infallible, fs, io::Read, path::Path};
 
 use fastrand::Rng;
 use flate2::read::GzDecoder;
-use tidegate_proto::{Entry, Lane, Pool, Position, Snapshot, StoredShard, Write};
+use tidegate_base::{Entry, Lane, Pool, Position, Snapshot, StoredShard, Write};
 
 use super::{SimulatedDisk, commit, directories};
 use crate::{

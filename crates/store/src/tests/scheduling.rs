@@ -1,6 +1,6 @@
 //! What waits for what, and how much space and rewriting a long run costs.
 
-use tidegate_proto::{Lane, Pool, ShardId, Snapshot, Write};
+use tidegate_base::{Lane, Pool, ShardId, Snapshot, Write};
 
 use super::{SEGMENT_BYTES, SimulatedDisk, commit, directory, entry, open};
 use crate::{

@@ -1,7 +1,7 @@
 //! Disks on which freeing space gives the store nothing: root has filled one, and another has no inodes.
 
 use fastrand::Rng;
-use tidegate_proto::{Lane, Pool, Snapshot, StoredShard};
+use tidegate_base::{Lane, Pool, Snapshot, StoredShard};
 
 use super::{
     SEGMENT_BYTES, SimulatedDisk, commit, directories,

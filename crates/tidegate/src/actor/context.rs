@@ -60,7 +60,7 @@ impl RawTurn for proto::Turn<'_> {
     }
 
     fn publish(&mut self, record: proto::topics::Published<'_>) {
-        proto::Turn::publish(self, record);
+        record.publish_in(self);
     }
 
     fn retire(&mut self) {
@@ -68,7 +68,7 @@ impl RawTurn for proto::Turn<'_> {
     }
 
     fn set_membership(&mut self, set: SetId, wanted: bool) {
-        proto::Turn::set_membership(self, set, wanted);
+        proto::SetEffects::set_membership(self, set, wanted);
     }
 }
 
@@ -78,7 +78,7 @@ impl Outlet for proto::Turn<'_> {
     }
 
     fn members(&mut self, set: SetId, kind: Kind, payload: &[u8], terms: Terms) -> Ticket {
-        self.broadcast(set, kind, payload, terms.0)
+        proto::SetEffects::broadcast(self, set, kind, payload, terms.0)
     }
 
     fn copies(
@@ -88,7 +88,7 @@ impl Outlet for proto::Turn<'_> {
         message: (Kind, proto::Blob),
         terms: Terms,
     ) -> Ticket {
-        self.broadcast_to((set, to), message, terms.0)
+        proto::SetEffects::broadcast_to(self, (set, to), message, terms.0)
     }
 }
 

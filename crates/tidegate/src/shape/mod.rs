@@ -7,6 +7,13 @@
 
 mod manifest;
 mod probe;
+
+/// Whether a type is from one of the crates whose types this one exports.
+fn is_tidegate_s_own(type_name: &str) -> bool {
+    let home = type_name.split("::").next();
+    matches!(home, Some("tidegate_base" | "tidegate_replication" | "tidegate_rules" | "tidegate_proto"))
+}
+
 #[cfg(test)]
 mod tests;
 mod vet;
@@ -115,7 +122,7 @@ impl Survey {
             Form::Tuple(length) => format!("tuple({})", parts(&mut unnamed(length))),
             Form::Struct(fields) => format!("struct({})", parts(&mut fields.iter().copied())),
             // Releases of Tidegate append to these, which must not change a program's shapes.
-            Form::Enum(name, _) if visitor.starts_with("tidegate_proto::") => format!("tidegate::{name}"),
+            Form::Enum(name, _) if is_tidegate_s_own(visitor) => format!("tidegate::{name}"),
             Form::Enum(..) if visitor.contains("AdjacentlyTagged") => self
                 .give_up("has an enum with `#[serde(tag, content)]`, which hides its variants; remove that"),
             Form::Enum(name, variants) => {

@@ -90,7 +90,7 @@ impl Usage {
         let key = by_key.key_of(view, party);
         let fullest = by_key.held.iter().max().map_or(0, |&held| held.min(all));
         let free = (3 * share).saturating_sub(all - fullest.saturating_sub(2 * share));
-        let (held, assured) = (by_key.held[key], view.host.net.cluster.settings.outcomes_assured(share));
+        let (held, assured) = (by_key.held[key], outcomes_assured(&view.host.net.cluster.settings, share));
         (free.saturating_sub(held) / 2).max(assured.saturating_sub(held))
     }
 
@@ -101,16 +101,14 @@ impl Usage {
     }
 }
 
-impl Settings {
-    /// A client has no memory for more unsettled messages than this.
-    pub(crate) fn unsettled_max(&self) -> u64 {
-        (self.shard_memory / MESSAGE_OVERHEAD) as u64
-    }
+/// A client has no memory for more unsettled messages than this.
+pub(crate) fn unsettled_max(settings: &Settings) -> u64 {
+    (settings.shard_memory / MESSAGE_OVERHEAD) as u64
+}
 
-    /// What each key may hold whatever the others do, at a priority that has this share.
-    pub(crate) fn outcomes_assured(&self, share: u64) -> u64 {
-        (share / (self.unsettled_max() / ASSURED_OUTCOMES).max(256)).max(8 * STREAM_OVERHEAD)
-    }
+/// What each key may hold whatever the others do, at a priority that has this share.
+pub(crate) fn outcomes_assured(settings: &Settings, share: u64) -> u64 {
+    (share / (unsettled_max(settings) / ASSURED_OUTCOMES).max(256)).max(8 * STREAM_OVERHEAD)
 }
 
 fn is_a_client_s(stream: StreamKey) -> bool {
@@ -134,7 +132,7 @@ fn outcomes(state: &State) -> [u64; 4] {
 }
 
 fn share(view: View<'_>, priority: Priority) -> u64 {
-    view.host.net.cluster.settings.unsettled_max() * MEMORY_SHARE[priority as usize] as u64 / 16
+    unsettled_max(&view.host.net.cluster.settings) * MEMORY_SHARE[priority as usize] as u64 / 16
 }
 
 impl Quotas {

@@ -27,11 +27,14 @@ impl Hoarders {
         let Some(key) = key_of(sender) else { return false };
         if self.counted_at.is_none_or(|at| view.now() - at >= COUNT_EVERY) {
             let (inboxes, settings) = (&view.state.inbox, &view.net.cluster.settings);
-            let (many, all) =
-                (settings.unsettled_max() as usize, inboxes.iter().map(|(_, inbox)| inbox.len()).sum());
+            let (many, all) = (
+                crate::leader::unsettled_max(settings) as usize,
+                inboxes.iter().map(|(_, inbox)| inbox.len()).sum(),
+            );
             // A leader lets a key hold as much as is free, or as is assured. It also counts the streams themselves.
-            let allowed =
-                (2 * many).saturating_sub(all).clamp(settings.outcomes_assured(many as u64) as usize, many);
+            let allowed = (2 * many)
+                .saturating_sub(all)
+                .clamp(crate::leader::outcomes_assured(settings, many as u64) as usize, many);
             let mut held = FxHashMap::<_, usize>::default();
             if all > many {
                 inboxes.iter().for_each(|(stream, inbox)| {

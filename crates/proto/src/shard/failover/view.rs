@@ -93,7 +93,7 @@ impl View<'_> {
         };
         range.start <= end.max(submit.floor + submit.closed)
             && range.start.saturating_sub(end) <= EXPIRED_AHEAD_MAX
-            && range.end.saturating_sub(base) <= self.net.cluster.settings.unsettled_max()
+            && range.end.saturating_sub(base) <= crate::leader::unsettled_max(&self.net.cluster.settings)
     }
 
     pub(super) fn takeover_delay(&self) -> Span {

@@ -1,0 +1,137 @@
+//! The trips that a rules file declares.
+
+use std::collections::BTreeSet;
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{ActorId, ActorType, Blob, EndpointId, Kind, SetId};
+
+/// A safety message that also goes straight to an endpoint, which only this actor commands.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TripSpec {
+    pub actor: ActorId,
+    pub endpoint: EndpointId,
+    pub stop: Kind,
+    /// The stop that a gateway asks for when the one that tripped it did not count.
+    pub default: Blob,
+    /// The file gives the fields of that stop.
+    pub has_default: bool,
+    pub resume: Kind,
+    /// The changing sets through which its scope names the actor, unless that names it outright.
+    pub sets: Vec<SetId>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Trips {
+    by_actor: FxHashMap<ActorId, Vec<TripSpec>>,
+    /// Each stop and its resume, whatever the actor.
+    pairs: BTreeSet<(Kind, Kind)>,
+    /// The [marks](mark) of those stops.
+    stop_marks: u64,
+    /// The stops for which some set may have no default of its own.
+    without_default: BTreeSet<Kind>,
+    /// The stops of the types that can be spawned. A spawned actor has no endpoint of its own, and so no [`TripSpec`].
+    spawned: BTreeSet<(ActorType, Kind)>,
+}
+
+/// One of 64 bits.
+fn mark(kind: Kind) -> u64 {
+    1 << (kind.0 % u64::BITS)
+}
+
+impl FromIterator<TripSpec> for Trips {
+    /// Of two for the same actor, endpoint, stop and sets, the later holds.
+    fn from_iter<I: IntoIterator<Item = TripSpec>>(specs: I) -> Self {
+        let mut by_actor: FxHashMap<_, Vec<TripSpec>> = FxHashMap::default();
+        for spec in specs {
+            let own = by_actor.entry(spec.actor).or_default();
+            own.retain(|other| {
+                (other.endpoint, other.stop, &other.sets) != (spec.endpoint, spec.stop, &spec.sets)
+            });
+            own.push(spec);
+        }
+        let all = || by_actor.values().flatten();
+        let without_default =
+            all().filter(|it| !it.has_default || !it.sets.is_empty()).map(|it| it.stop).collect();
+        let pairs = all().map(|spec| (spec.stop, spec.resume)).collect();
+        let stop_marks = all().fold(0, |marks, spec| marks | mark(spec.stop));
+        Self { pairs, stop_marks, without_default, by_actor, spawned: BTreeSet::new() }
+    }
+}
+
+impl Trips {
+    pub fn with_spawned(self, spawned: BTreeSet<(ActorType, Kind)>) -> Self {
+        Self { spawned, ..self }
+    }
+
+    pub fn stops_spawned(&self, actor_type: ActorType, kind: Kind) -> bool {
+        self.spawned.contains(&(actor_type, kind))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &TripSpec> {
+        self.by_actor.values().flatten()
+    }
+
+    pub fn pairs(&self) -> impl Iterator<Item = (Kind, Kind)> {
+        self.pairs.iter().copied()
+    }
+
+    /// Whether it is some actor's stop, or else a resume. `None` if it is neither.
+    pub fn is_stop(&self, kind: Kind) -> Option<bool> {
+        self.pairs()
+            .filter(|&(stop, resume)| kind == stop || kind == resume)
+            .map(|(stop, _)| kind == stop)
+            .max()
+    }
+
+    /// Whether a joiner may have to be given the fields of the set's own stop.
+    pub fn lacks_default(&self, stop: Kind) -> bool {
+        self.without_default.contains(&stop)
+    }
+
+    pub fn of(&self, actor: ActorId) -> impl Iterator<Item = &TripSpec> {
+        self.by_actor.get(&actor).into_iter().flatten()
+    }
+
+    /// Asked for every turn, so most kinds are ruled out with no look at the actor.
+    #[inline]
+    pub fn is_tripped_by(&self, actor: ActorId, kind: Kind) -> bool {
+        self.stop_marks & mark(kind) != 0 && self.of(actor).any(|spec| spec.stop == kind)
+    }
+
+    /// One for each endpoint.
+    pub fn tripped_by(&self, actor: ActorId, kind: Kind) -> impl Iterator<Item = &TripSpec> {
+        let all = move || self.of(actor).filter(move |spec| spec.stop == kind);
+        let is_last = move |at: usize, endpoint| all().skip(at + 1).all(|later| later.endpoint != endpoint);
+        all().enumerate().filter(move |(at, spec)| is_last(*at, spec.endpoint)).map(|(_, spec)| spec)
+    }
+
+    /// The trip that says what this stop is in the chosen sets: their own, or else one for no set, or else any.
+    pub fn in_set(
+        &self,
+        (actor, endpoint): (ActorId, Option<EndpointId>),
+        stop: Kind,
+        is_chosen: impl Fn(SetId) -> bool,
+    ) -> Option<&TripSpec> {
+        let all =
+            self.of(actor).filter(|it| it.stop == stop && endpoint.is_none_or(|own| own == it.endpoint));
+        all.max_by_key(|spec| (spec.sets.iter().any(|&set| is_chosen(set)), spec.sets.is_empty()))
+    }
+
+    /// An actor's stops, each with the resume that ends it in this set.
+    pub fn pairs_in(&self, set: SetId, actor: ActorId) -> impl Iterator<Item = (Kind, Kind)> {
+        let holds = move |spec: &&TripSpec| {
+            self.in_set((actor, Some(spec.endpoint)), spec.stop, |it| it == set) == Some(spec)
+        };
+        self.of(actor).filter(holds).map(|spec| (spec.stop, spec.resume))
+    }
+
+    pub fn is_resume(&self, actor: ActorId, kind: Kind) -> bool {
+        self.of(actor).any(|spec| spec.resume == kind)
+    }
+}
+
+/// What stops and resumes an actor that has no trips.
+pub const STOP: Kind = Kind(crate::name_hash("stop"));
+pub const RESUME: Kind = Kind(crate::name_hash("resume"));
