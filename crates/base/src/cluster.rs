@@ -428,7 +428,7 @@ pub enum Order {
         new: NodeId,
     },
     /// A shard that waits for `missing` alone goes on without it. What only its disk still has is lost.
-    /// A shard that waits for it among others, for [data or the zone's word](Wait), starts and ignores `new`.
+    /// A shard that waits for it among others, for data or the zone's word, starts and ignores `new`.
     GoOnWithout {
         missing: NodeId,
         new: NodeId,
@@ -447,14 +447,14 @@ pub enum Order {
         node: NodeId,
         version: u32,
     },
-    /// End the [hold](crate::Held) whose name has this [hash](crate::name_hash), if it still has this mark.
+    /// End the hold whose name has this [hash](crate::name_hash), if it still has this mark.
     Release {
         name: u32,
         mark: u64,
     },
     /// Stop the machine of the listed actor in this slot, and let nothing move it.
     Park(u32),
-    /// End that, if it still has this [mark](crate::inquiry::Whereabouts::parking). The machine stays stopped.
+    /// End that, if it still has this mark. The machine stays stopped.
     Unpark {
         slot: u32,
         mark: u64,

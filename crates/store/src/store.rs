@@ -84,24 +84,24 @@ impl Store {
         Self { homes, gathered: Vec::new(), writer, topics, renewal, _lock: lock }
     }
 
-    /// For [`Node::set_topic_disk`](tidegate_base::Node::set_topic_disk).
+    /// For `Node::set_topic_disk`.
     pub fn topic_disk(&self) -> Arc<dyn TopicDisk> {
         self.topics.clone()
     }
 
-    /// Serves [`Output::Write`](tidegate_base::Output::Write).
+    /// Serves `Output::Write`.
     pub fn write(&mut self, shard: ShardId, pool: Pool, number: u64, lane: Lane, write: Write) {
         self.homes.entry(shard).or_insert(pool);
         self.renewal.iter_mut().for_each(|renewal| renewal.note(shard, lane, &write));
         self.gather(shard, Request::Write { number, lane, write });
     }
 
-    /// Serves [`Output::Compact`](tidegate_base::Output::Compact).
+    /// Serves `Output::Compact`.
     pub fn compact(&mut self, shard: ShardId, snapshot: Snapshot) {
         self.gather(shard, Request::Compact(snapshot));
     }
 
-    /// Serves [`Output::Stash`](tidegate_base::Output::Stash).
+    /// Serves `Output::Stash`.
     pub fn stash(&mut self, shard: ShardId, pool: Pool, offset: usize, bytes: Vec<u8>) {
         self.homes.entry(shard).or_insert(pool);
         self.gather(shard, Request::Stash { offset, bytes });

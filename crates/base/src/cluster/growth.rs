@@ -2,7 +2,7 @@
 //!
 //! An addition takes two versions of the layout. In the first it is being *built*: every process learns the new numbers
 //! and new shards start, but no broadcast to an old set goes to a new actor. The second has those actors *join*. Each
-//! shard then [brings them to life](crate::leader), once no sender can pass them by unawares.
+//! shard then brings them to life, once no sender can pass them by unawares.
 //!
 //! A present actor *moves* into or out of a fixed set, or retires, with the first of those versions. It is parked by then,
 //! so it does not matter which senders still reach it.

@@ -1,4 +1,4 @@
-//! What a message carries as a member of a [group](crate::group).
+//! What a message carries as a member of a group.
 
 use std::hash::Hash;
 

@@ -1,4 +1,4 @@
-//! The numbers and marks that order commands to equipment. [`brake`](crate::brake) says how.
+//! The numbers and marks that order commands to equipment. `brake` says how.
 
 use serde::{Deserialize, Serialize};
 
@@ -15,7 +15,7 @@ pub fn begins_hold(kind: Kind, payload: &[u8]) -> bool {
     kind == GO_SAFE && payload == FOR_HOLD
 }
 
-/// A gateway's request for a default stop. Its payload is the endpoint and a [`DefaultStop`](super::gateway::DefaultStop).
+/// A gateway's request for a default stop. Its payload is the endpoint and a `DefaultStop`.
 pub const DEFAULT_STOP: Kind = Kind(name_hash("tidegate/default-stop"));
 
 /// A default stop's machine has braked already. One late stop brings one from each of its machines, so they wait this

@@ -1,4 +1,4 @@
-//! Messages, their outcomes, and the names of [streams](crate::stream).
+//! Messages, their outcomes, and the names of streams.
 
 use std::{ops::Range, sync::Arc};
 
