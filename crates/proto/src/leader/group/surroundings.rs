@@ -8,6 +8,7 @@ use crate::{
         admission::claims::VERDICT_WAIT,
         execute::Executor,
         schedule::{Item, LONG_TURN, Queue, Schedule, WAKE_UP},
+        sets::Sets,
         staged::Staging,
     },
     net::Net,
@@ -63,6 +64,7 @@ pub(in crate::leader) struct Around<'a> {
     pub executor: &'a Executor,
     pub staging: &'a Staging,
     pub rules: &'a Rules,
+    pub sets: &'a Sets,
     pub state: &'a State,
     pub net: &'a Net,
     pub at: Present,
@@ -288,6 +290,7 @@ impl Surroundings for Around<'_> {
                 || schedule.long_turn_until(member) > now + LONG_TURN
                 || self.state.actors.get(&item.slot).is_none_or(|actor| !actor.started),
             is_held_by_rule: is_held,
+            awaits_set: self.sets.holds(item.slot),
             has_long_turn: schedule.long_turn_until(member) > now,
             has_large_turn: self.staging.wants_actor(item.slot),
             cannot_pass: self.wide_holder(item.slot).is_some_and(|(holder, is_open)| {

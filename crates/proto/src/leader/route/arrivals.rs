@@ -338,7 +338,7 @@ impl Router {
         };
         let arrival = (cx.now.lower, self.rules.has_terms(message.kind));
         let mut inbound = Inbound::new((party, message), priority, waitlisted, arrival);
-        if claims::is_at_risk(cx.view(), &inbound, |slot| self.participant.is_held(slot)) {
+        if claims::is_at_risk(cx.view(), &inbound, |slot| self.participant.is_held(slot), &self.sets) {
             inbound.withhold_acceptance();
         }
         let inbound = Arc::new(inbound);

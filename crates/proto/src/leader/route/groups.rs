@@ -38,6 +38,7 @@ macro_rules! around {
             executor: &$this.executor,
             staging: &$this.staging,
             rules: &$this.rules,
+            sets: &$this.sets,
             state: $cx.state(),
             net: &$cx.host.net,
             at: present($cx),

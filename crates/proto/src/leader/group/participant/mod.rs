@@ -72,6 +72,8 @@ pub struct Outlook {
     /// Something other than a group keeps it from running now.
     pub is_blocked: bool,
     pub is_held_by_rule: bool,
+    /// Its actor has no turn until another shard has said whether its new set is stopped.
+    pub awaits_set: bool,
     /// Its worker is running one.
     pub has_long_turn: bool,
     /// Its actor has a turn that is being logged in pieces, or has given way, and that a hold would undo.
