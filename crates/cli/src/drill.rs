@@ -122,12 +122,16 @@ pub(crate) struct Merge {
     /// A file of [[fault]] tables that says what was done to the hosts from outside
     #[arg(long, value_name = "FILE")]
     outside: Option<PathBuf>,
+    /// Also write every stop, turn, signal and stall into this folder, as CSV files
+    #[arg(long, value_name = "DIR")]
+    timeline: Option<PathBuf>,
     #[command(flatten)]
     output: Output,
 }
 
 impl Merge {
     pub(crate) fn run(self) -> Result<ExitCode> {
+        self.timeline.iter().try_for_each(|dir| hosts::write_timeline(&self.results, dir))?;
         let report = hosts::merge(&self.results, self.outside.as_deref())?;
         self.output.publish(&report, &report)
     }

@@ -23,7 +23,7 @@ mod verdict;
 
 use std::{io, path::Path};
 
-pub use digest::{ClockStep, Digest, digest, digest_dir, merge};
+pub use digest::{ClockStep, Digest, digest, digest_dir, merge, write_timeline};
 pub use plan::{Cursor, MessageId, Operation, Plan, PlanError, Role, Roster, Schedule};
 use rayon::prelude::*;
 pub use record::{Author, Chain, Event, Moves, Outcome, Packed, Part, Passed, Record, Signal, Why};

@@ -6,6 +6,7 @@
 
 mod stretches;
 mod summary;
+mod timeline;
 
 use std::{collections::BTreeMap, io, path::Path};
 
@@ -15,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use stretches::Answers;
 use summary::{SeenStop, Summary, Unbroken, describe, slice_length};
 use tidegate_scenario::Kind;
+pub use timeline::write_timeline;
 
 use crate::{
     Author, MessageId, Nanos, Packed, Part, Percentiles, Plan, RecordFiles, Run, Schedule, Verdict,

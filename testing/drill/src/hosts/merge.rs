@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    fs,
     path::{Path, PathBuf},
 };
 
@@ -53,6 +54,20 @@ pub fn merge(results: &[PathBuf], outside: Option<&Path>) -> Result<Report> {
         .notes
         .extend((notes.len() > NOTES_MAX).then(|| format!("the hosts made {} notes in all", notes.len())));
     Ok(report)
+}
+
+/// Writes the [tables of stops](tidegate_check::write_timeline) into `dir`, and each process's counters beside them.
+pub fn write_timeline(results: &[PathBuf], dir: &Path) -> Result<()> {
+    let results = load(results)?;
+    let first = results.first().context("there are no results")?;
+    let plan = Plan::new(&first.scenario)?;
+    let run = planned_run(&plan, first.epoch);
+    let usage = results.iter().flat_map(|result| &result.journal.usage);
+    let counters: BTreeMap<_, _> = usage.map(|(party, usage)| (party.to_string(), &usage.counts)).collect();
+    fs::create_dir_all(dir)?;
+    fs::write(dir.join("counters.json"), serde_json::to_vec(&counters)?)?;
+    let digests: Vec<_> = results.into_iter().map(|result| result.digest).collect();
+    Ok(tidegate_check::write_timeline(&plan, &run, &digests, dir)?)
 }
 
 /// In order of host, and all of one drill.

@@ -22,7 +22,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-pub use merge::merge;
+pub use merge::{merge, write_timeline};
 use serde::{Deserialize, Serialize};
 use tidegate_check::{Chain, Digest, Event, FaultEvent, FileSink, MILLISECOND, Plan, Run, Sink, nanos};
 use tidegate_node::link::NodeKeys;
