@@ -7,6 +7,7 @@ use crate::{
     Address, Age, BYTES_MAX, COMMAND_LIFE_MAX, ClientId, Cluster, EndpointId, GROUP_MEMBERS_MAX, HORIZON,
     Letter, Moment, Priority, Reason, SAFETY_BYTES_MAX, Span, Term, Terms, Ticket,
     group::{GroupId, GroupMembership},
+    timeouts::TRIP_AGE_MAX,
     wire::line::MARK_BYTES_MAX,
 };
 
@@ -110,7 +111,8 @@ impl Poster<'_> {
             kind: letter.kind,
             payload: Default::default(),
             sent: self.at.before(Age { least: backdate, most: backdate }),
-            deadline: terms.deadline.min(life),
+            // An overdue stop expires as it leaves, so that its refusal has the usual time to come back.
+            deadline: terms.deadline.max(backdate + Span(1)).min(life),
             release: terms.release,
             group: None,
             send_id: None,
@@ -167,6 +169,13 @@ impl Poster<'_> {
     }
 }
 
+/// A stop leaves even if it is overdue, since its trip still brakes the machine. Its shard refuses it.
+fn may_trip(letter: &Letter, terms: &Terms) -> bool {
+    terms.priority == Priority::Safety
+        && matches!(letter.to, Address::Actor(_))
+        && terms.backdate < TRIP_AGE_MAX
+}
+
 /// Refuses what no receiver could take, whatever its load.
 #[inline]
 pub(crate) fn check_terms(letter: &Letter, terms: &Terms, tick: Span) -> Result<(), Reason> {
@@ -180,7 +189,7 @@ pub(crate) fn check_terms(letter: &Letter, terms: &Terms, tick: Span) -> Result<
         return Err(Reason::DeadlineTooFar);
     } else if safety && terms.release > Span::ZERO {
         return Err(Reason::SafetyCannotWait);
-    } else if terms.deadline <= backdate.max(terms.release) {
+    } else if terms.deadline <= backdate.max(terms.release) && !may_trip(letter, terms) {
         return Err(Reason::DeadlineTooShort { shortest: backdate.max(terms.release) + tick });
     }
     Ok(())

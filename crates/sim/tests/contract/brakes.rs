@@ -397,6 +397,31 @@ fn a_trip_is_handed_over_once_and_its_command_closes_it() {
 }
 
 #[test]
+fn a_stop_that_is_overdue_when_it_is_sent_still_brakes_and_the_latch_follows() {
+    for (seed, (age_ms, is_from_actor)) in
+        (1..).zip([20, 45, 900].into_iter().flat_map(|it| [(it, false), (it, true)]))
+    {
+        at_quay(seed, true, |quay| {
+            let overdue = Terms { backdate: ms(age_ms), ..terms(Priority::Safety, 20) };
+            let (at, stop, trigger) = (quay.lab.now(), quay.lab.stop(MACHINE), quay.lab.stop(carrier(1, 0)));
+            if is_from_actor {
+                quay.lab.relay(&trigger, &stop, overdue);
+                quay.lab.send(&trigger, terms(Priority::Safety, 20));
+            } else {
+                let sent = quay.lab.send(&stop, overdue);
+                let reason = quay.lab.failure(&sent);
+                assert!(matches!(reason, Reason::DeadlineTooShort { .. } | Reason::Delayed), "{reason:?}");
+            }
+            quay.lab.run_for(ms(200));
+            let took = quay.braked_after(at);
+            assert!(took.is_some_and(|it| it < ms(5)), "{took:?} at {age_ms} ms, {is_from_actor}");
+            assert_eq!(quay.lab.history(MACHINE).latch.len(), 1);
+            assert_eq!(quay.default_stops(), 1);
+        });
+    }
+}
+
+#[test]
 fn a_trip_that_has_waited_over_ten_seconds_for_its_gateway_becomes_a_call_to_go_safe() {
     with_trips(|quay| {
         quay.hold(true);
