@@ -85,10 +85,13 @@ impl Evidence {
         })
     }
 
-    /// From records that are all known to count.
-    pub(crate) fn of_counted(plan: &Plan, records: &[&[Packed]]) -> Self {
-        Self::default().sort(plan, by_author(records), |sorted, actor, _, records| {
+    /// From records that are known to count, or not to. A failed group has held its actors by turns of the latter sort.
+    pub(crate) fn of_sorted(plan: &Plan, counted: &[&[Packed]], undone: &[Packed]) -> Self {
+        let undone: FxHashMap<_, _> = by_author(&[undone]).into_iter().collect();
+        Self::default().sort(plan, by_author(counted), |sorted, actor, part, records| {
             records.iter().for_each(|record| sorted.file(plan, actor, record, true));
+            let undone = undone.get(&Author::Actor(actor, part)).into_iter().flatten().flatten();
+            undone.for_each(|record| sorted.file(plan, actor, record, false));
         })
     }
 

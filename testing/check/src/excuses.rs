@@ -80,8 +80,14 @@ impl<'a> Excuses<'a> {
         if self.plan.as_client(sender).is_some() { bound } else { bound + CATCH_UP }
     }
 
-    /// What excuses that the sender had no report before `at`, which is later than expected.
-    pub(crate) fn of_report(&self, sender: u32, sent: Nanos, bound: Nanos, at: Nanos) -> Option<Excused> {
+    /// What excuses that the sender had no report before `at`, which is later than expected. It read it `held` later.
+    pub(crate) fn of_report(
+        &self,
+        sender: u32,
+        sent: Nanos,
+        bound: Nanos,
+        (at, held): (Nanos, Nanos),
+    ) -> Option<Excused> {
         let times = (bound, self.expected(sender, bound));
         let lost = |cause, span: &_| match self.plan.as_client(sender) {
             Some((zone, _)) => self.delays.stalled(Author::Client(zone), cause, span),
@@ -101,7 +107,11 @@ impl<'a> Excuses<'a> {
                     .then_some(Excused::ReportByOwnTurn)
             }
         };
-        if is_put_off(times, at, |span| lost(Cause::Fault, span)) {
+        // No node can time a full outage, so the wait that a held report states leaves that out.
+        let dark = |span: &_| self.delays.of_quorum(self.plan.roster.home(sender), Cause::Fault, span);
+        if is_put_off(times, at, |span| lost(Cause::Fault, span))
+            || held > 0 && is_put_off((bound, times.1 + held), at + held, dark)
+        {
             return Some(Excused::ReportByFault);
         }
         excuse(Cause::Stall).or_else(|| excuse(Cause::Load).and(Some(Excused::ReportByLoad)))

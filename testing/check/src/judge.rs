@@ -195,7 +195,9 @@ impl Case<'_> {
         if silent_until <= self.judge.excuses.expected(self.sender, bound) {
             return self.tally.findings.excuse(Excused::ReportUnknown);
         }
-        if let Some(excused) = self.judge.excuses.of_report(self.sender, sent, bound, silent_until) {
+        if let Some(excused) =
+            self.judge.excuses.of_report(self.sender, sent, bound, (silent_until, message.held))
+        {
             return self.tally.findings.excuse(excused);
         }
         match message.first_report {

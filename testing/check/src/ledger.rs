@@ -38,6 +38,8 @@ pub(crate) struct Message {
     pub(crate) has_second_turn: bool,
     pub(crate) has_undone_turn: bool,
     pub(crate) first_report: Option<Nanos>,
+    /// How long that then lay in the mailbox of a sender that a group held.
+    pub(crate) held: Nanos,
     pub(crate) receipt: Option<Receipt>,
     pub(crate) refused: Option<Why>,
     pub(crate) missed: Option<Why>,
@@ -245,7 +247,9 @@ impl Message {
         accepted: bool,
         waited_us: u32,
     ) {
-        self.first_report = Some(self.first_report.map_or(arrived, |first| first.min(arrived)));
+        if self.first_report.is_none_or(|first| arrived < first) {
+            (self.first_report, self.held) = (Some(arrived), at - arrived);
+        }
         self.accepted |= accepted;
         match outcome {
             Outcome::Delivered { ago_us } => {

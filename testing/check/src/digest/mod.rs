@@ -48,9 +48,9 @@ pub struct ClockStep {
 /// Reduces all the records that were written on one host. They must include the last answer of every
 /// actor that ran there.
 pub fn digest(plan: &Plan, run: &Run, steps: &[ClockStep], records: &[&[Packed]]) -> Digest {
-    let (answers, counted) = stretches::counted(records);
+    let (answers, counted, undone) = stretches::sort_out(records);
     let counted: Vec<_> = counted.iter().map(Vec::as_slice).collect();
-    Digest { answers, summary: Summary::of(plan, run, &counted, &unbroken(&counted), steps) }
+    Digest { answers, summary: Summary::of(plan, run, (&counted, &undone), &unbroken(&counted), steps) }
 }
 
 /// Reduces the files that one host's [`FileSink`](crate::FileSink)s left in `dir`.
@@ -256,7 +256,7 @@ fn judge_times(plan: &Plan, excuses: &Excuses<'_>, summary: &Summary, clock_erro
     for it in &summary.overdue {
         let sender = plan.sender(it.message).expect("it is in its sender's ledger");
         let at = it.by.map_or(Nanos::MAX, |by| it.bound + by);
-        match (excuses.of_report(sender, it.sent, it.bound, at), it.by) {
+        match (excuses.of_report(sender, it.sent, it.bound, (at, 0)), it.by) {
             (Some(excused), _) => tally.findings.excuse(excused),
             (None, Some(by)) => tally.findings.add(Violation::LateReport, || {
                 describe(plan, it.message, &format!("first reported {} ms after the bound", by as f64 / 1e6))

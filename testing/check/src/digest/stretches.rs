@@ -18,9 +18,10 @@ pub(super) struct Answers {
     pub(super) doubtful: u64,
 }
 
-/// Returns the records that count. Each list is a client's, or a stretch of a chain with no gap.
-pub(super) fn counted(records: &[&[Packed]]) -> (Answers, Vec<Vec<Packed>>) {
-    let (mut answers, mut counted) = (Answers::default(), Vec::new());
+/// Returns the records that count, and then those that do not. Each list of the former is a client's, or a stretch of a
+/// chain with no gap.
+pub(super) fn sort_out(records: &[&[Packed]]) -> (Answers, Vec<Vec<Packed>>, Vec<Packed>) {
+    let (mut answers, mut counted, mut undone) = (Answers::default(), Vec::new(), Vec::new());
     let mut heads = FxHashMap::<Author, Vec<Chain>>::default();
     let mut moves = FxHashMap::<Author, FxHashSet<Chain>>::default();
     // Clients sort after actors, so this has their records first.
@@ -31,7 +32,7 @@ pub(super) fn counted(records: &[&[Packed]]) -> (Answers, Vec<Vec<Packed>>) {
             match heads.remove(&author).filter(|_| ends.len() < Moves::MAX) {
                 Some(heads) => {
                     ends.extend(heads);
-                    counted.extend(stretches(records, &ends));
+                    counted.extend(stretches(records, &ends, &mut undone));
                 }
                 None => answers.doubtful += 1,
             }
@@ -52,10 +53,14 @@ pub(super) fn counted(records: &[&[Packed]]) -> (Answers, Vec<Vec<Packed>>) {
         }
         counted.push(records);
     }
-    (answers, counted)
+    (answers, counted, undone)
 }
 
-fn stretches(mut records: Vec<Packed>, ends: &FxHashSet<Chain>) -> Vec<Vec<Packed>> {
+fn stretches(
+    mut records: Vec<Packed>,
+    ends: &FxHashSet<Chain>,
+    undone: &mut Vec<Packed>,
+) -> Vec<Vec<Packed>> {
     records.sort_by_key(|record| record.after().length);
     let mut stretches: Vec<Vec<Packed>> = Vec::new();
     for rivals in records.chunk_by(|a, b| a.after().length == b.after().length).rev() {
@@ -65,6 +70,8 @@ fn stretches(mut records: Vec<Packed>, ends: &FxHashSet<Chain>) -> Vec<Vec<Packe
         } else if let Some(&record) = rivals.iter().find(|record| ends.contains(&record.chain())) {
             stretches.push(vec![record]);
         }
+        let latest = stretches.last().and_then(|stretch| stretch.last());
+        undone.extend(rivals.iter().filter(|&record| Some(record) != latest));
     }
     stretches.iter_mut().for_each(|stretch| stretch.reverse());
     stretches

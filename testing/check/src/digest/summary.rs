@@ -90,15 +90,14 @@ pub(super) fn slice_length(plan: &Plan) -> Nanos {
 }
 
 impl Summary {
-    /// All of `records` count.
     pub(super) fn of(
         plan: &Plan,
         run: &Run,
-        records: &[&[Packed]],
+        (counted, undone): (&[&[Packed]], &[Packed]),
         unbroken: &Unbroken,
         steps: &[ClockStep],
     ) -> Self {
-        let mut evidence = Evidence::of_counted(plan, records);
+        let mut evidence = Evidence::of_sorted(plan, counted, undone);
         let delays = Delays::new(plan, run, &evidence.stalls);
         let excuses = Excuses::new(plan, run, &delays, &evidence.long_turns);
         let dossiers = std::mem::take(&mut evidence.by_sender).into_par_iter().enumerate();
@@ -284,7 +283,7 @@ impl Reader<'_> {
             return;
         }
         let by = message.first_report.map(|at| at - bound);
-        match self.excuses.of_report(sender, sent, bound, at) {
+        match self.excuses.of_report(sender, sent, bound, (at, message.held)) {
             Some(excused) => summary.findings.excuse(excused),
             None => summary.overdue.push(Overdue { message: id, sent, bound, by }),
         }

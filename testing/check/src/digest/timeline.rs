@@ -41,7 +41,9 @@ pub fn write_timeline(plan: &Plan, run: &Run, digests: &[Digest], dir: &Path) ->
             let after = confirmed.get(&stop.id).map_or("", String::as_str);
             writeln!(stops, "{number},{},{due},{zone},{after}", traffic.name)?;
             plan.targets(stop.id, &mut machines);
-            machines.iter().try_for_each(|&it| writeln!(targets, "{number},{it},{}", plan.roster.home(it)))?;
+            machines
+                .iter()
+                .try_for_each(|&it| writeln!(targets, "{number},{it},{}", plan.roster.home(it)))?;
         }
     }
     let about = |message: Option<MessageId>| match message {
@@ -80,7 +82,8 @@ pub fn write_timeline(plan: &Plan, run: &Run, digests: &[Digest], dir: &Path) ->
         }
         for it in &summary.overdue {
             let sender = plan.sender(it.message).expect("it is in its sender's ledger");
-            let (name, by) = (plan.message_name(it.message), it.by.map_or("".into(), |by| (by / 1000).to_string()));
+            let (name, by) =
+                (plan.message_name(it.message), it.by.map_or("".into(), |by| (by / 1000).to_string()));
             writeln!(overdue, "{name},{sender},{},{},{by}", time(it.sent), time(it.bound))?;
         }
     }

@@ -275,35 +275,68 @@ fn an_actor_is_excused_by_a_long_turn_only_if_that_is_its_own() {
     assert_eq!(late_with(true, 160, 11), (1, 0), "too short");
 }
 
+/// A report that is taken `read_ms` after its message was due, and is promised in the mailbox by 150 ms. A failed
+/// group's turn, and another, may come before it. Also gives its sender's home, and when the message was due.
+fn held_report(
+    read_ms: Nanos,
+    held_ms: u32,
+    [group_turn_ms, other_turn_ms]: [Option<Nanos>; 2],
+) -> (Drill, u32, Nanos) {
+    let mut drill = Drill::new();
+    let (id, due) = quiet_position(&drill);
+    drill.fail(id, FAILED, due + read_ms * MS);
+    let report = drill.find(is_report(id));
+    let (Event::Report { waited_us, .. }, author) = (&mut report.event, report.author) else {
+        unreachable!()
+    };
+    *waited_us = held_ms * 1000;
+    let is_own_group_turn = |plan: &Plan, draft: &Draft| {
+        let in_group = |id| ["group", "sequence"].contains(&plan.traffic(id).name.as_str());
+        draft.author == author && matches!(draft.event, Event::Delivery { message, .. } if in_group(message))
+    };
+    let turn = *drill.drafts.iter().find(|draft| is_own_group_turn(&drill.plan, draft)).unwrap();
+    drill.drafts.retain(|draft| !is_own_group_turn(&drill.plan, draft));
+    drill.drafts.extend(group_turn_ms.map(|at| Draft { at: due + at * MS, counts: false, ..turn }));
+    let other = Event::TicketReport { ticket: 8, target: 0, outcome: FAILED, waited_us: 0 };
+    drill.drafts.extend(other_turn_ms.map(|at| Draft { at: due + at * MS, event: other, ..turn }));
+    let home = drill.plan.roster.home(drill.plan.sender(id).unwrap());
+    (drill, home, due)
+}
+
 #[test]
 fn an_actor_s_report_may_lie_in_its_mailbox_only_while_a_group_holds_it() {
-    // The report is taken 200 ms after its message was due, and is promised in the mailbox by 150 ms.
-    let late_with = |held_ms: u32, group_turn_ms: Option<Nanos>, other_turn_ms: Option<Nanos>| {
-        let mut drill = Drill::new();
-        let (id, due) = quiet_position(&drill);
-        drill.fail(id, FAILED, due + 200 * MS);
-        let report = drill.find(is_report(id));
-        let (Event::Report { waited_us, .. }, author) = (&mut report.event, report.author) else {
-            unreachable!()
-        };
-        *waited_us = held_ms * 1000;
-        let is_own_group_turn = |plan: &Plan, draft: &Draft| {
-            let in_group = |id| ["group", "sequence"].contains(&plan.traffic(id).name.as_str());
-            draft.author == author
-                && matches!(draft.event, Event::Delivery { message, .. } if in_group(message))
-        };
-        let turn = *drill.drafts.iter().find(|draft| is_own_group_turn(&drill.plan, draft)).unwrap();
-        drill.drafts.retain(|draft| !is_own_group_turn(&drill.plan, draft));
-        drill.drafts.extend(group_turn_ms.map(|at| Draft { at: due + at * MS, counts: false, ..turn }));
-        let other = Event::TicketReport { ticket: 8, target: 0, outcome: FAILED, waited_us: 0 };
-        drill.drafts.extend(other_turn_ms.map(|at| Draft { at: due + at * MS, event: other, ..turn }));
-        drill.verdict().violations[&LateReport]
+    let late_with = |held_ms, group_turn_ms, other_turn_ms| {
+        held_report(200, held_ms, [group_turn_ms, other_turn_ms]).0.verdict().violations[&LateReport]
     };
     assert_eq!(late_with(70, Some(120), None), 0);
     assert_eq!(late_with(20, Some(120), None), 1, "it was logged late");
     assert_eq!(late_with(70, Some(180), None), 1, "the group came too late to explain it");
     assert_eq!(late_with(70, None, None), 1, "it was in no group");
     assert_eq!(late_with(70, Some(120), Some(125)), 1, "the group had long let it go");
+}
+
+#[test]
+fn a_group_that_fails_holds_a_report_across_hosts_too() {
+    let late_with = |held_ms, group_turn_ms| {
+        let (drill, ..) = held_report(200, held_ms, [group_turn_ms, None]);
+        let records = drill.records();
+        let digest = tidegate_check::digest(&drill.plan, &drill.run, &[], &[&records]);
+        tidegate_check::merge(&drill.plan, &drill.run, &[digest], MS, true).0.violations[&LateReport]
+    };
+    assert_eq!([late_with(70, Some(120)), late_with(20, Some(120)), late_with(70, None)], [0, 1, 1]);
+}
+
+#[test]
+fn a_held_report_need_not_count_a_full_outage_in_its_wait() {
+    let late_with = |held_ms, victims: usize| {
+        let (mut drill, home, due) = held_report(900, held_ms, [Some(120), None]);
+        let nodes = drill.plan.scenario.replicas_of(home);
+        drill.fault(Effect::PowerLoss, &nodes[..victims], due + 540 * MS, due + 880 * MS);
+        drill.verdict().violations[&LateReport]
+    };
+    assert_eq!(late_with(400, 3), 0);
+    assert_eq!(late_with(300, 3), 1, "it was logged late");
+    assert_eq!(late_with(400, 1), 1, "the shard kept its time");
 }
 
 #[test]
