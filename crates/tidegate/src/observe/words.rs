@@ -57,9 +57,13 @@ pub(crate) fn rule_in(reason: &Reason) -> Option<String> {
 
 /// The same JSON, in a form that cannot steer a terminal. Below U+007F, `serde_json` has seen to that.
 pub(crate) fn printable_json(json: &str) -> String {
-    let escape =
-        |c| if c >= '\u{7f}' && is_steering(c) { format!("\\u{:04x}", u32::from(c)) } else { c.into() };
-    json.chars().map(escape).collect()
+    let (mut printable, mut copied) = (String::with_capacity(json.len()), 0);
+    for (at, c) in json.char_indices().filter(|&(_, c)| c >= '\u{7f}' && is_steering(c)) {
+        printable += &json[copied..at];
+        printable += &format!("\\u{:04x}", u32::from(c));
+        copied = at + c.len_utf8();
+    }
+    printable + &json[copied..]
 }
 
 /// Whether it is worth an operator's attention, and what the node did, with `{}` for the shards.
