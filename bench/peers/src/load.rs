@@ -3,7 +3,7 @@
 use std::{
     sync::{
         OnceLock,
-        atomic::{AtomicBool, Ordering::Relaxed},
+        atomic::{AtomicU32, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
@@ -11,8 +11,10 @@ use std::{
 use rand::{Rng, SeedableRng, rngs::SmallRng};
 use rand_distr::{Exp, Zipf};
 
-const ACTORS: f64 = 4260.0;
+pub const ACTORS: u32 = 4260;
 const DEADLINE: Duration = Duration::from_millis(20);
+/// How long after the last message a late one still has its latency measured.
+const LINGER: Duration = Duration::from_secs(2);
 const WARM_UP: Duration = Duration::from_secs(2);
 /// How long a sender sleeps when nothing is due. Tidegate's load holds a message as long.
 pub const HOLD: Duration = Duration::from_micros(500);
@@ -23,13 +25,15 @@ pub type Payload = [u8; 64];
 #[derive(Clone, Copy)]
 pub struct Message {
     pub number: u32,
-    actor: u32,
+    pub actor: u32,
 }
 
 pub struct Load {
     /// When each message is due, and its actor. Drawn ahead, so that it costs the peer nothing.
     plan: Vec<(Duration, u32)>,
-    on_time: Vec<AtomicBool>,
+    /// From when each was due until it was handled, in µs.
+    latencies: Vec<AtomicU32>,
+    repeats: AtomicU32,
     measured: Duration,
     began: OnceLock<Instant>,
 }
@@ -37,15 +41,15 @@ pub struct Load {
 impl Load {
     pub fn new(rate: u32, measured: Duration) -> Self {
         let gap = Exp::new(f64::from(rate)).expect("the rate is positive");
-        let actor = Zipf::new(ACTORS, 1.0).expect("there are actors");
+        let actor = Zipf::new(f64::from(ACTORS), 1.0).expect("there are actors");
         let (mut rng, mut due) = (SmallRng::seed_from_u64(1), Duration::ZERO);
         let draw = || {
             due += Duration::from_secs_f64(rng.sample(gap));
             (due < WARM_UP + measured).then(|| (due, rng.sample(actor) as u32))
         };
         let plan: Vec<_> = std::iter::from_fn(draw).collect();
-        let on_time = plan.iter().map(|_| AtomicBool::new(false)).collect();
-        Self { plan, on_time, measured, began: OnceLock::new() }
+        let latencies = plan.iter().map(|_| AtomicU32::new(u32::MAX)).collect();
+        Self { plan, latencies, repeats: AtomicU32::new(0), measured, began: OnceLock::new() }
     }
 
     /// Starts the clock, and gives the start and end of the measured time.
@@ -58,9 +62,8 @@ impl Load {
         self.began.get().map_or(Duration::ZERO, Instant::elapsed)
     }
 
-    /// Whether no message can be on time any more.
     pub fn is_over(&self) -> bool {
-        self.elapsed() > WARM_UP + self.measured + DEADLINE
+        self.elapsed() > WARM_UP + self.measured + LINGER
     }
 
     /// The messages from `next` on that are due, of the actors that this one of several senders serves.
@@ -73,13 +76,46 @@ impl Load {
 
     /// The whole of a handler's work.
     pub fn handle(&self, payload: &[u8]) {
-        let number = u32::from_le_bytes(*payload.first_chunk().expect("the sender wrote it")) as usize;
-        self.on_time[number].fetch_or(self.elapsed() <= self.plan[number].0 + DEADLINE, Relaxed);
+        self.note(u32::from_le_bytes(*payload.first_chunk().expect("the sender wrote it")));
     }
 
+    pub fn note(&self, number: u32) {
+        let latency = self.elapsed().saturating_sub(self.plan[number as usize].0);
+        if self.latencies[number as usize].fetch_min(latency.as_micros() as u32, Relaxed) != u32::MAX {
+            self.repeats.fetch_add(1, Relaxed);
+        }
+    }
+
+    pub fn results(&self) -> Results {
+        let measured = &self.latencies[self.plan.partition_point(|(due, _)| *due < WARM_UP)..];
+        let mut latencies = Vec::from_iter(measured.iter().map(|latency| latency.load(Relaxed)));
+        latencies.sort_unstable();
+        Results { latencies, repeats: self.repeats.load(Relaxed) }
+    }
+}
+
+pub struct Results {
+    latencies: Vec<u32>,
+    /// Messages that were handled more than once.
+    pub repeats: u32,
+}
+
+impl Results {
     pub fn share_on_time(&self) -> f64 {
-        let measured = &self.on_time[self.plan.partition_point(|(due, _)| *due < WARM_UP)..];
-        measured.iter().filter(|on_time| on_time.load(Relaxed)).count() as f64 / measured.len() as f64
+        let on_time = self.latencies.partition_point(|&latency| u128::from(latency) <= DEADLINE.as_micros());
+        on_time as f64 / self.latencies.len() as f64
+    }
+
+    pub fn never_handled(&self) -> usize {
+        self.latencies.len() - self.latencies.partition_point(|&latency| latency < u32::MAX)
+    }
+
+    /// The latency that this share of the messages stayed within.
+    pub fn milliseconds(&self, share: f64) -> f64 {
+        match self.latencies[(share * self.latencies.len() as f64) as usize] {
+            u32::MAX => f64::INFINITY,
+            latency => f64::from(latency) / 1000.0,
+        }
     }
 }
 

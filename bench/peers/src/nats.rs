@@ -1,4 +1,4 @@
-//! Three replicated streams, one led by each server, with de-duplication and explicit acknowledgements.
+//! Three replicated streams, one led by each server, with de-duplication.
 
 use std::{fs, process::Command, sync::Arc, time::Duration};
 
@@ -19,7 +19,12 @@ use crate::{
 
 const SERVERS: u16 = 3;
 
-pub fn run(servers: &mut Servers, load: &Arc<Load>, on_disk: bool) -> Result<(f64, f64)> {
+pub fn run(
+    servers: &mut Servers,
+    load: &Arc<Load>,
+    storage: StorageType,
+    reading: AckPolicy,
+) -> Result<(f64, f64)> {
     (0..SERVERS).try_for_each(|index| start(servers, index))?;
     let runtime = runtime::Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
     let mut tasks = JoinSet::new();
@@ -28,14 +33,14 @@ pub fn run(servers: &mut Servers, load: &Arc<Load>, on_disk: bool) -> Result<(f6
             Ok(jetstream::new(async_nats::connect(format!("127.0.0.1:{}", servers.port(index))).await?))
         };
         let prepare = async || -> Result<_> {
-            let messages = subscribe(&connect().await?, index, on_disk).await?;
+            let messages = subscribe(&connect().await?, index, storage, reading).await?;
             Ok((connect().await?, messages))
         };
         let (context, messages) = once_ready(|| runtime.block_on(prepare()))?;
         let (pending, acks) = mpsc::unbounded_channel();
         tasks.spawn_on(send(context, load.clone(), index, pending), runtime.handle());
         tasks.spawn_on(await_acks(acks), runtime.handle());
-        tasks.spawn_on(receive(messages, load.clone()), runtime.handle());
+        tasks.spawn_on(receive(messages, load.clone(), reading), runtime.handle());
     }
     let cores = servers.measure(load)?;
     // An overloaded server times out, which is a result too.
@@ -61,29 +66,40 @@ fn start(servers: &mut Servers, index: u16) -> Result<()> {
 }
 
 /// Makes a stream and its consumer, both led by the server that their clients talk to.
-async fn subscribe(context: &Context, index: u16, on_disk: bool) -> Result<push::Messages> {
+async fn subscribe(
+    context: &Context,
+    index: u16,
+    storage: StorageType,
+    reading: AckPolicy,
+) -> Result<push::Messages> {
     let name = format!("plain{index}");
     let settings = stream::Config {
         name: name.clone(),
         num_replicas: SERVERS.into(),
-        storage: if on_disk { StorageType::File } else { StorageType::Memory },
+        storage,
         duplicate_window: Duration::from_secs(30),
         ..Default::default()
     };
     let stream = context.get_or_create_stream(settings).await?;
+    let is_acknowledged = reading != AckPolicy::None;
     let settings = push::Config {
         durable_name: Some("actors".into()),
         deliver_subject: format!("deliver{index}"),
-        ack_policy: AckPolicy::Explicit,
-        max_ack_pending: 1 << 20,
+        ack_policy: reading,
+        max_ack_pending: if is_acknowledged { 1 << 20 } else { 0 },
+        // A reader that keeps its own place needs no synced copy of it.
+        memory_storage: !is_acknowledged,
+        num_replicas: usize::from(!is_acknowledged),
         ..Default::default()
     };
     let consumer = stream.get_or_create_consumer("actors", settings).await?;
     let server = format!("server{index}");
-    for (cluster, subject) in [
+    let leaders = [
         (&stream.cached_info().cluster, format!("STREAM.LEADER.STEPDOWN.{name}")),
         (&consumer.cached_info().cluster, format!("CONSUMER.LEADER.STEPDOWN.{name}.actors")),
-    ] {
+    ];
+    // A consumer with one replica cannot step down.
+    for (cluster, subject) in leaders.into_iter().take(if is_acknowledged { 2 } else { 1 }) {
         let leads = cluster.as_ref().is_some_and(|cluster| cluster.leader.as_ref() == Some(&server));
         if !leads {
             let wish = format!(r#"{{"placement":{{"preferred":"{server}"}}}}"#);
@@ -117,11 +133,13 @@ async fn await_acks(mut acks: mpsc::UnboundedReceiver<Ack>) -> Result<()> {
     Ok(())
 }
 
-async fn receive(mut messages: push::Messages, load: Arc<Load>) -> Result<()> {
+async fn receive(mut messages: push::Messages, load: Arc<Load>, reading: AckPolicy) -> Result<()> {
     while let Some(message) = messages.next().await {
         let message = message?;
         load.handle(&message.payload);
-        message.ack().await.map_err(anyhow::Error::from_boxed)?;
+        if reading != AckPolicy::None {
+            message.ack().await.map_err(anyhow::Error::from_boxed)?;
+        }
     }
     Ok(())
 }

@@ -27,7 +27,7 @@ pub struct Servers {
 impl Servers {
     pub fn new(data: &Path, first_port: u16) -> Result<Self> {
         // Otherwise the load could go to somebody else's server.
-        for port in first_port..first_port + 6 {
+        for port in first_port..first_port + 9 {
             TcpListener::bind((Ipv4Addr::LOCALHOST, port))
                 .with_context(|| format!("port {port} is taken; choose others with --port"))?;
         }
