@@ -9,7 +9,7 @@ import time
 from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 
-from terminal import PATIENCE_S, Terminal, options, require, wait_for
+from terminal import PATIENCE_S, Terminal, options, require
 
 # Each turn saves its machine's whole queue, so only this many jobs are planned ahead.
 PLANNED_AHEAD = 2000
@@ -56,7 +56,7 @@ class Trial:
             time.sleep(random.uniform(0, 2))
             port.start_nodes(*victims)
             port.wait_until_whole()
-            wait_for("the release", lambda: port.attempt("release", "restart").returncode == 0)
+            port.insist("release", "restart")
             port.resume()
             self.faults[fault] += 1
 

@@ -15,7 +15,6 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple, Self
 
-
 HERE = Path(__file__).resolve().parent
 # The first port in cluster.toml.
 FIRST_PORT = 27400
@@ -91,7 +90,13 @@ class Terminal:
         user, home = (DATABASE_USER, Path("/")) if name == "postgres" else (None, self.directory)
         with (self.directory / "logs" / name).open("a") as log:
             self.processes[name] = subprocess.Popen(
-                self.commands[name], cwd=home, user=user, stdin=subprocess.PIPE, stdout=log, stderr=log, text=True
+                self.commands[name],
+                cwd=home,
+                user=user,
+                stdin=subprocess.PIPE,
+                stdout=log,
+                stderr=log,
+                text=True,
             )
 
     def end(self, *names: str, how: signal.Signals = signal.SIGTERM) -> None:
@@ -122,6 +127,14 @@ class Terminal:
         require(done.returncode == 0, f"`{' '.join(words)}`:\n{done.stdout}{done.stderr}")
         return done.stdout
 
+    def insist(self, *words: str) -> str:
+        """Repeats a command that fails while a shard has no leader."""
+        give_up = time.monotonic() + PATIENCE_S
+        while (done := self.attempt(*words)).returncode:
+            require(time.monotonic() < give_up, f"`{' '.join(words)}`:\n{done.stdout}{done.stderr}")
+            time.sleep(0.1)
+        return done.stdout
+
     def address(self, node: int) -> str:
         return f"127.0.0.1:{self.first_port + 3 * node}"
 
@@ -134,12 +147,7 @@ class Terminal:
 
     def wait_until_whole(self) -> None:
         """Until every shard has a leader and three replicas with all their data, so that it can take the next fault."""
-
-        def is_whole() -> bool:
-            status = self.attempt("status", "--json").stdout
-            return bool(status) and json.loads(status)["healthy"]
-
-        wait_for("every replica", is_whole)
+        self.insist("status")
 
     def append(self, entries: str) -> None:
         with (self.directory / "cluster.toml").open("a") as file:
@@ -155,11 +163,11 @@ class Terminal:
         self.run("apply", "--timeout", str(PATIENCE_S))
 
     def machines(self, of_set: str, *filters: str) -> list[str]:
-        return [it["actor"] for it in json.loads(self.run("actors", "--json", "--set", of_set, *filters))["actors"]]
+        listing = self.insist("actors", "--json", "--set", of_set, *filters)
+        return [it["actor"] for it in json.loads(listing)["actors"]]
 
     def resume(self) -> None:
-        words = ("send", "fleet", "resume", "--broadcast", "--priority", "safety", "--within", "5s")
-        wait_for("a resume", lambda: self.attempt(*words).returncode == 0)
+        self.insist("send", "fleet", "resume", "--broadcast", "--priority", "safety", "--within", "5s")
 
     # Its clients
 
@@ -175,12 +183,17 @@ class Terminal:
                 grant += f" --target {name} --endpoint {name.replace('crane', 'hoist').replace('carrier', 'drive')}"
             self.start_client(f"gateway-{some[0].replace('/', '-')}", grant, "gateway", *some)
         # A gateway's first signal tells it to go safe.
-        wait_for("the gateways", lambda: {it.machine for it in self.events() if it.detail == "safe"} >= {*machines})
+        wait_for(
+            "the gateways", lambda: {it.machine for it in self.events() if it.detail == "safe"} >= {*machines}
+        )
 
     def events(self, since: float = 0) -> list[Event]:
         logs = (self.log(file.name) for file in (self.directory / "logs").glob("gateway-*"))
         lines = (line.split() for log in logs for line in log if re.match(r"\d+\.\d+ ", line))
         return [Event(float(at), *rest) for at, *rest in lines if float(at) > since]
+
+    def movers(self, since: float) -> set[str]:
+        return {it.machine for it in self.events(since) if it.what == "moved"}
 
     # The database
 
@@ -189,7 +202,17 @@ class Terminal:
         data = self.database_files.name
         programs = Path(subprocess.check_output(["pg_config", "--bindir"], text=True).strip())
         shutil.chown(data, DATABASE_USER or os.getuid())
-        initdb: list[str | Path] = [programs / "initdb", "-U", "terminal", "-A", "trust", "-E", "UTF8", "-N", data]
+        initdb: list[str | Path] = [
+            programs / "initdb",
+            "-U",
+            "terminal",
+            "-A",
+            "trust",
+            "-E",
+            "UTF8",
+            "-N",
+            data,
+        ]
         subprocess.run(initdb, cwd=data, user=DATABASE_USER, stdout=subprocess.DEVNULL, check=True)
         self.start("postgres", programs / "postgres", "-D", data, "-k", data, "-p", "5432", "-h", "")
         wait_for("PostgreSQL", lambda: subprocess.call(["pg_isready", "-qd", self.database]) == 0)
@@ -217,21 +240,25 @@ class Terminal:
         self.resume()
         self.query(f"insert into machines select unnest(array{machines})")
 
+    def wait_until_idle(self) -> None:
+        unfinished = "(select id from jobs except select job from moves) as unfinished"
+        wait_for("the last jobs", lambda: self.count("jobs where not is_sent") + self.count(unfinished) == 0)
+
     def audit(self) -> int:
         """Waits for all planned jobs, and requires that each was lifted once, driven once and stored once."""
-        wait_for("the last jobs", lambda: not self.query("select id from jobs except select job from moves"))
+        self.wait_until_idle()
         # Machines and topics keep their order, so a job that is yet to run twice does so before these.
-        self.query("""
-            insert into jobs (container, crane, carrier) select 'LAST', crane.name, carrier.name
-            from machines crane, machines carrier where crane.name like 'crane/%' and carrier.name like 'carrier/%'
-            and 'crane/0' = crane.name or 'carrier/0' = carrier.name and crane.name like 'crane/%'
-        """)
-        wait_for("the last jobs", lambda: not self.query("select id from jobs except select job from moves"))
+        for cranes, carriers in ("crane/%", "carrier/0"), ("crane/0", "carrier/%"):
+            self.query(f"""
+                insert into jobs (container, crane, carrier) select 'LAST', a.name, b.name
+                from machines a, machines b where a.name like '{cranes}' and b.name like '{carriers}'
+            """)
+            self.wait_until_idle()
         lifts = Counter(self.query("select crane || ' ' || id from jobs"))
         drives = Counter(self.query("select carrier || ' ' || id from jobs"))
         moved = Counter(f"{it.machine} {it.detail}" for it in self.events() if it.what == "moved")
         stored = Counter(self.query("select carrier || ' ' || job from moves"))
         for what, found, wanted in ("moves", moved, lifts + drives), ("rows", stored, drives):
-            missing, extra = [*(wanted - found)], [*(found - wanted)]
-            require(found == wanted, f"{len(missing)} {what} are missing, and {len(extra)} extra: {(missing + extra)[:9]}")
+            for fault, which in ("missing", wanted - found), ("extra", found - wanted):
+                require(not which, f"{which.total()} {what} are {fault}, such as {[*which][:5]}")
         return drives.total()

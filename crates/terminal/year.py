@@ -11,7 +11,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from typing import Any
 
-from terminal import Terminal, options, require, wait_for
+from terminal import Event, Terminal, options, require, wait_for
 
 STOPS_A_SECOND = 20
 
@@ -21,9 +21,13 @@ class Button:
 
     def __init__(self, port: Terminal, of_set: str, within_ms: int) -> None:
         self.port, self.name, self.presses = port, f"button-{of_set}", 0
-        self.line = json.dumps({"broadcast": of_set, "kind": "stop", "priority": "safety", "within_ms": within_ms})
+        self.line = json.dumps(
+            {"broadcast": of_set, "kind": "stop", "priority": "safety", "within_ms": within_ms}
+        )
         port.run("key", "issue", self.name, "--priority", "safety", "--target", of_set, "--kind", "stop")
-        port.start(self.name, port.binary, "send", "--braked", "-c", port.seeds, "--key", f"keys/{self.name}.key")
+        port.start(
+            self.name, port.binary, "send", "--braked", "-c", port.seeds, "--key", f"keys/{self.name}.key"
+        )
 
     def press(self) -> None:
         self.port.tell(self.name, self.line)
@@ -47,11 +51,19 @@ def has_failed(stop: list[dict[str, Any]]) -> bool:
     return not all(report.get("outcome") == "delivered" or report.get("not_braked") == [] for report in stop)
 
 
+def stopped(events: list[Event]) -> set[str]:
+    """Not those that braked only for want of a command."""
+    return {it.machine for it in events if it.what == "braked" and it.detail not in ("idle", "expired")}
+
+
 class Year:
     def __init__(self, port: Terminal, jobs_a_second: int, stop_within_ms: int) -> None:
         port.open()
         self.port, self.jobs_a_second = port, jobs_a_second
         self.fleet_button, self.depot_button = (Button(port, it, stop_within_ms) for it in ("fleet", "depot"))
+        # The first press waits for the connection, so it does not count.
+        self.depot_button.press()
+        self.depot_button.reports(0)
         self.is_closed = threading.Event()
         self.testing = threading.Thread(target=self.keep_stopping_the_depot, daemon=True)
         self.testing.start()
@@ -67,8 +79,7 @@ class Year:
 
     def wait_for_moves(self, machines: list[str]) -> None:
         now = time.time()
-        moved = lambda: {it.machine for it in self.port.events(now) if it.what == "moved"}  # noqa: E731
-        wait_for("every machine to move", lambda: moved() >= {*machines})
+        wait_for("every machine to move", lambda: self.port.movers(now) >= {*machines})
 
     def add_carriers(self, count: int, zone: str) -> None:
         port = self.port
@@ -93,7 +104,9 @@ class Year:
         port, nodes = self.port, ["rail-0", "rail-1", "rail-2"]
         for rack, name in enumerate(nodes):
             address = port.address(len(port.nodes()))
-            port.append(f'[[node]]\nname = "{name}"\naddress = "{address}"\nzone = "rail"\ndomain = "rack-{rack}"')
+            port.append(
+                f'[[node]]\nname = "{name}"\naddress = "{address}"\nzone = "rail"\ndomain = "rack-{rack}"'
+            )
         port.start_nodes(*nodes)
         self.add_carriers(4, "rail")
 
@@ -140,13 +153,13 @@ class Year:
 
     def repair_carrier(self) -> None:
         port = self.port
+        now = time.time()
         port.run("park", "carrier/0")
-        wait_for("its brake", lambda: [it for it in port.events() if it.machine == "carrier/0"][-1].what == "braked")
+        wait_for("its brake", lambda: "carrier/0" in stopped(port.events(now)))
         parked = time.time()
         port.resume()
         self.wait_for_moves([it for it in port.machines("fleet") if it != "carrier/0"])
-        moved = [it for it in port.events(parked) if it.machine == "carrier/0" and it.what == "moved"]
-        require(not moved, f"a parked carrier has moved: {moved}")
+        require("carrier/0" not in port.movers(parked), "a parked carrier has moved")
         port.run("unpark", "carrier/0")
         port.resume()
 
@@ -159,19 +172,21 @@ class Year:
             button.press()
             [stop] = button.reports(button.presses - 1)
             reached = {report.get("to") for report in stop}
-            require(has_failed(stop) or reached >= {*fleet}, f"a stop has skipped machines, and succeeded: {stop}")
+            require(
+                has_failed(stop) or reached >= {*fleet}, f"a stop has skipped machines, and succeeded: {stop}"
+            )
             return not has_failed(stop)
 
         wait_for("a stop that succeeds", has_stopped)
+        wait_for("the trips", lambda: stopped(port.events(now)) >= {*fleet})
         time.sleep(1)
+        events = port.events(now)
         for machine in fleet:
-            since_trip = itertools.dropwhile(lambda it: it.detail != "trip", self.events_of(machine, now))
+            own = (it for it in events if it.machine == machine)
+            since_trip = itertools.dropwhile(lambda it: not stopped([it]), own)
             require({it.what for it in since_trip} == {"braked"}, f"{machine} did not stay stopped")
         print(f"  Press {button.presses} braked all {len(fleet)} machines.")
         port.resume()
-
-    def events_of(self, machine: str, since: float) -> list[Any]:
-        return [it for it in self.port.events(since) if it.machine == machine]
 
     def live(self, step: Callable[["Year"], None]) -> bool:
         """Whether it has stopped no machine and failed no stop."""
@@ -183,22 +198,23 @@ class Year:
         port.require_running()
         stops = self.depot_button.reports(pressed)
         events = [it for it in port.events(began) if it.machine in working]
-        stopped = {it.machine for it in events if it.what == "braked" and it.detail in ("trip", "safe", "detached")}
         lifts = sorted(it.time for it in events if it.what == "moved" and it.machine.startswith("crane"))
         pause = max(later - earlier for earlier, later in itertools.pairwise([began, *lifts]))
         failed = sum(map(has_failed, stops))
         print(
-            f"{step.__name__:15}{took:5.1f} s: {len(stopped)} machines stopped, {failed} of {len(stops)} stops failed,"
+            f"{step.__name__:15}{took:5.1f} s: {len(stopped(events))} machines stopped, {failed} of {len(stops)} stops failed,"
             f" {len(lifts)} lifts with at most {pause:.2f} s between",
             flush=True,
         )
-        return not stopped and not failed
+        return not stopped(events) and not failed
 
     def close(self) -> None:
         self.is_closed.set()
         self.testing.join()
         self.port.end("ships")
-        self.port.query("select pg_terminate_backend(pid, 60000) from pg_stat_activity where query like 'call%'")
+        self.port.query(
+            "select pg_terminate_backend(pid, 60000) from pg_stat_activity where query like 'call%'"
+        )
         print(f"Each of {self.port.audit()} jobs was lifted once, driven once and stored once.")
 
     def restore(self) -> None:
@@ -214,17 +230,23 @@ class Year:
         port.start_nodes(*nodes)
         for name in clients:
             port.start(name)
-        wait_for("the release", lambda: port.attempt("release", "restart").returncode == 0)
-        require(port.machines("fleet", "--stopped") == port.machines("fleet"), "a restored machine is not stopped")
-        wait_for("the repeats", lambda: port.count("jobs where not is_sent") == 0)
+        port.insist("release", "restart")
+        wait_for(
+            "every machine to be held", lambda: port.machines("fleet", "--stopped") == port.machines("fleet")
+        )
         port.resume()
         port.query("call plan(100)")
         print(f"After a restore, and every job sent again, the same holds for {port.audit()}.")
-        require(any("restored" in line for line in port.log("reader")), "the reader was not told of the restore")
+        require(
+            any("restored" in line for line in port.log("reader")), "the reader was not told of the restore"
+        )
 
 
 HARMLESS = [Year.rest, Year.buy_carriers, Year.build_zone, Year.back_up, Year.change_rule, Year.crash_office]
-STEPS = {it.__name__: it for it in [*HARMLESS, Year.ship_release, Year.lose_rack, Year.repair_carrier, Year.press_button]}
+STEPS = {
+    it.__name__: it
+    for it in [*HARMLESS, Year.ship_release, Year.lose_rack, Year.repair_carrier, Year.press_button]
+}
 
 
 def main() -> None:

@@ -141,3 +141,12 @@ fn shard_hindrance(cluster: &Cluster, shard: &ShardStatus, observation: &Observa
     };
     Some(format!("shard {} {what}", shard.shard.0))
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn json_keeps_all_but_what_steers_a_terminal() {
+        let json = "\"\u{9b}\u{7f}Åre \\n\u{202e}港\"";
+        assert_eq!(super::printable_json(json), r#""\u009b\u007fÅre \n\u202e港""#);
+    }
+}
