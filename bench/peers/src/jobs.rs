@@ -47,7 +47,7 @@ impl Handle<Job> for Desk {
 }
 
 pub fn app() -> App {
-    App::new().actor(ActorDef::<Desk>::default().handles::<Job>()).starter("", "")
+    App::new().actor(ActorDef::<Desk>::default().handles::<Job>()).starter("", "# No rules.")
 }
 
 pub fn terms() -> Terms {
