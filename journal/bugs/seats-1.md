@@ -9,7 +9,7 @@ Cause: such a disk has a made-up proof for its seats, which every history covers
 - A replica with no such log, as a former stand-in, took the abandoned seats and kept its proof of the present history. It passed the two on together, and even a serving shard believed that.
 - A member that had missed the restore covered the made-up proof, so hearsay changed its tenure. The roll call then excused the only witness, as in [manual-7](manual-7.md).
 
-Fix, in `replication/earlier.rs`: seats that only an earlier release has proven disagree with older ones that have been proven since, whichever of the two a replica holds. So such a node now also gives way to a shard that serves, and remembers that. The made-up proof stays with its seats, and bears out no tenure.
+Fix, in `replication/src/upgrade.rs`: seats that only an earlier release has proven disagree with older ones that have been proven since, whichever of the two a replica holds. So such a node now also gives way to a shard that serves, and remembers that. The made-up proof stays with its seats, and bears out no tenure.
 
 Tests: `witnesses::no_node_passes_on_the_abandoned_seats_of_0_4_as_present_ones`, `witnesses::a_member_that_missed_the_restore_starts_no_history_of_0_4_while_the_witness_is_silent` and `pasts::nor_does_a_disk_that_0_4_wrote`, in `crates/sim/tests/contract`. The model has no disks of earlier releases.
 

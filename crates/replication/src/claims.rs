@@ -14,7 +14,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Ancestry, Health, Message, Replica, Seats, Unsynced, earlier::is_left_behind};
+use super::{Ancestry, Health, Message, Replica, Seats, Unsynced, upgrade::is_left_behind};
 use tidegate_base::{NodeId, Position};
 
 /// The latest seats that a replica knows to be committed.

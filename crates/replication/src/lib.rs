@@ -29,7 +29,6 @@
 
 mod ancestry;
 mod claims;
-mod earlier;
 mod election;
 mod forks;
 mod learner;
@@ -42,6 +41,7 @@ mod runs;
 mod seats;
 mod status;
 mod tenure;
+mod upgrade;
 
 use std::collections::VecDeque;
 

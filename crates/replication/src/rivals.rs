@@ -23,7 +23,7 @@ use std::{
 };
 
 use super::{
-    Ancestry, Health, Message, Replica, Seats, SeatsClaim, claims::Backing, earlier::is_left_behind,
+    Ancestry, Health, Message, Replica, Seats, SeatsClaim, claims::Backing, upgrade::is_left_behind,
 };
 use tidegate_base::{NodeId, Position};
 

@@ -22,9 +22,9 @@ use crate::{
     ActorInfo, App, AppError, Catalogue, ClusterFile, FileError, Layout, Unknown,
     file_error::Source,
     layout::{
-        PlanError, RecordError, former, meaning_of,
+        PlanError, RecordError, meaning_of,
         record::{self, Records},
-        strays, texts_of,
+        strays, texts_of, upgrade,
     },
 };
 
@@ -331,7 +331,7 @@ impl Deployment {
         let (mut starting, records) = Starting::new(setup, |disk| {
             let read = |name, since| {
                 disk.record(name, since)
-                    .map(|it| record::with_present_digest(it, self.program.manifest()))
+                    .map(|it| upgrade::with_present_digest(it, self.program.manifest()))
                     .map_err(|why| tidegate_node::Error::Open(why.into()))
             };
             Records::check(
@@ -355,7 +355,7 @@ impl Deployment {
         )?;
         let misfit = starting.node().examine();
         let mut records = records.for_program(&directory, program, misfit)?;
-        if let Some((version, record)) = former::read(&directory)? {
+        if let Some((version, record)) = upgrade::former_layout(&directory)? {
             self.former_files(&version).into_iter().for_each(|it| starting.node().note_former_files(it));
             records.push(record);
         }

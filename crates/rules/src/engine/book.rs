@@ -21,8 +21,6 @@
 //!   promised to report to it, and a shard keeps its page until no keeper's is live ([`Polls`](super::Polls)). A new
 //!   version needs no promises: the earlier one hears every turn until all leaders that can reach the keeper have it.
 
-mod upgrade;
-
 use std::collections::BTreeSet;
 
 use rustc_hash::{FxHashMap, FxHashSet};

@@ -10,7 +10,6 @@ mod cells;
 mod dates;
 mod demand;
 mod edit_dates;
-mod former_files;
 mod interlock;
 mod keys;
 mod obstacle;
@@ -26,6 +25,7 @@ mod recast;
 mod replace;
 mod rule;
 mod scope;
+mod upgrade;
 mod versions;
 mod view;
 
@@ -42,7 +42,6 @@ pub use cell::{Cell, CellKey, Timing};
 pub use cells::Cells;
 pub use cells::Scan;
 pub use edit_dates::date_start;
-pub use former_files::FormerFiles;
 pub use keys::Fields;
 pub use keys::READ_AT_ONCE_MAX;
 use keys::{Keys, UNREADABLE, touches};
@@ -58,6 +57,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use scope::{Everywhere, Reach};
 pub use scope::{Tie, Ties};
 use serde::{Deserialize, Serialize};
+pub use upgrade::FormerFiles;
 pub use view::{KeyView, RuleView};
 
 use tidegate_base::{
@@ -375,15 +375,6 @@ impl Rules {
     /// Tells one set of rules from another.
     pub fn digest(&self) -> u64 {
         self.digest
-    }
-
-    /// What releases up to 0.3.0 logged for these rules.
-    fn former_digest(&self) -> u64 {
-        let former = |it: &'_ Rule| {
-            let Rule { family, name, waits_for, form, patterns, sees_safety, keepers, .. } = it.clone();
-            (family, name, waits_for, form, patterns, sees_safety, keepers)
-        };
-        digest(&self.rules.iter().map(former).collect::<Vec<_>>())
     }
 
     fn may_name(&self, kind: Kind) -> bool {

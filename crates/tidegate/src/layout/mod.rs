@@ -19,13 +19,13 @@
 mod address;
 mod build;
 mod file;
-pub(crate) mod former;
 mod placement;
 mod plan;
 pub(crate) mod record;
 pub(crate) mod seeds;
 mod spelling;
 pub(crate) mod strays;
+pub(crate) mod upgrade;
 
 use std::{
     collections::BTreeMap,

@@ -12,11 +12,12 @@ use rustc_hash::FxHashSet;
 use tidegate_node::{Record, layout::Version};
 use tidegate_proto::{ActorId, Cluster, Manifest, Misfit, NodeId, ShardId, ShardStatus, rules::Rules};
 
-use crate::{Catalogue, Error, actor::Edition, directory::actors_of};
+use super::upgrade::{keep_shapes, old_shapes};
+use crate::{Catalogue, Error, directory::actors_of};
 
 pub(crate) const LAYOUT: &str = "layout.txt";
 const KEEPERS: &str = "keepers.txt";
-const PROGRAM: &str = "last program: ";
+pub(super) const PROGRAM: &str = "last program: ";
 const ZONE: &str = "one zone: nodes ";
 const HEADER: &str = "layout format: 1";
 /// Marks a fact that no agreed version had when it was written. It binds only once one has.
@@ -304,36 +305,8 @@ fn has_shard(layout: &str, shard: usize) -> bool {
     layout.contains(&format!("\nshard {shard}: "))
 }
 
-/// Releases before 0.4.0 listed their states here. An actor that has had no turn since still has one of those.
-fn keep_shapes(record: &Record, directory: &Path, app: &Catalogue) -> Result<String, RecordError> {
-    let mut known = FxHashSet::default();
-    for actor in &app.actors {
-        for (part, editions) in ["state", "latch"].into_iter().zip(&actor.editions) {
-            known.extend(editions.iter().map(|Edition { version, fields, .. }| {
-                format!("the {part} of a {}: version {version}, fields {fields:08x}", actor.name)
-            }));
-        }
-    }
-    match old_shapes(&record.text).find(|&shape| !known.contains(shape)) {
-        Some(shape) => Err(RecordError::Unreadable { directory: directory.into(), shape: shape.into() }),
-        None => Ok(record.text.clone()),
-    }
-}
-
-/// The record, with this program under its present digest if an earlier release has named it there.
-pub(crate) fn with_present_digest(mut record: Record, program: &Manifest) -> Record {
-    let [former, present] =
-        [program.former_digest(), program.digest()].map(|it| format!("{PROGRAM}{it:016x}"));
-    record.text = record.text.replace(&former, &present);
-    record
-}
-
 fn has_last_run(shapes: &Record, program: u64) -> bool {
     shapes.text.lines().any(|stored| stored == format!("{PROGRAM}{program:016x}"))
-}
-
-fn old_shapes(text: &str) -> impl Iterator<Item = &str> {
-    text.lines().filter(|line| !line.starts_with(PROGRAM))
 }
 
 fn extend_keepers(

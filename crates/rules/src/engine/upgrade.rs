@@ -1,12 +1,21 @@
-//! The pages of 0.6.0, in which a shared rule has another id and names no actor of another shard.
+//! Reads what earlier releases logged of the rules.
 //!
-//! Read as they are, they make the file look edited. The digest that their last leader logged shows which file they are of.
+//! In the pages of 0.6.0, a shared rule has another id and names no actor of another shard. Read as they are, they make
+//! the file look edited. The digest that their last leader logged shows which file they are of.
 
 use std::sync::Arc;
 
-use super::Book;
-use crate::engine::{Form, Page, Pages, Role, Rule, RuleId, Rules, digest, page::Company};
+use super::{Book, Form, Page, Pages, Role, Rule, RuleId, Rules, digest, page::Company};
 use tidegate_base::Cluster;
+
+/// The files on which release 0.6.0 last ran. It logged too little to tell an edit that comes with the upgrade from the
+/// upgrade itself. Only a shard's first leader after the upgrade reads them.
+#[derive(Debug)]
+pub struct FormerFiles {
+    pub cluster: Arc<Cluster>,
+    /// `None` if they do not fit the present program.
+    pub rules: Option<Arc<Rules>>,
+}
 
 impl Book<'_> {
     /// The pages with all that they leave out, if 0.6.0 wrote them for this very file.
@@ -29,6 +38,15 @@ impl Book<'_> {
 }
 
 impl Rules {
+    /// What releases up to 0.3.0 logged for these rules.
+    pub(super) fn former_digest(&self) -> u64 {
+        let former = |it: &'_ Rule| {
+            let Rule { family, name, waits_for, form, patterns, sees_safety, keepers, .. } = it.clone();
+            (family, name, waits_for, form, patterns, sees_safety, keepers)
+        };
+        digest(&self.rules.iter().map(former).collect::<Vec<_>>())
+    }
+
     fn as_of_0_6(&self, rule: &Rule) -> Rule {
         match self.edit.former_groups.iter().find(|(id, ..)| *id == rule.id) {
             Some(&(_, id, ref keepers)) => Rule { id, family: id, keepers: keepers.clone(), ..rule.clone() },
