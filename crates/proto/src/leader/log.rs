@@ -404,6 +404,19 @@ impl LogWriter<'_> {
         }
     }
 
+    /// Logs a change that does nothing, which a deposed leader cannot commit. So what is then left to
+    /// [`after_commit`](Self::after_commit) is done only if this one still leads, and has missed nothing. It serves as
+    /// the read index does in Raft.
+    pub(super) fn confirm_leadership(&mut self) {
+        self.record(Op::Nothing);
+    }
+
+    /// For a reply that a deposed leader might get wrong.
+    pub(super) fn reply_when_committed(&mut self, reply: AfterCommit) {
+        self.confirm_leadership();
+        self.after_commit(reply);
+    }
+
     pub(super) fn send_after_commit(&mut self, to: Party, frame: Frame) {
         self.after_commit(AfterCommit::Send { to, lane: Lane::Prompt, frame: Box::new(frame) });
     }

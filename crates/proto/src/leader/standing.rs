@@ -15,7 +15,7 @@ use crate::{
     Address, ClientId, EndpointId, Lane, LowerTime,
     brake::{Addressed, ToGateway},
     net::frame::Stamp,
-    state::{Op, State},
+    state::State,
     stream::{Message, MessageId, Outbound, Party},
 };
 
@@ -75,9 +75,8 @@ impl Standing {
         });
         let (to, mut none) = ((client, endpoint), Withdrawn::default());
         let word = self.withdrawn.get_mut(&to).unwrap_or(&mut none).word(cx, to, !lacks_any, |_| true);
-        cx.log.record(Op::Nothing);
+        cx.log.reply_when_committed(AfterCommit::Gateway(Box::new(word)));
         cx.log.seal_by(cx.host.net.step.at_once(Lane::Prompt));
-        cx.log.after_commit(AfterCommit::Gateway(Box::new(word)));
     }
 }
 

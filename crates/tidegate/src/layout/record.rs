@@ -10,7 +10,7 @@ use std::{
 
 use rustc_hash::FxHashSet;
 use tidegate_node::{Record, layout::Version};
-use tidegate_proto::{ActorId, Cluster, Manifest, Misfit, NodeId, ShardId, ShardStatus, rules::Rules};
+use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, ShardStatus, rules::Rules};
 
 use super::upgrade::{keep_shapes, old_shapes};
 use crate::{Catalogue, Error, directory::actors_of};

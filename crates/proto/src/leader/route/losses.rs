@@ -68,10 +68,8 @@ impl Router {
                 let sent =
                     used.map(|it| (it, [state.tally(stream(it)).sent, state.sent(stream(it))])).collect();
                 let message = Box::new(message(cx, Loss::Heard { told_in: leader.term, had, sent }));
-                // A deposed leader might know too little, but it cannot commit even nothing.
-                cx.log.record(Op::Nothing);
+                cx.log.reply_when_committed(AfterCommit::Repeat { shard: from, message });
                 cx.log.seal_by(cx.host.net.step.at_once(Lane::Prompt));
-                cx.log.after_commit(AfterCommit::Repeat { shard: from, message });
             }
             Loss::Heard { told_in, had, sent }
                 if told_in == cx.leadership.term && losses::is_untold(cx.state(), from) =>

@@ -21,7 +21,6 @@ use crate::{
     ActorId, ChangingSet, Instant, LowerTime, SetId, ShardId,
     leader::context::{Context, View},
     sets::{Addition, KeptStop, SetWord},
-    state::Op,
 };
 
 /// The waits between questions grow up to this one, about two seconds in. From then on operators are shown the wait.
@@ -211,8 +210,8 @@ pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
     };
     // The new machines wait until enough holders have resumed.
     let Some((kept, has_others)) = listed else { return };
-    // A deposed leader might not know of a stop, but it cannot commit even nothing.
-    cx.log.record(Op::Nothing);
+    // A deposed leader might not know of a stop.
+    cx.log.confirm_leadership();
     say(
         cx,
         to,

@@ -108,8 +108,8 @@ pub(super) fn answer(cx: &mut Context, stop @ LeftStop { set, kind, .. }: LeftSt
     };
     let list = view.state.added.set_lists.get(&set);
     let has_taker = lists::present(view, set).any(|slot| list.is_some_and(|it| it.has(slot)) && takes(slot));
-    // A deposed leader might not know of a stop, but it cannot commit even nothing.
-    cx.log.record(Op::Nothing);
+    // A deposed leader might not know of a stop.
+    cx.log.confirm_leadership();
     say(cx, to, SetWord::Running { stop, from: cx.shard, has_taker });
 }
 
