@@ -85,7 +85,8 @@ def record(drill: int, seconds: float) -> list[Shares]:
     with tempfile.TemporaryDirectory() as scratch:
         profile = Path(scratch, "perf.data")
         sampling = ["perf", "record", "-qgB", "-e", "cpu-clock", "-F", "97", "-o", str(profile)]
-        perf = subprocess.Popen([*sampling, "-p", ",".join(map(str, nodes)), "sleep", str(seconds)])
+        # With `-p`, perf spins on a whole core from when any thread of those processes ends.
+        perf = subprocess.Popen([*sampling, "-a", "sleep", str(seconds)])
         began, before, ticks_before, looks = time.monotonic(), scheduled(list(names)), host_ticks(), 0
         while time.monotonic() < began + seconds:
             blocked.update(filter(is_blocked, writers))

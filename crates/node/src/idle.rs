@@ -1,11 +1,14 @@
-//! What the kernel says of the idle time and the stolen time of the cores that this process may use.
+//! What the kernel says of the idle time, the stolen time and other programs' time on the cores that this process may use.
 
 use std::{
     fs::{File, read_to_string},
     io::{Read, Seek},
 };
 
-use rustix::thread::{CpuSet, sched_getaffinity};
+use rustix::{
+    thread::{CpuSet, sched_getaffinity},
+    time::{ClockId, clock_gettime},
+};
 use tidegate_proto::{HostTime, Instant, Span};
 
 /// The kernel counts in hundredths of a second, so a shorter time would say little of one core.
@@ -25,6 +28,8 @@ struct Reading {
     ticks: Ticks,
     /// How often its control group has used up its quota.
     throttled: u64,
+    /// The processor time of this process, unless another node shares its host.
+    own: Option<Span>,
 }
 
 impl Reading {
@@ -35,8 +40,12 @@ impl Reading {
         // Some kernels count a core as idle until its host lets it wake, and so count that time twice.
         let idle =
             (tick * (now.idle - then.idle)).min((during - stolen) * cores - tick * (now.busy - then.busy));
-        let idle = if self.throttled == before.throttled { idle.max(Span::ZERO) } else { Span::ZERO };
-        HostTime { during, idle, stolen, cores: now.cores }
+        let own = self.own.zip(before.own).map(|(own, then)| own - then);
+        let foreign = own.map_or(Span::ZERO, |own| tick * (now.busy - then.busy) - own);
+        // Under a quota that it has used up, only its own work counts.
+        let [idle, foreign] = [idle, foreign]
+            .map(|it| if self.throttled == before.throttled { it.max(Span::ZERO) } else { Span::ZERO });
+        HostTime { during, idle, stolen, foreign, cores: now.cores }
     }
 }
 
@@ -50,7 +59,7 @@ pub(crate) struct IdleWatch {
 impl IdleWatch {
     /// `None` until it is time for another reading. Cores that cannot be measured, or that a quota keeps from the process,
     /// do not count as idle.
-    pub(crate) fn poll(&mut self, now: Instant) -> Option<HostTime> {
+    pub(crate) fn poll(&mut self, now: Instant, shares_host: impl FnOnce() -> bool) -> Option<HostTime> {
         if self.last.is_some_and(|(at, _)| now - at < EVERY) {
             return None;
         }
@@ -58,10 +67,15 @@ impl IdleWatch {
         if self.last.is_none_or(|(_, reading)| reading.is_none()) {
             self.statistics = Statistics::open();
         }
-        let reading = self.statistics.as_mut().and_then(Statistics::read);
+        let own = (!shares_host()).then(|| {
+            let time = clock_gettime(ClockId::ProcessCPUTime);
+            Span::secs(time.tv_sec) + Span(time.tv_nsec)
+        });
+        let reading = self.statistics.as_mut().and_then(Statistics::read).map(|it| Reading { own, ..it });
         let (at, before) = self.last.replace((now, reading))?;
         let measured = before.zip(reading).map(|(before, after)| after.since(before, now - at));
-        measured.or(Some(HostTime { during: now - at, idle: Span::ZERO, stolen: Span::ZERO, cores: 1 }))
+        let [idle, stolen, foreign] = [Span::ZERO; 3];
+        measured.or(Some(HostTime { during: now - at, idle, stolen, foreign, cores: 1 }))
     }
 }
 
@@ -88,7 +102,7 @@ impl Statistics {
         let is_allowed = |core| core < CpuSet::MAX_CPU && allowed.is_set(core);
         let ticks = ticks_of(read_again(&self.of_cores, &mut self.text)?, is_allowed)?;
         let throttled = self.of_group.as_ref().and_then(|file| throttled(file, &mut self.text));
-        Some(Reading { ticks, throttled: throttled.unwrap_or(0) })
+        Some(Reading { ticks, throttled: throttled.unwrap_or(0), own: None })
     }
 }
 
@@ -136,8 +150,11 @@ mod tests {
 
     /// The idle and the stolen milliseconds of a second on two cores.
     fn measured(busy: i64, idle: i64, stolen: i64) -> [i64; 2] {
-        let reading =
-            |busy, idle, stolen| Reading { ticks: Ticks { busy, idle, stolen, cores: 2 }, throttled: 0 };
+        let reading = |busy, idle, stolen| Reading {
+            ticks: Ticks { busy, idle, stolen, cores: 2 },
+            throttled: 0,
+            own: None,
+        };
         let HostTime { idle, stolen, .. } =
             reading(busy, idle, stolen).since(reading(0, 0, 0), Span::secs(1));
         [idle, stolen].map(|it| it.0 / 1_000_000)
@@ -150,6 +167,18 @@ mod tests {
     }
 
     #[test]
+    fn other_programs_have_what_a_lone_node_has_not_used_unless_it_is_throttled() {
+        let foreign = |(own, throttled): (Option<i64>, u64)| {
+            let ticks = Ticks { busy: 0, idle: 0, stolen: 0, cores: 2 };
+            let before = Reading { ticks, throttled: 0, own: own.map(|_| Span::ZERO) };
+            let after =
+                Reading { ticks: Ticks { busy: 190, ..ticks }, throttled, own: own.map(Span::millis) };
+            after.since(before, Span::secs(1)).foreign.0 / 1_000_000
+        };
+        assert_eq!([(Some(200), 0), (None, 0), (Some(200), 1)].map(foreign), [1700, 0, 0]);
+    }
+
+    #[test]
     fn statistics_that_stay_open_can_be_read_again() {
         let mut statistics = Statistics::open().unwrap();
         let [first, second] = [(); 2].map(|()| statistics.read().unwrap().ticks.cores);
@@ -159,8 +188,8 @@ mod tests {
     #[test]
     fn it_measures_between_readings_that_are_close_together() {
         let (mut watch, start) = (IdleWatch::default(), Instant(0));
-        assert_eq!([0, 50].map(|ms| watch.poll(start + Span::millis(ms))), [None; 2]);
-        assert!(watch.poll(start + EVERY).is_some_and(|it| it.during == EVERY && it.cores > 0));
-        assert_eq!(watch.poll(start + Span::secs(5)), None);
+        assert_eq!([0, 50].map(|ms| watch.poll(start + Span::millis(ms), || false)), [None; 2]);
+        assert!(watch.poll(start + EVERY, || false).is_some_and(|it| it.during == EVERY && it.cores > 0));
+        assert_eq!(watch.poll(start + Span::secs(5), || false), None);
     }
 }

@@ -84,8 +84,8 @@ pub(crate) struct IoThread {
     /// How long it has slept, and waited for a core, and since when.
     slept: (Span, Span),
     waited: (Span, Span),
-    /// Its host's idle time and stolen time, and when it last looked.
-    idle: (Span, Span, Span),
+    /// Its host's idle time and stolen time, when it last looked, and its own processor time by then.
+    idle: (Span, Span, Span, Span),
     /// When a safety packet last came.
     pub(crate) raised_at: Option<Span>,
     /// What its present step will have done when it ends.
@@ -374,7 +374,7 @@ impl World {
 
     fn tell_of_sleep(&mut self, index: usize) {
         let (time, tick) = (self.now, self.cluster().settings.tick);
-        let (host, cores) = (self.host_of(index), self.processors().cores);
+        let (host, Processors { cores, shared, .. }) = (self.host_of(index), self.processors());
         let (idle, stolen) = (self.hosts[host].idle(time), self.hosts[host].stolen(time));
         let process = self.process(index);
         let io = &mut process.io;
@@ -391,13 +391,12 @@ impl World {
             node.handle_rest(slept, time - since);
         }
         if time - io.idle.2 >= IDLE_PERIOD {
-            let (was_idle, was_stolen, since) = std::mem::replace(&mut io.idle, (idle, stolen, time));
-            node.handle_idle(HostTime {
-                during: time - since,
-                idle: idle - was_idle,
-                stolen: stolen - was_stolen,
-                cores,
-            });
+            let (was_idle, was_stolen, since, had_run) =
+                std::mem::replace(&mut io.idle, (idle, stolen, time, io.processor_time));
+            let (during, idle, stolen) = (time - since, idle - was_idle, stolen - was_stolen);
+            let busy = (during - stolen) * i64::from(cores) - idle;
+            let foreign = if shared { Span::ZERO } else { busy - (io.processor_time - had_run) };
+            node.handle_idle(HostTime { during, idle, stolen, foreign, cores });
         }
     }
 

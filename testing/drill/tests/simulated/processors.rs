@@ -90,8 +90,35 @@ fn stolen_time_refuses_nothing_on_hosts_that_have_room() {
     assert_eq!(traffic.on_time, traffic.offered, "{report}");
 }
 
+/// With a busy loop for each core of each host.
+fn beside_other_programs(seed: u64, bulk_rate: u32) -> Report {
+    let text = format!(
+        "name = 'loops'
+        warmup = '500ms'
+        duration = '1s'
+        cluster = {{ nodes = 3 }}
+        terminal = {{ zones = 1, carriers = 18, planners = 45 }}
+        network = {{ delay = '250us' }}
+        processors = {{ cores = 2, shared = false, slowdown = 3, busy_loops = 2, real_time = true }}
+        traffic = [
+            {{ name = 'position', kind = 'message', from = 'carrier', to = 'planner', rate = 2000, priority = 'control', deadline = '100ms' }},
+            {{ name = 'bulk', kind = 'message', from = 'planner', to = 'planner', rate = {bulk_rate}, priority = 'bulk', deadline = '2s', bytes = 500, work = '10us' }},
+        ]"
+    );
+    simulated::run(&Scenario { seed, ..Scenario::parse("test", &text).unwrap() }, None).unwrap()
+}
+
 #[test]
-fn nor_does_it_hide_a_host_that_is_full() {
+fn other_programs_that_fill_its_host_make_a_node_refuse_only_what_its_share_cannot_carry() {
+    (1..=3).into_par_iter().for_each(|seed| {
+        let [light, heavy] = [6_000, 120_000].map(|rate| beside_other_programs(seed, rate));
+        assert_eq!(light.verdict.traffic["bulk"].on_time, light.verdict.traffic["bulk"].offered, "{light}");
+        assert!(percent_on_time(&heavy) >= 99 && heavy.verdict.traffic["bulk"].refused > 0, "{heavy}");
+    });
+}
+
+#[test]
+fn stolen_time_hides_no_host_that_is_full() {
     let report = shortage_with(2, ", steal = { mean = 0.3, most = 0.3, spell = '1s', freeze = '500us' }");
     assert!(matches!(shares(&report), [0..=80, _, 99..=100, 98..=100]), "{report}");
 }
