@@ -41,6 +41,8 @@ pub struct Steal {
     /// The mean lengths.
     pub spell: Duration,
     pub freeze: Duration,
+    /// Of the time after a freeze in which no packet passes yet.
+    pub link: Duration,
 }
 
 #[derive(Deserialize)]
@@ -72,16 +74,19 @@ struct StealTable {
     most: f64,
     spell: Length,
     freeze: Length,
+    link: Option<Length>,
 }
 
 impl StealTable {
     fn check(self) -> Result<Steal, Problem> {
-        let Self { mean, most, spell: Length(spell), freeze: Length(freeze) } = self;
+        let Self { mean, most, spell: Length(spell), freeze: Length(freeze), link } = self;
+        let link = link.map_or(Duration::ZERO, |it| it.0);
         let are_shares = 0.001 <= mean && mean <= most && most <= 0.95;
         require(are_shares, "steal", "must have 0.001 <= `mean` <= `most` <= 0.95")?;
         let are_lengths = Duration::from_micros(100) <= freeze && freeze <= spell;
         require(are_lengths, "steal", "must have 100us <= `freeze` <= `spell`")?;
-        Ok(Steal { mean, most, spell, freeze })
+        require(link <= spell, "steal", "must have `link` <= `spell`")?;
+        Ok(Steal { mean, most, spell, freeze, link })
     }
 }
 

@@ -163,7 +163,12 @@ impl World {
     pub(super) fn put_off(&mut self, event: &mut Event) -> Option<Span> {
         self.setup.hardware.processors?.steal?;
         match event {
-            Event::Arrive(index, _) | Event::Local(index, ..) => {
+            Event::Arrive(index, packet) => {
+                let [to, from] = [*index, self.index(packet.from)].map(|it| self.host_of(it));
+                let [to, from] = [self.hosts[to].freezes.as_ref()?, self.hosts[from].freezes.as_ref()?];
+                to.thaws_at(self.now).max(to.link_opens_at(self.now)).max(from.link_opens_at(self.now))
+            }
+            Event::Local(index, ..) => {
                 let host = self.host_of(*index);
                 self.hosts[host].freezes.as_ref()?.thaws_at(self.now)
             }
