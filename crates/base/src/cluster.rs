@@ -91,6 +91,11 @@ impl Cluster {
         self.shards.get(id.0 as usize)
     }
 
+    /// Its name and its members.
+    pub fn fixed_set(&self, set: SetId) -> Option<(&String, &Vec<ActorId>)> {
+        self.sets.iter().find(|(name, _)| crate::name_hash(name) == set.0)
+    }
+
     pub fn actor(&self, id: ActorId) -> Option<&ActorSpec> {
         self.shard(id.shard)?.actors.get(id.slot as usize)
     }
@@ -269,6 +274,8 @@ pub struct Edition {
     pub number: u32,
     /// How many nodes it knows. An edit of its own file may have added some.
     pub nodes: u32,
+    /// In a node, that version's [step](Growth::step). Its own cluster has an earlier one if it cannot run those actors.
+    pub step: u32,
 }
 
 /// Digests of the rules file in force and of the one that is replacing it, or else of the same twice.
@@ -458,7 +465,10 @@ pub enum Order {
     Unpark {
         slot: u32,
         mark: u64,
-        /// Of the [last move](Growth::last_move_of) that the operator knows of, which the shard must have finished.
-        step: u32,
+    },
+    /// If it is parked, keep it so until the version of the layout after this one is known, which may move or retire it.
+    Pin {
+        slot: u32,
+        version: u32,
     },
 }

@@ -187,7 +187,7 @@ impl Follower {
 
     fn install(&self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
         let (known, nodes) = (client.cluster().nodes.clone(), cluster.nodes.len() as u32);
-        client.set_layout(cluster, Edition { number: self.number(), nodes });
+        client.set_layout(cluster, Edition { number: self.number(), nodes, step: 0 });
         Update { head: head.clone(), known, lineage: head.lineage() }
     }
 

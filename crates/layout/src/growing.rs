@@ -1,8 +1,10 @@
 //! The two versions by which a running cluster [grows](Growth), and how later ones keep what those have recorded.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
-use tidegate_proto::{Cluster, Growth, Obstacle, Settings};
+use tidegate_proto::{ActorId, Cluster, Growth, Obstacle, Settings};
 
 use crate::{Head, Version};
 
@@ -43,6 +45,12 @@ impl Grown {
 impl Head {
     pub fn growth(&self) -> &Growth {
         &self.grown.growth
+    }
+
+    /// The actors that must be [pinned](tidegate_proto::Order::Pin) before this version is proposed.
+    pub fn to_be_pinned(&self) -> BTreeSet<ActorId> {
+        let is_first_step = self.growth().is_building() && self.growth().step == self.number;
+        if is_first_step { self.growth().to_be_parked() } else { BTreeSet::new() }
     }
 
     /// For [`Link::set_lineage`](tidegate_link::Link::set_lineage).

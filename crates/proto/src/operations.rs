@@ -43,6 +43,7 @@ impl Wishes {
             | Order::FormerRelease(_)
             | Order::Park(_)
             | Order::Unpark { .. }
+            | Order::Pin { .. }
             | Order::Release { .. } => {}
         }
     }

@@ -87,8 +87,8 @@ pub struct Registrar {
     unanswered: Option<(Peer, u64)>,
     proposal: Option<(Proposal, Instant)>,
     propose_at: Instant,
-    /// A command has drained a node for the next version and fallen silent. Any version ends that drain.
-    is_drain_abandoned: bool,
+    /// A shard waits for the next version, to end a drain or a pin that a command has left. Any version will do.
+    is_version_wanted: bool,
     /// Until then it [awaits a call](Self::await_call).
     call_due: Option<Instant>,
     /// It has no layout, and no operator has said that its cluster is new.
@@ -131,7 +131,7 @@ impl Registrar {
             unanswered: None,
             proposal: None,
             propose_at: now,
-            is_drain_abandoned: false,
+            is_version_wanted: false,
             call_due: None,
             awaits_founding: false,
             rewritten_rules: None,
@@ -164,7 +164,7 @@ impl Registrar {
         let was_held = self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
         self.stored.drop_agreed_revocations();
-        self.is_drain_abandoned = false;
+        self.is_version_wanted = false;
         self.stop_awaiting_founding();
         self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
         (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
@@ -206,9 +206,9 @@ impl Registrar {
     }
 
     fn stand_back(&mut self, until: Instant) {
-        // A proposer calls every node, so the lots must lie as far apart in any cluster. Few know of an abandoned drain.
+        // A proposer calls every node, so the lots must lie as far apart in any cluster. Few know that a shard waits.
         let nodes = self.running.head().nodes.len() as u32;
-        let rivals = if self.is_drain_abandoned { TURNS - FIXED_TURNS } else { nodes };
+        let rivals = if self.is_version_wanted { TURNS - FIXED_TURNS } else { nodes };
         let fixed = if nodes > TURNS { FIXED_TURNS } else { TURNS };
         let lot = Span(self.random.i64(0..TURN.0)) * i64::from(if self.me.0 < fixed { 0 } else { rivals });
         (self.proposal, self.propose_at) =
@@ -222,8 +222,8 @@ impl Registrar {
     pub fn take_news(&mut self, now: Instant, news: LayoutNews) {
         match news {
             LayoutNews::Abandoned(number) => {
-                self.is_drain_abandoned |= self.agreed().is_some_and(|id| id.number == number);
-                if self.is_drain_abandoned {
+                self.is_version_wanted |= self.agreed().is_some_and(|id| id.number == number);
+                if self.is_version_wanted {
                     self.propose_at = self.propose_at.min(now + PROPOSER_SILENCE + TURN * i64::from(TURNS));
                 }
             }
@@ -451,7 +451,7 @@ impl Registrar {
         let edit = self.edit.as_ref().map(|edit| (edit.version.clone(), Motion::Edit));
         let agreed = self.stored.agreed.as_ref();
         let step = agreed.and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
-        let same = agreed.filter(|_| self.is_drain_abandoned).map(|it| (it.after(it), Motion::Plain));
+        let same = agreed.filter(|_| self.is_version_wanted).map(|it| (it.after(it), Motion::Plain));
         // Any may be unable to pass, and must not shut the others out.
         let mut motions = Vec::from_iter([edit, step, same].into_iter().flatten());
         self.random.shuffle(&mut motions);
@@ -480,7 +480,7 @@ impl Registrar {
         let has_motion = self.edit.is_some()
             || self.stored.accepted.is_some()
             || self.is_halfway()
-            || self.is_drain_abandoned;
+            || self.is_version_wanted;
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads
@@ -506,6 +506,7 @@ impl Registrar {
         Edition {
             number: self.agreed().map_or(0, |id| id.number),
             nodes: self.running.head().nodes.len() as u32,
+            step: self.stored.agreed.as_ref().map_or(0, |it| it.head().growth().step),
         }
     }
 

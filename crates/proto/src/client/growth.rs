@@ -11,7 +11,7 @@ use std::{collections::VecDeque, sync::Arc};
 use super::{Client, post};
 use crate::{
     ActorId, Address, Blob, Cluster, Instant, Kind, Letter, Outcome, Priority, Reason, Report, SetId, Span,
-    Terms, Ticket, Together, name_hash,
+    Terms, Ticket, Together,
     sets::{self, Listing},
 };
 
@@ -108,7 +108,7 @@ impl Broadcasts {
 
 /// A set's members, or all who may join it, as far as its broadcasts go to them.
 fn reached(cluster: &Cluster, set: SetId) -> Vec<ActorId> {
-    let fixed = || cluster.sets.iter().find(|(name, _)| name_hash(name) == set.0).map(|(_, members)| members);
+    let fixed = || cluster.fixed_set(set).map(|(_, members)| members);
     let all = cluster.changing_sets.get(&set).map(|spec| &spec.candidates).or_else(fixed);
     all.into_iter().flatten().copied().filter(|&actor| !cluster.passes_by(set, actor)).collect()
 }

@@ -44,6 +44,8 @@ pub enum Query {
     Answer(u32, SendId),
     /// Every listed actor that lives.
     Fleet,
+    /// The listed actors that have retired, or are [pinned](crate::Order::Pin) with this version or a later one.
+    Pinned(u32),
 }
 
 impl Query {
@@ -90,6 +92,7 @@ pub enum Finding {
     /// Only a [current](Freshness::Current) reply has one.
     Answer(Option<KeptAnswer>),
     Fleet(Vec<Whereabouts>),
+    Pinned(Vec<u32>),
 }
 
 /// Where one actor is, and what holds it besides stops.

@@ -18,8 +18,8 @@ use super::{
 use crate::{
     Address, Instant, Priority, Reason, ShardId, Span, Term,
     history::STOP,
-    sets,
-    state::{Alarm, AlarmSort, Fact, Op, Raisings, SetChange, State, StreamChange},
+    sets::{self, Listing},
+    state::{Alarm, AlarmSort, Fact, Op, Raisings, SetChange, State, StreamChange, Via},
     stream::{MessageId, Status},
 };
 
@@ -129,15 +129,19 @@ pub(super) fn repeat_displaced_stops(cx: &mut Context, settled: Vec<Settled>) ->
 fn alarm_for_stop(view: View, id: MessageId) -> Option<Alarm> {
     let message = &view.state.outbox.item(id.stream, id.seq)?.as_ref()?.outgoing.message;
     let to @ Address::Actor(target) = id.stream.party.address(message.target) else { return None };
-    let (changing, kind, payload) = sets::unwrap_changing(message.kind, &message.payload);
+    let (via, kind, payload) = match sets::unwrap(message.kind, &message.payload) {
+        Some((set, kind, payload)) if Listing::of(message.kind) == Some(Listing::Fixed) => {
+            (Via::Fixed(set), kind, payload)
+        }
+        Some((set, kind, payload)) => (Via::Changing(set), kind, payload),
+        None => (Via::NoSet, message.kind, &message.payload[..]),
+    };
     let (rules, true_kind) = (view.host.rules, view.host.program.true_kind(kind, payload));
-    let named = sets::unwrap(message.kind, &message.payload).map(|it| it.0);
-    let member_of = if rules.has_holders(true_kind) { named } else { changing };
     let is_stop = rules.only_stops(target, true_kind) || true_kind == STOP && !rules.resumes(target, STOP);
     (is_stop && message.group.is_none()).then(|| Alarm {
         from: view.actor(message.sender),
         to,
-        member_of,
+        via,
         kind,
         payload: payload.into(),
         priority: id.stream.track.priority(),

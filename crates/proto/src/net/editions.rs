@@ -42,7 +42,8 @@ pub enum LayoutNews {
         rights: Rights,
         bytes: Blob,
     },
-    /// The command that drained a node for the version after this one has fallen silent.
+    /// A shard waits for any version after this one, since the command that drained a node or pinned an actor for it may
+    /// have died.
     Abandoned(u32),
     /// A client reads, and the time for which the node may let it is over or will soon be.
     Read,

@@ -129,6 +129,9 @@ impl Shard {
             }),
             Query::Records(_) | Query::Answer(..) => unreachable!("those are served apart"),
             Query::Fleet => self.inspecting(host, |it| Finding::Fleet(it.fleet())),
+            Query::Pinned(version) => {
+                self.inspecting(host, move |it| Finding::Pinned(it.state.pinned(version)))
+            }
             Query::Held => {
                 let held = self.held(host);
                 Box::new(move || held)

@@ -26,15 +26,29 @@ pub(crate) struct Alarm {
     /// In whose name it is sent.
     pub from: ActorId,
     pub to: Address,
-    /// The set to which it is sent. If that is a changing one, it is void unless its recipient is a member when it
-    /// reaches that one's shard.
-    pub member_of: Option<SetId>,
+    pub via: Via,
     pub kind: Kind,
     pub payload: Blob,
     pub priority: Priority,
     /// Of each try.
     pub deadline: Span,
     pub sort: AlarmSort,
+}
+
+/// The set to which an alarm is sent. Part of the disk format: releases up to 0.7.0 wrote the first two as an `Option`.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Via {
+    NoSet,
+    /// It is void unless its recipient is a member when it reaches that one's shard.
+    Changing(SetId),
+    /// A resume is void if its recipient has left the set by then.
+    Fixed(SetId),
+}
+
+impl Via {
+    pub(crate) fn changing(self) -> Option<SetId> {
+        if let Self::Changing(set) = self { Some(set) } else { None }
+    }
 }
 
 /// Part of the disk format. Releases up to 0.7.0 wrote the first two as a `bool`.
@@ -310,6 +324,10 @@ mod tests {
         assert_eq!(
             [AlarmSort::Rule, AlarmSort::DefaultStop].map(|it| exactly(&it)),
             [false, true].map(|it| exactly(&it))
+        );
+        assert_eq!(
+            [Via::NoSet, Via::Changing(SetId(300))].map(|it| exactly(&it)),
+            [None, Some(SetId(300))].map(|it| exactly(&it))
         );
     }
 }

@@ -682,11 +682,13 @@ impl Rule {
             armed,
         };
         let members = otherwise.sets.iter().map(|&(set, _)| Recipient::Members(set));
-        // Where stops are paired, each set's needs its own resume, so the turn must know whose this one is.
-        let in_fixed = if rules.has_holders(kind) { &otherwise.in_fixed_sets[..] } else { &[] };
+        let in_fixed = &otherwise.in_fixed_sets;
         let is_alone = |to: &Address| !matches!(to, Address::Actor(it) if in_fixed.binary_search_by_key(it, |it| it.0).is_ok());
         let alone = otherwise.to.iter().copied().filter(is_alone).chain(own).map(Recipient::One);
-        let in_fixed = in_fixed.iter().map(|&(actor, set)| Recipient::InFixedSet(actor, set));
+        // Where stops are paired, each set's needs its own resume. Elsewhere an actor of two sets gets one alarm.
+        let is_paired = rules.has_holders(kind);
+        let in_fixed = in_fixed.chunk_by(|a, b| !is_paired && a.0 == b.0);
+        let in_fixed = in_fixed.map(|sets| Recipient::InFixedSet(sets[0].0, sets[0].1));
         alone.chain(in_fixed).chain(members).map(send).collect()
     }
 }

@@ -1,10 +1,15 @@
 //! What a leader asks of the rules besides the gate: about a turn's limit, and about turns that are no message.
 
+use std::collections::BTreeSet;
+
 use super::{
     Cell, CellKey, Change, Date, Footprint, Forgotten, Form, Match, Openings, Role, Rule, Rules, Subject,
     Target, Timing, Touch, UNREADABLE, cells::Cells, dates::changed, scope::Everywhere,
 };
-use tidegate_base::{ActorId, Kind, Moment, Priority, Reason, Span, UpperTime, wire::GroupMembership};
+use tidegate_base::{
+    ActorId, Address, Cluster, Kind, Moment, Priority, Program, Reason, SetId, ShardId, Span, UpperTime,
+    wire::GroupMembership,
+};
 
 impl Rules {
     /// Whether a `deadline` or a `not_before` is about this kind. Asked for every turn.
@@ -89,6 +94,28 @@ impl Rules {
     /// Likewise for a resume.
     pub fn resumes(&self, at: ActorId, kind: Kind) -> bool {
         self.trips.is_resume(at, kind) || self.resumes.contains(&kind) && !self.stops(at, kind)
+    }
+
+    /// The shards that can raise an alarm for a new actor, or for one of these sets. A resume may leave anybody out.
+    pub fn alarming_shards(
+        &self,
+        (cluster, program): (&Cluster, &dyn Program),
+        is_new: impl Fn(ActorId) -> bool,
+        sets: &[SetId],
+    ) -> BTreeSet<ShardId> {
+        let concerns = |rule: &&Rule| {
+            let Form::Demand { otherwise: alarm, .. } = &rule.form else { return false };
+            let new = alarm.to.iter().filter_map(|to| match *to {
+                Address::Actor(actor) if is_new(actor) => Some(actor),
+                _ => None,
+            });
+            let members = alarm.in_fixed_sets.iter().filter(|it| sets.contains(&it.1)).map(|it| it.0);
+            let changing = alarm.sets.iter().filter(|it| sets.contains(&it.0));
+            let candidates =
+                changing.filter_map(|it| cluster.changing_sets.get(&it.0)).flat_map(|it| &it.candidates);
+            new.chain(members).chain(candidates.copied()).any(|to| !self.resumes(to, alarm.kind))
+        };
+        self.rules.iter().filter(concerns).flat_map(|rule| rule.keeping_shards(cluster, program)).collect()
     }
 
     /// Whether it is a resume at some actor. Asked for every turn.

@@ -2,7 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-use tidegate_base::{ActorId, ActorType, Address, Blob, Kind, Priority, SetId, Span};
+use tidegate_base::{
+    ActorId, ActorType, Address, Blob, Cluster, Kind, Priority, Program, SetId, ShardId, ShardSpec, Span,
+};
 
 /// The longest key. Cells are logged whole, so they must stay small.
 pub const KEY_BYTES_MAX: usize = 256;
@@ -45,6 +47,27 @@ pub struct Rule {
 impl Rule {
     pub fn is_shared(&self) -> bool {
         !self.keepers.is_empty()
+    }
+
+    /// Those that can have its cells. Some come more than once.
+    pub(super) fn keeping_shards(&self, cluster: &Cluster, program: &dyn Program) -> Vec<ShardId> {
+        if self.is_shared() {
+            return self.keepers.iter().map(|it| it.shard).collect();
+        }
+        let mut shards = Vec::new();
+        for target in self.patterns.iter().flat_map(|(_, pattern)| &pattern.to) {
+            match *target {
+                Target::Actor(actor) | Target::While { actor, .. } => shards.push(actor.shard),
+                Target::Type(wanted) => {
+                    let may_have = |spec: &ShardSpec| {
+                        program.may_spawn(wanted) || spec.actors.iter().any(|it| it.actor_type == wanted)
+                    };
+                    let all = (0..).map(ShardId).zip(&cluster.shards);
+                    shards.extend(all.filter(|(_, spec)| may_have(spec)).map(|(shard, _)| shard));
+                }
+            }
+        }
+        shards
     }
 
     /// The actor under whose name the cell of this key is kept.

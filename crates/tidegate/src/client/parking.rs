@@ -28,7 +28,10 @@ pub enum ParkError {
     Forbidden,
     /// No leader of the actor's shard confirmed the order in time.
     #[error("shard {0} has not confirmed the order, which may or may not count")]
-    #[diagnostic(help("`status` says what the shard needs, also to finish a move. Give the order again"))]
+    #[diagnostic(help(
+        "`status` says what the shard needs, also to finish a move. After an `apply` that did not finish, most nodes must \
+         run too. Give the order again"
+    ))]
     Unconfirmed(u32),
     /// Somebody parked it anew while it was being unparked.
     #[error("it has been parked again meanwhile")]
@@ -44,11 +47,10 @@ impl Client {
 
     /// Ends the [parking](Self::blocking_park), if there is one. The machine stays stopped until its next resume.
     pub fn blocking_unpark(&self, actor: &str, within: Duration) -> Result<(), ParkError> {
-        let (names, mut first) = (self.directory(), None);
-        let step = names.cluster().growth.last_move_of(names.actor(actor)?.shard);
+        let mut first = None;
         self.steer(actor, within, |slot, parking| match parking {
             Some(mark) if *first.get_or_insert(mark) != mark => Err(ParkError::ParkedAgain),
-            _ => Ok(parking.map(|mark| Order::Unpark { slot, mark, step })),
+            _ => Ok(parking.map(|mark| Order::Unpark { slot, mark })),
         })
     }
 

@@ -102,7 +102,7 @@ fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> 
     let mut all = BTreeMap::<_, StopView>::new();
     for (shard, Standing { set, holder, stop, former_rule }) in found {
         let set = set.and_then(|set| {
-            let fixed = || names.cluster().sets.keys().find(|it| tidegate_proto::name_hash(it) == set.0);
+            let fixed = || names.cluster().fixed_set(set).map(|(name, _)| name);
             names.cluster().changing_sets.get(&set).map(|it| &it.name).or_else(fixed).cloned()
         });
         let value =

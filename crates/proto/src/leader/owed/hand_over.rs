@@ -18,7 +18,7 @@ use crate::{
     },
     name_hash,
     rules::Armed,
-    state::{Adoption, Alarm, AlarmChange, AlarmSort, Op, Raisings},
+    state::{Adoption, Alarm, AlarmChange, AlarmSort, Op, Raisings, Via},
     stream::{Message, MessageId, Party, Status},
 };
 
@@ -134,7 +134,7 @@ pub(super) fn tell_raiser(view: View, alarm: &Alarm, status: Status) -> Op {
     let back = Alarm {
         from: view.actor(slot),
         to: Address::Actor(alarm.from),
-        member_of: None,
+        via: Via::NoSet,
         kind: FAILED,
         payload: codec::exactly(&notice),
         priority: Priority::Control,

@@ -35,7 +35,7 @@ impl Router {
         own.chain(self.rules.rules_in_doubt(state)).map(held).collect()
     }
 
-    /// True if the order has parked or unparked a machine.
+    /// True if the order has parked, pinned or unparked a machine.
     pub(crate) fn park(&mut self, cx: &mut Context, order: Order) -> bool {
         let has_changed = sets::obey_parking(cx, order);
         self.route(cx);

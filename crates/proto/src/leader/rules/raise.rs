@@ -5,7 +5,7 @@ use crate::{
     leader::{self, context::View},
     rules::{Armed, Change, Recipient},
     sets::Stopper,
-    state::{Alarm, AlarmSort, Op, Raisings},
+    state::{Alarm, AlarmSort, Op, Raisings, Via},
     stream::Message,
 };
 
@@ -26,10 +26,10 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
     // It is as old as the lapse, however late that was seen.
     let raised = Moment { upper: lapsed.min(view.now.upper), ..view.now };
     let from = ActorId { shard: view.shard, slot };
-    let alarm = |to, member_of| Alarm {
+    let alarm = |to, via| Alarm {
         from,
         to,
-        member_of,
+        via,
         kind,
         payload: payload.clone(),
         priority,
@@ -37,11 +37,11 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
         sort: AlarmSort::Rule,
     };
     let alarms = match to {
-        Recipient::One(to) => vec![alarm(to, None)],
-        Recipient::InFixedSet(to, set) => vec![alarm(Address::Actor(to), Some(set))],
+        Recipient::One(to) => vec![alarm(to, Via::NoSet)],
+        Recipient::InFixedSet(to, set) => vec![alarm(Address::Actor(to), Via::Fixed(set))],
         Recipient::Members(set) => {
             let candidates = leader::sets::recipients(view, set, view.now).into_iter();
-            candidates.map(|to| alarm(Address::Actor(to), Some(set))).collect()
+            candidates.map(|to| alarm(Address::Actor(to), Via::Changing(set))).collect()
         }
     };
     alarms.iter().for_each(|alarm| leader::sets::alarm_offer(view, alarm, raised, ops));
@@ -60,8 +60,8 @@ pub(in crate::leader) fn armed_at(armed: Armed, raised: Moment) -> Moment {
 
 /// Whether it is for a member of a set, and this shard knows that its recipient is none.
 fn is_void(view: View, alarm: &Alarm) -> bool {
-    let is_outside = |(set, slot)| !leader::sets::is_member(view, set, &message_of(view, alarm, slot));
-    leader::sets::changing_set_of(view, alarm).zip(own_recipient(view, alarm)).is_some_and(is_outside)
+    own_recipient(view, alarm)
+        .is_some_and(|slot| !leader::sets::is_due(view, alarm, &message_of(view, alarm, slot)))
 }
 
 pub(in crate::leader) fn own_recipient(view: View, alarm: &Alarm) -> Option<u32> {

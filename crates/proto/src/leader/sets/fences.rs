@@ -40,9 +40,9 @@ pub(super) struct Fencing {
 }
 
 impl Fencing {
-    pub(super) fn new(cluster: &Cluster, fence: u32, sets: impl Iterator<Item = SetId>) -> Self {
-        let sets = Box::from_iter(sets);
-        let unheard = sets.iter().flat_map(|&set| cluster.shards_of(set)).collect();
+    /// It waits for the `others` as for the sets' own shards.
+    pub(super) fn new(cluster: &Cluster, fence: u32, sets: Box<[SetId]>, others: BTreeSet<ShardId>) -> Self {
+        let unheard = sets.iter().flat_map(|&set| cluster.shards_of(set)).chain(others).collect();
         Self { fence, sets, unheard, ask_at: Instant::LONG_AGO, ..Self::default() }
     }
 

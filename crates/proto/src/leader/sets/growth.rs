@@ -11,7 +11,7 @@
 
 use super::{Sets, fences::Fencing, parking};
 use crate::{
-    SetId, ShardId, Span,
+    ActorId, SetId, ShardId, Span,
     leader::context::{Context, View},
     state::{Grown, Life, Op, SetChange},
     timeouts::LEASE,
@@ -84,7 +84,11 @@ impl Sets {
             if cluster.growth.is_building() { new.moved } else { cluster.growth.last_move_of(cx.shard) };
         let joined =
             cluster.growth.joined_after(cx.shard, new.moved).filter(|&it| !cluster.growth.has_removed(it));
-        let fencing = Fencing::new(&cluster, new.reach, sets.chain(joined));
+        let sets = Box::from_iter(sets.chain(joined));
+        // Nobody hears that an alarm has left a machine out, so its shard must know of the machine first.
+        let is_new = |it: ActorId| it.shard == cx.shard && (new.born..due).contains(&it.slot);
+        let alarming = cx.host.rules.alarming_shards((&cluster, &**cx.host.program), is_new, &sets);
+        let fencing = Fencing::new(&cluster, new.reach, sets, alarming);
         let listed = cluster.shard(cx.shard).map_or(0, |spec| spec.actors.len() as u32);
         let (is_open, unstopped) = (cluster.growth.includes(step), new.born..listed);
         self.births = Births { is_open, due, due_move, unstopped, fencing };

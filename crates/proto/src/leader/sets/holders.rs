@@ -14,7 +14,7 @@ use crate::{
     sets::{KeptStop, MemberStops, Stopper, sent_before},
     state::{
         ActorResume, ActorStop, Alarm, AlarmSort, HolderChange, Holders, Op, Raisings, RulebookChange,
-        SetChange,
+        SetChange, Via,
     },
 };
 
@@ -195,7 +195,9 @@ fn replay_of(view: View, (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> 
     Alarm {
         from: view.actor(slot),
         to: Address::Actor(view.actor(slot)),
-        member_of: set,
+        via: set.map_or(Via::NoSet, |it| {
+            if lists::is_fixed(view, it) { Via::Fixed(it) } else { Via::Changing(it) }
+        }),
         kind: stop.kind,
         payload: stop.payload.clone(),
         priority: Priority::Safety,

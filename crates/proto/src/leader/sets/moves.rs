@@ -5,16 +5,51 @@
 //! Such an actor is parked before any sender has the new lists, and cannot be unparked until its shard has
 //! [finished](super::growth) the move. By then no stop of its new set can pass it by and be confirmed.
 //!
+//! The shard may hear of the move late, so it first commits a *pin*, which names the version of the layout that the command
+//! starts from. The command can have only the very next version agreed, and no leader unparks the actor before it runs that
+//! one or a later one. In case the command has died, an order to unpark has the nodes agree on a version that changes
+//! nothing. Only one of the two can be the next. The same holds for an actor that retires.
+//!
 //! A sender that has missed the move still reaches it by the old set. A stop does no harm, but a resume could undo the new
-//! set's stop. A broadcast names its set, so the leaver's shard refuses that resume.
+//! set's stop. A broadcast or an alarm names its set, so the leaver's shard refuses that resume.
 
 use super::{growth::grown, lists, parking};
 use crate::{
-    Kind, Order, Reason, SetId,
+    Kind, LayoutNews, Order, Reason, SetId,
     leader::context::{Context, View},
+    state::{Op, SetChange},
 };
 
-/// Somebody may have unparked them since the command looked.
+/// True if that has changed anything.
+pub(super) fn pin(cx: &mut Context, slot: u32, version: u32) -> bool {
+    let is_new = cx.state().is_parked(slot) && cx.state().added.pins.get(&slot) < Some(&version);
+    if is_new {
+        cx.log.record(Op::Set(SetChange::Pin { slot, version: Some(version) }));
+    }
+    is_new
+}
+
+pub(super) fn drop_pin(cx: &mut Context, slot: u32) {
+    if cx.state().added.pins.contains_key(&slot) {
+        cx.log.record(Op::Set(SetChange::Pin { slot, version: None }));
+    }
+}
+
+/// Asks for the next version of the layout, if a pin waits for that.
+pub(super) fn may_unpark(cx: &mut Context, slot: u32) -> bool {
+    let (edition, growth) = (cx.host.net.edition(), &cx.host.net.cluster.growth);
+    let has_finished = growth.last_move_of(cx.shard) <= finished(cx.view());
+    match cx.state().added.pins.get(&slot) {
+        Some(&version) if edition.number <= version => {
+            cx.host.net.add_news(LayoutNews::Abandoned(edition.number));
+            false
+        }
+        Some(_) => has_finished && growth.step >= edition.step,
+        None => has_finished,
+    }
+}
+
+/// A shard that has gone back to a backup may lack their parking.
 pub(super) fn park_movers(cx: &mut Context) {
     let cluster = cx.host.net.cluster.clone();
     let finished = finished(cx.view());
@@ -26,11 +61,6 @@ pub(super) fn park_movers(cx: &mut Context) {
 /// The step of the last move that this shard has finished.
 fn finished(view: View) -> u32 {
     grown(view).map_or(0, |it| it.moved)
-}
-
-/// Whether the shard has finished every move that it knows of, and those up to this step.
-pub(super) fn has_finished(view: View, step: u32) -> bool {
-    view.host.net.cluster.growth.last_move_of(view.shard).max(step) <= finished(view)
 }
 
 /// Whether this actor, which the fixed set lists, may be one that has yet to finish joining it.
@@ -51,9 +81,12 @@ pub(super) fn check_resume(
         && !lists::is_in_fixed(view, slot, set)
         && view.host.rules.resumes(view.actor(slot), view.host.program.true_kind(kind, payload))
     {
-        // `NotAMember` would be hidden, and so a resume of a set that is gone would pass for a success.
-        let waited_for = "a sender that has the newest layout, since this actor has left the set".into();
-        return Err(Reason::Constraint { rule: "layout".into(), waited_for });
+        return Err(layout_refusal("a sender that has the newest layout, since this actor has left the set"));
     }
     Ok(())
+}
+
+/// For a broadcast whose sender has another layout. `NotAMember` would be hidden, and so pass for a success.
+pub(super) fn layout_refusal(waited_for: &str) -> Reason {
+    Reason::Constraint { rule: "layout".into(), waited_for: waited_for.into() }
 }

@@ -24,7 +24,7 @@ use crate::{
         schedule::{Item, Work},
     },
     sets::{self, FOR_MEMBER, HolderNews, KeptStop, Listing, SeenStop, Stopper, sent_before},
-    state::{Alarm, AlarmSort, Chore, Fact, Op, Presence, SetChange, SetHold},
+    state::{Alarm, AlarmSort, Chore, Fact, Op, Presence, SetChange, SetHold, Via},
     stream::{Message, MessageId, Party, Slot},
 };
 
@@ -91,8 +91,8 @@ pub(in crate::leader) fn broadcast_news(
 
 /// Likewise for an alarm that another shard has handed over, and may be unable to tell the warden of.
 pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
-    if let Some(set) = super::changing_set_of(view, alarm)
-        .filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
+    if let Some(set) =
+        alarm.via.changing().filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
     {
         set_news(view, (set, alarm.kind, &alarm.payload), &Stopper::Actor(alarm.from), raised, ops);
     }
@@ -102,7 +102,7 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
 /// The changes for an alarm, if it is a set's resume for one of this shard's actors.
 pub(in crate::leader) fn alarm_offer(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
     if let (Some(set), Address::Actor(to), Priority::Safety) =
-        (super::changing_set_of(view, alarm), alarm.to, alarm.priority)
+        (alarm.via.changing(), alarm.to, alarm.priority)
         && to.shard == view.shard
         && view.host.rules.trips().is_stop(alarm.kind) == Some(false)
         && view.host.program.handler(view.state.actor_type(to.slot), alarm.kind).is_some()
@@ -248,7 +248,12 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
             (inbound.message.kind, inbound.message.sent, added.set_broadcasts.get(id).copied())
         }
         Work::Alarm { key, carried } => {
-            let set = added.alarms.get(key).and_then(|owed| owed.alarm.member_of);
+            let set = added.alarms.get(key).and_then(|owed| match owed.alarm.via {
+                Via::NoSet => None,
+                Via::Changing(set) => Some(set),
+                // As for a [message](note_fixed_set), only a paired one differs from one to the actor alone.
+                Via::Fixed(set) => view.host.rules.has_holders(carried.message.kind).then_some(set),
+            });
             (carried.message.kind, view.state.raised(*key), set)
         }
         // A timer that crosses a stop does not run.

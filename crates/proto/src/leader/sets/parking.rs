@@ -18,22 +18,25 @@ use crate::{
 
 /// True if the order has changed anything.
 pub(in crate::leader) fn obey_parking(cx: &mut Context, order: Order) -> bool {
-    let is_listed = |slot| slot < FIRST_SPAWNED_SLOT && cx.state().actors.contains_key(&slot);
+    let is_listed = |cx: &Context, slot| slot < FIRST_SPAWNED_SLOT && cx.state().actors.contains_key(&slot);
     match order {
-        Order::Park(slot) if is_listed(slot) && !cx.state().is_parked(slot) => {
+        Order::Park(slot) if is_listed(cx, slot) && !cx.state().is_parked(slot) => {
             holds::note_hold(cx, Fact::Parked(slot));
             holds::brake(cx, slot);
             holds::warn_shared_gateways(cx);
             default_stops(cx.view(), slot).into_iter().for_each(|op| cx.log.record(op));
         }
-        Order::Unpark { slot, mark, step }
-            if cx.state().parking(slot) == Some(mark) && moves::has_finished(cx.view(), step) =>
-        {
+        Order::Pin { slot, version } => return moves::pin(cx, slot, version),
+        Order::Unpark { slot, mark } if cx.state().parking(slot) == Some(mark) => {
+            if !moves::may_unpark(cx, slot) {
+                return false;
+            }
             // A leader that falls in between leaves it parked.
-            if is_listed(slot) {
+            if is_listed(cx, slot) {
                 stop_machine(cx, slot);
             }
             note_fact(cx, Fact::Parked(slot), None);
+            moves::drop_pin(cx, slot);
         }
         _ => return false,
     }

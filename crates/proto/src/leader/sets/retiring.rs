@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use super::{
-    holds, leavers,
+    holds, leavers, moves,
     warden::{fact, note_fact},
 };
 use crate::{
@@ -80,6 +80,7 @@ impl Retiring {
                     note_fact(cx, ended, None);
                 }
             }
+            moves::drop_pin(cx, slot);
         }
     }
 }

@@ -1,17 +1,17 @@
 //! What `apply` waits for when it adds, moves or retires actors.
 
-use std::{collections::BTreeSet, time::Instant};
+use std::{collections::BTreeSet, thread, time::Instant};
 
 use futures_lite::future::block_on;
 use miette::{bail, ensure};
 use tidegate_node::layout::{Version, in_brief};
 use tidegate_proto::{
-    ActorId, Address, Cluster, Role, SetId, ShardId,
+    ActorId, Address, Cluster, Order, Role, SetId, ShardId,
     inquiry::{Finding, Freshness, Query, Reply},
     name_hash,
 };
 
-use super::operator::Operator;
+use super::operator::{Operator, ROUND};
 use crate::{client::Inquiries, commands::say};
 
 /// The present shards that get new actors, share a set with a new member, or have what moves or retires.
@@ -59,6 +59,38 @@ pub(super) fn require_parked(operator: &Operator, actors: &BTreeSet<ActorId>) ->
         "nothing was changed, since only a parked actor can move or retire, and that leaves {}",
         in_brief(&names)
     );
+    Ok(())
+}
+
+/// Keeps every `unpark` from these actors until the version after this one is known to their shards.
+pub(super) fn pin(operator: &Operator, mut open: BTreeSet<ActorId>, version: u32) -> miette::Result<()> {
+    let (inquiries, began) = (Inquiries::new(&operator.client), Instant::now());
+    while !open.is_empty() {
+        require_parked(operator, &open)?;
+        let label = |&it| operator.layout.directory().label(Address::Actor(it));
+        ensure!(
+            began.elapsed() < operator.patience,
+            help = "an actor that has just been added must first come to life, and be parked",
+            "nothing was changed, since no shard has confirmed that it keeps {} parked",
+            in_brief(&Vec::from_iter(open.iter().map(label)))
+        );
+        let shards = BTreeSet::from_iter(open.iter().map(|it| it.shard));
+        for &shard in &shards {
+            let own = open.iter().filter(|it| it.shard == shard);
+            operator
+                .client
+                .order(shard, &Vec::from_iter(own.map(|it| Order::Pin { slot: it.slot, version })));
+        }
+        thread::sleep(ROUND);
+        shards.iter().for_each(|&shard| inquiries.ask(shard, Query::Pinned(version), Freshness::Current));
+        for _ in &shards {
+            if let (shard, Ok(Reply { freshness: Freshness::Current, finding: Finding::Pinned(slots), .. })) =
+                block_on(inquiries.next())
+            {
+                slots.into_iter().for_each(|slot| _ = open.remove(&ActorId { shard, slot }));
+            }
+        }
+    }
     Ok(())
 }
 

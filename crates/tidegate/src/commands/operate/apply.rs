@@ -291,6 +291,7 @@ fn agree(
     let planned = parent.head().content();
     loop {
         let (version, began) = (files.applied_to(&parent), Instant::now());
+        adding::pin(operator, version.head().to_be_pinned(), parent.id().number)?;
         vacate(operator, drains, &parent, files)?;
         amender.extend_patience(began.elapsed());
         // No other node will tell one that it is retired.

@@ -15,7 +15,7 @@ use crate::{
     millis,
 };
 
-const ROUND: Duration = millis(100);
+pub(super) const ROUND: Duration = millis(100);
 /// A recovering replica forgets whom it has heard at each probe, so one answer is not enough.
 const SURVEY_ROUNDS: usize = 5;
 

@@ -1,7 +1,8 @@
 //! A parked machine moves between fixed sets, or retires.
 
 use tidegate::{NodeId, Reason, Session, prelude::*};
-use tidegate_proto::{ClientId, Obstacle, Order, Peer};
+use tidegate_proto::{ClientId, Obstacle, Peer, Span};
+use tidegate_sim::Impairment;
 
 use super::{apart, button_key, port::*, wide_key, with_pairs};
 
@@ -130,7 +131,10 @@ fn a_joiner_is_parked_by_its_shard_if_need_be_and_is_held_by_each_button_of_its_
     let mut port = Port::new(1, &with_pairs(), with_dock);
     let buttons = [(); 2].map(|()| port.add_sender(button_key("dock")));
     port.run(secs(1));
-    assert!(stop(&mut port, buttons[0], "dock") && port.propose(&from_west_to_dock(1)));
+    assert!(stop(&mut port, buttons[0], "dock"));
+    // A shard that has gone back to a backup lacks the parking and the pin.
+    let plan = port.plan(&from_west_to_dock(1));
+    assert!(port.offer(plan));
     assert!(stop(&mut port, buttons[1], "dock"));
     port.finish();
     assert!(port.parking(1).flatten().is_some() && port.unpark(1) && port.resume(buttons[1], "dock"));
@@ -222,25 +226,134 @@ fn a_zone_retires_into_another_and_its_machines_run_on_without_its_nodes() {
 }
 
 #[test]
-fn a_shard_that_has_missed_a_change_does_not_unpark_for_an_operator_who_knows_of_it() {
+fn a_shard_that_has_missed_a_change_does_not_unpark() {
     for entries in [entering(2, "west"), retiring("endpoints", "motor/2"), retiring("actors", "cart/2")] {
         let mut port = Port::new(1, TRIPS, with_dock);
         assert!(port.park(2));
-        let (mark, shard) = (port.parking(2).flatten().unwrap(), port.cart(2).shard);
-        let side = ZONES[1].1.clone().map(node).chain([Peer::Client(port.gateway)]).collect();
-        let cut = port.isolate(side, port.operator);
+        let cut = port.isolate_east();
         assert!(port.propose(&entries));
         port.join();
-        // The second order is that of an operator in the zone, who has missed the change too.
-        for (step, moves) in [(port.agreed().head().growth().last_move_of(shard), false), (0, true)] {
-            port.order(2, |slot| Order::Unpark { slot, mark, step });
-            port.run(secs(1));
-            assert!(port.tell(2, &Resume {}, Terms::safety(millis(50))));
-            assert_eq!(port.probe(moves.into()).contains(&2), moves, "{entries}");
-        }
+        let is_unparked = port.insist_on_unpark(2);
+        assert!(port.tell(2, &Resume {}, Terms::safety(millis(50))));
+        assert_eq!((port.probe(1), is_unparked), (vec![0, 1, 3], false), "{entries}");
         port.world.heal(cut);
         port.finish();
-        assert_ne!(port.parking(2), Some(None), "the shard parks it again");
+        assert_ne!(port.parking(2), Some(None), "{entries}");
         assert!(!port.probe(2).contains(&2));
+        assert!(port.unpark(2) || port.parking(2).is_none(), "{entries}");
+    }
+}
+
+#[test]
+fn an_unpark_after_the_pin_ends_the_change_however_long_its_command_pauses() {
+    let mut port = Port::new(1, TRIPS, with_dock);
+    assert!(port.park(1));
+    let plan = port.plan(&from_west_to_dock(1));
+    assert!(port.pin(&plan));
+    // The pin is on the disks.
+    (0..7).for_each(|it| port.world.cut_power(NodeId(it)));
+    (0..7).for_each(|it| port.world.restart(NodeId(it)));
+    port.run(secs(5));
+    assert!(port.insist_on_unpark(1) && port.resume(port.operator, "west"));
+    assert!(!port.offer(plan), "a running machine has moved to another set");
+    assert!(!port.propose(&from_west_to_dock(1)), "a running machine was pinned");
+    let operator = port.operator;
+    assert!(port.probe(1).contains(&1) && stop(&mut port, operator, "west"));
+    assert!(!port.probe(2).contains(&1));
+}
+
+#[test]
+fn a_machine_that_has_yet_to_come_to_life_does_not_move() {
+    let mut port = Port::new(1, TRIPS, with_dock);
+    assert!(port.propose(&carts(1, "e", "")));
+    assert!(!port.propose(&entering(4, "west")), "it could start, and be resumed, under the earlier version");
+    port.finish();
+    assert!(port.park(4) && port.propose(&entering(4, "west")));
+}
+
+/// Cart 1 has left the west while the east was cut off, and stands.
+fn leave_unseen_by_the_east(rules: &str) -> (Port, Impairment) {
+    let mut port = Port::new(1, rules, |it| apart(it) + &entering(0, "pier"));
+    let cut = port.isolate_east();
+    assert!(port.park(1) && port.propose(&(leaving(1, "west") + &entering(1, "pier"))));
+    port.join();
+    assert!(port.unpark(1) && port.resume(port.operator, "pier") && port.probe(1).contains(&1));
+    let operator = port.operator;
+    assert!(stop(&mut port, operator, "pier"));
+    port.run(secs(1));
+    (port, cut)
+}
+
+#[test]
+fn the_alarm_of_a_zone_that_has_missed_a_move_resumes_no_leaver() {
+    for trips in [TRIPS, ""] {
+        let (mut port, cut) =
+            leave_unseen_by_the_east(&(trips.to_owned() + &demand("wake", "resume", "west")));
+        assert!(port.tell(2, &Wake, Terms::control(secs(1))));
+        port.run(secs(1));
+        port.world.heal(cut);
+        port.finish();
+        port.run(secs(2));
+        assert_eq!(port.probe(2), [0, 2, 3], "under {trips}");
+    }
+}
+
+#[test]
+fn a_new_member_waits_for_each_shard_whose_alarm_could_skip_it() {
+    let rules = TRIPS.to_owned() + &demand("watch", "stop", "pier");
+    for (entries, new) in
+        [(entering(1, "pier"), 1), (carts(1, "w", "'pier'").replace("zone = 'w'", "node = 'n0'"), 4)]
+    {
+        let mut port = Port::new(1, &rules, |it| apart(it) + &entering(0, "pier"));
+        let cut = port.isolate_east();
+        assert!(port.park(1) && port.propose(&entries));
+        port.join();
+        port.unpark(new);
+        port.resume(port.operator, "pier");
+        assert!(port.tell(2, &Watch, Terms::control(secs(1))));
+        port.run(secs(1));
+        port.world.heal(cut);
+        port.finish();
+        port.run(secs(2));
+        assert_eq!(port.probe(1), [2, 3], "{entries}");
+        assert!(port.unpark(new) && port.resume(port.operator, "pier"));
+        assert!(port.probe(2).contains(&new));
+    }
+}
+
+#[test]
+fn a_resume_from_before_a_move_does_not_end_the_stop_that_follows_it() {
+    for rules in [TRIPS, "", &with_pairs()] {
+        let mut port = Port::new(1, rules, with_dock);
+        assert!(port.tell(1, &Nap(20), Terms::control(secs(1))) && port.park(1));
+        let (names, terms) = (port.names(port.operator), Terms::safety(secs(30)).release(secs(20)));
+        let send = |it: &mut _, now| {
+            Session::new(it, &names, now).broadcast(names.set("west").unwrap(), &Resume {}, terms)
+        };
+        port.world.with_client(port.operator, send).unwrap();
+        let began = port.world.now();
+        port.apply(&from_west_to_dock(1));
+        assert!(port.unpark(1) && port.world.now() - began < Span::secs(15));
+        port.run(secs(25));
+        assert_eq!(port.probe(1), [0, 2, 3], "under {rules}");
+    }
+}
+
+/// The east has not heard of a new set of this sort, which has its cart 3.
+fn unknown_set(rules: &str, rest: &str) -> (Port, Impairment) {
+    let mut port = Port::new(1, rules, apart);
+    let cut = port.isolate_east();
+    assert!(port.propose(&(entering(3, "pier") + rest)));
+    port.join();
+    (port, cut)
+}
+
+#[test]
+fn a_shard_that_does_not_know_a_set_lets_no_stop_of_it_pass_for_a_success() {
+    for rest in ["", "may_join = ['cart/0']\nkept_by = ['cart/0']\n"] {
+        let (mut port, _cut) = unknown_set(TRIPS, rest);
+        let open = port.broadcast(port.operator, "pier", &Stop {}, millis(200));
+        let is_confirmed = port.succeeds(open);
+        assert!(!(is_confirmed && port.probe(1).contains(&3)), "{rest}");
     }
 }

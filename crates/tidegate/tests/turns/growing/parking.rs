@@ -31,13 +31,13 @@ fn a_parked_machine_moves_only_after_the_order_and_a_later_resume() {
         assert_eq!(port.probe(20), [0, 2], "under {rules}");
 
         let mark = port.parking(1).flatten().unwrap();
-        port.order(1, |slot| Order::Unpark { slot, mark, step: 0 });
+        port.order(1, |slot| Order::Unpark { slot, mark });
         assert_eq!(port.probe(21), [0, 2], "under {rules}");
         assert!(port.resume(port.operator, "west"));
         assert_eq!(port.probe(22), [0, 1, 2], "under {rules}");
 
         port.order(1, Order::Park);
-        port.order(1, |slot| Order::Unpark { slot, mark, step: 0 });
+        port.order(1, |slot| Order::Unpark { slot, mark });
         assert!(port.parking(1).flatten().is_some(), "a late order has ended a later parking");
     }
 }

@@ -37,6 +37,14 @@ pub(super) struct Call(pub String);
 /// Has the cart resume this set.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Rouse(pub String);
+/// Each arms its [`demand`].
+#[derive(Serialize, Deserialize)]
+pub(super) struct Wake;
+#[derive(Serialize, Deserialize)]
+pub(super) struct Watch;
+/// Has the cart resume itself after so many seconds.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Nap(pub u64);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Enter;
 #[derive(Serialize, Deserialize)]
@@ -51,6 +59,9 @@ messages!(
     Alarm = "alarm",
     Call = "call",
     Rouse = "rouse",
+    Wake = "wake",
+    Watch = "watch",
+    Nap = "nap",
     Enter = "enter",
     Cleared = "cleared",
     Stop = "stop",
@@ -100,6 +111,9 @@ handle!(Call, |Call(set), cx| cx.broadcast(
     Terms::control(secs(5)).report_success()
 ));
 handle!(Rouse, |Rouse(set), cx| cx.broadcast(cx.directory().set(&set)?, &Resume {}, Terms::safety(secs(2))));
+handle!(Wake, |_, cx| cx.id());
+handle!(Watch, |_, cx| cx.id());
+handle!(Nap, |Nap(wait), cx| cx.set_safety_timer::<Cart, _>(Timer::after(secs(wait)), &Resume {}));
 handle!(Enter, |_, cx| cx.id());
 handle!(Cleared, |_, cx| cx.id());
 
@@ -127,6 +141,14 @@ pub(super) const PAIRED: &str =
 /// Its identity changes with each cart that `west` gains.
 pub(super) const LANE: &str = "[[synchronizer]]\nname = 'lane'\nscope = ['west']\n\
     interlock = [{ message = 'enter', after = 'enter', until = 'cleared', shared = true, kept_by = ['cart/0'] }]\n";
+
+/// A tenth of a second after each `cue` to cart 2, its shard's alarm sends this kind to this set.
+pub(super) fn demand(cue: &str, send: &str, set: &str) -> String {
+    format!(
+        "[[synchronizer]]\nname = '{cue}'\nscope = ['cart/2']\n[[synchronizer.demand]]\nafter = '{cue}'\nexpect = 'nap'\n\
+         within = '100ms'\notherwise = {{ send = '{send}', to = ['{set}'], deadline = '20ms' }}\n"
+    )
+}
 
 /// The nodes of each zone. The last is added later.
 pub(super) const ZONES: [(&str, Range<u32>); 3] = [("w", 0..4), ("e", 4..7), ("n", 7..10)];
@@ -173,7 +195,8 @@ fn first_file() -> String {
 
 pub(super) fn deploy(file: &str, rules: &str) -> Deployment {
     let cart = ActorDef::<Cart>::default().handles::<Drive>().handles::<Join>().handles::<Alarm>();
-    let cart = cart.handles::<Call>().handles::<Rouse>();
+    let cart =
+        cart.handles::<Call>().handles::<Rouse>().handles::<Wake>().handles::<Watch>().handles::<Nap>();
     let cart =
         cart.handles::<Enter>().handles::<Cleared>().handles_safety::<Stop>().handles_safety::<Resume>();
     let layout = ClusterFile::parse("cluster.toml", file).unwrap().layout;
@@ -304,9 +327,18 @@ impl Port {
 
     /// Cuts these off from all but each other and `bridge`, which passes nothing on.
     pub(super) fn isolate(&mut self, side: Vec<Peer>, bridge: ClientId) -> Impairment {
+        self.isolate_but_for(side, vec![bridge])
+    }
+
+    /// The east misses what the west agrees on, but its carts can still be steered and seen to move.
+    pub(super) fn isolate_east(&mut self) -> Impairment {
+        self.isolate_but_for(ZONES[1].1.clone().map(node).collect(), vec![self.operator, self.gateway])
+    }
+
+    fn isolate_but_for(&mut self, side: Vec<Peer>, bridges: Vec<ClientId>) -> Impairment {
         self.world.impair_each(move |from, to| {
             let crosses = side.contains(&from) != side.contains(&to);
-            if crosses && ![from, to].contains(&Peer::Client(bridge)) {
+            if crosses && bridges.iter().all(|&it| ![from, to].contains(&Peer::Client(it))) {
                 Conditions::CUT
             } else {
                 Conditions::PERFECT
@@ -322,11 +354,29 @@ impl Port {
 
     /// Has a command propose the file with these further entries, and then die. False if that was not seen to be agreed.
     pub(super) fn propose(&mut self, entries: &str) -> bool {
+        let plan = self.plan(entries);
+        self.pin(&plan) && self.offer(plan)
+    }
+
+    pub(super) fn plan(&self, entries: &str) -> Plan {
         let (parent, files) = (self.agreed(), deploy(&(self.file.clone() + entries), &self.rules).version());
         assert_eq!(files.obstacle_after(&parent), None);
-        let version = files.applied_to(&parent);
+        Plan { version: files.applied_to(&parent), parent, entries: entries.into() }
+    }
+
+    /// What the command does before it asks for votes. False if it would give up.
+    pub(super) fn pin(&mut self, plan: &Plan) -> bool {
+        let version = plan.parent.id().number;
+        plan.version.head().to_be_pinned().into_iter().all(|ActorId { shard, slot }| {
+            self.world.with_client(self.operator, |it, now| it.order(now, shard, Order::Pin { slot, version }));
+            self.run(millis(100));
+            matches!(self.inquire(shard, Query::Pinned(version)), Some(Finding::Pinned(all)) if all.contains(&slot))
+        })
+    }
+
+    pub(super) fn offer(&mut self, Plan { parent, version, entries }: Plan) -> bool {
         let is_agreed = self.amend(parent, version);
-        self.file += if is_agreed { entries } else { "" };
+        self.file += if is_agreed { &entries } else { "" };
         is_agreed
     }
 
@@ -507,16 +557,19 @@ impl Port {
 
     /// Its mark, if it is parked. `None` if its shard's leader does not say, or it does not live.
     pub(super) fn parking(&mut self, number: u32) -> Option<Option<u64>> {
-        let (ActorId { shard, slot }, operator) = (self.cart(number), self.operator);
-        self.world.with_client(operator, |it, _| it.inquire(shard, Query::Fleet, Freshness::Current));
-        let reply = loop {
-            self.run(millis(20));
-            if let Some((_, reply)) = self.world.with_client(operator, |it, _| it.poll_reply()) {
-                break reply.ok().filter(|it| it.freshness == Freshness::Current)?;
-            }
-        };
-        let Finding::Fleet(all) = reply.finding else { panic!("that is no fleet") };
+        let ActorId { shard, slot } = self.cart(number);
+        let Finding::Fleet(all) = self.inquire(shard, Query::Fleet)? else { panic!("that is no fleet") };
         all.iter().find(|it| it.slot == slot).map(|it| it.parking)
+    }
+
+    fn inquire(&mut self, shard: ShardId, query: Query) -> Option<Finding> {
+        self.world.with_client(self.operator, |it, _| it.inquire(shard, query, Freshness::Current));
+        loop {
+            self.run(millis(20));
+            if let Some((_, reply)) = self.world.with_client(self.operator, |it, _| it.poll_reply()) {
+                return reply.ok().filter(|it| it.freshness == Freshness::Current).map(|it| it.finding);
+            }
+        }
     }
 
     /// Whether that is known to have counted.
@@ -528,11 +581,20 @@ impl Port {
     /// Likewise.
     pub(super) fn unpark(&mut self, number: u32) -> bool {
         if let Some(Some(mark)) = self.parking(number) {
-            let shard = self.cart(number).shard;
-            let step = self.names(self.operator).cluster().growth.last_move_of(shard);
-            self.order(number, |slot| Order::Unpark { slot, mark, step });
+            self.order(number, |slot| Order::Unpark { slot, mark });
         }
         self.parking(number) == Some(None)
+    }
+
+    /// Repeats the order for as long as the command does.
+    pub(super) fn insist_on_unpark(&mut self, number: u32) -> bool {
+        let until = self.world.now() + Span::secs(10);
+        while !self.unpark(number) {
+            if self.world.now() >= until {
+                return false;
+            }
+        }
+        true
     }
 
     /// By the nodes' count.
@@ -579,6 +641,13 @@ impl Port {
         carts.sort_unstable();
         carts
     }
+}
+
+/// A change that is yet to be proposed.
+pub(super) struct Plan {
+    parent: Version,
+    version: Version,
+    entries: String,
 }
 
 #[derive(Clone, Copy)]

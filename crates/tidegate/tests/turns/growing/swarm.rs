@@ -1,5 +1,7 @@
 //! Random additions, moves and retirements under random faults, against what the gateways are handed.
 //!
+//! Operators unpark and resume at any time, whatever they know, and alarms resume and stop from a zone that is cut off.
+//!
 //! No machine may move until a resume was sent to it or to one of its sets, since it was added or parked, or since a stop of
 //! such a set was confirmed. Nobody is told that a set has braked, or has had a broadcast, that has skipped a running
 //! member. Which machines a set has follows from the files alone, whatever the sender knew.
@@ -7,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use tidegate::{NodeId, prelude::*};
-use tidegate_proto::{ClientId, Peer, Span};
+use tidegate_proto::{ClientId, Peer, ShardId, Span};
 use tidegate_sim::{Conditions, Impairment, Rng};
 
 use super::{apart, button_key, port::*, wide_key, with_pairs};
@@ -56,6 +58,9 @@ struct Model {
 struct Coverage {
     stops_that_lacked_a_running_member: u32,
     resumes_that_reached_a_leaver: u32,
+    stale_alarms: u32,
+    unparks_before_the_vote: u32,
+    unparks_at_a_stale_shard: u32,
     moves: u32,
     retirements: u32,
     zones_retired: u32,
@@ -70,6 +75,10 @@ struct Swarm<'a> {
     forbidden: Vec<BTreeSet<u32>>,
     /// New carts may not join the east, so it need not hear of the west's.
     is_apart: bool,
+    /// The caller's shard has an alarm that stops the west, besides the one that resumes it.
+    has_watchdog: bool,
+    /// The carts that the latest change needs parked.
+    movers: BTreeSet<u32>,
     faults_end: Span,
     coverage: &'a mut Coverage,
 }
@@ -78,7 +87,11 @@ impl Swarm<'_> {
     fn run(seed: u64, coverage: &mut Coverage) {
         let rules = &[TRIPS.into(), String::new(), with_pairs(), [TRIPS, LANE].concat()][seed as usize % 4];
         let is_apart = seed / 4 % 2 == 1;
-        let mut port = Port::new(seed, rules, |it| with_dock(if is_apart { apart(it) } else { it }));
+        // Where stops are paired, only the caller could end that alarm's.
+        let has_watchdog = seed / 8 % 2 == 1 && *rules != with_pairs();
+        let watchdog = if has_watchdog { demand("watch", "stop", SETS[WEST]) } else { String::new() };
+        let all_rules = rules.clone() + &demand("wake", "resume", SETS[WEST]) + &watchdog;
+        let mut port = Port::new(seed, &all_rules, |it| with_dock(if is_apart { apart(it) } else { it }));
         let button = |number: usize| {
             // A leaver keeps its holders' stops, so those must be able to reach it.
             let is_wide = number >= SETS.len() || *rules == with_pairs();
@@ -90,7 +103,19 @@ impl Swarm<'_> {
         let model =
             Model { members: [[0, 1].into(), [2, 3].into(), [3].into()], count: 4, ..Model::default() };
         let (rng, forbidden, faults_end) = (Rng::with_seed(seed).fork(), vec![BTreeSet::new()], Span::ZERO);
-        let mut swarm = Swarm { port, rng, buttons, model, forbidden, is_apart, faults_end, coverage };
+        let movers = BTreeSet::new();
+        let mut swarm = Swarm {
+            port,
+            rng,
+            buttons,
+            model,
+            forbidden,
+            is_apart,
+            has_watchdog,
+            movers,
+            faults_end,
+            coverage,
+        };
         swarm.port.run(secs(1));
         for _ in 0..3 {
             swarm.change();
@@ -99,6 +124,7 @@ impl Swarm<'_> {
     }
 
     fn change(&mut self) {
+        self.movers.clear();
         let mut entries = String::from_iter((0..self.rng.u32(..3)).map(|_| self.move_or_retire()));
         for button in self.buttons.iter_mut().filter(|it| it.cut.is_none() && self.rng.bool()) {
             button.cut = Some(self.port.world.partition([Peer::Client(button.client)]));
@@ -117,10 +143,7 @@ impl Swarm<'_> {
             self.model.is_east_retired = true;
             entries += EAST_INTO_WEST;
         }
-        // A command that has given up may have been agreed all the same. The next then changes nothing.
-        while !self.port.propose(&entries) {
-            self.port.run(secs(1));
-        }
+        self.propose(&entries);
         // Some machines get the new file, for their next start.
         let files = self.port.files();
         (0..7)
@@ -137,6 +160,8 @@ impl Swarm<'_> {
                 1..3 => self.resume(),
                 3..5 => self.stop(),
                 5..7 => self.unpark(),
+                7 if self.rng.bool() => self.wake(),
+                7 => self.rush(),
                 _ => {}
             }
             self.probe();
@@ -146,6 +171,61 @@ impl Swarm<'_> {
             }
         }
         self.port.finish();
+    }
+
+    /// Runs the command until it succeeds. Another operator may take the machines back just before the vote.
+    fn propose(&mut self, entries: &str) {
+        let (began, mut is_crossed) = (self.port.world.now(), self.rng.u8(..3) == 0);
+        loop {
+            let plan = self.port.plan(entries);
+            if self.port.pin(&plan) {
+                if std::mem::take(&mut is_crossed) {
+                    self.coverage.unparks_before_the_vote += u32::from(!self.movers.is_empty());
+                    self.try_to_start(self.movers.clone());
+                    // The vote then races with the one that the order has called for.
+                    self.port.run(millis(self.rng.u64(..2000)));
+                }
+                if self.port.offer(plan) {
+                    return;
+                }
+            }
+            // A command that has given up may have been agreed all the same. The next then changes nothing.
+            assert!(self.port.world.now() - began < Span::secs(90), "the change is never agreed");
+            self.port.run(secs(1));
+            for &cart in &self.movers {
+                self.port.park(cart);
+            }
+        }
+    }
+
+    /// As an operator who knows nothing of the change. The model takes no note of it.
+    fn try_to_start(&mut self, carts: BTreeSet<u32>) {
+        for cart in carts {
+            _ = if self.rng.bool() { self.port.insist_on_unpark(cart) } else { self.port.unpark(cart) };
+            self.port.tell(cart, &Resume {}, Terms::safety(millis(100)));
+        }
+    }
+
+    /// Unparks the movers, and resumes each at once.
+    fn rush(&mut self) {
+        // A probe that is still on its way could move a cart that this resumes.
+        self.port.run(millis(300));
+        self.unpark();
+        for &cart in &self.movers {
+            if !self.model.parked.contains(&cart) {
+                self.model.held.remove(&cart);
+            }
+            self.port.tell(cart, &Resume {}, Terms::safety(millis(100)));
+        }
+        self.port.run(millis(250));
+    }
+
+    /// An alarm resumes the west, at whatever time its shard can send that.
+    fn wake(&mut self) {
+        self.port.run(millis(300));
+        self.note_resume(WEST, self.model.count);
+        self.port.tell(CALLER, &Wake, Terms::control(millis(100)));
+        self.port.run(millis(250));
     }
 
     fn add(&mut self, has_island: bool) -> String {
@@ -210,6 +290,7 @@ impl Swarm<'_> {
             assert!(self.port.world.now() - began < Span::secs(40), "{name} cannot be parked");
             self.port.run(millis(100));
         }
+        self.movers.extend((!entries.is_empty()).then_some(cart));
         self.model.parked.insert(cart);
         self.model.held.insert(cart);
         // No order may come after the next.
@@ -219,12 +300,6 @@ impl Swarm<'_> {
 
     /// An order that is not confirmed may count all the same.
     fn unpark(&mut self) {
-        // An operator gives it once `apply` has returned, and so with that version.
-        let (step, began) = (self.port.agreed().head().growth().step, self.port.world.now());
-        while self.port.names(self.port.operator).cluster().growth.step < step {
-            assert!(self.port.world.now() - began < Span::secs(40), "the operator does not follow");
-            self.port.run(millis(20));
-        }
         for cart in self.model.parked.clone() {
             if self.port.unpark(cart) || self.port.parking(cart).flatten().is_none() {
                 self.model.parked.remove(&cart);
@@ -242,6 +317,7 @@ impl Swarm<'_> {
         match relay {
             0..7 if self.rng.bool() => Island::Relay(self.port.isolate(vec![node(relay), button], gateway)),
             0..7 => Island::Relay(self.port.world.partition([node(relay), button, Peer::Client(gateway)])),
+            _ if self.rng.bool() => Island::East(self.port.isolate_east()),
             _ => Island::East(self.port.isolate(ZONES[1].1.clone().map(node).collect(), self.port.operator)),
         }
     }
@@ -249,6 +325,16 @@ impl Swarm<'_> {
     /// Lets the rest finish the change if it can, and has the island broadcast to the west.
     fn send_from(&mut self, island: Island) {
         self.port.join();
+        if let Island::East(_) = island {
+            let cluster = self.port.names(self.port.operator).cluster().clone();
+            let is_east =
+                |shard: ShardId| ZONES[1].1.contains(&cluster.shards[shard.0 as usize].members[0].0);
+            let mut stale = self.movers.clone();
+            stale.retain(|&cart| is_east(self.port.cart(cart).shard));
+            self.coverage.unparks_at_a_stale_shard += u32::from(!stale.is_empty());
+            self.try_to_start(stale);
+            self.probe();
+        }
         self.unpark();
         let free = &self.model.members[WEST] - &self.model.parked;
         let is_resumed = |cart: &u32| self.port.tell(*cart, &Resume {}, Terms::safety(millis(100)));
@@ -264,7 +350,22 @@ impl Swarm<'_> {
                 assert!(!(skips && self.port.has_braked(stop)), "a running machine was called braked");
                 self.port.world.heal(cut);
             }
+            Island::East(cut) if self.rng.bool() => {
+                let stops = self.has_watchdog && self.rng.bool();
+                let terms = Terms::control(millis(300));
+                let is_armed = if stops {
+                    self.port.tell(CALLER, &Watch, terms)
+                } else {
+                    self.port.tell(CALLER, &Wake, terms)
+                };
+                self.port.run(secs(1));
+                self.port.world.heal(cut);
+                self.port.run(secs(6));
+                self.coverage.stale_alarms += u32::from(is_armed);
+                self.model.held.extend(self.model.members[WEST].iter().filter(|_| stops && is_armed));
+            }
             Island::East(cut) => {
+                self.port.take_belt();
                 self.port.tell(CALLER, &Call(SETS[WEST].into()), Terms::control(millis(300)));
                 self.port.tell(CALLER, &Rouse(SETS[WEST].into()), Terms::control(millis(300)));
                 self.port.world.heal(cut);
