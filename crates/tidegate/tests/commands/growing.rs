@@ -61,7 +61,9 @@ pub(crate) fn machines_and_a_zone_are_added_while_clients_and_gateways_run(site:
     assert!((0..8).all(|crane| takes_note(&operator, crane)));
 
     // This gateway has only the first file. Its machine has no trip, so it is held.
-    let mut new_gateway = site.spawn("watch --as hoist/7 --key keys/operator.key");
+    site.run("key issue gateway-7 --endpoint hoist/7").unwrap();
+    assert!(site.run("key issue gateway-8 --endpoint hoist/8").unwrap_err().contains("hoist/8"));
+    let mut new_gateway = site.spawn("watch --as hoist/7 --key keys/gateway-7.key");
     new_gateway.says("go_safe");
     site.run("inspect crane/7").unwrap();
     assert!(status(site).contains("release machines"));
@@ -107,6 +109,7 @@ pub(crate) fn parked_machines_move_and_retire_and_so_does_their_zone(site: &Site
         "{said}"
     );
     site.run("unpark crane/3").unwrap();
+    assert!(site.run("history").unwrap().contains("pin crane/3"));
     eventually(|| stop_quay(&client) == Some(3));
     assert!(!takes_note(&client, 0));
     // These have the first file, and the newest.
