@@ -275,7 +275,13 @@ impl Issue {
         let path = self.out.clone().unwrap_or_else(|| default_path(file, &self.name));
         let help = "delete it first, or use --out";
         ensure!(path.symlink_metadata().is_err(), help = help, "{} already exists", path.display());
-        let grant = self.grant(file.layout.directory(), app, self.kinds(file, app)?).map_err(Error::from)?;
+        let kinds = self.kinds(file, app)?;
+        // Keys are also issued while no node runs, so the nodes are asked only for names that the file lacks.
+        let grant = self.grant(file.layout.directory(), app, kinds.clone()).or_else(|unknown| {
+            let key = keys.own_client_key("key issue")?;
+            let running = block_on(file.layout.fetch_running_within(&key, secs(1))).map_err(|_| unknown)?;
+            self.grant(running.directory(), app, kinds).map_err(Error::from)
+        })?;
         keys.issue(&self.name, grant.clone()).and_then(|key| key.save(&path)).map_err(Error::from)?;
         say!("Wrote {}. Nodes accept it at once, unless `layout` lists its name as revoked.", path.display());
         if let Kinds::AllBut(barred) = grant.kinds {

@@ -80,15 +80,29 @@ impl Layout {
         Ok(self.fetch_standing(key).await?.0)
     }
 
+    /// For a command that can do without the nodes.
+    #[cfg(feature = "cli")]
+    pub(crate) async fn fetch_running_within(
+        &self,
+        key: &ClientKey,
+        patience: Duration,
+    ) -> Result<Self, Error> {
+        Ok(self.ask_nodes(key, patience).await?.0)
+    }
+
     /// Also gives its version, and whether that is agreed.
     pub(crate) async fn fetch_standing(&self, key: &ClientKey) -> Result<(Self, Version, bool), Error> {
+        self.ask_nodes(key, PATIENCE).await
+    }
+
+    async fn ask_nodes(&self, key: &ClientKey, patience: Duration) -> Result<(Self, Version, bool), Error> {
         let nodes = (0..)
             .map(NodeId)
             .zip(self.addresses())
             .filter(|(node, _)| !self.cluster().retired.contains(node));
         let places =
             nodes.map(|(node, address)| self.host_name(node).map_or(address.to_string(), String::from));
-        Self::ask_seeds(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key, PATIENCE)
+        Self::ask_seeds(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key, patience)
             .await
     }
 

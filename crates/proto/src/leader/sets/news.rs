@@ -239,6 +239,9 @@ fn check_takers(view: View, id: MessageId, message: &Message) -> Result<(), Reas
 
 /// The changes that count with a safety turn.
 pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
+    if let Work::Alarm { key, .. } = item.work {
+        ops.extend(super::restored::note_stop_for_loss(view, item, key));
+    }
     if view.host.net.cluster.changing_sets.is_empty() && !view.host.rules.has_any_holders() {
         return;
     }

@@ -14,14 +14,21 @@ use rustc_hash::FxBuildHasher;
 
 use super::{
     holds::hold_machines,
-    is_in, stops,
+    is_in, restarted, stops,
     warden::{fact, note_fact},
 };
 use crate::{
     NodeId, Position, ShardId,
-    leader::{context::Context, disagreements, losses, recorder, topics},
+    brake::Line,
+    leader::{
+        context::{Context, View},
+        disagreements, losses, recorder,
+        schedule::Item,
+        topics,
+    },
     observe::Trouble,
-    state::{Fact, Lack, Life, Op},
+    state::{Fact, Lack, Life, Op, SetChange},
+    stream::Message,
 };
 
 const SHARD_RAN_TWICE: Trouble = Trouble::event(
@@ -112,4 +119,17 @@ pub(in crate::leader) fn stop_restored_machines(cx: &mut Context) {
     }
     hold_machines(cx);
     note_fact(cx, Fact::Restored, None);
+}
+
+/// The change for an alarm's turn, if that is one of a restore's stops.
+pub(super) fn note_stop_for_loss(view: View, item: &Item, key: u64) -> Option<Op> {
+    let is_missed_stop = view.state.added.alarms.get(&key)?.alarm.is_missed_stop();
+    let fact = Fact::StoppedForLoss(item.slot);
+    (is_missed_stop && restarted::has_unreleased_loss(view))
+        .then_some(Op::Set(SetChange::Fact { fact, at: Some(item.ran?.1) }))
+}
+
+/// Whether this safety command is of such a stop, or older. Its gateway is seldom back yet, and no sender waits for it.
+pub(in crate::leader) fn is_for_loss(view: View, line: Line, command: &Message) -> bool {
+    fact(view, Fact::StoppedForLoss(line.slot)).is_some_and(|ended| command.sent.upper <= ended.upper)
 }

@@ -4,7 +4,9 @@ mod listing;
 mod moving;
 mod parking;
 mod port;
+mod restoring;
 mod swarm;
+mod unknown_sets;
 
 use tidegate::{Grant, NodeId, prelude::*};
 use tidegate_proto::{Obstacle, Peer};

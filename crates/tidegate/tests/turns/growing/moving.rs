@@ -230,12 +230,12 @@ fn a_shard_that_has_missed_a_change_does_not_unpark() {
     for entries in [entering(2, "west"), retiring("endpoints", "motor/2"), retiring("actors", "cart/2")] {
         let mut port = Port::new(1, TRIPS, with_dock);
         assert!(port.park(2));
-        let cut = port.isolate_east();
+        let (mark, cut) = (port.parking(2).flatten().unwrap(), port.isolate_east());
         assert!(port.propose(&entries));
         port.join();
-        let is_unparked = port.insist_on_unpark(2);
+        port.insist_on_unpark(2, mark, secs(10));
         assert!(port.tell(2, &Resume {}, Terms::safety(millis(50))));
-        assert_eq!((port.probe(1), is_unparked), (vec![0, 1, 3], false), "{entries}");
+        assert_eq!(port.probe(1), [0, 1, 3], "{entries}");
         port.world.heal(cut);
         port.finish();
         assert_ne!(port.parking(2), Some(None), "{entries}");
@@ -254,7 +254,9 @@ fn an_unpark_after_the_pin_ends_the_change_however_long_its_command_pauses() {
     (0..7).for_each(|it| port.world.cut_power(NodeId(it)));
     (0..7).for_each(|it| port.world.restart(NodeId(it)));
     port.run(secs(5));
-    assert!(port.insist_on_unpark(1) && port.resume(port.operator, "west"));
+    let mark = port.parking(1).flatten().unwrap();
+    port.insist_on_unpark(1, mark, secs(8));
+    assert!(port.parking(1) == Some(None) && port.resume(port.operator, "west"));
     assert!(!port.offer(plan), "a running machine has moved to another set");
     assert!(!port.propose(&from_west_to_dock(1)), "a running machine was pinned");
     let operator = port.operator;
@@ -336,24 +338,5 @@ fn a_resume_from_before_a_move_does_not_end_the_stop_that_follows_it() {
         assert!(port.unpark(1) && port.world.now() - began < Span::secs(15));
         port.run(secs(25));
         assert_eq!(port.probe(1), [0, 2, 3], "under {rules}");
-    }
-}
-
-/// The east has not heard of a new set of this sort, which has its cart 3.
-fn unknown_set(rules: &str, rest: &str) -> (Port, Impairment) {
-    let mut port = Port::new(1, rules, apart);
-    let cut = port.isolate_east();
-    assert!(port.propose(&(entering(3, "pier") + rest)));
-    port.join();
-    (port, cut)
-}
-
-#[test]
-fn a_shard_that_does_not_know_a_set_lets_no_stop_of_it_pass_for_a_success() {
-    for rest in ["", "may_join = ['cart/0']\nkept_by = ['cart/0']\n"] {
-        let (mut port, _cut) = unknown_set(TRIPS, rest);
-        let open = port.broadcast(port.operator, "pier", &Stop {}, millis(200));
-        let is_confirmed = port.succeeds(open);
-        assert!(!(is_confirmed && port.probe(1).contains(&3)), "{rest}");
     }
 }

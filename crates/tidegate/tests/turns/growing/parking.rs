@@ -2,7 +2,7 @@
 
 use tidegate::{Grant, NodeId, prelude::*};
 use tidegate_proto::{
-    ActorId, Order, Peer,
+    ActorId, Order,
     inquiry::{Finding, Freshness, Query},
 };
 
@@ -70,25 +70,4 @@ fn only_an_operator_parks() {
     port.run(secs(1));
     port.order(1, Order::Park);
     assert_eq!(port.probe(1), [0, 1, 2, 3]);
-}
-
-#[test]
-fn the_stops_of_a_restore_raise_no_alert_for_gateways_that_are_not_back_yet() {
-    for rules in [TRIPS, "", &with_pairs()] {
-        let mut port = Port::new(1, rules, |it| it);
-        port.world.kill(Peer::Client(port.gateway));
-        let nodes = || (0..7).map(NodeId);
-        nodes().for_each(|it| port.world.kill(Peer::Node(it)));
-        for it in nodes() {
-            let disk = port.world.copy_disk(it).restored();
-            port.world.replace_disk(it, disk);
-            port.world.restart(it);
-        }
-        port.run(secs(10));
-        assert_eq!(port.failed_stops(), 0, "under {rules}");
-
-        assert!(port.tell(0, &Stop {}, Terms::safety(millis(50))));
-        port.run(secs(2));
-        assert_eq!(port.failed_stops(), 1, "a button's stop has found no gateway, under {rules}");
-    }
 }

@@ -219,7 +219,7 @@ type BySend<T> = Rc<RefCell<BTreeMap<(ClientId, Ticket), T>>>;
 pub(super) struct Port {
     pub world: World,
     pub file: String,
-    rules: String,
+    pub rules: String,
     /// By step of growth.
     deployments: Rc<RefCell<BTreeMap<u32, Deployment>>>,
     pub handed: Rc<RefCell<Handed>>,
@@ -361,7 +361,8 @@ impl Port {
     pub(super) fn plan(&self, entries: &str) -> Plan {
         let (parent, files) = (self.agreed(), deploy(&(self.file.clone() + entries), &self.rules).version());
         assert_eq!(files.obstacle_after(&parent), None);
-        Plan { version: files.applied_to(&parent), parent, entries: entries.into() }
+        let version = files.steps_from(&parent).unwrap()[0].applied_to(&parent);
+        Plan { version, parent, entries: entries.into() }
     }
 
     /// What the command does before it asks for votes. False if it would give up.
@@ -562,7 +563,7 @@ impl Port {
         all.iter().find(|it| it.slot == slot).map(|it| it.parking)
     }
 
-    fn inquire(&mut self, shard: ShardId, query: Query) -> Option<Finding> {
+    pub(super) fn inquire(&mut self, shard: ShardId, query: Query) -> Option<Finding> {
         self.world.with_client(self.operator, |it, _| it.inquire(shard, query, Freshness::Current));
         loop {
             self.run(millis(20));
@@ -586,15 +587,12 @@ impl Port {
         self.parking(number) == Some(None)
     }
 
-    /// Repeats the order for as long as the command does.
-    pub(super) fn insist_on_unpark(&mut self, number: u32) -> bool {
-        let until = self.world.now() + Span::secs(10);
-        while !self.unpark(number) {
-            if self.world.now() >= until {
-                return false;
-            }
+    /// Repeats the order, as the command does. It reads nothing, which a node that is cut off soon refuses.
+    pub(super) fn insist_on_unpark(&mut self, number: u32, mark: u64, time: Duration) {
+        let until = self.world.now() + Span::from(time);
+        while self.world.now() < until {
+            self.order(number, |slot| Order::Unpark { slot, mark });
         }
-        true
     }
 
     /// By the nodes' count.

@@ -6,7 +6,7 @@
 //! such a set was confirmed. Nobody is told that a set has braked, or has had a broadcast, that has skipped a running
 //! member. Which machines a set has follows from the files alone, whatever the sender knew.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidegate::{NodeId, prelude::*};
 use tidegate_proto::{ClientId, Peer, ShardId, Span};
@@ -77,8 +77,8 @@ struct Swarm<'a> {
     is_apart: bool,
     /// The caller's shard has an alarm that stops the west, besides the one that resumes it.
     has_watchdog: bool,
-    /// The carts that the latest change needs parked.
-    movers: BTreeSet<u32>,
+    /// The carts that the latest change needs parked, with the marks of that parking.
+    movers: BTreeMap<u32, u64>,
     faults_end: Span,
     coverage: &'a mut Coverage,
 }
@@ -103,7 +103,7 @@ impl Swarm<'_> {
         let model =
             Model { members: [[0, 1].into(), [2, 3].into(), [3].into()], count: 4, ..Model::default() };
         let (rng, forbidden, faults_end) = (Rng::with_seed(seed).fork(), vec![BTreeSet::new()], Span::ZERO);
-        let movers = BTreeSet::new();
+        let movers = BTreeMap::new();
         let mut swarm = Swarm {
             port,
             rng,
@@ -129,7 +129,7 @@ impl Swarm<'_> {
         for button in self.buttons.iter_mut().filter(|it| it.cut.is_none() && self.rng.bool()) {
             button.cut = Some(self.port.world.partition([Peer::Client(button.client)]));
         }
-        let island = (self.rng.u8(..3) == 0).then(|| self.cut_off_island());
+        let mut island = (self.rng.u8(..3) == 0).then(|| self.cut_off_island());
         if island.is_none() {
             self.strike();
         }
@@ -143,7 +143,7 @@ impl Swarm<'_> {
             self.model.is_east_retired = true;
             entries += EAST_INTO_WEST;
         }
-        self.propose(&entries);
+        self.propose(&entries, &mut island);
         // Some machines get the new file, for their next start.
         let files = self.port.files();
         (0..7)
@@ -174,7 +174,7 @@ impl Swarm<'_> {
     }
 
     /// Runs the command until it succeeds. Another operator may take the machines back just before the vote.
-    fn propose(&mut self, entries: &str) {
+    fn propose(&mut self, entries: &str, island: &mut Option<Island>) {
         let (began, mut is_crossed) = (self.port.world.now(), self.rng.u8(..3) == 0);
         loop {
             let plan = self.port.plan(entries);
@@ -191,17 +191,22 @@ impl Swarm<'_> {
             }
             // A command that has given up may have been agreed all the same. The next then changes nothing.
             assert!(self.port.world.now() - began < Span::secs(90), "the change is never agreed");
+            // A zone that has been cut off for long answers no question about its pins.
+            if let Some(Island::East(cut)) = island.take_if(|it| matches!(it, Island::East(_))) {
+                self.port.world.heal(cut);
+            }
             self.port.run(secs(1));
-            for &cart in &self.movers {
+            for (&cart, mark) in &mut self.movers {
                 self.port.park(cart);
+                *mark = self.port.parking(cart).flatten().unwrap_or(*mark);
             }
         }
     }
 
     /// As an operator who knows nothing of the change. The model takes no note of it.
-    fn try_to_start(&mut self, carts: BTreeSet<u32>) {
-        for cart in carts {
-            _ = if self.rng.bool() { self.port.insist_on_unpark(cart) } else { self.port.unpark(cart) };
+    fn try_to_start(&mut self, carts: BTreeMap<u32, u64>) {
+        for (cart, mark) in carts {
+            self.port.insist_on_unpark(cart, mark, if self.rng.bool() { secs(4) } else { millis(100) });
             self.port.tell(cart, &Resume {}, Terms::safety(millis(100)));
         }
     }
@@ -211,7 +216,7 @@ impl Swarm<'_> {
         // A probe that is still on its way could move a cart that this resumes.
         self.port.run(millis(300));
         self.unpark();
-        for &cart in &self.movers {
+        for &cart in self.movers.keys() {
             if !self.model.parked.contains(&cart) {
                 self.model.held.remove(&cart);
             }
@@ -261,7 +266,7 @@ impl Swarm<'_> {
             self.port.file =
                 self.port.file.replace(&extra_sets.remove(self.rng.usize(..extra_sets.len())), "");
             return "# A set is gone.\n".into();
-        } else if cart == CALLER || scrapped.contains(&cart) {
+        } else if cart == CALLER || scrapped.contains(&cart) || self.movers.contains_key(&cart) {
             return String::new();
         }
         let is_last = |set: usize| members[set] == [cart].into();
@@ -286,11 +291,17 @@ impl Swarm<'_> {
         *if scrapped.contains(&cart) { &mut self.coverage.retirements } else { &mut self.coverage.moves } +=
             1;
         let began = self.port.world.now();
-        while self.port.count() <= cart || !self.port.park(cart) {
+        let mark = loop {
+            if self.port.count() > cart
+                && self.port.park(cart)
+                && let Some(Some(mark)) = self.port.parking(cart)
+            {
+                break mark;
+            }
             assert!(self.port.world.now() - began < Span::secs(40), "{name} cannot be parked");
             self.port.run(millis(100));
-        }
-        self.movers.extend((!entries.is_empty()).then_some(cart));
+        };
+        self.movers.extend((!entries.is_empty()).then_some((cart, mark)));
         self.model.parked.insert(cart);
         self.model.held.insert(cart);
         // No order may come after the next.
@@ -330,7 +341,7 @@ impl Swarm<'_> {
             let is_east =
                 |shard: ShardId| ZONES[1].1.contains(&cluster.shards[shard.0 as usize].members[0].0);
             let mut stale = self.movers.clone();
-            stale.retain(|&cart| is_east(self.port.cart(cart).shard));
+            stale.retain(|&cart, _| is_east(self.port.cart(cart).shard));
             self.coverage.unparks_at_a_stale_shard += u32::from(!stale.is_empty());
             self.try_to_start(stale);
             self.probe();
