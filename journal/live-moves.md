@@ -14,7 +14,7 @@
 | The first version stops the machine, and the second moves it | The second would have to wait for that shard's word, and a slip in the file would stop machines. |
 | **Only a parked machine moves or retires (built)** | While it is parked, it does not matter who reaches it. `unpark` waits for the fence that an addition waits for, so the first hazard needs no new protocol, and the second is gone. |
 
-The command checks that the machine is parked. Somebody could unpark it a moment later, so its shard parks it again when it hears of the move.
+The command checks that the machine is parked, and [pins](#the-pin) it so. A shard that has gone back to a backup parks it again when it hears of the move.
 
 The fence compares one number, the sum of all sets' sizes. A leave would lower that, so the layout adds two for each. A client that starts from the newest file lacks that term, and is short until it has fetched the version, which `connect` waits for.
 
@@ -48,7 +48,44 @@ I took it that a shard which had just confirmed the parking would hear of the mo
 
 The first fix covered only moves. In seed 11080 a node had the version 1.5 s late, and meanwhile let a machine be unparked whose endpoint had retired. So the layout now lists every actor that had to be parked, and the command, the shard and the order all read that one list.
 
-An operator inside that zone, who has missed the move too, can still unpark the machine while `apply` is failing elsewhere. For that zone the move has not happened yet, but the old set's other senders already skip the machine. Only a lock in the shard ahead of the version would end that, with a way to lift it when the command dies. The manual says to unpark once `apply` has succeeded, and [moves-1](bugs/moves-1.md) is open for it.
+An operator inside that zone, who had missed the move too, could still unpark the machine. That was [moves-1](bugs/moves-1.md).
+
+## The pin
+
+| Option | Why or why not |
+|---|---|
+| The order names the last change that its operator knows of (built first) | It rests on what a client knows. The pin has taken its place. |
+| Each `unpark` asks most nodes for the newest version | The move can be agreed just after the answer. And a zone that is cut off could unpark nothing. |
+| A lock that runs out | A command can pause for longer. |
+| A lock that the shard ends after some seconds of silence, as it does a drain | It needs a timer, and a command that keeps repeating it. A drain costs something while it stands, but a pin does not. |
+| **A pin that names a version, and is judged only when somebody unparks (built)** | Paxos already decides what the next version is. An order to unpark has the nodes propose one that changes nothing, and the command's can then no longer be agreed. |
+
+No entry lifts a pin. One could be logged by a leader that knows the next version, and then be read by a successor that does not. A node may also know a version whose actors it cannot compile. So the leader compares the step that it runs with the step of that version.
+
+The price: after an `apply` that died, a zone that is cut off from most nodes cannot unpark those machines until it is back.
+
+## Alarms
+
+An alarm named its fixed set only if stops were paired, and the receiver guessed from its own layout whether a set was fixed. Now each alarm says so, in the byte that held an `Option`. A leaver drops a resume of its old set. A shard takes a stop of a dynamic set that it does not know, since a needless stop is safe.
+
+An alarm's stop has no sender that could be told `Unconfirmed`, so the fence did nothing for it.
+
+| Option for a stop that is raised under an old layout | Why or why not |
+|---|---|
+| The receiver passes it on to the members that it lacks | Every old member's shard would, and the raiser's count of raisings would have to follow it. |
+| The raiser repeats it once it has the layout | It would have to keep each settled alarm for as long as it may be behind. |
+| **A new member waits for every shard that can raise it (built)** | Those shards are only added to the ones that must have the fence. A zone that is down then also blocks a change of a set that its rules stop. |
+
+Where stops are not paired, an actor that two of an alarm's sets name gets one alarm, for the first. If it has left just that one, a stale resume is dropped though the other still stands for it. That leaves it stopped.
+
+## Other ways that were checked
+
+| Way | What holds |
+|---|---|
+| A timer, or a broadcast with a late release, resumes after the move | `unpark` stops the machine anew, which supersedes both. A test shows it. |
+| A group, or single sends, to the members of an old list | They name actors and no set, so nothing can tell them from a resume that is meant for the leaver. The manual says so. |
+| A hook, a report or any other turn of a parked machine | By reading: all commands pass one check, and the machine is stopped anew when it is unparked. |
+| `release machines` and `release restart` | By reading: neither ends a parking. |
 
 ## Evidence
 

@@ -4,10 +4,11 @@ Status: open
 
 Found by following the manual, and by the project's own benchmarks.
 
-- After `apply -c new.toml`, `key issue --endpoint` reads the old local file, and says that the new endpoint does not exist.
 - A stop that is sent without `--priority safety` is refused as `no_handler`, with no word of the priority.
-- After a correct restore, `status` fails for a minute with `stop_failed`.
 - By reading, an endpoint that several actors share can still report the brake of one that has retired.
 - `bench/jobs.py` with 1 GB of records timed out. That was not traced.
 
-There is no test.
+There is no test of those. Two more are fixed:
+
+- After `apply -c new.toml`, `key issue --endpoint` said that the new endpoint did not exist. It now asks the nodes for a name that its file lacks. It cannot always ask, since keys are issued before a first start.
+- After a correct restore, `status` failed for a minute with `stop_failed`, since the restore's default stops found no gateway. The shard now logs when each such turn ended, and commands up to then raise no alert. Leaving out every stop until `release restart` would have hidden a button's.

@@ -13,6 +13,7 @@ use super::{apart, port::*, with_pairs};
 fn the_stops_of_a_restore_raise_no_alert_for_gateways_that_are_not_back_yet() {
     for rules in [TRIPS, "", &with_pairs()] {
         let mut port = Port::new(1, rules, |it| it);
+        port.world.operator_delay = secs(1).into();
         port.world.kill(Peer::Client(port.gateway));
         let nodes = || (0..7).map(NodeId);
         nodes().for_each(|it| port.world.kill(Peer::Node(it)));
