@@ -97,6 +97,11 @@ The swarm (test `growing::swarm` of `turns`) makes three random changes of all t
 | 10000 to 12999 | With the first fix | 11080 moved a machine whose endpoint had retired. |
 | 20000 to 22999 | With both fixes | All passed. They had 5,035 moves, 1,605 retirements and 884 retired zones. 2,447 stops lacked a running member, and 362 resumes reached a stopped leaver. Two of the checks were made stricter afterwards, and seeds 30000 to 30199 passed those. |
 | 0 to 39 | Planted: a leaver takes every resume, and every `unpark` counts | 6 seeds failed, and so did 5 of the 11 tests in `growing::moving`. The two errors were not planted apart. |
+| 0 to 99 | Before pins, with operators who unpark at any time, and alarms | In 6 seeds a machine moved. One of those was the test's own error: two moves of a cart had cancelled out. Six new scripted tests failed too. |
+| 0 to 299 | With pins | 6 failed, all by the test's errors. Two had such moves. Four waited for the pins of a zone that had been cut off for longer than it may answer reads. |
+| 40000 to 42999 | With pins, and the test mended | All passed. They had 4,882 moves, 1,498 retirements and 910 retired zones. 1,580 changes met an `unpark` between the pin and the vote, and 173 met one at a shard that was cut off. 470 alarms were raised in such a shard. |
+
+The mended swarm was not run on the old code again. `growing::unknown_sets::an_alarm_stops_the_machine` does not force the alarm to arrive ahead of the layout, and a new dynamic set starts stopped anyway, so it shows little for that sort.
 
 A joiner of a fixed set gets every paired stop that a member is under, also one of that member's other set. Only that button's resume to the machine itself ends it. That is safe, and may surprise.
 

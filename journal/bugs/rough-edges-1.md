@@ -11,4 +11,4 @@ Found by following the manual, and by the project's own benchmarks.
 There is no test of those. Two more are fixed:
 
 - After `apply -c new.toml`, `key issue --endpoint` said that the new endpoint did not exist. It now asks the nodes for a name that its file lacks. It cannot always ask, since keys are issued before a first start.
-- After a correct restore, `status` failed for a minute with `stop_failed`, since the restore's default stops found no gateway. The shard now logs when each such turn ended, and commands up to then raise no alert. Leaving out every stop until `release restart` would have hidden a button's.
+- After a correct restore, `status` failed for a minute with `stop_failed`, since the restore's default stops found no gateway. The shard now logs when each such turn ended, and commands up to then raise no alert. Leaving out every stop until `release restart` would have hidden a button's. On real processes, with the cluster that `init` writes, no such alert was raised, and `status` succeeded 2 s after that release.
