@@ -1,8 +1,8 @@
-//! Prints the CPU time of a handshake and of an envelope, for both ends together and without sockets.
+//! Prints the CPU time of a handshake, a key exchange and of an envelope, for both ends together and without sockets.
 
 use std::time;
 
-use tidegate_base::{Grant, Instant, Lane, NodeId, Peer, Transmit};
+use tidegate_base::{Grant, Instant, Lane, NodeId, Peer, Span, Transmit};
 use tidegate_link::{Digest, LANES, Link, MTU_DEFAULT, Network, NodeKeys};
 
 /// Gives the number of sessions and envelopes that arrived.
@@ -39,6 +39,24 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         assert_eq!(carry(client, &mut node, buffer), 1);
     }
     println!("handshake: {:?}", began.elapsed() / ROUNDS);
+
+    let (began, mut now, mut steps) = (time::Instant::now(), Instant(0), [time::Duration::ZERO; 3]);
+    for client in &mut clients {
+        now += Span::secs(1);
+        let mut step = |number: usize, link: &mut Link| {
+            let began = time::Instant::now();
+            link.rekey(now + Span::millis(10) * number as i64, false);
+            steps[number] += began.elapsed() / ROUNDS;
+        };
+        step(0, client);
+        carry(client, &mut node, buffer);
+        step(1, &mut node);
+        carry(&mut node, client, buffer);
+        step(2, client);
+        carry(client, &mut node, buffer);
+    }
+    assert_eq!(node.counters().key_exchanges, ROUNDS.into());
+    println!("key exchange: {:?}, in steps of {steps:?}", began.elapsed() / ROUNDS);
 
     for len in [100, 1400, 128 << 10] {
         let began = time::Instant::now();

@@ -27,6 +27,9 @@ pub(crate) enum Purpose {
     FromResponder,
     Family,
     Cut,
+    Exchange,
+    Ticket,
+    Resumption,
 }
 
 impl Purpose {
@@ -39,7 +42,7 @@ impl Purpose {
 
 /// 256 bits, of which at least 192 are uniformly random.
 #[derive(Clone, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
-pub(crate) struct Key(#[serde(with = "hex")] [u8; 32]);
+pub(crate) struct Key(#[serde(with = "hex")] pub(crate) [u8; 32]);
 
 impl Key {
     pub(crate) fn generate() -> Self {
@@ -97,6 +100,11 @@ impl Key {
     fn signed(&self, purpose: Purpose, parts: &[&[u8]]) -> (hmac::Key, Vec<u8>) {
         (hmac::Key::new(hmac::HMAC_SHA256, &self.0), [&purpose.label()[..], &parts.concat()].concat())
     }
+}
+
+pub(crate) struct SessionKeys {
+    pub(crate) sealing: Key,
+    pub(crate) opening: Key,
 }
 
 impl std::fmt::Debug for Key {

@@ -28,6 +28,8 @@ pub(crate) enum Type {
     HelloPart,
     /// Like `Whole`, for a [routine](tidegate_base::is_routine) envelope on the safety lane.
     Routine,
+    /// Sealed, with a message of the session's [key exchange](crate::rekey).
+    Rekey,
 }
 
 /// Tells most foreign traffic apart at once.
@@ -56,7 +58,8 @@ impl Prefix {
     pub(crate) fn decode(datagram: &[u8]) -> Option<Self> {
         use Type::*;
         let [first, session @ ..] = *datagram.first_chunk::<PREFIX_BYTES>()?;
-        let kind = [Hello, Refusal, Reply, Unknown, Confirm, Whole, Piece, LastPiece, HelloPart, Routine];
+        let kind =
+            [Hello, Refusal, Reply, Unknown, Confirm, Whole, Piece, LastPiece, HelloPart, Routine, Rekey];
         Some(Self {
             kind: *kind.get(usize::from((first ^ MARK) >> 2))?,
             lane: *LANES.get(usize::from(first & 3))?,
@@ -68,7 +71,10 @@ impl Prefix {
 /// The session that a sealed datagram claims to be in. Nothing is authenticated.
 pub fn claimed_session(datagram: &[u8]) -> Option<u32> {
     let is_sealed = |it: &Prefix| {
-        matches!(it.kind, Type::Confirm | Type::Whole | Type::Routine | Type::Piece | Type::LastPiece)
+        matches!(
+            it.kind,
+            Type::Confirm | Type::Whole | Type::Routine | Type::Piece | Type::LastPiece | Type::Rekey
+        )
     };
     Prefix::decode(datagram).filter(is_sealed).map(|prefix| prefix.session)
 }

@@ -1,14 +1,16 @@
 //! The two plain messages that open a session, under a key that both ends already have.
 //!
 //! ```text
-//! Hello  initiator -> responder   a range of versions, who, whom, digests, run, nonce, MAC
-//! Reply  responder -> initiator   run, nonce, the version, MAC over this and the Hello's MAC
+//! Hello  initiator -> responder   a range of versions, who, whom, digests, run, nonce, a ticket's name, MAC
+//! Reply  responder -> initiator   run, nonce, the version, whether it has the ticket, MAC over this and the Hello's MAC
 //! any sealed datagram, initiator -> responder
 //! ```
 //!
 //! The session's keys are derived from the Reply's MAC, and so depend on both nonces. The Reply proves
 //! that the responder was alive after the Hello was made, and the sealed datagram that the initiator
 //! was alive after the Reply was made. A Hello alone proves nothing.
+//!
+//! A stop may be waiting, so this does no work on a curve. Forward secrecy comes [afterwards](crate::rekey), from Noise.
 //!
 //! A session speaks the newest version that both ends do. The MACs cover the range and the choice, so nobody between
 //! can lower it. Both messages may end in bytes that an older reader does not know.
@@ -20,11 +22,12 @@ use tidegate_base::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
 
 use crate::{
     ClientKey, Descent, Digest, Network, NodeKeys, Secret,
-    crypto::{Key, MAC_BYTES, Mac, Purpose, random},
+    crypto::{Key, MAC_BYTES, Mac, Purpose, SessionKeys, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
     early_keys,
     keys::KeyClaim,
     long_hello,
+    rekey::{Rekey, Ticket, TicketName},
     session::Session,
 };
 
@@ -149,6 +152,7 @@ struct Hello {
     run: u64,
     nonce: [u8; 16],
     descent: Descent,
+    ticket: Option<TicketName>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -157,11 +161,13 @@ struct Reply {
     nonce: [u8; 16],
     version: u16,
     descent: Descent,
+    has_ticket: bool,
 }
 
 /// What a handshake has settled.
 pub(crate) struct Agreed {
     pub(crate) session: Session,
+    pub(crate) rekey: Rekey,
     pub(crate) peer: Caller,
     pub(crate) run: u64,
     pub(crate) version: u16,
@@ -192,10 +198,17 @@ pub(crate) struct Attempt {
     hello: Vec<u8>,
     tries: u32,
     key: Key,
+    ticket: Option<Ticket>,
 }
 
 impl Attempt {
-    pub(crate) fn new(me: &Identity, network: &Network, to: NodeId, session: SessionId) -> Self {
+    pub(crate) fn new(
+        me: &Identity,
+        network: &Network,
+        to: NodeId,
+        session: SessionId,
+        ticket: Option<Ticket>,
+    ) -> Self {
         let body = Hello {
             from: me.caller.clone(),
             to,
@@ -203,11 +216,12 @@ impl Attempt {
             run: me.run,
             nonce: random(),
             descent: me.descent,
+            ticket: ticket.as_ref().map(Ticket::name),
         };
         let body = (LINK_VERSION, &me.versions, body);
         let mut hello = append(&body, Prefix::plain(Type::Hello, session).encode().into());
         hello.extend(me.key.sign(Purpose::Hello, &[&hello]));
-        Self { to, session, hello, tries: 0, key: me.key.clone() }
+        Self { to, session, hello, tries: 0, key: me.key.clone(), ticket }
     }
 
     /// For the next try. A long Hello that fits `room` goes whole every other time, since any version can refuse that.
@@ -225,11 +239,14 @@ impl Attempt {
         if !self.key.verifies(Purpose::Reply, &[split_mac(&self.hello)?.1, signed], mac) {
             return Err(Dropped::Unauthentic);
         }
-        let Reply { run, version, descent, .. } = parse(&signed[PREFIX_BYTES..])?;
+        let Reply { run, version, descent, has_ticket, .. } = parse(&signed[PREFIX_BYTES..])?;
         let [sealing, opening] = session_keys(&self.key, mac);
-        let session = Session::new(session, &sealing, &opening);
+        let ticket = self.ticket.clone().filter(|_| has_ticket);
+        let (session, rekey) =
+            open(session, SessionKeys { sealing, opening }, ticket, Rekey::ToAsk { opening: *mac });
         let agreed = Agreed {
             session,
+            rekey,
             peer: Caller::Node(self.to),
             run,
             version,
@@ -249,13 +266,14 @@ pub(crate) enum Answer {
     Refuse(Refusal, Option<String>),
 }
 
-/// Judges a Hello.
+/// Judges a Hello. `find_ticket` looks among the sessions with one peer.
 pub(crate) fn answer(
     me: &Identity,
     keys: &NodeKeys,
     network: &Network,
     session: SessionId,
     hello: &[u8],
+    find_ticket: impl FnOnce(Peer, TicketName) -> Option<Ticket>,
 ) -> Result<Answer, Dropped> {
     let (signed, hello_mac) = split_mac(hello)?;
     let Some(body) = signed[PREFIX_BYTES..].strip_prefix(&[LINK_VERSION]) else {
@@ -280,7 +298,9 @@ pub(crate) fn answer(
     if let Some(refusal) = objection(&hello, me, keys, network).filter(|it| !is_overruled(it)) {
         return Ok(Answer::Refuse(refusal, hello.from.key_name().map(String::from)));
     }
-    let body = Reply { run: me.run, nonce: random(), version, descent: me.descent };
+    let ticket = hello.ticket.and_then(|name| find_ticket(hello.from.peer(), name));
+    let body =
+        Reply { run: me.run, nonce: random(), version, descent: me.descent, has_ticket: ticket.is_some() };
     let mut reply = append(&body, Prefix::plain(Type::Reply, session).encode().into());
     let mac = key.sign(Purpose::Reply, &[hello_mac, &reply]);
     reply.extend(mac);
@@ -288,10 +308,20 @@ pub(crate) fn answer(
         return Ok(Answer::OtherRestore(node, hello.descent, reply));
     }
     let [opening, sealing] = session_keys(&key, &mac);
-    let session = Session::new(session, &sealing, &opening);
+    let rekey = Rekey::ToAnswer { opening: mac, question: None };
+    let (session, rekey) = open(session, SessionKeys { sealing, opening }, ticket, rekey);
     let (is_visitor, narrowed) = (hello.cluster == Digest::UNKNOWN, hello.from.narrowed_grant(secret));
     Ok(Answer::Reply(
-        Box::new(Agreed { session, peer: hello.from, run: hello.run, version, is_visitor, narrowed, key }),
+        Box::new(Agreed {
+            session,
+            rekey,
+            peer: hello.from,
+            run: hello.run,
+            version,
+            is_visitor,
+            narrowed,
+            key,
+        }),
         reply,
     ))
 }
@@ -313,6 +343,14 @@ fn objection(hello: &Hello, me: &Identity, keys: &NodeKeys, network: &Network) -
 
 fn session_keys(key: &Key, reply_mac: &Mac) -> [Key; 2] {
     [Purpose::FromInitiator, Purpose::FromResponder].map(|direction| key.derive(direction, reply_mac))
+}
+
+/// `exchange` is the state from which a session without a ticket gets its forward secrecy.
+fn open(id: SessionId, keys: SessionKeys, ticket: Option<Ticket>, exchange: Rekey) -> (Session, Rekey) {
+    match ticket {
+        Some(ticket) => (Session::new(id, &ticket.mix_into(&keys)), Rekey::Resumed(ticket)),
+        None => (Session::new(id, &keys), exchange),
+    }
 }
 
 fn split_mac(datagram: &[u8]) -> Result<(&[u8], &Mac), Dropped> {

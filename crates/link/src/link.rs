@@ -14,6 +14,7 @@ use crate::{
     long_hello::LongHellos,
     peers::{Offer, Peers},
     reassembly::Reassembly,
+    rekey::Rekeying,
     session::{Content, SEAL_BYTES, Salt, could_be_sealed, draw_salt},
 };
 
@@ -91,6 +92,10 @@ pub struct Counters {
     pub sessionless_datagrams: u64,
     /// Handshakes that this end refused.
     pub refused_handshakes: u64,
+    /// Key exchanges in which this end has done its part.
+    pub key_exchanges: u64,
+    /// Not a total: the sessions in use that had no forward secrecy yet, up to a second ago.
+    pub sessions_awaiting_rekey: u64,
 }
 
 pub struct Link {
@@ -99,6 +104,7 @@ pub struct Link {
     keys: Option<NodeKeys>,
     network: Network,
     peers: Peers,
+    rekeying: Rekeying,
     reassembly: [Reassembly; 3],
     long_hellos: LongHellos,
     outboxes: [Outbox; 3],
@@ -145,6 +151,7 @@ impl Link {
             keys,
             network,
             peers: Peers::default(),
+            rekeying: Rekeying::default(),
             reassembly: Default::default(),
             long_hellos: LongHellos::default(),
             outboxes: Default::default(),
@@ -239,7 +246,8 @@ impl Link {
 
     pub fn counters(&self) -> Counters {
         let incomplete_envelopes = self.reassembly.iter().map(|lane| lane.given_up).sum();
-        Counters { incomplete_envelopes, ..self.counters.clone() }
+        let (key_exchanges, sessions_awaiting_rekey) = (self.rekeying.exchanges, self.peers.awaiting_rekey);
+        Counters { incomplete_envelopes, key_exchanges, sessions_awaiting_rekey, ..self.counters.clone() }
     }
 
     pub fn sessions_opened(&self) -> u64 {
@@ -306,7 +314,23 @@ impl Link {
             return Vec::new();
         }
         self.reassembly.iter_mut().for_each(|lane| lane.trim(now));
+        self.rekeying.forget_ended(&self.peers);
         self.peers.expire(now)
+    }
+
+    /// Takes at most one step of one [key exchange](crate::rekey), and may leave a datagram on the lazy lane. Cheap to
+    /// call often. A caller that has more urgent work says so, and then loses far less of its time.
+    #[inline]
+    pub fn rekey(&mut self, now: Instant, is_busy: bool) {
+        if self.rekeying.next_step(is_busy) <= now {
+            self.rekeying.step(now, &mut self.peers, &mut self.outboxes[Lane::Lazy as usize]);
+        }
+    }
+
+    /// When [`rekey`](Self::rekey) next has a step to take.
+    #[inline]
+    pub fn next_rekey(&self, is_busy: bool) -> Instant {
+        self.rekeying.next_step(is_busy)
     }
 
     /// An envelope is sealed at once or dropped. It is never kept for a later session.
@@ -418,8 +442,9 @@ impl Link {
     fn connect(&mut self, now: Instant, peer: Peer) {
         if let Peer::Node(node) = peer
             && let Some(&address) = self.network.nodes.get(node.0 as usize)
-            && let Some(attempt) =
-                self.peers.hello(now, node, |id| Attempt::new(&self.me, &self.network, node, id))
+            && let Some(attempt) = self
+                .peers
+                .hello(now, node, |id, ticket| Attempt::new(&self.me, &self.network, node, id, ticket))
             && !address.ip().is_unspecified()
         {
             for datagram in attempt.datagrams(self.network.mtu - self.network.header_bytes()) {
@@ -455,7 +480,9 @@ impl Link {
             return Ok(());
         }
         let keys = self.keys.as_ref().ok_or(Dropped::Malformed)?;
-        let (agreed, reply) = match handshake::answer(&self.me, keys, &self.network, id, hello)? {
+        let find_ticket = |peer, name| self.peers.ticket(peer, name);
+        let (agreed, reply) = match handshake::answer(&self.me, keys, &self.network, id, hello, find_ticket)?
+        {
             Answer::Reply(agreed, reply) => (agreed, reply),
             Answer::OtherRestore(node, theirs, reply) => {
                 self.answer_stranger(now, from, &reply);
@@ -533,9 +560,11 @@ impl Link {
         self.refusal.take_if(|(refuser, _)| *refuser == node);
         // A node learns a client's ports from what arrives on each lane.
         let lanes = if self.keys.is_some() { &[Lane::Prompt][..] } else { &LANES };
+        let salt = draw_salt();
         for &lane in lanes {
-            agreed.session.confirm(addresses[lane as usize], lane, self.outbox(lane));
+            agreed.session.confirm(addresses[lane as usize], lane, salt, self.outbox(lane));
         }
+        self.rekeying.plan(now, id, &agreed);
         self.peers.insert(now, id, agreed, addresses, None);
         Ok(Received { session: Some(self.peers.adopt(id)), envelope: None })
     }
@@ -626,6 +655,11 @@ impl Link {
                 let answer = Probe { is_answer: true, ..probe };
                 slot.agreed.session.probe(to, answer, 0, &mut self.outboxes[Lane::Lazy as usize]);
             }
+            Content::Rekey(message) => {
+                let to = if let Peer::Client(_) = peer { from } else { slot.addresses[Lane::Lazy as usize] };
+                let outbox = &mut self.outboxes[Lane::Lazy as usize];
+                self.rekeying.hear(now, id, &mut slot.agreed, message, to, outbox)?;
+            }
             _ => {}
         }
         if let Peer::Client(_) = peer {
@@ -637,7 +671,11 @@ impl Link {
             self.connect(now, peer);
         }
         let envelope = match content {
-            Content::Confirm | Content::Probe(_) => None,
+            Content::Confirm => {
+                self.rekeying.skip_finished(&mut self.peers);
+                None
+            }
+            Content::Probe(_) | Content::Rekey(_) => None,
             Content::Whole(bytes) => Some(Cow::Borrowed(bytes)),
             Content::Piece(piece) => {
                 self.reassembly[lane as usize].add(now, serial, sender, piece)?.map(Cow::Owned)

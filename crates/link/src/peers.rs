@@ -20,6 +20,7 @@ use crate::{
     link::LOST_AFTER,
     path::Path,
     reassembly::Sender,
+    rekey::{Ticket, TicketName},
     shares::{Share, Shares, is_urgent},
 };
 
@@ -79,6 +80,8 @@ pub(crate) struct Peers {
     contacts: FxHashMap<Peer, Contact>,
     serials: u64,
     shares: Shares,
+    /// How many sessions were in use without forward secrecy, at the last sweep.
+    pub(crate) awaiting_rekey: u64,
 }
 
 impl Peers {
@@ -92,6 +95,10 @@ impl Peers {
 
     pub(crate) fn attempt(&self, id: SessionId) -> Option<&Attempt> {
         self.attempts.get(&id)
+    }
+
+    pub(crate) fn ticket(&self, peer: Peer, name: TicketName) -> Option<Ticket> {
+        self.contacts.get(&peer)?.tickets(&self.slots).find(|ticket| ticket.name() == name).cloned()
     }
 
     pub(crate) fn is_taken(&self, id: SessionId) -> bool {
@@ -139,7 +146,7 @@ impl Peers {
         &mut self,
         now: Instant,
         node: NodeId,
-        begin: impl FnOnce(SessionId) -> Attempt,
+        begin: impl FnOnce(SessionId, Option<Ticket>) -> Attempt,
     ) -> Option<&mut Attempt> {
         let contact = self.contacts.entry(Peer::Node(node)).or_default();
         if contact.last_hello.is_some_and(|last| now - last < contact.hello_gap) {
@@ -152,7 +159,7 @@ impl Peers {
             if self.slots.contains_key(&id) || self.attempts.contains_key(&id) {
                 return None;
             }
-            self.attempts.insert(id, begin(id));
+            self.attempts.insert(id, begin(id, contact.tickets(&self.slots).next().cloned()));
             contact.attempt = Some((id, now));
         }
         self.attempts.get_mut(&contact.attempt?.0)
@@ -220,21 +227,28 @@ impl Peers {
         let sessions = self.slots.len();
         let mut excess = sessions.saturating_sub(SESSIONS_MAX / 2).min(EARLY_ENDS_MAX);
         self.shares.forget_unused();
-        self.retain(
-            |slot| match (&slot.offer, slot.peer) {
-                _ if excess > 0
-                    && now - slot.heard > LOST_AFTER
-                    && slot.share.as_ref().is_some_and(|share| share.is_large(sessions)) =>
-                {
-                    excess -= 1;
-                    false
+        let mut awaiting_rekey = 0;
+        let ended = self.retain(
+            |slot| {
+                let is_in_use = slot.offer.is_none() && now - slot.heard <= LOST_AFTER;
+                awaiting_rekey += u64::from(is_in_use && !slot.agreed.rekey.protects(&slot.agreed.session));
+                match (&slot.offer, slot.peer) {
+                    _ if excess > 0
+                        && now - slot.heard > LOST_AFTER
+                        && slot.share.as_ref().is_some_and(|share| share.is_large(sessions)) =>
+                    {
+                        excess -= 1;
+                        false
+                    }
+                    (Some(_), _) => now - slot.heard <= HANDSHAKE_PATIENCE,
+                    (None, Peer::Client(_)) => now - slot.heard <= CLIENT_IDLE_MAX,
+                    (None, Peer::Node(_)) => true,
                 }
-                (Some(_), _) => now - slot.heard <= HANDSHAKE_PATIENCE,
-                (None, Peer::Client(_)) => now - slot.heard <= CLIENT_IDLE_MAX,
-                (None, Peer::Node(_)) => true,
             },
             |attempt_began| now - attempt_began <= HANDSHAKE_PATIENCE,
-        )
+        );
+        self.awaiting_rekey = awaiting_rekey;
+        ended
     }
 
     /// Gives the peers that lost their last session.
@@ -260,6 +274,11 @@ impl Peers {
 }
 
 impl Contact {
+    /// The newest first.
+    fn tickets<'a>(&self, slots: &'a FxHashMap<SessionId, Box<Slot>>) -> impl Iterator<Item = &'a Ticket> {
+        self.sessions.iter().rev().filter_map(|id| slots[id].agreed.rekey.ticket())
+    }
+
     fn retain(&mut self, slots: &mut FxHashMap<SessionId, Box<Slot>>, mut keep: impl FnMut(&Slot) -> bool) {
         for ids in [&mut self.sessions, &mut self.offers] {
             ids.retain(|id| keep(&slots[id]) || slots.remove(id).is_none());

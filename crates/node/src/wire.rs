@@ -10,7 +10,7 @@ use std::{
 use rustix::event::{PollFd, PollFlags, poll};
 use serde::{Deserialize, Serialize};
 use tidegate_link::{LANES, Link, Network, ROUTINE_FIRST_BYTE, Received, claimed_session};
-use tidegate_proto::{Cluster, Instant, Lane, Peer, Span};
+use tidegate_proto::{Clock, Cluster, Instant, Lane, Peer, Span};
 
 use crate::{
     Error, FaultHooks,
@@ -76,6 +76,8 @@ pub(crate) struct Wire {
     pub(crate) is_resting: bool,
     /// Nothing is late if the next wake-up is, so a long sleep need not end early.
     pub(crate) may_oversleep: bool,
+    /// Its host is full, so time that it would sleep is not to spare.
+    pub(crate) is_crowded: bool,
     hosts: Option<Box<crate::hosts::Hosts>>,
     silent_hosts: SilentHosts,
     watchdog: Watchdog,
@@ -138,6 +140,7 @@ impl Wire {
         Ok(Self {
             shaper: faults.as_ref().map(|faults| faults.shaper(&link.network().nodes)),
             may_oversleep: false,
+            is_crowded: false,
             hosts: crate::hosts::Hosts::start(&link)?,
             link,
             clock: LocalClock(faults),
@@ -330,11 +333,30 @@ impl Wire {
         outbox.clear();
     }
 
+    /// Spends some of the time until `wake` on forward secrecy. Gives when to wake for more of that.
+    fn rekey(&mut self, wake: Instant) -> Instant {
+        if self.link.next_rekey(false) == Instant::NEVER {
+            return Instant::NEVER;
+        }
+        let now = self.clock.now();
+        let is_busy = self.is_crowded
+            || wake <= now
+            || self.boost.is_raised_for_stop()
+            || self.ports.iter().any(|port| port.is_behind);
+        if !self.has_stop {
+            self.link.rekey(now, is_busy);
+            self.flush(Lane::Lazy);
+        }
+        // Waking costs more than a step, so a thread that ticks takes its steps when it is awake anyway.
+        self.link.next_rekey(is_busy).max(now + self.tick)
+    }
+
     /// Ends a cycle: flushes, then sleeps until `wake`, urgent input or the alarm.
     ///
     /// If it slept until its timer, gives how much later it woke.
     pub(crate) fn wait(&mut self, wake: Instant) -> Option<Span> {
         LANES.into_iter().for_each(|lane| self.flush(lane));
+        let rekey_at = self.rekey(wake);
         let (began, now) = self.clock.host_and_now();
         if let Some(hosts) = &mut self.hosts {
             hosts.tend(now, &mut self.link);
@@ -343,6 +365,7 @@ impl Wire {
         let wake_for_lazy = self.is_resting
             || timeout > self.tick * TICKS_ASLEEP_MAX
             || self.lazy_bytes_read > self.lazy_bytes_max;
+        timeout = timeout.min(rekey_at - now);
         if let Some(shaper) = &self.shaper {
             timeout = timeout.min(shaper.next_wake(wake_for_lazy) - began);
         }

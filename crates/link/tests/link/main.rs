@@ -9,4 +9,5 @@ mod key_files;
 mod net;
 mod paths;
 mod runs;
+mod secrecy;
 mod trust;

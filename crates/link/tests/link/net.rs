@@ -106,6 +106,11 @@ impl Net {
         self.collect(from);
     }
 
+    pub(crate) fn rekey(&mut self, end: usize, is_busy: bool) {
+        self.links[end].rekey(self.now, is_busy);
+        self.collect(end);
+    }
+
     pub(crate) fn deliver(&mut self, mut datagram: Datagram) {
         let end = usize::from(datagram.to.port() / 10 - 1);
         let Received { session, envelope } =

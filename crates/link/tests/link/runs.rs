@@ -105,6 +105,7 @@ fn only_a_new_run_forbids_the_envelopes_made_before_its_session() {
 enum Step {
     Connect(usize),
     Send(usize),
+    Rekey(usize),
     Restart(usize),
     /// Counted back from the newest datagram ever sent, so any may be late, lost or repeated.
     Deliver(usize),
@@ -115,6 +116,7 @@ fn step() -> impl Strategy<Value = Step> {
     prop_oneof![
         3 => (A..=B).prop_map(Step::Connect),
         3 => (A..=B).prop_map(Step::Send),
+        3 => (A..=B).prop_map(Step::Rekey),
         1 => (A..=B).prop_map(Step::Restart),
         12 => (0..3_usize).prop_map(Step::Deliver),
         12 => (0..20_usize).prop_map(Step::Deliver),
@@ -137,6 +139,7 @@ proptest! {
                     let made_for = adopted[end].map_or(u8::MAX, |run| run as u8);
                     net.send(end, 1 - end, Lane::Prompt, &[runs[end].len() as u8 - 1, made_for]);
                 }
+                Step::Rekey(end) => net.rekey(end, false),
                 Step::Restart(end) => {
                     net.restart(end);
                     runs[end].push(net.links[end].run());

@@ -3,7 +3,7 @@
 use std::net::{Ipv4Addr, UdpSocket};
 
 use tidegate_link::{Digest, Network, NodeKeys, lane_address};
-use tidegate_proto::{Clock, ENVELOPE_BYTES_MAX, NodeId, NodeSpec, Peer, Settings, Transmit, is_routine};
+use tidegate_proto::{ENVELOPE_BYTES_MAX, NodeId, NodeSpec, Peer, Settings, Transmit, is_routine};
 
 use super::*;
 use crate::hooks::slow::Slow;
@@ -35,10 +35,14 @@ impl Pair {
         });
         sender.link.transmit(host_now(), Transmit::Connect(NodeId(1)));
         let began = host_now();
-        while receiver.counters().link.sessions_opened == 0 {
+        // The key exchange's datagrams and wake-ups would disturb the tests.
+        let has_rekeyed = |wire: &Wire| {
+            wire.counters().link.key_exchanges == 1 && wire.link.next_rekey(false) == Instant::NEVER
+        };
+        while !has_rekeyed(&sender) || !has_rekeyed(&receiver) {
             assert!(host_now() - began < PATIENCE);
             for wire in [&mut sender, &mut receiver] {
-                cycle(wire, Span::ZERO);
+                cycle(wire, Span::micros(100));
             }
         }
         Self { sender, receiver, faults }

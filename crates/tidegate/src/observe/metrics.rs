@@ -226,6 +226,9 @@ impl Scrape {
         )?;
         out.one(Counter, "sessions_opened", "Completed handshakes.", link.sessions_opened as f64)?;
         out.one(Counter, "refused_handshakes", "Handshakes refused here.", link.refused_handshakes as f64)?;
+        out.one(Counter, "key_exchanges", "Sessions given forward secrecy.", link.key_exchanges as f64)?;
+        let awaiting = link.sessions_awaiting_rekey as f64;
+        out.one(Gauge, "sessions_awaiting_rekey", "Sessions in use with no forward secrecy yet.", awaiting)?;
         let [safety, prompt, lazy] = io.overflowed_datagrams.map(f64::from);
         let lanes = [("safety", safety), ("prompt", prompt), ("lazy", lazy)];
         out.by(Counter, "overflowed_datagrams", "Dropped because a socket was full.", "lane", &lanes)?;
