@@ -16,7 +16,7 @@ Both ends of one handshake, on one core of an AMD EPYC, release build, one run e
 | Noise `NNpsk0` by `snow` 0.10, default backend (a throwaway loop of 2,000) | 164 µs | yes |
 | two nonces, HMAC and HKDF by `ring` (`cargo run --release -p tidegate-link --example link_cost`) | 14 µs | no |
 
-A restarted node of a 1,000-node cluster hears from every peer within milliseconds. Its half of those handshakes is about 80 ms with Noise and 7 ms without. The symmetric handshake was chosen. The price is in docs/security.md: no forward secrecy, and a composition of our own. Adding an X25519 exchange to the two messages would buy the first back, at about Noise's cost.
+A restarted node of a 1,000-node cluster hears from every peer within milliseconds. Its half of those handshakes is about 80 ms with Noise and 7 ms without. The symmetric handshake was chosen. The price was no forward secrecy, and a composition of our own. [An exchange that follows the handshake](forward-secrecy.md) has since bought the first back.
 
 QUIC datagrams were not built: they bring a congestion controller and a queue in front of safety traffic, and one socket for all lanes.
 
