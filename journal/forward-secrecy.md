@@ -54,7 +54,19 @@ On a machine with 32 cores and no other work. In the *storm*, 2,000 new clients 
 
 Three earlier rounds of that series are left out. The machine's host withheld its cores for 480 to 1,600 core-seconds in each, and no build's drill became ready.
 
-CHOSEN
+The chosen design ran on the four cores of the full machine, four times in turn with the build from before. Its drill has 6 nodes, 210 gateways and 20 stops a second, with the same restarts.
+
+| | before | 3: chosen |
+|---|---|---|
+| storm: stops' median, ms | 1.0 to 1.4 | 0.9 to 1.5 |
+| storm: stops' p99 | 19 to 27 | 18 to 29 |
+| storm: stops not delivered, in all | 23 | 21 |
+| storm: until all sessions are open | 174 to 305 | 239 to 338 |
+| drill: ready after, s | 1.04 to 1.28 | 1.09 to 1.29 |
+| drill: stops' median, ms | 3.4 to 4.9 | 4.2 to 4.6 |
+| drill: on time and braked, of 472 | 471 and 470 | 471 and 471 |
+
+There the storm's 2,000 clients share the nodes' cores, and their own 6,000 first steps take about 150 ms of them.
 
 Design 1 makes stops late. Design 2 costs 7 µs more at each end, which is a fifth more time for a storm, and by that figure 1.4 ms for a new client of 200 nodes. Noise's key schedule takes 19 HMACs at each end where ours takes 5. A resolver with a faster HMAC and lazy ciphers might halve the difference, by a profile, but would be more of our own cryptography than it deleted. And Noise with a constant for its `ee` is no reviewed protocol either. So the old opening stays, and guards only the first moments of a session.
 
