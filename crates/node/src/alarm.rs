@@ -38,9 +38,14 @@ impl Alarm {
         let before = self.state.fetch_or(rung, SeqCst);
         let wishes = before >> WISHES;
         if wishes & rung != 0 && wishes & before == 0 {
-            // It fails only if the counter is full, and then the sleeper wakes anyway.
-            let _ = rustix::io::write(&self.event, &1_u64.to_ne_bytes());
+            self.sound();
         }
+    }
+
+    /// Ends the present sleep or the next, whatever the sleeper wishes.
+    pub(crate) fn sound(&self) {
+        // It fails only if the counter is full, and then the sleeper wakes anyway.
+        let _ = rustix::io::write(&self.event, &1_u64.to_ne_bytes());
     }
 
     /// Announces a sleep. False if it has already been rung for.

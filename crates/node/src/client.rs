@@ -12,7 +12,7 @@ use std::{
     thread::JoinHandle,
 };
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use tidegate_layout::{Follower, Head, Heads, Mail, Reread, Update, Word};
 use tidegate_link::{ClientKey, Digest, LANES, Link, Network, Received, Refusal, RestoreId};
 use tidegate_proto::{Client, ClientId, Clock, Cluster, Instant, Lane, NodeId, Peer, Span, Transmit};
@@ -21,14 +21,17 @@ use crate::{
     Error, FaultHooks, IoCounters,
     alarm::Alarm,
     clock::LocalClock,
+    host_now,
+    idle::StealWatch,
     light::LightThread,
     sys::{Rank, spawn},
+    twin::Twin,
     wire::Wire,
 };
 
 /// The part of a program that lives with its client.
 pub trait ClientTask: Send + 'static {
-    /// Runs on the I/O thread in every cycle, so it must not block or use the [`ClientHandle`]. It takes
+    /// Runs on the I/O thread, or on its twin, in every cycle, so it must not block or use the [`ClientHandle`]. It takes
     /// the client's events, after any sends of its own, and says when it next wants to run.
     fn step(&mut self, client: &mut Client, now: Instant) -> Instant;
 
@@ -99,8 +102,7 @@ struct State<T> {
     flushes: Vec<Box<dyn Send>>,
 }
 
-/// Binds three free ports, and starts connecting to every node.
-pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHandle<T>, Error> {
+fn bind<T>(setup: ClientSetup, task: T) -> Result<(Wire, State<T>), Error> {
     let ClientSetup { cluster, network, key, faults } = setup;
     let grant = key.grant().clone();
     let follower =
@@ -110,8 +112,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
     let address = SocketAddr::new(local_ip(&link.network().nodes), 0);
     let mut wire = Wire::bind(link, |_| address, &cluster, faults)?;
     wire.boost.switch_off();
-    let (clock, alarm) = (wire.clock.clone(), wire.alarm.clone());
-    let client = Client::new(clock.now(), id, cluster, &grant);
+    let client = Client::new(wire.clock.now(), id, cluster, &grant);
     let state = State {
         client,
         task,
@@ -127,11 +128,19 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
         leave_by: Instant::NEVER,
         flushes: Vec::new(),
     };
+    Ok((wire, state))
+}
+
+/// Binds three free ports, and starts connecting to every node.
+pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHandle<T>, Error> {
+    let (wire, state) = bind(setup, task)?;
+    let (id, clock, alarm) = (state.client.id(), wire.clock.clone(), wire.alarm.clone());
     let state = Arc::new(Mutex::new(state));
     let shared = state.clone();
     let thread = spawn("tidegate-client", Rank::Urgent, move || {
         let clock = wire.clock.clone();
-        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive(&mut wire, &shared, Until::Stopped)));
+        let driver = Arc::new(Mutex::new(Driver::new(wire)));
+        let driven = panic::catch_unwind(AssertUnwindSafe(|| drive_until_stopped(&driver, &shared)));
         let is_leaving = {
             let State { task, client, .. } = &mut *shared.lock();
             task.end(client, clock.now());
@@ -139,7 +148,7 @@ pub fn run_client<T: ClientTask>(setup: ClientSetup, task: T) -> Result<ClientHa
         };
         driven.unwrap_or_else(|why| panic::resume_unwind(why));
         if is_leaving {
-            drive(&mut wire, &shared, Until::Left);
+            drive(&driver, &shared, Until::Left, |_| true);
         }
     })?;
     Ok(ClientHandle {
@@ -174,11 +183,64 @@ enum Until {
     Left,
 }
 
-fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) {
-    let mut refusals = RefusalLog::default();
-    let mut light = LightThread::default();
-    let (clock, mut transmits) = (wire.clock.clone(), Vec::<Transmit>::new());
-    loop {
+/// What a cycle needs besides the client. The thread that does the cycle holds its lock.
+struct Driver {
+    wire: Wire,
+    transmits: Vec<Transmit>,
+    refusals: RefusalLog,
+}
+
+fn twin_for<T: ClientTask>(driver: &Arc<Mutex<Driver>>, state: &Arc<Mutex<State<T>>>) -> Twin {
+    let (alarm, driver, state) = (driver.lock().wire.alarm.clone(), driver.clone(), state.clone());
+    Twin::new(alarm, Box::new(move |is_on_duty| drive(&driver, &state, Until::Stopped, |_| is_on_duty())))
+}
+
+fn drive_until_stopped<T: ClientTask>(driver: &Arc<Mutex<Driver>>, state: &Arc<Mutex<State<T>>>) {
+    let (mut light, mut twin) = (LightThread::default(), twin_for(driver, state));
+    let (mut is_in_spell, mut ask_at) = (false, Instant::LONG_AGO);
+    drive(driver, state, Until::Stopped, |wire| {
+        if let Some((slept, during)) = wire.take_rest() {
+            light.observe_rest(slept, during);
+        }
+        let now = host_now();
+        if ask_at <= now {
+            (is_in_spell, ask_at) = StealWatch::ask(now).unwrap_or((is_in_spell, now));
+        }
+        twin.tend(is_in_spell && light.is_raised());
+        true
+    });
+}
+
+/// Does cycles while `goes_on`, which it calls before each sleep. False if it has ended because the client has.
+fn drive<T: ClientTask>(
+    driver: &Mutex<Driver>,
+    state: &Mutex<State<T>>,
+    until: Until,
+    mut goes_on: impl FnMut(&mut Wire) -> bool,
+) -> bool {
+    let mut locked = driver.lock();
+    let watched = locked.wire.watched.clone();
+    while let Some(wake) = locked.advance(state, until) {
+        let mut sleep = locked.wire.end_cycle(wake);
+        if !goes_on(&mut locked.wire) {
+            return true;
+        }
+        MutexGuard::unlocked(&mut locked, || watched.wait(&mut sleep));
+        locked.wire.begin_cycle(sleep);
+        locked.read(state);
+    }
+    false
+}
+
+impl Driver {
+    fn new(wire: Wire) -> Self {
+        Self { wire, transmits: Vec::new(), refusals: RefusalLog::default() }
+    }
+
+    /// Gives the time of the next cycle, unless this was the last.
+    fn advance<T: ClientTask>(&mut self, state: &Mutex<State<T>>, until: Until) -> Option<Instant> {
+        let Self { wire, transmits, refusals } = self;
+        let clock = wire.clock.clone();
         let mut locked = state.lock();
         if locked.is_stopping {
             locked.client.abandon_all(clock.now());
@@ -217,19 +279,18 @@ fn drive<T: ClientTask>(wire: &mut Wire, state: &Mutex<State<T>>, until: Until) 
             // The next stop will begin on this thread, with no packet to announce it.
             crate::boost::raise_this_thread();
         }
-        wire.link.transmit_all(now, &mut transmits);
+        wire.link.transmit_all(now, transmits);
         wire.link.expire(now);
         if is_stopping || !flushes.is_empty() {
             LANES.into_iter().for_each(|lane| wire.flush(lane));
         }
         drop(flushes);
-        if is_stopping {
-            return;
-        }
-        wire.wait(wake);
-        if let Some((slept, during)) = wire.take_rest() {
-            light.observe_rest(slept, during);
-        }
+        (!is_stopping).then_some(wake)
+    }
+
+    fn read<T>(&mut self, state: &Mutex<State<T>>) {
+        let Self { wire, transmits, refusals } = self;
+        let clock = wire.clock.clone();
         wire.read(|_, unread, Received { session, envelope }| {
             let client = &mut state.lock().client;
             // Read under the lock, since another thread may just have given the client a later time.
@@ -409,3 +470,6 @@ impl<T> Drop for ClientHandle<T> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -5,7 +5,9 @@ use std::{
     io::{Read, Seek},
 };
 
+use parking_lot::Mutex;
 use rustix::{
+    process::getpid,
     thread::{CpuSet, sched_getaffinity},
     time::{ClockId, clock_gettime},
 };
@@ -76,6 +78,55 @@ impl IdleWatch {
         let measured = before.zip(reading).map(|(before, after)| after.since(before, now - at));
         let [idle, stolen, foreign] = [Span::ZERO; 3];
         measured.or(Some(HostTime { during: now - at, idle, stolen, foreign, cores: 1 }))
+    }
+}
+
+/// Whether a hypervisor has lately withheld a tenth of the cores, of a host that has room. A process's clients share it.
+#[derive(Debug)]
+pub(crate) struct StealWatch {
+    last: Option<(Instant, Reading)>,
+    look_at: Instant,
+    spell_until: Instant,
+}
+
+impl StealWatch {
+    const LOOKS_EVERY: Span = Span::millis(500);
+    /// On a host that has never lost any time, such as one with no hypervisor.
+    const LOOKS_SELDOM: Span = Span::secs(10);
+    /// Spells last from seconds to a minute, with lulls.
+    const LASTS: Span = Span::secs(5);
+
+    const fn new() -> Self {
+        Self { last: None, look_at: Instant::LONG_AGO, spell_until: Instant::LONG_AGO }
+    }
+
+    /// The answer, and when to ask again. `None` while another thread is looking.
+    pub(crate) fn ask(now: Instant) -> Option<(bool, Instant)> {
+        static WATCH: Mutex<StealWatch> = Mutex::new(StealWatch::new());
+        let mut watch = WATCH.try_lock()?;
+        if watch.look_at <= now {
+            // A client's own thread has only some of the cores during a spell.
+            let read = |(stat, allowed): (String, CpuSet)| {
+                ticks_of(&stat, |core| core < CpuSet::MAX_CPU && allowed.is_set(core))
+            };
+            let ticks =
+                read_to_string("/proc/stat").ok().zip(sched_getaffinity(Some(getpid())).ok()).and_then(read);
+            watch.observe(now, ticks);
+        }
+        Some((now < watch.spell_until, watch.look_at))
+    }
+
+    fn observe(&mut self, now: Instant, ticks: Option<Ticks>) {
+        let ticks = ticks.filter(|it| it.stolen > 0 && it.cores > 1);
+        let reading = ticks.map(|ticks| Reading { ticks, throttled: 0, own: None });
+        self.look_at = now + if reading.is_some() { Self::LOOKS_EVERY } else { Self::LOOKS_SELDOM };
+        if let Some(((at, before), after)) = self.last.zip(reading) {
+            let HostTime { during, idle, stolen, cores, .. } = after.since(before, now - at);
+            if stolen * 10 >= during && idle * 5 >= (during - stolen) * i64::from(cores) {
+                self.spell_until = now + Self::LASTS;
+            }
+        }
+        self.last = reading.map(|it| (now, it));
     }
 }
 
@@ -176,6 +227,19 @@ mod tests {
             after.since(before, Span::secs(1)).foreign.0 / 1_000_000
         };
         assert_eq!([(Some(200), 0), (None, 0), (Some(200), 1)].map(foreign), [1700, 0, 0]);
+    }
+
+    #[test]
+    fn a_spell_needs_stolen_time_room_and_a_second_core() {
+        let lasts = |busy, idle, stolen: i64, cores| {
+            let reading = |busy, idle, stolen| Ticks { busy, idle, stolen, cores };
+            let (mut watch, second) = (StealWatch::new(), Instant(0) + Span::secs(1));
+            watch.observe(Instant(0), Some(reading(0, 0, 1)));
+            watch.observe(second, Some(reading(busy, idle, 1 + stolen)));
+            watch.spell_until.max(second) - second
+        };
+        assert_eq!([lasts(50, 50, 100, 2), lasts(80, 100, 20, 2)], [StealWatch::LASTS; 2]);
+        assert_eq!([lasts(80, 110, 10, 2), lasts(95, 5, 100, 2), lasts(20, 30, 50, 1)], [Span::ZERO; 3]);
     }
 
     #[test]

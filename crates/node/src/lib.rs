@@ -36,6 +36,7 @@ mod standby;
 mod sys;
 mod threads;
 mod trimming;
+mod twin;
 mod watchdog;
 mod wire;
 mod workers;

@@ -9,7 +9,7 @@ use tidegate_proto::Span;
 use crate::sys::RealTime;
 
 /// That of a node's I/O thread while a stop passes through.
-const PRIORITY: u32 = 1;
+pub(crate) const PRIORITY: u32 = 1;
 /// The share of its time that it may be awake, as a divisor.
 const AWAKE_DIVISOR: i64 = 2;
 
@@ -20,6 +20,10 @@ pub(crate) struct LightThread {
 }
 
 impl LightThread {
+    pub(crate) fn is_raised(&self) -> bool {
+        self.raised.is_some()
+    }
+
     /// The calling thread has slept this long in that time.
     pub(crate) fn observe_rest(&mut self, slept: Span, during: Span) {
         if during - slept > during / AWAKE_DIVISOR {

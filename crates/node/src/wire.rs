@@ -67,6 +67,39 @@ struct Port {
     was_passed_over: bool,
 }
 
+/// What a thread waits on between cycles. It needs no lock on the wire for that.
+pub(crate) struct Watched {
+    lanes: [Arc<socket2::Socket>; 3],
+    siding: Option<Arc<socket2::Socket>>,
+    alarm: Arc<Alarm>,
+}
+
+/// One wait between two cycles.
+pub(crate) struct Sleep {
+    began: Instant,
+    timeout: Span,
+    wake_for_lazy: bool,
+    /// Whether it matters how late its timer ends it.
+    is_timed: bool,
+    /// The siding, the safety and prompt lanes, the alarm and the lazy lane.
+    ready: [bool; 5],
+}
+
+impl Watched {
+    pub(crate) fn wait(&self, sleep: &mut Sleep) {
+        let [safety, prompt, lazy] = self.lanes.each_ref().map(AsFd::as_fd);
+        let (alarm, first) = (self.alarm.as_fd(), usize::from(self.siding.is_none()));
+        let mut watched = [self.siding.as_ref().map_or(alarm, AsFd::as_fd), safety, prompt, alarm, lazy]
+            .map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
+        // If a signal cuts this short, nothing is marked as ready and the next cycle asks again.
+        let _ = poll(
+            &mut watched[first..if sleep.wake_for_lazy { 5 } else { 4 }],
+            Some(&timespec(sleep.timeout)),
+        );
+        sleep.ready = watched.map(|watched| !watched.revents().is_empty());
+    }
+}
+
 pub(crate) struct Wire {
     pub(crate) link: Link,
     pub(crate) clock: LocalClock,
@@ -82,12 +115,15 @@ pub(crate) struct Wire {
     silent_hosts: SilentHosts,
     watchdog: Watchdog,
     ports: [Port; 3],
+    pub(crate) watched: Arc<Watched>,
     safety_socket: Arc<OwnedFd>,
     shaper: Option<Box<dyn Shaper>>,
     tick: Span,
     lazy_bytes_read: usize,
     lazy_bytes_max: usize,
     woke: Instant,
+    /// When its last cycle ended, on any thread.
+    rests_since: Instant,
     /// Its last wait ended with something to read.
     pub(crate) was_roused: bool,
     safety_read: Instant,
@@ -137,14 +173,17 @@ impl Wire {
         let safety_socket = ports[Lane::Safety as usize].socket.as_fd().try_clone_to_owned();
         let safety_socket = Arc::new(safety_socket.map_err(Error::system("share a socket"))?);
         let watchdog = Watchdog::new(cluster.settings.tick)?;
+        let (alarm, siding) = (Arc::new(Alarm::new()?), ports[Lane::Safety as usize].socket.files().1);
+        let lanes = ports.each_ref().map(|port| port.socket.files().0);
         Ok(Self {
+            watched: Arc::new(Watched { lanes, siding, alarm: alarm.clone() }),
             shaper: faults.as_ref().map(|faults| faults.shaper(&link.network().nodes)),
             may_oversleep: false,
             is_crowded: false,
             hosts: crate::hosts::Hosts::start(&link)?,
             link,
             clock: LocalClock(faults),
-            alarm: Arc::new(Alarm::new()?),
+            alarm,
             boost: Boost::start(safety_socket.clone(), watchdog.timer())?,
             is_resting: false,
             silent_hosts: SilentHosts::default(),
@@ -155,6 +194,7 @@ impl Wire {
             lazy_bytes_read: 0,
             lazy_bytes_max: capacity / LAZY_SHARE_DIVISOR,
             woke: host_now(),
+            rests_since: host_now(),
             was_roused: false,
             safety_read: host_now(),
             has_stop: false,
@@ -355,6 +395,13 @@ impl Wire {
     ///
     /// If it slept until its timer, gives how much later it woke.
     pub(crate) fn wait(&mut self, wake: Instant) -> Option<Span> {
+        let mut sleep = self.end_cycle(wake);
+        self.watched.wait(&mut sleep);
+        self.begin_cycle(sleep)
+    }
+
+    /// What [`wait`](Self::wait) does before it sleeps.
+    pub(crate) fn end_cycle(&mut self, wake: Instant) -> Sleep {
         LANES.into_iter().for_each(|lane| self.flush(lane));
         let rekey_at = self.rekey(wake);
         let (began, now) = self.clock.host_and_now();
@@ -378,17 +425,15 @@ impl Wire {
         let is_behind = self.ports.iter().any(|port| port.is_behind);
         let may_sleep = !is_behind && timeout > Span::ZERO && self.alarm.may_sleep(wake_for_lazy);
         let timeout = if may_sleep { timeout } else { Span::ZERO };
+        self.counters.longest_cycle = self.counters.longest_cycle.max(began - self.woke);
+        self.rests_since = began;
+        Sleep { began, timeout, wake_for_lazy, is_timed: may_sleep && !self.may_oversleep, ready: [false; 5] }
+    }
 
-        let [safety, prompt, lazy] =
-            self.ports.each_ref().map(|port| PollFd::new(&port.socket, PollFlags::IN));
-        let siding = self.ports[Lane::Safety as usize].socket.siding();
-        let first = usize::from(siding.is_none());
-        let [siding, alarm] = [siding.unwrap_or(self.alarm.as_fd()), self.alarm.as_fd()]
-            .map(|file| PollFd::from_borrowed_fd(file, PollFlags::IN));
-        let mut watched = [siding, safety, prompt, alarm, lazy];
-        // If a signal cuts this short, nothing is marked as ready and the next cycle asks again.
-        let _ = poll(&mut watched[first..if wake_for_lazy { 5 } else { 4 }], Some(&timespec(timeout)));
-        let [siding, safety, prompt, alarm, lazy] = watched.map(|watched| !watched.revents().is_empty());
+    /// What it does afterwards.
+    pub(crate) fn begin_cycle(&mut self, sleep: Sleep) -> Option<Span> {
+        let Sleep { began, timeout, wake_for_lazy, is_timed, ready: [siding, safety, prompt, alarm, lazy] } =
+            sleep;
         self.ports[Lane::Safety as usize].siding_may_have_more = siding;
         self.alarm.awake(alarm);
         self.was_roused = siding || safety || prompt || alarm || lazy;
@@ -396,14 +441,14 @@ impl Wire {
             port.may_have_more = is_ready;
         }
 
-        let (counters, cycle_began) = (&mut self.counters, mem::replace(&mut self.woke, host_now()));
+        self.woke = host_now();
+        let counters = &mut self.counters;
         counters.cycles += 1;
         counters.system_calls += 1 + u64::from(alarm);
-        counters.longest_cycle = counters.longest_cycle.max(began - cycle_began);
-        self.rest.0 += self.woke - began;
+        self.rest.0 += self.woke - self.rests_since;
         let overslept = self.woke - began - timeout;
         counters.longest_oversleep = counters.longest_oversleep.max(overslept);
-        (may_sleep && !self.may_oversleep && overslept >= Span::ZERO).then_some(overslept)
+        (is_timed && overslept >= Span::ZERO).then_some(overslept)
     }
 
     pub(crate) fn call_off_watchdog(&mut self) {

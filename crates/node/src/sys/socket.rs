@@ -8,6 +8,7 @@ use std::{
     net::{IpAddr, SocketAddr},
     os::fd::{AsFd, AsRawFd, BorrowedFd},
     ptr,
+    sync::Arc,
 };
 
 use rustix::time::{ClockId, clock_gettime};
@@ -39,9 +40,9 @@ const CALLERS_MAX: usize = 1 << 16;
 type Control = [u64; 20];
 
 pub(crate) struct Socket {
-    socket: socket2::Socket,
+    socket: Arc<socket2::Socket>,
     /// A second socket on the same port, for what is [diverted](Self::divert).
-    siding: Option<socket2::Socket>,
+    siding: Option<Arc<socket2::Socket>>,
     send_capacity: usize,
     segmenting: bool,
     has_warned: bool,
@@ -82,7 +83,7 @@ impl Socket {
         let slots = vec![0; BATCH * SLOT_BYTES];
         let send_capacity = socket.send_buffer_size()?;
         Ok(Self {
-            socket,
+            socket: Arc::new(socket),
             siding: None,
             send_capacity,
             segmenting: true,
@@ -120,13 +121,13 @@ impl Socket {
         {
             return Err(io::Error::last_os_error());
         }
-        self.siding = Some(siding);
+        self.siding = Some(Arc::new(siding));
         Ok(())
     }
 
-    /// It is readable when diverted datagrams wait.
-    pub(crate) fn siding(&self) -> Option<BorrowedFd<'_>> {
-        self.siding.as_ref().map(AsFd::as_fd)
+    /// For a thread to wait on. The second is readable when diverted datagrams wait.
+    pub(crate) fn files(&self) -> (Arc<socket2::Socket>, Option<Arc<socket2::Socket>>) {
+        (self.socket.clone(), self.siding.clone())
     }
 
     /// Puts its datagrams ahead of others in this host's queues, and asks the network to do the same.

@@ -186,9 +186,9 @@ fn a_routine_envelope_is_read_without_passing_the_socket_that_stops_are_watched_
     pair.receive(1);
     let routine = (0..=255).map(|byte| vec![byte; 100]).find(|it| is_routine(it)).unwrap();
     pair.send(Lane::Safety, &routine);
-    let socket = &pair.receiver.ports[Lane::Safety as usize].socket;
-    let mut watched =
-        [socket.as_fd(), socket.siding().unwrap()].map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
+    let (socket, siding) = pair.receiver.ports[Lane::Safety as usize].socket.files();
+    let mut watched = [socket.as_fd(), siding.as_ref().unwrap().as_fd()]
+        .map(|it| PollFd::from_borrowed_fd(it, PollFlags::IN));
     poll(&mut watched, Some(&timespec(PATIENCE))).unwrap();
     assert_eq!(watched.map(|it| !it.revents().is_empty()), [false, true]);
     assert_eq!(pair.receive(1), [routine]);

@@ -33,7 +33,7 @@ const PERIODS_PER_SPELL: u32 = 10;
 const OWN: &str = "drill-";
 /// No message waits for threads whose names start so, and their queueing excuses nothing. Reading theirs too would
 /// double the cost of watching, which a full machine cannot afford.
-const BYSTANDERS: [&str; 11] = [
+const BYSTANDERS: [&str; 12] = [
     OWN,
     "save-",
     "prep-",
@@ -45,6 +45,7 @@ const BYSTANDERS: [&str; 11] = [
     "tidegate-look",
     "tidegate-limits",
     "tidegate-recall",
+    "tidegate-twin",
 ];
 /// This whole name is another. The disk's threads only begin like it.
 const LOGGER: &str = "log\n";
