@@ -15,7 +15,7 @@ Each host's result has every signal that its gateways were handed, every safety 
 | No host noted a stall, and the turn was early. Often a neighbour in the same process had braked long before | 130 |
 | Some replica was stalled, or the turn was late | 61 |
 
-In 3,226 of them the gateways of just one host were late. **So no protocol can reach 0.7 times the probe on such hosts.** A perfect one would save 61 stops, or 0.2 of the 12.0 points. More copies, sooner repeats and other relays all end at the same stalled host, and its gateways' threads already run at real-time priority. None was built. If each host had one gateway, in place of six or seven that share its two cores, the figure would be 7.2% to 9.0%: those are the shares of stops in which some host's first, or middle, gateway was late. The probe would gain too.
+In 3,226 of them the gateways of just one host were late. **So no protocol can reach 0.7 times the probe on such hosts.** A perfect one would save 61 stops, or 0.2 of the 12.0 points. More copies, sooner repeats and other relays all end at the same stalled host, and its gateways' threads already run at real-time priority. None was built. (That was wrong in part: [a third of them waited for one core](stops-on-noisy-hosts.md), and not for the host.) If each host had one gateway, in place of six or seven that share its two cores, the figure would be 7.2% to 9.0%: those are the shares of stops in which some host's first, or middle, gateway was late. The probe would gain too.
 
 | Stops that never ran on some machine | stops | machines |
 |---|---|---|

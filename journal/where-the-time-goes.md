@@ -169,5 +169,5 @@ The misses are not comparable: some work that was called `Accepted` now [runs wi
 
 1. **Refusals by hosts that lose most of their time,** probably. 240,000 messages were still refused as `overloaded`, which is over half of the 1,353 a second that were not on time. Ticks short of processors fell from 274,787 to 34,743. [That guess was wrong](crowded-by-others.md): the sampler of time shares filled 61 hosts in the last 30 s.
 2. **The hosts' own stalls.** Brakes are within 1.1 of the probe's, and [no protocol can mend most of the rest](cost-of-takeovers.md).
-3. **More stops never ran, and that is not traced.** In over 1% of stops, half of the actors never ran them, and in over 0.1% half of the gateways have no brake on record for that stop. Neither was so before. Default stops nearly doubled. One sender's host that stalled for long would explain it, and so would a regression.
+3. **More stops never ran, and that is not traced.** In over 1% of stops, half of the actors never ran them, and in over 0.1% half of the gateways have no brake on record for that stop. Neither was so before. Default stops nearly doubled. One sender's host that stalled for long would explain it, and so would a regression. [It was the former](stops-on-noisy-hosts.md).
 4. **Cost.** [Fewer instructions](cheaper-messages.md) saved no time, since [ticks run cold](cold-ticks.md).
