@@ -24,3 +24,9 @@ The script now answers a fork as the worst operator would, by giving up the only
 | Every Rust test on real nodes, six at a time | 6 times 297 or 298 | 0 |
 
 One of those tests failed once elsewhere in the same hour. That was [a real bug](bugs/early-panic-1.md), which six clean runs had not shown.
+
+## A resume that the live page counted as a brake
+
+On a crowded host, the page's test `a resume is no brake, whatever its name` failed a whole run of CI, and then 4 of 12 runs alone. It counted 25 or 27 brakes for 24. Each extra one was "untimed after a change of leader". A new leader called the occasion of every command that it inherited unknown, and the page counts those as brakes. So a resume's command or a default stop's that was in flight at a takeover passed for a brake, and a slow one would have passed for a late brake.
+
+The test could have allowed for untimed brakes. But the stored command already tells: a stop's is marked, and a default stop's id is among its endpoint's latched stops. The new leader now reads both, and the test is unchanged. `history::a_new_leader_takes_no_inherited_resume_or_default_stop_for_a_brake` has the three cases.

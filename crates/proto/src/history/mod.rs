@@ -98,7 +98,7 @@ pub enum Occasion {
     Resume,
     /// Its gateway had braked already, for a trip or on attaching, and asked for it.
     DefaultStop,
-    /// An earlier leader ran it.
+    /// An earlier leader ran it, and it may have been a stop.
     Unknown,
     /// A stop whose trip the gateway took sooner, at most this long `after` the stop was sent.
     Tripped {

@@ -27,7 +27,7 @@ use crate::{
     state::{Latching, LineChange, Note, Op, SafetyCommand, State, Told},
     wire::{
         Message, MessageId, Party, Status,
-        line::{DEFAULT_STOP_SENDER, GO_SAFE, Line},
+        line::{DEFAULT_STOP_SENDER, GO_SAFE, Line, Stop},
     },
 };
 
@@ -97,6 +97,20 @@ pub(crate) fn note_turn(
     let latch = is_safety.then(|| latching(recorder, host, state, actor, letter.kind)).flatten();
     let what = Happened::Message { from, letter, ending: Ending::Delivered, took };
     Some(note(host, if is_safety { Ring::Safety } else { Ring::Other }, Some(actor.slot), &what, latch))
+}
+
+/// What the stored command still shows of a turn that an earlier leader ran.
+fn inherited_occasion(state: &State, host: &Services, line: Line, stop: Option<Stop>) -> Occasion {
+    let is_default = |id| state.latched_stops(line.endpoint).iter().any(|it| it.0 == id);
+    let machine = host.net.cluster.endpoints.get(line.endpoint.0 as usize).and_then(|it| it.actor);
+    let has_trip =
+        machine.is_some_and(|it| it.slot == line.slot && host.rules.trips().of(it).next().is_some());
+    match stop {
+        Some(Stop { id: Some(id) }) if is_default(id) => Occasion::DefaultStop,
+        // The stops of a machine with a trip are all marked.
+        None if has_trip => Occasion::Resume,
+        _ => Occasion::Unknown,
+    }
 }
 
 /// The record of something that concerns the whole shard.
@@ -284,7 +298,7 @@ impl Recorder {
             Some(&occasion) => occasion,
             // The runtime sent it, with no turn.
             None if letter.kind == GO_SAFE && stop.is_none() => Occasion::Stop { before: Span::ZERO },
-            None => Occasion::Unknown,
+            None => inherited_occasion(log.state(), host, line, *stop),
         };
         let what = Happened::SafetyCommand {
             to,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidegate_proto::{
-    history::{Ending, Filter, Found, Gap, Happened, RingMark},
+    history::{Ending, Filter, Found, Gap, Happened, Occasion, RingMark},
     inquiry::{Finding, Freshness, Query, Reply},
     rules::Rules,
     *,
@@ -11,6 +11,7 @@ use tidegate_proto::{
 
 use crate::{
     backups,
+    brakes::at_quay,
     lab::*,
     puppet::*,
     restore::{back_up, restore},
@@ -325,4 +326,40 @@ fn a_reader_of_one_actor_has_a_gap_only_if_that_actor_has_lost_a_record() {
             assert_eq!(reader.gaps.len(), gaps);
         }
     });
+}
+
+#[test]
+fn a_new_leader_takes_no_inherited_resume_or_default_stop_for_a_brake() {
+    for (seed, expected) in [(1, Occasion::Resume), (2, Occasion::DefaultStop), (3, Occasion::Unknown)] {
+        at_quay(seed, true, |quay| {
+            let mut reader = Reader::new(quay.lab);
+            // The command has no record until the gateway's program takes it.
+            quay.hold(true);
+            match expected {
+                Occasion::Resume => _ = quay.press(RESUME),
+                Occasion::Unknown => _ = quay.press(STOP),
+                _ => {
+                    let stop = quay.lab.stop(MACHINE);
+                    quay.lab.send(&stop, Terms { backdate: ms(45), ..terms(Priority::Safety, 20) });
+                }
+            }
+            quay.lab.run_for(ms(5));
+            quay.lab.kill(node(0));
+            quay.lab.run_for(ms(200));
+            quay.hold(false);
+            quay.lab.restart(NodeId(0));
+            quay.lab.run_for(Span::secs(1));
+            reader.read_on(quay.lab, Freshness::Current);
+            let occasion = |what: &Happened| match what {
+                Happened::SafetyCommand { occasion, .. } => Some(*occasion),
+                _ => None,
+            };
+            assert_eq!(
+                reader.happened.iter().filter_map(occasion).next_back(),
+                Some(expected),
+                "{:?}",
+                reader.happened
+            );
+        });
+    }
 }
