@@ -171,3 +171,7 @@ The misses are not comparable: some work that was called `Accepted` now [runs wi
 2. **The hosts' own stalls.** Brakes are within 1.1 of the probe's, and [no protocol can mend most of the rest](cost-of-takeovers.md).
 3. **More stops never ran, and that is not traced.** In over 1% of stops, half of the actors never ran them, and in over 0.1% half of the gateways have no brake on record for that stop. Neither was so before. Default stops nearly doubled. One sender's host that stalled for long would explain it, and so would a regression. [It was the former](stops-on-noisy-hosts.md).
 4. **Cost.** [Fewer instructions](cheaper-messages.md) saved no time, since [ticks run cold](cold-ticks.md).
+
+## The question for a fourth run
+
+The third run's refusals came mostly from the script that measured its time shares, and a third of its late brakes from a gateway's thread that woke on a withheld core. Both are mended, but the second fix has run only on 40 hosts, and in another form. Only all 200 have wide groups, stops from across the terminal, and enough bad hosts. Does the main job now reach 399,000 messages a second with no broken promise, and are unbraked stops at most 0.7 of the probe's? And does one stop of the whole terminal fail at most twice as often as all zones' own stops at one instant? That has not been run on separate hosts since 0.7.0.
