@@ -2,15 +2,19 @@
 """Takes backups during a drill on this machine. Prints their times and memory, and the drill's report."""
 
 import argparse
+import csv
+import math
 import os
 import re
 import subprocess
 import tempfile
 import time
+import tomllib
 from collections.abc import Callable
 from pathlib import Path
 
 LEAD_SECONDS = 12
+STOP_MS = 20
 
 
 def words(path: Path) -> list[str]:
@@ -55,6 +59,23 @@ def back_up(command: list[str], directory: Path, parent: int) -> bool:
     return has_succeeded
 
 
+def compare_stops(table: Path, backups: list[tuple[float, float]]) -> None:
+    """Within one run, so that both sorts of stop have the same host. Times are seconds from the end of the warm-up."""
+    waits: dict[bool, list[float]] = {True: [], False: []}
+    for stop in csv.DictReader(table.read_text().splitlines()):
+        if (due := int(stop["due"]) / 1e6) < 0:
+            continue
+        overlaps = any(began - STOP_MS / 1e3 <= due <= ended for began, ended in backups)
+        waits[overlaps].append(float(stop["confirmed_after"] or math.inf) / 1e3)
+    for overlaps, some in waits.items():
+        if some:
+            some.sort()
+            print(
+                f"Stops {'during' if overlaps else 'without'} a backup: {sum(it > STOP_MS for it in some)} of"
+                f" {len(some)} failed; median {some[len(some) // 2]:.1f} ms, p99 {some[len(some) * 99 // 100]:.1f}"
+            )
+
+
 def edited_scenario(options: argparse.Namespace) -> str:
     text: str = options.scenario.read_text()
     if options.planners:
@@ -94,15 +115,21 @@ def main() -> int:
             [binary, "drill-host", "scenario.toml", "--result", "result", "--data", name, *seat.split()],
             cwd=directory,
         )
-        successes = []
+        measured_from = start + int(tomllib.loads(edited_scenario(options))["warmup"].removesuffix("s"))
+        successes, backups = [], []
         for at in options.at:
             time.sleep(max(0, start + at - time.time()))
             if drill.poll() is not None:
                 return 2
             seed = f"tidegate://127.0.0.1:{options.port + 1},127.0.0.1:{options.port + 4}"
+            began = time.time() - measured_from
             successes.append(back_up([binary, "backup", "backup", "-c", seed], directory, drill.pid))
+            backups.append((began, time.time() - measured_from))
         drill.wait()
-        merged = subprocess.run([binary, "drill-merge", "result"], cwd=directory, check=False)
+        merged = subprocess.run(
+            [binary, "drill-merge", "result", "--timeline", "."], cwd=directory, check=False
+        )
+        compare_stops(directory / "stops.csv", backups)
         return merged.returncode or int(not all(successes))
 
 

@@ -146,8 +146,19 @@ class Terminal:
             self.start(name, self.binary, "node", name)
 
     def wait_until_whole(self) -> None:
-        """Until every shard has a leader and three replicas with all their data, so that it can take the next fault."""
-        self.insist("status")
+        """Until every replica has all its data. `status` alone would also wait a minute after any late stop."""
+
+        def is_whole() -> bool:
+            if not (text := self.attempt("status", "--json").stdout):
+                return False
+            status = json.loads(text)
+            return (
+                all(node["state"] == "ready" for node in status["nodes"])
+                and not any(shard["trouble"] or shard["learner"] for shard in status["shards"])
+                and not any(trouble["name"] == "records_incomplete" for trouble in status["troubles"])
+            )
+
+        wait_for("every replica", is_whole)
 
     def append(self, entries: str) -> None:
         with (self.directory / "cluster.toml").open("a") as file:
