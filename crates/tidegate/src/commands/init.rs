@@ -45,10 +45,11 @@ impl Init {
             help = "use a lower --port",
             "the ports would pass 65535"
         );
-        let (entries, rules) = app.starter_files().map_or_else(
-            || (three_of_each(app), "# No synchronizers yet.\n"),
-            |(entries, rules)| (entries.into(), rules),
-        );
+        let (entries, rules) = app
+            .starter_files()
+            .map_or_else(|| (three_of_each(app), ""), |(entries, rules)| (entries.into(), rules));
+        // Nodes refuse an empty file, which may have been cut short.
+        let rules = if rules.trim().is_empty() { "# No synchronizers yet.\n" } else { rules };
         let text =
             format!("{HEAD}name = \"cluster-{:08x}\"\n{}\n{entries}", fastrand::u32(..), self.node_entries());
         let path = self.directory.join("cluster.toml");
@@ -108,6 +109,14 @@ mod tests {
     use clap::{Args, Command, FromArgMatches};
 
     use super::*;
+
+    #[test]
+    fn a_starter_with_no_rules_gets_a_file_that_says_so() {
+        let folder = tempfile::tempdir().unwrap();
+        let init = Init { directory: folder.path().into(), nodes: 3, port: FIRST_PORT };
+        init.run(&App::new().starter("", "")).unwrap();
+        assert!(fs::read_to_string(folder.path().join("rules.toml")).unwrap().starts_with('#'));
+    }
 
     #[test]
     fn a_hundred_nodes_stay_below_the_ports_of_dds() {
