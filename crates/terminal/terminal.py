@@ -76,7 +76,11 @@ class Terminal:
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         return self
 
-    def __exit__(self, *_: object) -> None:
+    def __exit__(self, failure: object, *_: object) -> None:
+        if failure:
+            # The nodes cannot be asked afterwards.
+            for command in "status", "actors", "explain", "history":
+                (self.directory / "logs" / command).write_text(self.attempt(command).stdout)
         self.end(*self.processes.keys() - {"postgres"}, how=signal.SIGKILL)
         # On this signal PostgreSQL ends its own children, and frees its shared memory.
         self.end(*self.processes, how=signal.SIGQUIT)
@@ -241,6 +245,8 @@ class Terminal:
         self.start_nodes(*self.nodes())
         self.start_database()
         self.wait_until_whole()
+        # On a starved host, a first start can pass for a restart: journal/bugs/first-start-held-2.md.
+        self.insist("release", "restart")
         self.start_gateways(self.machines("depot"))
         self.put_to_work(self.machines("fleet"))
         self.start_client("feed", "--target crane --kind job", "feed", self.database)

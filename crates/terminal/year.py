@@ -34,7 +34,7 @@ class Button:
         self.presses += 1
 
     def reports(self, after: int) -> list[list[dict[str, Any]]]:
-        """Those of each later press. The last of a press lists the machines that have not braked."""
+        """Those of each later press. The first of a press lists the machines that have not braked."""
         last, by_press = self.presses, defaultdict[int, list[dict[str, Any]]](list)
 
         def has_all() -> bool:
@@ -75,7 +75,10 @@ class Year:
 
     def berth_ships(self) -> None:
         self.port.start("ships", "psql", "-Xq", self.port.database)
-        self.port.tell("ships", f"call plan({self.jobs_a_second // 10}) \\watch 0.1")
+        # Ships wait for a terminal that is two seconds behind, or a slow host would never catch up.
+        self.port.tell(
+            "ships", f"call plan({self.jobs_a_second // 10}, {2 * self.jobs_a_second}) \\watch 0.1"
+        )
 
     def wait_for_moves(self, machines: list[str]) -> None:
         now = time.time()
@@ -125,6 +128,7 @@ class Year:
         port.end("feed", "reader", how=signal.SIGKILL)
         port.start("feed")
         now = time.time()
+        port.query("call plan(500)")
         wait_for("500 jobs", lambda: len({it.detail for it in port.events(now) if it.what == "moved"}) >= 500)
         port.start("reader")
 
@@ -188,8 +192,8 @@ class Year:
         print(f"  Press {button.presses} braked all {len(fleet)} machines.")
         port.resume()
 
-    def live(self, step: Callable[["Year"], None]) -> bool:
-        """Whether it has stopped no machine and failed no stop."""
+    def live(self, step: Callable[["Year"], None]) -> tuple[int, int]:
+        """Gives how many working machines it has stopped, and how many stops have failed."""
         port, began, pressed = self.port, time.time(), self.depot_button.presses
         working = port.machines("fleet")
         step(self)
@@ -200,17 +204,21 @@ class Year:
         events = [it for it in port.events(began) if it.machine in working]
         lifts = sorted(it.time for it in events if it.what == "moved" and it.machine.startswith("crane"))
         pause = max(later - earlier for earlier, later in itertools.pairwise([began, *lifts]))
-        failed = sum(map(has_failed, stops))
+        failed = [stop for stop in stops if has_failed(stop)]
         print(
-            f"{step.__name__:15}{took:5.1f} s: {len(stopped(events))} machines stopped, {failed} of {len(stops)} stops failed,"
+            f"{step.__name__:15}{took:5.1f} s: {len(stopped(events))} machines stopped, {len(failed)} of {len(stops)} stops failed,"
             f" {len(lifts)} lifts with at most {pause:.2f} s between",
             flush=True,
         )
-        return not stopped(events) and not failed
+        if failed:
+            print(f"  The first that failed is line {failed[0][0]['line']} in logs/{self.depot_button.name}.")
+        return len(stopped(events)), len(failed)
 
-    def close(self) -> None:
+    def stop_testing(self) -> None:
         self.is_closed.set()
         self.testing.join()
+
+    def close(self) -> None:
         self.port.end("ships")
         self.port.query(
             "select pg_terminate_backend(pid, 60000) from pg_stat_activity where query like 'call%'"
@@ -254,17 +262,26 @@ def main() -> None:
     parser.add_argument("--steps", nargs="+", choices=[*STEPS, "restore"], default=[*STEPS, "restore"])
     parser.add_argument("--rate", type=int, default=100, help="jobs a second, in tens")
     parser.add_argument("--stop-within-ms", type=int, default=20)
+    parser.add_argument(
+        "--busy-host", action="store_true", help="only count failed stops, and pass all the same"
+    )
     given = parser.parse_args()
     if given.rate < 10 or given.stop_within_ms < 1:
         parser.error("--rate must be at least 10, and --stop-within-ms at least 1")
     with Terminal(given.directory, given.binaries, given.port) as port:
         year = Year(port, given.rate, given.stop_within_ms)
-        steps = [step for name, step in STEPS.items() if name in given.steps]
-        harmful = [step.__name__ for step in steps if not year.live(step) and step in HARMLESS]
+        harmful = []
+        try:
+            for name in (name for name in STEPS if name in given.steps):
+                machines, stops = year.live(STEPS[name])
+                if STEPS[name] in HARMLESS and (machines or (stops and not given.busy_host)):
+                    harmful.append(name)
+        finally:
+            year.stop_testing()
         year.close()
         if "restore" in given.steps:
             year.restore()
-    require(not harmful, f"these steps have stopped a machine or failed a stop: {harmful}")
+        require(not harmful, f"these steps have stopped a machine or failed a stop: {harmful}")
 
 
 if __name__ == "__main__":
