@@ -45,7 +45,7 @@ The cluster file has the default, and a program can name others. A table of topi
 | `--calm --carriers 1 --rate 20000 --bytes 60`: new ids on one shard, none refused | 200,000 | 10.0 s | 25 MB | 129 MB |
 | `--calm --bytes 10000`: 6,447 tries were refused as `overloaded`, and sent again | 60,000 | 30.2 s | 600 MB | 273 MB |
 
-The last run was offered 40 MB a second and took 20. Its reader then needed 14.1 s, which is 43 MB a second. What limits either was not traced, nor how much of that memory was the flood's backlog. A run with 100,000 such jobs was cut off after 100 s. In the simulator, a shard with 25 MiB of files has a snapshot of under 3 MiB.
+The last run was offered 40 MB a second and took 20. Its reader then needed 14.1 s, which is 43 MB a second. What limits either was not traced, nor how much of that memory was the flood's backlog. A run with 100,000 such jobs was cut off after 100 s, and [was traced later](example-terminal.md#a-topic-of-1-gb). In the simulator, a shard with 25 MiB of files has a snapshot of under 3 MiB.
 
 The swarm of readers passed seeds 100 to 219 with files of 6 kB and a ring of 4 kB, so that nearly every page came from files. Four mutants stand for the rules above, and a test kills each. The first test of drains did not: it narrowed the links, and the copies still ended before the seats moved.
 
