@@ -128,7 +128,7 @@ pub(crate) struct Wire {
     pub(crate) was_roused: bool,
     safety_read: Instant,
     /// This cycle has read a stop, or a word about one.
-    has_stop: bool,
+    pub(crate) has_stop: bool,
 
     /// How long it has slept, and since when.
     rest: (Span, Instant),

@@ -16,5 +16,7 @@ pub use heap::refuse_unasked_huge_pages;
 pub(crate) use heap::{trim_heap, warm_heap};
 #[cfg(test)]
 pub(crate) use priority::real_time_priority;
-pub(crate) use priority::{Rank, RealTime, own_threads, spawn, spawn_for_jobs, time_sampled, time_worked};
+pub(crate) use priority::{
+    Rank, RealTime, let_run_through, own_threads, spawn, spawn_for_jobs, time_sampled, time_worked,
+};
 pub(crate) use socket::{Inbound, Socket};

@@ -1,6 +1,7 @@
 //! Which of a process's threads gets a contested core.
 
 use std::{
+    cell::Cell,
     io,
     sync::{LazyLock, Once},
     thread,
@@ -17,6 +18,7 @@ use crate::Error;
 
 /// Since Linux 6.12, a thread that wakes with a shorter slice preempts one with a longer slice.
 const URGENT_SLICE_NANOSECONDS: u64 = 300_000;
+const LONG_SLICE_NANOSECONDS: u64 = 3_000_000;
 const BACKGROUND_NICENESS: i32 = 5;
 /// `RLIMIT_RTPRIO` lets a thread be raised, but only `CAP_SYS_NICE` clears this flag. So lowering keeps it.
 const RESET_ON_FORK: i32 = libc::SCHED_FLAG_RESET_ON_FORK;
@@ -64,6 +66,23 @@ impl Rank {
                 ..BLANK
             },
         )
+    }
+}
+
+/// Gives this urgent thread a slice that holds a whole cycle, or its short one again. Where dozens queue for each core,
+/// one that is cut off in mid-cycle waits for all of them, and then sends envelopes whose times have gone stale.
+pub(crate) fn let_run_through(is_wanted: bool) {
+    thread_local!(static HAS_LONG_SLICE: Cell<bool> = const { Cell::new(false) });
+    if HAS_LONG_SLICE.get() != is_wanted
+        && let Ok(now) = get(gettid())
+        // One that is raised gets its former slice back afterwards.
+        && now.sched_policy != libc::SCHED_FIFO as u32
+    {
+        let sched_runtime = if is_wanted { LONG_SLICE_NANOSECONDS } else { URGENT_SLICE_NANOSECONDS };
+        let sched_flags = libc::SCHED_FLAG_KEEP_POLICY as u64;
+        if set(gettid(), libc::sched_attr { sched_runtime, sched_flags, ..now }).is_ok() {
+            HAS_LONG_SLICE.set(is_wanted);
+        }
     }
 }
 
