@@ -348,6 +348,16 @@ mod tests {
     }
 
     #[test]
+    fn the_watcher_looks_ever_more_seldom_at_a_datagram_that_stays_unread_and_soon_at_the_next() {
+        let (mut stranger, mut now, mut looks) = (Stranger::default(), super::Instant(0), 0);
+        while now < super::Instant(0) + Span::secs(1) {
+            (now, looks) = (now + stranger.pause(now, [1; 16]), looks + 1);
+        }
+        assert!((10..40).contains(&looks), "{looks}");
+        assert_eq!(stranger.pause(now, [2; 16]), BREAK.into());
+    }
+
+    #[test]
     fn only_a_datagram_of_a_known_session_raises_the_thread_and_none_once_switched_off() {
         if RealTime::raise(gettid(), WATCHER).is_err() {
             return eprintln!("no thread may be raised here");

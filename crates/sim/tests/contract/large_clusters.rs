@@ -3,9 +3,13 @@
 use std::{cell::Cell, rc::Rc, sync::Arc};
 
 use tidegate_proto::*;
-use tidegate_sim::{Setup, World};
+use tidegate_sim::{Processors, Setup, Spells, World};
 
-use crate::{lab::*, layouts::bare_world, puppet::Puppets};
+use crate::{
+    lab::*,
+    layouts::{await_that, bare_world},
+    puppet::Puppets,
+};
 
 /// Only the first five zones have shards, so that it is quick to simulate.
 fn sparse(nodes: u32) -> Arc<Cluster> {
@@ -71,4 +75,57 @@ fn a_client_samples_more_nodes_more_seldom_and_its_stops_are_no_slower() {
     };
     let (few, many) = (measure(255), measure(900));
     assert!(many.0 < few.0 * 3 / 2 && many.1 < few.1 + Span::micros(300), "{few:?} {many:?}");
+}
+
+#[test]
+fn a_spare_asks_more_seldom_among_more_nodes_for_shards_that_have_no_leader() {
+    let asked = [60, 600].map(|nodes| {
+        let mut cluster = Arc::unwrap_or_clone(sparse(nodes));
+        cluster.nodes[15].zone = "zone-4".into();
+        let mut world = World::new(Setup::new(1, cluster.into(), Arc::new(Puppets::default())));
+        [13, 14].into_iter().for_each(|number| world.kill(node(number)));
+        world.run_for(Span::secs(1));
+        let asked = count_datagrams(&mut world, |from, to| (from, to) == (node(15), node(12)));
+        world.run_for(Span::secs(3));
+        asked.get()
+    });
+    assert!(asked[0] >= 11 && asked[1] <= 5, "{asked:?}");
+}
+
+#[test]
+fn very_many_nodes_that_queue_for_cores_give_a_silent_follower_longer() {
+    let is_out_after = [Span::ZERO, ms(1)].map(|late_by| {
+        let spells = Some(Spells { every: Span::secs(1), lasts: Span::secs(1), late_by });
+        let mut lab = Lab::new(1, |setup| {
+            setup.cluster = sparse(600);
+            setup.hardware.processors = Some(Processors { shared: false, spells, ..Processors::shared(2) });
+        });
+        lab.kill(node(14));
+        await_that(&mut lab, |world| {
+            world.status(NodeId(12)).unwrap().shards.iter().any(|it| it.out.is_some())
+        })
+    });
+    assert!(
+        is_out_after[0] < ms(1200) && (ms(1700)..ms(2500)).contains(&is_out_after[1]),
+        "{is_out_after:?}"
+    );
+}
+
+#[test]
+fn on_a_saturated_host_a_late_leader_is_left_alone_and_a_dead_one_loses_no_stop() {
+    let ample = Processors { real_time: true, ..Processors::shared(32) };
+    let mut lab =
+        Lab::new(1, |setup| (setup.cluster, setup.hardware.processors) = (sparse(200), Some(ample)));
+    lab.set_processors(Processors { cores: 1, slowdown: 2.0, ..ample });
+    lab.run_for(Span::secs(2));
+    let takeovers = |lab: &Lab| [1, 2].map(|it| lab.status(NodeId(it)).unwrap().counters.takeovers);
+    let before = takeovers(&lab);
+    lab.pause(node(0));
+    lab.run_for(ms(280));
+    lab.resume(node(0));
+    lab.run_for(ms(200));
+    assert_eq!(takeovers(&lab), before);
+    lab.kill(node(0));
+    let stop = lab.stop_zone(0);
+    lab.expect_on_time(&stop);
 }

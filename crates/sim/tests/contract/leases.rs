@@ -142,3 +142,18 @@ fn the_leases_of_many_nodes_cost_little_and_nothing_once_nobody_reads() {
     world.run_for(Span::secs(60));
     assert_eq!(world.totals().bytes, before);
 }
+
+#[test]
+fn a_fetch_of_the_head_brings_no_lease_among_many_nodes_and_a_read_still_does() {
+    let brings_lease = [12, 70].map(|nodes| {
+        let world = &mut bare_world(1, nodes, |_| {});
+        world.run_for(READ_LEASE * 2);
+        let client = world.add_client(reader());
+        world.send_on_errand(client, Lookup::new(vec![NodeId(9)], Wanted::Running, Extent::Head, None));
+        world.run_for(ms(500));
+        let has_lease = world.registrar(NodeId(9)).unwrap().readable_until() > world.local_now(node(9));
+        assert!(await_that(world, |world| gives_files(world, 9, client)) <= Span::secs(1));
+        has_lease
+    });
+    assert_eq!(brings_lease, [true, false]);
+}

@@ -331,3 +331,47 @@ impl Run {
         (self.latest, self.owes_sample) = (Some(sample), false);
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs::File;
+
+    use tidegate_node::link::NodeKeys;
+    use tidegate_scenario::Scenario;
+
+    use super::{super::process::read_frame, *};
+
+    #[test]
+    fn a_drill_that_is_behind_still_hears_answers_and_asks_nobody_twice() {
+        let (scratch, party) = (tempfile::tempdir().unwrap(), Party::Node(0));
+        let stage = Stage {
+            scenario: Scenario::parse("", include_str!("../../../../scenarios/thousand.toml")).unwrap(),
+            addresses: Vec::new(),
+            keys: NodeKeys::generate(),
+            data: scratch.path().into(),
+            records: scratch.path().into(),
+            serves_metrics: false,
+        };
+        let (mut fleet, orders) = (Fleet::new(stage, &[party]).unwrap(), scratch.path().join("orders"));
+        fleet.members.get_mut(&party).unwrap().run = Some(Run {
+            number: 1,
+            process: Process::mute(File::create(&orders).unwrap()),
+            is_paused: false,
+            is_terminated: false,
+            had_disk_fault: false,
+            latest: None,
+            owes_sample: false,
+            pace: Default::default(),
+        });
+        (0..3).for_each(|_| fleet.sample_again(&[party]));
+        let sample = Sample { reading: Reading::default(), waiting_for: None, collect: false };
+        fleet.inbox.0.send((party, 1, Some(sample))).unwrap();
+        fleet.listen(fleet.now() - SECOND).unwrap();
+        assert_eq!(fleet.laggards(), []);
+        (0..3).for_each(|_| fleet.sample_again(&[party]));
+
+        fleet.members.get_mut(&party).unwrap().run.take().unwrap().process.drain();
+        let mut orders = File::open(orders).unwrap();
+        assert_eq!(std::iter::from_fn(|| read_frame::<Order>(&mut orders).ok()).count(), 2);
+    }
+}

@@ -57,6 +57,19 @@ impl Process {
         Ok(process)
     }
 
+    /// One that answers nothing, and writes its orders to this file.
+    #[cfg(test)]
+    pub(super) fn mute(orders: File) -> Self {
+        let child = Command::new("cat").stdin(Stdio::piped()).stdout(orders).spawn().unwrap();
+        Self { child, slowest_call: Arc::default() }
+    }
+
+    /// Lets a [mute](Self::mute) one write all that it was sent.
+    #[cfg(test)]
+    pub(super) fn drain(&mut self) {
+        self.child.wait().unwrap();
+    }
+
     pub(super) fn id(&self) -> u32 {
         self.child.id()
     }
