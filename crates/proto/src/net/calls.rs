@@ -4,8 +4,9 @@
 //! each were repeated while it waits in a queue, that queue would never end.
 
 use super::{
-    CONNECT_EVERY, Net,
+    CONNECT_EVERY, Net, SendBy,
     congestion::BACK_OFF_MAX,
+    frame::Frame,
     link::{LANES, Link},
 };
 use crate::{Instant, Lane, NodeId, Peer, Span, Transmit};
@@ -57,6 +58,15 @@ impl Net {
         self.links.get(&Peer::Node(node)).map_or(Span::ZERO, |link| link.repeats_after)
     }
 
+    /// For one of many frames whose times are spread, so that no stop queues behind them. If its link needs a handshake,
+    /// that waits for the frame's time too, unless anything else needs the link.
+    pub(crate) fn send_in_turn(&mut self, to: Peer, send_by: SendBy, frame: Frame) {
+        let waiting = self.links.get(&to).filter(|link| !link.is_idle());
+        let call_from = waiting.map_or(send_by.at, |link| link.call_from.min(send_by.at));
+        self.send(to, send_by, frame);
+        self.links.get_mut(&to).into_iter().for_each(|link| link.call_from = call_from);
+    }
+
     /// For a link with frames to send.
     pub(super) fn call_if_closed(&mut self, to: Peer) {
         let (Peer::Node(node), Some(link)) = (to, self.links.get(&to).filter(|link| !link.is_open())) else {
@@ -72,7 +82,7 @@ impl Net {
             || LANES.into_iter().all(|lane| !link.has_frames(lane) || link.patience(lane).is_great());
         let is_crowded =
             || self.is_queueing() && self.calls.called_at.is_some_and(|at| now - at < CALLS_APART);
-        if now - link.connected >= wait && !(is_crowded() && can_wait()) {
+        if now - link.connected >= wait && link.call_from <= now && !(is_crowded() && can_wait()) {
             self.call(node);
         }
     }
@@ -138,7 +148,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::{Cluster, net::frame::Frame};
+    use crate::Cluster;
 
     #[test]
     fn many_calls_that_are_not_answered_are_each_repeated_about_once_a_second() {

@@ -129,3 +129,25 @@ fn on_a_saturated_host_a_late_leader_is_left_alone_and_a_dead_one_loses_no_stop(
     let stop = lab.stop_zone(0);
     lab.expect_on_time(&stop);
 }
+
+#[test]
+fn a_new_leader_spreads_its_calls_to_those_that_its_shard_has_spoken_to() {
+    const ALL: u32 = 120;
+    let mut lab = Lab::new(1, |setup| setup.cluster = Arc::new(cluster(ALL)));
+    let first = lab.note(planner(0, 0));
+    let onward = Vec::from_iter((3..ALL).map(|home| lab.note(planner(home, 0))));
+    lab.script(&first, move |turn, _| _ = turn.send(onward.clone(), Together::Independent, control(1000)));
+    let sent = lab.send(&first, control(1000));
+    lab.expect_delivered(&sent);
+    // By then the nodes have called each other ahead.
+    lab.run_for(Span::secs(2));
+    (3..ALL).for_each(|far| [1, 2].into_iter().for_each(|near| lab.forget_link([near, far].map(NodeId))));
+    let is_far = |from, to| [node(1), node(2)].contains(&from) && matches!(to, Peer::Node(NodeId(3..)));
+    let sent = count_datagrams(&mut lab, is_far);
+    lab.kill(node(0));
+    let each = Vec::from_iter((0..200).map(|_| {
+        lab.run_for(ms(2));
+        sent.take()
+    }));
+    assert!(each.iter().sum::<u32>() >= 3 * (ALL - 3) && each.iter().all(|&it| it <= 100), "{each:?}");
+}
