@@ -112,7 +112,7 @@ fn very_many_nodes_that_queue_for_cores_give_a_silent_follower_longer() {
 }
 
 #[test]
-fn on_a_saturated_host_a_late_leader_is_left_alone_and_a_dead_one_loses_no_stop() {
+fn on_a_saturated_host_a_late_leader_is_left_alone_and_a_dead_one_is_still_replaced() {
     let ample = Processors { real_time: true, ..Processors::shared(32) };
     let mut lab =
         Lab::new(1, |setup| (setup.cluster, setup.hardware.processors) = (sparse(200), Some(ample)));
@@ -126,8 +126,8 @@ fn on_a_saturated_host_a_late_leader_is_left_alone_and_a_dead_one_loses_no_stop(
     lab.run_for(ms(200));
     assert_eq!(takeovers(&lab), before);
     lab.kill(node(0));
-    let stop = lab.stop_zone(0);
-    lab.expect_on_time(&stop);
+    let is_led = |world: &mut World| world.leaders(ShardId(0)).iter().any(|it| it.0 > 0);
+    assert!(await_that(&mut lab, is_led) < Span::secs(1));
 }
 
 #[test]
