@@ -2,6 +2,9 @@
 //!
 //! A node's memory is cold after every sleep. mimalloc keeps its free lists inside the blocks, so each allocation
 //! would wait for one miss, and filling the block for more.
+//!
+//! mimalloc also gives each thread a page for each size that it asks for, and a page that has been in use stays resident.
+//! Most of a node's threads need a few blocks of many sizes. So its first blocks are larger than was asked, and share pages.
 
 use std::{
     alloc::{GlobalAlloc, Layout},
@@ -26,6 +29,9 @@ const SHELF_BLOCKS: usize = 504;
 const AHEAD: usize = 2;
 /// The processor fetches the rest of a longer block by itself, if it is used at all.
 const FETCHED_LINES: usize = 4;
+/// A thread's first few blocks for each shelf have one of these sizes.
+const FIRST_BLOCKS: u8 = 16;
+const FIRST_BYTES: [usize; 4] = [128, 512, 2 << 10, 8 << 10];
 
 /// The allocator of the `tidegate` command, for a node binary of your own. It keeps freed memory for a minute, unless
 /// the node nears its bound.
@@ -45,6 +51,8 @@ pub(super) fn is_in_use() -> bool {
 
 struct Shelves {
     counts: [Cell<u16>; SHELVES],
+    /// How many of its first blocks each has had.
+    firsts: [Cell<u8>; SHELVES],
     blocks: [[Cell<*mut u8>; SHELF_BLOCKS]; SHELVES],
 }
 
@@ -103,6 +111,13 @@ impl Shelves {
         Some(blocks[left].get())
     }
 
+    /// The size for a new block, if it is one of the shelf's first.
+    fn first_bytes(&self, shelf: usize) -> Option<usize> {
+        let (had, bytes) = (&self.firsts[shelf], block_of(shelf).size());
+        had.set(Some(had.get()).filter(|&had| had < FIRST_BLOCKS)? + 1);
+        FIRST_BYTES.into_iter().find(|&shared| shared >= bytes)
+    }
+
     /// `None` if the shelf is full.
     #[inline]
     fn put(&self, shelf: usize, block: *mut u8) -> Option<()> {
@@ -120,13 +135,21 @@ impl Drop for Own {
     fn drop(&mut self) {
         for shelf in 0..SHELVES {
             while let Some(block) = self.shelves().take(shelf) {
-                // SAFETY: mimalloc gave it out with this layout, and only the shelf had it.
+                // SAFETY: mimalloc gave it out with at least this layout, and only the shelf had it.
                 unsafe { MiMalloc.dealloc(block, block_of(shelf)) }
             }
         }
         // SAFETY: likewise.
         unsafe { MiMalloc.dealloc(self.0.as_ptr().cast(), Layout::new::<Shelves>()) }
     }
+}
+
+/// For a shelf that is empty.
+#[inline(never)]
+fn alloc_for(shelf: usize) -> *mut u8 {
+    let bytes = Own::with(|own| own.first_bytes(shelf)).unwrap_or(block_of(shelf).size());
+    // SAFETY: any size may be asked for.
+    unsafe { mi_malloc(bytes).cast() }
 }
 
 /// mimalloc's aligned call takes a slower way and a larger block, though every block of such a size is aligned.
@@ -159,16 +182,17 @@ fn fetch(_line: *const u8) {
     }
 }
 
-// SAFETY: every block is mimalloc's. A small one has its shelf's layout, which covers all that map to that shelf,
+// SAFETY: every block is mimalloc's. A small one has at least its shelf's layout, which covers all that map to that shelf,
 // and it is on one shelf or with one owner.
 //
 // None is inlined: copies would fill the instruction cache, and they have crashed LLVM 22.
 unsafe impl GlobalAlloc for Heap {
     #[inline(never)]
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
-        let shelf = shelf_of(layout);
-        let shelved = shelf.and_then(|shelf| Own::with(|own| own.take(shelf)));
-        shelved.unwrap_or_else(|| unsafe { alloc_afresh(shelf.map_or(layout, block_of)) })
+        match shelf_of(layout) {
+            Some(shelf) => Own::with(|own| own.take(shelf)).unwrap_or_else(|| alloc_for(shelf)),
+            None => unsafe { alloc_afresh(layout) },
+        }
     }
 
     #[inline(never)]
@@ -223,6 +247,22 @@ mod tests {
             let shelf = shelf_for(bytes);
             assert!(block_of(shelf).size() >= bytes && (shelf == 0 || block_of(shelf - 1).size() < bytes));
         }
+    }
+
+    #[test]
+    fn a_thread_with_a_few_blocks_of_each_size_needs_few_pages_and_one_with_many_wastes_little() {
+        let given = |bytes| {
+            let block = std::mem::ManuallyDrop::new(Vec::<u8>::with_capacity(bytes));
+            // SAFETY: the block is mimalloc's, and is never freed.
+            unsafe { libmimalloc_sys::mi_usable_size(block.as_ptr().cast()) }
+        };
+        let thread = std::thread::spawn(move || {
+            let sizes =
+                std::collections::BTreeSet::from_iter((0..SHELVES).map(|it| given(block_of(it).size())));
+            assert!(sizes.len() <= 8, "{sizes:?}");
+            assert_eq!((0..SHELF_BLOCKS).map(|_| given(640)).min(), Some(640));
+        });
+        thread.join().unwrap();
     }
 
     #[test]
