@@ -63,10 +63,11 @@ fn finished(view: View) -> u32 {
     grown(view).map_or(0, |it| it.moved)
 }
 
-/// Whether this actor, which the fixed set lists, may be one that has yet to finish joining it.
-pub(super) fn is_joining(view: View, set: SetId, slot: u32) -> bool {
-    let mut joined = view.host.net.cluster.growth.joined_after(view.shard, finished(view));
-    joined.any(|it| it == set) && view.state.added.set_lists.get(&set).is_none_or(|list| !list.has(slot))
+/// Tells whether an actor, which the fixed set lists, may be one that has yet to finish joining it.
+pub(super) fn joiners(view: View<'_>, set: SetId) -> impl Fn(u32) -> bool {
+    let is_joined = view.host.net.cluster.growth.joined_after(view.shard, finished(view)).any(|it| it == set);
+    let list = view.state.added.set_lists.get(&set);
+    move |slot| is_joined && list.is_none_or(|list| !list.has(slot))
 }
 
 /// Refuses a resume that was broadcast to a fixed set which its target has left.
