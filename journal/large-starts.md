@@ -36,7 +36,7 @@ What stands in the way:
 7. **A client's fetch of the layout's head made its node ask for a read lease,** and if the lenders were slow, ask every node. This was read from the code, after calls and the layout's words had each grown to 200,000 a second. Beyond 64 nodes a head brings no lease.
 8. **Searches and hails.** Each node asked its zone for each shard four times a second, and each slow follower was hailed ten times a second. Each made about 170,000 frames a second. Both now wait longer in a large cluster.
 
-Clusters of up to 16 nodes send what they did before, and those of up to 64 differ only in the lots. Causes 1 and 5 to 8 have no test of their own.
+Clusters of up to 16 nodes send what they did before, and those of up to 64 differ only in the lots. Cause 1 has no test, since only a kernel with many busy cores shows it. Cause 5 has one in the drill's `fleet.rs`, 6 in `boost.rs`, 7 in the simulator's `leases.rs`, and the rest in `large_clusters.rs`. [What came next](saturated-hosts.md).
 
 ## Wrong guesses
 

@@ -1,0 +1,49 @@
+# A host that its nodes saturate
+
+## The problem
+
+1,000 nodes on 32 cores were to be ready in 60 s, and then to confirm 99.9% of the stops of `thousand` at a twentieth of its rate. [Eight causes](large-starts.md) of the storm at their start were mended, and the cores still stayed full.
+
+They must. On 32 quiet cores, at 3b62c6db, 500 nodes at that rate took 27.8 cores with their clients, and had all 131 stops on time. So 1,000 want about 55. [No cheaper tick has been found](cold-ticks.md), and the question is what such a host does with the cores that it has.
+
+It collapsed. 120 nodes on four cores are as many for each core, and confirmed a third of their stops.
+
+## Method
+
+`thousand` cut to 120 nodes, at a twentieth of its rates and without gateways, for 15 s on four cores of a busy virtual machine, with the data on a tmpfs. The builds are of the `checks` profile. Each row is one run with 48 stops, and two runs of one build differ by up to 20 points of those. 12,000 messages a second are offered.
+
+| temporary switches | stops on time, % | messages on time a second | threads replaced | takeovers |
+|---|--:|--:|--:|--:|
+| none (33% and 1,665 in a run of 20 s) | 56 | 3,054 | 2,631 | 122 |
+| none, with ticks of 20 ms | 77 | 3,007 | 3,372 | 21 |
+| none, with ticks of 30 ms | 96 | 3,249 | 2,399 | 8 |
+| slices of 3 ms alone | 48 | 2,281 | 1,812 | 182 |
+| no watchdog, and a quiet node counts as crowded | 33 | 435 | 1,215 | 293 |
+| those two, and the slices | 79 | 4,758 | 149 | 13 |
+| those two, and no timer for the standby | 92 | 8,227 | 0 | 1 |
+| all four | 98 | 9,442 | 0 | |
+| and no prompt frames for ordinary messages | 96 | 9,536 | 0 | 1 |
+| and 200 ms more before a takeover for silence | 100 | 10,865 | 0 | |
+
+## The causes
+
+Everything that guards against *one* late thread fires for all of them at once.
+
+1. **A quiet node never knew that it was crowded.** That took eight turns a tick, since with fewer, refusing would not help. But the standby's patience and the followers' hung on the same flag.
+2. **The standby.** Its timer fired every 2 ms while the I/O thread waited for a core in mid-job. Each look queued for a core too, and many ended in a new thread, with the actors left on the old one. This was the largest cause.
+3. **The watchdog** raised every thread whose tick was 12 ms late, which was all of them. Stops then queued at real-time priority.
+4. **Slices of 300 µs** cut most cycles in two, and the second half waited for thirty other threads. Envelopes left with stale times.
+5. **Followers** allowed a leader 30 ms more than usual, which is one wait for a core.
+
+## What was built
+
+A full host is *saturated* once ticks are 4 ms late on average, and until they are under 2 ms. Refusing aims at less, so a host on which it works behaves as before. On a saturated one:
+
+- the node counts as crowded, whatever its own load;
+- the standby's timer is 100 ms for ordinary jobs, and a datagram on the safety socket wakes it instead;
+- the watchdog is off, and the I/O thread asks for slices of 3 ms;
+- a follower waits 200 ms longer before it bids for silence. Its bids for a stop do not wait for that;
+- a thread stays raised for 11 ms after a stop's last packet, and not 2.8.
+
+**The price:** on such a host a handler that hangs with no stop waiting holds up its node for 100 ms, and a dead leader that no stop needs is replaced 200 ms later.
+
