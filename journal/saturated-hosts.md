@@ -33,7 +33,6 @@ Everything that guards against *one* late thread fires for all of them at once.
 2. **The standby.** Its timer fired every 2 ms while the I/O thread waited for a core in mid-job. Each look queued for a core too, and many ended in a new thread, with the actors left on the old one. This was the largest cause.
 3. **The watchdog** raised every thread whose tick was 12 ms late, which was all of them. Stops then queued at real-time priority.
 4. **Slices of 300 µs** cut most cycles in two, and the second half waited for thirty other threads. Envelopes left with stale times.
-5. **Followers** allowed a leader 30 ms more than usual, which is one wait for a core.
 
 ## What was built
 
@@ -42,8 +41,9 @@ A full host is *saturated* once ticks are 4 ms late on average, and until they a
 - the node counts as crowded, whatever its own load;
 - the standby's timer is 100 ms for ordinary jobs, and a datagram on the safety socket wakes it instead;
 - the watchdog is off, and the I/O thread asks for slices of 3 ms;
-- a follower waits 200 ms longer before it bids for silence. Its bids for a stop do not wait for that;
 - a thread stays raised for 11 ms after a stop's last packet, and not 2.8.
 
-**The price:** on such a host a handler that hangs with no stop waiting holds up its node for 100 ms, and a dead leader that no stop needs is replaced 200 ms later.
+**The price:** on such a host a handler that hangs with no stop waiting holds up its node for 100 ms.
+
+The further 200 ms before a takeover were built and taken out. The run before theirs had had only one takeover, so their gain was probably noise. A follower also counts only the time in which it has run, so on a simulated saturated host a dead leader was then not replaced within a second.
 

@@ -112,25 +112,6 @@ fn very_many_nodes_that_queue_for_cores_give_a_silent_follower_longer() {
 }
 
 #[test]
-fn on_a_saturated_host_a_late_leader_is_left_alone_and_a_dead_one_is_still_replaced() {
-    let ample = Processors { real_time: true, ..Processors::shared(32) };
-    let mut lab =
-        Lab::new(1, |setup| (setup.cluster, setup.hardware.processors) = (sparse(200), Some(ample)));
-    lab.set_processors(Processors { cores: 1, slowdown: 2.0, ..ample });
-    lab.run_for(Span::secs(2));
-    let takeovers = |lab: &Lab| [1, 2].map(|it| lab.status(NodeId(it)).unwrap().counters.takeovers);
-    let before = takeovers(&lab);
-    lab.pause(node(0));
-    lab.run_for(ms(280));
-    lab.resume(node(0));
-    lab.run_for(ms(200));
-    assert_eq!(takeovers(&lab), before);
-    lab.kill(node(0));
-    let is_led = |world: &mut World| world.leaders(ShardId(0)).iter().any(|it| it.0 > 0);
-    assert!(await_that(&mut lab, is_led) < Span::secs(1));
-}
-
-#[test]
 fn a_new_leader_spreads_its_calls_to_those_that_its_shard_has_spoken_to() {
     const ALL: u32 = 120;
     let mut lab = Lab::new(1, |setup| setup.cluster = Arc::new(cluster(ALL)));
