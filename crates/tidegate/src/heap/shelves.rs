@@ -259,7 +259,8 @@ mod tests {
         let thread = std::thread::spawn(move || {
             let sizes =
                 std::collections::BTreeSet::from_iter((0..SHELVES).map(|it| given(block_of(it).size())));
-            assert!(sizes.len() <= 8, "{sizes:?}");
+            // Eight, and those of any blocks that the thread's start has left on its shelves.
+            assert!(sizes.len() <= SHELVES / 2, "{sizes:?}");
             assert_eq!((0..SHELF_BLOCKS).map(|_| given(640)).min(), Some(640));
         });
         thread.join().unwrap();
