@@ -65,6 +65,15 @@ A wrong guess was that a deadline of 10 s makes the year independent of its host
 | Machines were held from the opening. | [A bug of Tidegate's](bugs/first-start-held-2.md). | The script releases them. |
 | One stop failed. | [Not traced](bugs/starved-apply-1.md). | `--busy-host` counts failed stops, and does not judge them. |
 
+After those changes, this passed ten runs of ten in 33 to 54 s, each on two cores beside a compiler. It also passed as the user `nobody`.
+
+```sh
+crates/terminal/year.py /dev/shm/year --binaries target/debug --busy-host --stop-within-ms 10000 --rate 30 \
+    --steps buy_carriers build_zone back_up press_button restore
+```
+
+The whole year, with its 20 ms, then passed once more on b2024aec, and once in a `dev` build of 476f8136. That one failed no stop in its first seven steps, and 4 of 204 in the last three.
+
 ## Beside JetStream
 
 [The manual](../docs/performance.md#ids-and-topics) has the figures. The host withheld 0, 51 and 1 core-seconds in JetStream's three runs, and 0, 5 and 0 in Tidegate's. The 51 are behind JetStream's highest latencies.
