@@ -77,14 +77,16 @@ class Terminal:
         return self
 
     def __exit__(self, failure: object, *_: object) -> None:
-        if failure:
-            # The nodes cannot be asked afterwards.
-            for command in "status", "actors", "explain", "history":
-                (self.directory / "logs" / command).write_text(self.attempt(command).stdout)
-        self.end(*self.processes.keys() - {"postgres"}, how=signal.SIGKILL)
-        # On this signal PostgreSQL ends its own children, and frees its shared memory.
-        self.end(*self.processes, how=signal.SIGQUIT)
-        self.database_files.cleanup()
+        try:
+            if failure:
+                # The nodes cannot be asked afterwards.
+                for command in "status", "actors", "explain", "history":
+                    (self.directory / "logs" / command).write_text(self.attempt(command).stdout)
+        finally:
+            self.end(*self.processes.keys() - {"postgres"}, how=signal.SIGKILL)
+            # On this signal PostgreSQL ends its own children, and frees its shared memory.
+            self.end(*self.processes, how=signal.SIGQUIT)
+            self.database_files.cleanup()
 
     # Processes
 
