@@ -152,3 +152,34 @@ So the misses are gone, but the lower gain is worth less than two seeds had sugg
 ## A window that was dropped for working
 
 With deadlines of 20 ms, two of eight seeds lost 300 ms of a flood almost whole. The window had kept the queue short for 500 ms, which counted as calm, so it was dropped. The flood came back at once, all of it late. Nothing was taken in that round, so the next window began at four messages, and took 260 ms to grow. A window now stays while its node is short of time. Those seeds then delivered 31,385 and 31,583 messages in 500 ms, for 15,539 and 14,655, and all of sixteen had over 29,000.
+
+## Shards' windows again
+
+The node above delivers all of 50,000 a second, and not all of 55,000. A trace of every review showed one cycle of about 330 ms. The windows grew to 2,480 in all, at which the wait crept up to its target of 15 ms. But a shard's message has only about 25 ms left when it arrives, so messages then began to be too late, each with a logged refusal that also has its plain neighbours logged. In that state the node gets through half as much, so the wait went on to 32 ms. Meanwhile each round of 10 ms could halve a window, although no cut shows for 30 ms. They fell to 470, and took 130 ms to grow back.
+
+Thousands on time a second, of 100,000 offered, each on two seeds:
+
+| | seeds 1, 2 | seeds 3, 4 |
+|---|---|---|
+| as it was | 39.5 | 32.4 |
+| fixed windows of 60 to 100 each | 1 | |
+| credit that moves at an even pace | 22.4 | |
+| a wait of a sixth of the deadline | 43.6 | |
+| of an eighth | 40.9 | |
+| a sixth, and nearly expired messages refused together | 43.6 | |
+| a sixth, and a mean of the use over several rounds | 44.8 | |
+| **a sixth, and a round keeps 85% of a window** | | 44.2 |
+| that, with the mean | 46.9 | 44.0 |
+| that, and slow growth near the last full window | 45.8 | |
+
+Fixed windows show how stable the late state is: expired messages move a stream on quickly, so its credit comes back as fast as ever. The mean gained nothing on the second pair of seeds, and was left out.
+
+| offered | before | after | late reports, before and after |
+|---|---|---|---|
+| 55,000 | 36.3 | 49.0 | 0 |
+| 250,000 | 28.9 | 38.3 | 640; 104 |
+| 500,000 | 24.4 | 28.4 | 5,202; 1,835 |
+
+**Ten times is still missed.** What leaves before the first credit is then 600 ms of the node's work, which reaches into the measured second. And the flooded node has its own share of the senders, whose refusals take about a third of its thread.
+
+**One client's `send` cannot meet it.** At 80% of the node's capacity, sending takes 80% of that client's thread. That leaves 50 ns for each of 4 million refusals a second, and `send` must encode 1,000 bytes to give them back. Only a `send` that keeps no copy could, and that is `try_send`.

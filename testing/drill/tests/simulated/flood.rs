@@ -1,5 +1,6 @@
 //! Nodes that are offered more than they can deliver.
 
+use rayon::prelude::*;
 use tidegate_drill::{report::Report, simulated};
 use tidegate_scenario::Scenario;
 
@@ -83,7 +84,8 @@ fn and_in_a_flood_of_a_lower_priority() {
 }
 
 #[test]
-fn a_node_that_the_actors_of_many_shards_flood_misses_nothing_that_it_has_accepted() {
+fn a_node_that_the_actors_of_many_shards_flood_keeps_its_rate_and_misses_nothing_that_it_has_accepted() {
+    // It can deliver 50,000 a second.
     let text = "name = 'actors'
         warmup = '400ms'
         duration = '1s'
@@ -95,10 +97,16 @@ fn a_node_that_the_actors_of_many_shards_flood_misses_nothing_that_it_has_accept
             { name = 'flood', kind = 'message', from = 'carrier', to = 'planner', target_node = 0, bytes = 1000, rate = 100000, priority = 'control', deadline = '50ms' },
             { name = 'stop', kind = 'stop', from = 'client', rate = 40, priority = 'safety', deadline = '20ms' },
         ]";
-    let report = simulated::run(&Scenario::parse("test", text).unwrap(), None).unwrap();
-    let (flood, stops) = (&report.verdict.traffic["flood"], &report.verdict.traffic["stop"]);
-    assert!(flood.accepted_then_missed == 0 && stops.on_time == stops.offered, "{report}");
-    assert!(flood.on_time > 20_000, "{report}");
+    let on_time = |seed| {
+        let report =
+            simulated::run(&Scenario { seed, ..Scenario::parse("test", text).unwrap() }, None).unwrap();
+        let (flood, stops) = (&report.verdict.traffic["flood"], &report.verdict.traffic["stop"]);
+        assert!(flood.accepted_then_missed == 0 && stops.on_time == stops.offered, "{report}");
+        assert!(flood.on_time > 30_000, "{report}");
+        flood.on_time
+    };
+    let all: Vec<u64> = (0..4).into_par_iter().map(on_time).collect();
+    assert!(all.iter().sum::<u64>() / 4 >= 40_000, "{all:?}");
 }
 
 #[test]

@@ -24,17 +24,33 @@ use crate::{
     stream::{Intake, Party, StreamKey, Wait},
 };
 
-/// A message should wait here for about its deadline divided by this. The rest is for batching, its turn and a stall.
-const WAITS_ONE_IN: i64 = 3;
+/// How a stream's window follows its queue.
+#[derive(Clone, Copy, Debug)]
+struct Tuning {
+    /// A message should wait here for about its deadline divided by this. The rest is for batching, its turn and a stall.
+    waits_one_in: i64,
+    /// The part of a window's error that is mended in the time that the change takes to show. More would make it swing.
+    gain: f64,
+    /// The least part of a window that one round leaves.
+    kept: f64,
+}
+
+impl Tuning {
+    const CLIENT: Self = Self { waits_one_in: 3, gain: 0.5, kept: 0.5 };
+    /// A shard's message has spent half of its time on being committed. Shards' windows all swing together, and a cut
+    /// shows only three rounds later, in which a client's would be made three times.
+    const SHARD: Self = Self { waits_one_in: 6, gain: 0.125, kept: 0.85 };
+
+    fn of(party: Party) -> Self {
+        if let Party::Shard(_) = party { Self::SHARD } else { Self::CLIENT }
+    }
+}
+
 /// What lies unread holds up every other stream and the followers' answers, so it should do so for only this many
 /// half ticks. Lazy traffic does for a tick in any case.
 const UNREAD_HALF_TICKS: i64 = 3;
 /// A leader that is behind with less than this has only stalled.
 const FLOOD_BYTES_MIN: usize = 256 << 10;
-/// The part of a window's error that is mended in the time that the change takes to show. More would make it swing.
-const GAIN: f64 = 0.5;
-/// Shards' windows all swing together, and a swing costs more than it does a client's: what they send has been committed.
-const GAIN_OF_SHARDS: f64 = 0.125;
 /// Windows gain this many messages in that time, so that those which share one queue become equal.
 const EVENING: f64 = 0.5;
 /// A window of under one message gets one now and then, and at least once in about ten ticks.
@@ -123,7 +139,8 @@ impl Credits {
             return false;
         }
         let (waited, behind) = (now - wait.arrived, self.behind);
-        let (mut queued, mut target) = (waited.min(behind), (wait.deadline / WAITS_ONE_IN).max(tick / 4));
+        let (mut queued, mut target) =
+            (waited.min(behind), (wait.deadline / Tuning::of(stream.party).waits_one_in).max(tick / 4));
         let (unread, unread_max) = (wait.unread.min(behind), tick * UNREAD_HALF_TICKS / 2);
         if unread > tick && ratio(unread, unread_max) > ratio(queued, target) {
             (queued, target) = (unread, unread_max);
@@ -215,11 +232,14 @@ impl Credits {
             let waits_for = match stream.party {
                 // A shard reads its credit at a tick, and what it then sends is committed first.
                 Party::Shard(_) => tick * 3,
-                Party::Client(_) if net.step.can_wait_for_ticks(account.target * WAITS_ONE_IN) => tick,
+                Party::Client(_)
+                    if net.step.can_wait_for_ticks(account.target * Tuning::CLIENT.waits_one_in) =>
+                {
+                    tick
+                }
                 Party::Client(_) => tick / 4,
             };
             let lag = net.round_trip(stream.party) + waits_for;
-            let gain = if let Party::Shard(_) = stream.party { GAIN_OF_SHARDS } else { GAIN };
             let was_limited = account.window.is_some();
             if is_barred(&stream) {
                 *account = Account {
@@ -227,7 +247,9 @@ impl Credits {
                     told: account.told,
                     ..Account::new(now, Span::ZERO, account.target)
                 };
-            } else if !(account.adjust(now, tick, lag, gain) || was_limited && net.load.is_short()) {
+            } else if !(account.adjust(now, tick, lag, Tuning::of(stream.party))
+                || was_limited && net.load.is_short())
+            {
                 if was_limited {
                     intake.grant(net, stream, Credit::UNLIMITED);
                 }
@@ -277,7 +299,7 @@ impl Account {
     }
 
     /// `lag` is about how long credit takes to come back as messages. False once the stream needs no account.
-    fn adjust(&mut self, now: Instant, tick: Span, lag: Span, gain: f64) -> bool {
+    fn adjust(&mut self, now: Instant, tick: Span, lag: Span, Tuning { gain, kept, .. }: Tuning) -> bool {
         let (began, waited_then, taken) = self.round;
         let took = now - began;
         if took
@@ -312,7 +334,7 @@ impl Account {
         let change = if self.queued < self.target / 4 { 1.0 } else { error * gain };
         // A window that its sender has not been using says nothing of the queue, and would take long to come down.
         let most = match self.queued > self.target {
-            true => (used * UNUSED_MAX_IN_QUEUE).max(*window / 2.0).max(WINDOW_MIN),
+            true => (used * UNUSED_MAX_IN_QUEUE).max(*window * kept).max(WINDOW_MIN),
             false => (used * UNUSED_MAX).max(UNUSED_MESSAGES).max(*window),
         };
         *window = (*window + (*window * change + EVENING * window.min(1.0)) * part).clamp(WINDOW_MIN, most);
