@@ -154,3 +154,33 @@ Passing the window by gave only 1.5 to 1.6 million. The gauge then learns nothin
 - Stolen time passed for a lack of processors, which has [its own entry](stolen-time.md).
 - **Two stops close together on a shared link of 7,000 packets a second** cost over 1% of that second's control in 2 or 3 of 16 seeds, and some such runs break a promise. `one_nodes_bulk_gives_way_to_its_neighbours_control` has one seed at that edge, which any change of timing can tip.
 - A host's cost for each datagram counts as its link's. A tunnel that takes 55% of each second is taken for a full link.
+
+## Heavy jitter
+
+`heavy_jitter_refuses_nothing` rested on its seed. Under 10 ms of jitter the estimate of it wanders between 3.3 and 8.3 ms. In each dip waits passed for a queue, the gauge took the link for the limit, and the log's budget and the shedder refused. Those false limits also made more messages of 50 ms late.
+
+Cells are percent on time. The right half is `whole-load` on its own narrow links with 8 ms of jitter, where stops fail in any case, and where a false alarm does good. Seeds differ between rows, from two to eight.
+
+| | no limit: bulk | 50 ms | narrow: 100 ms | 50 ms | late brakes a run |
+|---|---|---|---|---|---|
+| as it was | 99.2 to 99.8 | 98.4 | 84 | 42 | 65 |
+| less batching, by the jitter | 99.9 | 98.7 | | | |
+| twice the jitter is taken off | 100 | 99.4 | | | |
+| that, and followers bear a longer silence | 100 | 99.3 | | | |
+| twice, but only from 2.5 ms on | 100 | 99.2 | 76 | 33 | 125 |
+| twice, unless the link is much used | 99.7 | 98.9 | 80 | 39 | 104 |
+| from 2.5 ms on, for the gauge alone | 99.9 | 99.1 | 80 | 39 | 113 |
+| from 2.5 ms on, until a queue of twice the jitter is seen | 99.1 | 98.7 | 83 | 41 | 83 |
+| the same, with four times | 100, but 99.7 on 16 fresh seeds | 99.0; 98.8 | 86 | 42 | 61 |
+| a fading peak of the queue, against four times the present jitter | 100 | 99.2 | 79 | 41 | 108 |
+| **four times, and at least 20 ms** | 99.9 | 99.1 | 84 | 42 | 76 |
+
+The last two rows ran on eight bad seeds of those 16, where nodes had taken their first waits for proof, before they knew the jitter. The worst of them now has 99.5% of bulk and 98.8% of 50 ms messages. Twice the jitter everywhere also cost narrow links with 3 ms of it seven points of their 50 ms messages. In every row some runs have a group that was accepted and missed: two in 16 before, and four in the last eight. That was not traced.
+
+## Bad seconds on a shared link
+
+They are seconds in which stops meet. One stop takes about 25 ms of each of its zone's two links, which control alone nearly fills, and a trace showed a queue of 40 ms that lasted 300. With stops evenly spaced, 12 of 12 seeds have 99.9% of control on time.
+
+A part was our own doing. The standing queue is a mean that falls slowly, so control was still refused 200 ms after the queue had gone. It is now refused only while the queue is there. On the eight worst of 32 seeds, position reports rose from 99.37% to 99.79%, with stops and messages of 50 ms as before. The four worst seconds went from 98.0%, 98.3%, 98.4% and 98.6% of control to 98.9%, 98.9%, 98.8% and 98.1%. Bearing 25 ms in place of 8 turned refusals into late messages, and lost five more stops of 99. `narrow-links`, `shared-link` and `whole-load` have the same figures as before, on three seeds of 3 s.
+
+**So 99% in every second is still missed,** on 4 seeds of those 8. A link that serves packets in order cannot carry a message of 50 ms behind two stops.

@@ -72,7 +72,6 @@ Two more checks were loosened for 0.6.0, and still are:
 - `a_shortage_of_packets_costs_bulk_first_and_no_stop` gained a second of warm-up, and takes the mean of its control flows. That hides part of [queues-2](queues-2.md).
 - Over 300 [scripts on real processes](../old-scripts.md) gave way to tests that are mostly simulated. Nobody took each fix out to see its new test fail.
 
-Two simulated tests of 0.8.0 are weaker than they look:
+One simulated test of 0.8.0 is weaker than it was. `narrow::one_nodes_bulk_gives_way_to_its_neighbours_control` failed on its one seed, and now takes the mean of eight, with a floor of 97% for each in place of 99%. The earlier code missed 99% on 3 seeds of 16. `it_does_so_in_every_second_in_which_no_two_stops_meet` asks 99% of each flow on each seed, [with stops evenly spaced](../noise.md#bad-seconds-on-a-shared-link).
 
-- `narrow::one_nodes_bulk_gives_way_to_its_neighbours_control` failed on its one seed, and now takes the mean of eight, with a floor of 97% for each in place of 99%. The earlier code missed 99% on 3 seeds of 16.
-- `narrow::heavy_jitter_refuses_nothing` is unchanged, and rests on its one seed. Two of 12 seeds failed at 0643c49c and four of 12 later. Its own seed failed for a while, and passes again with no fix aimed at it.
+`narrow::heavy_jitter_refuses_nothing` rested on its one seed. [Its cause is fixed](../noise.md#heavy-jitter), and it has six.

@@ -11,6 +11,7 @@ What is left:
 - **[On 200 machines](../where-the-time-goes.md#c843d77d)** 0.5% of bulk and 2% of wide groups were still refused, [mostly beside a busy loop](../crowded-by-others.md), which no longer counts.
 - **About one zone stop in ten did not brake in time there,** nearly always because the host of a gateway or of the button stalled. [The journal](../stops-on-noisy-hosts.md) traces that run, and has the fixes for stops that never left, for two false alarms of late reports, and for gateways that woke on a withheld core.
 - **Stalls still cost deadlines.** Those runs lost 0.1% to 0.3% of 50 ms messages and 0.2% to 0.4% of lifts, and confirmed 84% to 93% of stops.
+- **Under 10 ms of jitter,** simulated, [an accepted group misses](../noise.md#heavy-jitter) in up to half of the runs of 2 s, mostly in the first second.
 - **The 21 late reports were not reproduced.** [calm-1](calm-1.md) is their likely cause.
 - **A message that is accepted before a group's hold begins,** and is not released or not cheap by then, can still miss if the decider stalls. Across hosts the checker knows no holds, and calls that a broken promise.
 

@@ -30,4 +30,4 @@ The last row also has that day's fixes of admission. The last answer sends all t
 
 ## Bad seconds on a shared link
 
-`shared-link` at 7,000 packets a second has 99.5% of control on time or more in most seconds, and 97.4% to 98.7% in some. Of seeds 1 to 16, three had such a second at 0643c49c, and three and two in later builds, with no takeover in any. It has not been traced. `one_nodes_bulk_gives_way_to_its_neighbours_control` demanded 99% on each of four seeds, and so failed on about every second change of timing. It now demands that of the mean of eight, which is weaker for any one second.
+`shared-link` at 7,000 packets a second has 99.5% of control on time or more in most seconds, and 97.4% to 98.7% in some. Of seeds 1 to 16, three had such a second at 0643c49c, and three and two in later builds, with no takeover in any. [They are seconds in which stops meet](../noise.md#bad-seconds-on-a-shared-link). `one_nodes_bulk_gives_way_to_its_neighbours_control` demanded 99% on each of four seeds, and so failed on about every second change of timing. It now demands that of the mean of eight, which is weaker for any one second.

@@ -7,7 +7,7 @@ use tidegate_drill::{
     report::{Conclusion, Report},
     simulated,
 };
-use tidegate_scenario::Scenario;
+use tidegate_scenario::{Arrival, Scenario};
 
 const TERMINAL: &str = r#"
 name = "narrow"
@@ -180,11 +180,15 @@ fn a_flood_that_starts_at_once_on_a_narrow_lossy_link_breaks_no_promise() {
 
 #[test]
 fn heavy_jitter_refuses_nothing() {
-    let report = start_of("whole-load", |it| {
-        (it.capacity, it.network.jitter) = (Default::default(), Duration::from_millis(10));
-        it.warmup = it.duration;
-    });
-    assert!(["proximity", "route", "planning"].iter().all(|it| on_time(&report, it) >= 980), "{report}");
+    let run = |seed| {
+        let report = start_of("whole-load", |it| {
+            (it.capacity, it.network.jitter) = (Default::default(), Duration::from_millis(10));
+            (it.seed, it.warmup) = (seed, it.duration);
+        });
+        assert!(["route", "planning"].iter().all(|it| on_time(&report, it) >= 990), "{seed}: {report}");
+        assert!(on_time(&report, "proximity") >= 980, "{seed}: {report}");
+    };
+    (1..=6).into_par_iter().for_each(run);
 }
 
 #[test]
@@ -282,6 +286,19 @@ fn one_nodes_bulk_gives_way_to_its_neighbours_control() {
     assert!(control.iter().sum::<u64>() / 8 >= 990, "{control:?}");
     // In any one second, bulk gets from a thirtieth to two fifths through.
     assert!(bulk.iter().sum::<u64>() / 8 < 400, "{bulk:?}");
+}
+
+/// One stop fills the links of its zone for 25 ms, so a message of 50 ms cannot outwait two.
+#[test]
+fn it_does_so_in_every_second_in_which_no_two_stops_meet() {
+    (1..=4).into_par_iter().for_each(|seed| {
+        let report = start_of("shared-link", |it| {
+            (it.seed, it.warmup, it.capacity.packets_per_s) = (seed, it.duration * 2, Some(7_000.0));
+            (it.traffic[0].arrival, it.traffic[0].local) = (Arrival::Periodic, 1.0);
+        });
+        let shares = ["position", "proximity", "planning"].map(|it| on_time(&report, it));
+        assert!(matches!(shares, [990..=1000, 990..=1000, 0..400]), "{seed}: {report}");
+    });
 }
 
 /// While the link's budget overlooked plain messages, about half of such runs confirmed stops late.

@@ -193,7 +193,12 @@ impl Queueing {
 
     pub(super) fn pressures(&self) -> impl Iterator<Item = Pressure> {
         let queued = BEARABLE.iter().filter(|_| self.standing > USUAL / 4);
-        queued.map(|&(reaches, bearable)| Pressure::of(self.standing, bearable, reaches))
+        queued.map(|&(reaches, bearable)| {
+            // The mean outlasts a stop's queue by 200 ms, which control should not pay for.
+            let is_control = reaches == Priority::Control;
+            let queue = if is_control { self.standing.min(self.to_nodes.present) } else { self.standing };
+            Pressure::of(queue, bearable, reaches)
+        })
     }
 
     /// Whether a queue that stood has just gone altogether. Refusals leave some, so its cause was another and is over.

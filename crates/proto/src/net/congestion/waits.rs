@@ -23,6 +23,13 @@ const JITTER_USUAL: Span = Span::micros(600);
 /// Jitter is judged over about this many samples, or this long.
 const JITTER_SAMPLES: i64 = 32;
 const JITTER_FADES_IN: Span = Span::secs(4);
+/// That judgement wanders by half, which beyond this much jitter is enough to pass for a queue.
+const JITTER_HEAVY: Span = Span::micros(2500);
+/// A queue of this many times the jitter is beyond any such error. It must also be this long, since jitter that has just
+/// begun is judged far too low. The link is then known to be narrow for that long.
+const PROOF_TIMES: i64 = 4;
+const PROOF_MIN: Span = Span::millis(20);
+const PROOF_LASTS: Span = Span::secs(5);
 /// A process that has heard from only one peer for this long has no other to ask.
 const ALONE_AFTER: Span = Span::millis(200);
 /// An envelope that left so much earlier says nothing of a queue that a flood has made since.
@@ -58,6 +65,8 @@ pub(super) struct Waits {
     last_great: [Option<Surprise>; 2],
     /// The last peer that was found beside the link.
     beside: Option<Peer>,
+    /// When a queue last stood out from heavy jitter.
+    proved_at: Option<Instant>,
 }
 
 impl Waits {
@@ -70,6 +79,16 @@ impl Waits {
     /// The most of any one wait that may be jitter.
     pub(super) fn jitter_max(&self) -> Span {
         self.jitter() * 2
+    }
+
+    /// How much of a wait is no evidence of a queue, while packets lately meet this `queue`.
+    fn allowance(&mut self, now: Instant, queue: Span) -> Span {
+        let jitter = self.jitter();
+        let error = ((jitter - JITTER_HEAVY) * 2).clamp(Span::ZERO, jitter);
+        if error > Span::ZERO && queue > (jitter * PROOF_TIMES).max(PROOF_MIN) {
+            self.proved_at = Some(now);
+        }
+        if self.proved_at.is_some_and(|at| now - at <= PROOF_LASTS) { jitter } else { jitter + error }
     }
 
     fn observe_change(&mut self, change: Span) {
@@ -178,7 +197,7 @@ impl Net {
         let surprise = waited - expected;
         let beyond_own = surprise - own_delay.min(surprise.max(Span::ZERO));
         let (surprise, agreed) = self.congestion.waits.agree(now, from, departure.sent.0, beyond_own);
-        let jitter = self.congestion.waits.jitter();
+        let jitter = self.congestion.waits.allowance(now, self.congestion.queueing.longest());
         let without_jitter =
             |surprise: Span| (surprise - jitter).min(own_max - expected).max(Span::ZERO - expected);
         // A client is seldom what fills a link, and its radio or its route may be slower at any time.
