@@ -230,3 +230,15 @@ The pages on guarantees, brakes, buttons, resuming, gateways, ids, topics, backu
 - [An unparking during a move](bugs/moves-1.md). The operator here keeps to the manual.
 - Groups and ids through a `Session`, and clients in Python or C.
 - Elections beyond what random faults bring about, on at most seven nodes. Upgrades from 0.7.0, and the later profiles of `witness` and `ledgers`, did not run.
+
+## A retired actor's brake
+
+[rough-edges-1](bugs/rough-edges-1.md) suspected, by reading, that a shared endpoint reports the brake of a retired actor. It does. On three real nodes, two carriers commanded one belt, and one of them was parked and then retired.
+
+| The belt's gateway | `status --json` lists the retired carrier as |
+|---|---|
+| took the parking's "go safe" | `braked`, for good |
+| then hung, or left before a takeover | `braked` |
+| was absent at the parking | `not_braked`, until a gateway attaches, and then `braked` |
+
+In all four trials the entry was true of what the gateway had taken, and retiring did not change it. The other carrier could move the belt, as it can beside one that is only parked. So the name is stale, but no answer about a brake is wrong. `stops` leaves the carrier out. `Shard::gateways` takes the stopped actors from the history, which keeps the stop of a listed actor that has retired.

@@ -5,7 +5,7 @@ Status: open
 Found by following the manual, and by the project's own benchmarks.
 
 - A stop that is sent without `--priority safety` is refused as `no_handler`, with no word of the priority.
-- By reading, an endpoint that several actors share can still report the brake of one that has retired.
+- An endpoint that several actors share goes on listing one that has retired as stopped. What it says of the brake is [true](../record-check-of-0.8.0.md#a-retired-actors-brake).
 
 There is no test of those. Three more are fixed:
 

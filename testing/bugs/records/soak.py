@@ -99,10 +99,10 @@ LISTS = {
     "ledgers": ("ledgers", "ledgers", LEDGERS),
     "streams": ("ledgers", "ledgers", STREAMS),
     "busy": ("busy", "busy", BUSY),
-    "changes": ("machines", "machines", ["growth", "moves", "rests"]),
+    "changes": ("machines", "machines", ["growth", "moves", "pins", "rests"]),
 }
 # These rounds have scripts of their own.
-SCRIPTS = {"skewed", "growth", "moves", "rests"}
+SCRIPTS = {"skewed", "growth", "moves", "pins", "rests"}
 # Their records have up to 100,000 rows a second.
 BUSY_ROUND_S = 15
 TIMED = {"late_actor_report", "late_client_report", "late_timer", "rested_stop_missed", *MISSES}

@@ -38,16 +38,19 @@ def ports_of(*processes: subprocess.Popen[str]) -> str:
 
 
 class Port:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, zones: list[str], hosts: int, pairing: str, more_rules: str = "") -> None:
+        """The machines live on the first `hosts` nodes."""
         self.rng = rng = random.Random(seed)
-        self.zones = ["west"] * 3 + ["east"] * 3 * (seed % 2)
+        self.zones = zones
         self.nodes, self.retirements = [*range(len(self.zones))], ""
-        self.homes = {it: rng.choice(self.nodes) for it in MACHINES}
+        self.homes = {it: rng.choice(self.nodes[:hosts]) for it in MACHINES}
         self.sets = {it: [ANCHORS.get(it) or rng.choice(SETS)] for it in MACHINES}
         self.machines = [*MACHINES]
         # A node that hears only the gateways and the button `half`, which reaches no other node.
         self.island: int | None = None
-        self.cluster = cluster = Cluster(self.entries(), rules("field", ["carrier"]), self.zones)
+        self.cluster = cluster = Cluster(self.entries(), rules(pairing, ["carrier"]) + more_rules, zones)
+        grant = "--any-target", "--any-kind", "--priority", "safety"
+        self.keys = {it: cluster.key(it, *grant) for it in HOLDERS if pairing == "sender"}
         cluster.write("first.toml", cluster.read("cluster.toml"))
         self.head = cluster.read("cluster.toml").removesuffix(self.entries())
         self.gateways = {it: Gateway(cluster, wheels(it), n) for n, it in enumerate(MACHINES)}
@@ -56,8 +59,10 @@ class Port:
             it: [dict(sets=self.sets[it], since=0, began=0, ended=FOREVER, parked=FOREVER)] for it in MACHINES
         }
         signals = {it: gateway.record["signals"] for it, gateway in self.gateways.items()}
-        self.record: Fields = dict(sends=[], probes=[], stays=self.stays, signals=signals)
-        self.buttons = {it: self.old_button() for it in ABSENCES}
+        self.record: Fields = dict(pairing=pairing, sends=[], probes=[], stays=self.stays, signals=signals)
+        self.buttons = {it: self.old_button(it) for it in ABSENCES}
+        # A holder's second button, which is never cut off.
+        self.desks = {it: Button(cluster, key=key) for it, key in self.keys.items()}
         self.operator, self.is_over = Button(cluster), threading.Event()
 
     def entries(self) -> str:
@@ -68,8 +73,9 @@ class Port:
             text += f'[[set]]\nname = "{name}"\nmembers = {members}\n'
         return text + '[[endpoint]]\nname = "wheels"\neach = "carrier"\n' + self.retirements
 
-    def old_button(self) -> Button:
-        return Button(self.cluster, "-c", "first.toml", "--braked")
+    def old_button(self, holder: str) -> Button:
+        key = self.keys.get(holder, "keys/operator.key")
+        return Button(self.cluster, "-c", "first.toml", "--braked", key=key)
 
     def send(self, button: Button, by: str, to: str, kind: str, then: Callable[[], object] = int) -> bool:
         record: Fields = dict(by=by, to=to, kind=kind, sent=now(), done=FOREVER, outcomes={}, succeeded=False)
@@ -87,7 +93,8 @@ class Port:
         return succeeded
 
     def insist(self, by: str, to: str, kind: str = "resume") -> None:
-        any(self.send(self.operator, by, to, kind) or sleep(0.05) for _ in range(40))
+        button = self.desks.get(by, self.operator)
+        any(self.send(button, by, to, kind) or sleep(0.05) for _ in range(40))
 
     def keep_driving(self) -> None:
         rng, button = random.Random(self.rng.random()), Button(self.cluster, "-c", "first.toml")
@@ -98,7 +105,7 @@ class Port:
 
     def keep_stopping(self) -> None:
         """One holder stops one set or both, and resumes them one by one."""
-        rng, button = random.Random(self.rng.random()), self.old_button()
+        rng, button = random.Random(self.rng.random()), self.old_button("steady")
         while not self.is_over.wait(rng.uniform(0.5, 2)):
             stopped = rng.sample(SETS, rng.randint(1, 2))
             for name in stopped:
@@ -120,7 +127,8 @@ class Port:
                     self.free(machine)
             sleep(0.2)
             unmoved = [it for it in unmoved if max(moves(self.record, it), default=0) < since]
-        self.record["probes"].append((unmoved, self.cluster.run("actors").stdout if unmoved else ""))
+        listings = (self.cluster.run(it).stdout for it in ("actors", "stops") if unmoved)
+        self.record["probes"].append((unmoved, "".join(listings)))
 
     def order(self, *words: str) -> None:
         wait_for(f"success of {words}", lambda: self.cluster.run(*words).returncode == 0, 40)
@@ -228,27 +236,31 @@ class Port:
 
             def come_back(by: str | None, to: str, kind: str) -> str:
                 name = names.pop()
-                button = self.buttons.get(name) or self.old_button()
+                button = self.buttons.get(name) or self.old_button(name)
                 end_absence = undo.get(name, ExitStack()).close
                 is_still_away = name == "half" and rng.random() < 0.7
-                self.send(button, by or name, to, kind, int if is_still_away else end_absence)
+                holder = name if self.keys or by is None else by
+                self.send(button, holder, to, kind, int if is_still_away else end_absence)
                 end_absence()
                 sleep(0.3)
                 if name == "late":
                     button.proc.kill()
                 return name
 
-            if is_held_early := rng.random() < 0.5:
-                self.insist("keeper", joined, "stop")
+            is_held_early = rng.random() < 0.5
+            # Paired by sender, the stop must be that of the button which then resumes the old set.
+            keeper = names[-1 if is_held_early else -2] if self.keys else "keeper"
+            if is_held_early:
+                self.insist(keeper, joined, "stop")
             for moved, sets in [*earlier, (machine, new)]:
                 self.relocate(moved, sets)
             if not is_held_early:
                 come_back("default", left, "resume")
-                self.insist("keeper", joined, "stop")
+                self.insist(keeper, joined, "stop")
             self.insist("default", machine)
             sleep(0.3)
-            come_back("keeper", left, "resume")
-            self.insist("keeper", joined)
+            come_back(keeper, left, "resume")
+            self.insist(keeper, joined)
             while names:
                 self.drive_all()
                 name = come_back(None, joined, "stop")
@@ -282,7 +294,12 @@ class Port:
 
 
 def one_round(args: argparse.Namespace) -> Fields:
-    port, end = Port(args.seed), now() + args.seconds
+    zones = ["west"] * 3 + ["east"] * 3 * (args.seed % 2)
+    return run(Port(args.seed, zones, len(zones), "sender" if args.seed % 4 > 1 else "field"), args.seconds)
+
+
+def run(port: Port, seconds: float) -> Fields:
+    end = now() + seconds
     loads = [threading.Thread(target=it, daemon=True) for it in (port.keep_driving, port.keep_stopping)]
     loads[0].start()
     port.drive_all()
@@ -306,7 +323,8 @@ def moves(record: Fields, machine: str) -> list[float]:
 
 
 def first_resume(record: Fields, by: str, targets: list[str], since: float) -> float:
-    resumes = (it for it in record["sends"] if (it["kind"], it["by"]) == ("resume", by))
+    is_anyones = (record["pairing"], by) == ("sender", "default")
+    resumes = (it for it in record["sends"] if it["kind"] == "resume" and (is_anyones or it["by"] == by))
     return min((it["sent"] for it in resumes if it["to"] in targets and it["done"] > since), default=FOREVER)
 
 

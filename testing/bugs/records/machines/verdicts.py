@@ -1,4 +1,4 @@
-"""What growth.py and rests.py share: their arguments, and how a record is judged and then corrupted."""
+"""What the rounds of the list `changes` share: their arguments, and how a record is judged and then corrupted."""
 
 import argparse
 import copy
