@@ -42,10 +42,11 @@ class Port:
         """The machines live on the first `hosts` nodes."""
         self.rng = rng = random.Random(seed)
         self.zones = zones
-        self.nodes, self.retirements = [*range(len(self.zones))], ""
+        self.nodes = [*range(len(self.zones))]
+        self.retirements: str = ""
         self.homes = {it: rng.choice(self.nodes[:hosts]) for it in MACHINES}
         self.sets = {it: [ANCHORS.get(it) or rng.choice(SETS)] for it in MACHINES}
-        self.machines = [*MACHINES]
+        self.machines: list[str] = [*MACHINES]
         # A node that hears only the gateways and the button `half`, which reaches no other node.
         self.island: int | None = None
         self.cluster = cluster = Cluster(self.entries(), rules(pairing, ["carrier"]) + more_rules, zones)
