@@ -9,21 +9,18 @@ import subprocess
 import sys
 import tempfile
 import time
-from pathlib import Path
 
 SPELL_S, LULL_S, STEP_S = 9, 7, 0.02
-IDLE, STOLEN = 4, 8  # Columns of /proc/stat.
 TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
-def statistics(spells_s: float) -> bytes:
-    """Numbers have a fixed width, so that one write replaces the last."""
-    rows = [it.split() for it in Path("/proc/stat").read_text().splitlines() if it.startswith("cpu")]
-    for row in rows:
-        ticks = spells_s * TICKS_PER_S * (len(rows) - 1 if row[0] == "cpu" else 1)
-        row[IDLE] = str(int(row[IDLE]) + int(ticks * 0.4))
-        row[STOLEN] = str(int(row[STOLEN]) + int(ticks * 0.2))
-    return "".join(" ".join([name, *(it.zfill(12) for it in rest)]) + "\n" for name, *rest in rows).encode()
+def statistics(elapsed_s: float) -> bytes:
+    """Each core is idle half of the time, and loses a fifth in a spell. Numbers have a fixed width, so one write replaces the last."""
+    spells, rest = divmod(elapsed_s, SPELL_S + LULL_S)
+    stolen = 1 + (spells * SPELL_S + min(rest, SPELL_S)) / 5
+    columns = [1 + elapsed_s / 2 - stolen, 0, 0, elapsed_s / 2, 0, 0, 0, stolen]
+    ticks = " ".join(f"{it * TICKS_PER_S:012.0f}" for it in columns)
+    return "".join(f"cpu{core} {ticks}\n" for core in sorted(os.sched_getaffinity(0))).encode()
 
 
 def main() -> int:
@@ -33,8 +30,7 @@ def main() -> int:
         command = subprocess.Popen(["unshare", "-m", "sh", "-c", script, file.name, *sys.argv[1:]])
         began = time.monotonic()
         while command.poll() is None:
-            spells, rest = divmod(time.monotonic() - began, SPELL_S + LULL_S)
-            os.pwrite(file.fileno(), statistics(spells * SPELL_S + min(rest, SPELL_S)), 0)
+            os.pwrite(file.fileno(), statistics(time.monotonic() - began), 0)
             time.sleep(STEP_S)
         return command.returncode
 
