@@ -402,6 +402,8 @@ fn a_stop_that_is_overdue_when_it_is_sent_still_brakes_and_the_latch_follows() {
         (1..).zip([20, 45, 900].into_iter().flat_map(|it| [(it, false), (it, true)]))
     {
         at_quay(seed, true, |quay| {
+            // An attachment's first "go safe" stands for the stops before it.
+            quay.lab.run_for(ms(age_ms));
             let overdue = Terms { backdate: ms(age_ms), ..terms(Priority::Safety, 20) };
             let (at, stop, trigger) = (quay.lab.now(), quay.lab.stop(MACHINE), quay.lab.stop(carrier(1, 0)));
             if is_from_actor {
