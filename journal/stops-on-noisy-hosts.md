@@ -27,11 +27,11 @@ The newer is worse in the middle bands and better in the last. The older build's
 
 An overdue safety message to an actor now leaves, with a deadline that ends as it does. Its trip brakes, its shard refuses it, and the gateway's default stop sets the latch. Keeping its own deadline would have had the sender give up on it at once, and report `Unconfirmed` where it can know better. One that is over 10 s old is still refused at once, since no gateway would take its trip.
 
-## The two late reports were the checker's
+## The two late reports were probably the checker's
 
 Both were to one carrier, and were read in one batch. Just before them it was a member of a group whose other members' hosts, 67 and 68, stalled throughout. A report may wait for its actor's group, and says for how long. The checker believes that only after a turn in a group. Across hosts it had dropped all turns that do not count, and so those of every group that fails. The digests no longer show whether that group failed, but a made-up record of that shape gave the same false alarm. Digests now keep such turns.
 
-Swarm seed 7310370 was another false alarm. A report lay in a held actor's mailbox in good time, and 400 ms later all nodes lost power for as long again. No node can time that, so the stated wait left it out.
+Swarm seed 7310370 was another false alarm. A report lay in a held actor's mailbox in good time, and 400 ms later all nodes lost power for as long again. No node can time that, so the stated wait left it out. The excuse for that first took any two absent nodes for a full outage. An independent reader (a model) saw that a survivor keeps the time, so it now needs all three.
 
 ## What is left of the brake's tail
 

@@ -34,4 +34,4 @@ Test, expected to fail: `testing/bugs/run.py swarm-6` searches that range.
 
 Of 3,000 fresh plain seeds from 97000000, one failed: in 97001180 a group is refused as overloaded in the calm after slow disks. It fails at 139dcc4d too, and was not traced.
 
-At 8560f97d, 96000387 and 97001180 pass, and the table's other single seeds still fail. So do 8 of the 100 from 750300000, and in each the first late report is a client's. So they are not the [false alarms about held actors](../stops-on-noisy-hosts.md#the-two-late-reports-were-the-checkers).
+At 8560f97d, 96000387 and 97001180 pass, and the table's other single seeds still fail. So do 8 of the 100 from 750300000, and in each the first late report is a client's. So they are not the [false alarms about held actors](../stops-on-noisy-hosts.md#the-two-late-reports-were-probably-the-checkers).

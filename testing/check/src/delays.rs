@@ -139,6 +139,12 @@ impl<'a> Delays<'a> {
         self.worst(home, cause, span, |harm| &harm.absent)[1].max(by_turns)
     }
 
+    /// The least that faults took from any replica of this home.
+    pub(crate) fn of_full_outage(&self, home: u32, span: &Range<Nanos>) -> Nanos {
+        let absent = |node: u32| self.harms[Cause::Fault as usize].nodes[node as usize].absent.within(span);
+        self.plan.scenario.replicas_of(home).into_iter().map(absent).min().unwrap_or(0)
+    }
+
     /// The two largest losses among the nodes of a home's shards.
     fn worst(&self, home: u32, cause: Cause, span: &Range<Nanos>, of: fn(&Harm) -> &Losses) -> [Nanos; 2] {
         let (moved_at, anywhere) = &self.moves[self.plan.scenario.zone_of(home) as usize];

@@ -108,7 +108,7 @@ impl<'a> Excuses<'a> {
             }
         };
         // No node can time a full outage, so the wait that a held report states leaves that out.
-        let dark = |span: &_| self.delays.of_quorum(self.plan.roster.home(sender), Cause::Fault, span);
+        let dark = |span: &_| self.delays.of_full_outage(self.plan.roster.home(sender), span);
         if is_put_off(times, at, |span| lost(Cause::Fault, span))
             || held > 0 && is_put_off((bound, times.1 + held), at + held, dark)
         {

@@ -336,7 +336,7 @@ fn a_held_report_need_not_count_a_full_outage_in_its_wait() {
     };
     assert_eq!(late_with(400, 3), 0);
     assert_eq!(late_with(300, 3), 1, "it was logged late");
-    assert_eq!(late_with(400, 1), 1, "the shard kept its time");
+    assert_eq!([late_with(400, 1), late_with(400, 2)], [1, 1], "the shard kept its time");
 }
 
 #[test]

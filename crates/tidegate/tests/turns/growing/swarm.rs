@@ -266,7 +266,7 @@ impl Swarm<'_> {
             self.port.file =
                 self.port.file.replace(&extra_sets.remove(self.rng.usize(..extra_sets.len())), "");
             return "# A set is gone.\n".into();
-        } else if cart == CALLER || scrapped.contains(&cart) || self.movers.contains_key(&cart) {
+        } else if cart == CALLER || scrapped.contains(&cart) || kind > 2 && self.movers.contains_key(&cart) {
             return String::new();
         }
         let is_last = |set: usize| members[set] == [cart].into();
@@ -529,7 +529,7 @@ impl Swarm<'_> {
 /// `GROWING_SEEDS=1000..4000` runs others.
 #[test]
 fn no_machine_moves_unresumed_or_after_a_confirmed_stop_of_its_set() {
-    let seeds = std::env::var("GROWING_SEEDS").unwrap_or("0..8".into());
+    let seeds = std::env::var("GROWING_SEEDS").unwrap_or("0..16".into());
     let ((from, to), mut coverage) = (seeds.split_once("..").expect("a range"), Coverage::default());
     let fails = |&seed: &u64| {
         let run = std::panic::AssertUnwindSafe(|| Swarm::run(seed, &mut coverage));
