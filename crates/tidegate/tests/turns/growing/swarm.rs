@@ -266,7 +266,7 @@ impl Swarm<'_> {
             self.port.file =
                 self.port.file.replace(&extra_sets.remove(self.rng.usize(..extra_sets.len())), "");
             return "# A set is gone.\n".into();
-        } else if cart == CALLER || scrapped.contains(&cart) || kind > 2 && self.movers.contains_key(&cart) {
+        } else if cart == CALLER || scrapped.contains(&cart) {
             return String::new();
         }
         let is_last = |set: usize| members[set] == [cart].into();
@@ -278,6 +278,9 @@ impl Swarm<'_> {
             scrapped.insert(cart);
             members.iter_mut().for_each(|it| _ = it.remove(&cart));
             entries = retiring("actors", &name);
+        } else if self.movers.contains_key(&cart) {
+            // A second move could cancel the first.
+            return String::new();
         } else {
             for set in [WEST, DOCK].into_iter().filter(|_| self.rng.u8(..5) > 0) {
                 strangers.insert(cart);
