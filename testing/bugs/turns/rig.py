@@ -258,7 +258,8 @@ class Cluster:
         nft("add table ip cut\ndelete table ip cut\n")
 
     def describe(self):
-        subprocess.run("tail -n 30 n*.log", shell=True, cwd=self.dir)
+        subprocess.run("tail -n 30 *.log", shell=True, cwd=self.dir)
+        say("ended:", [(it.args[1:], it.returncode) for it in self.procs if it.poll() is not None])
         say("exit codes:", {n: proc.poll() for n, proc in self.nodes.items()})
         subprocess.run([self.binary, "status"], cwd=self.dir)
 
@@ -293,7 +294,7 @@ class Button:
             prefix,
             stdin=subprocess.PIPE,
             stdout=subprocess.PIPE,
-            stderr=subprocess.DEVNULL,
+            stderr=open(f"{cluster.dir}/buttons.log", "a"),
         )
         self.lines, self.out = 0, {}
         threading.Thread(target=self.read, daemon=True).start()
