@@ -19,12 +19,14 @@ import tempfile
 import threading
 import time
 from collections import defaultdict, deque
+from collections.abc import Iterator
+from contextlib import ExitStack
 from dataclasses import asdict, dataclass
 from itertools import cycle, islice
 from pathlib import Path
-from typing import Any, TypedDict
+from typing import Any, Literal, TypedDict
 
-from c_client import time_sends
+from c_client import Send, time_sends, time_stops
 from local_cluster import Site, read_line, write_line
 
 import tidegate
@@ -70,14 +72,16 @@ class Awaits:
     text_bytes: int = 0
     members: int = 0
     """With any, each send is an atomic group."""
+    feature: Literal["send", "id", "ask", "topic"] = "send"
+    """A question is timed until its answer, and a send that publishes until its record has been read."""
 
-    @property
-    def note(self) -> dict[str, Any]:
-        return {"text": "x" * self.text_bytes, "readings": []}
-
-    @property
-    def group(self) -> list[tuple[str, str, Any]]:
-        return [(f"member/{n}", "note", self.note) for n in range(self.members)]
+    def sends(self) -> Iterator[tuple[str | None, Send]]:
+        """Each with its id, if it has one."""
+        kind, text = {"ask": "echo", "topic": "post"}.get(self.feature, "note"), "x" * self.text_bytes
+        for number, sink in zip(range(self.count), cycle(SINKS)):
+            note = {"text": text, "readings": [number]}
+            recipients = [f"member/{n}" for n in range(self.members)] or [sink]
+            yield str(number) if self.feature == "id" else None, [(to, kind, note) for to in recipients]
 
 
 @dataclass
@@ -100,8 +104,15 @@ TRIALS: dict[str, Trial] = {
     "await-far": Awaits(300, 3_600_000),
     "await-64k": Awaits(100, 5_000, text_bytes=64 << 10),
     "await-1m": Awaits(40, 5_000, text_bytes=1 << 20),
+    "id": Awaits(300, 1_000, feature="id"),
+    "id-500k": Awaits(40, 5_000, text_bytes=500_000, feature="id"),
+    "ask": Awaits(300, 1_000, feature="ask"),
+    "ask-500k": Awaits(40, 5_000, text_bytes=500_000, feature="ask"),
+    "topic": Awaits(100, 1_000, feature="topic"),
+    "topic-500k": Awaits(40, 5_000, text_bytes=500_000, feature="topic"),
     "group-2": Awaits(100, 5_000, members=2),
     "group-64": Awaits(100, 5_000, members=64),
+    "group-64-8k": Awaits(40, 5_000, text_bytes=8_000, members=64),
     "group-1000": Awaits(30, 5_000, members=1_000),
     "inspect": Inspections(50, 100),
     "inspect-large": Inspections(5, 2_000_000),
@@ -135,11 +146,12 @@ async def flood_asyncio(trial: Flood) -> Flooded:
 def stops_blocking(trial: Stops) -> list[float]:
     with tidegate.connect(*FILES) as client:
         brake, seconds = client.attach("brake/0"), []
+        assert isinstance(brake.next(), tidegate.GoSafe)
         for _ in range(trial.count):
             time.sleep(trial.gap_ms / 1e3)
             start = time.perf_counter()
             client.send("machine/0", "stop", None, STOP)
-            brake.next()
+            assert isinstance(brake.next(), tidegate.Command)
             seconds.append(time.perf_counter() - start)
         return seconds
 
@@ -147,11 +159,12 @@ def stops_blocking(trial: Stops) -> list[float]:
 async def stops_asyncio(trial: Stops) -> list[float]:
     async with await aio.connect(*FILES) as client:
         brake, seconds = await client.attach("brake/0"), []
+        assert isinstance(await brake.next(), tidegate.GoSafe)
         for _ in range(trial.count):
             await asyncio.sleep(trial.gap_ms / 1e3)
             start = time.perf_counter()
             client.send("machine/0", "stop", None, STOP)
-            await brake.next()
+            assert isinstance(await brake.next(), tidegate.Command)
             seconds.append(time.perf_counter() - start)
         return seconds
 
@@ -159,11 +172,16 @@ async def stops_asyncio(trial: Stops) -> list[float]:
 def awaits_blocking(trial: Awaits) -> list[float]:
     with tidegate.connect(*FILES) as client:
         terms, seconds = Terms("normal", within_ms=trial.within_ms), []
-        note, group = trial.note, trial.group
-        for sink in islice(cycle(SINKS), trial.count):
-            start = time.perf_counter()
-            sent = client.send_atomic(group, terms) if group else client.send(sink, "note", note, terms)
-            assert sent.outcome().delivered
+        notes = client.subscribe("notes") if trial.feature == "topic" else None
+        for send_id, send in trial.sends():
+            (to, kind, note), start = send[0], time.perf_counter()
+            if trial.feature == "ask":
+                assert client.ask(to, kind, note, terms).message == note
+            elif trial.members:
+                assert client.send_atomic(send, terms).outcome().delivered
+            else:
+                assert client.send(to, kind, note, terms, id=send_id).outcome().delivered
+            assert notes is None or (notes.next() or {})["message"] == note
             seconds.append(time.perf_counter() - start)
         return seconds
 
@@ -171,11 +189,16 @@ def awaits_blocking(trial: Awaits) -> list[float]:
 async def awaits_asyncio(trial: Awaits) -> list[float]:
     async with await aio.connect(*FILES) as client:
         terms, seconds = Terms("normal", within_ms=trial.within_ms), []
-        note, group = trial.note, trial.group
-        for sink in islice(cycle(SINKS), trial.count):
-            start = time.perf_counter()
-            sent = client.send_atomic(group, terms) if group else client.send(sink, "note", note, terms)
-            assert (await sent.outcome()).delivered
+        notes = client.subscribe("notes") if trial.feature == "topic" else None
+        for send_id, send in trial.sends():
+            (to, kind, note), start = send[0], time.perf_counter()
+            if trial.feature == "ask":
+                assert (await client.ask(to, kind, note, terms)).message == note
+            elif trial.members:
+                assert (await client.send_atomic(send, terms).outcome()).delivered
+            else:
+                assert (await client.send(to, kind, note, terms, id=send_id).outcome()).delivered
+            assert notes is None or (await notes.next() or {})["message"] == note
             seconds.append(time.perf_counter() - start)
         return seconds
 
@@ -188,8 +211,9 @@ def spin() -> None:
 def run_python(trial: Trial, form: str) -> Flooded | list[float]:
     assert not isinstance(trial, Inspections), "only Rust runs these"
     if isinstance(trial, Awaits) and form == "library":
-        sends = [trial.group] if trial.members else [[(sink, "note", trial.note)] for sink in SINKS]
-        return time_sends(FILES, islice(cycle(sends), trial.count), trial.within_ms)
+        return time_sends(FILES, trial.sends(), trial.within_ms)
+    if isinstance(trial, Stops) and form == "library":
+        return time_stops(FILES, trial.count, trial.gap_ms)
     if isinstance(trial, Awaits):
         return asyncio.run(awaits_asyncio(trial)) if form == "asyncio" else awaits_blocking(trial)
     if isinstance(trial, Flood):
@@ -219,13 +243,13 @@ def stops_command_line(site: Site, trial: Stops) -> list[float]:
         site.spawn(BINARY, "watch", "--as", "brake/0", "--key", site.key()) as watch,
         site.spawn(BINARY, "send", "--within", "1s", "--priority", "safety") as send,
     ):
-        read_line(watch)
+        assert [json.loads(read_line(watch))["event"] for _ in range(2)] == ["attached", "go_safe"]
         seconds = []
         for _ in range(trial.count + 1):
             time.sleep(trial.gap_ms / 1e3)
             start = time.perf_counter()
             write_line(send, '{"to": "machine/0", "kind": "stop"}')
-            read_line(watch)
+            assert '"event":"command"' in read_line(watch)
             seconds.append(time.perf_counter() - start)
             read_line(send)
         # The first waited for `send` to connect.
@@ -233,17 +257,38 @@ def stops_command_line(site: Site, trial: Stops) -> list[float]:
 
 
 def awaits_command_line(site: Site, trial: Awaits) -> list[float]:
-    """From a line written to a running `send`, until its outcome's line is read."""
-    with site.spawn(BINARY, "send", f"--within={trial.within_ms}ms") as send:
-        group = [{"to": to, "kind": kind, "message": note} for to, kind, note in trial.group]
-        sends = ({"to": sink, "kind": "note", "message": trial.note} for sink in SINKS)
-        lines, seconds = map(json.dumps, [{"atomic": group}] if group else sends), []
-        for line in islice(cycle(lines), trial.count + 1):
-            start = time.perf_counter()
+    """From a line written to a running `send`, until its outcome's line is read, and any record's."""
+    with ExitStack() as running:
+        send = running.enter_context(site.spawn(BINARY, "send", f"--within={trial.within_ms}ms"))
+        is_read, seconds = trial.feature == "topic", []
+        notes = running.enter_context(site.spawn(BINARY, "subscribe", "notes")) if is_read else None
+        for send_id, members in trial.sends():
+            each = [{"to": to, "kind": kind, "message": note} for to, kind, note in members]
+            fields: dict[str, Any] = {"atomic": each} if trial.members else each[0]
+            if send_id:
+                fields["id"] = send_id
+            if trial.feature == "ask":
+                fields["ask"] = fields.pop("to")
+            line, note, start = json.dumps(fields), members[0][2], time.perf_counter()
             write_line(send, line)
-            assert '"outcome":"delivered"' in read_line(send)
+            said, record = read_line(send), read_line(notes) if notes else None
             seconds.append(time.perf_counter() - start)
+            if trial.feature == "ask":
+                assert json.loads(said)["answer"]["message"] == note
+            else:
+                assert json.loads(said)["outcome"] == "delivered"
+            assert record is None or json.loads(record)["message"] == note
+        # The first waited for `send` to connect.
         return seconds[1:]
+
+
+def check_turns(site: Site, trial: Awaits) -> None:
+    """Each send has had exactly one turn. Of a group, the first and the last member are asked."""
+    names = ["member/0", f"member/{trial.members - 1}"] if trial.members else SINKS
+    turns = [
+        json.loads(site.run("inspect", name, "--json").stdout)["state"]["value"]["notes"] for name in names
+    ]
+    assert turns == [trial.count] * 2 if trial.members else sum(turns) == trial.count, turns
 
 
 def run(site: Site, interface: str, name: str) -> Any:  # noqa: ANN401
@@ -269,13 +314,15 @@ def children_cpu_seconds() -> float:
 
 
 def measure(interface: str, name: str, data: Path | None) -> dict[str, float]:
+    trial = TRIALS[name]
     with tempfile.TemporaryDirectory(dir=data) as directory:
         site = Site.init(BINARY, Path(directory))
         with site.up():
             before = children_cpu_seconds()
             result = run(site, interface, name)
             cpu = children_cpu_seconds() - before
-    trial = TRIALS[name]
+            if isinstance(trial, Awaits):
+                check_turns(site, trial)
     if not isinstance(trial, Flood):
         percentiles = statistics.quantiles(result, n=100, method="inclusive")
         return {
@@ -307,7 +354,9 @@ def main() -> None:
     for name in options.trials:
         rounds, loads = defaultdict[str, list[dict[str, float]]](list), []
         only = {"stop-busy": "Python", "inspect": "Rust", "inspect-large": "Rust"}.get(name, options.only)
-        able = [*interfaces, "C library"] if isinstance(TRIALS[name], Awaits) else interfaces
+        trial = TRIALS[name]
+        is_in_c = trial.feature in ("send", "id") if isinstance(trial, Awaits) else isinstance(trial, Stops)
+        able = [*interfaces, "C library"] if is_in_c else interfaces
         for interface in [i for i in able if only in i] * options.rounds:
             rounds[interface].append(measure(interface, name, options.data))
             loads.append(os.getloadavg()[0])

@@ -11,7 +11,12 @@ use std::{
 use clap::Parser;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidegate::{Attachment, Client, Report, Sent, Signal, commands::Standard, prelude::*};
+use tidegate::{
+    Attachment, Client, Report, Sent, Signal,
+    commands::Standard,
+    prelude::*,
+    topics::{Item, Selection, Subscription},
+};
 
 const ENTRIES: &str = r#"
 [[actors]]
@@ -32,7 +37,7 @@ name = "brake"
 each = "machine"
 "#;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Note {
     text: String,
     readings: Vec<f64>,
@@ -41,7 +46,13 @@ struct Note {
 struct Stop;
 #[derive(Serialize, Deserialize)]
 struct Keep(String);
-messages!(Note = "note", Keep = "keep", Stop = "stop");
+/// A sink answers with the note.
+#[derive(Serialize, Deserialize)]
+struct Echo(Note);
+/// A sink publishes the note.
+#[derive(Serialize, Deserialize)]
+struct Post(Note);
+messages!(Note = "note", Echo = "echo", Post = "post", Keep = "keep", Stop = "stop");
 
 #[derive(Default, Serialize, Deserialize)]
 struct Sink {
@@ -62,6 +73,24 @@ impl Handle<Note> for Sink {
     }
 }
 
+impl Handle<Echo> for Sink {
+    const BUDGET: Duration = micros(20);
+    fn handle(&mut self, Echo(note): Echo, cx: &mut Context<Self>) -> Handled {
+        self.notes += 1;
+        cx.answer(&note)?;
+        Ok(())
+    }
+}
+
+impl Handle<Post> for Sink {
+    const BUDGET: Duration = micros(20);
+    fn handle(&mut self, Post(note): Post, cx: &mut Context<Self>) -> Handled {
+        self.notes += 1;
+        cx.publish("notes", &note);
+        Ok(())
+    }
+}
+
 impl Handle<Keep> for Sink {
     const BUDGET: Duration = millis(5);
     fn handle(&mut self, Keep(text): Keep, _: &mut Context<Self>) -> Handled {
@@ -71,7 +100,9 @@ impl Handle<Keep> for Sink {
 }
 
 #[derive(Default, Serialize, Deserialize)]
-struct Member;
+struct Member {
+    notes: u64,
+}
 
 impl Actor for Member {
     const NAME: &str = "member";
@@ -81,6 +112,7 @@ impl Actor for Member {
 impl Handle<Note> for Member {
     const BUDGET: Duration = micros(2);
     fn handle(&mut self, _: Note, _: &mut Context<Self>) -> Handled {
+        self.notes += 1;
         Ok(())
     }
 }
@@ -119,8 +151,17 @@ enum Cli {
 enum Trial {
     Flood { message: Note, count: usize, window: usize, within_ms: u64 },
     Stops { count: usize, gap_ms: u64 },
-    Awaits { count: usize, within_ms: u64, text_bytes: usize, members: usize },
+    Awaits { count: usize, within_ms: u64, text_bytes: usize, members: usize, feature: Feature },
     Inspections { count: usize, state_bytes: usize },
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Feature {
+    Send,
+    Id,
+    Ask,
+    Topic,
 }
 
 /// Whether to wait by `await` or by the `blocking_` calls.
@@ -136,6 +177,11 @@ impl Style {
 
     async fn next(self, brake: &mut Attachment) -> Result<Signal, tidegate::Detached> {
         if self.awaits { brake.next().await } else { brake.blocking_next() }
+    }
+
+    async fn read(self, notes: &mut Subscription) -> Result<Option<Note>, Box<dyn Error>> {
+        let item = if self.awaits { notes.next().await } else { notes.blocking_next() }?;
+        Ok(if let Some(Item::Record(record)) = item { record.message() } else { None })
     }
 }
 
@@ -157,21 +203,39 @@ async fn run(trial: Trial, style: Style) -> Result<serde_json::Value, Box<dyn Er
             }
             Ok(json!({"delivered": delivered, "seconds": start.elapsed().as_secs_f64()}))
         }
-        Trial::Awaits { count, within_ms, text_bytes, members } => {
-            let (note, mut seconds) =
-                (Note { text: "x".repeat(text_bytes), readings: Vec::new() }, Vec::new());
-            let terms = Terms::normal(millis(within_ms));
+        Trial::Awaits { count, within_ms, text_bytes, members, feature } => {
+            let (terms, mut seconds) = (Terms::normal(millis(within_ms)), Vec::new());
             let sinks: Vec<_> = client.directory().all::<Sink>().collect();
-            for &sink in sinks.iter().cycle().take(count) {
-                let start = Instant::now();
-                let sent = if members == 0 {
-                    client.send(sink, &note, terms)?
-                } else {
-                    let all = client.directory().all::<Member>().take(members);
-                    client.send_group(all.fold(Group::atomic(), |group, it| group.with(it, &note)), terms)?
+            let subscribe = || client.subscribe(&Selection::of(["notes"]), Default::default());
+            let mut notes = (feature == Feature::Topic).then(subscribe).transpose()?;
+            for (number, &sink) in sinks.iter().cycle().take(count).enumerate() {
+                let note = Note { text: "x".repeat(text_bytes), readings: vec![number as f64] };
+                let (copy, start) = (note.clone(), Instant::now());
+                let sent = match feature {
+                    Feature::Send if members == 0 => Some(client.send(sink, &note, terms)?),
+                    Feature::Send => {
+                        let all = client.directory().all::<Member>().take(members);
+                        let group = all.fold(Group::atomic(), |group, it| group.with(it, &note));
+                        Some(client.send_group(group, terms)?)
+                    }
+                    Feature::Id => Some(client.send_with_id(&number.to_string(), sink, &note, terms)?),
+                    Feature::Topic => Some(client.send(sink, &Post(copy), terms)?),
+                    Feature::Ask => {
+                        let answer: Note = match style.awaits {
+                            true => client.ask(sink, &Echo(copy), terms).await?,
+                            false => client.blocking_ask(sink, &Echo(copy), terms)?,
+                        };
+                        assert!(answer == note, "another answer came");
+                        None
+                    }
                 };
-                let report = style.outcome(sent).await;
-                assert!(report.is_delivered(), "{report:?}");
+                if let Some(sent) = sent {
+                    let report = style.outcome(sent).await;
+                    assert!(report.is_delivered(), "{report:?}");
+                }
+                if let Some(notes) = &mut notes {
+                    assert!(style.read(notes).await? == Some(note), "another record came");
+                }
                 seconds.push(start.elapsed().as_secs_f64());
             }
             Ok(json!(seconds))
@@ -191,12 +255,13 @@ async fn run(trial: Trial, style: Style) -> Result<serde_json::Value, Box<dyn Er
             let machine = client.directory().nth::<Machine>(0)?;
             let mut brake = client.attach(client.directory().endpoint("brake/0")?);
             brake.attached().await?;
+            assert!(matches!(style.next(&mut brake).await?, Signal::GoSafe(_)));
             let mut seconds = Vec::new();
             for _ in 0..count {
                 thread::sleep(millis(gap_ms));
                 let start = Instant::now();
                 client.send(machine, &Stop, Terms::safety(secs(1)))?;
-                style.next(&mut brake).await?;
+                assert!(matches!(style.next(&mut brake).await?, Signal::Command(_)));
                 seconds.push(start.elapsed().as_secs_f64());
             }
             brake.leave();
@@ -217,8 +282,9 @@ fn main() -> Result<ExitCode, Box<dyn Error>> {
             Ok(ExitCode::SUCCESS)
         }
         Cli::Standard(command) => {
+            let sink = ActorDef::<Sink>::default().handles::<Note>().handles::<Keep>();
             let app = App::new()
-                .actor(ActorDef::<Sink>::default().handles::<Note>().handles::<Keep>())
+                .actor(sink.handles::<Echo>().handles::<Post>())
                 .actor(ActorDef::<Member>::default().handles::<Note>())
                 .actor(ActorDef::<Machine>::default().handles_safety::<Stop>());
             Ok(command.run(&app.starter(ENTRIES, "# No rules.\n")))
