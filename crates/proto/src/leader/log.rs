@@ -426,7 +426,7 @@ impl LogWriter<'_> {
     pub(super) fn note_waiting(&mut self, end: MessageId) {
         let (now, party, urged) = (self.step.now, end.stream.party, &mut self.tail.urged);
         self.tail.waiting.retain(|&(other, until)| other != party && now < until);
-        if self.tail.waiting.len() < WAITING_MAX && !self.step.strained {
+        if self.tail.waiting.len() < WAITING_MAX {
             self.tail.waiting.push((party, now + self.step.tick));
             let earlier = urged.extract_if(.., |it| it.stream == end.stream).max();
             urged.drain(..urged.len().saturating_sub(WAITING_MAX - 1));

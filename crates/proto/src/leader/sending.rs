@@ -21,7 +21,7 @@ use super::{
     group::wide_sends::{Settled, WideSends},
 };
 use crate::{
-    Address, Lane, Peer, Priority, Settings, Ticket,
+    Address, Lane, Peer, Priority, Settings, Span, Ticket,
     net::{
         Net,
         frame::{Leadership, Receipt},
@@ -224,14 +224,16 @@ impl Sender {
         self.wide_sends.note_sent(id, &unsettled.outgoing);
         let (message, ticket) = (unsettled.outgoing.message.clone(), unsettled.outgoing.ticket);
         let (step, priority) = (log.step(), id.stream.track.priority());
-        log.seal_by(step.send_by(priority, message.wanted_by(step.tick) - log.now().upper));
+        let is_awaited = log.is_waiting(id.stream.party) && !id.stream.track.is_safety();
+        let slack = if is_awaited { Span::ZERO } else { message.wanted_by(step.tick) - log.now().upper };
+        log.seal_by(step.send_by(priority, slack));
         // The next stop supersedes a command that is still on its way, however far off its deadline is.
         let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
             && matches!(priority, Priority::Control | Priority::Normal);
         let perishable = is_command
             || rules.is_perishable(message.kind)
             || outbound.is_urged(id.stream)
-            || log.is_waiting(id.stream.party) && !id.stream.track.is_safety();
+            || is_awaited && !step.strained;
         // Catching up takes on all that is in the outbox.
         if outbound.end(id.stream) <= id.seq {
             outbound.push(id, message, ticket, settings);

@@ -4,6 +4,7 @@ use tidegate_proto::{
     inquiry::{Freshness, Query},
     *,
 };
+use tidegate_sim::{Processors, Spells};
 
 use crate::lab::*;
 
@@ -64,6 +65,63 @@ fn nor_does_the_outcome_of_a_long_turn_or_group() {
             let took = time_when_awaited(lab, letters, together);
             assert!(took < ms(15 + 9), "{members} took {took:?}");
             lab.run_for(ms(13));
+        }
+    });
+}
+
+#[test]
+fn nor_does_a_wide_group_whose_actors_have_no_other() {
+    in_lab(|lab| {
+        for _ in 0..3 {
+            let members = (0..33).flat_map(|at| [planner(at % 6, at / 6), carrier(at % 6, at / 6)]);
+            let letters = members.map(|it| lab.note(it)).collect();
+            let took = time_when_awaited(lab, letters, Together::Atomic);
+            assert!(took < ms(12), "it took {took:?}");
+            lab.run_for(ms(1_003));
+        }
+    });
+}
+
+/// The longest wait for a send's outcome, if the program begins to wait this long after it, at any time in a tick.
+fn longest_late_wait(lab: &mut Lab, members: u32, together: Together, after: Span) -> Span {
+    let wait = |step| {
+        lab.run_for(Span::micros(370) * step);
+        let letters = (0..members).map(|at| lab.note(planner(at % 3, at / 3))).collect();
+        let (client, sent) = (lab.client, lab.send_all(letters, together, terms(Priority::Normal, 5_000)));
+        lab.run_for(after);
+        let began = lab.now();
+        lab.with_client(client, |client, _| client.note_awaited(sent.ticket));
+        lab.expect_delivered(&sent);
+        lab.reports(&sent, 0).pop().unwrap().0 - began
+    };
+    (0..40).map(wait).max().unwrap()
+}
+
+#[test]
+fn one_that_a_tick_has_sent_before_it_is_awaited_waits_for_no_company() {
+    in_lab(|lab| {
+        for (members, together, after, within) in [
+            (1, Together::Independent, 1, 5),
+            (1, Together::Independent, 12, 5),
+            (1, Together::Independent, 25, 20),
+            (6, Together::Atomic, 1, 9),
+        ] {
+            let waited = longest_late_wait(lab, members, together, ms(after));
+            assert!(waited < ms(within), "{members} waited for {waited:?} after {after} ms");
+        }
+    });
+}
+
+#[test]
+fn under_strain_it_waits_only_for_ticks() {
+    let spells = Spells { every: Span::secs(1), lasts: Span::secs(1), late_by: Span::micros(400) };
+    let full = Processors { busy_loops: 12, spells: Some(spells), ..Processors::shared(16) };
+    Lab::new(1, |setup| setup.hardware.processors = Some(full)).run(|lab| {
+        lab.run_for(Span::secs(1));
+        for _ in 0..20 {
+            let took = time_to_deliver(lab, 1, terms(Priority::Normal, 5_000), true);
+            assert!(took > ms(5) && took < ms(40), "it took {took:?}");
+            lab.run_for(ms(3));
         }
     });
 }

@@ -155,7 +155,11 @@ impl Router {
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
         cx.host.net.needs_sample(Party::Shard(new.membership.decider), || message.expires() - cx.now.upper);
         let new = Joiner { layer: self.around(cx).layer_of(message, cost), ..new };
+        let group = new.group;
         self.participant.join(new.logged(inbound, is_inherited), &at);
+        if cx.log.is_urged(id) {
+            self.participant.urge(group);
+        }
     }
 
     pub(super) fn leave_group(

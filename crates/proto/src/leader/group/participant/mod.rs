@@ -189,6 +189,8 @@ struct Part {
     said_at: UpperTime,
     /// An accepted message waits for its verdict.
     is_pressing: bool,
+    /// A program waits for its outcome.
+    is_urged: bool,
     repeat_at: UpperTime,
     repeats: u32,
     gave_way_at: UpperTime,
@@ -259,6 +261,11 @@ impl Participant {
 
     pub(crate) fn deadlines(&self) -> impl Iterator<Item = UpperTime> {
         self.parts.values().map(|part| part.expires)
+    }
+
+    /// A program waits for this group, so its steps do not wait for ticks.
+    pub(crate) fn urge(&mut self, group: GroupId) {
+        self.parts.get_mut(&group).into_iter().for_each(|part| part.is_urged = true);
     }
 
     pub fn join(&mut self, new: Joiner, at: &Present) {
@@ -569,6 +576,7 @@ impl Part {
             has_news: false,
             said_at: UpperTime::LONG_AGO,
             is_pressing: false,
+            is_urged: false,
             repeat_at: UpperTime::NEVER,
             repeats: 0,
             gave_way_at: UpperTime::LONG_AGO,
