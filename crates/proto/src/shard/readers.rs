@@ -114,7 +114,7 @@ impl Shard {
         let (window, count) = (usize::from(inquiry.parts) * PART_BYTES, self.readers.all.len());
         match self.readers.all.get_mut(&key) {
             Some(reader) if reader.attempt == attempt => {
-                reader.heard = now;
+                (reader.heard, reader.window) = (now, window);
                 return match &mut reader.stage {
                     Stage::Ready(_, unsent) => {
                         (*unsent, self.readers.wake) = (offset..offset.saturating_add(window), Some(now))

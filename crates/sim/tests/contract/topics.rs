@@ -123,6 +123,28 @@ fn a_reader_is_under_50_ms_behind_a_turn_that_is_in_no_hurry() {
 }
 
 #[test]
+fn a_reader_that_widens_its_window_while_it_waits_is_sent_a_large_record_with_no_repeat() {
+    in_lab(|lab| {
+        let reader = Reader::start(lab, all_of("moves"));
+        lab.run_for(ms(100));
+        let mut letters = Vec::new();
+        for actor in (0..12).map(|at| planner(at % 3, 0)) {
+            letters.push((actor.shard, publishing(lab, actor, "moves", 100_000)));
+            lab.send(&letters.last().unwrap().1, Terms { unbatched: true, ..terms(Priority::Normal, 5_000) });
+            lab.run_for(ms(25));
+        }
+        lab.run_for(ms(300));
+        let found = reader.stored.borrow().found.clone();
+        let delay = |(shard, letter): &(ShardId, Letter)| {
+            let record = found[shard].iter().find(|it| it.2 == Ok(note_of(&letter.payload)));
+            record.unwrap().0 - lab.turn_of(letter).unwrap().ended
+        };
+        let delays = Vec::from_iter(letters.iter().map(delay));
+        assert!(delays.iter().all(|&it| it < ms(40)), "{delays:?}");
+    });
+}
+
+#[test]
 fn a_leader_that_is_cut_off_from_its_followers_gives_no_record_of_a_turn_that_never_counts() {
     in_lab(|lab| {
         let (reader, lost) = (Reader::start(lab, all_of("*")), publishing(lab, planner(0, 0), "moves", 0));
