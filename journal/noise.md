@@ -184,3 +184,30 @@ They are seconds in which stops meet. One stop takes about 25 ms of each of its 
 A part was our own doing. The standing queue is a mean that falls slowly, so control was still refused 200 ms after the queue had gone. It is now refused only while the queue is there. On the eight worst of 32 seeds, position reports rose from 99.37% to 99.79%, with stops and messages of 50 ms as before. The four worst seconds went from 98.0%, 98.3%, 98.4% and 98.6% of control to 98.9%, 98.9%, 98.8% and 98.1%. Bearing 25 ms in place of 8 turned refusals into late messages, and lost five more stops of 99. `narrow-links`, `shared-link` and `whole-load` have the same figures as before, on three seeds of 3 s.
 
 **So 99% in every second is still missed,** on 4 seeds of those 8. A link that serves packets in order cannot carry a message of 50 ms behind two stops.
+
+## Before and after
+
+Seeds 8801 to 8805, which were not used in the design. Each cell is 3b62c6db, and then a tree with the changes above and [those for crowded hosts](crowded-by-others.md), among others. Bulk was 100% throughout, and no run broke a promise.
+
+| | normal, % | small groups that failed | wide ones | 50 ms, % | lifts that failed | stops confirmed | changes of leader |
+|---|---|---|---|---|---|---|---|
+| `noisy-network` | 100 | 2, 2 of 1,508 | 1, 0 of 268 | 99.22, 99.24 | 36, 35 of about 2,100 | 754, 751 of 973 | 28, 29 |
+| with no spells | 100 | 0 | 0 | 99.99 | 1, 1 | all | 3, 2 |
+| `noisy-hosts` | 100 | 0 | 0 | 99.95, 99.94 | **5, 9** | 969, 969 | 39, 27 |
+| 200 nodes | 99.99 | 0, **1** of 3,730 | 0 of 125 | 99.63, 99.61 | 0 of 559 | 504, 506 of 512 | 488, 525 |
+
+The last row is `peak` for 5 s after 1 s, with no fault, 1% of its messages, 20 stops and 30 lifts a second, and all of its groups. Packets take 0.6 to 1.4 ms, and each host has two cores and the cloud's stolen time, in freezes of 4 ms. 125 wide groups cannot show 99%.
+
+The stop to 6,300 machines was not run again. Its [last figures](wide-stops.md#on-080) have two seeds.
+
+## Wide groups under held packets
+
+With [held packets](crowded-by-others.md#held-packets) and 12% of stolen time on 40 nodes, a quarter of stops failed, which is over twice the real share. 7 of 282 groups of 120 then failed. Over 514, the median one was told to go 1 ms after its release, and held its actors for 33 ms. A fifth were waitlisted.
+
+Most of the seven came behind other wide groups. Those go one at a time, so the last got its word with under 100 ms left, and one stalled shard then ended it. Three were reported as `overloaded`, so not every such refusal on the real hosts need have been the shedder's. Two that come together also clash and move in step, for up to five bookings, but that delayed no word to go in the one case that was traced. Nothing was changed. Running wide groups that share no actor side by side would not help, since these all share some. A shorter hold would.
+
+Lifts are out of reach too. On the 200 hosts 65 of 65,825 failed at their actor, which is the whole allowance, and 159 more on the way to the gateway.
+
+## One owner, still
+
+No part of `net/congestion/` was deleted, since each has [a case that needs it](#the-next-to-try-tried). One estimate is still outside: `net/delay.rs`, the worst recent hop, which only timers read.
