@@ -40,8 +40,7 @@ A full host is *saturated* once ticks are 4 ms late on average, and until they a
 
 - the node counts as crowded, whatever its own load;
 - the standby's timer is 100 ms for ordinary jobs, and a datagram on the safety socket wakes it instead;
-- the watchdog is off, and the I/O thread asks for slices of 3 ms;
-- a thread stays raised for 11 ms after a stop's last packet, and not 2.8.
+- the watchdog is off, and the I/O thread asks for slices of 3 ms.
 
 **The price:** on such a host a handler that hangs with no stop waiting holds up its node for 100 ms.
 

@@ -57,9 +57,6 @@ const UNREAD_MAX: Span = Span::millis(10);
 /// An ordinary job that has waited this long has the thread lowered, which takes about so long.
 const HOLDS_MAX: Span = Span::millis(10);
 const LOWERING_TAKES: Span = Span::micros(100);
-/// On a saturated host, a thread that comes down in the middle of a stop loses it. So there it stays raised, and ordinary
-/// jobs wait, this many times as long.
-const SATURATED_TIMES: i64 = 4;
 /// After this long, other threads get a moment.
 const RAISED_MAX: Span = Span::millis(46);
 const BREAK: Duration = Duration::from_millis(1);
@@ -81,7 +78,6 @@ struct Shared {
     raised: AtomicBool,
     gives_way: AtomicBool,
     yielding: AtomicBool,
-    is_saturated: AtomicBool,
     closed: AtomicBool,
     bell: OwnedFd,
     sessions: Box<[AtomicU32]>,
@@ -119,7 +115,6 @@ impl Boost {
             raised,
             gives_way,
             yielding,
-            is_saturated: false.into(),
             closed,
             bell,
             sessions,
@@ -167,10 +162,6 @@ impl Boost {
         }
     }
 
-    pub(crate) fn set_saturated(&self, is_saturated: bool) {
-        self.shared.is_saturated.store(is_saturated, Relaxed);
-    }
-
     /// The I/O thread has read or written safety traffic, perhaps before the watcher saw it.
     pub(crate) fn extend(&self) {
         self.shared.seen_at.store(host_now().0, SeqCst);
@@ -183,7 +174,7 @@ impl Boost {
 
     /// In how long the thread will be lowered, for a job that has `waited` for that. The next stop raises it again.
     pub(crate) fn come_down(&self, waited: Span) -> Span {
-        let left = (self.shared.passed_at() - host_now()).min(self.shared.stretched(HOLDS_MAX) - waited);
+        let left = (self.shared.passed_at() - host_now()).min(HOLDS_MAX - waited);
         if left <= Span::ZERO && !self.shared.gives_way.swap(true, Relaxed) {
             self.shared.ring();
         }
@@ -300,11 +291,7 @@ impl Shared {
     }
 
     fn passed_at(&self) -> Instant {
-        Instant(self.seen_at.load(SeqCst)) + self.stretched(LASTS)
-    }
-
-    fn stretched(&self, span: Span) -> Span {
-        if self.is_saturated.load(Relaxed) { span * SATURATED_TIMES } else { span }
+        Instant(self.seen_at.load(SeqCst)) + LASTS
     }
 
     fn note_seen(&self) {
