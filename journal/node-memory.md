@@ -33,5 +33,16 @@ Three nodes with the peak's load each, for 170 s, side by side on three cores. O
 
 Giving free pages back sooner was not tried, since the I/O thread would then take their faults.
 
-**Chosen:** a thread's first 16 blocks of each size are taken from four sizes only, so a quiet thread has four pages and not fifteen. The I/O thread then needs half as much made ready, 10 MiB.
+**Chosen:** a thread's first 16 blocks of each size are taken from four sizes only, so a quiet thread has four pages and not fifteen. What is made ready for the I/O thread is halved with it, to 10 MiB. The two were not measured apart.
+
+## Results
+
+| largest node, MB | 3b62c6db | with both, and other work |
+|---|--:|--:|
+| one zone of `peak-equipment`, at its start | 90 | 78 |
+| after 190 s | 121 | 109 |
+
+The two ran side by side on three cores beside a build, and both were overloaded. The later carried 4,890 messages a second and the earlier 7,879, with 75% and 79% of stops. So **this shows neither that the node is no slower, nor what it takes at the peak.** On 32 quiet cores, 200 nodes at a twentieth of the load took 7.9 cores, where an earlier build took 8.1, and had every stop on time.
+
+12 MB less would just meet the limit. The growth itself is not cured: it is in the pages of 512 KiB. Next: one allocator heap for all of a node's quiet threads, or a pool for the log's entries.
 

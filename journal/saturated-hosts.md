@@ -36,13 +36,38 @@ Everything that guards against *one* late thread fires for all of them at once.
 
 ## What was built
 
-A full host is *saturated* once ticks are 4 ms late on average, and until they are under 2 ms. Refusing aims at less, so a host on which it works behaves as before. On a saturated one:
+In a cluster of over 64 nodes, a full host is *saturated* once ticks are 4 ms late on average, and until they are under 2 ms. Refusing aims at less, so a host on which it works behaves as before. On a saturated one:
 
 - the node counts as crowded, whatever its own load;
 - the standby's timer is 100 ms for ordinary jobs, and a datagram on the safety socket wakes it instead;
 - the watchdog is off, and the I/O thread asks for slices of 3 ms.
 
-**The price:** on such a host a handler that hangs with no stop waiting holds up its node for 100 ms.
+**The price:** on such a host a handler that hangs holds up its node for 100 ms unless a stop's datagram comes, and so [a safety timer too](bugs/saturated-1.md).
 
 The further 200 ms before a takeover were built and taken out. The run before theirs had had only one takeover, so their gain was probably noise. A follower also counts only the time in which it has run, so on a simulated saturated host a dead leader was then not replaced within a second.
 
+So was keeping a thread raised for 11 ms after a stop, and not 2.8: two runs had 87% and 68% of their stops.
+
+## Results
+
+**The start is within its aim, and the stops are not.**
+
+| 120 nodes on four busy cores, 20 s | stops on time, % | messages on time a second |
+|---|--:|--:|
+| 3b62c6db | 33 | 1,665 |
+| as built, one run | 90 | 7,820 |
+| with the further 200 ms, four runs, three of them with probes | 75 to 92 | about 7,900 |
+
+[The manual](../docs/performance.md#what-grows-with-the-cluster) has the runs on 32 quiet cores. They are of a build that still raised threads for 11 ms. At 3b62c6db, one run of 1,000 nodes there was ready after about 60 s, and another was not after 45. Under load they now confirm a third of their stops, far fewer than 120 nodes on four cores. The clients differ: each keeps in touch with every node, and the hundred take 6 to 10 cores, at real-time priority. In the start, the largest part of a client's own time that the profile names is the key exchange.
+
+## What stands in the way
+
+1. **Processor time.** 1,000 nodes at this load want about 55 cores. Until a tick costs half as much, ordinary messages must fail there.
+2. **Clock doubt,** as far as stops were traced on 120 nodes. Of about 2,200 first copies of stops, 890 might have been over 9 ms old by their bounds, though those that were looked at had nearly all lain unread for under 3 ms. So the clients' samples of the nodes' clocks are poor, probably since a node loses its core between stamping an answer and sending it. A late answer still counts as a fresh sample. **Next:** count one only if it leaves the bound narrow, so that a stop first asks again on the safety lane.
+3. **Syncs.** In that run 202 writes of stops were synced after over 6 ms, many after tens. That was not traced.
+
+## Wrong guesses
+
+- That longer ticks would free the host. With 30 ms it was as full.
+- That the clients woke late for their stops, or that the log's thread was not yet raised. Raising either from outside changed nothing.
+- That nodes need not make their heaps ready. Without that they started sooner, and the one run then collapsed. Whether that was its cause is not known.

@@ -6,6 +6,6 @@ Found by models during [the refused work](../../refused-work.md). Six runs of `p
 
 [Eight causes](../../large-starts.md) are mended. 200 nodes were ready in 3.3 s on 32 quiet cores, but a host that withholds cores has not been tried again.
 
-Of 1,000 nodes on those cores, nearly nine in ten are ready within half a minute. The cores then stay full, about 220 nodes at a time have a shard with no leader, and 128 GB of memory run out.
+1,000 nodes on those cores were ready after 35 s in one run, and 40 to 50 s in another, in about 100 GB with their files. At a twentieth of `thousand`'s load they [saturate the host](../../saturated-hosts.md): a third of the stops were on time, with 23,444 late reports and 32 accepted misses.
 
-`large_clusters.rs` in the simulator's tests covers three of the causes. What is left has no test: `bench/growth.py drill 1000` shows it, and needs a whole machine, whose memory it may exhaust.
+All causes but the first have tests. What is left has none: `bench/growth.py drill 1000` shows it, and needs a whole machine.
