@@ -46,3 +46,5 @@ The two ran side by side on three cores beside a build, and both were overloaded
 
 12 MB less would just meet the limit. The growth itself is not cured: it is in the pages of 512 KiB. Next: one allocator heap for all of a node's quiet threads, or a pool for the log's entries.
 
+
+Four runs of 8 s, in turn on four cores, then carried the zone's whole load with every stop on time. 3b62c6db took 96 MB, and 1.29 and 1.33 cores. The later build took 83 MB, and 1.31 and 1.09 cores.
