@@ -35,7 +35,7 @@ This was read in the code, and not run with a real earlier release.
 
 ## The property
 
-`standing_stops::no_story_of_edits_and_blackouts_lets_an_old_resume_run_or_ends_a_fresh_one` draws stories of two stops, two keys, timers, blackouts and edits
+`standing_stops::no_story_of_edits_and_full_outages_lets_an_old_resume_run_or_ends_a_fresh_one` draws stories of two stops, two keys, timers, blackouts and edits
 among 27 files. The latch records which stops each resume knew of. Before the fix it failed at its first seed. Afterwards it twice
 showed a mistake of its own: a new `requires` counts as a revocation, and a stop that a fresh resume has undone cannot be undone again. It then passed 3,040 seeds.
 

@@ -61,7 +61,7 @@ At first a deputy stored nothing, and that was filed as a limit of [history-5](b
 | Have the deputy repeat the stop itself | It cannot speak for the sender's stream, and the stop has expired. |
 | Make the deputy a witness, with the replicas' own `Untold` | Chosen. The leader already takes that word from any node, and dates it against later resumes. |
 
-A deputy has no shard on its disk. Its note is the only entry of the node's register, so no format changed. It costs two small writes for each set's stop that reaches a deputy, and one frame to each of the three replicas every 50 ms while the zone is down. `witnessed_stops::deputies_tell_of_the_stop_when_its_zone_is_back_even_if_they_have_restarted` kills both deputies or cuts their power during the outage. It fails without the change.
+A deputy has no shard on its disk. Its note is the only entry of the node's register, so no format changed. It costs two small writes for each set's stop that reaches a deputy, and one frame to each of the three replicas every 50 ms while the zone is down. `witnessed_stops::fallbacks_tell_of_the_stop_when_its_zone_is_back_even_if_they_have_restarted` kills both deputies or cuts their power during the outage. It fails without the change.
 
 The zone may admit a joiner in the 50 ms before it hears the deputy. The warden then recalls that joiner, as for a replica's late word.
 

@@ -8,6 +8,6 @@ Cause: only the raising shard owed the warden the news, and a joiner's canvass d
 
 Fix: the shard that adopts the alarm owes it too.
 
-Test: `stopped_sets::the_shard_that_adopts_a_stop_alarm_tells_the_warden` in `crates/tidegate/tests/turns`.
+Test: `stopped_sets::the_shard_that_adopts_a_stop_alarm_tells_the_primary_owner` in `crates/tidegate/tests/turns`.
 
 Cost: one small change in the log for each adoption.

@@ -10,6 +10,6 @@ Fix: it is ordered by when it fell due on the shard's own clock, as any other ti
 
 [The rule of restarts](../restart-after-stop.md) has since replaced this fix: a timer is as old as the turn that set it.
 
-Tests: `decided::what_a_closing_sets_in_its_own_turn_opens_it_through_blackouts` and `decided::a_timer_opens_only_if_it_was_set_after_the_stop` in `crates/tidegate/tests/turns`.
+Tests: `decided::what_a_closing_sets_in_its_own_turn_opens_it_through_full_outages` and `decided::a_timer_opens_only_if_it_was_set_after_the_stop` in `crates/tidegate/tests/turns`.
 
 Cost: none.

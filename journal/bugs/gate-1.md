@@ -15,6 +15,6 @@ Left open:
 - An ordinary timer is still ordered by the end of its new wait. The shard cannot tell that case from doors-2, and could not report it ([rests-1](rests-1.md)).
 - Only the latest blackout is logged, so a stop between two of them does not end a timer that waits through both ([rests-2](rests-2.md)).
 
-Test: `overdue::blackouts::a_resume_timer_that_a_blackout_put_off_does_not_undo_a_stop_that_came_since` and the test after it, in `crates/tidegate/tests/turns`.
+Test: `overdue::full_outages::a_resume_timer_that_a_full_outage_put_off_does_not_undo_a_stop_that_came_since` and the test after it, in `crates/tidegate/tests/turns`.
 
 Cost: such a resume is also missed, with a report, where the blackout was short and the stop truly came first. After a further takeover, a stop timer that waited with it [can end it too](rests-8.md). A stop timer that is [taken for a resume](sets-3.md) is ended in the same way, and its machines go safe.

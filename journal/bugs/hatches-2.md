@@ -8,6 +8,6 @@ Cause: the carrier had to enter its old set anew, but one that waits to leave ne
 
 Fix: a member that must enter anew is marked in the log, and enters like one that stays: it is listed, gets the set's stops, and has no ordinary turn until then. Any other that is entering and waits to leave is listed too.
 
-Test: `crossings::one_that_waits_to_cross_gets_the_stops_of_a_set_whose_keeper_has_lost_it` in `crates/tidegate/tests/turns`.
+Test: `crossings::one_that_waits_to_cross_gets_the_stops_of_a_set_whose_owner_has_lost_it` in `crates/tidegate/tests/turns`.
 
 Cost: the `joined` of such a crossing waits until the actor has entered its old set.

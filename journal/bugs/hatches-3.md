@@ -8,6 +8,6 @@ Cause: the circle of [starts-1](starts-1.md). That fix held only an actor that m
 
 Fix: an actor that is held goes on entering, though it waits to leave. That came with the fix of [sets-1](sets-1.md).
 
-Test: `crossings::a_crossing_whose_turn_is_running_when_that_keeper_is_heard_still_ends` in `crates/tidegate/tests/turns`.
+Test: `crossings::a_crossing_whose_turn_is_running_when_that_owner_is_heard_still_ends` in `crates/tidegate/tests/turns`.
 
 Cost: that of [hatches-2](hatches-2.md).

@@ -10,6 +10,6 @@ Fix: each new leader of a keeper has the shards of all who may join check again,
 
 As after a restore, broadcasts can pass the member by until it has entered again. That takes a little over a second from when its shard and the keeper reach each other. To list all who may join meanwhile was ruled out: after every takeover, non-members could be tripped, and reported as unconfirmed.
 
-Test: `crossings::a_keeper_that_has_lost_a_join_learns_of_it_from_a_shard_that_ran_on` in `crates/tidegate/tests/turns`.
+Test: `crossings::an_owner_that_has_lost_a_join_learns_of_it_from_a_shard_that_ran_on` in `crates/tidegate/tests/turns`.
 
 Cost: from 100 ms after a keeper's takeover, a few words and one commit for each such shard, at most 64 shards in 100 ms. One that is away is asked every second. Two more words on the wire.

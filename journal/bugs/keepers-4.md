@@ -10,6 +10,6 @@ Fix: when a timer that rules watch first has to wait, or fails, its due time on 
 
 A first test, with a timer that was held for 25 s and one restart, passed without the fix: drift alone is undone exactly enough.
 
-Tests: `overdue::blackouts::a_timer_that_waits_through_blackouts_stays_older_than_a_later_closing` and `overdue::blackouts::a_timer_that_no_leader_has_looked_at_stays_older_than_a_stop_through_a_blackout_and_a_takeover`, in `crates/tidegate/tests/turns`.
+Tests: `overdue::full_outages::a_timer_that_waits_through_full_outages_stays_older_than_a_later_closing` and `overdue::full_outages::a_timer_that_no_leader_has_looked_at_stays_older_than_a_stop_through_a_full_outage_and_a_takeover`, in `crates/tidegate/tests/turns`.
 
 Cost: one small change in the log for each such timer.

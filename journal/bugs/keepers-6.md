@@ -8,4 +8,4 @@ Cause: the keeper knew whose message had the pass only in memory. Its successor 
 
 Fix: the pair of sender and target is logged with the loan. Carrying it in the return would have lost it at the claimant's takeover instead.
 
-Test: `decided::a_senders_next_message_opens_its_closing_whenever_the_keeper_changes_leader` in `crates/tidegate/tests/turns`. Without the fix it fails for a death 12 ms after the send.
+Test: `decided::a_senders_next_message_opens_its_closing_whenever_the_owner_changes_leader` in `crates/tidegate/tests/turns`. Without the fix it fails for a death 12 ms after the send.

@@ -8,6 +8,6 @@ Cause: the 250 ms for a keeper's answer ran from when the timer was scheduled.
 
 Fix: they run from when it asks, and again after each wait for its actor.
 
-Test: `overdue::a_timer_whose_actor_is_busy_has_its_time_to_ask_a_keeper` in `crates/tidegate/tests/turns`.
+Test: `overdue::a_timer_whose_actor_is_busy_has_its_time_to_ask_an_owner` in `crates/tidegate/tests/turns`.
 
 Cost: none.

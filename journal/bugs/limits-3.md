@@ -12,6 +12,6 @@ Fix: each opening is logged by its cell, and every leader reads that one table. 
 
 A timer that asks at the end of its slack was weighed, but cannot do so in an outage.
 
-Test: `keepers::a_new_keeper_ends_only_the_timers_that_its_rule_held` in `crates/tidegate/tests/turns`.
+Test: `owners::a_new_owner_ends_only_the_timers_that_its_rule_held` in `crates/tidegate/tests/turns`.
 
 Cost: a cell's fingerprint for each opening in the log, and up to 65,536 of them, with their times, in a keeper's snapshot.

@@ -12,6 +12,6 @@ Fix: a claim says how long its message has waited, and the keeper fills places b
 
 A takeover can still swap two members that came within the network's jitter or the clocks' doubt of each other. Logging each place in the queue would be exact, but a keeper cannot tell when to forget one whose shard is silent. What is left is open as [rests-5](rests-5.md).
 
-Tests: `keepers::like_members_keep_their_order_when_their_keeper_has_a_new_leader` and the one after it, in `crates/tidegate/tests/turns`.
+Tests: `owners::like_members_keep_their_order_when_their_owner_has_a_new_leader` and the one after it, in `crates/tidegate/tests/turns`.
 
 Cost: that wait, and one more field in a claim on the wire.

@@ -18,7 +18,7 @@ What failed on the way: the model showed that a replica which had given way took
 
 Test: `crates/sim/tests/contract/witnesses.rs`. The model's walks with `--restores` now take backups while a member is out, change seats before the restore, let the restored shard commit just one entry on two disks, and have blackouts in which any node without a seat finds its disk of the abandoned history. The old rule is among its mutants.
 
-Cost: up to 31 bytes in a shard's meta, and a few more in each claim. A blackout now waits for a dead former member, or for `go-on-without`, if another node has a disk from that member's time, or is one of the first three and has an empty one. No protocol can avoid the first: node for node, it looks like this bug's `replaced` case. `seats::after_a_blackout_a_shard_resumes_on_its_new_nodes_even_if_one_disk_predates_the_change` expected a start there, and now expects the wait.
+Cost: up to 31 bytes in a shard's meta, and a few more in each claim. A blackout now waits for a dead former member, or for `go-on-without`, if another node has a disk from that member's time, or is one of the first three and has an empty one. No protocol can avoid the first: node for node, it looks like this bug's `replaced` case. `seats::after_a_full_outage_a_shard_resumes_on_its_new_nodes_even_if_one_disk_predates_the_change` expected a start there, and now expects the wait.
 
 ## What no protocol can decide
 

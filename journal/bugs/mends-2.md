@@ -8,6 +8,6 @@ Cause: one more way into [tools-8](tools-8.md). The first shard told the new kee
 
 Fix: the first shard logs a digest of each set's members at its first start, as the keeper does since [mends-1](mends-1.md), and answers by that too.
 
-Test: `edited_sets::so_is_one_that_is_added_before_the_keeper_has_ever_run` in `crates/tidegate/tests/turns`.
+Test: `edited_sets::so_is_one_that_is_added_before_the_owner_has_ever_run` in `crates/tidegate/tests/turns`.
 
 Cost: one row in the first shard for each changing set. After such an edit the set needs a resume.

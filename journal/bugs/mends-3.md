@@ -11,4 +11,4 @@ In both, the added member gets no stop. So would one in the case of mends-2, if 
 
 Three fixes of [tools-8](tools-8.md) each left another way. The cause of all is that no shard surely knows the first files. A set's members may have to start stopped whenever its keeper is new. That was not tried, for lack of time.
 
-Both ways were later confirmed on real processes, 3 times of 3 each. Fixed in 0.6.0: [what has no history starts safe](../safe-starts.md). Tests: `edited_sets::an_added_member_is_stopped_though_neither_its_keeper_nor_the_first_shard_has_run` and the one after it, in `crates/tidegate/tests/turns`.
+Both ways were later confirmed on real processes, 3 times of 3 each. Fixed in 0.6.0: [what has no history starts safe](../safe-starts.md). Tests: `edited_sets::an_added_member_is_stopped_though_neither_its_owner_nor_the_first_shard_has_run` and the one after it, in `crates/tidegate/tests/turns`.

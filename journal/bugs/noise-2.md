@@ -4,7 +4,7 @@ Status: partly fixed
 
 Found by the project's own benchmarks, on [200 virtual machines](../where-the-time-goes.md#d139a296-beside-the-earlier-build). Nodes that were idle 82% of the time refused 5.1% of bulk, 85 accepted operations missed, 21 reports were late, and leaders changed 5,300 times for eight faults.
 
-[The journal](../stolen-time.md) has the causes and the fixes. `processors::stolen_time_refuses_nothing_on_hosts_that_have_room` and `groups::nor_is_one_whose_actor_waits_for_a_decider_that_has_stalled` test them.
+[The journal](../stolen-time.md) has the causes and the fixes. `processors::stolen_time_refuses_nothing_on_hosts_that_have_room` and `groups::nor_is_one_whose_actor_waits_for_a_coordinator_that_has_stalled` test them.
 
 What is left:
 

@@ -14,7 +14,7 @@ Left: a stop that no trip names, and the first case. These ways were worked thro
 - To drop the warning's time once its command has come does not help after a power cut. That command's own time is then known no better, so the doubt stays, and the alarm would be repeated for ever.
 - To pass a declared stop in the first case too, the gateway must tell doubt from a sure order, which changes what every gateway says. Without that, a stop would also follow commands that are surely later.
 
-Test: `shared_gate::a_declared_stop_outlasts_a_blackout_that_hides_its_age_and_nothing_else_does` in `crates/tidegate/tests/turns`. Also: the test after it, `testing/bugs/orders/warning-of-older-move-ends-watchdog.py` and `testing/bugs/orders/power-cut-ends-watchdog-at-shared-gate.py`, none of which declares a trip.
+Test: `shared_gate::a_declared_stop_outlasts_a_full_outage_that_hides_its_age_and_nothing_else_does` in `crates/tidegate/tests/turns`. Also: the test after it, `testing/bugs/orders/warning-of-older-move-ends-watchdog.py` and `testing/bugs/orders/power-cut-ends-watchdog-at-shared-gate.py`, none of which declares a trip.
 
 Cost: such a stop can follow a command that another shard sent during the blackout.
 

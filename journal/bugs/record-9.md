@@ -8,4 +8,4 @@ A leader that has lost the time keeps a party's messages off the schedule while 
 
 The test then found that the group itself had no outcome by its deadline. Its decider took each vote from a shard that had lost the time for one that needed a fresh clock sample, and waited for a better one. It now takes such a vote as it is.
 
-The test is `restarts::a_group_that_is_undecided_in_a_blackout_costs_its_senders_other_messages_nothing`. The fix has no known cost.
+The test is `restarts::a_group_that_is_undecided_in_a_full_outage_costs_its_senders_other_messages_nothing`. The fix has no known cost.

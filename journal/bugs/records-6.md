@@ -6,4 +6,4 @@ Found by the check of a record against the promises (`testing/bugs/records/soak.
 
 The checker counts holders from the actors' turns, those before the restore too. The keeper's copy may lack one of those, which the manual allows. If so, the interlock then admits one too many, and nobody is told. That is a guess: it showed too late to be traced or repeated.
 
-The guess was right: a script showed it 3 times of 3 with the keeper's copy older, and as often with it newer. The first record was not traced. Fixed in 0.6.0 by [recounts](../recounts.md). Test: `restores::an_interlock_whose_keeper_and_holder_disagree_is_closed_until_it_is_released` in `crates/sim/tests/synchronizers`.
+The guess was right: a script showed it 3 times of 3 with the keeper's copy older, and as often with it newer. The first record was not traced. Fixed in 0.6.0 by [recounts](../recounts.md). Test: `restores::an_interlock_whose_owner_and_holder_disagree_is_closed_until_it_is_released` in `crates/sim/tests/synchronizers`.

@@ -10,6 +10,6 @@ At first no fix was built. The shard cannot tell this timer from one that is tru
 
 It cannot happen to an interlock that only a safety message opens.
 
-Test: `overdue::blackouts::an_ordinary_timer_that_fell_due_in_a_blackout_does_not_undo_a_stop_that_came_since` in `crates/tidegate/tests/turns`.
+Test: `overdue::full_outages::an_ordinary_timer_that_fell_due_in_a_full_outage_does_not_undo_a_stop_that_came_since` in `crates/tidegate/tests/turns`.
 
 Fix: [the rule of restarts](../restart-after-stop.md). The timer was set before the stop, which the log shows without any clock that a blackout hides.

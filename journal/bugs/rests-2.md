@@ -11,6 +11,6 @@ Cause: only the latest blackout is logged. So the first timer is ended only by s
 
 At first no fix was tried, for lack of time.
 
-Tests: `overdue::blackouts::a_resume_timer_does_not_undo_a_stop_that_came_between_two_blackouts` and `overdue::blackouts::a_timer_whose_turn_two_blackouts_cut_short_stays_older_than_a_later_stop`, in `crates/tidegate/tests/turns`.
+Tests: `overdue::full_outages::a_resume_timer_does_not_undo_a_stop_that_came_between_two_full_outages` and `overdue::full_outages::a_timer_whose_turn_two_full_outages_cut_short_stays_older_than_a_later_stop`, in `crates/tidegate/tests/turns`.
 
 Fix: [the rule of restarts](../restart-after-stop.md), in which blackouts play no part.

@@ -8,6 +8,6 @@ Cause: a keeper logs the latest 16 openings in each of 4,096 bins, and cannot an
 
 At first no further fix was tried. limits-3 says what was weighed.
 
-Test: `keepers::a_keeper_ends_no_timer_whose_key_was_never_closed_however_many_others_open` in `crates/tidegate/tests/turns`.
+Test: `owners::an_owner_ends_no_timer_whose_key_was_never_closed_however_many_others_open` in `crates/tidegate/tests/turns`.
 
 Fix: a keeper dates each opening by its key, for ten minutes and whatever their number. See [the rule of restarts](../restart-after-stop.md).

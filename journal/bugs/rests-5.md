@@ -24,6 +24,6 @@ To fill places strictly by arrival at any shard, a keeper must hear from every s
 
 The manual now promises the longest wait among those that the keeper hears of. No group is torn, and the member that was passed keeps waiting, so nothing is lost.
 
-Test: `keepers::a_member_whose_shard_is_silent_holds_up_no_group_and_joins_the_next` in `crates/tidegate/tests/turns`. It replaces one that demanded strict order.
+Test: `owners::a_member_whose_shard_is_silent_holds_up_no_group_and_joins_the_next` in `crates/tidegate/tests/turns`. It replaces one that demanded strict order.
 
 A second reading agrees. To a keeper, a silent shard that has an earlier member looks like one that has none, so it must wait for ever in both cases or pass in both. A test that demanded strict order called the same function as the test above and expected the opposite, so no code could pass both. It is deleted, and the manual's limits say what holds.

@@ -8,6 +8,6 @@ Cause: the gate applies the terms of changing sets itself, and counted from when
 
 Fix: the wait reaches the gate as a negative release, and rules count from before it.
 
-Test: `timing::not_before_counts_a_timers_wait_in_a_changing_set_too` in `crates/tidegate/tests/turns`.
+Test: `timing::not_before_counts_a_timers_wait_in_a_dynamic_set_too` in `crates/tidegate/tests/turns`.
 
 Cost: none.

@@ -12,6 +12,6 @@ Found by an independent test of the rules (a model). Lines of code below are tho
 
 The fix of [record-9](record-9.md) mended it: a decider takes a vote as it is if the voter has lost the time. The script, `testing/bugs/rules/power-cut-in-group-holds-actors.py`, showed the bug in under half of its runs, so one pass proved little. It has since passed three runs in a row, with 24 power cuts.
 
-Test: `restarts::a_group_does_not_hold_its_actors_past_a_blackout_at_any_point_of_its_hold` cuts the power at 24 points of a hold, with the second member in the same zone and in another. It fails with that fix undone.
+Test: `restarts::a_group_does_not_hold_its_actors_past_a_full_outage_at_any_point_of_its_hold` cuts the power at 24 points of a hold, with the second member in the same zone and in another. It fails with that fix undone.
 
 Cost: none.

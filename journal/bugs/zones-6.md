@@ -8,6 +8,6 @@ Cause: only a leader answers a roll call, and the client knew only of its follow
 
 Fix: a client whose call is unanswered asks the keeper's replicas where it is, and searches if they are silent.
 
-Test: `finding::a_new_button_gets_the_roll_from_a_keeper_s_leader_that_the_file_does_not_name`.
+Test: `finding::a_new_button_gets_the_roll_from_an_owner_s_leader_that_the_file_does_not_name`.
 
 Cost: a question and its answer with each repeated call.

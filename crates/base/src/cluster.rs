@@ -27,7 +27,7 @@ pub struct Cluster {
     pub endpoints: Vec<EndpointSpec>,
     /// Named sets that no actor joins or leaves by itself.
     pub sets: BTreeMap<String, Vec<ActorId>>,
-    pub changing_sets: BTreeMap<SetId, ChangingSet>,
+    pub dynamic_sets: BTreeMap<SetId, DynamicSet>,
     pub settings: Settings,
     /// Nodes that are gone for good. They are never asked, heard or seated. Peers need not agree on them.
     #[serde(skip)]
@@ -388,25 +388,25 @@ impl Grant {
 
 /// A set that actors can join and leave. Its lists are sorted.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct ChangingSet {
+pub struct DynamicSet {
     pub name: String,
     /// Its members until they leave.
     pub founders: Vec<ActorId>,
     /// All who can be members, the founders among them.
     pub candidates: Vec<ActorId>,
     /// Never empty, and never changed.
-    pub keepers: Vec<ShardId>,
+    pub owners: Vec<ShardId>,
 }
 
-impl ChangingSet {
-    /// The keeper that knows whether it is stopped.
-    pub fn warden(&self) -> ShardId {
-        self.keepers[0]
+impl DynamicSet {
+    /// The owner that knows whether it is stopped.
+    pub fn primary_owner(&self) -> ShardId {
+        self.owners[0]
     }
 
-    /// Where a client sends while the set is empty, since some shard must hear of a stop. The warden's own is best.
+    /// Where a client sends while the set is empty, since some shard must hear of a stop. The primary owner's own is best.
     pub fn witness(&self) -> Option<ActorId> {
-        self.candidates.iter().copied().min_by_key(|actor| actor.shard != self.warden())
+        self.candidates.iter().copied().min_by_key(|actor| actor.shard != self.primary_owner())
     }
 
     pub fn candidates_in(&self, shard: ShardId) -> &[ActorId] {

@@ -87,7 +87,7 @@ pub enum Reason {
     NotAMember,
     #[error("the client's connection has ended")]
     Disconnected,
-    #[error("the time was lost in a blackout, so its deadline may have passed")]
+    #[error("the time was lost in a full outage, so its deadline may have passed")]
     TimeLost,
     #[error("its sender was restored from an older backup than its target; send it again")]
     Restored,

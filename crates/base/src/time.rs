@@ -2,7 +2,7 @@
 //!
 //! No clock tells true time, so a shard keeps two that enclose it. Its [`UpperTime`] clock never
 //! understates how much time has passed, and judges deadlines and freshness. Its [`LowerTime`] clock never
-//! overstates it, and judges releases and minimum waits. Every doubt (drift, a takeover, a blackout)
+//! overstates it, and judges releases and minimum waits. Every doubt (drift, a takeover, a full outage)
 //! moves them further apart, which can cost time but cannot break a promise.
 
 use std::{fmt, ops, time::Duration};

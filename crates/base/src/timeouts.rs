@@ -11,7 +11,7 @@ pub const COMMAND_GRACE: Span = Span::millis(50);
 pub const HORIZON: Span = Span::secs(24 * 3600);
 
 /// How far the upper clock jumps after an outage of unknown length.
-pub const BLACKOUT: Span = Span(HORIZON.0 * 2);
+pub const OUTAGE_JUMP: Span = Span(HORIZON.0 * 2);
 
 /// A message with a longer deadline goes on a track of its own, so that it does not hold back the floor.
 pub const SHORT_DEADLINE_MAX: Span = Span::secs(10);
@@ -68,7 +68,7 @@ impl Settings {
     }
 }
 
-/// A gateway calls its deputies this often. That is well within the 30 s for which firewalls usually remember a flow.
-pub const DEPUTIES_CALLED_EVERY: Span = Span::secs(8);
+/// A gateway calls its fallback nodes this often. That is well within the 30 s for which firewalls usually remember a flow.
+pub const FALLBACKS_CALLED_EVERY: Span = Span::secs(8);
 /// Two processes may reckon a host's suspended time this differently.
 pub const BOOT_DOUBT: Span = Span::micros(200);

@@ -18,7 +18,7 @@ pub struct TripSpec {
     /// The file gives the fields of that stop.
     pub has_default: bool,
     pub resume: Kind,
-    /// The changing sets through which its scope names the actor, unless that names it outright.
+    /// The dynamic sets through which its scope names the actor, unless that names it outright.
     pub sets: Vec<SetId>,
 }
 

@@ -181,13 +181,10 @@ fn of_actors(old: &Cluster, new: &Cluster) -> Vec<String> {
     let endpoints = [old, new].map(|it| it.endpoints.iter().map(|spec| (&spec.name, spec)).collect());
     let sets = [old, new].map(|cluster| {
         let fixed = cluster.sets.iter().map(|(name, members)| (name, (names(cluster, members), None)));
-        let changing = cluster.changing_sets.values().map(|set| {
-            (
-                &set.name,
-                (names(cluster, &set.founders), Some((names(cluster, &set.candidates), &set.keepers))),
-            )
+        let dynamic = cluster.dynamic_sets.values().map(|set| {
+            (&set.name, (names(cluster, &set.founders), Some((names(cluster, &set.candidates), &set.owners))))
         });
-        fixed.chain(changing).collect()
+        fixed.chain(dynamic).collect()
     });
     let retired = [old, new].map(|cluster| {
         let endpoint = |id: &EndpointId| &cluster.endpoints[id.0 as usize].name;

@@ -89,10 +89,10 @@ impl Version {
         self.with_texts(head, &Texts { cluster, ..theirs })
     }
 
-    /// How many actors, endpoints and changing sets it has.
+    /// How many actors, endpoints and dynamic sets it has.
     fn entries(&self) -> usize {
         let actors = |cluster: &Cluster| cluster.shards.iter().map(|shard| shard.actors.len()).sum::<usize>();
-        self.cluster().map_or(0, |it| actors(&it) + it.endpoints.len() + it.changing_sets.len())
+        self.cluster().map_or(0, |it| actors(&it) + it.endpoints.len() + it.dynamic_sets.len())
     }
 
     fn with_newer_rules_of(&self, agreed: &Self) -> Self {

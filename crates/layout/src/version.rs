@@ -55,8 +55,8 @@ pub(crate) fn encode(value: &impl Serialize) -> Blob {
     postcard::to_stdvec(value).expect("a layout is plain data").into()
 }
 
-fn encode_actors(Cluster { shards, endpoints, sets, changing_sets, retirements, .. }: &Cluster) -> Blob {
-    let listed = (shards, endpoints, sets, changing_sets);
+fn encode_actors(Cluster { shards, endpoints, sets, dynamic_sets, retirements, .. }: &Cluster) -> Blob {
+    let listed = (shards, endpoints, sets, dynamic_sets);
     if retirements.is_empty() { encode(&listed) } else { encode(&(listed, retirements)) }
 }
 
@@ -238,14 +238,14 @@ impl Version {
 
     /// `None` if only its head was fetched.
     pub fn cluster(&self) -> Option<Arc<Cluster>> {
-        let ((shards, endpoints, sets, changing_sets), rest) =
+        let ((shards, endpoints, sets, dynamic_sets), rest) =
             postcard::take_from_bytes(self.parts.get(1)?).ok()?;
         let retirements =
             if rest.is_empty() { Default::default() } else { postcard::from_bytes(rest).ok()? };
         let bare = Arc::new(Cluster { settings: self.head.settings.clone(), ..Cluster::default() });
         let listed = Arc::unwrap_or_clone(self.head.renew(&bare));
         let growth = self.head.growth().clone();
-        Some(Arc::new(Cluster { shards, endpoints, sets, changing_sets, retirements, growth, ..listed }))
+        Some(Arc::new(Cluster { shards, endpoints, sets, dynamic_sets, retirements, growth, ..listed }))
     }
 
     pub(crate) fn digest_of_rules_texts(&self) -> Digest {

@@ -21,7 +21,7 @@ pub(crate) enum Notice {
     Room(DiskRoom),
     Read(Read),
     Job(JobResult),
-    /// The lookout has found something about a job that is still out.
+    /// The monitor has found something about a job that is still out.
     Sighting,
     Status(mpsc::Sender<Status>),
     Keys(NodeKeys),

@@ -5,9 +5,9 @@
 
 mod alarm;
 mod boost;
-mod casualties;
 mod client;
 mod clock;
+mod crashed_turns;
 mod device;
 mod engine;
 mod error;

@@ -10,7 +10,7 @@
 //! whoever holds one is in it too, also after a restart. Whatever rests on such an entry thus arrives with the era, and
 //! lands after its receiver's cut.
 //!
-//! So no shard's copy has an effect whose cause another's lacks. Together they are what a blackout could have left, and
+//! So no shard's copy has an effect whose cause another's lacks. Together they are what a full outage could have left, and
 //! a restore starts from them as from one.
 
 use serde::{Deserialize, Serialize};

@@ -5,7 +5,7 @@
 //! # Why it is safe
 //!
 //! One node picks the seats, and only once every node that could hold the shard has said that it never ran. That is
-//! the test of any first start, and the first election repeats it in its roll call. An older shard has left each
+//! the test of any first start, and the first election repeats it in its startup check. An older shard has left each
 //! retired node by a change of seats, so these seats are no newer than its own, and could not overrule them.
 //!
 //! A zone in which nothing has run may have its data on the retired nodes, as after a restore. So that node must also
@@ -32,7 +32,7 @@ use crate::{
 };
 
 const ASK_EVERY: Span = Span::millis(250);
-/// No replica's own roll call gets this far, so none takes these answers for its own.
+/// No replica's own startup check gets this far, so none takes these answers for its own.
 const ROUND: u32 = u32::MAX;
 /// Likewise, and only a node that saw the shard appended answers it.
 const WITNESS_ROUND: u32 = ROUND - 1;
@@ -77,7 +77,7 @@ impl Founding {
         Self { shards, first: cluster.shards_near(me).next(), ask_at: Instant::LONG_AGO, appended }
     }
 
-    /// Whether this node answers a roll call.
+    /// Whether this node answers a startup check.
     pub(crate) fn answers(&self, shard: ShardId, round: u32) -> bool {
         round != WITNESS_ROUND || self.appended.contains(&shard)
     }
@@ -121,8 +121,12 @@ impl Founding {
             self.ask_at = net.now() + ASK_EVERY;
             for &Unfounded { shard, round, ref unheard, .. } in self.shards.iter().filter(|it| is_due(it)) {
                 for &node in unheard {
-                    let call =
-                        Replicate { shard, mark: 0, message: Message::Roll { round }, note: Note::None };
+                    let call = Replicate {
+                        shard,
+                        mark: 0,
+                        message: Message::StartupCheck { round },
+                        note: Note::None,
+                    };
                     net.send(Peer::Node(node), net.step.at_once(Lane::Prompt), Frame::Replicate(call));
                     net.doubt(node);
                 }

@@ -29,7 +29,7 @@ pub(crate) enum GroupMessage {
     },
     Set(SetWord),
     SetStop(StopWord),
-    /// Between the keeper of a rule across actors and a shard that it concerns.
+    /// Between the owner of a rule across actors and a shard that it concerns.
     Rule {
         from: (ShardId, Leadership),
         stamp: Stamp,
@@ -38,11 +38,11 @@ pub(crate) enum GroupMessage {
     Call(Box<Call>),
     /// For a client: every member of the group that it sent with this ticket is booked.
     Accepted(Ticket),
-    /// For the sender of a group, whose decider has heard only from these shards.
+    /// For the sender of a group, whose coordinator has heard only from these shards.
     Incomplete {
         group: GroupId,
         heard: Vec<ShardId>,
-        /// The decider, once it has waited for long.
+        /// The coordinator, once it has waited for long.
         answer_to: Option<ShardId>,
     },
     /// The sender's answer, if it no longer has all of the members under way.
@@ -63,7 +63,7 @@ pub enum Verdict {
     Commit,
     /// What becomes of each member.
     Abort(Status),
-    /// A commit that ends this era. It is logged, so that a decider that restarts cannot forget it.
+    /// A commit that ends this era. It is logged, so that a coordinator that restarts cannot forget it.
     WideCommit {
         era: u64,
     },
@@ -113,5 +113,5 @@ impl GroupMessage {
 pub(crate) fn gathered_membership(place: GroupPlace) -> GroupMembership {
     let GroupPlace { group, formed, window, index, size, ordered, next } = place;
     let (ticket, formed) = (Ticket(group.number), Some((group.term, formed)));
-    GroupMembership { ticket, decider: group.shard, index, size, ordered, next, deadline: window, formed }
+    GroupMembership { ticket, coordinator: group.shard, index, size, ordered, next, deadline: window, formed }
 }

@@ -75,7 +75,7 @@ pub struct Seating {
     /// From a leader: what waits for an operator's release.
     pub holds: Vec<Held>,
     /// All the shards that keep each rule among those, if its file still has it.
-    pub keepers: Vec<(String, Vec<ShardId>)>,
+    pub owners: Vec<(String, Vec<ShardId>)>,
     /// The sender's key is not an operator's, so the order was ignored.
     pub forbidden: bool,
 }
@@ -110,7 +110,7 @@ pub(crate) enum Operation {
     /// The sender is [slow](crate::host::steadiness).
     Drag(crate::Span),
     /// The answer of a node that is not. The slow one then hands over what it leads.
-    Shunned(crate::Span),
+    Excluded(crate::Span),
     /// An older shard keeps off these nodes.
     Drained(Vec<NodeId>),
     /// Which program the sender has. With `asks`, it wants to be told the same.

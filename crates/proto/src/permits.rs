@@ -112,7 +112,7 @@ pub(crate) struct Permit {
     actors: FxHashSet<ActorId>,
     types: Vec<ActorType>,
     /// It may also send to whoever is in one of these at the time.
-    changing_sets: Vec<SetId>,
+    dynamic_sets: Vec<SetId>,
     /// It names all who may join these.
     whole_sets: Vec<SetId>,
     /// It names some who may join these.
@@ -130,20 +130,20 @@ impl Permit {
         }
         // A type is known here by its hash alone, which an actor's or a set's name could share.
         let is_set = |name: &String| {
-            cluster.sets.contains_key(name) || cluster.changing_sets.values().any(|spec| spec.name == *name)
+            cluster.sets.contains_key(name) || cluster.dynamic_sets.values().any(|spec| spec.name == *name)
         };
         let types = names.iter().filter(|name| !name.contains('/') && !is_set(name));
         let types: Vec<_> = types.map(|name| ActorType(name_hash(name))).collect();
-        let named = cluster.changing_sets.iter().filter(|(_, spec)| names.contains(&spec.name));
-        let changing_sets = named.map(|(&set, _)| set).collect();
+        let named = cluster.dynamic_sets.iter().filter(|(_, spec)| names.contains(&spec.name));
+        let dynamic_sets = named.map(|(&set, _)| set).collect();
         let is_named = |actor: &ActorId| {
             actors.contains(actor) || cluster.actor(*actor).is_some_and(|it| types.contains(&it.actor_type))
         };
-        let whole = cluster.changing_sets.iter().filter(|(_, spec)| spec.candidates.iter().all(is_named));
+        let whole = cluster.dynamic_sets.iter().filter(|(_, spec)| spec.candidates.iter().all(is_named));
         let whole_sets = whole.map(|(&set, _)| set).collect();
-        let touched = cluster.changing_sets.iter().filter(|(_, spec)| spec.candidates.iter().any(is_named));
+        let touched = cluster.dynamic_sets.iter().filter(|(_, spec)| spec.candidates.iter().any(is_named));
         let (touched_sets, endpoints) = (touched.map(|(&set, _)| set).collect(), grant.endpoints_in(cluster));
-        Self { name, endpoints, grant, actors, types, changing_sets, whole_sets, touched_sets }
+        Self { name, endpoints, grant, actors, types, dynamic_sets, whole_sets, touched_sets }
     }
 
     pub(crate) fn may_send(
@@ -159,7 +159,7 @@ impl Permit {
             && (self.grant.targets.is_none()
                 || self.actors.contains(&to)
                 || self.types.contains(&actor_type)
-                || self.changing_sets.iter().copied().any(is_member))
+                || self.dynamic_sets.iter().copied().any(is_member))
     }
 
     /// Whether its broadcast of a declared stop or resume counts for the set itself, whichever actor that reaches.
@@ -172,7 +172,7 @@ impl Permit {
 
     /// Whether its targets include whoever is in this set, now or later.
     pub(crate) fn covers(&self, set: SetId) -> bool {
-        self.grant.targets.is_none() || self.changing_sets.contains(&set) || self.whole_sets.contains(&set)
+        self.grant.targets.is_none() || self.dynamic_sets.contains(&set) || self.whole_sets.contains(&set)
     }
 
     pub(crate) fn may_attach(&self, endpoint: EndpointId) -> bool {

@@ -2,7 +2,7 @@
 //!
 //! Three empty replicas look like a new shard. A node that remembers otherwise keeps them from starting it.
 //!
-//! The register's only entry is the note of the node's [deputy](crate::brake::deputy).
+//! The register's only entry is the note of the node's [fallback node](crate::brake::fallback).
 
 use crate::{Blob, Entry, Lane, Output, Pool, Position, ShardId, StoredShard, Write, disk::REGISTER_DAMAGED};
 
@@ -61,7 +61,7 @@ impl Register {
         self.output(Lane::Lazy, Write::Meta(Blob::from(self.bits.clone())))
     }
 
-    /// The deputy's, from an earlier run.
+    /// The fallback node's, from an earlier run.
     pub(crate) fn take_note(&mut self) -> Blob {
         std::mem::take(&mut self.note)
     }

@@ -7,7 +7,7 @@
 //! own, and with its log.
 //!
 //! A claim that does not is a *rival*. It is from another history, unless the log has entries that never counted. A
-//! [rival](super::rivals) changes nothing by itself, and does not count in a [roll call](super::roll).
+//! [rival](super::rivals) changes nothing by itself, and does not count in a [startup check](super::startup_check).
 //!
 //! Seats that an order gave away have no entry of their own, so a restore can abandon them and keep their proof. An order
 //! therefore takes the latest proof that its members have. A replica that has proven a later election knows better.
@@ -36,7 +36,7 @@ pub struct SeatsClaim {
 pub(super) enum Backing {
     Nothing,
     Log,
-    /// And it has recovered in this run, so its history has passed a roll call.
+    /// And it has recovered in this run, so its history has passed a startup check.
     Health,
     Service,
 }

@@ -7,7 +7,7 @@ use tidegate_base::{Entry, NodeId, Position, Term};
 impl Replica {
     /// Asks both others for a vote. Nothing changes here until one comes. A repeat names the same term, or
     /// its vote would depose the leader that the first had made.
-    pub fn bid(&mut self) {
+    pub fn campaign(&mut self) {
         if self.role() != Role::Follower {
             return;
         }
@@ -17,7 +17,7 @@ impl Replica {
         let term =
             if is_own_stem { highest } else { highest.draw_stem(self.runs.trusted, true) }.next_for(rank);
         for other in self.others() {
-            self.send(other, Message::Bid { term, last: self.log.last(), committed: self.committed });
+            self.send(other, Message::Campaign { term, last: self.log.last(), committed: self.committed });
         }
     }
 
@@ -28,7 +28,7 @@ impl Replica {
         !self.is_stranger(to) && self.vote(to, self.term.next_for(rank), known)
     }
 
-    pub(super) fn on_bid(&mut self, from: NodeId, term: Term, last: Position, committed: u64) {
+    pub(super) fn on_campaign(&mut self, from: NodeId, term: Term, last: Position, committed: u64) {
         if self.health != Health::Healthy {
             return;
         }
@@ -38,7 +38,7 @@ impl Replica {
         }
         self.raise_term(Term::of_epoch(term.epoch()));
         if term.epoch() > self.synced_epoch {
-            // Two replicas that both wait for their disks would otherwise answer bids with bids.
+            // Two replicas that both wait for their disks would otherwise answer campaigns with campaigns.
             return;
         }
         let known = if last >= self.log.last() {
@@ -51,7 +51,7 @@ impl Replica {
         if !known.is_some_and(|known| self.vote(from, term, known)) {
             // The candidate lacks more than a vote can carry, so this replica is the better one.
             self.outbid = self.outbid.max(term);
-            self.bid();
+            self.campaign();
         }
     }
 

@@ -5,11 +5,11 @@
 //!
 //! # Why it is safe
 //!
-//! A learner counts for nothing. It answers no bid or probe, its acknowledgements only say what to send it next, and
+//! A learner counts for nothing. It answers no campaign or probe, its acknowledgements only say what to send it next, and
 //! its term deposes nobody.
 //!
 //! It takes only committed entries, so it need not know whether its leader has been deposed. Its disk is thus one that
-//! a former member could have: a log, and seats that leave it out. Elections and roll calls already allow for any
+//! a former member could have: a log, and seats that leave it out. Elections and startup checks already allow for any
 //! number of those, however old. No commit rests on it, so one that is of another history cannot even object.
 //!
 //! Its disk says that it has only learned, until it has caught up in its seat. A disk that was emptied, damaged or copied

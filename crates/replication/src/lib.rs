@@ -1,4 +1,4 @@
-//! One shard's log on three nodes. It has no timers: the shard says when to bid, probe and send.
+//! One shard's log on three nodes. It has no timers: the shard says when to campaign, probe and send.
 //!
 //! An entry is committed once two healthy replicas have synced it, or a later entry, that was made in
 //! the term that they are in. There are no leases, so anyone may take over at any moment.
@@ -8,7 +8,7 @@
 //! *Takeover* is the first phase of Paxos. A term belongs to one rank, so votes cannot split. A vote
 //! is a promise to ignore lower terms and carries whatever the candidate's log lacks, so the winner
 //! holds the better log of a quorum, and with it every committed entry. The candidate makes its own
-//! promise last, so a bid that nobody answers disturbs nobody.
+//! promise last, so a campaign that nobody answers disturbs nobody.
 //!
 //! *Votes are not synced*, since no restarted replica is trusted: its disk may be old without any sign.
 //! It is lost until both others have answered this run of it while healthy. Each promise or
@@ -19,7 +19,7 @@
 //! *If two are unhealthy*, all three elect the best log. One disk at most is bad, so that log holds every
 //! committed entry. Forgotten terms cannot come back to outrank the winner, because this election opens a
 //! new epoch (the high bits of a term), and nobody votes in an epoch before it is on their disk.
-//! It waits for a [roll call](roll), since the members may all be former ones. It also waits while two members
+//! It waits for a [startup check](startup_check), since the members may all be former ones. It also waits while two members
 //! are *blank*, since then more than one disk is known to be bad.
 //!
 //! *Disks and processes from elsewhere* are no old copies, and none of this holds for them. So a log knows its
@@ -36,9 +36,9 @@ mod log;
 mod meta;
 mod recovery;
 mod rivals;
-mod roll;
 mod runs;
 mod seats;
+mod startup_check;
 mod status;
 mod tenure;
 mod upgrade;
@@ -58,11 +58,11 @@ pub use self::{
 };
 use self::{
     meta::{Meta, Since4, Since5, Since8},
-    recovery::{FullBid, Health, Impasse, ProbeAnswer},
+    recovery::{FullCampaign, Health, Impasse, ProbeAnswer},
     rivals::Rivals,
-    roll::RollCall,
     runs::Runs,
     seats::Newcomer,
+    startup_check::StartupCheck,
 };
 use tidegate_base::{Blob, Entry, NodeId, Position, Snapshot, StoredShard, Term, Write};
 
@@ -85,7 +85,7 @@ pub enum Message {
         synced: Option<u64>,
         gap: bool,
     },
-    Bid {
+    Campaign {
         term: Term,
         last: Position,
         committed: u64,
@@ -97,7 +97,7 @@ pub enum Message {
         previous: Position,
         entries: Vec<Entry>,
     },
-    /// The bid's term was too low.
+    /// The campaign's term was too low.
     Outbid {
         term: Term,
     },
@@ -116,7 +116,7 @@ pub enum Message {
     /// The receiver should ask how the members stand: its log seems the best, or of another history.
     Nominate,
     /// `runs` are those of the voters, by rank. `was_restored` is as in [`Interregnum`].
-    FullBid {
+    FullCampaign {
         term: Term,
         last: Position,
         runs: [Option<u64>; 3],
@@ -136,8 +136,8 @@ pub enum Message {
     /// A newcomer asks whether the receiver has the present seats on disk.
     Knock,
     Welcome,
-    /// A candidate asks a node without a seat for newer seats. See [`Message::roll_answer`].
-    Roll {
+    /// A candidate asks a node without a seat for newer seats. See [`Message::startup_check_answer`].
+    StartupCheck {
         round: u32,
     },
     /// With `has_run`, it knows that the shard has had a leader. `held` is its replica's claim.
@@ -245,14 +245,14 @@ pub struct Replica {
     rivals: Rivals,
     is_serving: bool,
     runs: Runs,
-    roll: RollCall,
+    startup_check: StartupCheck,
     impasse: Impasse,
     term: Term,
     office: Office,
     health: Health,
     /// The others' answers to probes, by rank.
     heard: [Option<ProbeAnswer>; 3],
-    full_bid: Option<FullBid>,
+    full_campaign: Option<FullCampaign>,
     /// The highest term that a voter has been seen to have.
     outbid: Term,
     log: Log,
@@ -294,13 +294,13 @@ impl Replica {
             rivals: Rivals::default(),
             is_serving: false,
             runs: Runs::default(),
-            roll: RollCall::default(),
+            startup_check: StartupCheck::default(),
             impasse: Impasse::default(),
             term,
             office: Office::Follower { leader: None, matched: committed },
             health: Health::Lost { voted: None },
             heard: Default::default(),
-            full_bid: None,
+            full_campaign: None,
             outbid: term,
             committed,
             synced: log.last().index,
@@ -399,20 +399,20 @@ impl Replica {
                 return self.on_vote(term, last, previous, entries);
             }
             Message::Ack { term, matched, synced, gap } => self.on_ack(rank, term, matched, synced, gap),
-            Message::Bid { term, last, committed } => self.on_bid(from, term, last, committed),
+            Message::Campaign { term, last, committed } => self.on_campaign(from, term, last, committed),
             Message::Outbid { term } => self.on_outbid(term),
             Message::Probe { term, .. } => {
                 self.send(from, Message::ProbeAnswer { asked_in: term, standing: self.standing() })
             }
             Message::ProbeAnswer { asked_in, ref standing } => self.on_standing(rank, asked_in, standing),
             Message::Nominate => self.probe(),
-            Message::FullBid { term, last, runs, was_restored } => {
-                self.on_full_bid(term, last, runs, was_restored)
+            Message::FullCampaign { term, last, runs, was_restored } => {
+                self.on_full_campaign(term, last, runs, was_restored)
             }
             Message::FullVote { term } => self.on_full_vote(rank, term),
             Message::Knock => self.on_knock(from),
             Message::Welcome => self.on_welcome(rank),
-            Message::Seats { .. } | Message::Roll { .. } | Message::Present { .. } => {}
+            Message::Seats { .. } | Message::StartupCheck { .. } | Message::Present { .. } => {}
             Message::Replaced { .. } | Message::Leaving | Message::Dismissed | Message::GivenUp { .. } => {}
         }
         Effect::None
@@ -658,7 +658,7 @@ impl Replica {
         self.step_down();
         self.term = term;
         self.office = Office::Follower { leader: None, matched: self.committed };
-        self.full_bid = None;
+        self.full_campaign = None;
         self.forget_standings();
         if let Health::CatchingUp { target } = &mut self.health {
             *target = None;

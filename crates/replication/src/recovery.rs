@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Ancestry, Interregnum, Message, Office, Progress, Replica, Seats, Unsynced, meta::Since8,
-    roll::SILENT_MAX,
+    startup_check::SILENT_MAX,
 };
 use crate::Wait;
 use tidegate_base::{NodeId, Position, Term};
@@ -39,7 +39,7 @@ pub struct ProbeAnswer {
     tenure: Option<Seats>,
     /// Of an entry that it knows to have been committed.
     pub(super) proven: Ancestry,
-    /// Its node's register says so, whatever became of its log. Members are left out of the roll call.
+    /// Its node's register says so, whatever became of its log. Members are left out of the startup check.
     is_registered: bool,
     /// It can vote in its term's epoch only once its disk is done.
     is_syncing: bool,
@@ -78,12 +78,12 @@ pub(super) struct Impasse {
     pub forks: Vec<NodeId>,
     /// The one among those that a restore seems to have left out. The others' logs are only shorter.
     pub left_out: Option<NodeId>,
-    /// The nodes whose answers to the roll call are missing.
+    /// The nodes whose answers to the startup check are missing.
     unanswered: Vec<NodeId>,
     /// An operator has said to go on without this member's data, or without the answers of those in the zone
     /// who cannot be the only witness to anything.
     pub waives_data: Option<NodeId>,
-    waives_roll: bool,
+    waives_startup_check: bool,
 }
 
 impl Impasse {
@@ -103,7 +103,7 @@ impl Impasse {
 
 /// This replica's part in the election of all three for its current term.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum FullBid {
+pub(super) enum FullCampaign {
     /// With who has voted, by rank.
     Candidate([bool; 3], Interregnum),
     Voter,
@@ -127,14 +127,14 @@ impl Replica {
     pub(super) fn lose_health(&mut self) {
         self.step_down();
         self.office = Office::Follower { leader: None, matched: self.committed };
-        (self.health, self.full_bid, self.newcomer) = (Health::Lost { voted: None }, None, None);
+        (self.health, self.full_campaign, self.newcomer) = (Health::Lost { voted: None }, None, None);
         self.forget_standings();
     }
 
     /// A session with another run of a node has begun. It remembers nothing that the last one said.
     pub fn handle_restart(&mut self, node: NodeId, run: u64) {
         self.rivals.forget(node);
-        self.roll.handle_restart(node);
+        self.startup_check.handle_restart(node);
         self.newcomer.take_if(|newcomer| newcomer.node == node && newcomer.is_welcomed);
         if self.learner() == Some(node) {
             self.set_learner(Some(node));
@@ -152,9 +152,9 @@ impl Replica {
     pub(super) fn forget_rank(&mut self, rank: usize) {
         self.forget_standings();
         self.impasse = Impasse::default();
-        self.roll.waived.clear();
-        if let Some(FullBid::Candidate(..)) = self.full_bid {
-            self.full_bid = None;
+        self.startup_check.waived.clear();
+        if let Some(FullCampaign::Candidate(..)) = self.full_campaign {
+            self.full_campaign = None;
         }
         let sent = self.log.last().index;
         if let Office::Leader(progress) = &mut self.office {
@@ -165,12 +165,12 @@ impl Replica {
     pub(super) fn forget_standings(&mut self) {
         self.heard = Default::default();
         self.impasse.clear();
-        self.roll.begin_round();
+        self.startup_check.begin_round();
     }
 
     /// Whether an election of all three is under way, which a probe could upset.
     pub fn in_full_election(&self) -> bool {
-        self.full_bid.is_some()
+        self.full_campaign.is_some()
     }
 
     /// What keeps the shard from starting, as far as this replica knows, and whom it needs for that.
@@ -227,15 +227,15 @@ impl Replica {
             Wait::History if self.impasse.left_out.is_some() => self.choose_in_restore(node),
             Wait::History if is_own && !self.impasse.forks.is_empty() => self.set_log_aside(),
             Wait::Zone => {
-                self.impasse.waives_roll = true;
-                self.roll.waived.insert(node);
+                self.impasse.waives_startup_check = true;
+                self.startup_check.waived.insert(node);
             }
             Wait::History if self.impasse.unanswered.contains(&node) => {
-                self.roll.waived.extend(self.side_of(node))
+                self.startup_check.waived.extend(self.side_of(node))
             }
             Wait::History => {}
         }
-        self.impasse.unanswered.retain(|node| !self.roll.waived.contains(node));
+        self.impasse.unanswered.retain(|node| !self.startup_check.waived.contains(node));
         true
     }
 
@@ -260,7 +260,7 @@ impl Replica {
             earlier_votes: self.earlier_votes[..].into(),
             tenure: self.tenure,
             proven: self.history.proven.clone(),
-            is_registered: self.roll.has_run(),
+            is_registered: self.startup_check.has_run(),
             is_syncing: self.term.epoch() > self.synced_epoch,
             waives_data: self.impasse.waives_data.filter(|_| self.health != Health::Healthy),
             trusted: (!self.has_promised_nothing()).then_some(self.runs.trusted),
@@ -272,8 +272,8 @@ impl Replica {
         if self.health == (Health::Lost { voted: Some(term) }) {
             self.health = Health::CatchingUp { target: None };
         }
-        // The election is over. A voter that was healthy all along would otherwise be slow to bid for the whole term.
-        self.full_bid.take_if(|_| self.health == Health::Healthy && term == self.term);
+        // The election is over. A voter that was healthy all along would otherwise be slow to campaign for the whole term.
+        self.full_campaign.take_if(|_| self.health == Health::Healthy && term == self.term);
         !matches!(self.health, Health::Lost { .. })
     }
 
@@ -287,8 +287,8 @@ impl Replica {
     }
 
     fn heal(&mut self) {
-        (self.health, self.full_bid, self.impasse) = (Health::Healthy, None, Impasse::default());
-        self.roll.waived.clear();
+        (self.health, self.full_campaign, self.impasse) = (Health::Healthy, None, Impasse::default());
+        self.startup_check.waived.clear();
         if !self.log.ancestry().agrees_with(&self.history.proven) {
             self.history.proven = self.log.ancestry_of(self.committed);
         }
@@ -326,7 +326,7 @@ impl Replica {
             self.note_run();
         }
         if self.weigh_standings().is_some() {
-            self.impasse.unanswered.clone().into_iter().for_each(|node| self.ask_for_roll(node));
+            self.impasse.unanswered.clone().into_iter().for_each(|node| self.ask_for_startup_check(node));
         }
     }
 
@@ -362,8 +362,9 @@ impl Replica {
             .max_by_key(|(_, rank, it)| (it.log.last, !it.blank, Reverse(*rank)))
             .map(|(node, _, it)| (*node, it.log.last))?;
         let founds = last.index == 0 && !all.iter().any(|(.., it)| it.proven.last.index > 0);
-        self.roll.is_first_start = founds;
-        let blanks = if founds && !self.roll.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
+        self.startup_check.is_first_start = founds;
+        let blanks =
+            if founds && !self.startup_check.has_run() { Vec::new() } else { self.too_many_blanks(&all) };
         let waived = self.impasse.waives_data.or_else(|| all.iter().find_map(|(.., it)| it.waives_data));
         let waived = waived.or_else(|| only_blank_among_copies(&all));
         if waived.is_none() {
@@ -374,28 +375,29 @@ impl Replica {
         } else if self.impasse.blanks.is_empty() {
             // Before data is given up, all that is left of it is weighed.
             let displaced = blanks.into_iter().rfind(|&node| Some(node) != waived);
-            let mut unweighed = if displaced.is_some() && !self.impasse.waives_roll {
-                self.roll.unweighed(self.seats)
+            let mut unweighed = if displaced.is_some() && !self.impasse.waives_startup_check {
+                self.startup_check.unweighed(self.seats)
             } else {
                 Vec::new()
             };
-            let recalled = self.roll.better_than(last).zip(displaced);
+            let recalled = self.startup_check.better_than(last).zip(displaced);
             if recalled.is_none() {
                 let tenures = all.iter().filter_map(|(.., it)| it.tenure);
-                unweighed.extend(self.roll.silent_witnesses(self.seats, tenures));
+                unweighed.extend(self.startup_check.silent_witnesses(self.seats, tenures));
             }
-            unweighed
-                .extend(self.seated_rivals().into_iter().filter(|node| !self.roll.waived.contains(node)));
+            unweighed.extend(
+                self.seated_rivals().into_iter().filter(|node| !self.startup_check.waived.contains(node)),
+            );
             unweighed.sort_unstable();
             unweighed.dedup();
-            let has_roll = self.impasse.waives_roll
-                || self.roll.is_complete(self.seats, if founds { 0 } else { SILENT_MAX });
+            let has_startup_check = self.impasse.waives_startup_check
+                || self.startup_check.is_complete(self.seats, if founds { 0 } else { SILENT_MAX });
             // A pair's survivor was in every quorum, so nothing can have happened without it.
             let excused = healthy == 1 && self.seats.out().is_some();
-            if excused || has_roll && unweighed.is_empty() {
+            if excused || has_startup_check && unweighed.is_empty() {
                 let term = Term::of_epoch(highest.epoch() + 1).draw_stem(self.runs.trusted, false);
                 let is_doubtful = |(node, _, it): &&(_, _, ProbeAnswer)| self.may_lack_commits(*node, it);
-                let may_have_run = self.roll.has_run() || self.impasse.waives_roll;
+                let may_have_run = self.startup_check.has_run() || self.impasse.waives_startup_check;
                 let was_restored =
                     if founds { may_have_run } else { all.iter().filter(is_doubtful).count() >= 2 };
                 let interregnum = Interregnum {
@@ -409,11 +411,12 @@ impl Replica {
                         all.iter().for_each(|(.., it)| self.take_proof(&it.proven));
                         self.recall(holder, blank)
                     }
-                    None => self.bid_in_full(term.next_for(own_rank), founds, interregnum),
+                    None => self.campaign_in_full(term.next_for(own_rank), founds, interregnum),
                 }
             } else {
                 self.heard = heard;
-                self.impasse.unanswered = if has_roll { unweighed } else { self.roll.to_ask(self.seats) };
+                self.impasse.unanswered =
+                    if has_startup_check { unweighed } else { self.startup_check.to_ask(self.seats) };
             }
         }
         Some(())
@@ -463,7 +466,7 @@ impl Replica {
         self.raise_term(term);
     }
 
-    fn bid_in_full(&mut self, term: Term, founds: bool, interregnum: Interregnum) {
+    fn campaign_in_full(&mut self, term: Term, founds: bool, interregnum: Interregnum) {
         let was_restored = interregnum.was_restored;
         self.keep_doubt(term, was_restored);
         if founds {
@@ -471,16 +474,16 @@ impl Replica {
         }
         self.vote_in_full(term, self.log.last());
         let has_voted = |node| node == self.me || self.seats.out() == Some(node);
-        self.full_bid = Some(FullBid::Candidate(self.members().map(has_voted), interregnum));
+        self.full_campaign = Some(FullCampaign::Candidate(self.members().map(has_voted), interregnum));
         for other in self.others() {
             self.send(
                 other,
-                Message::FullBid { term, last: self.log.last(), runs: self.runs.trusted, was_restored },
+                Message::FullCampaign { term, last: self.log.last(), runs: self.runs.trusted, was_restored },
             );
         }
     }
 
-    pub(super) fn on_full_bid(
+    pub(super) fn on_full_campaign(
         &mut self,
         term: Term,
         last: Position,
@@ -496,7 +499,7 @@ impl Replica {
         }
         self.vote_in_full(term, last);
         self.trust_voters(runs);
-        self.full_bid = Some(FullBid::Voter);
+        self.full_campaign = Some(FullCampaign::Voter);
         if let Health::Lost { voted } = &mut self.health {
             *voted = Some(term);
         }
@@ -504,7 +507,7 @@ impl Replica {
     }
 
     pub(super) fn on_full_vote(&mut self, rank: usize, term: Term) {
-        if let Some(FullBid::Candidate(votes, _)) = &mut self.full_bid
+        if let Some(FullCampaign::Candidate(votes, _)) = &mut self.full_campaign
             && term == self.term
         {
             votes[rank] = true;
@@ -516,11 +519,11 @@ impl Replica {
         if self.synced_epoch < self.term.epoch() {
             return;
         }
-        match self.full_bid {
-            Some(FullBid::Voter) => {
+        match self.full_campaign {
+            Some(FullCampaign::Voter) => {
                 self.send(self.members()[self.term.rank()], Message::FullVote { term: self.term })
             }
-            Some(FullBid::Candidate([true, true, true], interregnum)) => {
+            Some(FullCampaign::Candidate([true, true, true], interregnum)) => {
                 self.heal();
                 self.lead(interregnum);
             }

@@ -5,7 +5,7 @@
 //! A member with an intact disk may be the only witness to the present history. So a replica gives way only on proof
 //! that it is not that, or on an operator's word. Any number of other nodes may have old disks that agree.
 //!
-//! - A history that is *serving* has passed a [roll call](super::roll), so it is the present one.
+//! - A history that is *serving* has passed a [startup check](super::startup_check), so it is the present one.
 //! - If its own history were, another of its members would have an intact disk too. That one *stands by* it: it has it
 //!   in its [tenure](super::tenure), and holds no seat by a log of another history. So a lost replica is *outvoted* by two
 //!   that hold a seat beside it in theirs, if they are the other members of its own seats too, or if the whole zone has
@@ -35,7 +35,7 @@ pub(super) struct Rivals {
     pub claims: BTreeMap<NodeId, SeatsClaim>,
     /// The nodes whose last claim came from a copy or an empty disk: whether it was a copy, and where its log ended.
     pub gone_back: BTreeMap<NodeId, (bool, Position)>,
-    /// The nodes that have answered a roll call, and do not stand by it.
+    /// The nodes that have answered a startup check, and do not stand by it.
     disowners: BTreeSet<NodeId>,
     /// The rivals that an operator has given up while they were silent.
     written_off: BTreeSet<NodeId>,
@@ -69,7 +69,7 @@ impl Replica {
         let nodes: BTreeSet<_> = named.filter(|&node| node != self.me).collect();
         nodes.into_iter().for_each(|node| self.compare_seats(node));
         if self.outvoters().is_some() {
-            self.rest_of_zone().into_iter().flatten().for_each(|node| self.ask_for_roll(node));
+            self.rest_of_zone().into_iter().flatten().for_each(|node| self.ask_for_startup_check(node));
         }
     }
 
@@ -143,7 +143,7 @@ impl Replica {
         }
     }
 
-    /// Takes an answer to a roll call, whose claim has been heard.
+    /// Takes an answer to a startup check, whose claim has been heard.
     pub(super) fn hear_stance(&mut self, node: NodeId, held: Option<&SeatsClaim>) {
         let has_me = held.and_then(|claim| claim.tenure).is_some_and(|it| it.members.contains(&self.me));
         if has_me && !self.rivals.claims.get(&node).is_some_and(|it| self.is_opposed_by(it)) {

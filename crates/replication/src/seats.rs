@@ -9,7 +9,7 @@
 //! - A message counts only under the version of the seats in which it was made.
 //! - The newcomer is silent until both others have the new seats on disk. If one of them then loses them, it
 //!   cannot recover under the old seats, since it needs an answer from the other.
-//! - A node that has left keeps the new seats on disk, and tells them to any [roll call](super::roll).
+//! - A node that has left keeps the new seats on disk, and tells them to any [startup check](super::startup_check).
 //!
 //! A member that is *out* has left its seat to nobody, under the same rules. The other two then hold every
 //! committed entry, so they elect without it. It keeps its log, and returns as a newcomer.
@@ -225,7 +225,7 @@ impl Replica {
                 leader.take_if(|leader| *leader == old.members[rank]);
             }
         }
-        (self.full_bid, self.unwelcomed, self.impasse.waives_data) = (None, [false; 3], waives_data);
+        (self.full_campaign, self.unwelcomed, self.impasse.waives_data) = (None, [false; 3], waives_data);
         let newcomer = seats.seated().find(|&node| seats.is_newcomer(node));
         let has_watched = stays && self.health == Health::Healthy;
         if has_watched {
@@ -281,7 +281,7 @@ impl Replica {
 
     /// Takes other first seats, unless it knows that the shard has run or moved.
     pub fn start_on(&mut self, seats: Seats) {
-        if self.seats.version() == 0 && self.log.last().index == 0 && !self.roll.has_run() {
+        if self.seats.version() == 0 && self.log.last().index == 0 && !self.startup_check.has_run() {
             self.adopt_and_tell(seats);
         }
     }

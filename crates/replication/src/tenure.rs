@@ -1,4 +1,5 @@
-//! The seats under which a replica last held its log. They say whose silence a [roll call](super::roll) cannot excuse.
+//! The seats under which a replica last held its log. They say whose silence a [startup check](super::startup_check)
+//! cannot excuse.
 //!
 //! # Why it is safe
 //!

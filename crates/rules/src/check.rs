@@ -9,7 +9,7 @@ pub(crate) fn check(rule: &Draft<'_>, names: &Names<'_>) -> Result<(), Error> {
     rule.matchers.iter().try_for_each(|matcher| spares_safety(rule, matcher))?;
     keyed_throughout(rule)?;
     crate::keys::check(rule)?;
-    has_keepers(rule)?;
+    has_owners(rule)?;
     if matches!(rule.form, Form::Atomic { .. }) {
         return members_distinct(rule);
     }
@@ -44,8 +44,8 @@ fn spares_safety(rule: &Draft<'_>, matcher: &Matcher<'_>) -> Result<(), Error> {
 }
 
 /// A rule across actors keeps its keys with actors that the cluster file lists.
-fn has_keepers(rule: &Draft<'_>) -> Result<(), Error> {
-    let Some(first) = rule.matchers.first().filter(|_| rule.shared && rule.keepers.is_empty()) else {
+fn has_owners(rule: &Draft<'_>) -> Result<(), Error> {
+    let Some(first) = rule.matchers.first().filter(|_| rule.shared && rule.owners.is_empty()) else {
         return Ok(());
     };
     Err(first.error(

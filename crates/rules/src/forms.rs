@@ -32,7 +32,7 @@ pub(crate) struct Draft<'a> {
     pub scope: String,
     pub shared: bool,
     /// For a shared rule, the actors in whose shards its keys are kept.
-    pub keepers: Vec<ActorId>,
+    pub owners: Vec<ActorId>,
     pub form: Form,
     pub matchers: Vec<Matcher<'a>>,
     /// For a demand, its alarm and who gets it.
@@ -73,16 +73,16 @@ impl<'a> Draft<'a> {
         }?;
         let shared = table.flag("shared")? || matches!(form, Form::Atomic { .. });
         let Reader { matchers, alarm_words, alarm_kind, .. } = reader;
-        let mut keepers = names.select(&table.items("kept_by")?)?.actors;
+        let mut owners = names.select(&table.items("kept_by")?)?.actors;
         match table.get("kept_by") {
-            Some(value) if !shared || keepers.is_empty() => {
+            Some(value) if !shared || owners.is_empty() => {
                 return Err(value.error("`kept_by` needs a shared rule and at least one actor", "remove it"));
             }
-            // A group's keepers remember nothing, so no record would refuse a program whose handlers moved them.
+            // A group's owners remember nothing, so no record would refuse a program whose handlers moved them.
             None if matches!(form, Form::Atomic { .. }) => {
-                keepers.extend(matchers.iter().flat_map(|matcher| &matcher.named_at_first))
+                owners.extend(matchers.iter().flat_map(|matcher| &matcher.named_at_first))
             }
-            None if shared => keepers.extend(matchers.iter().flat_map(|matcher| names.at_first(&matcher.to))),
+            None if shared => owners.extend(matchers.iter().flat_map(|matcher| names.at_first(&matcher.to))),
             _ => {}
         }
         Ok(Self {
@@ -90,7 +90,7 @@ impl<'a> Draft<'a> {
             line: table.line,
             scope: scope.written.join(" or "),
             shared,
-            keepers: keepers.into_iter().collect(),
+            owners: owners.into_iter().collect(),
             form,
             matchers,
             alarm_words,
@@ -214,14 +214,14 @@ impl<'s> Reader<'_, 's> {
             table.error(format!("a {} cannot be made: {why}", kind.name), fix)
         })?;
 
-        let keepers = names.select(&self.table.items("kept_by")?)?.actors;
-        let senders = || self.matchers.iter().flat_map(|matcher| &matcher.to.actors).chain(&keepers).copied();
+        let owners = names.select(&self.table.items("kept_by")?)?.actors;
+        let senders = || self.matchers.iter().flat_map(|matcher| &matcher.to.actors).chain(&owners).copied();
         let (mut to, mut actors, mut written) = (Vec::new(), BTreeSet::new(), Vec::new());
         let (mut sets, mut in_fixed_sets) = (BTreeMap::new(), BTreeSet::new());
         for item in table.items("to")? {
             let name = item.text()?;
             written.push(name);
-            if let Some((set, spec)) = names.changing_set(name) {
+            if let Some((set, spec)) = names.dynamic_set(name) {
                 sets.insert(set, &spec.candidates);
                 continue;
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::engine::Target;
-use tidegate_base::{ActorId, ActorSpec, ActorType, ChangingSet, Cluster, Part, SetId, ShardId, name_hash};
+use tidegate_base::{ActorId, ActorSpec, ActorType, Cluster, DynamicSet, Part, SetId, ShardId, name_hash};
 
 use crate::{
     ActorTypeInfo, Catalogue, Error, KindInfo,
@@ -15,7 +15,7 @@ use crate::{
 pub(crate) struct Selection {
     pub types: BTreeSet<ActorType>,
     pub actors: BTreeSet<ActorId>,
-    /// Those of `actors` that are meant only while they are in one of these changing sets.
+    /// Those of `actors` that are meant only while they are in one of these dynamic sets.
     pub roaming: BTreeMap<ActorId, BTreeSet<SetId>>,
     /// The names that the file used.
     pub written: Vec<String>,
@@ -66,15 +66,15 @@ impl<'a> Names<'a> {
         has(&info.safety).then_some(Part::Latch).or(has(&info.ordinary).then_some(Part::Body))
     }
 
-    pub(crate) fn changing_set(&self, name: &str) -> Option<(SetId, &'a ChangingSet)> {
-        self.cluster.changing_sets.iter().find(|(_, spec)| spec.name == name).map(|(&set, spec)| (set, spec))
+    pub(crate) fn dynamic_set(&self, name: &str) -> Option<(SetId, &'a DynamicSet)> {
+        self.cluster.dynamic_sets.iter().find(|(_, spec)| spec.name == name).map(|(&set, spec)| (set, spec))
     }
 
-    /// A synchronizer's scope, which can name changing sets.
+    /// A synchronizer's scope, which can name dynamic sets.
     pub(crate) fn scope(&self, values: &[Value<'_>]) -> Result<Selection, Error> {
         let (mut fixed, mut changing) = (Vec::new(), Vec::new());
         for &value in values {
-            match self.changing_set(value.text()?) {
+            match self.dynamic_set(value.text()?) {
                 Some(set) => changing.push((value, set)),
                 None => fixed.push(value),
             }
@@ -99,7 +99,7 @@ impl<'a> Names<'a> {
         let mut selection = Selection::default();
         for value in values {
             let name = value.text()?;
-            if self.changing_set(name).is_some() {
+            if self.dynamic_set(name).is_some() {
                 let problem = format!(
                     "the members of `{name}` change, so it can only be a scope or get a demand's alarm"
                 );
@@ -157,7 +157,7 @@ impl<'a> Names<'a> {
             .chain(selection.actors.iter().map(|&actor| self.spec(actor).actor_type))
     }
 
-    /// Sorted. Names each actor once, or once for each changing set that puts it there.
+    /// Sorted. Names each actor once, or once for each dynamic set that puts it there.
     pub(crate) fn targets(&self, selection: &Selection) -> Vec<Target> {
         let mut targets: Vec<_> = selection.types.iter().copied().map(Target::Type).collect();
         for &actor in
@@ -173,7 +173,7 @@ impl<'a> Names<'a> {
     }
 
     fn member(&self, actor: ActorId, set: SetId) -> Target {
-        let founder = self.cluster.changing_sets[&set].founders.binary_search(&actor).is_ok();
+        let founder = self.cluster.dynamic_sets[&set].founders.binary_search(&actor).is_ok();
         Target::While { actor, set, founder }
     }
 

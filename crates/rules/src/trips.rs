@@ -113,8 +113,7 @@ pub(crate) fn read(
 /// An endpoint with a trip takes commands from its own actor alone, and an alarm leaves in the name of its cell's actor.
 pub(crate) fn allow_alarm(trips: &[Declared], rule: &Draft<'_>, names: &Names<'_>) -> Result<(), Error> {
     let Form::Demand { otherwise, .. } = &rule.form else { return Ok(()) };
-    let senders =
-        if rule.shared { rule.keepers.iter().copied().collect() } else { rule.actors(Role::Starts) };
+    let senders = if rule.shared { rule.owners.iter().copied().collect() } else { rule.actors(Role::Starts) };
     let specs = trips.iter().flat_map(|trip| &trip.specs);
     for trip in specs.filter(|trip| otherwise.to.contains(&Address::Endpoint(trip.endpoint))) {
         if let Some(&other) = senders.iter().find(|&&sender| sender != trip.actor) {

@@ -326,8 +326,8 @@ impl Deployment {
             self.layout.check_zone_spelling(agreed.as_ref().map(|it| &**it.head()))?;
         }
         let is_vetted = matches!(self.source, LayoutSource::Agreed(_))
-            || record::check_keepers(&directory, &cluster, &rules).is_err()
-                && agreed.as_ref().is_some_and(|known| self.has_agreed_keepers(known, &setup.keys));
+            || record::check_owners(&directory, &cluster, &rules).is_err()
+                && agreed.as_ref().is_some_and(|known| self.has_agreed_owners(known, &setup.keys));
         let (mut starting, records) = Starting::new(setup, |disk| {
             let read = |name, since| {
                 disk.record(name, since)
@@ -376,12 +376,12 @@ impl Deployment {
 
     /// Whether the cluster keeps its shared rules where these rules would. A node that has missed the steps to that
     /// cannot tell it from an edit that moves keys, so it asks the others unless the version that it knows says so.
-    fn has_agreed_keepers(&self, known: &Version, keys: &NodeKeys) -> bool {
+    fn has_agreed_owners(&self, known: &Version, keys: &NodeKeys) -> bool {
         let matches_newest = || {
             let newest = self.layout.fetch_agreed(keys).ok().filter(|newest| newest.id() > known.id())?;
             let agreed = Self::of_version(Layout::of(&newest).ok()?, &self.app, &newest, true).ok()?.rules;
-            let moves = |(rule, own)| agreed.keepers().any(|(name, keepers)| name == rule && keepers != own);
-            Some(!self.rules.keepers().any(moves))
+            let moves = |(rule, own)| agreed.owners().any(|(name, owners)| name == rule && owners != own);
+            Some(!self.rules.owners().any(moves))
         };
         self.version().head().may_serve_for(known.head()) || matches_newest() == Some(true)
     }
@@ -452,7 +452,7 @@ struct Compiler {
 
 impl RulesCompiler for Compiler {
     fn vet(&self, version: &Version) -> Result<(), String> {
-        let check = |it: Deployment| record::check_keepers(&self.data_dir, it.layout.cluster(), &it.rules);
+        let check = |it: Deployment| record::check_owners(&self.data_dir, it.layout.cluster(), &it.rules);
         Deployment::following(&self.layout, &self.app, version).and_then(check).map_err(with_help)
     }
 
@@ -461,7 +461,7 @@ impl RulesCompiler for Compiler {
             Deployment::following(&self.layout, &self.app, version).map_err(with_help)?;
         let cluster = layout.cluster().clone();
         // A full disk must not leave the node out of the cluster.
-        if let Err(why) = record::note_keepers(&self.data_dir, &cluster, &rules) {
+        if let Err(why) = record::note_owners(&self.data_dir, &cluster, &rules) {
             tracing::error!(%why, "cannot record where the shared rules are kept; copy keepers.txt from another node");
         }
         if cluster.growth.has_grown()

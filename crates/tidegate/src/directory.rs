@@ -102,14 +102,14 @@ impl Directory {
     pub fn set(&self, name: &str) -> Result<Set, Unknown> {
         let id = SetId(name_hash(name));
         let known = self.cluster.sets.contains_key(name)
-            || self.cluster.changing_sets.get(&id).is_some_and(|spec| spec.name == name);
+            || self.cluster.dynamic_sets.get(&id).is_some_and(|spec| spec.name == name);
         known.then_some(Set(id)).ok_or_else(|| Unknown::new("set", name))
     }
 
-    /// The actors in a set; none, if it has been taken out of the cluster file. For a set that changes,
+    /// The actors in a set; none, if it has been taken out of the cluster file. For a dynamic set,
     /// these are all who may be in it.
     pub fn members(&self, set: Set) -> &[ActorId] {
-        let candidates = || self.cluster.changing_sets.get(&set.0).map(|spec| &spec.candidates);
+        let candidates = || self.cluster.dynamic_sets.get(&set.0).map(|spec| &spec.candidates);
         self.sets.get(&set).or_else(candidates).map_or(&[], Vec::as_slice)
     }
 

@@ -19,7 +19,7 @@ pub(crate) enum Parcel<'a> {
         kind: Kind,
         payload: Blob,
     },
-    /// For a changing set, whose recipients only the protocol knows.
+    /// For a dynamic set, whose recipients only the protocol knows.
     Members {
         set: SetId,
         kind: Kind,
@@ -74,7 +74,7 @@ impl<'a> Parcel<'a> {
     }
 
     fn for_set(directory: &'a Directory, set: Set, kind: Kind, payload: Blob) -> Result<Self, CodecError> {
-        if directory.cluster().changing_sets.contains_key(&set.0) {
+        if directory.cluster().dynamic_sets.contains_key(&set.0) {
             Ok(Self::Members { set: set.0, kind, payload })
         } else if directory.cluster().growth.has_removed(set.0) {
             // With no recipient, it would pass for a success.

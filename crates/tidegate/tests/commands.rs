@@ -253,7 +253,7 @@ fn main() -> ExitCode {
         a_rule_that_is_put_back_in_every_file_is_a_trouble_until_it_is_applied,
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,
-        a_dry_run_says_that_a_new_trip_can_stop_a_changing_set,
+        a_dry_run_says_that_a_new_trip_can_stop_a_dynamic_set,
         a_key_that_one_node_has_shut_out_works_through_no_other,
         a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout,
         a_starting_node_leaves_time_for_that_before_it_begins_a_shard_or_lets_a_key_read,

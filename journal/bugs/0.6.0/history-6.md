@@ -8,7 +8,7 @@ Cause: after an outage of unknown length a timer waits out the rest of its time,
 
 Fix: rules take its slack to have ended as soon as it truly can have. So it is missed if one has held it at any time since. A timer that nothing has held runs as before.
 
-Test: `overdue::so_is_one_whose_slack_may_have_ended_in_a_blackout_of_unknown_length` in `crates/tidegate/tests/turns`, with a local and a shared interlock.
+Test: `overdue::so_is_one_whose_slack_may_have_ended_in_a_full_outage_of_unknown_length` in `crates/tidegate/tests/turns`, with a local and a shared interlock.
 
 Cost: after a short reboot, a timer that a rule held can be missed though its slack had not truly ended. Its actor is told.
 

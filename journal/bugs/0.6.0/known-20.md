@@ -8,4 +8,4 @@ That is the price of [recounts](../../recounts.md), which notice copies that wer
 
 The plain fix is not to wait for a shard whose sum is zero and that has no pass out. It was not built, since it is unsafe. A keeper whose machines were [rolled back](rollbacks-1.md) to before that shard's first pass has the same bytes. Only that shard can show the difference, and its machine may be in the lane.
 
-Test, expected to fail: `open::waits::a_zone_that_stays_down_after_a_blackout_closes_no_interlock_that_it_never_used` in `crates/sim/tests/contract`.
+Test, expected to fail: `open::waits::a_zone_that_stays_down_after_a_full_outage_closes_no_interlock_that_it_never_used` in `crates/sim/tests/contract`.

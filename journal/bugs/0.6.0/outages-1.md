@@ -8,4 +8,4 @@ Cause, inferred: the sender's shard has lost the time, as in [drill-9](../drill-
 
 In the simulator the report is in time if both zones serve together. It is late if the target's zone takes longer to start, which bears that cause out. So drill-9's argument holds here too, and no fix was built.
 
-Test, expected to fail: `reports_after_outages::a_report_that_fell_due_in_a_blackout_comes_as_soon_as_its_shard_serves` in `crates/tidegate/tests/turns`.
+Test, expected to fail: `reports_after_outages::a_report_that_fell_due_in_a_full_outage_comes_as_soon_as_its_shard_serves` in `crates/tidegate/tests/turns`.

@@ -6,6 +6,6 @@ Found by an outside test of the fixes for restores (a model). The fix for [histo
 
 Fix: each such outage puts the upper clock on by the same 48 hours, so those are taken off instead. A timer that has truly waited for over 48 hours is still judged from too early, which is the safe side.
 
-Test: `overdue::two_blackouts_end_no_timer_whose_permit_came_before_them` in `crates/tidegate/tests/turns`.
+Test: `overdue::two_full_outages_end_no_timer_whose_permit_came_before_them` in `crates/tidegate/tests/turns`.
 
 Cost: none.

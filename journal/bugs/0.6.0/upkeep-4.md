@@ -10,6 +10,6 @@ Fix: a restored keeper also doubts rules that it is only starting. And when a cl
 
 A first try only doubted the pages of briefings, and did not help. By reading, a node gathers those when it starts, so one that has run since the edit has none. They also leave out rules that name single actors.
 
-Test: `restores::a_keeper_that_has_lost_an_interlock_that_outlives_its_file_closes_it_until_it_is_released` in `crates/sim/tests/synchronizers`, with empty disks and an older backup, both kinds of scope, and the other zone running or not. It failed with the fix taken out.
+Test: `restores::an_owner_that_has_lost_an_interlock_that_outlives_its_file_closes_it_until_it_is_released` in `crates/sim/tests/synchronizers`, with empty disks and an older backup, both kinds of scope, and the other zone running or not. It failed with the fix taken out.
 
 Cost: as for [admitted-13](admitted-13.md). Two more messages between shards, and a round trip for such a claim, once in each term.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""`inspect` must name an interlock that holds an actor which has left its scope, and one whose keeper waits for a
-shard. It must call a stopped spawned actor stopped, and exit with 1 if a keeper does not answer.
+"""`inspect` must name an interlock that holds an actor which has left its scope, and one whose owner waits for a
+shard. It must call a stopped spawned actor stopped, and exit with 1 if an owner does not answer.
 
 With --control nothing is edited and no node ends.
 """
@@ -49,7 +49,7 @@ def test():
         expect("cart/0", 1, "lane/interlock may hold enter")
         cluster.kill(3, 4, 5)
         cluster.start(0, 1, 2)
-        expect("rig/0", 0, "lane/interlock HOLDS enter now, and waits for its keeper")
+        expect("rig/0", 0, "lane/interlock HOLDS enter now, and waits for its owner shard")
     return wrong
 
 

@@ -110,7 +110,7 @@ pub enum Check {
         #[command(flatten)]
         method: Method,
     },
-    /// One group's members and decider
+    /// One group's members and coordinator
     Group {
         #[command(flatten)]
         model: Group,

@@ -24,7 +24,7 @@ fn settle(replicas: &mut [Replica; 3]) {
     }
 }
 
-/// A replica seldom bids while it takes one to be under way, so its shard would be slow to replace a dead leader.
+/// A replica seldom campaigns while it takes one to be under way, so its shard would be slow to replace a dead leader.
 #[test]
 fn it_is_over_for_a_healthy_voter_once_the_winner_is_heard() {
     let mut replicas = MEMBERS.map(|node| Replica::new(node, MEMBERS, &StoredShard::default()));
@@ -38,7 +38,7 @@ fn it_is_over_for_a_healthy_voter_once_the_winner_is_heard() {
     assert_eq!(voter.role(), Role::Follower);
 
     let (term, last) = (Term(voter.term().0 + (1 << 40)), voter.log().last());
-    voter.handle(MEMBERS[0], &Message::FullBid { term, last, runs: [None; 3], was_restored: false });
+    voter.handle(MEMBERS[0], &Message::FullCampaign { term, last, runs: [None; 3], was_restored: false });
     assert!(voter.in_full_election());
     let heartbeat =
         Message::Append { term, previous: last, entries: Vec::new(), committed: 0, tip: last.index };

@@ -57,8 +57,8 @@ pub enum Obstacle {
     Moves(String),
     #[error("a set named {0} was taken out, and some sender may still have that one; choose another name")]
     Reused(String),
-    #[error("the set {0} would get other keepers; name actors of its present ones in its `kept_by`")]
-    Keepers(String),
+    #[error("the set {0} would get other owner shards; name actors of its present ones in its `kept_by`")]
+    Owners(String),
     #[error("the set {0} is empty, so no shard would hear a stop that leaves its new members out")]
     Empty(String),
     #[error("it changes which of the present actors send to the endpoint {0}, or whose own that is")]
@@ -154,8 +154,7 @@ impl Cluster {
     /// The growth of the version with this number, which begins the change from `old` to this cluster.
     pub fn growth_from(&self, old: &Self, step: u32) -> Result<Growth, Obstacle> {
         let actors = Vec::from_iter(old.shards.iter().map(|shard| shard.actors.len() as u32));
-        let sets =
-            old.sets.keys().map(|name| SetId(name_hash(name))).chain(old.changing_sets.keys().copied());
+        let sets = old.sets.keys().map(|name| SetId(name_hash(name))).chain(old.dynamic_sets.keys().copied());
         let fence = if old.growth.has_grown() { old.reach() } else { 0 };
         let (endpoints, changed) = (old.endpoints.len() as u32, BTreeMap::new());
         let mut before = Before { actors, endpoints, sets: sets.collect(), fence, changed };
@@ -217,24 +216,23 @@ impl Cluster {
         let is_empty =
             |it: &Self, actors: &[ActorId]| actors.iter().all(|id| it.retirements.actors.contains(id));
         for (name, members) in &old.sets {
-            if self.changing_sets.contains_key(&SetId(name_hash(name))) {
+            if self.dynamic_sets.contains_key(&SetId(name_hash(name))) {
                 return Err(Obstacle::Moves(name.clone()));
             } else if is_empty(old, members) && self.sets.get(name).is_some_and(|it| !is_empty(self, it)) {
                 return Err(Obstacle::Empty(name.clone()));
             }
         }
-        let mut names = self.sets.keys().chain(self.changing_sets.values().map(|spec| &spec.name));
+        let mut names = self.sets.keys().chain(self.dynamic_sets.values().map(|spec| &spec.name));
         if let Some(name) = names.find(|name| old.growth.has_removed(SetId(name_hash(name)))) {
             return Err(Obstacle::Reused(name.clone()));
         }
-        for (set, spec) in &old.changing_sets {
-            let new = cut.changing_sets.get(set);
+        for (set, spec) in &old.dynamic_sets {
+            let new = cut.dynamic_sets.get(set);
             if new.is_none_or(|it| (&it.founders, &it.candidates) != (&spec.founders, &spec.candidates)) {
                 return Err(Obstacle::Moves(spec.name.clone()));
             } else if new != Some(spec) {
-                return Err(Obstacle::Keepers(spec.name.clone()));
-            } else if is_empty(old, &spec.candidates) && !is_empty(self, &self.changing_sets[set].candidates)
-            {
+                return Err(Obstacle::Owners(spec.name.clone()));
+            } else if is_empty(old, &spec.candidates) && !is_empty(self, &self.dynamic_sets[set].candidates) {
                 return Err(Obstacle::Empty(spec.name.clone()));
             }
         }
@@ -268,8 +266,8 @@ impl Cluster {
             .iter_mut()
             .for_each(|it| it.shards.retain(|shard| (shard.0 as usize) < before.actors.len()));
         cut.sets.retain(|name, _| before.sets.contains(&SetId(name_hash(name))));
-        cut.changing_sets.retain(|set, _| before.sets.contains(set));
-        let lists = cut.changing_sets.values_mut().flat_map(|it| [&mut it.founders, &mut it.candidates]);
+        cut.dynamic_sets.retain(|set, _| before.sets.contains(set));
+        let lists = cut.dynamic_sets.values_mut().flat_map(|it| [&mut it.founders, &mut it.candidates]);
         lists.chain(cut.sets.values_mut()).for_each(|actors| actors.retain(|&actor| before.has(actor)));
         cut.sets.extend(before.changed.clone());
         cut
@@ -332,7 +330,7 @@ impl Cluster {
     pub fn size(&self) -> u32 {
         let actors: usize = self.shards.iter().map(|shard| shard.actors.len()).sum();
         let retired = self.retirements.len();
-        (actors + retired + self.endpoints.len() + self.sets.len() + self.changing_sets.len()) as u32
+        (actors + retired + self.endpoints.len() + self.sets.len() + self.dynamic_sets.len()) as u32
             + self.reach()
     }
 
@@ -369,15 +367,15 @@ impl Cluster {
     /// Those that have or had the set's members or candidates, or keep it. Some come more than once.
     pub fn shards_of(&self, set: SetId) -> impl Iterator<Item = ShardId> {
         let actors = self.lists().filter(move |it| it.0 == set).flat_map(|it| it.1);
-        let keepers = self.changing_sets.get(&set).into_iter().flat_map(|it| it.keepers.iter().copied());
+        let owners = self.dynamic_sets.get(&set).into_iter().flat_map(|it| it.owners.iter().copied());
         let former = self.growth.leaves.iter().filter(move |it| it.1 == set).map(|it| it.0);
-        actors.map(|it| it.shard).chain(keepers).chain(former)
+        actors.map(|it| it.shard).chain(owners).chain(former)
     }
 
     /// Each set, with all who may be in it.
     fn lists(&self) -> impl Iterator<Item = (SetId, &Vec<ActorId>)> {
         let fixed = self.sets.iter().map(|(name, members)| (SetId(name_hash(name)), members));
-        fixed.chain(self.changing_sets.iter().map(|(&set, spec)| (set, &spec.candidates)))
+        fixed.chain(self.dynamic_sets.iter().map(|(&set, spec)| (set, &spec.candidates)))
     }
 }
 

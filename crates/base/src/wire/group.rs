@@ -12,15 +12,15 @@ use crate::{ActorId, Address, Moment, ShardId, Span, Term, Ticket, UpperTime, id
 pub struct GroupMembership {
     /// Its sender's. A shard mixes its leader's epoch into that.
     pub ticket: Ticket,
-    pub decider: ShardId,
+    pub coordinator: ShardId,
     pub index: u16,
     pub size: u16,
     pub ordered: bool,
     /// In an ordered group, the shard of the next member.
     pub next: Option<ShardId>,
-    /// The group's deadline, which rules may tighten for one member but not for the decider.
+    /// The group's deadline, which rules may tighten for one member but not for the coordinator.
     pub deadline: Span,
-    /// If a rule gathered the group: in which term of the decider, and the moment that `deadline` runs from.
+    /// If a rule gathered the group: in which term of the coordinator, and the moment that `deadline` runs from.
     pub formed: Option<(Term, Moment)>,
 }
 
@@ -28,7 +28,7 @@ pub struct GroupMembership {
 pub struct GroupId {
     pub ticket: Ticket,
     pub from: Address,
-    /// For a gathered group, the term in which its keeper formed it.
+    /// For a gathered group, the term in which its owner formed it.
     pub term: Term,
 }
 
@@ -39,8 +39,8 @@ const BATCHED_TICKS: i64 = 6;
 
 impl GroupMembership {
     pub fn group(&self, sender: Address) -> GroupId {
-        let keeper = Address::Actor(ActorId { shard: self.decider, slot: u32::MAX });
-        let (from, term) = self.formed.map_or((sender, Term(0)), |(term, _)| (keeper, term));
+        let owner = Address::Actor(ActorId { shard: self.coordinator, slot: u32::MAX });
+        let (from, term) = self.formed.map_or((sender, Term(0)), |(term, _)| (owner, term));
         GroupId { ticket: self.ticket, from, term }
     }
 
@@ -54,7 +54,7 @@ impl GroupMembership {
         self.formed.map_or(sent, |(_, formed)| formed)
     }
 
-    /// One for each member. The decider is one of their shards, chosen so that the work spreads.
+    /// One for each member. The coordinator is one of their shards, chosen so that the work spreads.
     pub fn of(
         group: GroupId,
         members: &[ActorId],
@@ -63,7 +63,7 @@ impl GroupMembership {
     ) -> impl Iterator<Item = Self> {
         (0..members.len()).map(move |index| Self {
             ticket: group.ticket,
-            decider: members[scatter(group, members.len() as u64) as usize].shard,
+            coordinator: members[scatter(group, members.len() as u64) as usize].shard,
             index: index as u16,
             size: members.len() as u16,
             ordered,

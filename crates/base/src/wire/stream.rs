@@ -302,7 +302,7 @@ pub enum Status {
         last: bool,
     },
     /// In the receiver's log, but not accepted. It only keeps the stream from sending it again.
-    Waitlisted,
+    BestEffort,
 }
 
 impl Status {
@@ -318,7 +318,7 @@ impl Status {
     }
 
     pub fn is_final(&self) -> bool {
-        !matches!(self, Self::Accepted | Self::Waitlisted | Self::Unconfirmed { last: false })
+        !matches!(self, Self::Accepted | Self::BestEffort | Self::Unconfirmed { last: false })
     }
 
     pub fn outcome(&self, now: Moment) -> Outcome {
@@ -331,7 +331,7 @@ impl Status {
             Self::Refused(reason) => Outcome::Refused((**reason).clone()),
             Self::Missed(reason) => Outcome::Missed((**reason).clone()),
             Self::Unconfirmed { last } => Outcome::Unconfirmed { last: *last },
-            Self::Waitlisted => Outcome::Unconfirmed { last: false },
+            Self::BestEffort => Outcome::Unconfirmed { last: false },
         }
     }
 

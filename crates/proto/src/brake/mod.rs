@@ -3,17 +3,17 @@
 //! A stop reaches a gateway in two ways, and either is enough to brake.
 //!
 //! - A *trip* is passed on by any replica that receives the stop ([`relay`]). It needs no leader, disk or quorum.
-//!   While all of them are down, a node of another zone does so ([`deputy`]).
+//!   While all of them are down, a node of another zone does so ([`fallback`]).
 //! - A *safety command* is what the stop's turn sent. It is numbered on its *line*, which joins one actor and one
-//!   endpoint, and stays in the shard's state until the gateway has it. Any replica may send it ([`courier`]).
+//!   endpoint, and stays in the shard's state until the gateway has it. Any replica may send it ([`command_sender`]).
 //!
 //! The gateway's [`Gate`] decides what is handed over. An ordinary command carries the number that its line had when
 //! its turn began, and passes only while that is the last one handed over and no trip is open. So the machine never
 //! moves on a command whose turn had not seen every stop that the gateway has.
 
 pub(crate) mod answers;
-pub(crate) mod courier;
-pub(crate) mod deputy;
+pub(crate) mod command_sender;
+pub(crate) mod fallback;
 pub(crate) mod gate;
 mod progress;
 pub(crate) mod relay;

@@ -1,4 +1,4 @@
-//! The stops that a replica or a deputy is a witness of, until their shard's log has them.
+//! The stops that a replica or a fallback node is a witness of, until their shard's log has them.
 //!
 //! A stop can brake by its trip and then expire before any leader has seen it. Its set is stopped all the same. And if
 //! the gateway was only asking to attach, no entry says that its successor owes a default stop. So the witness keeps
@@ -16,7 +16,7 @@ use crate::{
     },
     sets::{SeenStop, StopWord},
     stream::MessageId,
-    timeouts::{BLACKOUT, BOOT_DOUBT},
+    timeouts::{BOOT_DOUBT, OUTAGE_JUMP},
 };
 
 /// The log has nearly every stop sooner than this.
@@ -75,7 +75,7 @@ impl Untold {
         let Stamp { at, moment } = stamp;
         let stamp = match at + boot.ahead {
             at if written_in == boot.id && at <= now => Stamp { at, moment: moment.parted(BOOT_DOUBT) },
-            _ => Stamp { at: now, moment: Moment { upper: moment.upper + BLACKOUT, ..moment } },
+            _ => Stamp { at: now, moment: Moment { upper: moment.upper + OUTAGE_JUMP, ..moment } },
         };
         self.recalled = Some((stamp, stops));
     }

@@ -113,7 +113,7 @@ impl Attachment {
             let is_known = self.gate.trip_end(shard, trip.id).is_some();
             self.gate.handle_trip(shard, trip, shift);
             let is_new = self.ask(now, (shard, node, trip.id));
-            // The command's receipt would go with that answer, and a deputy could not pass it on.
+            // The command's receipt would go with that answer, and a fallback node could not pass it on.
             let can_wait = net.is_near(Peer::Node(node)) && net.replicas(shard).contains(&node);
             if is_new && !is_known && can_wait && !losses.are_recent(now) {
                 self.tripper.get_or_insert((shard, node, now + ANSWER_WAITS + net.link_queue()));

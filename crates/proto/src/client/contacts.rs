@@ -31,7 +31,7 @@ pub(super) struct Contacts {
     nodes: Vec<NodeId>,
     kept: usize,
     /// Those that pass its stops on if a zone is down. It does not wait for them, and their clocks need not be fresh.
-    deputies: Vec<NodeId>,
+    fallbacks: Vec<NodeId>,
     may_stop: bool,
     list_at: Instant,
     next_warmed: usize,
@@ -51,7 +51,7 @@ impl Contacts {
             is_gateway: false,
             nodes: Vec::new(),
             kept: 0,
-            deputies: Vec::new(),
+            fallbacks: Vec::new(),
             may_stop: grant.priority == Priority::Safety,
             list_at: now,
             next_warmed: 0,
@@ -107,7 +107,7 @@ impl Contacts {
         if self.list_at <= now {
             self.list_at = now + LIST_EVERY;
             self.list(net, attached);
-            self.deputies.iter().for_each(|&node| net.keep_warm(node));
+            self.fallbacks.iter().for_each(|&node| net.keep_warm(node));
             self.call_afar(net);
         }
         // A retired node never answers, and a new button's stop must not wait to find that out.
@@ -128,10 +128,10 @@ impl Contacts {
             net.keep_fresh_among(self.nodes[self.next_warmed], self.kept);
         }
         if self.open_at <= now && !self.nodes.is_empty() {
-            let rounds = (self.nodes.len() + self.deputies.len()).div_ceil(LANES_OPENED_TOGETHER);
+            let rounds = (self.nodes.len() + self.fallbacks.len()).div_ceil(LANES_OPENED_TOGETHER);
             self.open_at = now + OPEN_ALL_WITHIN / rounds as i64;
             let lane = [Lane::Safety, Lane::Lazy][self.next_opened / rounds % 2];
-            let nodes = self.nodes.iter().chain(&self.deputies);
+            let nodes = self.nodes.iter().chain(&self.fallbacks);
             nodes
                 .skip(self.next_opened % rounds * LANES_OPENED_TOGETHER)
                 .take(LANES_OPENED_TOGETHER)
@@ -168,9 +168,9 @@ impl Contacts {
             nodes.extend(all.filter(|node| !net.cluster.retired.contains(node)));
         }
         let stopped = self.granted.iter().flatten().filter(|_| self.may_stop);
-        let deputies: BTreeSet<_> = stopped.flat_map(|&shard| net.deputies(shard)).collect();
-        self.deputies =
-            deputies.into_iter().filter(|it| !nodes.contains(it) && !attached.contains(it)).collect();
+        let fallbacks: BTreeSet<_> = stopped.flat_map(|&shard| net.fallbacks(shard)).collect();
+        self.fallbacks =
+            fallbacks.into_iter().filter(|it| !nodes.contains(it) && !attached.contains(it)).collect();
         self.nodes = nodes.difference(&attached).copied().collect();
         self.kept = self.nodes.len();
         self.nodes.extend(attached);
@@ -187,10 +187,10 @@ fn granted(grant: &Grant, cluster: &Cluster) -> Option<BTreeSet<ShardId>> {
     let names: BTreeSet<_> = grant.targets.as_ref().filter(|_| !grant.operator)?.iter().collect();
     let types: BTreeSet<_> = names.iter().map(|name| ActorType(name_hash(name))).collect();
     let fixed = names.iter().filter_map(|name| cluster.sets.get(*name)).flatten();
-    let changing = cluster.changing_sets.values().filter(|set| names.contains(&set.name));
+    let dynamic = cluster.dynamic_sets.values().filter(|set| names.contains(&set.name));
     let mut shards: BTreeSet<_> = fixed.map(|actor| actor.shard).collect();
-    for set in changing {
-        shards.extend(set.candidates.iter().map(|actor| actor.shard).chain(set.keepers.iter().copied()));
+    for set in dynamic {
+        shards.extend(set.candidates.iter().map(|actor| actor.shard).chain(set.owners.iter().copied()));
     }
     for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).filter(|_| !names.is_empty()) {
         if spec.actors.iter().any(|actor| names.contains(&actor.name) || types.contains(&actor.actor_type)) {

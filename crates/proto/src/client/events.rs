@@ -34,7 +34,7 @@ pub(super) struct Events {
     pub failed_stops: FailedStops,
     pub default_stop_failed: bool,
     pub broadcasts: Broadcasts,
-    /// What to report of each open group if its decider accepts it.
+    /// What to report of each open group if its coordinator accepts it.
     unaccepted: FxHashMap<Ticket, Vec<Report>>,
 }
 

@@ -109,7 +109,7 @@ impl Broadcasts {
 /// A set's members, or all who may join it, as far as its broadcasts go to them.
 fn reached(cluster: &Cluster, set: SetId) -> Vec<ActorId> {
     let fixed = || cluster.fixed_set(set).map(|(_, members)| members);
-    let all = cluster.changing_sets.get(&set).map(|spec| &spec.candidates).or_else(fixed);
+    let all = cluster.dynamic_sets.get(&set).map(|spec| &spec.candidates).or_else(fixed);
     all.into_iter().flatten().copied().filter(|&actor| !cluster.passes_by(set, actor)).collect()
 }
 
@@ -197,7 +197,7 @@ impl Client {
             // With a turn, a late resume could undo a later stop.
             let terms = Terms { deadline: terms.backdate.max(Span::ZERO) + Span(1), ..terms };
             let (had_it, at) = (reached(&then, set), self.timeline.at(called));
-            let wrapped = cluster.changing_sets.contains_key(&set).then(|| sets::wrap(set, kind, &payload));
+            let wrapped = cluster.dynamic_sets.contains_key(&set).then(|| sets::wrap(set, kind, &payload));
             for to in reached(&cluster, set).into_iter().filter(|it| had_it.binary_search(it).is_err()) {
                 let letter = match &wrapped {
                     Some(wrapped) => sets::letter(to, Listing::Unknown, wrapped),

@@ -1,10 +1,10 @@
-//! A client keeps a fresh roll of each [changing set](crate::sets), so that a broadcast never has to ask.
+//! A client keeps a fresh roll of each [dynamic set](crate::sets), so that a broadcast never has to ask.
 
 use std::collections::BTreeSet;
 
 use super::{Client, contacts::Contacts};
 use crate::{
-    ActorId, Blob, ChangingSet, ClientId, Cluster, Instant, Kind, Lane, NodeId, Peer, Priority, SetId,
+    ActorId, Blob, ClientId, Cluster, DynamicSet, Instant, Kind, Lane, NodeId, Peer, Priority, SetId,
     ShardId, Span, Terms, Ticket, Together,
     group::scatter,
     net::frame::Frame,
@@ -12,7 +12,7 @@ use crate::{
 };
 
 const RENEW_AFTER: Span = Span::millis(250);
-/// A keeper that has not answered by then is passed over for the next.
+/// An owner that has not answered by then is passed over for the next.
 const PATIENCE: Span = Span::millis(60);
 
 #[derive(Debug)]
@@ -22,11 +22,11 @@ pub(super) struct Roll {
     listed: usize,
     good_until: Instant,
     ask_at: Instant,
-    /// Counts through the keepers.
-    keeper: usize,
+    /// Counts through the owners.
+    owner: usize,
     unanswered: bool,
-    /// The keeper whose replica was reached first.
-    first_keeper: Option<ShardId>,
+    /// The owner whose replica was reached first.
+    primary_owner: Option<ShardId>,
 }
 
 impl Roll {
@@ -35,24 +35,24 @@ impl Roll {
         self.candidates.last().is_some_and(|actor| contacts.may_send_to(actor.shard))
     }
 
-    pub(super) fn new(client: ClientId, cluster: &Cluster, set: SetId, spec: &ChangingSet) -> Self {
+    pub(super) fn new(client: ClientId, cluster: &Cluster, set: SetId, spec: &DynamicSet) -> Self {
         let (candidates, listed) = listed_first(cluster, set, |at| spec.is_founder(spec.candidates[at]));
-        let keeper = scatter((client, set), spec.keepers.len() as u64) as usize;
+        let owner = scatter((client, set), spec.owners.len() as u64) as usize;
         let never = Instant::LONG_AGO;
         Self {
             candidates,
             listed,
             good_until: never,
             ask_at: never,
-            keeper,
+            owner,
             unanswered: false,
-            first_keeper: None,
+            primary_owner: None,
         }
     }
 }
 
 fn listed_first(cluster: &Cluster, set: SetId, is_listed: impl Fn(usize) -> bool) -> (Vec<ActorId>, usize) {
-    let spec = &cluster.changing_sets[&set];
+    let spec = &cluster.dynamic_sets[&set];
     let joined = (0..spec.candidates.len()).filter(|&at| !cluster.passes_by(set, spec.candidates[at]));
     let (listed, others): (Vec<_>, Vec<_>) = joined.partition(|&at| is_listed(at));
     let mut candidates: Vec<_> = listed.iter().chain(&others).map(|&at| spec.candidates[at]).collect();
@@ -75,12 +75,12 @@ impl Client {
         }
     }
 
-    /// Whether it has a roll of every changing set that it may still use.
+    /// Whether it has a roll of every dynamic set that it may still use.
     pub fn has_rolls(&self, now: Instant) -> bool {
         self.rolls.values().all(|roll| now < roll.good_until || !roll.is_wanted(&self.contacts))
     }
 
-    /// Sends to a changing set. Each recipient is reported, one that is no member as
+    /// Sends to a dynamic set. Each recipient is reported, one that is no member as
     /// [`NotAMember`](crate::Reason::NotAMember).
     pub fn broadcast(
         &mut self,
@@ -108,7 +108,7 @@ impl Client {
     /// The cluster has grown. A roll says nothing of the new candidates, so they count as listed until the next.
     pub(super) fn follow_sets(&mut self) {
         let cluster = &self.net.cluster;
-        for (&set, spec) in &cluster.changing_sets {
+        for (&set, spec) in &cluster.dynamic_sets {
             let roll = self.rolls.entry(set).or_insert_with(|| Roll::new(self.id, cluster, set, spec));
             let unlisted = BTreeSet::from_iter(roll.candidates.drain(roll.listed..));
             (roll.candidates, roll.listed) =
@@ -124,10 +124,10 @@ impl Client {
                 continue;
             }
             let is_overdue = std::mem::replace(&mut roll.unanswered, true);
-            (roll.keeper, roll.ask_at) = (roll.keeper + usize::from(is_overdue), now + PATIENCE);
-            let keepers = &self.net.cluster.changing_sets[&set].keepers;
-            let shard = keepers[roll.keeper % keepers.len()];
-            let call = Frame::RollCall { shard, set, asked: now, is_first: false };
+            (roll.owner, roll.ask_at) = (roll.owner + usize::from(is_overdue), now + PATIENCE);
+            let owners = &self.net.cluster.dynamic_sets[&set].owners;
+            let shard = owners[roll.owner % owners.len()];
+            let call = Frame::AskRoll { shard, set, asked: now, is_first: false };
             self.net.send_to_replicas(shard, self.net.step.at_once(Lane::Lazy), &call);
             if is_overdue {
                 // Only a leader answers, and that may be a node that this client does not know to hold the shard.
@@ -137,16 +137,16 @@ impl Client {
         }
     }
 
-    /// A new client asks a keeper as soon as it reaches one. Without a roll, its first stop would go to all who may join,
+    /// A new client asks an owner as soon as it reaches one. Without a roll, its first stop would go to all who may join,
     /// and have no outcome from those in a zone that is down.
     pub(super) fn ask_first_rolls(&mut self, node: NodeId) {
         for (&set, roll) in self.rolls.iter_mut().filter(|(_, roll)| roll.good_until == Instant::LONG_AGO) {
-            let mut keepers = self.net.cluster.changing_sets[&set].keepers.iter().copied();
+            let mut owners = self.net.cluster.dynamic_sets[&set].owners.iter().copied();
             let is_here = |&shard: &ShardId| self.net.replicas(shard).into_iter().any(|it| it == node);
-            roll.first_keeper = roll.first_keeper.or_else(|| keepers.find(is_here));
-            if let Some(shard) = roll.first_keeper.filter(|it| is_here(it) && roll.is_wanted(&self.contacts))
+            roll.primary_owner = roll.primary_owner.or_else(|| owners.find(is_here));
+            if let Some(shard) = roll.primary_owner.filter(|it| is_here(it) && roll.is_wanted(&self.contacts))
             {
-                let call = Frame::RollCall { shard, set, asked: self.net.now(), is_first: true };
+                let call = Frame::AskRoll { shard, set, asked: self.net.now(), is_first: true };
                 self.net.send(Peer::Node(node), self.net.step.at_once(Lane::Prompt), call);
             }
         }
@@ -157,7 +157,7 @@ impl Client {
             return;
         };
         let cluster = &self.net.cluster;
-        let Some(is_listed) = sets::decode_roll(cluster.changing_sets[&set].candidates.len(), bits) else {
+        let Some(is_listed) = sets::decode_roll(cluster.dynamic_sets[&set].candidates.len(), bits) else {
             return;
         };
         (roll.candidates, roll.listed) = listed_first(cluster, set, is_listed);

@@ -1,7 +1,7 @@
-//! Which nodes answer and yet are of little use, since they are slow or restart again and again. A leader *shuns* such a
+//! Which nodes answer and yet are of little use, since they are slow or restart again and again. A leader *excludes* such a
 //! node: it gives its seats to spares.
 //!
-//! A node measures its own *drag*, and tells its fellows while that is long. They shun it only if their own is far
+//! A node measures its own *drag*, and tells its fellows while that is long. They exclude it only if their own is far
 //! shorter, so a shortage that all share moves nothing. A wrong verdict costs a copy, and no promise.
 
 use std::collections::VecDeque;
@@ -22,9 +22,9 @@ const DRAG_LONG: Span = Span::millis(10);
 const DRAG_RATIO: i64 = 4;
 const RESTARTS_MAX: usize = 3;
 const RESTARTS_WITHIN: Span = Span::secs(120);
-const SHUNNED_FOR: Span = Span::secs(30);
+const EXCLUDED_FOR: Span = Span::secs(30);
 
-/// Why a node is shunned.
+/// Why a node is excluded.
 #[derive(Clone, Copy, Debug)]
 pub(crate) enum Failing {
     Drag(Span),
@@ -49,7 +49,7 @@ pub(crate) struct Steadiness {
     /// The mean lateness of a tick, or the time of a sync if that was longer, in each of the last periods.
     drags: [Span; PERIODS],
     restarts: VecDeque<(NodeId, Instant)>,
-    shunned: Vec<(NodeId, Failing, Instant)>,
+    excluded: Vec<(NodeId, Failing, Instant)>,
 }
 
 impl Steadiness {
@@ -61,7 +61,7 @@ impl Steadiness {
             self.drags[0] = sync_time.max(*lateness / *ticks);
             self.period = Some((now, Span::ZERO, 0));
             self.restarts.retain(|&(_, at)| now - at < RESTARTS_WITHIN);
-            self.shunned.retain(|&(.., at)| now - at < SHUNNED_FOR);
+            self.excluded.retain(|&(.., at)| now - at < EXCLUDED_FOR);
         }
     }
 
@@ -85,20 +85,20 @@ impl Steadiness {
     pub(crate) fn handle_restart(&mut self, now: Instant, node: NodeId) {
         self.restarts.push_back((node, now));
         if self.restarts.iter().filter(|(it, _)| *it == node).count() > RESTARTS_MAX {
-            self.shun(now, node, Failing::Restarts);
+            self.exclude(now, node, Failing::Restarts);
         }
     }
 
-    pub(crate) fn shun(&mut self, now: Instant, node: NodeId, failing: Failing) {
-        self.shunned.retain(|(it, ..)| *it != node);
-        self.shunned.push((node, failing, now));
+    pub(crate) fn exclude(&mut self, now: Instant, node: NodeId, failing: Failing) {
+        self.excluded.retain(|(it, ..)| *it != node);
+        self.excluded.push((node, failing, now));
     }
 
     pub(crate) fn failing_of(&self, node: NodeId) -> Option<Failing> {
-        self.shunned.iter().find(|(it, ..)| *it == node).map(|&(_, failing, _)| failing)
+        self.excluded.iter().find(|(it, ..)| *it == node).map(|&(_, failing, _)| failing)
     }
 
-    pub(crate) fn shuns(&self, node: NodeId) -> bool {
+    pub(crate) fn excludes(&self, node: NodeId) -> bool {
         self.failing_of(node).is_some()
     }
 }

@@ -18,7 +18,7 @@ pub struct Inspection {
     /// The first few, and how many there are.
     pub timers: (Vec<TimerView>, usize),
     pub waiting: (Vec<Pending>, usize),
-    /// Of the sets that change.
+    /// Of the dynamic sets.
     pub sets: Vec<(SetId, Membership)>,
     /// Its own endpoints, each with the key of the gateway that last attached and has not left.
     pub endpoints: Vec<(EndpointId, Option<Box<str>>)>,

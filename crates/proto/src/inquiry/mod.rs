@@ -99,7 +99,7 @@ pub enum Finding {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Whereabouts {
     pub slot: u32,
-    /// Of the sets that change.
+    /// Of the dynamic sets.
     pub sets: Vec<(SetId, Membership)>,
     /// It waits for a resume, or for `release machines`.
     pub is_held: bool,
@@ -110,7 +110,7 @@ pub struct Whereabouts {
 /// A stop that has had no resume of its own. It is an actor's if it has a slot, and otherwise the set's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Standing {
-    /// The changing set that it was sent to, if that is known.
+    /// The dynamic set that it was sent to, if that is known.
     pub set: Option<SetId>,
     /// What its resume must have too: each field or `@sender`, with its value. With none, any resume ends it.
     pub holder: Vec<(String, String)>,

@@ -7,7 +7,7 @@
 //! # Why it is safe
 //!
 //! [`Fact::Untold`] is logged with the loss, for each shard, and stays until that has committed its doubts and answered.
-//! Until then no pass of an earlier term goes back to it as unused, so its keeper lets nobody by on the strength of that.
+//! Until then no pass of an earlier term goes back to it as unused, so its owner lets nobody by on the strength of that.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -46,7 +46,7 @@ impl Losses {
         self.untold.is_empty()
     }
 
-    /// Takes up what the log says is untold. Keepers come first, or their rules could close again after a release.
+    /// Takes up what the log says is untold. Owners come first, or their rules could close again after a release.
     pub(super) fn resume(&mut self, cx: &Context) {
         let shards = (0..cx.host.net.cluster.shards.len() as u32).map(ShardId);
         let mut untold = Vec::from_iter(shards.filter(|&shard| is_untold(cx.state(), shard)));
@@ -133,7 +133,7 @@ fn alarm_for_stop(view: View, id: MessageId) -> Option<Alarm> {
         Some((set, kind, payload)) if Listing::of(message.kind) == Some(Listing::Fixed) => {
             (Via::Fixed(set), kind, payload)
         }
-        Some((set, kind, payload)) => (Via::Changing(set), kind, payload),
+        Some((set, kind, payload)) => (Via::Dynamic(set), kind, payload),
         None => (Via::NoSet, message.kind, &message.payload[..]),
     };
     let (rules, true_kind) = (view.host.rules, view.host.program.true_kind(kind, payload));

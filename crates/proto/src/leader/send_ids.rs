@@ -62,7 +62,7 @@ pub(super) fn look_up<'a>(
         if outlasts_by > settings.ask_after() || view.state.repeats_of(first).len() == REPEATS_MAX {
             return Err(Reason::IdPending { retry_after: settings.retry_after() });
         }
-        let status = if inbound.waitlisted { Status::Waitlisted } else { Status::Accepted };
+        let status = if inbound.best_effort { Status::BestEffort } else { Status::Accepted };
         return Ok(Sighting::Waiting(first, status));
     }
     let mut count = added.kept_ids.len() + added.waiting_ids.len() + plain;

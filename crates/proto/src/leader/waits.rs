@@ -1,6 +1,6 @@
 //! What a sender is told of a message whose turn does not come.
 //!
-//! A message that may not fit beside its actor's holds is *waitlisted*: it is logged and runs if it can, but is never
+//! A message that may not fit beside its actor's holds is *best-effort*: it is logged and runs if it can, but is never
 //! called accepted, and is refused if its turn does not come. So is one with so little time left that an everyday
 //! delay would make it miss. One that [fits but is at risk](super::admission::claims::is_at_risk) keeps its time.
 
@@ -40,7 +40,7 @@ fn lapse_of(view: View, schedule: &Schedule, item: &Item) -> Status {
         let waited_for = format!("{waited_for}, for an earlier message of the same sender").into();
         return Status::missed(Reason::Constraint { rule: rule.clone(), waited_for });
     }
-    match item.message().filter(|(_, inbound)| inbound.waitlisted && inbound.message.group.is_none()) {
+    match item.message().filter(|(_, inbound)| inbound.best_effort && inbound.message.group.is_none()) {
         Some((_, inbound)) => Status::refused(too_short(view, &inbound.message)),
         None => Status::missed(Reason::Expired),
     }

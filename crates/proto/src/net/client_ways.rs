@@ -175,7 +175,7 @@ fn addressee(frame: &Frame) -> Option<ShardId> {
         Frame::Chunk { what: Download::Payload { stream, .. }, .. } => stream.to,
         Frame::SendTimes(answer) => answer.stream.to,
         Frame::FromGateway(said) => return Some(said.shard),
-        Frame::RollCall { shard, .. } | Frame::Operation { shard, .. } => return Some(*shard),
+        Frame::AskRoll { shard, .. } | Frame::Operation { shard, .. } => return Some(*shard),
         _ => return None,
     };
     if let Party::Shard(shard) = party { Some(shard) } else { None }

@@ -81,7 +81,7 @@ impl Rest {
 }
 
 impl Frame {
-    /// Whether it is a gateway's regular call to a replica or a deputy, or the answer to one.
+    /// Whether it is a gateway's regular call to a replica or a fallback node, or the answer to one.
     #[inline]
     pub(super) fn is_of_round(&self) -> bool {
         match self {

@@ -43,9 +43,9 @@ impl Node {
                 _ => unreachable!("it is one of those"),
             },
             Frame::Submit(submit) => self.host.net.note_unfanned(from, submit.stream),
-            Frame::ForDeputy(submit) => return self.host.pass_stops_to(&mut self.deputy, submit),
-            Frame::FromGateway(said) if self.deputy.serves(said) => {
-                self.host.pass_gateway_to(&mut self.deputy, from, said);
+            Frame::ForFallback(submit) => return self.host.pass_stops_to(&mut self.fallback, submit),
+            Frame::FromGateway(said) if self.fallback.serves(said) => {
+                self.host.pass_gateway_to(&mut self.fallback, from, said);
                 // A node that has become a replica since may be both.
                 if !self.shards.iter().any(|shard| shard.id == said.shard) {
                     return;
@@ -93,18 +93,18 @@ impl Node {
                 Party::Shard(*to)
             }
             Frame::Group { to, message: GroupMessage::SetStop(StopWord::Noted(noted)), .. } => {
-                self.deputy.hear_noted(*to, noted);
+                self.fallback.hear_noted(*to, noted);
                 Party::Shard(*to)
             }
-            &Frame::Replicate(Replicate { shard, message: Message::Roll { round }, .. }) => {
+            &Frame::Replicate(Replicate { shard, message: Message::StartupCheck { round }, .. }) => {
                 // One that is unread would say that it has no log.
                 if is_unread(Party::Shard(shard)) || !self.founding.answers(shard, round) {
                     return;
                 }
                 let own = self.shards.iter().find(|own| own.id == shard);
-                return self.host.answer_roll(from, shard, own.map(Shard::replica), round);
+                return self.host.answer_startup_check(from, shard, own.map(Shard::replica), round);
             }
-            // A shard may have moved to a node that only the newer layout has, and a roll call must ask that one too.
+            // A shard may have moved to a node that only the newer layout has, and a startup check must ask that one too.
             Frame::Replicate(Replicate { message: Message::Present { .. }, .. })
                 if net.has_newer_layout(from) =>
             {
@@ -127,7 +127,7 @@ impl Node {
             Frame::Transfer { shard, .. }
             | Frame::Mark { shard, .. }
             | Frame::Group { to: shard, .. }
-            | Frame::RollCall { shard, .. } => Party::Shard(*shard),
+            | Frame::AskRoll { shard, .. } => Party::Shard(*shard),
             Frame::OldMark(answer) => Party::Shard(answer.shard),
             Frame::FromGateway(said) => Party::Shard(said.shard),
             Frame::ToGateway(said) => return (**said).clone().send(net),
@@ -163,7 +163,7 @@ impl Node {
             | Frame::Pong
             | Frame::Detour(_)
             | Frame::Fan(_)
-            | Frame::ForDeputy(_)
+            | Frame::ForFallback(_)
             | Frame::Seek(_)
             | Frame::Found(_)
             | Frame::Braked { .. }

@@ -137,7 +137,7 @@ pub struct FailureCount {
 type Sort = (Priority, Fate, &'static str);
 
 impl FailureCount {
-    /// A broadcast to a set that changes also goes to those who may have joined it. Its sender is not told of
+    /// A broadcast to a dynamic set also goes to those who may have joined it. Its sender is not told of
     /// those who have not, and nothing has failed.
     pub fn is_harmless(&self) -> bool {
         self.reason == <&str>::from(Reason::NotAMember)
@@ -166,7 +166,7 @@ impl Failure {
     fn is_open_to(&self, permit: &Permit, cluster: &Cluster) -> bool {
         let was_in = |to, set| match self.memberships.iter().find(|(of, _)| *of == set) {
             Some(&(_, was_in)) => was_in,
-            None => cluster.changing_sets.get(&set).is_some_and(|spec| spec.is_founder(to)),
+            None => cluster.dynamic_sets.get(&set).is_some_and(|spec| spec.is_founder(to)),
         };
         permit.grant.operator
             || matches!(self.route, Some(Route { to: Address::Actor(to), actor_type: Some(actor_type), kind, .. })

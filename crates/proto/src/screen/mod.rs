@@ -42,11 +42,11 @@ pub(crate) fn allows(from: Peer, frame: &Frame, cluster: &Cluster) -> bool {
         Frame::Group { message: GroupMessage::Forsaken(group), .. } => {
             matches!(group.from, Address::Client { client: sender, .. } if sender == client)
         }
-        Frame::Where(_) | Frame::RollCall { .. } | Frame::Question(_) | Frame::Layout(_) => true,
+        Frame::Where(_) | Frame::AskRoll { .. } | Frame::Question(_) | Frame::Layout(_) => true,
         Frame::Operation { what, .. } => {
             matches!(**what, Operation::Order(_) | Operation::Inquiry(_) | Operation::CutRequest { .. })
         }
-        Frame::ForDeputy(submit) => {
+        Frame::ForFallback(submit) => {
             sends(&submit.stream) && submit.stream.track.is_safety() && is_sound(submit, cluster)
         }
         Frame::Fan(fan) => {
@@ -88,10 +88,10 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
         && submit.items.iter().all(is_sound_item)
 }
 
-/// Only a rule gathers a group of several senders. A member of one with no decider would hold its actor for good.
+/// Only a rule gathers a group of several senders. A member of one with no coordinator would hold its actor for good.
 fn is_own_group(membership: &GroupMembership, cluster: &Cluster) -> bool {
     membership.formed.is_none()
-        && cluster.shard(membership.decider).is_some()
+        && cluster.shard(membership.coordinator).is_some()
         && membership.index < membership.size
         && usize::from(membership.size) <= GROUP_MEMBERS_MAX
         && membership.deadline <= HORIZON
@@ -104,7 +104,7 @@ fn is_hand_over(run: &Run) -> bool {
         Status::Refused(why) | Status::Missed(why) => {
             matches!(**why, Reason::Expired | Reason::Superseded | Reason::NotAttached)
         }
-        Status::Unconfirmed { last: false } | Status::Waitlisted => false,
+        Status::Unconfirmed { last: false } | Status::BestEffort => false,
     }
 }
 

@@ -217,7 +217,7 @@ fn join(submit: &mut Submit, change: fn(&mut GroupMembership)) {
     let (ticket, deadline) = (Ticket(1), Span::secs(1));
     let mut membership = GroupMembership {
         ticket,
-        decider: SHARD,
+        coordinator: SHARD,
         index: 0,
         size: 1,
         ordered: false,
@@ -238,7 +238,7 @@ fn frames_that_no_correct_client_sends_are_dropped() {
         |submit| submit.items[0].message.sender = 1,
         |submit| submit.items[0].after = (0..20_000).map(|seq| (submit.stream.track, seq)).collect(),
         |submit| join(submit, |group| group.formed = Some(Default::default())),
-        |submit| join(submit, |group| group.decider = ShardId(1)),
+        |submit| join(submit, |group| group.coordinator = ShardId(1)),
         |submit| join(submit, |group| group.index = u16::MAX),
         |submit| join(submit, |group| group.deadline = Span(i64::MAX)),
     ];

@@ -5,7 +5,7 @@ use crate::{
     EndpointId, Lane, Peer, Span,
     brake::{
         Addressed, FromGateway, Line, ToGateway,
-        courier::{Courier, KnownLog, View},
+        command_sender::{CommandSender, KnownLog, View},
         relay::Logged,
     },
     host::Host,
@@ -89,7 +89,7 @@ impl Shard {
             FromGateway::Received { slot, epoch, last, ref outcomes } => {
                 let line = Line { endpoint, slot };
                 if is_attached(epoch) && !self.state.lacks_issued(line, last) {
-                    self.courier.handle_received(now, &mut self.answers, line, last.number);
+                    self.command_sender.handle_received(now, &mut self.answers, line, last.number);
                     self.presence.note_outcomes(line, outcomes);
                 }
                 true
@@ -121,7 +121,7 @@ impl Shard {
 
     /// Gives back the old state. That may be of another history, so what gateways had received of it means nothing.
     pub(super) fn replace_state(&mut self, state: State) -> State {
-        self.courier = Courier::default();
+        self.command_sender = CommandSender::default();
         self.filing.doubt();
         std::mem::replace(&mut self.state, state)
     }
@@ -129,10 +129,10 @@ impl Shard {
     /// Sends the safety commands that are due.
     pub(super) fn send_commands(&mut self, host: &mut Host) {
         let step = host.net.step;
-        if step.on_tick && self.courier.next_wake() < step.now + step.tick && self.leader.is_none() {
+        if step.on_tick && self.command_sender.next_wake() < step.now + step.tick && self.leader.is_none() {
             // The entries that wait here have usually closed the lines, which saves a wake-up for each stop.
             self.catch_up();
-            self.courier.forget_closed(&self.state);
+            self.command_sender.forget_closed(&self.state);
         }
         let standing = KnownLog {
             last: self.replica.log().last().index,
@@ -140,10 +140,10 @@ impl Shard {
             vouched: self.replica.vouched().map(|index| (self.replica.term(), index)),
             leads: self.leader.is_some(),
         };
-        if !self.courier.is_due(host.net.now(), &self.state, standing) {
+        if !self.command_sender.is_due(host.net.now(), &self.state, standing) {
             return;
         }
-        if self.courier.next_wake() <= host.net.now() {
+        if self.command_sender.next_wake() <= host.net.now() {
             self.catch_up();
         }
         let leader_heard = match self.leadership() {
@@ -162,7 +162,7 @@ impl Shard {
             answers: &self.answers,
             relay: &self.relay,
         };
-        self.courier.advance(&mut host.net, &view);
+        self.command_sender.advance(&mut host.net, &view);
     }
 }
 

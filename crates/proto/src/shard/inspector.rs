@@ -83,7 +83,7 @@ impl Inspector {
         let awaited = match self.state.added.trust.get(&rule.id).filter(|_| is_kept) {
             Some(trust) if trust.doubted_at.is_some() => Some(rule.ends_doubt()),
             Some(trust) if trust.compared_in != self.epoch => {
-                Some("its keeper to hear from every shard under it")
+                Some("its owner shard to hear from every shard under it")
             }
             _ => self.rules.is_starting(rule.id).then_some("every shard to take up this new rule"),
         };
@@ -158,7 +158,7 @@ impl Inspector {
                 matches!(place.standing, Presence::In | Presence::Entering).then_some(Membership::Leaving)
             }
         };
-        let sets = self.cluster.changing_sets.iter();
+        let sets = self.cluster.dynamic_sets.iter();
         sets.filter_map(|(&set, spec)| Some((set, membership(set, spec.is_founder(actor))?))).collect()
     }
 

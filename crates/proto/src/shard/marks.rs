@@ -28,7 +28,7 @@ use crate::{
     net::frame::{Frame, OldMark, Stamp},
     operations::Operation,
     state::{Outages, Record},
-    timeouts::{BLACKOUT, BOOT_DOUBT},
+    timeouts::{BOOT_DOUBT, OUTAGE_JUMP},
 };
 
 /// An older mark would add over 2 ms of doubt for the entries since.
@@ -309,7 +309,7 @@ impl Shard {
         match narrowest(&readings, logged, least) {
             Some(moment) => (moment, after_full_stop.then_some(stopped)),
             None => (
-                Moment { upper: logged.upper + BLACKOUT + drawn, lower: least },
+                Moment { upper: logged.upper + OUTAGE_JUMP + drawn, lower: least },
                 Some(Outages { time_lost: Some(logged), ..stopped }),
             ),
         }

@@ -150,7 +150,7 @@ impl Shard {
     /// A leader that must give up its seat cannot wait for a home whose program may not lead.
     pub(super) fn able_home(&self, host: &Host) -> NodeId {
         let home = self.home();
-        if host.steadiness.shuns(home) {
+        if host.steadiness.excludes(home) {
             // A leader that is to leave has only the third member to hand over to.
             let third = self.replica.others().find(|&node| node != home && self.wishes().wants(node));
             return third.filter(|_| !self.wishes().wants(host.id())).unwrap_or(host.id());
@@ -187,7 +187,7 @@ impl Shard {
             (membership.wanted_since.take(), membership.inviting_since.take());
         self.replica.others().for_each(|node| host.tell_drag(Peer::Node(node), self.id));
         if self.leader.is_some() {
-            self.report_shunned(host);
+            self.report_excluded(host);
             // A stand-in that has lost its disk does not know whom to call.
             self.replica
                 .others()
@@ -205,7 +205,7 @@ impl Shard {
             self.membership.committed.min(self.replica.log().last().index).max(self.replica.committed());
     }
 
-    fn report_shunned(&self, host: &mut Host) {
+    fn report_excluded(&self, host: &mut Host) {
         let wishes = self.wishes();
         for node in wishes.places.into_iter().filter(|&node| wishes.wants(node)) {
             if let Some(failing) = host.steadiness.failing_of(node)
@@ -406,7 +406,7 @@ impl Shard {
             let is_out = self.replica.seats().out() == Some(leaving);
             let heard = if is_out { self.membership.seated_at - OUT_AFTER } else { heard };
             let is_gone = host.net.now() - heard >= cluster.settings.replace_after;
-            let away = is_gone || host.steadiness.shuns(leaving);
+            let away = is_gone || host.steadiness.excludes(leaving);
             if leaving == host.id() || wishes.wants(leaving) && !away && !is_out {
                 continue;
             }
@@ -419,12 +419,12 @@ impl Shard {
             // Each shard starts elsewhere, so that one node's shards spread over the zone.
             let first = self.id.0 as usize % stand_ins.len().max(1);
             stand_ins.rotate_left(first);
-            // A node that is shunned is still better than none.
+            // A node that is excluded is still better than none.
             let takes_any = is_gone || is_out || wishes.drained.contains(&leaving);
             let free = |node: &NodeId| {
                 !members.contains(node)
                     && !wishes.drained.contains(node)
-                    && (takes_any || !host.steadiness.shuns(*node))
+                    && (takes_any || !host.steadiness.excludes(*node))
             };
             let places = wishes.places.into_iter().filter(|node| !cluster.retired.contains(node));
             let candidates = places.chain(stand_ins).filter(free);
@@ -432,7 +432,7 @@ impl Shard {
             swaps.extend(is_out.then_some(Swap { leaving, joining: leaving, urgent: true, is_early: false }));
         }
         swaps.sort_by_key(|&Swap { leaving, joining, urgent, .. }| {
-            let failed = (self.learning.place_in_line(joining), host.steadiness.shuns(joining));
+            let failed = (self.learning.place_in_line(joining), host.steadiness.excludes(joining));
             (
                 !urgent,
                 wishes.drained.contains(&joining),

@@ -57,7 +57,7 @@ impl Inspector {
         for (&slot, actor) in self.state.actors.iter() {
             let own =
                 self.rules.concerning(ActorId { shard: self.shard, slot }, actor.actor_type, &self.state);
-            // A shared one binds its members until its keeper has found it open.
+            // A shared one binds its members until its owner has found it open.
             for rule in own.filter(|it| is_former(it) && (it.is_shared() || closed.contains(&(it.id, slot))))
             {
                 let Some((kind, at)) = self.rules.last_closing(rule.id, slot, cells) else { continue };
@@ -69,19 +69,19 @@ impl Inspector {
         all
     }
 
-    /// A changing set under whose stop of this kind the actor is.
+    /// A dynamic set under whose stop of this kind the actor is.
     fn set_of(&self, stop: &Told) -> Option<SetId> {
         let (slot, kind) = (stop.slot?, stop.what.as_ref()?.contents()?.kind);
         let is_under = |&set: &SetId| {
             self.state.added.set_holds.get(&(slot, set, kind)).is_some_and(|it| it.1.stopped.is_some())
         };
-        self.cluster.changing_sets.keys().copied().find(is_under)
+        self.cluster.dynamic_sets.keys().copied().find(is_under)
     }
 
-    /// Those of the changing sets that this shard is the warden of.
+    /// Those of the dynamic sets that this shard is the primary owner of.
     pub(crate) fn set_stops(&self) -> Vec<Standing> {
         let mut all = Vec::new();
-        for (&set, _) in self.cluster.changing_sets.iter().filter(|(_, it)| it.warden() == self.shard) {
+        for (&set, _) in self.cluster.dynamic_sets.iter().filter(|(_, it)| it.primary_owner() == self.shard) {
             let listed = self.state.set_stops(StopList::Standing(set));
             all.extend(listed.iter().map(|it| self.of_set(set, it)));
             for (&fact, &at) in self.state.added.set_facts.iter() {
@@ -126,7 +126,7 @@ impl Inspector {
         Told { at, slot, what: Some(what), shown: Some(Shown::of(&*self.program, kind, None)) }
     }
 
-    /// The latest that it can have been, since a blackout hides how long ago.
+    /// The latest that it can have been, since a full outage hides how long ago.
     fn wall_time_of(&self, moment: Moment) -> WallTime {
         self.wall_time - self.now.since(moment).least.0 / 1000
     }

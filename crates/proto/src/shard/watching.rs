@@ -28,15 +28,16 @@ impl Shard {
         }
     }
 
-    /// Keeps a node's latest bid until all that has arrived is read. After a stall, the leader's entry may lie behind it.
-    pub(super) fn hold_bid(&mut self, from: NodeId, bid: Replicate) {
-        self.bids.retain(|(node, _)| *node != from);
-        self.bids.push((from, bid));
+    /// Keeps a node's latest campaign until all that has arrived is read. After a stall, the leader's entry may lie
+    /// behind it.
+    pub(super) fn hold_campaign(&mut self, from: NodeId, campaign: Replicate) {
+        self.campaigns.retain(|(node, _)| *node != from);
+        self.campaigns.push((from, campaign));
     }
 
-    pub(super) fn answer_bids(&mut self, host: &mut Host) {
-        for (from, mut bid) in std::mem::take(&mut self.bids) {
-            self.handle_replicate(host, from, &mut bid);
+    pub(super) fn answer_campaigns(&mut self, host: &mut Host) {
+        for (from, mut campaign) in std::mem::take(&mut self.campaigns) {
+            self.handle_replicate(host, from, &mut campaign);
         }
     }
 
@@ -44,14 +45,16 @@ impl Shard {
         &mut self,
         host: &mut Host,
         candidate: NodeId,
-        bid: (Term, Position),
+        campaign: (Term, Position),
         cause: Note,
     ) -> bool {
         self.catch_up();
         if self.leader.is_some() {
             self.reassure(host, candidate, matches!(cause, Note::Waiting { .. }));
         }
-        self.ask_failover(host, |failover, view| failover.agrees_to_takeover(view, candidate, bid, cause))
+        self.ask_failover(host, |failover, view| {
+            failover.agrees_to_takeover(view, candidate, campaign, cause)
+        })
     }
 
     /// To the nearer of the other two: a slow link to one of them is a reason to act, not to wait.
@@ -61,7 +64,8 @@ impl Shard {
             + host.net.link_queue() * 2
     }
 
-    /// The follower that trips first, and bids first. The order goes round, so a leader that has just failed comes last.
+    /// The follower that trips first, and campaigns first. The order goes round, so a leader that has just failed comes
+    /// last.
     pub(super) fn first_follower(&self, leader: NodeId) -> Option<NodeId> {
         let seats = self.replica.seats();
         seats.seated().skip_while(|&node| node != leader).chain(seats.seated()).find(|&node| node != leader)
@@ -94,8 +98,8 @@ impl Shard {
                     host.net.send_to(receipt.stream.from, send_by, Frame::Receipt(receipt));
                 }
                 // It has seen no record of a stop only because it is behind, and each vote would bring all that it lacks.
-                Action::Bid if self.snapshots.transfers.is_catching_up(host.net.now()) => {}
-                Action::Bid => self.replica.bid(),
+                Action::Campaign if self.snapshots.transfers.is_catching_up(host.net.now()) => {}
+                Action::Campaign => self.replica.campaign(),
                 Action::Probe => {
                     self.ask_for_marks(host);
                     self.replica.probe()

@@ -40,14 +40,14 @@ pub(crate) struct Alarm {
 pub(crate) enum Via {
     NoSet,
     /// It is void unless its recipient is a member when it reaches that one's shard.
-    Changing(SetId),
+    Dynamic(SetId),
     /// A resume is void if its recipient has left the set by then.
     Fixed(SetId),
 }
 
 impl Via {
-    pub(crate) fn changing(self) -> Option<SetId> {
-        if let Self::Changing(set) = self { Some(set) } else { None }
+    pub(crate) fn dynamic(self) -> Option<SetId> {
+        if let Self::Dynamic(set) = self { Some(set) } else { None }
     }
 }
 
@@ -326,7 +326,7 @@ mod tests {
             [false, true].map(|it| exactly(&it))
         );
         assert_eq!(
-            [Via::NoSet, Via::Changing(SetId(300))].map(|it| exactly(&it)),
+            [Via::NoSet, Via::Dynamic(SetId(300))].map(|it| exactly(&it)),
             [None, Some(SetId(300))].map(|it| exactly(&it))
         );
     }

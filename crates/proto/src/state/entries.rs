@@ -183,7 +183,7 @@ mod tests {
         let inbound = Arc::new(Inbound {
             message: message.clone(),
             priority: Priority::Bulk,
-            waitlisted: false,
+            best_effort: false,
             keeps_its_time: false,
             claimed_age: Span::millis(3),
         });

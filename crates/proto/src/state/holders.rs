@@ -68,9 +68,9 @@ pub(crate) struct SetStops {
 /// Which of a shard's lists of a set's stops.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) enum StopList {
-    /// In the set's warden: those that stand.
+    /// In the set's primary owner: those that stand.
     Standing(SetId),
-    /// Those of which the warden has yet to hear.
+    /// Those of which the primary owner has yet to hear.
     Untold(SetId),
     /// Those under which members have left a fixed set.
     Left(SetId),
@@ -261,7 +261,7 @@ impl<'a> Holders<'a> {
         self.with_subject(slot, message, |subject| self.rules.marks(self.program, subject))
     }
 
-    /// What the rules of a changing set pair this stop or resume by: the name of each key, and its value.
+    /// What the rules of a dynamic set pair this stop or resume by: the name of each key, and its value.
     pub(crate) fn holder_in_set(
         self,
         cluster: &Cluster,

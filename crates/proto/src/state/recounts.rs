@@ -1,4 +1,4 @@
-//! What a keeper and its claimants each know of the passes that have been used.
+//! What an owner and its claimants each know of the passes that have been used.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,11 +11,11 @@ use crate::{
 /// The other end of a pass. A shard can be both to itself.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Counterpart {
-    Keeper(ShardId),
+    Owner(ShardId),
     Claimant(ShardId),
 }
 
-/// How far a keeper can trust one rule's cells.
+/// How far an owner can trust one rule's cells.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Trust {
     /// The last epoch in which it compared its sums with those of all claimants.
@@ -29,7 +29,7 @@ pub(crate) struct Trust {
 pub(crate) struct Counting {
     /// Passes of earlier terms were lent by releases that kept no sums.
     pub since: Term,
-    /// The last epoch in which all its keepers compared their sums with its own.
+    /// The last epoch in which all its owners compared their sums with its own.
     pub compared_in: u64,
 }
 

@@ -19,9 +19,9 @@ use crate::{
 pub(crate) struct Inbound {
     pub message: Message,
     pub priority: Priority,
-    /// It is not called accepted: it may not fit beside a group, or it is a member, whose decider does the accepting.
-    pub waitlisted: bool,
-    /// It fits, and is waitlisted only because an everyday stall would make it miss. Plans treat it as accepted.
+    /// It is not called accepted: it may not fit beside a group, or it is a member, whose coordinator does the accepting.
+    pub best_effort: bool,
+    /// It fits, and is best-effort only because an everyday stall would make it miss. Plans treat it as accepted.
     pub keeps_its_time: bool,
     /// How old a client's ordinary message was on arrival, by that client's word. Zero stands for at most [`USUAL_AGE`].
     pub claimed_age: Span,
@@ -36,18 +36,18 @@ impl Inbound {
     pub(crate) fn new(
         (from, message): (Party, Message),
         priority: Priority,
-        waitlisted: bool,
+        best_effort: bool,
         (now, has_terms): (LowerTime, bool),
     ) -> Self {
         let age = Self::claimed_age(from, &message, now);
         let is_logged = priority != Priority::Safety && (has_terms || age > USUAL_AGE);
         let claimed_age = if is_logged { age } else { Span::ZERO };
-        Self { message, priority, waitlisted, keeps_its_time: false, claimed_age }
+        Self { message, priority, best_effort, keeps_its_time: false, claimed_age }
     }
 
     /// It is not to be called accepted, and loses nothing else.
     pub(crate) fn withhold_acceptance(&mut self) {
-        self.keeps_its_time |= !std::mem::replace(&mut self.waitlisted, true);
+        self.keeps_its_time |= !std::mem::replace(&mut self.best_effort, true);
     }
 
     /// The part of its age that counts toward no `not_before`, also not of a rule that has come while it waits.
@@ -69,12 +69,12 @@ impl Inbound {
 
     /// Whether other work must leave it its time.
     pub(crate) fn is_promised(&self) -> bool {
-        !self.waitlisted || self.keeps_its_time || self.message.group.is_some()
+        !self.best_effort || self.keeps_its_time || self.message.group.is_some()
     }
 }
 
 /// Stored in the priority's byte.
-const WAITLISTED: u8 = 4;
+const BEST_EFFORT: u8 = 4;
 /// Likewise. The claimed age follows that byte.
 const HAS_AGE: u8 = 8;
 const KEEPS_ITS_TIME: u8 = 16;
@@ -82,7 +82,7 @@ const KEEPS_ITS_TIME: u8 = 16;
 impl Serialize for Inbound {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         let byte = self.priority as u8
-            | (WAITLISTED * u8::from(self.waitlisted))
+            | (BEST_EFFORT * u8::from(self.best_effort))
             | (KEEPS_ITS_TIME * u8::from(self.keeps_its_time));
         if self.claimed_age == Span::ZERO {
             (&self.message, byte).serialize(serializer)
@@ -109,15 +109,15 @@ impl<'de> Deserialize<'de> for Inbound {
                 let message = fields.next_element()?.ok_or_else(cut_short)?;
                 let byte: u8 = fields.next_element()?.ok_or_else(cut_short)?;
                 let priority =
-                    Priority::ALL.get(usize::from(byte & !(WAITLISTED | HAS_AGE | KEEPS_ITS_TIME)));
+                    Priority::ALL.get(usize::from(byte & !(BEST_EFFORT | HAS_AGE | KEEPS_ITS_TIME)));
                 let priority = *priority.ok_or_else(|| A::Error::custom("no such priority"))?;
                 let claimed_age = if byte & HAS_AGE == 0 {
                     Span::ZERO
                 } else {
                     fields.next_element()?.ok_or_else(cut_short)?
                 };
-                let (waitlisted, keeps_its_time) = (byte & WAITLISTED != 0, byte & KEEPS_ITS_TIME != 0);
-                Ok(Inbound { message, priority, waitlisted, keeps_its_time, claimed_age })
+                let (best_effort, keeps_its_time) = (byte & BEST_EFFORT != 0, byte & KEEPS_ITS_TIME != 0);
+                Ok(Inbound { message, priority, best_effort, keeps_its_time, claimed_age })
             }
         }
 
@@ -149,7 +149,7 @@ impl Slot {
     /// where the leader has the message, and every change must treat the two alike. A repeat that waits
     /// for the first message with its id has such a slot too.
     pub(crate) fn is_done(&self) -> bool {
-        matches!(self, Self::Done { status, .. } if !matches!(status, Status::Accepted | Status::Waitlisted))
+        matches!(self, Self::Done { status, .. } if !matches!(status, Status::Accepted | Status::BestEffort))
     }
 }
 
@@ -167,7 +167,7 @@ pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &m
         }
         let status = match slot {
             _ if slot.index() > index => return,
-            Slot::Pending { inbound, .. } if inbound.waitlisted => &Status::Waitlisted,
+            Slot::Pending { inbound, .. } if inbound.best_effort => &Status::BestEffort,
             Slot::Pending { .. } => &Status::Accepted,
             Slot::Done { status, .. } => status,
         };

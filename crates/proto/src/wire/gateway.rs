@@ -49,7 +49,7 @@ pub(crate) enum FromGateway {
     Waiting,
     /// It keeps other shards' commands back until this one says that it holds no machine for an operator.
     IsHeld { asked: Instant },
-    /// To a deputy: this attachment wants the trips that come there.
+    /// To a fallback node: this attachment wants the trips that come there.
     StandBy { epoch: AttachmentEpoch },
 }
 
@@ -157,7 +157,7 @@ pub(crate) struct TripWord {
     pub epoch: Epoch,
     pub slot: u32,
     pub kind: Kind,
-    /// The changing set to which it was broadcast.
+    /// The dynamic set to which it was broadcast.
     pub set: Option<SetId>,
     pub from: Address,
     pub ticket: Ticket,

@@ -17,9 +17,9 @@
 //!   counts as one.
 //! - A rule with `once` that replaces a shared one drops the permits that it got while a shard could lack it. That shard
 //!   may have used them up.
-//! - A keeper trusts a rule's cells only while its page is `live`. It becomes so, empty, once every shard has
-//!   promised to report to it, and a shard keeps its page until no keeper's is live ([`Polls`](super::Polls)). A new
-//!   version needs no promises: the earlier one hears every turn until all leaders that can reach the keeper have it.
+//! - An owner trusts a rule's cells only while its page is `live`. It becomes so, empty, once every shard has
+//!   promised to report to it, and a shard keeps its page until no owner's is live ([`Polls`](super::Polls)). A new
+//!   version needs no promises: the earlier one hears every turn until all leaders that can reach the owner have it.
 
 use std::collections::BTreeSet;
 
@@ -177,7 +177,7 @@ impl Book<'_> {
             let replaces = |new: &Rule| new.replaces(&page.rule) || new.overlaps(&page.rule, cluster);
             let lasts = page.rule.is_interlock() || page.rule.is_binding() && file.rules.iter().any(replaces);
             let heir = file.heir_of(&page.rule);
-            // A shared interlock may be closed by a turn that its keeper has yet to hear of, or has lost.
+            // A shared interlock may be closed by a turn that its owner has yet to hear of, or has lost.
             let may_bind = page.rule.is_shared() && (page.rule.is_interlock() || heir.is_some())
                 || binds(page.rule.id)
                 || page.is_still_whole(file, cluster);
@@ -310,7 +310,7 @@ impl Book<'_> {
 
     /// What a leader logs once it has revised the book for this file.
     pub fn seal(&self, file: &Rules) -> u64 {
-        // A blackout puts the clock forward by enough for any other demand.
+        // A full outage puts the clock forward by enough for any other demand.
         let is_long = |rule: &Rule| matches!(rule.form, Form::Demand { within, .. } if within > HORIZON);
         let pages = self.pages.into_iter().flatten().map(|(_, page)| &page.rule);
         let lost_at = self.cells.time_lost_at().filter(|_| file.rules.iter().chain(pages).any(is_long));
@@ -450,6 +450,6 @@ impl Rule {
     }
 
     pub fn is_kept_in(&self, shard: ShardId) -> bool {
-        self.keepers.binary_search_by_key(&shard, |keeper| keeper.shard).is_ok()
+        self.owners.binary_search_by_key(&shard, |owner| owner.shard).is_ok()
     }
 }

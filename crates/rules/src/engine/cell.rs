@@ -243,7 +243,7 @@ impl Rule {
         }
     }
 
-    /// The cell with its demands due, if some are from before a blackout of unknown length.
+    /// The cell with its demands due, if some are from before a full outage of unknown length.
     pub(super) fn overdue(&self, cell: &Cell, cells: &Cells) -> Option<Cell> {
         let (Form::Demand { within, .. }, Memory::Demands(demands)) = (&self.form, &*cell.memory) else {
             return None;

@@ -2,7 +2,7 @@
 //!
 //! A *date* is a cell beside the one that it dates, so it is logged, undone and dropped with its rule like any other. An
 //! interlock's date lasts while its holder has it closed. A revocation has nothing to end it, so the date of a key is
-//! kept for a while, and then counts for every key ([`Forgotten`]). A keeper dates its openings too, for late timers.
+//! kept for a while, and then counts for every key ([`Forgotten`]). An owner dates its openings too, for late timers.
 //!
 //! # Why it is safe
 //!
@@ -20,7 +20,7 @@ use tidegate_base::{Kind, LowerTime, Moment, Reason, ShardId, Span, UpperTime};
 
 /// How long the date of a revoked key outlives the timers and held messages that its actor had then.
 pub const DATE_KEPT: Span = Span::secs(60);
-/// The same at a keeper, which cannot see those of other shards. Shared rules carry little traffic.
+/// The same at an owner, which cannot see those of other shards. Shared rules carry little traffic.
 const SHARED_DATE_KEPT: Span = Span::secs(600);
 /// A shard with fewer cells than this keeps a revocation's date for longer, in inverse proportion.
 const MANY_CELLS: i64 = 16_384;
@@ -117,7 +117,7 @@ pub enum Date {
     Opened(Moment),
 }
 
-/// The latest of the dates that one actor, or a shard as a keeper, has dropped. Each counts for every key.
+/// The latest of the dates that one actor, or a shard as an owner, has dropped. Each counts for every key.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Forgotten {
     pub revoked: Option<ClosingTurn>,
@@ -432,7 +432,7 @@ mod tests {
         let pattern = Pattern { kind: Kind(1), to: Vec::new(), from: None, key: Key::Constant };
         let (id, shard, patterns) =
             (RuleId(1), ShardId(0), vec![(closer, pattern.clone()), (opener, pattern)]);
-        let (name, waits_for, keepers) = Default::default();
+        let (name, waits_for, owners) = Default::default();
         let rules = Rules::from(vec![Rule {
             id,
             family: id,
@@ -441,7 +441,7 @@ mod tests {
             form,
             patterns,
             sees_safety: false,
-            keepers,
+            owners,
         }]);
         let at = |time| Moment { upper: UpperTime(time), lower: LowerTime(time) };
         let touch = |role| {
@@ -491,7 +491,7 @@ mod tests {
         let (id, shard, patterns) = (RuleId(1), ShardId(0), vec![(Role::Ends, pattern)]);
         let form =
             Form::Requires(Requires { at_least: Span::ZERO, within: None, sent_within: None, once: false });
-        let (name, waits_for, keepers) = Default::default();
+        let (name, waits_for, owners) = Default::default();
         let rules = Rules::from(vec![Rule {
             id,
             family: id,
@@ -500,7 +500,7 @@ mod tests {
             form,
             patterns,
             sees_safety: true,
-            keepers,
+            owners,
         }]);
         let cell = CellKey { shard, slot: 0, rule: id, key: "".into() };
         let touches = [Touch { cell: cell.clone(), role: Role::Ends, holder: "".into() }];

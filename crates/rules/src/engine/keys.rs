@@ -95,7 +95,7 @@ impl Rules {
         };
         let cell = |rule: &Rule| {
             let key = text_of(actor);
-            let ActorId { shard, slot } = rule.keeper(&key, actor);
+            let ActorId { shard, slot } = rule.owner(&key, actor);
             CellKey { shard, slot, rule: rule.id, key: key.into() }
         };
         self.rules.iter().filter(is_own).map(cell).collect()
@@ -187,7 +187,7 @@ pub(super) fn touches<'a>(
             rule.sees_safety && pattern.key != Key::Constant && rule.heeds_unreadable(role, key.is_some());
         let holder = holder.unwrap_or_else(|| paired_by.stand_in(program, subject));
         for key in key.map(Arc::from).into_iter().chain(unreadable.then(|| UNREADABLE.clone())) {
-            let ActorId { shard, slot } = rule.keeper(&key, subject.to);
+            let ActorId { shard, slot } = rule.owner(&key, subject.to);
             touches.push(Touch {
                 cell: CellKey { shard, slot, rule: rule.id, key },
                 role,
@@ -198,7 +198,7 @@ pub(super) fn touches<'a>(
             && let Some(holder) = rule.holder_for_default_stop(role, subject.from)
             && rule.patterns.iter().any(|(_, it)| matches!(it.key, Key::Field(_) | Key::Sender))
         {
-            let ActorId { shard, slot } = rule.keeper(&UNREADABLE, subject.to);
+            let ActorId { shard, slot } = rule.owner(&UNREADABLE, subject.to);
             let cell = CellKey { shard, slot, rule: rule.id, key: UNREADABLE.clone() };
             touches.push(Touch { cell, role, holder: holder.into() });
         }

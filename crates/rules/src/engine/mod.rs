@@ -71,7 +71,7 @@ const OVERHEAD: usize = 192;
 const QUOTED_CHARS_MAX: usize = 64;
 /// A permit that lasts this long loses little to the batching of its messages.
 const PERISHABLE_BELOW: Span = Span::secs(10);
-/// What one message claims from keepers must fit a frame and an entry.
+/// What one message claims from owners must fit a frame and an entry.
 const CLAIM_BYTES_MAX: usize = 48 << 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -83,7 +83,7 @@ pub struct Rules {
     /// A bit for each kind that the file names. It spares the other kinds the tables, and their cache misses.
     named: [u64; 4],
     watched: FxHashSet<Kind>,
-    /// Those that some rule takes only while their target is in a changing set.
+    /// Those that some rule takes only while their target is in a dynamic set.
     roaming: FxHashSet<Kind>,
     /// Those that grant or need a permit that soon goes stale.
     perishable: Vec<Kind>,
@@ -502,7 +502,7 @@ impl Rules {
         self.shared_rule(subject, "the message to be sent outside a group")
     }
 
-    /// What the message has to claim from keepers.
+    /// What the message has to claim from owners.
     pub fn shared_touches(&self, program: &dyn Program, subject: &Subject<'_>) -> Result<Vec<Touch>, Reason> {
         let (mut touches, keyless) = touches(self.matching(&self.shared, subject), program, subject);
         self.edit.prefer_new_group(&mut touches);
@@ -598,7 +598,7 @@ impl Rules {
                 }
                 let updated =
                     Chain { rule, touch, turn: timing, cells, changes: &mut changes }.record(cell, 0);
-                // A pass can come back after a blackout, with a turn from before it.
+                // A pass can come back after a full outage, with a turn from before it.
                 cell = updated.cell.map(|cell| rule.overdue(&cell, cells).unwrap_or(cell));
                 if updated.alarm {
                     changes.extend(rule.alarms(
@@ -637,7 +637,7 @@ impl Touch {
         self.role
     }
 
-    pub fn keeper(&self) -> ShardId {
+    pub fn owner(&self) -> ShardId {
         self.cell.shard
     }
 

@@ -66,7 +66,7 @@ impl From<Page> for StoredPage {
     }
 }
 
-/// An earlier version of a shared rule that a keeper still has, and the version in its file.
+/// An earlier version of a shared rule that an owner still has, and the version in its file.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Succession {
     pub earlier: RuleId,

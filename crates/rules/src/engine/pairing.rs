@@ -229,9 +229,9 @@ impl Rules {
 }
 
 impl Target {
-    /// Whether it names members of this changing set: through that set, or outright.
+    /// Whether it names members of this dynamic set: through that set, or outright.
     pub fn is_in_set(&self, cluster: &Cluster, set: SetId) -> bool {
-        let candidates = cluster.changing_sets.get(&set).map_or(&[][..], |it| &it.candidates);
+        let candidates = cluster.dynamic_sets.get(&set).map_or(&[][..], |it| &it.candidates);
         match *self {
             Self::While { set: of, .. } => of == set,
             Self::Actor(actor) => candidates.binary_search(&actor).is_ok(),

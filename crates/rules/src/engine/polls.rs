@@ -3,7 +3,7 @@
 //! The only answer is yes, and a shard that cannot give it is asked again. An answer leaves only once an entry
 //! made after the question is committed, so no deposed leader gives one. It names the asker's term, in which the
 //! asker's file cannot change. So a shard that promises to report has that in its log, and drops it only on a
-//! later word from each keeper, which asks all shards afresh before it trusts the rule again.
+//! later word from each owner, which asks all shards afresh before it trusts the rule again.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,15 +17,15 @@ const ASKED_AT_ONCE: usize = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Question {
-    /// From a keeper: will you report every turn that matches this rule?
+    /// From an owner: will you report every turn that matches this rule?
     WillReport(RuleId),
-    /// To a keeper: have you stopped keeping it?
+    /// To an owner: have you stopped keeping it?
     IsOver(RuleId),
-    /// To a keeper: is every key of this interlock open?
+    /// To an owner: is every key of this interlock open?
     IsOpen(RuleId),
-    /// From a keeper: will you report the turns that match this heir to its earlier version too?
+    /// From an owner: will you report the turns that match this heir to its earlier version too?
     Follows(Succession),
-    /// From a keeper: does your page of this earlier version, if you have one, say just what its heir does?
+    /// From an owner: does your page of this earlier version, if you have one, say just what its heir does?
     AddsNothing(RuleId),
 }
 
@@ -33,14 +33,14 @@ pub enum Question {
 pub enum Poll {
     Ask(Question),
     Yes(Question, Term),
-    /// From a keeper that may have lost its page of this rule.
+    /// From an owner that may have lost its page of this rule.
     WantsPage(RuleId),
-    /// The answer, with the page if the keeper is to take it up.
+    /// The answer, with the page if the owner is to take it up.
     Page(RuleId, Option<Box<Page>>),
 }
 
 impl Page {
-    /// Whether it is of a shared interlock that has left the file, and that only its keepers can end.
+    /// Whether it is of a shared interlock that has left the file, and that only its owners can end.
     pub fn outlives(&self, file: &Rules) -> bool {
         let rule = &self.rule;
         let has_left = !file.has(rule.id) && file.heir_of(rule).is_none();

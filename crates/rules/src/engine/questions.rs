@@ -112,7 +112,7 @@ impl Rules {
             let members = alarm.in_fixed_sets.iter().filter(|it| sets.contains(&it.1)).map(|it| it.0);
             let changing = alarm.sets.iter().filter(|it| sets.contains(&it.0));
             let candidates =
-                changing.filter_map(|it| cluster.changing_sets.get(&it.0)).flat_map(|it| &it.candidates);
+                changing.filter_map(|it| cluster.dynamic_sets.get(&it.0)).flat_map(|it| &it.candidates);
             new.chain(members).chain(candidates.copied()).any(|to| !self.resumes(to, alarm.kind))
         };
         self.rules.iter().filter(concerns).flat_map(|rule| rule.keeping_shards(cluster, program)).collect()

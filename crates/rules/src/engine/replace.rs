@@ -27,7 +27,7 @@ pub(super) struct Edit {
     pub outgoing: FxHashSet<RuleId>,
     /// The names of rules that have left the file, and are to end even where they still hold messages.
     pub forgotten: Vec<String>,
-    /// The `atomic` and `ordered` rules that had other keepers in 0.6.0, each with its id and those keepers of that time.
+    /// The `atomic` and `ordered` rules that had other owners in 0.6.0, each with its id and those owners of that time.
     pub former_groups: Vec<(RuleId, RuleId, Vec<ActorId>)>,
 }
 
@@ -101,7 +101,7 @@ impl Rules {
             }
         }
         let trips = self.trips.iter().chain(next.trips.iter()).cloned().collect();
-        // A keeper and its claimants take up a split at different times, so the rule that is split stays as it was.
+        // An owner and its claimants take up a split at different times, so the rule that is split stays as it was.
         let version = |new: &Rule| {
             let is_split = |old: &&Rule| {
                 old.permits()
@@ -142,10 +142,10 @@ impl Rules {
         self.rules.iter().filter(|rule| rule.is_shared()).map(|rule| rule.id)
     }
 
-    /// The rules across actors that remember something, and where. With other keepers, one starts empty.
-    pub fn keepers(&self) -> impl Iterator<Item = (&str, &[ActorId])> {
+    /// The rules across actors that remember something, and where. With other owners, one starts empty.
+    pub fn owners(&self) -> impl Iterator<Item = (&str, &[ActorId])> {
         let remembers = |rule: &&Rule| rule.is_shared() && !matches!(rule.form, Form::Atomic { .. });
-        self.rules.iter().filter(remembers).map(|rule| (rule.name.as_str(), rule.keepers.as_slice()))
+        self.rules.iter().filter(remembers).map(|rule| (rule.name.as_str(), rule.owners.as_slice()))
     }
 }
 

@@ -31,7 +31,7 @@ pub fn digest(value: &impl Serialize) -> u64 {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rule {
     pub id: RuleId,
-    /// Chooses each key's keeper. Up to 0.3.0 it was also the id.
+    /// Chooses each key's owner. Up to 0.3.0 it was also the id.
     pub family: RuleId,
     pub name: String,
     /// What a message that it holds is waiting for, in words.
@@ -41,18 +41,18 @@ pub struct Rule {
     /// Whether a safety message can trigger it, so that its turns may be logged out of order.
     pub sees_safety: bool,
     /// For a rule across actors, those in whose shards its keys are kept. Sorted, and otherwise empty.
-    pub keepers: Vec<ActorId>,
+    pub owners: Vec<ActorId>,
 }
 
 impl Rule {
     pub fn is_shared(&self) -> bool {
-        !self.keepers.is_empty()
+        !self.owners.is_empty()
     }
 
     /// Those that can have its cells. Some come more than once.
     pub(super) fn keeping_shards(&self, cluster: &Cluster, program: &dyn Program) -> Vec<ShardId> {
         if self.is_shared() {
-            return self.keepers.iter().map(|it| it.shard).collect();
+            return self.owners.iter().map(|it| it.shard).collect();
         }
         let mut shards = Vec::new();
         for target in self.patterns.iter().flat_map(|(_, pattern)| &pattern.to) {
@@ -71,13 +71,13 @@ impl Rule {
     }
 
     /// The actor under whose name the cell of this key is kept.
-    pub(super) fn keeper(&self, key: &str, target: ActorId) -> ActorId {
+    pub(super) fn owner(&self, key: &str, target: ActorId) -> ActorId {
         if !self.is_shared() {
             return target;
         }
         // The last byte of the input moves only a few bits of a digest.
         let spread = digest(&(self.family, key)).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
-        self.keepers[spread as usize % self.keepers.len()]
+        self.owners[spread as usize % self.owners.len()]
     }
 }
 
@@ -125,7 +125,7 @@ pub struct Requires {
 pub struct Alarm {
     /// With no `sets` either, it is for the actor whose demand it was.
     pub to: Vec<Address>,
-    /// Changing sets, each with the number of those who may join it.
+    /// Dynamic sets, each with the number of those who may join it.
     pub sets: Vec<(SetId, usize)>,
     /// Sorted. Each actor in `to` that is named by a fixed set, with that set. Digests of rules leave it out.
     #[serde(skip)]
@@ -152,7 +152,7 @@ impl Alarm {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Pattern {
     pub kind: Kind,
-    /// Sorted. An actor is named once, or once for each changing set.
+    /// Sorted. An actor is named once, or once for each dynamic set.
     pub to: Vec<Target>,
     /// `None` for any sender.
     pub from: Option<Senders>,
@@ -163,7 +163,7 @@ pub struct Pattern {
 pub enum Target {
     Type(ActorType),
     Actor(ActorId),
-    /// An actor, while it is in a changing set. A founder is in it until it leaves.
+    /// An actor, while it is in a dynamic set. A founder is in it until it leaves.
     While {
         actor: ActorId,
         set: SetId,

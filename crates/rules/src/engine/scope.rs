@@ -1,4 +1,4 @@
-//! Rules whose scope is a set that changes.
+//! Rules whose scope is a dynamic set.
 //!
 //! An actor's place in a set is in the same log as its turns, so the leader that runs a turn knows which
 //! rules hold for it, after any fault. A rule on one actor remembers the history of everyone who may join,

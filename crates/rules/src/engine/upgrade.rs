@@ -24,8 +24,8 @@ impl Book<'_> {
         let mut pages = self.pages.filter(|_| self.logged().any(is_partial))?.clone();
         let former = Vec::from_iter(file.rules.iter().map(|rule| file.as_of_0_6(rule)));
         let whole = file.edit.forgotten.iter().fold(digest(&former), |before, name| digest(&(before, name)));
-        let after_blackout = self.cells.time_lost_at().map(|time| digest(&(whole, time)));
-        self.digest.filter(|&logged| logged == whole || Some(logged) == after_blackout)?;
+        let after_full_outage = self.cells.time_lost_at().map(|time| digest(&(whole, time)));
+        self.digest.filter(|&logged| logged == whole || Some(logged) == after_full_outage)?;
         for (old, new) in former.into_iter().zip(&file.rules) {
             if let Some(page) = pages.get_mut(&old.id).filter(|page| is_partial(page)) {
                 let in_turn_order = file.in_turn_order.contains(&new.id);
@@ -41,15 +41,15 @@ impl Rules {
     /// What releases up to 0.3.0 logged for these rules.
     pub(super) fn former_digest(&self) -> u64 {
         let former = |it: &'_ Rule| {
-            let Rule { family, name, waits_for, form, patterns, sees_safety, keepers, .. } = it.clone();
-            (family, name, waits_for, form, patterns, sees_safety, keepers)
+            let Rule { family, name, waits_for, form, patterns, sees_safety, owners, .. } = it.clone();
+            (family, name, waits_for, form, patterns, sees_safety, owners)
         };
         digest(&self.rules.iter().map(former).collect::<Vec<_>>())
     }
 
     fn as_of_0_6(&self, rule: &Rule) -> Rule {
         match self.edit.former_groups.iter().find(|(id, ..)| *id == rule.id) {
-            Some(&(_, id, ref keepers)) => Rule { id, family: id, keepers: keepers.clone(), ..rule.clone() },
+            Some(&(_, id, ref owners)) => Rule { id, family: id, owners: owners.clone(), ..rule.clone() },
             None => Rule { id: rule.former_id(), ..rule.clone() },
         }
     }
@@ -86,7 +86,7 @@ mod tests {
             form,
             patterns: patterns[..3 - at].to_vec(),
             sees_safety: false,
-            keepers: actors().take(1).collect(),
+            owners: actors().take(1).collect(),
         };
         let interlock = Form::Interlock { at_most: Some(1), paired_by: Key::Target };
         vec![rule(0, interlock), rule(1, Form::Separation { at_least: Span::secs(1) })]

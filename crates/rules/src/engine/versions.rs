@@ -189,7 +189,7 @@ impl Pattern {
         [target, target.widest()].into_iter().chain(its_type).any(|name| self.to.binary_search(&name).is_ok())
     }
 
-    /// Whether it names this actor as a member of any changing set.
+    /// Whether it names this actor as a member of any dynamic set.
     pub(super) fn names_in_a_set(&self, actor: Target) -> bool {
         let roaming = &self.to[self.to.partition_point(|it| it.widest() == *it)..];
         roaming.binary_search_by_key(&actor, |target| target.widest()).is_ok()

@@ -89,7 +89,7 @@ impl Rules {
 }
 
 impl Rule {
-    /// What its messages wait for once its keeper doubts its cells.
+    /// What its messages wait for once its owner doubts its cells.
     pub fn ends_doubt(&self) -> &'static str {
         match self.is_interlock() {
             true => "`tidegate release`, since its holders are in doubt",
@@ -121,8 +121,8 @@ impl Rule {
         gates.sort();
         gates.dedup();
         let mut kept_by: Vec<_> = match &only_key {
-            Some(key) if self.is_shared() => vec![self.keeper(key, actor).shard],
-            _ => self.keepers.iter().map(|keeper| keeper.shard).collect(),
+            Some(key) if self.is_shared() => vec![self.owner(key, actor).shard],
+            _ => self.owners.iter().map(|owner| owner.shard).collect(),
         };
         kept_by.dedup();
         RuleView {

@@ -48,7 +48,7 @@ fn untimed_permits_are_counted_exactly() {
 }
 
 #[test]
-fn a_blackout_makes_permits_stale_and_does_not_count_as_waiting() {
+fn a_full_outage_makes_permits_stale_and_does_not_count_as_waiting() {
     let mut shard = Shard::new(&format!(
         "{TWISTLOCK} }}\nseparation = {{ message = 'Lower', after = 'Locked', at_least = '50ms' }}"
     ));

@@ -157,7 +157,7 @@ impl Shard {
             match change {
                 Change::Set(key, cell) => drop(self.cells.put(key, cell)),
                 Change::Send { to: Recipient::One(to), kind, .. } => self.sent.push((to, kind)),
-                Change::Send { .. } => unreachable!("the yard has no changing set, and no paired alarm"),
+                Change::Send { .. } => unreachable!("the yard has no dynamic set, and no paired alarm"),
             }
         }
     }

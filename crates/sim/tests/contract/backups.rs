@@ -184,7 +184,7 @@ fn ids_and_records_go_back_to_the_cut_together_with_their_turns() {
 }
 
 #[test]
-fn a_blackout_at_any_moment_of_a_restores_first_election_tells_readers_once() {
+fn a_full_outage_at_any_moment_of_a_restores_first_election_tells_readers_once() {
     let mut lab = one_zone(1);
     let backup = back_up(&mut lab);
     for micros in (0..6_000).step_by(250) {

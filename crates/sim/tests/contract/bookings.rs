@@ -120,7 +120,7 @@ fn is_broken(told: &[Outcome]) -> bool {
             && told.iter().any(|outcome| matches!(outcome, Outcome::Refused(_)))
 }
 
-/// Whenever the decider is behind the cut, the actor stays held until that heals.
+/// Whenever the coordinator is behind the cut, the actor stays held until that heals.
 #[test]
 fn nothing_is_accepted_for_an_actor_whose_verdict_is_overdue() {
     let refused = std::cell::Cell::new(0);
@@ -145,7 +145,7 @@ fn nothing_is_accepted_for_an_actor_whose_verdict_is_overdue() {
             lab.run_for(Span::secs(1));
         }
     });
-    assert!(refused.get() > 0, "the decider was never behind the cut");
+    assert!(refused.get() > 0, "the coordinator was never behind the cut");
 }
 
 /// Wide, ordered and small groups from three senders keep 24 actors held for most of the time.

@@ -599,7 +599,7 @@ fn a_gateway_that_waits_for_its_cluster_seldom_wakes_or_repeats() {
 }
 
 #[test]
-fn an_idle_gateway_talks_only_to_its_own_replicas_and_seldom_to_two_deputies() {
+fn an_idle_gateway_talks_only_to_its_own_replicas_and_seldom_to_two_fallbacks() {
     at_quay(1, true, |quay| {
         quay.lab.run_for(Span::secs(2));
         let (gateway, counts) = (quay.gateway_peer(), Rc::new(Cell::new([0; 2])));
@@ -612,7 +612,7 @@ fn an_idle_gateway_talks_only_to_its_own_replicas_and_seldom_to_two_deputies() {
         });
         quay.lab.run_for(Span::secs(10));
         let [own, foreign] = counts.get();
-        // One call to each deputy, and its answer.
+        // One call to each fallback node, and its answer.
         assert!((60..=200).contains(&own) && foreign == 4, "{own} {foreign}");
     });
 }

@@ -1,4 +1,4 @@
-//! A machine whose zone's nodes are all down is braked through its deputies, in the other zone.
+//! A machine whose zone's nodes are all down is braked through its fallback nodes, in the other zone.
 
 use std::{cell::Cell, rc::Rc};
 
@@ -7,17 +7,15 @@ use tidegate_sim::{Conditions, World};
 
 use crate::{brakes::*, lab::*, puppet::*};
 
-const DEPUTIES: [u32; 2] = [3, 4];
+const FALLBACKS: [u32; 2] = [3, 4];
 const YARD: SetId = SetId(7);
 
-/// The gateway has had time to call its deputies. The machine may join the yard, and is in it if it is `listed`.
+/// The gateway has had time to call its fallback nodes. The machine may join the yard, and is in it if it is `listed`.
 fn at_quay(listed: bool, test: impl Fn(&mut Quay<'_>)) {
     let yard = |cluster: &mut Cluster| {
-        let (candidates, keepers) = (vec![MACHINE, carrier(5, 0)], vec![carrier(5, 0).shard]);
+        let (candidates, owners) = (vec![MACHINE, carrier(5, 0)], vec![carrier(5, 0).shard]);
         let founders = candidates[usize::from(!listed)..].to_vec();
-        cluster
-            .changing_sets
-            .insert(YARD, ChangingSet { name: "yard".into(), candidates, founders, keepers });
+        cluster.dynamic_sets.insert(YARD, DynamicSet { name: "yard".into(), candidates, founders, owners });
     };
     for seed in 1..=3 {
         quay_lab(yard, seed, true).run(|lab| {
@@ -75,8 +73,8 @@ fn a_stop_brakes_in_time_however_long_the_zone_has_been_down() {
 }
 
 #[test]
-fn either_deputy_is_enough_and_one_that_restarts_serves_again() {
-    for [first, second] in [DEPUTIES, [4, 3]] {
+fn either_fallback_is_enough_and_one_that_restarts_serves_again() {
+    for [first, second] in [FALLBACKS, [4, 3]] {
         at_quay(false, |quay| {
             kill_zone(quay.lab);
             quay.lab.kill(node(first));
@@ -149,7 +147,7 @@ fn the_shard_runs_the_stop_when_its_zone_has_restarted() {
 }
 
 #[test]
-fn a_deputy_holds_the_sender_to_its_key_and_passes_only_declared_stops() {
+fn a_fallback_holds_the_sender_to_its_key_and_passes_only_declared_stops() {
     at_quay(false, |quay| {
         let name = |slot: usize| quay.lab.cluster().shards[0].actors[slot].name.clone();
         let keys = [
@@ -191,7 +189,7 @@ fn a_gateway_that_has_been_replaced_does_not_count_as_braked() {
 }
 
 #[test]
-fn a_changing_set_s_stop_brakes_those_on_the_sender_s_list() {
+fn a_dynamic_set_s_stop_brakes_those_on_the_sender_s_list() {
     for listed in [false, true] {
         at_quay(listed, |quay| {
             let button = quay.lab.add_client(key_for("yard"));
@@ -224,14 +222,14 @@ fn with_no_list_it_brakes_all_who_may_have_joined_but_only_if_their_zone_is_down
 }
 
 #[test]
-fn deputies_hear_nothing_of_ordinary_stops_and_cost_a_gateway_a_call_in_eight_seconds() {
+fn fallbacks_hear_nothing_of_ordinary_stops_and_cost_a_gateway_a_call_in_eight_seconds() {
     at_quay(false, |quay| {
         let (gateway, button) = (quay.gateway_peer(), Peer::Client(quay.lab.client));
         let (calls, stops) = (Rc::new(Cell::new(0)), Rc::new(Cell::new(0)));
         let counts = (calls.clone(), stops.clone());
         quay.lab.run_for(Span::secs(1));
         quay.lab.tamper(move |from, to, bytes| {
-            if to == node(DEPUTIES[0]) {
+            if to == node(FALLBACKS[0]) {
                 counts.0.update(|count| count + u32::from(from == gateway));
                 counts.1.update(|count| count + u32::from(from == button && bytes.len() > 200));
             }

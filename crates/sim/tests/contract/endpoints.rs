@@ -152,7 +152,7 @@ fn a_second_gateway_displaces_the_first() {
 }
 
 #[test]
-fn a_gateway_stays_attached_through_a_blackout() {
+fn a_gateway_stays_attached_through_a_full_outage() {
     in_lab(|lab| {
         let gateway = lab.attach_gateway();
         lab.nodes().for_each(|node| lab.cut_power(node));

@@ -85,10 +85,10 @@ fn a_reader_finds_a_shard_that_its_key_does_not_name() {
 }
 
 #[test]
-fn a_new_button_gets_the_roll_from_a_keeper_s_leader_that_the_file_does_not_name() {
+fn a_new_button_gets_the_roll_from_an_owner_s_leader_that_the_file_does_not_name() {
     let (name, members) = ("zone".into(), vec![carrier(0, 0)]);
-    let set = ChangingSet { name, founders: members.clone(), candidates: members, keepers: vec![SHARD] };
-    let with_set = |cluster: &mut Cluster| _ = cluster.changing_sets.insert(SetId(0), set);
+    let set = DynamicSet { name, founders: members.clone(), candidates: members, owners: vec![SHARD] };
+    let with_set = |cluster: &mut Cluster| _ = cluster.dynamic_sets.insert(SetId(0), set);
     after_renewal(with_set, &[0], |lab| {
         let spare = lab.views(SHARD)[0][2];
         lab.order_as(lab.client, SHARD, Order::MoveTo(NodeId(spare)));

@@ -30,7 +30,7 @@ fn started_with(seed: u64, retired: Range<u32>, witnesses: &[u32]) -> World {
     world
 }
 
-fn blackout(world: &mut World, lost: &[NodeId]) {
+fn full_outage(world: &mut World, lost: &[NodeId]) {
     let running: Vec<_> = world.nodes().filter(|&it| world.is_running(Peer::Node(it))).collect();
     running.iter().for_each(|&node| world.cut_power(node));
     lost.iter().for_each(|&node| world.replace_disk(node, Default::default()));
@@ -55,8 +55,8 @@ fn a_new_shard_starts_on_stand_ins_once_its_whole_zone_has_answered_and_keeps_th
         world.restart(NodeId(NODES));
         assert!(stops(&mut world), "seed {seed}, {retired} retired");
         assert!((0..2 * NODES).all(|shard| world.leaders(ShardId(shard)).len() == 1));
-        blackout(&mut world, &[]);
-        assert!(stops(&mut world), "seed {seed}, {retired} retired, after a blackout");
+        full_outage(&mut world, &[]);
+        assert!(stops(&mut world), "seed {seed}, {retired} retired, after a full outage");
     }
 }
 
@@ -67,7 +67,7 @@ fn one_whose_three_nodes_are_all_retired_waits_since_every_copy_may_be_on_them()
         for _ in 0..2 {
             assert!(!stops(&mut world));
             assert!(world.leaders(SHARD).is_empty() && world.leaders(ShardId(0)).len() == 1);
-            blackout(&mut world, &[]);
+            full_outage(&mut world, &[]);
         }
     }
 }
@@ -78,14 +78,14 @@ fn a_new_shard_starts_though_its_three_nodes_are_all_retired() {
         let mut world = started_with(seed, 3..6, &[0, 1, 2, NODES]);
         world.kill(node(NODES));
         assert!(!stops(&mut world));
-        blackout(&mut world, &[]);
+        full_outage(&mut world, &[]);
         world.restart(NodeId(NODES));
         assert!(stops(&mut world), "seed {seed}");
         assert!((0..2 * NODES).all(|shard| world.leaders(ShardId(shard)).len() == 1));
-        blackout(&mut world, &[]);
-        assert!(stops(&mut world), "seed {seed}, after a blackout");
+        full_outage(&mut world, &[]);
+        assert!(stops(&mut world), "seed {seed}, after a full outage");
         let status = world.status(world.leaders(SHARD)[0]).unwrap();
-        blackout(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
+        full_outage(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
         assert!(!stops(&mut world), "seed {seed}: it was started anew");
     }
 }
@@ -125,7 +125,7 @@ fn or_on_an_operators_order_if_any_did_and_all_answer() {
         assert!(stops(&mut world), "{witnesses:?}");
 
         let status = world.status(world.leaders(SHARD)[0]).unwrap();
-        blackout(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
+        full_outage(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
         order_start(&mut world, Grant::everything());
         assert!(!stops(&mut world), "{witnesses:?}: it was started anew");
     }
@@ -144,7 +144,7 @@ fn a_shard_that_has_run_is_not_started_anew_when_its_disks_are_lost() {
     let mut world = started(1, 3..4);
     assert!(stops(&mut world));
     let status = world.status(world.leaders(SHARD)[0]).unwrap();
-    blackout(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
+    full_outage(&mut world, &status.shards.iter().find(|it| it.shard == SHARD).unwrap().members);
     assert!(!stops(&mut world));
     assert!(world.leaders(SHARD).is_empty());
 }
@@ -156,7 +156,7 @@ fn a_zone_whose_first_nodes_are_retired_is_not_started_anew_on_empty_disks() {
         for _ in 0..2 {
             assert!(stops(&mut world));
             assert!((0..6).all(|shard| world.leaders(ShardId(shard)).is_empty()), "{retired} retired");
-            blackout(&mut world, &[]);
+            full_outage(&mut world, &[]);
         }
     }
 }

@@ -53,13 +53,13 @@ fn mutate(rng: &mut Rng, bytes: &mut Vec<u8>, donor: &[u8]) {
     }
 }
 
-fn lab_with_a_changing_set(seed: u64) -> Lab {
+fn lab_with_a_dynamic_set(seed: u64) -> Lab {
     let members = vec![carrier(0, 0), carrier(1, 0)];
-    let (name, keepers) = ("set".into(), vec![members[0].shard]);
-    let set = ChangingSet { name, founders: members.clone(), candidates: members, keepers };
+    let (name, owners) = ("set".into(), vec![members[0].shard]);
+    let set = DynamicSet { name, founders: members.clone(), candidates: members, owners };
     Lab::new(seed, |setup| {
         let cluster = Arc::make_mut(&mut setup.cluster);
-        cluster.changing_sets.insert(SET, set);
+        cluster.dynamic_sets.insert(SET, set);
         // The least that a cluster file allows, since one mutated number can fill it.
         cluster.settings.shard_memory = 16 << 20;
     })
@@ -113,7 +113,7 @@ fn exercise(lab: &mut Lab, rng: &mut Rng, client: ClientId) {
 /// Mutates some of the envelopes that `picks` says a client's link carries, and then wants another client
 /// served as ever.
 fn fuzz_link(seed: u64, picks: fn(Peer, Peer) -> Peer) {
-    let (mut lab, mut rng) = (lab_with_a_changing_set(seed), Rng::with_seed(seed).fork());
+    let (mut lab, mut rng) = (lab_with_a_dynamic_set(seed), Rng::with_seed(seed).fork());
     let client = lab.add_client(Grant::everything());
     lab.await_settled(Span::secs(1));
     let (mut dice, mut donor, one_in) = (rng.fork(), Vec::new(), [2, 10, 50][rng.usize(..3)]);
@@ -163,7 +163,7 @@ fn stored_shard(lab: &mut Lab, rng: &mut Rng) -> StoredShard {
 fn a_node_reads_or_sets_aside_any_entry_and_snapshot() {
     static REFUSED: AtomicU64 = AtomicU64::new(0);
     for_each_seed(4, |seed| {
-        let (mut lab, mut rng) = (lab_with_a_changing_set(seed), Rng::with_seed(seed).fork());
+        let (mut lab, mut rng) = (lab_with_a_dynamic_set(seed), Rng::with_seed(seed).fork());
         let (stored, cluster) = (stored_shard(&mut lab, &mut rng), Arc::new(lab.cluster().clone()));
         let open = |stored| {
             let program = Arc::new(Puppets::default());

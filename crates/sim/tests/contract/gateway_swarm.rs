@@ -223,7 +223,7 @@ impl Swarm {
 
     /// The other zone passes the crane's trips on, while gateways come and go and that zone's nodes restart.
     fn lose_zone(&mut self, machine: usize) {
-        // By then a gateway that faults have kept from its deputies has called them again.
+        // By then a gateway that faults have kept from its fallback nodes has called them again.
         self.run_for(ms(9_000));
         let apart = self.rng.bool().then(|| self.lab.partition((0..3).map(node)));
         (0..3).filter(|_| apart.is_none()).for_each(|number| self.lab.kill(node(number)));

@@ -206,7 +206,7 @@ fn a_group_is_whole_wherever_a_node_loses_power() {
 }
 
 #[test]
-fn a_group_is_whole_wherever_a_blackout_falls() {
+fn a_group_is_whole_wherever_a_full_outage_falls() {
     break_after_each_write(Together::Atomic, |lab, _| {
         lab.nodes().for_each(|node| lab.cut_power(node));
         lab.run_for(ms(100));
@@ -261,9 +261,9 @@ fn a_message_that_a_slow_group_may_hold_up_is_never_accepted_and_then_missed() {
     });
 }
 
-/// The other zone is not heard again before the message's deadline, and it may have the decider.
+/// The other zone is not heard again before the message's deadline, and it may have the coordinator.
 #[test]
-fn nor_is_one_whose_actor_waits_for_a_decider_that_has_stalled() {
+fn nor_is_one_whose_actor_waits_for_a_coordinator_that_has_stalled() {
     in_lab(|lab| {
         let (other, mut refused) = (lab.add_client(Grant::everything()), 0);
         for (deadline, (held, far)) in [70, 100, 150].into_iter().flat_map(|it| [(it, (0, 4)), (it, (4, 0))])
@@ -347,7 +347,7 @@ fn hold_a_report(meanwhile: impl Fn(&mut Lab)) {
         assert!((ms(200)..ms(250)).contains(&arrived), "{arrived:?}: {told:?}");
         longest.set(waited.max(longest.get()));
     });
-    assert!(longest.get() > ms(500), "the decider was never behind the cut");
+    assert!(longest.get() > ms(500), "the coordinator was never behind the cut");
 }
 
 /// An ordered group that holds `carrier(0, 0)` for about 50 ms, from a client of its own.

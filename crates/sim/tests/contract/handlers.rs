@@ -167,7 +167,7 @@ fn a_timer_fires_once_on_time_unless_it_is_replaced_or_cancelled() {
 }
 
 #[test]
-fn a_timer_outlives_its_leader_and_a_blackout_and_is_never_early() {
+fn a_timer_outlives_its_leader_and_a_full_outage_and_is_never_early() {
     for down in [1, NODES] {
         in_lab(|lab| {
             let (set_at, cause) = set_timer(lab, 1, ms(800));

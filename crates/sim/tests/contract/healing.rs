@@ -214,7 +214,7 @@ fn complaints(lab: &Lab) -> Vec<String> {
 }
 
 #[track_caller]
-fn expect_shunned_until_it_is_well(lab: &mut Lab, why: &str) {
+fn expect_excluded_until_it_is_well(lab: &mut Lab, why: &str) {
     assert!(lab.status(NodeId(0)).unwrap().shards.is_empty());
     assert!(complaints(lab).iter().any(|it| it.starts_with(why)), "{:?}", complaints(lab));
     lab.slow_disk(NodeId(0), Span::ZERO);
@@ -239,7 +239,7 @@ fn a_node_that_hardly_runs_loses_its_seats_and_a_fellows_death_then_loses_no_sto
             lab.expect_service(ms(200));
             lab.resume(node(0));
             lab.restart(NodeId(1));
-            expect_shunned_until_it_is_well(lab, "node-0 usually waits");
+            expect_excluded_until_it_is_well(lab, "node-0 usually waits");
         });
     }
 }
@@ -253,7 +253,7 @@ fn a_node_with_a_slow_disk_stays_without_seats_for_as_long_as_that_lasts() {
             lab.expect_members([1, 2, 3]);
             lab.run_for(Span::secs(1));
         }
-        expect_shunned_until_it_is_well(lab, "node-0 usually waits");
+        expect_excluded_until_it_is_well(lab, "node-0 usually waits");
     });
 }
 
@@ -277,7 +277,7 @@ fn a_node_that_restarts_again_and_again_loses_its_seats() {
             lab.expect_service(Span::secs(3));
             lab.expect_members(if restarts < 4 { [0, 1, 2] } else { [1, 2, 3] });
         }
-        expect_shunned_until_it_is_well(lab, "node-0 restarts");
+        expect_excluded_until_it_is_well(lab, "node-0 restarts");
     });
 }
 

@@ -299,7 +299,7 @@ fn bulk_behind_a_group_whose_partner_hangs_leaves_an_idle_shard_open_to_control(
     assert_eq!(refused_beside_backlog(&mut lab, &flooder, BUSY), 0);
 }
 
-/// The bulk is waitlisted if the group outlasts it, and accepted otherwise.
+/// The bulk is best-effort if the group outlasts it, and accepted otherwise.
 #[test]
 fn bulk_that_a_group_frees_late_takes_no_time_from_accepted_control() {
     for (within, freed) in [(2_000, 300), (2_000, 850), (2_000, 1_100), (1_000, 900)] {

@@ -85,7 +85,7 @@ fn order_a_second_copy(lab: &mut Lab) -> tidegate_sim::Impairment {
 
 #[test]
 #[should_panic(expected = "admitted-9")]
-fn an_order_to_skip_the_roll_call_starts_no_second_copy() {
+fn an_order_to_skip_the_startup_check_starts_no_second_copy() {
     in_one_zone(|lab| {
         order_a_second_copy(lab);
         assert_eq!(lab.leaders(SHARD).len(), 1, "admitted-9");
@@ -113,7 +113,7 @@ fn when_two_running_copies_meet_the_one_that_goes_on_says_so_and_is_held_once() 
 }
 
 #[test]
-fn after_a_blackout_one_node_of_the_zone_may_be_silent_and_two_only_when_told() {
+fn after_a_full_outage_one_node_of_the_zone_may_be_silent_and_two_only_when_told() {
     for silent in [1, 2] {
         in_one_zone(|lab| {
             lab.keep_stopping(0, ms(100));

@@ -1,4 +1,4 @@
-//! Restores at random, and then blackouts with disks of any past, of which one at most is a member's.
+//! Restores at random, and then full outages with disks of any past, of which one at most is a member's.
 
 use std::{collections::BTreeSet, sync::Arc};
 

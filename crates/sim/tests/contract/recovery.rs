@@ -23,7 +23,7 @@ fn nothing_counts_without_a_quorum_and_stops_are_whole_soon_after_a_heal() {
 }
 
 #[test]
-fn a_blackout_loses_no_counted_turn_and_stops_are_whole_within_three_seconds() {
+fn a_full_outage_loses_no_counted_turn_and_stops_are_whole_within_three_seconds() {
     in_lab(|lab| {
         lab.keep_stopping(0, ms(100));
         let expires_in_the_dark = lab.send_note(planner(0, 0), window(200, 400));
@@ -38,7 +38,7 @@ fn a_blackout_loses_no_counted_turn_and_stops_are_whole_within_three_seconds() {
 }
 
 #[test]
-fn a_blackout_with_one_empty_or_old_disk_loses_nothing() {
+fn a_full_outage_with_one_empty_or_old_disk_loses_nothing() {
     for (bad, old) in [(0, false), (0, true), (1, false), (1, true)] {
         in_lab(|lab| {
             let image = if old { lab.copy_disk(NodeId(bad)) } else { DiskImage::default() };

@@ -44,9 +44,9 @@ impl Lab {
 #[test]
 fn held_work_runs_in_its_window_if_one_replica_or_one_host_has_kept_the_time() {
     let mut cases = vec![[STOPPED; 3], [KILLED; 3]];
-    for keeper in 0..3 {
+    for owner in 0..3 {
         cases.extend(
-            [RUNS_ON, KILLED].map(|way| [0, 1, 2].map(|at| if at == keeper { way } else { REBOOTED })),
+            [RUNS_ON, KILLED].map(|way| [0, 1, 2].map(|at| if at == owner { way } else { REBOOTED })),
         );
     }
     for ways in cases {
@@ -103,7 +103,7 @@ fn what_expired_during_a_planned_stop_does_not_run() {
 }
 
 #[test]
-fn after_a_blackout_a_client_that_ran_on_gives_its_messages_their_time_back() {
+fn after_a_full_outage_a_client_that_ran_on_gives_its_messages_their_time_back() {
     in_lab(|lab| {
         let held: Vec<_> =
             (0..1500).map(|n| lab.send_note(planner(0, n % 4), window(3_000, 3_500))).collect();
@@ -310,7 +310,7 @@ fn a_host_s_only_mark_keeps_the_time_through_a_later_change_of_leader() {
 }
 
 #[test]
-fn a_group_that_is_undecided_in_a_blackout_costs_its_senders_other_messages_nothing() {
+fn a_group_that_is_undecided_in_a_full_outage_costs_its_senders_other_messages_nothing() {
     in_lab(|lab| {
         let before = lab.send_note(planner(0, 1), window(4_000, 20_000));
         lab.await_acceptance(&before);
@@ -325,8 +325,8 @@ fn a_group_that_is_undecided_in_a_blackout_costs_its_senders_other_messages_noth
 }
 
 #[test]
-fn a_group_does_not_hold_its_actors_past_a_blackout_at_any_point_of_its_hold() {
-    // The second member is in the zone that loses power, or in the other. The decider changes with the ticket.
+fn a_group_does_not_hold_its_actors_past_a_full_outage_at_any_point_of_its_hold() {
+    // The second member is in the zone that loses power, or in the other. The coordinator changes with the ticket.
     for (seed, (other, after_ms)) in
         (1..).zip([1, 3].into_iter().flat_map(|it| (0..24).map(move |ms| (it, ms))))
     {

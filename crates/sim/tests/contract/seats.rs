@@ -131,7 +131,7 @@ fn a_stand_in_that_loses_its_disk_is_told_again_what_it_holds() {
 }
 
 #[test]
-fn after_a_blackout_a_shard_resumes_on_its_new_nodes_even_if_one_disk_predates_the_change() {
+fn after_a_full_outage_a_shard_resumes_on_its_new_nodes_even_if_one_disk_predates_the_change() {
     for old in 1..=3 {
         in_one_zone(|lab| {
             let image = lab.copy_disk(NodeId(old));

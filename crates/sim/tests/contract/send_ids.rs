@@ -74,7 +74,7 @@ fn with_settings(adjust: impl FnOnce(&mut Settings)) -> Lab {
 }
 
 #[test]
-fn a_repeat_gets_the_first_outcome_after_a_crash_of_its_sender_a_takeover_and_a_blackout() {
+fn a_repeat_gets_the_first_outcome_after_a_crash_of_its_sender_a_takeover_and_a_full_outage() {
     in_lab(|lab| {
         let large = lab.letter(Address::Actor(planner(0, 1)), Kind(20), 300_000);
         let jobs = [lab.note(planner(0, 0)), lab.note(carrier(0, 0)), large];
@@ -181,7 +181,7 @@ fn a_stop_cannot_have_an_id() {
 }
 
 #[test]
-fn an_id_is_kept_for_its_time_of_which_a_blackout_takes_nothing() {
+fn an_id_is_kept_for_its_time_of_which_a_full_outage_takes_nothing() {
     with_settings(|it| it.keep_ids_for = Span::secs(6)).run(|lab| {
         let (feed, job) = (Feed::start(lab), lab.note(planner(0, 0)));
         feed.deliver(lab, "job", &job);

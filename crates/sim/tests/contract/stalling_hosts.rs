@@ -107,7 +107,7 @@ fn a_leader_that_stepped_down_for_want_of_followers_leads_again_as_they_wake() {
 }
 
 #[test]
-fn a_follower_that_wakes_reads_its_leader_s_entry_before_it_answers_an_older_bid() {
+fn a_follower_that_wakes_reads_its_leader_s_entry_before_it_answers_an_older_campaign() {
     in_lab(|lab| {
         [0, 2].into_iter().for_each(|it| lab.pause(node(it)));
         let stop = lab.send_stop([carrier(0, 0)]);

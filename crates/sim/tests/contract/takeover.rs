@@ -176,7 +176,7 @@ fn light_loss_and_jitter_cause_no_takeover() {
     });
 }
 
-/// A vote then often takes longer than the wait between two bids.
+/// A vote then often takes longer than the wait between two campaigns.
 #[test]
 fn a_kill_on_a_network_with_jitter_loses_no_stop() {
     let network = Conditions { delay: ms(1), jitter: ms(2), ..Conditions::PERFECT };
@@ -277,7 +277,7 @@ fn a_new_leader_tells_an_actor_of_silence_without_waiting_for_its_first_commit()
 }
 
 #[test]
-fn bids_that_piled_up_during_a_pause_cause_few_takeovers() {
+fn campaigns_that_piled_up_during_a_pause_cause_few_takeovers() {
     in_lab(|lab| {
         [0, 1].into_iter().for_each(|n| lab.pause(node(n)));
         for _ in 0..300 {

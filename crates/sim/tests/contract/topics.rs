@@ -181,7 +181,7 @@ fn what_leaves_by_size_or_age_is_a_gap_and_each_actors_latest_stays() {
         let (found, dropped) = (read(lab, all_of("*")), |count| Err(Gap::Dropped(count)));
         assert_eq!(found, [&[dropped(1), all[1], dropped(20)], &all[22..]].concat());
         assert_eq!(read(lab, all_of("b")), [all[1]]);
-        // A blackout makes no record older.
+        // A full outage makes no record older.
         black_out(lab, Span::secs(30));
         lab.run_for(Span::secs(10));
         all.push(deliver(lab, planner(0, 2), "c", 0));

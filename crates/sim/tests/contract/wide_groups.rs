@@ -131,7 +131,7 @@ fn a_member_does_not_run_again_after_its_sender_s_stop() {
     });
 }
 
-/// Whenever the silenced node is the decider, the other members have the verdict long before this one.
+/// Whenever the silenced node is the coordinator, the other members have the verdict long before this one.
 #[test]
 fn what_a_wide_group_has_caused_never_goes_ahead_of_it() {
     in_lab(|lab| {
@@ -150,9 +150,9 @@ fn what_a_wide_group_has_caused_never_goes_ahead_of_it() {
     });
 }
 
-/// Whenever the decider is in the second zone, all who know of its commit restart before anyone else hears from them.
+/// Whenever the coordinator is in the second zone, all who know of its commit restart before anyone else hears from them.
 #[test]
-fn what_a_wide_group_has_caused_stays_behind_it_although_its_decider_restarts() {
+fn what_a_wide_group_has_caused_stays_behind_it_although_its_coordinator_restarts() {
     let (far_zone, near_zone) = ([3, 4, 5].map(node), [0, 1, 2].map(node));
     let verdicts_lost = AtomicU32::new(0);
     in_lab(|lab| {
@@ -191,7 +191,7 @@ fn what_a_wide_group_has_caused_stays_behind_it_although_its_decider_restarts() 
             assert_eq!(order_of(lab, &expected), expected);
         }
     });
-    assert!(verdicts_lost.load(Relaxed) > 0, "the decider was never in the zone that restarted");
+    assert!(verdicts_lost.load(Relaxed) > 0, "the coordinator was never in the zone that restarted");
 }
 
 /// The third zone decides. The second hears the verdict, restarts, and passes an effect on while the third is down.
@@ -399,7 +399,7 @@ fn so_they_are_wherever_a_zone_is_cut_off() {
     });
 }
 
-/// Whenever the paused node is not the decider, the other members keep their first turns.
+/// Whenever the paused node is not the coordinator, the other members keep their first turns.
 #[test]
 fn a_new_leader_joins_the_round_that_is_running() {
     let kept = AtomicU32::new(0);

@@ -302,8 +302,8 @@ fn a_permit_is_used_once_while_its_limits_are_edited() {
 
 #[test]
 fn nothing_runs_without_a_permit_while_a_shared_requires_is_split() {
-    let lock = |name, message, keeper| {
-        let keys = format!("message = {message}, after = 'B', shared = true, kept_by = '{keeper}'");
+    let lock = |name, message, owner| {
+        let keys = format!("message = {message}, after = 'B', shared = true, kept_by = '{owner}'");
         rule(name, &[0, 3], "requires", &keys)
     };
     each_way(&lock("all", "['A', 'D']", "a2"), |yard| {

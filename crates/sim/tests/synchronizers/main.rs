@@ -54,7 +54,7 @@ fn probed(seed: u64, roaming: bool, tally: &mut Tally) {
     trial.traffic(&specs, if roaming { STORM * 2 } else { STORM }, true);
     trial.recover();
     trial.world.run_for(Span::secs(4));
-    let roll_calls = [0, 1].map(|zone| trial.post_as(0, Way::Broadcast(zone), vec![(0, ALARM, 0)], (0, 100)));
+    let set_alarms = [0, 1].map(|zone| trial.post_as(0, Way::Broadcast(zone), vec![(0, ALARM, 0)], (0, 100)));
     trial.world.run_for(Span::millis(200));
     let calm = trial.world.now();
     let probe = |_| {
@@ -65,9 +65,9 @@ fn probed(seed: u64, roaming: bool, tally: &mut Tally) {
     let probes: Vec<_> = (0..PROBES).map(probe).collect();
     let record = trial.finish();
     let runs = record.turns();
-    // Where a call-off may have come too late for a leave, the contract allows either, and the roll call says which.
+    // Where a call-off may have come too late for a leave, the contract allows either, and the alarm says which.
     let answered =
-        |actor, zone: usize| runs.iter().any(|run| (run.actor, run.note) == (actor, roll_calls[zone] as u32));
+        |actor, zone: usize| runs.iter().any(|run| (run.actor, run.note) == (actor, set_alarms[zone] as u32));
     let locate = |some: &[Run]| {
         let mut some = located(some, &runs, calm);
         for run in some.iter_mut().filter(|run| run.started >= calm) {

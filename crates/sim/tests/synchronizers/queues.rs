@@ -4,7 +4,7 @@ use tidegate_proto::*;
 
 use crate::{cases::under, record::Way, stage::*, trial::Trial};
 
-/// Its keeper's leader is on node 3.
+/// Its owner's leader is on node 3.
 fn closed_key() -> Trial {
     let rule = "interlock = { message = 'A', after = 'B', until = 'C', shared = true, kept_by = 'a3' }";
     let mut trial = under(1, "['a0', 'a1']", [rule]);
@@ -49,7 +49,7 @@ fn a_long_queue_keeps_its_order_and_lets_the_opening_pass() {
     let mut run: Vec<_> = turns.iter().filter(|run| run.is("A")).collect();
     run.sort_by_key(|run| run.started);
     assert_eq!(run.len(), notes.len());
-    // Its order is that of arrival at the keeper. The claims of one tick can take two packets, which the network may swap.
+    // Its order is that of arrival at the owner. The claims of one tick can take two packets, which the network may swap.
     let mut latest = 0;
     for note in run.iter().map(|run| run.note) {
         latest = note.max(latest);
@@ -58,7 +58,7 @@ fn a_long_queue_keeps_its_order_and_lets_the_opening_pass() {
 }
 
 #[test]
-fn a_new_keeper_learns_of_a_whole_long_queue() {
+fn a_new_owner_learns_of_a_whole_long_queue() {
     let mut trial = closed_key();
     let notes = queue_up(&mut trial, 0..2_000);
     trial.world.kill(Peer::Node(NodeId(actor(3).shard.0)));

@@ -25,7 +25,7 @@ pub(crate) const JOIN: &str = "Join";
 pub(crate) const LEAVE: &str = "Leave";
 /// Joins that zone and leaves the other.
 pub(crate) const CROSS: &str = "Cross";
-/// Changing sets, which any actor may join.
+/// Dynamic sets, which any actor may join.
 pub(crate) const ZONES: [&str; 2] = ["quay", "yard"];
 /// Makes an actor publish its turns.
 pub(crate) const CONFESS: &str = "Confess";
@@ -60,14 +60,14 @@ pub(crate) fn cluster() -> Cluster {
             Vec::from_iter(BTreeSet::from_iter((0..ACTORS).filter(wanted).map(actor)))
         };
         let (founders, candidates) = (sorted(&|&n| founds(zone, n)), sorted(&|_| true));
-        let (name, keepers) = (ZONES[zone as usize].into(), vec![ShardId(3 * zone)]);
-        (SetId(zone), ChangingSet { name, founders, candidates, keepers })
+        let (name, owners) = (ZONES[zone as usize].into(), vec![ShardId(3 * zone)]);
+        (SetId(zone), DynamicSet { name, founders, candidates, owners })
     };
     let endpoint =
         |n| EndpointSpec { name: format!("e{n}"), shards: vec![actor(n).shard], actor: Some(actor(n)) };
     Cluster {
         endpoints: (0..ACTORS).map(endpoint).collect(),
-        changing_sets: (0..2).map(zone).collect(),
+        dynamic_sets: (0..2).map(zone).collect(),
         nodes: (0..NODES).map(node).collect(),
         shards: (0..NODES).map(shard).collect(),
         ..Cluster::default()

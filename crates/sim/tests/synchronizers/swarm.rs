@@ -132,7 +132,7 @@ fn check_joiners(spec: &Spec, books: &Books<'_>, tally: &mut Tally) {
             posts(STOP).find(|(note, post)| resumed < post.sent && post.sent < join.started && has_run(*note))
         };
         let Some((_, stop)) = standing(joined) else { continue };
-        // A fault may keep a stop from its first member until the keeper has asked.
+        // A fault may keep a stop from its first member until the owner has asked.
         let may_follow = standing(join).is_none() && books.record.is_upset(stop.sent, joined.started);
         let is_stopped = later().any(|run| run.is(STOP) && (run.precedes(joined) || may_follow));
         check!(tally, "a joiner is stopped", is_stopped, "{join:?}, {joined:?}, {stop:?}");
@@ -255,7 +255,7 @@ fn every_rule_holds_while_running_nodes_take_up_others() {
     assert!(trials(|seed, tally| trial_with(seed, true, tally)).contains_key("edits"));
 }
 
-/// A new shared interlock is closed after every leader has it, and before its keeper has all their promises.
+/// A new shared interlock is closed after every leader has it, and before its owner has all their promises.
 #[test]
 fn the_first_step_lasts_until_new_shared_rules_have_started() {
     trial_with(832, true, &mut Tally::new());

@@ -1,4 +1,4 @@
-//! Stops and what would undo them, with edits, joins, restores and one blackout after another.
+//! Stops and what would undo them, with edits, joins, restores and one full outage after another.
 
 use tidegate_proto::{Peer, SetId, Span, rules::Rules};
 use tidegate_sim::{Rng, up_to};
@@ -127,7 +127,7 @@ impl Story {
             self.trial.send(outsider, JOIN, zone, Span::millis(300));
         } else if !self.interventions.iter().any(is_added) {
             self.stop_all();
-            let set = self.trial.world.cluster_mut().changing_sets.get_mut(&SetId(zone)).unwrap();
+            let set = self.trial.world.cluster_mut().dynamic_sets.get_mut(&SetId(zone)).unwrap();
             set.founders.push(actor(outsider));
             set.founders.sort();
             self.interventions.push((self.trial.world.now(), Intervention::Added { actor: outsider, zone }));

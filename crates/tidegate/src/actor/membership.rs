@@ -63,7 +63,7 @@ impl<A: Actor> Context<'_, A> {
     }
 
     fn set_membership(&mut self, set: Set, wanted: bool) -> Handled {
-        let Some(spec) = self.directory().cluster().changing_sets.get(&set.0) else {
+        let Some(spec) = self.directory().cluster().dynamic_sets.get(&set.0) else {
             return Err(Failure::new("this set cannot change; give it `may_join` in the cluster file"));
         };
         if spec.candidates.binary_search(&self.id()).is_err() {

@@ -27,7 +27,7 @@ pub(crate) enum Purpose {
     /// It acts on what every node says.
     #[cfg(feature = "cli")]
     Operating,
-    /// It has a safety message for these actors, or for those of them who are in this changing set.
+    /// It has a safety message for these actors, or for those of them who are in this dynamic set.
     #[cfg(feature = "cli")]
     Stop(Vec<proto::ActorId>, Option<proto::SetId>),
 }

@@ -71,7 +71,7 @@ impl Check {
             "nodes: {}, zones: {}, actors: {actors}, sets: {}, endpoints: {}, rules: {}",
             cluster.nodes.len(),
             zones.len(),
-            cluster.sets.len() + cluster.changing_sets.len(),
+            cluster.sets.len() + cluster.dynamic_sets.len(),
             cluster.endpoints.len(),
             deployment.plain_words().len()
         );

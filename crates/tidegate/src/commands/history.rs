@@ -59,8 +59,8 @@ impl Inspect {
             say!("{}", inspection.text(|stop| local_time(stop.time)));
         }
         ensure!(inspection.is_current, "no leader of shard {} answered", inspection.shard);
-        if let Some(keeper) = inspection.rules.iter().flat_map(|rule| &rule.unreached).next() {
-            miette::bail!("no leader of shard {keeper} answered");
+        if let Some(owner) = inspection.rules.iter().flat_map(|rule| &rule.unreached).next() {
+            miette::bail!("no leader of shard {owner} answered");
         }
         Ok(())
     }

@@ -16,7 +16,7 @@ use tidegate_node::{
 
 use crate::{App, Client, Deployment, Error, Layout, layout::seeds, millis, secs};
 
-/// After a blackout the seeds may be down too, and a node that has a layout must not keep its shards waiting.
+/// After a full outage the seeds may be down too, and a node that has a layout must not keep its shards waiting.
 const PATIENCE_WITH_LAYOUT: Duration = millis(300);
 const PATIENCE: Duration = secs(2);
 /// A node with an empty directory is in no such hurry, but its seeds may be gone for good.

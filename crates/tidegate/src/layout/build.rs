@@ -1,6 +1,6 @@
 //! From a plan to a layout.
 
-mod changing;
+mod dynamic;
 
 use std::{
     cmp::Reverse,
@@ -65,7 +65,7 @@ pub(super) fn build(plan: &Plan) -> Checked<Layout> {
         Entry::Actors(actors) => actors.sets.iter().try_for_each(|set| builder.check_set_name("sets", set)),
         Entry::Node(_) | Entry::Endpoints(_) | Entry::Retired(_) => Ok(()),
     })?;
-    for step in changing::STEPS {
+    for step in dynamic::STEPS {
         pass(&|builder, entry| {
             if let Entry::Set(members) = entry { step(builder, members) } else { Ok(()) }
         })?;
@@ -329,7 +329,7 @@ impl Builder {
             self.types.get(actor_type)?.get(index.parse::<usize>().ok()?).map(std::slice::from_ref)
         };
         let found = self.types.get(name).map(Vec::as_slice).or_else(one);
-        if found.is_none() && self.cluster.changing_sets.values().any(|spec| spec.name == name) {
+        if found.is_none() && self.cluster.dynamic_sets.values().any(|spec| spec.name == name) {
             return Err(wrong(
                 key,
                 format!("the members of {name:?} change"),

@@ -226,7 +226,7 @@ impl Members {
         Self { may_join: names.into_iter().map(Into::into).collect(), ..self }
     }
 
-    /// Keeps the list of a changing set's members in the shards of these, instead of its first members'.
+    /// Keeps the list of a dynamic set's members in the shards of these, instead of its first members'.
     pub fn kept_by(self, names: impl IntoIterator<Item = impl Into<String>>) -> Self {
         Self { kept_by: names.into_iter().map(Into::into).collect(), ..self }
     }

@@ -16,7 +16,7 @@ use super::upgrade::{keep_shapes, old_shapes};
 use crate::{Catalogue, Error, directory::actors_of};
 
 pub(crate) const LAYOUT: &str = "layout.txt";
-const KEEPERS: &str = "keepers.txt";
+const OWNERS: &str = "keepers.txt";
 pub(super) const PROGRAM: &str = "last program: ";
 const ZONE: &str = "one zone: nodes ";
 const HEADER: &str = "layout format: 1";
@@ -107,7 +107,7 @@ pub enum RecordError {
 pub(crate) struct Records {
     layout: Record,
     shapes: Record,
-    keepers: Record,
+    owners: Record,
     /// The shards near this node that were new to its data when their three nodes were retired, one number a line.
     appended: Record,
     /// Releases before 0.6.0 recorded none.
@@ -118,7 +118,7 @@ impl Records {
     /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
     /// the number of shards that it was written under. `read` takes a record's name, and the state version that
     /// first had it. `agreed` is the newest version that the node knows of, and `own` the one that it would start with.
-    /// With `vetted_for`, the cluster has agreed on the keepers of `own`, and this is the digest of the node's program.
+    /// With `vetted_for`, the cluster has agreed on the owners of `own`, and this is the digest of the node's program.
     pub(crate) fn check(
         read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
         directory: &Path,
@@ -128,10 +128,10 @@ impl Records {
         rules: &Rules,
         (agreed, own, vetted_for): (Option<&Version>, &Version, Option<u64>),
     ) -> Result<(Self, Option<usize>), Error> {
-        let (mut layout, shapes, mut keepers) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(KEEPERS, 4)?);
+        let (mut layout, shapes, mut owners) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(OWNERS, 4)?);
         // The nodes that agreed have checked each step that this one missed. Only another program can still move keys.
         if vetted_for.is_some_and(|program| has_last_run(&shapes, program)) {
-            keepers.text.clear();
+            owners.text.clear();
         }
         let current = facts(cluster);
         let before_edit = agreed.filter(|agreed| agreed.head().content() != own.head().content());
@@ -160,13 +160,13 @@ impl Records {
                 check_facts(&layout.text, &current, directory, cluster).map(|()| marked(&current, &binding)),
             )?,
             shapes: renew(&shapes, keep_shapes(&shapes, directory, app))?,
-            keepers: renew(&keepers, extend_keepers(&keepers, directory, cluster, rules))?,
+            owners: renew(&owners, extend_owners(&owners, directory, cluster, rules))?,
         };
         // The record lacks the nodes that an agreed version has added while this node ran.
         check_facts(&binding, &current, directory, cluster)?;
         if vetted_for.is_none() && agreed.is_some_and(|agreed| !own.head().may_serve_for(agreed.head())) {
-            // The node records its keepers once it knows which rules it is to run.
-            records.keepers = Record::new(KEEPERS, keepers.text);
+            // The node records its owners once it knows which rules it is to run.
+            records.owners = Record::new(OWNERS, owners.text);
         }
         Ok((records, old_shards))
     }
@@ -214,7 +214,7 @@ impl Records {
         *text = old_shapes(text).chain([&line[..]]).flat_map(|line| [line, "\n"]).collect();
         // Before the layout, after which those shards are new no longer.
         let appended = Some(self.appended).filter(|it| !it.text.is_empty());
-        Ok(appended.into_iter().chain([self.keepers, self.layout, self.shapes]).collect())
+        Ok(appended.into_iter().chain([self.owners, self.layout, self.shapes]).collect())
     }
 }
 
@@ -227,25 +227,25 @@ pub(crate) fn of_backup(
     present: (&Cluster, &Rules),
     program: u64,
 ) -> Result<Vec<Record>, RecordError> {
-    let (layout, mut keepers) = (Record::new(LAYOUT, facts(cluster)), Record::new(KEEPERS, String::new()));
+    let (layout, mut owners) = (Record::new(LAYOUT, facts(cluster)), Record::new(OWNERS, String::new()));
     check_facts(&layout.text, &facts(present.0), file, present.0)?;
     if let Some(rules) = rules {
-        keepers.text = extend_keepers(&keepers, file, cluster, rules)?;
-        extend_keepers(&keepers, file, present.0, present.1)?;
+        owners.text = extend_owners(&owners, file, cluster, rules)?;
+        extend_owners(&owners, file, present.0, present.1)?;
     }
-    Ok(vec![layout, keepers, Record::new("shapes.txt", format!("{PROGRAM}{program:016x}\n"))])
+    Ok(vec![layout, owners, Record::new("shapes.txt", format!("{PROGRAM}{program:016x}\n"))])
 }
 
 /// Whether a running node could take up these rules.
-pub(crate) fn check_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
-    let record = Record::peek(directory, KEEPERS).map_err(|why| tidegate_node::Error::Open(why.into()))?;
-    Ok(extend_keepers(&record, directory, cluster, rules).map(drop)?)
+pub(crate) fn check_owners(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
+    let record = Record::peek(directory, OWNERS).map_err(|why| tidegate_node::Error::Open(why.into()))?;
+    Ok(extend_owners(&record, directory, cluster, rules).map(drop)?)
 }
 
 /// Records the rules that it takes up.
-pub(crate) fn note_keepers(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
-    let text = extend_keepers(&Record::new(KEEPERS, String::new()), directory, cluster, rules)?;
-    rewrite(directory, Record::new(KEEPERS, text))
+pub(crate) fn note_owners(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
+    let text = extend_owners(&Record::new(OWNERS, String::new()), directory, cluster, rules)?;
+    rewrite(directory, Record::new(OWNERS, text))
 }
 
 /// Records the shards and actors that a running node has been given.
@@ -309,7 +309,7 @@ fn has_last_run(shapes: &Record, program: u64) -> bool {
     shapes.text.lines().any(|stored| stored == format!("{PROGRAM}{program:016x}"))
 }
 
-fn extend_keepers(
+fn extend_owners(
     record: &Record,
     directory: &Path,
     cluster: &Cluster,
@@ -317,9 +317,9 @@ fn extend_keepers(
 ) -> Result<String, RecordError> {
     let name = |id: &ActorId| &cluster.shards[id.shard.0 as usize].actors[id.slot as usize].name;
     let mut text = String::new();
-    for (rule, keepers) in rules.keepers() {
+    for (rule, owners) in rules.owners() {
         let subject = format!("{rule:?}: ");
-        let line = format!("{subject}{:?}", keepers.iter().map(name).collect::<Vec<_>>());
+        let line = format!("{subject}{:?}", owners.iter().map(name).collect::<Vec<_>>());
         if record.text.lines().any(|stored| stored.starts_with(&subject) && stored != line) {
             return Err(RecordError::KeysMoved { rule: rule.into(), path: directory.join(record.name) });
         }
@@ -344,13 +344,13 @@ fn facts(cluster: &Cluster) -> String {
         .map(|(id, actor)| format!("shard {} slot {}: {}", id.shard.0, id.slot, actor.name));
     let endpoints =
         cluster.endpoints.iter().enumerate().map(|(id, spec)| format!("endpoint {id}: {}", spec.name));
-    // A new keeper would not know who has joined.
-    let keepers = cluster.changing_sets.values().map(|spec| {
-        let shards: Vec<_> = spec.keepers.iter().map(|shard| shard.0).collect();
+    // A new owner would not know who has joined.
+    let owners = cluster.dynamic_sets.values().map(|spec| {
+        let shards: Vec<_> = spec.owners.iter().map(|shard| shard.0).collect();
         format!("set {}: changes, and is kept by shards {shards:?}", spec.name)
     });
-    // Keepers are never told of an actor that was a member from the start.
-    let founders = cluster.changing_sets.values().flat_map(|spec| {
+    // Owners are never told of an actor that was a member from the start.
+    let founders = cluster.dynamic_sets.values().flat_map(|spec| {
         spec.founders
             .iter()
             .map(|id| format!("set {} at shard {} slot {}: a first member", spec.name, id.shard.0, id.slot))
@@ -361,7 +361,7 @@ fn facts(cluster: &Cluster) -> String {
         .chain(shards)
         .chain(actors)
         .chain(endpoints)
-        .chain(keepers)
+        .chain(owners)
         .chain(founders)
         .chain(zones)
         .map(|fact| fact + "\n")

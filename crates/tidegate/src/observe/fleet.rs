@@ -109,7 +109,7 @@ impl Fleet {
             }
             let own = gateways.remove(&Some(name)).unwrap_or_default();
             let joined = known.iter().flat_map(|it| &it.sets).filter(|(_, is)| *is != Membership::Joining);
-            let joined = joined.filter_map(|(set, _)| Some(cluster.changing_sets.get(set)?.name.clone()));
+            let joined = joined.filter_map(|(set, _)| Some(cluster.dynamic_sets.get(set)?.name.clone()));
             let holds = [
                 ("parked", known.is_some_and(|it| it.parking.is_some())),
                 ("hold", known.is_some_and(|it| it.is_held)),

@@ -114,7 +114,7 @@ pub struct RuleView {
     pub waits_for: String,
     /// Whether it holds back a message whose key is not listed.
     pub holds_other_keys: bool,
-    /// What all of its messages wait for, whatever its keys say, as while its keeper is in doubt.
+    /// What all of its messages wait for, whatever its keys say, as while its owner is in doubt.
     pub holds_all_until: Option<String>,
     /// Up to 20 for each shard that keeps some. Those that hold come first.
     pub keys: Vec<KeyView>,
@@ -203,10 +203,8 @@ impl Inspection {
             bytes: bytes.next().unwrap_or_default(),
         });
         let fixed = cluster.sets.iter().filter(|(_, members)| members.contains(&id));
-        let changing = found
-            .sets
-            .iter()
-            .filter_map(|(set, is)| Some((&cluster.changing_sets.get(set)?.name, is.into())));
+        let changing =
+            found.sets.iter().filter_map(|(set, is)| Some((&cluster.dynamic_sets.get(set)?.name, is.into())));
         let endpoint = |(endpoint, key): (_, Option<Box<str>>)| {
             Some((names.name(Address::Endpoint(endpoint))?.into(), key.map(Into::into)))
         };

@@ -134,11 +134,11 @@ impl Scrape {
         let help = "Shards that it leads, and that wait for `tidegate release NAME`.";
         out.by(Gauge, "held", help, "name", &Vec::from_iter(held))?;
         out.one(Gauge, "rule_keys", "Keys that rules remember something about.", sum(&|it| it.rule_keys))?;
-        out.one(Gauge, "silent_peers", "Fellow replicas unheard for 3 s.", observation.silent.len() as f64)?;
+        out.one(Gauge, "silent_peers", "Peer replicas unheard for 3 s.", observation.silent.len() as f64)?;
         let counters = &status.counters;
         out.one(Counter, "takeovers", "Shards taken from a leader.", counters.takeovers as f64)?;
         out.one(Counter, "hand_overs", "Shards handed to another node.", counters.hand_overs as f64)?;
-        let help = "The widest doubt about a message's age on a link to a fellow replica.";
+        let help = "The widest doubt about a message's age on a link to a peer replica.";
         out.one(Gauge, "clock_bound_seconds", help, seconds(status.clock_width))?;
         let help = "Packets that showed two clocks to be over 200 ppm apart.";
         out.one(Counter, "clock_contradictions", help, counters.clock_contradictions as f64)?;

@@ -26,7 +26,7 @@ impl Remedies {
             if answers().any(|it| it.role == Role::Leader && it.waiting_for.is_empty()) {
                 continue;
             }
-            // Once it has members again, its roll call would wait for the rest of the zone's dead.
+            // Once it has members again, its startup check would wait for the rest of the zone's dead.
             let awaited =
                 answers().flat_map(|it| it.waiting_for.iter().copied()).chain(cluster.nodes_near(id));
             let awaited = awaited.chain(spec.members.into_iter().filter(|_| replicas.is_empty()));

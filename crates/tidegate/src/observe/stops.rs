@@ -41,7 +41,7 @@ pub struct Stops {
 #[derive(Clone, Debug, Serialize)]
 #[non_exhaustive]
 pub struct StopView {
-    /// The set whose resume ends it. The joiners of a changing one get it too.
+    /// The set whose resume ends it. The joiners of a dynamic one get it too.
     pub set: Option<String>,
     /// The kind of message.
     pub kind: String,
@@ -97,13 +97,13 @@ impl Client {
     }
 }
 
-/// Makes one view of what a set's warden and each actor's shard say of the same stop.
+/// Makes one view of what a set's primary owner and each actor's shard say of the same stop.
 fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> {
     let mut all = BTreeMap::<_, StopView>::new();
     for (shard, Standing { set, holder, stop, former_rule }) in found {
         let set = set.and_then(|set| {
             let fixed = || names.cluster().fixed_set(set).map(|(name, _)| name);
-            names.cluster().changing_sets.get(&set).map(|it| &it.name).or_else(fixed).cloned()
+            names.cluster().dynamic_sets.get(&set).map(|it| &it.name).or_else(fixed).cloned()
         });
         let value =
             |key: &str, text| if key == "@sender" { super::inspect::sender_named(names, text) } else { text };
@@ -119,7 +119,7 @@ fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> 
         view.actors.extend(actor);
     }
     let mut all = Vec::from_iter(all.into_values());
-    // A warden knows no sender of a stop that has no holder, but its members do.
+    // A primary owner knows no sender of a stop that has no holder, but its members do.
     let named = all.iter().filter(|it| it.holder.is_empty() && !it.actors.is_empty());
     let named = BTreeSet::from_iter(named.map(|it| (it.set.clone(), it.kind.clone())));
     all.retain(|it| {

@@ -107,11 +107,11 @@ fn nodes_agree_on_a_file_whichever_handlers_their_programs_have() {
 
 /// An open bug: journal/bugs/0.6.0/default-keepers-1.md.
 #[test]
-#[should_panic(expected = "the keepers follow the handlers")]
+#[should_panic(expected = "the owners follow the handlers")]
 fn a_first_handler_under_a_shared_rule_moves_no_keys() {
     let rule = PERMIT.replace(", kept_by = 'crane'", "");
     let [old, new] = ["park", "unlock"].map(|names| rules(&with(taking(names)), &rule));
-    assert!(old.keepers().eq(new.keepers()), "the keepers follow the handlers");
+    assert!(old.owners().eq(new.owners()), "the owners follow the handlers");
 }
 
 #[test]

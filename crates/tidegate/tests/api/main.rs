@@ -1,10 +1,10 @@
 //! The public API, used as a user would.
 
 mod app;
-mod changing_sets;
 mod client;
 mod cluster_file;
 mod dropping;
+mod dynamic_sets;
 mod faults;
 mod handlers;
 mod large;

@@ -292,7 +292,7 @@ fn a_retirement_in_an_aborted_group_does_not_count() {
 }
 
 #[test]
-fn the_living_and_the_retired_stay_so_through_snapshots_and_a_blackout() {
+fn the_living_and_the_retired_stay_so_through_snapshots_and_a_full_outage() {
     let (mut sim, [gate, closed, _]) = start();
     let (visit, gone) = (spawn(&mut sim, closed), spawn(&mut sim, closed));
     assert!(sim.deliver(gone, &Depart, soon()).is_delivered());
@@ -324,14 +324,14 @@ fn a_rule_on_a_type_holds_for_its_spawned_actors() {
 }
 
 #[test]
-fn a_rule_across_actors_holds_for_spawned_ones_even_if_its_keeper_retires() {
+fn a_rule_across_actors_holds_for_spawned_ones_even_if_its_owner_retires() {
     let rules = r#"synchronizer = [{ name = "lane", scope = ["visit"], interlock = [
         { message = "Pass", after = "Pass", until = "Pay", shared = true, kept_by = "gate/2" }] }]"#;
     let mut sim = Simulation::new(&app_with(ActorDef::spawned()), ENTRIES, rules).unwrap();
-    let [one, two, keeper] = [0, 1, 2].map(|index| sim.directory().nth::<Gate>(index).unwrap());
+    let [one, two, owner] = [0, 1, 2].map(|index| sim.directory().nth::<Gate>(index).unwrap());
     let (one, two) = (spawn(&mut sim, one), spawn(&mut sim, two));
     assert!(sim.deliver(one, &Pass, soon()).is_delivered());
-    assert!(sim.deliver(keeper, &Close, soon()).is_delivered());
+    assert!(sim.deliver(owner, &Close, soon()).is_delivered());
     assert!(matches!(sim.deliver(two, &Pass, soon()).failure(), Some(Reason::Constraint { .. })));
     assert!(sim.deliver(one, &Pay, soon()).is_delivered());
     assert!(sim.deliver(two, &Pass, soon()).is_delivered());

@@ -79,7 +79,7 @@ pub(crate) fn one_command_brakes_every_machine_even_in_a_zone_that_is_down(_: &S
     gateways.iter_mut().for_each(|gateway| gateway.says("go_safe"));
     nodes.truncate(3);
 
-    // The dead zone's stops stay unconfirmed, so the command fails. Its gateways may have yet to call their deputies.
+    // The dead zone's stops stay unconfirmed, so the command fails. Its gateways may have yet to call their fallback nodes.
     eventually(|| {
         let line = "send terminal stop --broadcast --braked --priority safety --within 500ms";
         let output = site.command(line).output().unwrap();

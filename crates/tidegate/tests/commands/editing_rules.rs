@@ -60,8 +60,8 @@ pub(crate) fn an_outsider_frees_no_place_in_an_interlock_that_was_narrowed(site:
 }
 
 pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_seeds_or_files(site: &Site) {
-    let kept_by = |keeper| {
-        let keys = format!("message = 'lift', after = 'locked', shared = true, kept_by = '{keeper}'");
+    let kept_by = |owner| {
+        let keys = format!("message = 'lift', after = 'locked', shared = true, kept_by = '{owner}'");
         rule("lock", "'crane'", &format!("requires = {{ {keys} }}"))
     };
     fs::write(site.path("rules.toml"), kept_by("crane/0")).unwrap();
@@ -69,17 +69,17 @@ pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_s
     eventually(|| {
         site.run("status").is_ok_and(|it| it.contains("at version 1.") && !it.contains("has only"))
     });
-    for (keeper, options) in
+    for (owner, options) in
         [("crane/1", format!(" -c tidegate://127.0.0.1:{}", site.port)), ("crane/2", String::new())]
     {
         nodes[2].ends_well_on(Signal::TERM);
-        for rules in ["# None.".into(), kept_by(keeper)] {
+        for rules in ["# None.".into(), kept_by(owner)] {
             fs::write(site.path("rules.toml"), rules).unwrap();
             site.run("apply").unwrap();
         }
         fs::write(site.path("rules.toml"), kept_by("crane")).unwrap();
         site.fails("node node-2", "would forget");
-        fs::write(site.path("rules.toml"), kept_by(keeper)).unwrap();
+        fs::write(site.path("rules.toml"), kept_by(owner)).unwrap();
         // As a service manager would, since a crowded host may keep the others from answering in time.
         eventually(|| {
             nodes[2] = site.spawn(&format!("node node-2 --log error{options}"));

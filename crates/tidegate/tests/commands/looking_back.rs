@@ -187,7 +187,7 @@ pub(crate) fn inspect_shows_all_that_a_shard_has_of_an_actor(_: &Site) {
     assert!(seen["waiting"][0]["held"].as_str().unwrap().contains("twistlock"));
     let [twistlock, gantry] = [0, 1].map(|at| &seen["rules"][at]);
     assert_eq!((&twistlock["keys"][0]["key"], &twistlock["keys"][0]["holds"]), (&json!("A"), &json!(false)));
-    // Its keeper is in the shard of only one of them.
+    // Its owner is in the shard of only one of them.
     for gantry in [gantry, &inspect(&site, "crane/0")["rules"][1]] {
         assert_eq!(
             (&gantry["gates"], &gantry["keys"][0]["closed_by"]),

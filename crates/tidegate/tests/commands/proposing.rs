@@ -214,7 +214,7 @@ pub(crate) fn apply_refuses_rules_whose_second_step_could_not_be_agreed(site: &S
     assert!(!site.run("layout").unwrap().contains("node-3"));
 }
 
-pub(crate) fn a_dry_run_says_that_a_new_trip_can_stop_a_changing_set(_: &Site) {
+pub(crate) fn a_dry_run_says_that_a_new_trip_can_stop_a_dynamic_set(_: &Site) {
     let site = &Site::of("resuming");
     let set = "\n[[set]]\nname = 'lane'\nmembers = ['gate']\nmay_join = ['gate']\n";
     write(

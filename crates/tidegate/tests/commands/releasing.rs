@@ -14,10 +14,10 @@ pub(crate) fn release_fails_while_a_shard_that_may_be_in_doubt_is_silent(site: &
     (0..3).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "zone = 'far'\n"));
     let far_crane = "\n[[actors]]\ntype = 'crane'\ncount = 1\nequipment = true\nzone = 'far'\n";
     write(site, "cluster.toml", read(site, "cluster.toml") + far_crane);
-    let rule = |(name, keepers)| {
+    let rule = |(name, owners)| {
         format!(
             "[[synchronizer]]\nname = '{name}'\nscope = ['crane']\ninterlock = [{{ message = 'lift', after = 'lift', \
-             until = 'locked', key = 'container', shared = true, kept_by = '{keepers}' }}]\n"
+             until = 'locked', key = 'container', shared = true, kept_by = '{owners}' }}]\n"
         )
     };
     write(site, "rules.toml", [("all", "crane"), ("near", "crane/0")].map(rule).concat());

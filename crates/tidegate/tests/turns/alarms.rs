@@ -29,7 +29,7 @@ fn each_recipient_gets_one_stop_whatever_strikes_as_the_alarm_is_raised() {
         ("the raiser dies", |site| site.sim.world().kill(node(0))),
         ("a recipient dies", |site| site.sim.world().kill(node(1))),
         ("disks stall", |site| (0..3).for_each(|n| site.sim.world().stall_disk(NodeId(n), Span::millis(60)))),
-        ("a blackout", |site| site.black_out(secs(1))),
+        ("a full outage", |site| site.black_out(secs(1))),
         ("a long pause", |site| site.lose_quorum(secs(15))),
     ];
     for (otherwise, wanted) in [(OWN_STOP, [1, 0, 0]), (OTHERS_STOP, [0, 1, 1])] {

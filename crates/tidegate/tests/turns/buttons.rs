@@ -132,7 +132,7 @@ fn a_fixed_sets_stop_awaits_that_set_at_those_whom_an_edit_adds_and_not_at_those
     assert!(zone.moves(1, 0));
 }
 
-/// The stops fall before and after the warden's answer to the joiner.
+/// The stops fall before and after the primary owner's answer to the joiner.
 #[test]
 fn a_stop_that_races_a_join_does_not_end_with_its_buttons_resume_of_another_set() {
     for (pairing, wait) in [Pairing::Field, Pairing::Sender].into_iter().cycle().zip((1100..1400).step_by(15))
@@ -151,18 +151,20 @@ fn a_stop_that_races_a_join_does_not_end_with_its_buttons_resume_of_another_set(
     }
 }
 
-/// A reboot sets the clock of the warden's host far from that of the member's. No earlier resume may pass for a later one.
+/// A reboot sets the clock of the primary owner's host far from that of the member's. No earlier resume may pass for a
+/// later one.
 #[test]
 fn a_member_that_a_stop_has_passed_by_gets_it_from_the_set() {
-    for (pairing, (rig, warden)) in ALL.into_iter().flat_map(|it| [(it, (0, 3)), (it, (3, 0))]) {
-        let yard = format!("members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/{warden}']");
+    for (pairing, (rig, primary_owner)) in ALL.into_iter().flat_map(|it| [(it, (0, 3)), (it, (3, 0))]) {
+        let yard =
+            format!("members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/{primary_owner}']");
         let mut zone = Zone::new(&yard, pairing);
-        zone.reboot(warden);
+        zone.reboot(primary_owner);
         zone.resume(1, "yard");
         let cut = zone.cut_off(1, rig..rig + 3);
         zone.stop(1, "yard");
         zone.sim.run_for(secs(1));
-        // A deputy has tripped it. Only the button's own stop is to hold it here.
+        // A fallback node has tripped it. Only the button's own stop is to hold it here.
         zone.end_default_stops();
         zone.resume(0, "yard");
         assert!(!zone.moves(rig, 1), "{pairing:?} {rig}");
@@ -234,8 +236,8 @@ fn the_stop_of_a_first_start_is_not_hidden_by_a_buttons() {
 
 #[test]
 fn a_member_that_an_edit_adds_gets_each_stop() {
-    let (fixed, changing) = ("members = ['rig/3', 'rig/4']", YARD);
-    for (pairing, yard) in ALL.into_iter().flat_map(|it| [(it, fixed), (it, changing)]) {
+    let (fixed, dynamic) = ("members = ['rig/3', 'rig/4']", YARD);
+    for (pairing, yard) in ALL.into_iter().flat_map(|it| [(it, fixed), (it, dynamic)]) {
         let mut zone = stopped_twice(yard, pairing);
         zone.resume(0, "yard");
         zone.edit(&yard.replace("'rig/4'", "'rig/4', 'rig/1'"), pairing);

@@ -62,7 +62,7 @@ fn an_added_first_member_is_in_and_stopped_until_it_leaves() {
     port.start(0..3);
     let runs =
         [0, 1, 2].map(|rig| port.sim.deliver(port.rig(rig), &Beat, Terms::control(secs(1))).is_delivered());
-    assert_eq!(runs, [true, false, false], "the keeper's zone is still down");
+    assert_eq!(runs, [true, false, false], "the owner's zone is still down");
     let waiting = port.sim.send(port.rig(2), &Beat, Terms::control(secs(9)));
     port.start(3..6);
     assert!(port.sim.outcome(waiting).is_delivered());
@@ -74,7 +74,7 @@ fn an_added_first_member_is_in_and_stopped_until_it_leaves() {
 }
 
 #[test]
-fn one_in_a_shard_that_is_new_itself_waits_for_the_keeper_too() {
+fn one_in_a_shard_that_is_new_itself_waits_for_the_owner_too() {
     let mut port = Port::new(YARD, &trip());
     assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 2);
     let mut disks = port.back_up();
@@ -94,8 +94,8 @@ fn one_in_a_shard_that_is_new_itself_waits_for_the_keeper_too() {
 
 #[test]
 fn members_and_rolls_agree_after_a_restore_from_different_moments() {
-    // The rig's disks and the keeper's are from before its join, after that, or after its leave.
-    for (rigs, keepers) in [(0, 2), (1, 2), (1, 0)] {
+    // The rig's disks and the owner's are from before its join, after that, or after its leave.
+    for (rigs, owners) in [(0, 2), (1, 2), (1, 0)] {
         let mut port = Port::new(YARD, &trip());
         let mut copies = vec![port.back_up()];
         for step in [join("yard"), leave("yard")] {
@@ -103,16 +103,16 @@ fn members_and_rolls_agree_after_a_restore_from_different_moments() {
             port.sim.run_for(secs(3));
             copies.push(port.back_up());
         }
-        port.restore(YARD, &trip(), [&copies[rigs][..3], &copies[keepers][3..]].concat());
+        port.restore(YARD, &trip(), [&copies[rigs][..3], &copies[owners][3..]].concat());
         if rigs == 0 {
             port.enter(1);
         }
-        assert_eq!(port.sets_of(1), ["quay", "yard"], "{rigs} {keepers}");
+        assert_eq!(port.sets_of(1), ["quay", "yard"], "{rigs} {owners}");
     }
 }
 
 #[test]
-fn a_crossing_ends_though_its_old_sets_keeper_is_restored_from_before_it_joined() {
+fn a_crossing_ends_though_its_old_sets_owner_is_restored_from_before_it_joined() {
     let mut port = Port::new(YARD, &trip());
     let before = port.back_up();
     port.tell(1, [join("yard")]);
@@ -135,8 +135,8 @@ fn roll_back(port: &mut Port, nodes: std::ops::Range<u32>, disks: Vec<DiskImage>
 }
 
 #[test]
-fn a_keeper_that_has_lost_a_join_learns_of_it_from_a_shard_that_ran_on() {
-    // The join has ended by then, or only the keeper has had its part.
+fn an_owner_that_has_lost_a_join_learns_of_it_from_a_shard_that_ran_on() {
+    // The join has ended by then, or only the owner has had its part.
     for wait in [3000, 200] {
         let mut port = Port::new(YARD, &trip());
         let before = port.back_up();
@@ -149,9 +149,9 @@ fn a_keeper_that_has_lost_a_join_learns_of_it_from_a_shard_that_ran_on() {
 }
 
 #[test]
-fn one_that_waits_to_cross_gets_the_stops_of_a_set_whose_keeper_has_lost_it() {
+fn one_that_waits_to_cross_gets_the_stops_of_a_set_whose_owner_has_lost_it() {
     for changes_leader in [false, true] {
-        let mut port = Port::with_a_far_keeper(&trip());
+        let mut port = Port::with_a_far_owner(&trip());
         let before = port.back_up();
         port.enter(1);
         (6..9).for_each(|it| port.sim.world().kill(node(it)));
@@ -171,7 +171,7 @@ fn one_that_waits_to_cross_gets_the_stops_of_a_set_whose_keeper_has_lost_it() {
 }
 
 #[test]
-fn a_crossing_whose_turn_is_running_when_that_keeper_is_heard_still_ends() {
+fn a_crossing_whose_turn_is_running_when_that_owner_is_heard_still_ends() {
     let mut port = Port::new(YARD, &trip());
     let before = port.back_up();
     port.enter(1);

@@ -1,4 +1,4 @@
-//! What a keeper has of an actor that retires.
+//! What an owner has of an actor that retires.
 
 use tidegate::prelude::*;
 

@@ -49,7 +49,7 @@ fn a_timer_whose_turn_in_a_group_fails_is_reported_once_and_tried_again() {
 #[test]
 fn two_timers_run_together_and_once_whenever_a_leader_dies() {
     for after in (95_000..125_000).step_by(250) {
-        for blackout in [false, true] {
+        for full_outage in [false, true] {
             let mut site = Site::new(TANDEM);
             for machine in 0..2 {
                 site.sim.send(
@@ -59,13 +59,13 @@ fn two_timers_run_together_and_once_whenever_a_leader_dies() {
                 );
             }
             site.sim.run_for(micros(after));
-            if blackout {
+            if full_outage {
                 site.black_out(millis(100));
             } else {
                 site.sim.world().cut_power(NodeId(0));
             }
             site.sim.run_for(secs(3));
-            assert_eq!(drives(&mut site), [1, 1, 0], "at {after} us, blackout: {blackout}");
+            assert_eq!(drives(&mut site), [1, 1, 0], "at {after} us, full outage: {full_outage}");
         }
     }
 }

@@ -12,11 +12,11 @@ fn fixed(rigs: impl IntoIterator<Item = u32>) -> String {
 
 #[test]
 fn a_stop_that_is_no_trip_outlasts_members_that_leave_retire_or_are_barred() {
-    let changing =
+    let dynamic =
         |members, may_join| format!("members = [{members}], may_join = [{may_join}], kept_by = ['rig/0']");
     for step in [leave("yard"), Step::Retire, Step::Spend(0)] {
         for is_resumed in [false, true] {
-            let mut port = Port::new(&changing("", "'rig/4'"), "");
+            let mut port = Port::new(&dynamic("", "'rig/4'"), "");
             port.enter(4);
             assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 1);
             if is_resumed {
@@ -24,7 +24,7 @@ fn a_stop_that_is_no_trip_outlasts_members_that_leave_retire_or_are_barred() {
             }
             port.tell(4, [step.clone()]);
             port.sim.run_for(secs(3));
-            port.edit(&changing("'rig/2'", "'rig/2'"), "");
+            port.edit(&dynamic("'rig/2'", "'rig/2'"), "");
             assert_eq!(drives(&mut port, 2), is_resumed);
         }
     }

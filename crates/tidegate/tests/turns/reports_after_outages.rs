@@ -25,7 +25,7 @@ fn a_report_keeps_its_bound_after_a_loss_of_power() {
 
 #[test]
 #[should_panic(expected = "outages-1")]
-fn a_report_that_fell_due_in_a_blackout_comes_as_soon_as_its_shard_serves() {
+fn a_report_that_fell_due_in_a_full_outage_comes_as_soon_as_its_shard_serves() {
     let mut site = Site::apart("");
     let (own, other) = (Ends::only((0..3).map(node)), Ends::only((3..6).map(node)));
     let cut = site.sim.world().impair(own.clone(), other.clone(), false, Conditions::CUT);

@@ -230,7 +230,7 @@ fn story(seed: u64) -> [usize; 2] {
 
 /// `SEEDS=1000..2000` chooses others.
 #[test]
-fn no_story_of_edits_and_blackouts_lets_an_old_resume_run_or_ends_a_fresh_one() {
+fn no_story_of_edits_and_full_outages_lets_an_old_resume_run_or_ends_a_fresh_one() {
     let seeds = std::env::var("SEEDS").unwrap_or("0..40".into());
     let (from, to) = seeds.split_once("..").expect("SEEDS is a range");
     let counts: Vec<_> = (from.parse().unwrap()..to.parse().unwrap()).map(story).collect();

@@ -139,14 +139,15 @@ fn nor_by_a_recall_for_an_earlier_stop() {
     }
 }
 
-/// A reboot sets the clock of the warden's host far from that of the joiner's.
+/// A reboot sets the clock of the primary owner's host far from that of the joiner's.
 #[test]
 fn a_recall_stops_a_joiner_whose_last_resume_was_before_the_stop() {
-    for (rig, warden) in [(0, 3), (3, 0)] {
-        let yard = format!("members = ['rig/4', 'rig/5'], may_join = ['rig'], kept_by = ['rig/{warden}']");
+    for (rig, primary_owner) in [(0, 3), (3, 0)] {
+        let yard =
+            format!("members = ['rig/4', 'rig/5'], may_join = ['rig'], kept_by = ['rig/{primary_owner}']");
         let mut port = Port::new(&yard, &trip());
-        port.sim.world().cut_power(NodeId(warden));
-        port.start(warden..warden + 1);
+        port.sim.world().cut_power(NodeId(primary_owner));
+        port.start(primary_owner..primary_owner + 1);
         port.enter(rig);
         assert_eq!(port.broadcast("yard", &Resume::default(), urgent()), 3);
         port.tell(rig, [leave("yard")]);
@@ -323,10 +324,10 @@ fn a_resume_alarm_counts_with_its_turn() {
 }
 
 #[test]
-fn the_shard_that_adopts_a_stop_alarm_tells_the_warden() {
+fn the_shard_that_adopts_a_stop_alarm_tells_the_primary_owner() {
     let yard = "members = ['rig/1'], may_join = ['rig/3', 'rig/5'], kept_by = ['rig/3']";
     let mut port = Port::new(yard, &(trip() + &watchdog("send = 'stop'")));
-    // The alarm's own leader reaches the member, and not the warden.
+    // The alarm's own leader reaches the member, and not the primary owner.
     port.sim.world().impair_each(|from, to| match (from, to) {
         (Peer::Node(NodeId(0)), Peer::Node(NodeId(3..))) => Conditions::CUT,
         _ => Conditions::PERFECT,
@@ -389,7 +390,7 @@ fn a_member_that_joins_again_gets_the_stop_that_it_has_missed() {
     let mut port =
         Port::new("members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/3']", &trip());
     assert_eq!(port.enter(0), FREE);
-    // With a gateway it would miss nothing, since a deputy would trip that.
+    // With a gateway it would miss nothing, since a fallback node would trip that.
     let motor = port.directory.endpoint("motor/0").unwrap();
     port.sim.session(|it| it.detach(motor));
     port.sim.run_for(secs(1));
@@ -523,7 +524,7 @@ fn with_no_roll_either_it_trips_all_who_may_have_joined_unless_a_leader_answers(
     for is_alone in [false, true] {
         let mut port = with_lagging_replica();
         [0, 1].into_iter().filter(|_| is_alone).for_each(|it| port.sim.world().kill(node(it)));
-        // The keeper is there.
+        // The owner is there.
         (3..6).for_each(|it| port.sim.world().kill(node(it)));
         let targets = Some(vec!["yard".into()]);
         let (grant, yard) = (Grant { targets, ..Grant::everything() }, port.sim.set("yard"));

@@ -1,4 +1,5 @@
-//! A set's stop that only one replica or deputy received outlasts whatever then happens to that node and to the gateways.
+//! A set's stop that only one replica or fallback node received outlasts whatever then happens to that node and to the
+//! gateways.
 
 use tidegate::{Grant, NodeId, prelude::*, proto::Peer};
 use tidegate_sim::World;
@@ -41,7 +42,7 @@ fn a_replica_that_restarts_still_tells_of_the_stop() {
 }
 
 /// The yard's zone is down while a button stops it. The button and the tripped gateway then end.
-fn stop_through_deputies(port: &mut Port) {
+fn stop_through_fallbacks(port: &mut Port) {
     let (yard, motor) = (port.sim.set("yard"), port.sim.directory().endpoint("motor/3").unwrap());
     let button = port.as_client(Grant::everything(), |_| {});
     let gateway = port.as_client(Grant::everything(), |it| it.attach(motor));
@@ -56,13 +57,13 @@ fn stop_through_deputies(port: &mut Port) {
 }
 
 #[test]
-fn deputies_tell_of_the_stop_when_its_zone_is_back_even_if_they_have_restarted() {
+fn fallbacks_tell_of_the_stop_when_its_zone_is_back_even_if_they_have_restarted() {
     for (set, fault) in SETS.into_iter().flat_map(|set| FAULTS.map(|fault| (set, fault))) {
         let mut port = Port::new(set, &trip());
-        stop_through_deputies(&mut port);
-        for deputy in (0..2).map(NodeId) {
-            fault(port.sim.world(), deputy);
-            port.sim.world().restart(deputy);
+        stop_through_fallbacks(&mut port);
+        for fallback in (0..2).map(NodeId) {
+            fault(port.sim.world(), fallback);
+            port.sim.world().restart(fallback);
             port.sim.run_for(secs(10));
         }
         port.start(3..6);

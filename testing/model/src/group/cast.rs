@@ -10,7 +10,7 @@ use super::Group;
 pub(super) const GROUPS: usize = 2;
 pub(super) const MEMBERS: usize = 5;
 pub(super) const SHARDS: usize = 3;
-const DECIDER: ShardId = ShardId(2);
+const COORDINATOR: ShardId = ShardId(2);
 /// All were sent at time zero.
 pub(super) const DEADLINE: Span = Span::millis(70);
 pub(super) const RELEASE: Span = Span::millis(1);
@@ -75,7 +75,7 @@ impl Group {
         let (Role { group, actor, .. }, all) = (&CAST[member], self.members_of(CAST[member].group));
         let membership = GroupMembership {
             ticket: Ticket(*group as u64),
-            decider: DECIDER,
+            coordinator: COORDINATOR,
             index: all.clone().filter(|&other| other < member).count() as u16,
             size: all.count() as u16 + if self.is_wide(member) { EXTRAS } else { 0 },
             ordered: self.is_ordered(member),

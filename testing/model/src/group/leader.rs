@@ -255,7 +255,7 @@ impl Leader {
     fn release(&mut self, committed: Committed, at: &Present, effects: &mut Effects) {
         match committed {
             Committed::Say(said) | Committed::Vouch(said) => effects.said.push(said),
-            // The decider has no member here, through which it would tell the client.
+            // The coordinator has no member here, through which it would tell the client.
             Committed::Fact(group, Fact::Accepted) => effects.accepted[group.ticket.0 as usize] = true,
             Committed::Fact(group, fact) => self.participant.handle_committed(group, fact, at),
         }

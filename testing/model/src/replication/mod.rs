@@ -1,6 +1,6 @@
 //! The real [`Replica`], on three nodes and any spares, driven in every way that a shard could drive it.
 //!
-//! No timer is modelled: any replica may bid, probe, send or hand over at any moment. Each envelope
+//! No timer is modelled: any replica may campaign, probe, send or hand over at any moment. Each envelope
 //! arrives within the step that sent it, or is lost, or joins a bounded set of delayed envelopes, which
 //! arrive in any order and any number of times.
 //!
@@ -42,7 +42,7 @@ use crate::{
     search::{if_possible, spend},
 };
 
-/// Rounds of probing, bidding and sending that recovery may take once the faults have ended.
+/// Rounds of probing, campaigning and sending that recovery may take once the faults have ended.
 const RECOVERY_ROUNDS: usize = 40;
 
 /// What the protocol needs of the world. Dropping any one must give a counterexample.
@@ -62,7 +62,7 @@ pub struct Replication {
     /// Start from three empty disks, not from a healthy shard
     #[arg(long)]
     pub cold: bool,
-    /// Bids and hand-overs
+    /// Campaigns and hand-overs
     #[arg(long, default_value_t = 0)]
     pub takeovers: u8,
     /// Elections of all three, one after another
@@ -255,7 +255,7 @@ impl Step<'_> {
         spend(&mut self.world.spent.takeovers, self.model.takeovers)?;
         match self.replica(id).role() {
             Role::Recovering => Err(Stop::Disabled),
-            Role::Follower => self.bid(id),
+            Role::Follower => self.campaign(id),
             Role::Leader if self.choices.rarely(4) => {
                 self.choices.note(format_args!("{id} steps down"));
                 self.drive(id, Replica::step_down)
@@ -268,9 +268,9 @@ impl Step<'_> {
         }
     }
 
-    fn bid(&mut self, id: usize) -> Result<(), Stop> {
-        self.choices.note(format_args!("{id} bids"));
-        self.drive(id, Replica::bid)
+    fn campaign(&mut self, id: usize) -> Result<(), Stop> {
+        self.choices.note(format_args!("{id} campaigns"));
+        self.drive(id, Replica::campaign)
     }
 
     fn probe(&mut self, id: usize) -> Result<(), Stop> {
@@ -470,12 +470,12 @@ impl Step<'_> {
                 [Role::Leader, Role::Follower, Role::Recovering].map(with_role);
             let Some(&leader) = leaders.first() else {
                 match healthy[..] {
-                    [first, _, ..] => self.bid(first)?,
+                    [first, _, ..] => self.campaign(first)?,
                     _ => if_possible(self.probe(recovering[round % recovering.len()]))?,
                 }
                 if let ([alone], true) = (&healthy[..], round == RECOVERY_ROUNDS / 4) {
-                    // It bids on a timer too. A fellow whose disk gives it no seat has no other reason to speak to it.
-                    if_possible(self.bid(*alone))?;
+                    // It campaigns on a timer too. A fellow whose disk gives it no seat has no other reason to speak to it.
+                    if_possible(self.campaign(*alone))?;
                 }
                 continue;
             };

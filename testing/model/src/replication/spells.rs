@@ -79,7 +79,7 @@ impl Step<'_> {
                 if_possible(self.replicate(id, follower.0 as usize, true))
             }),
             Role::Recovering if !is_electing || self.choices.rarely(4) => if_possible(self.probe(id)),
-            Role::Follower if !is_led && self.choices.either() => self.bid(id),
+            Role::Follower if !is_led && self.choices.either() => self.campaign(id),
             _ => Ok(()),
         }
     }

@@ -258,8 +258,8 @@ impl<'a> Step<'a> {
         }
         self.choices.note(format_args!("{from} -> {to}: {:x?}", envelope.payload));
         match &envelope.payload {
-            &Payload::Message(Message::Roll { round }) => {
-                let answer = Message::roll_answer(Some(self.replica(to)), false, round);
+            &Payload::Message(Message::StartupCheck { round }) => {
+                let answer = Message::startup_check_answer(Some(self.replica(to)), false, round);
                 self.send(to, node_id(from), Payload::Message(answer))
             }
             Payload::Message(message) => {

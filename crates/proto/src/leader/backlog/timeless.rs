@@ -34,7 +34,7 @@ pub(super) struct Inquiry {
     /// What is still to be asked. It goes from the back, so a next leader can tell by the front whether it ended.
     unasked: Streams,
     ask_at: Instant,
-    /// By then all have expired, however short the blackout was.
+    /// By then all have expired, however short the full outage was.
     until: LowerTime,
 }
 

@@ -7,7 +7,7 @@
 //!
 //! What a commit has caused elsewhere must not get ahead of it here. So each commit of a wide group begins a new
 //! *era*, every envelope names its sender's, and only timers go ahead of a turn that began in an earlier one. That lasts
-//! until the turn's decider says that it is still undecided in the new era.
+//! until the turn's coordinator says that it is still undecided in the new era.
 
 use super::Executor;
 use crate::{

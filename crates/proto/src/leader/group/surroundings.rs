@@ -53,7 +53,7 @@ impl Joiner {
     }
 
     pub(in crate::leader) fn logged(self, inbound: &Inbound, is_inherited: bool) -> Self {
-        let is_promised = self.membership.formed.is_some() || !inbound.waitlisted;
+        let is_promised = self.membership.formed.is_some() || !inbound.best_effort;
         Self { priority: inbound.priority, is_promised, is_inherited, ..self }
     }
 }
@@ -222,7 +222,7 @@ impl Around<'_> {
             .or_else(|| {
                 item.is_long().then(|| participant.in_the_way_on_worker(shares_worker, item.cost, now))?
             })?;
-        if item.is_long() && item.next.is_none() && item.is_waitlisted() {
+        if item.is_long() && item.next.is_none() && item.is_best_effort() {
             return Some(over);
         }
         let schedule = self.schedule;

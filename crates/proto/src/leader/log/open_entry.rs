@@ -169,7 +169,7 @@ mod tests {
         let inbound = Arc::new(Inbound {
             message: Message::tombstone(),
             priority: Priority::Bulk,
-            waitlisted: false,
+            best_effort: false,
             keeps_its_time: false,
             claimed_age: Span::ZERO,
         });

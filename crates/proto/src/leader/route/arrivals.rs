@@ -325,7 +325,7 @@ impl Router {
             }
             Ok((place, !is_safety && (delay.is_none() || !claim.is_promised)))
         });
-        let (place, waitlisted) = match judged {
+        let (place, best_effort) = match judged {
             Ok(judged) => judged,
             Err(Reason::Overloaded { .. }) if let Some(loan) = self.long_loan(cx, id, &message, vetted) => {
                 self.add_lender(cx, id, message, vetted, loan);
@@ -337,7 +337,7 @@ impl Router {
             }
         };
         let arrival = (cx.now.lower, self.rules.has_terms(message.kind));
-        let mut inbound = Inbound::new((party, message), priority, waitlisted, arrival);
+        let mut inbound = Inbound::new((party, message), priority, best_effort, arrival);
         if claims::is_at_risk(cx.view(), &inbound, |slot| self.participant.is_held(slot), &self.sets) {
             inbound.withhold_acceptance();
         }
@@ -471,7 +471,7 @@ impl Router {
             false => Err(cx.state().absence(message.target)),
         };
         let reason = match reserved {
-            Ok((claim, place)) if claim.is_promised || inbound.waitlisted => {
+            Ok((claim, place)) if claim.is_promised || inbound.best_effort => {
                 self.schedule.insert(cx.now.upper, cx.state().next_arrival(), (id, inbound), cost, place);
                 return self.log(cx, Op::Assemble { queue: FragmentQueue::Arrival, whole: Some(ops) });
             }

@@ -32,7 +32,7 @@ pub(super) struct Clearing {
     /// Those that wait for the next scan of the cells, and those that the present one began after.
     with_cells: Vec<u32>,
     scan: Option<(Scan, Vec<u32>)>,
-    /// Those that have nothing left here, but may have cells at keepers.
+    /// Those that have nothing left here, but may have cells at owners.
     parting: VecDeque<u32>,
     cleared: VecDeque<u32>,
 }

@@ -94,11 +94,11 @@ impl Router {
         self.carry_out_groups(cx);
     }
 
-    pub(super) fn tell_if_forsaken(&mut self, cx: &mut Context, group: GroupId, decider: ShardId) {
+    pub(super) fn tell_if_forsaken(&mut self, cx: &mut Context, group: GroupId, coordinator: ShardId) {
         if self.sender.knows_all() && self.outbound.has_forsaken(group) {
             // A deposed leader might merely not know of it, but it cannot commit even nothing.
             self.record(cx, Op::Nothing);
-            let said = Said { to: decider, word: Word::Forsaken(group), post: Post::ToAll };
+            let said = Said { to: coordinator, word: Word::Forsaken(group), post: Post::ToAll };
             cx.log.after_commit(AfterCommit::Group(Box::new(Committed::Say(said))));
             cx.log.seal_by(cx.host.net.step.within(Span::ZERO));
         }
@@ -110,8 +110,8 @@ impl Router {
         self.carry_out_groups(cx);
     }
 
-    /// How much of a message's window its actor's groups may take, or `None` if it must be waitlisted for their sake.
-    /// A member is, since its decider does the accepting.
+    /// How much of a message's window its actor's groups may take, or `None` if it must be best-effort for their sake.
+    /// A member is, since its coordinator does the accepting.
     pub(super) fn vet_for_groups(
         &self,
         cx: &Context,
@@ -131,7 +131,7 @@ impl Router {
             return Err(Reason::Overloaded { retry_after: around.at.retry_after });
         }
         let new = Joiner { layer: around.layer_of(message, cost), ..new };
-        self.participant.vet(&new, around.round_trip(new.membership.decider), &around.at).map(|()| None)
+        self.participant.vet(&new, around.round_trip(new.membership.coordinator), &around.at).map(|()| None)
     }
 
     pub(super) fn vote_no(&mut self, cx: &mut Context, id: MessageId, message: &Message, why: Reason) {
@@ -153,7 +153,9 @@ impl Router {
         let (cost, at) = (self.cost_of(cx, message).time, present(cx));
         let Some(new) = Joiner::of(id, message, number, cost) else { return };
         // Over a link that has long been quiet, its vote would seem older than the group's deadline.
-        cx.host.net.needs_sample(Party::Shard(new.membership.decider), || message.expires() - cx.now.upper);
+        cx.host
+            .net
+            .needs_sample(Party::Shard(new.membership.coordinator), || message.expires() - cx.now.upper);
         let new = Joiner { layer: self.around(cx).layer_of(message, cost), ..new };
         let group = new.group;
         self.participant.join(new.logged(inbound, is_inherited), &at);
@@ -249,7 +251,7 @@ impl Router {
         }
     }
 
-    /// A waitlisted group's members are refused just before they would expire as missed. A step that comes late must
+    /// A best-effort group's members are refused just before they would expire as missed. A step that comes late must
     /// keep that order.
     #[inline]
     pub(super) fn tend_overdue_groups(&mut self, cx: &mut Context) {

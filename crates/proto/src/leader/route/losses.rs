@@ -47,7 +47,7 @@ impl Router {
     ) {
         match word {
             RuleMessage::Loss(word) => self.handle_loss(cx, from, word),
-            // A lost turn may have used this pass. The keeper repeats it.
+            // A lost turn may have used this pass. The owner repeats it.
             RuleMessage::ToClaimant(ToClaimant::Pass { claim, .. })
                 if claim.term != cx.leadership.term && losses::is_untold(cx.state(), from.0) => {}
             word => self.rules.handle_word(cx, &mut self.schedule, from, stamp, word),

@@ -44,9 +44,9 @@ impl Router {
                 && claims::has_room(cx.view(), &self.schedule, (id, &message), priority, hindrances)
         });
         let Some(takes) = takes else { return Some(message) };
-        let waitlisted = !claims::is_promised(cx.view(), &self.schedule, &message, &claim);
+        let best_effort = !claims::is_promised(cx.view(), &self.schedule, &message, &claim);
         let inbound =
-            Arc::new(Inbound::new((id.stream.party, message), priority, waitlisted, (cx.now.lower, false)));
+            Arc::new(Inbound::new((id.stream.party, message), priority, best_effort, (cx.now.lower, false)));
         self.set_pace_for(cx, &inbound);
         self.executor.plain.add(PlainMessage { id, inbound, cost, takes, ran: None });
         None
@@ -126,7 +126,7 @@ impl Router {
         let (message, priority) = (&inbound.message, inbound.priority);
         let hindrances = self.hindrances(cx, message, priority);
         let claim = claims::claim(cx.view(), id, message, Vetted { priority, cost }, hindrances);
-        inbound.waitlisted |= !claims::is_promised(cx.view(), &self.schedule, message, &claim);
+        inbound.best_effort |= !claims::is_promised(cx.view(), &self.schedule, message, &claim);
         let place = self.schedule.place_anyway(cx.now.upper, cx.host.net.step, &claim);
         admission::accept(cx, &mut self.schedule, (id, Arc::new(inbound)), (cost, place), &[]);
     }
@@ -173,8 +173,8 @@ impl Router {
             self.admission.deliver_at_once(cx, stream, range, status, cx.outcome_needed(expires));
         }
         cx.host.counters.ran_at_once += self.executor.plain.started().len() as u64;
-        let waitlisted = self.executor.plain.started().iter().filter(|it| it.inbound.waitlisted);
-        cx.host.counters.waitlisted += waitlisted.count() as u64;
+        let best_effort = self.executor.plain.started().iter().filter(|it| it.inbound.best_effort);
+        cx.host.counters.waitlisted += best_effort.count() as u64;
         self.executor.plain.drop_started();
     }
 }

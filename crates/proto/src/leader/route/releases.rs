@@ -49,7 +49,7 @@ impl Router {
         match &*held.name {
             Held::RESTART => {
                 sets::release_restart(cx);
-                self.rules.stir_keeper();
+                self.rules.stir_owner();
             }
             Held::MACHINES => self.sets.release_machines(cx),
             Held::STOPS => sets::release_stops(cx),

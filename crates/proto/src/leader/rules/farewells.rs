@@ -1,9 +1,9 @@
-//! A retired actor's cells at the keepers of shared rules go with it, if no other actor can touch them.
+//! A retired actor's cells at the owners of shared rules go with it, if no other actor can touch them.
 //!
 //! # Why it is safe
 //!
-//! The actor stays among those that are leaving until each keeper has committed the removal, so any leader asks again.
-//! A keeper removes nothing while a pass for the cell is out, and the actor will use no later one.
+//! The actor stays among those that are leaving until each owner has committed the removal, so any leader asks again.
+//! An owner removes nothing while a pass for the cell is out, and the actor will use no later one.
 
 use std::collections::VecDeque;
 
@@ -29,7 +29,7 @@ const SLICE: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Farewells {
-    /// By slot, the cells whose keepers have not answered.
+    /// By slot, the cells whose owners have not answered.
     unanswered: FxHashMap<u32, Vec<CellKey>>,
     /// When to ask for each of those actors, the soonest first.
     due: VecDeque<(Instant, u32)>,
@@ -44,7 +44,7 @@ impl RuleGate {
         }
     }
 
-    /// Whether a keeper may still have a cell of this retired actor.
+    /// Whether an owner may still have a cell of this retired actor.
     pub(in crate::leader) fn awaits_farewell(&self, slot: u32) -> bool {
         self.farewells.unanswered.contains_key(&slot)
     }

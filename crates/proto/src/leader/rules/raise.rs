@@ -41,7 +41,7 @@ pub(in crate::leader) fn compile_alarm(view: View, change: Change, ops: &mut Vec
         Recipient::InFixedSet(to, set) => vec![alarm(Address::Actor(to), Via::Fixed(set))],
         Recipient::Members(set) => {
             let candidates = leader::sets::recipients(view, set, view.now).into_iter();
-            candidates.map(|to| alarm(Address::Actor(to), Via::Changing(set))).collect()
+            candidates.map(|to| alarm(Address::Actor(to), Via::Dynamic(set))).collect()
         }
     };
     alarms.iter().for_each(|alarm| leader::sets::alarm_offer(view, alarm, raised, ops));

@@ -17,7 +17,7 @@ use crate::{
 
 /// A long turn does not pass more rigid bookings than this, whatever they are.
 const PASSED_MAX: usize = 256;
-/// A waitlisted message is tested against so many of its sender's later ones.
+/// A best-effort message is tested against so many of its sender's later ones.
 const SUCCESSORS_MAX: usize = 8;
 /// With this much time left, a group can lose a booking.
 const GROUP_SPARES: Span = Span::millis(100);
@@ -273,7 +273,7 @@ impl Schedule {
         };
         let mut is_in_the_way = |other| {
             passed += 1;
-            let is_promised = |it: &Item| !it.is_held_by_rule() && !it.is_waitlisted();
+            let is_promised = |it: &Item| !it.is_held_by_rule() && !it.is_best_effort();
             passed > PASSED_MAX
                 || self.get(other).is_some_and(|it| is_promised(it) && !waits_for_it(it))
                     && !self.holds_up_timer(number, other)
@@ -325,29 +325,29 @@ impl Schedule {
         has_moved
     }
 
-    /// Whether it is a waitlisted message with no time left behind the turns of a batch that take `ahead`. The job would
+    /// Whether it is a best-effort message with no time left behind the turns of a batch that take `ahead`. The job would
     /// then run none of its actor's later turns, of which some are accepted.
     #[inline]
     pub(in crate::leader) fn would_spoil_batch(&self, now: UpperTime, ahead: Span, number: u64) -> bool {
         let Some(item) = self.get(number) else { return false };
         let ends = now + super::START_UP + ahead + item.cost;
-        item.is_waitlisted()
+        item.is_best_effort()
             && item.message().is_some_and(|(_, it)| it.message.expires() < ends)
             && self.promised(item.slot).next().is_some()
     }
 
-    /// Whether it is a waitlisted message that would, if it started then, make an accepted one of its sender's miss.
+    /// Whether it is a best-effort message that would, if it started then, make an accepted one of its sender's miss.
     /// The plan had time for both, but a stop that undoes a batch can take that.
     #[inline]
     pub(in crate::leader) fn costs_a_successor(&self, starts: UpperTime, number: u64) -> bool {
-        let Some(item) = self.get(number).filter(|it| it.next.is_some() && it.is_waitlisted()) else {
+        let Some(item) = self.get(number).filter(|it| it.next.is_some() && it.is_best_effort()) else {
             return false;
         };
         let queue = std::iter::successors(Some(item), |it| self.get(it.next?));
         let (mut ends, mut ends_without) = (starts, starts);
         queue.take(1 + SUCCESSORS_MAX).take_while(|it| it.opens() <= starts && !it.is_member()).any(|it| {
             ends += it.takes();
-            if it.is_waitlisted() {
+            if it.is_best_effort() {
                 return false;
             }
             ends_without += it.cost;
@@ -355,7 +355,7 @@ impl Schedule {
         })
     }
 
-    /// Leaves a waitlisted message that was just taken waiting, if starting it so late would make an accepted one late.
+    /// Leaves a best-effort message that was just taken waiting, if starting it so late would make an accepted one late.
     /// It was planned with no allowance for waking. It must not wait for one that may be behind it in its queue.
     /// So does a long member whose word to go comes late, if its group has time to spare.
     pub(in crate::leader) fn is_too_late(
@@ -369,7 +369,7 @@ impl Schedule {
         let has_time =
             |it: &Item| it.message().is_some_and(|(_, it)| starts + GROUP_SPARES < it.message.expires());
         let may_wait = |it: &&Item| {
-            it.is_waitlisted() && !holds_up(it) || it.is_member() && it.is_long() && has_time(it)
+            it.is_best_effort() && !holds_up(it) || it.is_member() && it.is_long() && has_time(it)
         };
         let item = self.get(number).filter(|it| it.place.rigidity.is_some() && starts < it.due);
         let Some(item) = item.filter(may_wait) else { return false };

@@ -1,5 +1,5 @@
 //! A machine that an edit of the cluster file adds to a stopped set is stopped too, also where no
-//! [warden](super::warden) knows of the stop: in a fixed set, or if the stop is no trip.
+//! [primary owner](super::primary_owner) knows of the stop: in a fixed set, or if the stop is no trip.
 //!
 //! # Why it is safe
 //!
@@ -18,7 +18,7 @@ use super::{
     moves, say, stops,
 };
 use crate::{
-    ActorId, ChangingSet, Instant, LowerTime, SetId, ShardId,
+    ActorId, DynamicSet, Instant, LowerTime, SetId, ShardId,
     leader::context::{Context, View},
     sets::{Addition, KeptStop, SetWord},
 };
@@ -62,7 +62,11 @@ impl Additions {
             let known = cx.state().added.set_lists.get(&set).cloned();
             let before = known.iter().flat_map(|it| it.slots.iter().flatten().cloned().flatten());
             leavers::note_leavers(cx, set, before.filter(|slot| own.binary_search(slot).is_err()));
-            note_shards(cx, set, shards(all).chain(cluster.changing_sets.get(&set).map(ChangingSet::warden)));
+            note_shards(
+                cx,
+                set,
+                shards(all).chain(cluster.dynamic_sets.get(&set).map(DynamicSet::primary_owner)),
+            );
             let is_lowest = all.first().is_some_and(|it| it.shard == cx.shard);
             let is_edit = known.as_ref().is_some_and(|it| it.slots.is_some()) || is_edited(cx.view(), set);
             let is_new = |slot| {
@@ -220,7 +224,7 @@ pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
     );
 }
 
-/// A changing set's warden sees to its trips.
+/// A dynamic set's primary owner sees to its trips.
 fn needs_default_stops(view: View, set: SetId, slot: u32) -> bool {
     is_fixed(view, set) && view.host.rules.trips().of(view.actor(slot)).next().is_some()
 }

@@ -92,7 +92,7 @@ fn resume(view: View, (slot, set): (u32, Option<SetId>), opened: &[Mark], sent: 
             ended.push((stop.holder, stop.set));
         }
     }
-    let is_remembered = !opened.is_empty() && !view.host.net.cluster.changing_sets.is_empty();
+    let is_remembered = !opened.is_empty() && !view.host.net.cluster.dynamic_sets.is_empty();
     let resume = is_remembered.then(|| ActorResume { holder: Mark::digest(opened), set, sent });
     let (is_partly_resumed, is_barred) = (!left.is_empty(), left.iter().any(|it| it.binds));
     (is_remembered || is_partly_resumed || view.state.added.actor_stops.contains_key(&slot))
@@ -129,7 +129,7 @@ pub(super) fn note_leaver(cx: &mut Context, slot: u32, set: SetId) {
     }
 }
 
-/// The stops of a changing set that this shard's members are still under.
+/// The stops of a dynamic set that this shard's members are still under.
 pub(super) fn member_stops(view: View, set: SetId) -> MemberStops {
     let mut all = MemberStops { lacking: news::held(view, set), ..MemberStops::default() };
     let own = spec(view, set).into_iter().flat_map(|spec| spec.candidates_in(view.shard));
@@ -196,7 +196,7 @@ fn replay_of(view: View, (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> 
         from: view.actor(slot),
         to: Address::Actor(view.actor(slot)),
         via: set.map_or(Via::NoSet, |it| {
-            if lists::is_fixed(view, it) { Via::Fixed(it) } else { Via::Changing(it) }
+            if lists::is_fixed(view, it) { Via::Fixed(it) } else { Via::Dynamic(it) }
         }),
         kind: stop.kind,
         payload: stop.payload.clone(),

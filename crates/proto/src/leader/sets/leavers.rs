@@ -1,4 +1,4 @@
-//! A stop of which no [warden](super::warden) knows stays with its set when the members that took it leave.
+//! A stop of which no [primary owner](super::primary_owner) knows stays with its set when the members that took it leave.
 //!
 //! # Why it is safe
 //!
@@ -14,8 +14,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use super::{
     holders::{change, holders},
     holds::{HOLD, is_machine},
-    is_in, lists, say,
-    warden::{fact, note_fact},
+    is_in, lists,
+    primary_owner::{fact, note_fact},
+    say,
 };
 use crate::{
     Instant, Kind, Moment, SetId, ShardId, Span,
@@ -183,7 +184,7 @@ pub(in crate::leader) fn note_retiring(view: View, slot: u32, ops: &mut Vec<Op>)
     }
 }
 
-/// The changes that leave a member's stops with its fixed set. A changing set's warden has its own list.
+/// The changes that leave a member's stops with its fixed set. A dynamic set's primary owner has its own list.
 fn left_holders(view: View, set: SetId, slot: u32) -> Vec<Op> {
     // After an edit, the rules may no longer name the actor.
     let own = view.state.actor_stops(slot).iter().filter(|_| lists::is_fixed(view, set));
@@ -236,7 +237,7 @@ impl<'a> Stops<'a> {
             .chain(is_unknown.then_some(HOLD))
     }
 
-    /// Those and the `latest`, without the trips of a changing set, of which its warden knows.
+    /// Those and the `latest`, without the trips of a dynamic set, of which its primary owner knows.
     fn unwatched(&self, set: SetId, slot: u32, latest: &[Kind]) -> BTreeSet<Kind> {
         let is_trip =
             |kind| self.view.host.rules.trips().tripped_by(self.view.actor(slot), kind).next().is_some();

@@ -1,4 +1,4 @@
-//! Whom the cluster file lists in each set, fixed or changing, and what a shard logs of that.
+//! Whom the cluster file lists in each set, fixed or dynamic, and what a shard logs of that.
 
 use std::collections::BTreeSet;
 
@@ -14,7 +14,7 @@ use crate::{
 /// Each set, with the members that the file lists and all who may be members. Both are sorted.
 pub(super) fn sets(cluster: &Cluster) -> impl Iterator<Item = (SetId, &[ActorId], &[ActorId])> {
     let fixed = cluster.sets.iter().map(|(name, all)| (SetId(name_hash(name)), &all[..], &all[..]));
-    fixed.chain(cluster.changing_sets.iter().map(|(&set, it)| (set, &it.founders[..], &it.candidates[..])))
+    fixed.chain(cluster.dynamic_sets.iter().map(|(&set, it)| (set, &it.founders[..], &it.candidates[..])))
 }
 
 pub(super) fn members(cluster: &Cluster, set: SetId) -> (&[ActorId], &[ActorId]) {

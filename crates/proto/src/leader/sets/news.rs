@@ -1,4 +1,4 @@
-//! What a shard learns of a set's stops and resumes, and so owes the [warden](super::warden).
+//! What a shard learns of a set's stops and resumes, and so owes the [primary owner](super::primary_owner).
 //!
 //! # Why it is safe
 //!
@@ -12,8 +12,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     holders::{self, holders, unknown_stop},
-    is_granted, is_in, is_member, spec, standing,
-    warden::{fact, note_fact},
+    is_granted, is_in, is_member,
+    primary_owner::{fact, note_fact},
+    spec, standing,
 };
 use crate::{
     ActorId, Address, Blob, EndpointId, Kind, Moment, Part, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span,
@@ -89,10 +90,10 @@ pub(in crate::leader) fn broadcast_news(
     }
 }
 
-/// Likewise for an alarm that another shard has handed over, and may be unable to tell the warden of.
+/// Likewise for an alarm that another shard has handed over, and may be unable to tell the primary owner of.
 pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
     if let Some(set) =
-        alarm.via.changing().filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
+        alarm.via.dynamic().filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
     {
         set_news(view, (set, alarm.kind, &alarm.payload), &Stopper::Actor(alarm.from), raised, ops);
     }
@@ -101,8 +102,7 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
 
 /// The changes for an alarm, if it is a set's resume for one of this shard's actors.
 pub(in crate::leader) fn alarm_offer(view: View, alarm: &Alarm, raised: Moment, ops: &mut Vec<Op>) {
-    if let (Some(set), Address::Actor(to), Priority::Safety) =
-        (alarm.via.changing(), alarm.to, alarm.priority)
+    if let (Some(set), Address::Actor(to), Priority::Safety) = (alarm.via.dynamic(), alarm.to, alarm.priority)
         && to.shard == view.shard
         && view.host.rules.trips().is_stop(alarm.kind) == Some(false)
         && view.host.program.handler(view.state.actor_type(to.slot), alarm.kind).is_some()
@@ -193,7 +193,7 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
     Ok(())
 }
 
-/// A fixed set has no warden to tell. But where rules pair stops, the turn must know which set's this one is.
+/// A fixed set has no primary owner to tell. But where rules pair stops, the turn must know which set's this one is.
 fn note_fixed_set(cx: &mut Context, id: MessageId, message: &Message) {
     if cx.host.rules.has_any_holders()
         && let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload)
@@ -242,7 +242,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
     if let Work::Alarm { key, .. } = item.work {
         ops.extend(super::restored::note_stop_for_loss(view, item, key));
     }
-    if view.host.net.cluster.changing_sets.is_empty() && !view.host.rules.has_any_holders() {
+    if view.host.net.cluster.dynamic_sets.is_empty() && !view.host.rules.has_any_holders() {
         return;
     }
     let (added, slot) = (&view.state.added, item.slot);
@@ -253,7 +253,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
         Work::Alarm { key, carried } => {
             let set = added.alarms.get(key).and_then(|owed| match owed.alarm.via {
                 Via::NoSet => None,
-                Via::Changing(set) => Some(set),
+                Via::Dynamic(set) => Some(set),
                 // As for a [message](note_fixed_set), only a paired one differs from one to the actor alone.
                 Via::Fixed(set) => view.host.rules.has_holders(carried.message.kind).then_some(set),
             });
@@ -286,7 +286,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
     // One that is sent to the actor alone frees it in all its sets, but resumes none.
     let (sent, trips) = (no_later_than_now(view, sent), view.host.rules.trips());
     for spec in trips.of(view.actor(slot)).filter(|spec| spec.resume == kind) {
-        for &of in view.host.net.cluster.changing_sets.keys().filter(|&&of| set.is_none_or(|set| set == of)) {
+        for &of in view.host.net.cluster.dynamic_sets.keys().filter(|&&of| set.is_none_or(|set| set == of)) {
             let key = (slot, of, spec.stop);
             let old = hold_of(view, key);
             if old.stopped.map_or(set.is_some(), |stopped| !sent_before(sent, stopped, view.now)) {
@@ -350,7 +350,7 @@ pub(in crate::leader) fn possible_stops(
     {
         let has_own = trips.of(actor).any(|it| it.stop == stop && !it.sets.is_empty());
         let is_member = |set| view.state.is_member(actor, set, spec(view, set), Some((view.now, view.now)));
-        let sets = view.host.net.cluster.changing_sets.keys().filter(|&&set| has_own && is_member(set));
+        let sets = view.host.net.cluster.dynamic_sets.keys().filter(|&&set| has_own && is_member(set));
         let default =
             |set| trips.in_set((actor, Some(endpoint)), stop, |it| it == set).map(|it| &it.default[..]);
         let defaults: BTreeMap<_, _> = sets.map(|&set| (default(set), set)).collect();
@@ -425,7 +425,7 @@ pub(super) fn has_news_since(view: View, key: HoldKey, sent: Moment) -> bool {
 
 /// The sets whose stop of this kind the actor is under.
 pub(super) fn stopped_in(view: View, slot: u32, stop: Kind) -> Vec<SetId> {
-    let sets = view.host.net.cluster.changing_sets.keys().copied();
+    let sets = view.host.net.cluster.dynamic_sets.keys().copied();
     sets.filter(|&set| hold_of(view, (slot, set, stop)).stopped.is_some()).collect()
 }
 

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{holds, is_in, moves, stops, warden::note_fact};
+use super::{holds, is_in, moves, primary_owner::note_fact, stops};
 use crate::{
     EndpointId, FIRST_SPAWNED_SLOT, Order, Reason,
     leader::{

@@ -1,4 +1,4 @@
-//! A keeper's new leader has the shards of all who may join [check](super::checks) their places again.
+//! An owner's new leader has the shards of all who may join [check](super::checks) their places again.
 //!
 //! It cannot tell whether its shard has lost turns, as after `go-on-without --accept-loss`. The others have then run on,
 //! and would not ask by themselves.
@@ -23,8 +23,8 @@ impl Rechecks {
     pub(super) fn begin(&mut self, cx: &Context) {
         // A takeover is often for a stop, which goes first.
         self.look_at = cx.host.net.now() + REPEAT;
-        let sets = cx.host.net.cluster.changing_sets.iter();
-        for (&set, spec) in sets.filter(|(_, spec)| spec.keepers.contains(&cx.shard)) {
+        let sets = cx.host.net.cluster.dynamic_sets.iter();
+        for (&set, spec) in sets.filter(|(_, spec)| spec.owners.contains(&cx.shard)) {
             let shards = spec.candidates.chunk_by(|a, b| a.shard == b.shard).map(|actors| actors[0].shard);
             self.owed.extend(shards.filter(|&it| it != cx.shard).map(|shard| (self.look_at, set, shard)));
         }
@@ -38,7 +38,7 @@ impl Rechecks {
         self.look_at = now + REPEAT;
         for _ in 0..ASKED_AT_ONCE_MAX {
             let Some((_, set, shard)) = self.owed.pop_front_if(|(at, ..)| *at <= now) else { return };
-            say(cx, shard, SetWord::Recheck { set, keeper: cx.shard });
+            say(cx, shard, SetWord::Recheck { set, owner: cx.shard });
             self.owed.push_back((now + ASK_EVERY, set, shard));
         }
     }

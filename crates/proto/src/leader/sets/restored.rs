@@ -14,8 +14,9 @@ use rustc_hash::FxBuildHasher;
 
 use super::{
     holds::hold_machines,
-    is_in, restarted, stops,
-    warden::{fact, note_fact},
+    is_in,
+    primary_owner::{fact, note_fact},
+    restarted, stops,
 };
 use crate::{
     NodeId, Position, ShardId,
@@ -110,7 +111,7 @@ pub(in crate::leader) fn stop_restored_machines(cx: &mut Context) {
     let living = own.filter(|spec| cx.state().actors.contains_key(&spec.actor.slot));
     for (actor, stop) in BTreeSet::from_iter(living.map(|spec| (spec.actor, spec.stop))) {
         // Each set may have a default of its own, which only its own resume ends.
-        let sets = cluster.changing_sets.keys().copied().filter(|&set| is_in(cx.view(), actor.slot, set));
+        let sets = cluster.dynamic_sets.keys().copied().filter(|&set| is_in(cx.view(), actor.slot, set));
         let sets = Vec::from_iter(sets);
         sets.iter().for_each(|&set| stops::stop_joiner(cx, set, actor, &[(stop, None)]));
         if let Some(spec) = rules.trips().in_set((actor, None), stop, |_| false).filter(|_| sets.is_empty()) {

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use super::{
     holds, leavers, moves,
-    warden::{fact, note_fact},
+    primary_owner::{fact, note_fact},
 };
 use crate::{
     leader::context::Context,

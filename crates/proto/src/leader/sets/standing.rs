@@ -1,22 +1,24 @@
-//! A changing set is stopped while any of its stops stands. Its [warden](super::warden) lists them by holder.
+//! A dynamic set is stopped while any of its stops stands. Its [primary owner](super::primary_owner) lists them by holder.
 //!
 //! # Why it is safe
 //!
-//! News of a holder travels with the [news](super::news) of its stop or resume, so a canvass that finds one finds the
+//! News of a holder travels with the [news](super::news) of its stop or resume, so a query that finds one finds the
 //! other. A listed stop ends only with a resume of its own holder that was surely sent later. One whose holder is
-//! unknown is listed without a name, and any resume ends it. If the list has no room, nobody joins until an operator says so.
+//! unknown is listed without a name, and any resume ends it. If the list has no room, nobody joins until an operator
+//! says so.
 //!
 //! A stop can pass a member by, or reach it only as a default stop, which another holder's resume would end. So the
-//! warden *spreads* the list to the members' shards after each stop, and each gives its members what they lack.
+//! primary owner *spreads* the list to the members' shards after each stop, and each gives its members what they lack.
 
 use std::collections::BTreeSet;
 
 use super::{
     Sets,
     holders::{self, change, holders, unknown_stop},
-    is_in, lists, news, recipients, spec,
+    is_in, lists, news,
+    primary_owner::{self, fact, note_fact},
+    recipients, spec,
     stops::say_of_stops,
-    warden::{self, fact, note_fact},
 };
 use crate::{
     ActorId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Span,
@@ -30,7 +32,7 @@ use crate::{
 
 /// A stop is spread once it is this old, so that members have had its own broadcast. Repeats are as far apart.
 const SPREAD_AFTER: Span = Span::millis(250);
-/// A shard owes the warden news of at most so many holders of one set.
+/// A shard owes the primary owner news of at most so many holders of one set.
 const UNTOLD_MAX: usize = 256;
 /// Stands for all holders beyond those. No stop is kept under it.
 const TOO_MANY: Option<u64> = Some(0);
@@ -47,7 +49,7 @@ fn paired(view: View, set: SetId, kind: Kind) -> Vec<(Kind, Kind)> {
     if !rules.has_holders(kind) {
         return Vec::new();
     }
-    let own = warden::pairs_of(view, set).filter(|&(stop, resume)| stop == kind || resume == kind);
+    let own = primary_owner::pairs_of(view, set).filter(|&(stop, resume)| stop == kind || resume == kind);
     own.filter(|&pair| rules.pairs_in_set(pair, |target| target.is_in_set(cluster, set))).collect()
 }
 
@@ -65,7 +67,7 @@ fn holders_of(view: View, set: SetId, message @ (kind, from, _): (Kind, &Stopper
     paired(view, set, kind).into_iter().map(holder).collect()
 }
 
-/// The changes that owe the warden word of a stop that was `sent` then, and that `came` here then.
+/// The changes that owe the primary owner word of a stop that was `sent` then, and that `came` here then.
 pub(super) fn tell_stop(
     view: View,
     set: SetId,
@@ -113,7 +115,7 @@ pub(super) fn untold(view: View, set: SetId) -> Vec<SetStop> {
     view.state.set_stops(StopList::Untold(set)).into()
 }
 
-/// The warden has committed this chore.
+/// The primary owner has committed this chore.
 pub(super) fn note_told(cx: &mut Context, chore: Chore) {
     if let Chore::Holder { set, holder, news: HolderNews::Stopped } = chore {
         cx.log.record(change(HolderChange::EndSetStop(StopList::Untold(set), holder)));
@@ -144,7 +146,7 @@ impl Sets {
                     self.spread_at = Instant::LONG_AGO;
                 }
                 (HolderNews::Stopped, None) => note_fact(cx, Fact::TooManyStops(set), Some(cx.now)),
-                (HolderNews::Unheard, _) if warden::had_takers(cx.view(), set, holder.resume, at) => {}
+                (HolderNews::Unheard, _) if primary_owner::had_takers(cx.view(), set, holder.resume, at) => {}
                 (HolderNews::Resumed | HolderNews::Unheard, _) => {
                     end(cx, set, holder, at);
                     end(cx, set, Holder { name: None, ..holder }, at);
@@ -174,12 +176,12 @@ impl Sets {
 
     /// Gives this shard's members the set's stops that they lack. Their times are on this shard's timeline.
     pub(super) fn take_spread(&mut self, cx: &mut Context, set: SetId, stops: &[SetStop]) {
-        // Any other joiner has yet to ask the warden, and a resume could still pass it by.
+        // Any other joiner has yet to ask the primary owner, and a resume could still pass it by.
         let has_asked = |slot| {
             news::is_entering(cx.view(), slot, set)
                 && self.announcements.get(&(slot, set)).is_some_and(|it| it.has_reached_senders(cx.now))
         };
-        let own = lists::slots(warden::candidates(cx.view(), set), cx.shard);
+        let own = lists::slots(primary_owner::candidates(cx.view(), set), cx.shard);
         let members = own.filter(|&it| {
             cx.state().actors.contains_key(&it) && (is_in(cx.view(), it, set) || has_asked(it))
         });
@@ -202,8 +204,8 @@ fn has_trip(view: View, set: SetId, actor: ActorId, holder: Holder) -> bool {
 /// A set can be stopped with nothing listed: from its first start, by a restore, an edit or an earlier release. The
 /// first stop with a name must not hide that.
 fn list_unnamed(cx: &mut Context, set: SetId) {
-    warden::follow_edits(cx, set);
-    for (stop, resume) in Vec::from_iter(warden::pairs_of(cx.view(), set)) {
+    primary_owner::follow_edits(cx, set);
+    for (stop, resume) in Vec::from_iter(primary_owner::pairs_of(cx.view(), set)) {
         let is_listed = |it: &SetStop| (it.holder.stop, it.holder.resume) == (stop, resume);
         if let Some(came) = fact(cx.view(), Fact::Open(set, stop, resume))
             && is_paired(cx.view(), set, stop)
@@ -217,7 +219,7 @@ fn list_unnamed(cx: &mut Context, set: SetId) {
     }
 }
 
-/// The warden names the holder by its own rules, which an edit may have changed since the stop came.
+/// The primary owner names the holder by its own rules, which an edit may have changed since the stop came.
 fn open(cx: &mut Context, set: SetId, new: SetStop) {
     let KeptStop { kind, ref from, ref payload, .. } = new.stop;
     for holder in holders_of(cx.view(), set, (kind, from, payload)) {
@@ -256,7 +258,8 @@ pub(super) fn owe_spread(cx: &mut Context, set: SetId, shard: ShardId) {
     }
 }
 
-/// Names the listed stops by the rules that a warden's new leader has. One that they no longer pair is left to any resume.
+/// Names the listed stops by the rules that a primary owner's new leader has. One that they no longer pair is left to
+/// any resume.
 pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
     let list = StopList::Standing(set);
     for old in cx.state().set_stops(list).to_vec() {
@@ -266,7 +269,7 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
         }
         cx.log.record(change(HolderChange::EndSetStop(list, old.holder)));
         if holders.is_empty() {
-            warden::hear_of_stop(cx, set, old.stop.kind, cx.now);
+            primary_owner::hear_of_stop(cx, set, old.stop.kind, cx.now);
         }
         for holder in holders {
             list_stop(cx, set, SetStop { holder, ..old.clone() });
@@ -274,10 +277,10 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
     }
 }
 
-/// Whether a holder may have stopped the set, so that only a canvass can say what a new member needs.
-pub(super) fn needs_canvass(view: View, set: SetId) -> bool {
+/// Whether a holder may have stopped the set, so that only a query can say what a new member needs.
+pub(super) fn needs_stop_query(view: View, set: SetId) -> bool {
     let has_had_news = || view.state.added.set_stops.contains_key(&StopList::Standing(set));
-    warden::pairs_of(view, set).any(|it| is_paired(view, set, it.0))
+    primary_owner::pairs_of(view, set).any(|it| is_paired(view, set, it.0))
         && (has_had_news() || lists::is_edited(view, set))
 }
 
@@ -304,7 +307,7 @@ pub(super) fn stops_for(
     let (named, unnamed): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.0.name.is_some());
     let unnamed = Vec::from_iter(unnamed.iter().map(|it| (it.0.stop, it.0.resume)));
     let lacking = BTreeSet::from_iter(members.lacking.iter().chain(&unnamed).copied());
-    let mut defaults = warden::stops_for(view, set, actor, &lacking);
+    let mut defaults = primary_owner::stops_for(view, set, actor, &lacking);
     defaults.retain(|(stop, _)| {
         unnamed.iter().any(|it| it.0 == *stop) || named.iter().all(|it| it.0.stop != *stop)
     });
@@ -321,7 +324,7 @@ pub(super) fn adopt_stops(cx: &mut Context, slot: u32, set: SetId) {
     ops.into_iter().for_each(|op| cx.log.record(op));
 }
 
-/// When a set that this shard is the warden of last lost count of its stops, unless an operator has released that.
+/// When a set that this shard is the primary owner of last lost count of its stops, unless an operator has released that.
 pub(in crate::leader) fn lost_count_at(state: &State) -> Option<LowerTime> {
     let full = state.added.set_facts.iter().filter(|(fact, _)| matches!(fact, Fact::TooManyStops(_)));
     full.map(|(_, at)| at.lower).max()

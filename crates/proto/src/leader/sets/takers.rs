@@ -1,12 +1,14 @@
-//! A [warden](super::warden) logs which trips each candidate has in its set, and dates each edit that changes that.
+//! A [primary owner](super::primary_owner) logs which trips each candidate has in its set, and dates each edit that
+//! changes that.
 //!
 //! Either file can make such an edit, since a trip's scope may name a set. So the compiled trips are compared.
 
 use std::collections::BTreeSet;
 
 use super::{
-    lists, upgrade,
-    warden::{candidates, has_stop, note_fact, pairs_of},
+    lists,
+    primary_owner::{candidates, has_stop, note_fact, pairs_of},
+    upgrade,
 };
 use crate::{
     ActorId, FormerFiles, Kind, LowerTime, Moment, SetId, ShardId, Trips, UpperTime,

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{leavers, lists, warden::note_fact};
+use super::{leavers, lists, primary_owner::note_fact};
 use crate::{
     FIRST_SPAWNED_SLOT, Kind, Part, ShardId,
     history::{Ending, Happened, Ring},

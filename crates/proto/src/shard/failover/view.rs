@@ -29,7 +29,7 @@ pub(in crate::shard) struct View<'a> {
     pub is_sound: bool,
     /// Its program may run the shard.
     pub may_run: bool,
-    /// The other follower comes first in line, and may bid.
+    /// The other follower comes first in line, and may campaign.
     pub is_second: bool,
 }
 

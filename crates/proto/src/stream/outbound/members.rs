@@ -1,7 +1,7 @@
-//! A group's decider notices a lost member long before its sender would, whose receipts wait for company.
+//! A group's coordinator notices a lost member long before its sender would, whose receipts wait for company.
 //!
 //! After a restore a member can be lost for good: its number was taken, or the sender has settled it since its shard's
-//! backup. The others would hold up their sender until the deadline, so the decider gives such a group up.
+//! backup. The others would hold up their sender until the deadline, so the coordinator gives such a group up.
 
 use rustc_hash::FxHashMap;
 

@@ -97,7 +97,7 @@ impl Outbound {
                 let news = if status.is_final() {
                     flight.told != Told::Final
                 } else {
-                    !flight.answered && flight.told == Told::Nothing && *status != Status::Waitlisted
+                    !flight.answered && flight.told == Told::Nothing && *status != Status::BestEffort
                 };
                 (flight.answered, answered_until) = (true, seq);
                 if news && !forgotten {

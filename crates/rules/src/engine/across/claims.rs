@@ -4,17 +4,17 @@ use std::collections::{BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 
-use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper};
+use super::{Action, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToOwner};
 use crate::engine::{Decided, Role, RuleId, Stale, Timing, Touch};
 use tidegate_base::{ActorId, Moment, ShardId, Span, Term, UpperTime};
 
-/// A claim holds passes no longer than this while it waits for another keeper, which may be cut off.
+/// A claim holds passes no longer than this while it waits for another owner, which may be cut off.
 const HOARD_MAX: Span = Span::millis(250);
 
 /// The claims for one key that a sweep repeats. The others wait their turn.
 const REPEATS_MAX: usize = 64;
 
-/// The logged uses of passes that their keepers have not yet confirmed.
+/// The logged uses of passes that their owners have not yet confirmed.
 pub(crate) type Uses = FxHashMap<Serial, Box<Timing>>;
 
 /// One leadership's claims, by the number of their message.
@@ -22,7 +22,7 @@ pub struct Claims {
     serial: Serial,
     claims: FxHashMap<u64, PassClaim>,
     messages: FxHashMap<Serial, u64>,
-    /// The cells of the passes that it has used, until their keepers confirm that.
+    /// The cells of the passes that it has used, until their owners confirm that.
     spent: FxHashMap<Serial, Vec<u64>>,
     /// Claims that are due to be repeated, by cell. Those that have had no answer do not wait behind renewals.
     due: FxHashMap<(ShardId, u64, bool), VecDeque<Serial>>,
@@ -36,9 +36,9 @@ struct PassClaim {
     arrived: UpperTime,
     decided: Decided,
     /// In the order of their shards. Passes are taken in this order, so claims cannot wait in a circle.
-    keepers: Vec<(ShardId, Vec<Touch>)>,
+    owners: Vec<(ShardId, Vec<Touch>)>,
     passes: Vec<Serial>,
-    /// A keeper whose gate was closed. Its pass only tells that it is worth starting again, since
+    /// An owner whose gate was closed. Its pass only tells that it is worth starting again, since
     /// holding others meanwhile could block the very message that would open it.
     watching: Option<usize>,
     /// When it was made or its last pass came, and the earliest of their limits.
@@ -46,9 +46,9 @@ struct PassClaim {
     until: UpperTime,
     /// Never, while it waits its turn.
     repeat_at: UpperTime,
-    /// Whether the keeper has been heard since it was last asked.
+    /// Whether the owner has been heard since it was last asked.
     answered: bool,
-    /// It is a member's that has been withdrawn. It stays, since its keeper may have gathered it meanwhile.
+    /// It is a member's that has been withdrawn. It stays, since its owner may have gathered it meanwhile.
     is_set_aside: bool,
 }
 
@@ -63,19 +63,19 @@ pub enum PassState {
 
 impl PassClaim {
     fn asking(&self) -> Option<&(ShardId, Vec<Touch>)> {
-        self.keepers.get(self.watching.unwrap_or(self.passes.len())).filter(|_| !self.is_set_aside)
+        self.owners.get(self.watching.unwrap_or(self.passes.len())).filter(|_| !self.is_set_aside)
     }
 
     fn is_members(&self) -> bool {
-        self.keepers.iter().flat_map(|it| &it.1).all(|touch| matches!(touch.role, Role::Member(_)))
+        self.owners.iter().flat_map(|it| &it.1).all(|touch| matches!(touch.role, Role::Member(_)))
     }
 
     fn ask(&mut self, now: UpperTime, out: &mut Vec<Action>) {
         self.repeat_at = now + REPEAT;
-        if let Some((keeper, touches)) = self.asking().cloned() {
+        if let Some((owner, touches)) = self.asking().cloned() {
             let Self { id, actor, deadline, stale_at, arrived, decided, .. } = *self;
             let waited = (now - arrived).max(Span::ZERO);
-            let word = ToKeeper::PassClaim {
+            let word = ToOwner::PassClaim {
                 claim: id,
                 actor,
                 touches,
@@ -85,13 +85,13 @@ impl PassClaim {
                 decided: Box::new(decided),
             };
             let action = if std::mem::take(&mut self.answered) { Action::Say } else { Action::Insist };
-            out.push(action(keeper, RuleMessage::ToKeeper(word)));
+            out.push(action(owner, RuleMessage::ToOwner(word)));
         }
     }
 
     fn give_up(&mut self, out: &mut Vec<Action>) {
-        if let Some(&(keeper, _)) = self.asking() {
-            out.push(Action::Say(keeper, RuleMessage::ToKeeper(ToKeeper::Withdraw { claim: self.id })));
+        if let Some(&(owner, _)) = self.asking() {
+            out.push(Action::Say(owner, RuleMessage::ToOwner(ToOwner::Withdraw { claim: self.id })));
         }
         out.extend(self.passes.drain(..).map(|pass| Action::Return(pass, None, None)));
     }
@@ -122,8 +122,8 @@ impl Claims {
         now: UpperTime,
         out: &mut Vec<Action>,
     ) {
-        let by_keeper = touches.chunk_by(|a, b| a.cell.shard == b.cell.shard);
-        let keepers = by_keeper.map(|touches| (touches[0].cell.shard, touches.to_vec())).collect();
+        let by_owner = touches.chunk_by(|a, b| a.cell.shard == b.cell.shard);
+        let owners = by_owner.map(|touches| (touches[0].cell.shard, touches.to_vec())).collect();
         let (id, passes, until) = (self.serial.next(), Vec::new(), UpperTime::NEVER);
         let mut claim = PassClaim {
             id,
@@ -132,7 +132,7 @@ impl Claims {
             stale_at,
             arrived,
             decided,
-            keepers,
+            owners,
             passes,
             watching: None,
             since: now,
@@ -159,13 +159,13 @@ impl Claims {
     /// Whether the message has a claim, and for just these.
     pub fn is_for(&self, message: u64, touches: &[Touch]) -> bool {
         let claim = self.claims.get(&message);
-        claim.is_some_and(|claim| claim.keepers.iter().flat_map(|(_, touches)| touches).eq(touches))
+        claim.is_some_and(|claim| claim.owners.iter().flat_map(|(_, touches)| touches).eq(touches))
     }
 
     /// The messages that still wait for a pass, and whose claims touch this rule.
     pub fn under(&self, rule: RuleId) -> Vec<u64> {
         let touches =
-            |claim: &PassClaim| claim.keepers.iter().flat_map(|it| &it.1).any(|it| it.rule() == rule);
+            |claim: &PassClaim| claim.owners.iter().flat_map(|it| &it.1).any(|it| it.rule() == rule);
         self.claims
             .iter()
             .filter(|(_, claim)| claim.asking().is_some() && touches(claim))
@@ -194,7 +194,7 @@ impl Claims {
         waiting.map(|(&message, _)| message).collect()
     }
 
-    /// The message cannot run for now, so its keepers must not count on it.
+    /// The message cannot run for now, so its owners must not count on it.
     pub fn set_aside(&mut self, message: u64, out: &mut Vec<Action>) {
         let Some(claim) = self.claims.get_mut(&message).filter(|claim| claim.is_members()) else {
             return self.close(message, out);
@@ -212,8 +212,7 @@ impl Claims {
     pub fn spend(&mut self, message: u64, timing: Timing, out: &mut Vec<Action>) {
         let Some(claim) = self.take(message) else { return };
         for pass in claim.passes {
-            let touches =
-                claim.keepers.iter().filter(|(keeper, _)| *keeper == pass.shard).flat_map(|it| &it.1);
+            let touches = claim.owners.iter().filter(|(owner, _)| *owner == pass.shard).flat_map(|it| &it.1);
             let rules = BTreeSet::from_iter(touches.clone().map(Touch::rule));
             out.push(Action::Count(pass, rules.into_iter().collect()));
             self.spent.insert(pass, touches.map(|touch| touch.cell.fingerprint()).collect());
@@ -309,8 +308,8 @@ impl Claims {
 
     fn repeat_claims(&mut self, now: UpperTime, out: &mut Vec<Action>) {
         for claim in self.claims.values_mut().filter(|claim| claim.repeat_at <= now) {
-            let Some((keeper, touches)) = claim.asking() else { continue };
-            let line = (*keeper, touches[0].cell.fingerprint(), claim.answered);
+            let Some((owner, touches)) = claim.asking() else { continue };
+            let line = (*owner, touches[0].cell.fingerprint(), claim.answered);
             self.due.entry(line).or_default().push_back(claim.id);
             claim.repeat_at = UpperTime::NEVER;
         }

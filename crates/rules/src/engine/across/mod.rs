@@ -1,7 +1,7 @@
 //! Rules across actors.
 //!
-//! Each key's cell is kept in one shard, its *keeper*. Before a matching message runs, its own shard
-//! *claims* a *pass* from the keeper, which lends one for a cell at a time and only while the gate is
+//! Each key's cell is kept in one shard, its *owner*. Before a matching message runs, its own shard
+//! *claims* a *pass* from the owner, which lends one for a cell at a time and only while the gate is
 //! open. The pass comes back with the turn's times, or unused. So the turns of one key follow one
 //! another in true time, and each is judged on all that came before.
 //!
@@ -9,7 +9,7 @@
 //! finds neither the claim nor a use in its committed log knows that the pass will never be used.
 
 mod claims;
-mod keeper;
+mod owner;
 mod recalls;
 
 use postcard::experimental::serialized_size;
@@ -20,13 +20,13 @@ use tidegate_base::{ActorId, LowerTime, Moment, Reason, ShardId, Span, Term, Upp
 
 pub use self::{
     claims::{Claims, PassState},
-    keeper::{Keeper, Kept},
+    owner::{Kept, Owner},
     recalls::{Permitted, Recall, lapsed},
 };
 
 /// What has had no answer for this long is said again.
 pub const REPEAT: Span = Span::millis(10);
-/// A claim that is known to be waiting is renewed this often, in case the keeper has changed leader.
+/// A claim that is known to be waiting is renewed this often, in case the owner has changed leader.
 const RENEW: Span = Span::millis(40);
 
 /// Names a claim or a pass by the leadership that made it.
@@ -47,7 +47,7 @@ impl Serial {
 /// Times are on the timeline of the shard that says it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RuleMessage {
-    ToKeeper(ToKeeper),
+    ToOwner(ToOwner),
     ToClaimant(ToClaimant),
     Loss(Loss),
     Poll(Poll),
@@ -57,7 +57,7 @@ pub enum RuleMessage {
     Farewell(Farewell, u32, super::CellKey),
 }
 
-/// How a keeper comes to remove a cell that only a retired actor could touch.
+/// How an owner comes to remove a cell that only a retired actor could touch.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Farewell {
     Ask,
@@ -77,7 +77,7 @@ pub enum Loss {
     },
 }
 
-/// How a keeper and a claimant compare their sums of the passes that were used for one rule.
+/// How an owner and a claimant compare their sums of the passes that were used for one rule.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Recount {
     /// From a claimant that may have lost turns.
@@ -96,7 +96,7 @@ pub enum Recount {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum ToKeeper {
+pub enum ToOwner {
     PassClaim {
         claim: Serial,
         actor: ActorId,
@@ -139,11 +139,11 @@ pub enum ToClaimant {
         pass: Serial,
         until: UpperTime,
     },
-    /// The message would open what has been closed since it was decided. The keeper has dropped the claim.
+    /// The message would open what has been closed since it was decided. The owner has dropped the claim.
     Stale {
         claim: Serial,
     },
-    /// The keeper has logged the return.
+    /// The owner has logged the return.
     Returned {
         pass: Serial,
     },
@@ -152,7 +152,7 @@ pub enum ToClaimant {
         claim: Serial,
         place: GroupPlace,
     },
-    /// Like `Stale`, for a revocation under this rule whose key the keeper has forgotten.
+    /// Like `Stale`, for a revocation under this rule whose key the owner has forgotten.
     Forgotten {
         claim: Serial,
         rule: super::RuleId,
@@ -172,7 +172,7 @@ pub struct GroupPlace {
     pub next: Option<ShardId>,
 }
 
-/// A keeper's record of a pass that is out.
+/// An owner's record of a pass that is out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Loan {
     claim: Serial,

@@ -2,7 +2,7 @@
 //!
 //! # Why it is safe
 //!
-//! A pass comes back with how long its turn's commands can still leave, and the keeper logs that before the loan
+//! A pass comes back with how long its turn's commands can still leave, and the owner logs that before the loan
 //! ends. A pass that would close a cell is lent at once, so that no further turn is permitted, but is offered only
 //! when every such command has expired or its shard has committed the withdrawal. The answer names the pass, so it
 //! was made after all the turns that the cell had permitted.
@@ -14,13 +14,13 @@ use std::collections::BTreeMap;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Action, Kept, Loan, Present, RuleMessage, Serial, ToKeeper};
+use super::{Action, Kept, Loan, Present, RuleMessage, Serial, ToOwner};
 use tidegate_base::{LowerTime, Moment, ShardId, Span, UpperTime};
 
 /// By a cell's fingerprint: the shards whose commands may rest on it, and when those will surely have expired.
 pub type Permitted = FxHashMap<u64, Vec<(ShardId, LowerTime)>>;
 
-/// A keeper's demand that a shard withdraw what rests on these cells.
+/// An owner's demand that a shard withdraw what rests on these cells.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Recall {
     pass: Serial,
@@ -72,11 +72,11 @@ impl Recall {
         out.extend(self.cells.iter().copied().map(Action::Withdraw));
         // A deposed leader might not know of a command, but it cannot commit even nothing.
         out.push(Action::RecordNothing);
-        let keeper = self.pass.shard;
-        out.push(Action::Vouch(keeper, RuleMessage::ToKeeper(ToKeeper::Recalled { recall: self, from })));
+        let owner = self.pass.shard;
+        out.push(Action::Vouch(owner, RuleMessage::ToOwner(ToOwner::Recalled { recall: self, from })));
     }
 
-    /// At the keeper. Gives the loan if this was the last answer that it needed.
+    /// At the owner. Gives the loan if this was the last answer that it needed.
     pub(super) fn note_answer<'a>(
         &self,
         from: ShardId,

@@ -1,7 +1,7 @@
 //! What the cells were that time alone can open. No turn dates such an opening, so a late timer is judged by the cell
 //! as it stood when its slack ended.
 //!
-//! A keeper logs them, and so does any leader for an actor whose timer may be overdue. Where that cell is no longer known, a
+//! An owner logs them, and so does any leader for an actor whose timer may be overdue. Where that cell is no longer known, a
 //! later one stands in for it. Its new permits and its new anchor are from after that time, so they let nothing by,
 //! and the reason says that the past is unknown.
 

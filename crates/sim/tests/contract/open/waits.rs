@@ -10,7 +10,7 @@ use crate::{
 
 #[test]
 #[should_panic(expected = "known-20")]
-fn a_zone_that_stays_down_after_a_blackout_closes_no_interlock_that_it_never_used() {
+fn a_zone_that_stays_down_after_a_full_outage_closes_no_interlock_that_it_never_used() {
     let rule = "interlock = { message = 'work', after = 'enter', until = 'leave', \
                 shared = true, kept_by = 'Equipment-0-0' }";
     let works_with = |nodes: u32| {

@@ -51,7 +51,7 @@ pub(super) struct Clause {
     pub(super) until: Side,
     pub(super) keyed: bool,
     pub(super) shared: bool,
-    keeper: u32,
+    owner: u32,
 }
 
 impl Side {
@@ -115,8 +115,8 @@ impl Clause {
         let actors = if rng.bool() { CAST.to_vec() } else { divide(rng, &CAST)[0].clone() };
         let side = |kind| Side { kinds: vec![kind], actors: actors.clone() };
         let [message, after, until] = [0, 1, 2].map(|at| side(ORDINARY[at]));
-        let (keyed, shared, keeper) = (rng.u8(..6) > 0, rng.bool(), rng.u32(..ACTORS));
-        Self { name: rng.u32(..), form: Form::draw(rng), message, after, until, keyed, shared, keeper }
+        let (keyed, shared, owner) = (rng.u8(..6) > 0, rng.bool(), rng.u32(..ACTORS));
+        Self { name: rng.u32(..), form: Form::draw(rng), message, after, until, keyed, shared, owner }
     }
 
     fn sides(&mut self) -> [&mut Side; 3] {
@@ -130,7 +130,7 @@ impl Clause {
     /// Changes one thing. A split gives the rule that is split off.
     fn edit(&mut self, rng: &mut Rng) -> Option<Self> {
         let (role, [some, others]) = (rng.usize(..3), divide(rng, &CAST));
-        let mut twin = Self { name: rng.u32(..), keeper: rng.u32(..ACTORS), ..self.clone() };
+        let mut twin = Self { name: rng.u32(..), owner: rng.u32(..ACTORS), ..self.clone() };
         match (rng.u8(..16), &mut self.form) {
             (0..4, _) => self.form = self.form.clone().with_other_limits(rng),
             (4, _) => self.name = twin.name,
@@ -188,7 +188,7 @@ impl Clause {
         if !matches!(self.form, Form::Gathered { .. }) {
             body += if self.keyed { "key = 'key'\n" } else { "" };
             if self.shared {
-                writeln!(body, "shared = true\nkept_by = 'a{}'", self.keeper).unwrap();
+                writeln!(body, "shared = true\nkept_by = 'a{}'", self.owner).unwrap();
             }
         }
         format!(

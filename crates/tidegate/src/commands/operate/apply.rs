@@ -99,9 +99,9 @@ impl Apply {
             operator.require_leaders(&touched)?;
             adding::require_parked(&operator, &new.growth.to_be_parked())?;
             moves = new.moves().next().is_some();
-            adds = new.before_building().is_some_and(|it| {
-                it.shards != new.shards || it.changing_sets.len() != new.changing_sets.len()
-            });
+            adds = new
+                .before_building()
+                .is_some_and(|it| it.shards != new.shards || it.dynamic_sets.len() != new.dynamic_sets.len());
         }
         if parent.head().rules != files.head().rules {
             let shards = Vec::from_iter((0..operator.layout.cluster().shards.len() as u32).map(ShardId));
@@ -126,10 +126,10 @@ impl Apply {
         if !can_agree(files.head(), &stances) {
             say!("After this, no further change can be agreed until more of the nodes run.");
         }
-        if files.changes_trips_of(&parent) && !file.layout.cluster().changing_sets.is_empty() {
-            say!("The trips change, which can stop a changing set. Its machines then need the set's resume.");
+        if files.changes_trips_of(&parent) && !file.layout.cluster().dynamic_sets.is_empty() {
+            say!("The trips change, which can stop a dynamic set. Its machines then need the set's resume.");
         } else if adds {
-            say!("New machines start stopped, and so does a new set that changes. They need a resume.");
+            say!("New machines start stopped, and so does a new dynamic set. They need a resume.");
         } else if self.dry_run && !moves {
             say!("No machine would need a resume.");
         }

@@ -47,13 +47,13 @@ impl Release {
             bail!(help = help, "nothing called {name} waits for an order, so nothing was released");
         }
         // A shard that has not answered may have the hold too, unless it is known to keep none of the rule.
-        let named = shards.iter().filter_map(|&shard| operator.seating(shard)).flat_map(|it| &it.keepers);
-        let keepers =
+        let named = shards.iter().filter_map(|&shard| operator.seating(shard)).flat_map(|it| &it.owners);
+        let owners =
             BTreeSet::from_iter(named.filter(|(rule, _)| rule == name).flat_map(|(_, it)| it.clone()));
         let is_unled = |shard| operator.seating(shard).is_none_or(|it| it.role != Role::Leader);
         shards.retain(|&shard| {
             holds(shard).any(|it| it == name)
-                || is_unled(shard) && (keepers.is_empty() || keepers.contains(&shard))
+                || is_unled(shard) && (owners.is_empty() || owners.contains(&shard))
         });
         operator.client.release(&shards, name, given, operator.patience)?;
         match name {
@@ -63,7 +63,7 @@ impl Release {
             }
             Held::STOPS => say!("actors join again, and get only the stops that `tidegate stops` lists"),
             Held::SHARDS => say!("the shards go on with the pasts that they have"),
-            _ => say!("{name} goes on with the holders that its keepers know"),
+            _ => say!("{name} goes on with the holders that its owner shards know"),
         }
         Ok(())
     }

@@ -89,7 +89,7 @@ impl<'a> Request<'a> {
             _ if !self.is_safety(defaults) => Purpose::Unknown,
             (Some(actor), _) => Purpose::Stop(vec![actor], None),
             (None, Some(set)) => {
-                let is_changing = directory.cluster().changing_sets.contains_key(&set.0);
+                let is_changing = directory.cluster().dynamic_sets.contains_key(&set.0);
                 Purpose::Stop(directory.members(set).into(), is_changing.then_some(set.0))
             }
             (None, None) => Purpose::Unknown,

@@ -162,7 +162,7 @@ impl Trial {
             (0..BUTTONS).for_each(|button| self.zone.resume_alone(button, rig));
             self.zone.sim.deliver(self.zone.rig(rig), &Resume { by: "default".into() }, urgent());
         }
-        // For a button with no list, deputies trip all of a lost zone who may have joined. No set resumes the others.
+        // For a button with no list, fallback nodes trip all of a lost zone who may have joined. No set resumes the others.
         for (rigs, lost) in self.outages.clone() {
             let meets = |it: &Press| it.is_stop && it.sent < lost.end && lost.start < it.sent + secs(1);
             for rig in rigs.filter(|_| self.presses.iter().any(meets)) {

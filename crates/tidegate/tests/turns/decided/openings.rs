@@ -62,7 +62,7 @@ fn a_gathered_timer_keeps_its_permit_through_a_takeover_before_its_verdict() {
     assert!(counted > 0);
 }
 
-/// Stops the keeper's zone, then the other, and starts both on copies of their disks.
+/// Stops the owner's zone, then the other, and starts both on copies of their disks.
 fn restore(site: &mut Site) {
     for zone in [0..3, 3..6] {
         zone.for_each(|number| site.sim.world().kill(node(number)));

@@ -27,17 +27,17 @@ fn a_pause_ends_unless_another_stop_has_come_since_it_was_planned() {
 }
 
 #[test]
-fn it_ends_through_a_takeover_or_a_blackout_before_or_after_its_stop() {
-    for (at, is_blackout) in [(500, false), (500, true), (1500, false), (1500, true)] {
+fn it_ends_through_a_takeover_or_a_full_outage_before_or_after_its_stop() {
+    for (at, is_full_outage) in [(500, false), (500, true), (1500, false), (1500, true)] {
         let mut site = Site::new(LANE);
         site.run(1, &[Step::OwnStopIn(1000), Step::ResumeIn(2000)]);
         site.sim.run_for(millis(at));
         let leader = site.sim.world().leaders(site.at[1].id().shard)[0];
-        match is_blackout {
+        match is_full_outage {
             true => site.black_out(secs(5)),
             false => site.sim.world().kill(Peer::Node(leader)),
         }
-        assert!(drives(&mut site) && site.latch(1).stops == 1, "{at} {is_blackout}");
+        assert!(drives(&mut site) && site.latch(1).stops == 1, "{at} {is_full_outage}");
     }
 }
 
@@ -95,7 +95,7 @@ fn a_late_timer_undoes_no_closing_that_was_planned_with_it_or_after_it() {
 }
 
 #[test]
-fn nor_does_one_that_has_waited_at_its_keeper_since_before_that_closing() {
+fn nor_does_one_that_has_waited_at_its_owner_since_before_that_closing() {
     let [rule, ..] = closable(PLACES[1]);
     let holds = format!("requires = [{{ message = 'permit', after = 'tick', {} }}]", PLACES[1]);
     let mut site = apart(&format!("{rule}\n{holds}"));

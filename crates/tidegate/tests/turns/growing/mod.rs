@@ -149,7 +149,7 @@ fn broadcast_from_a_zone_that_has_missed_an_addition(cue: &impl Message) {
     assert_eq!(port.take_belt(), [1; 3]);
 }
 
-/// A replica of the west's shards, and then a deputy of them.
+/// A replica of the west's shards, and then a fallback node of them.
 const RELAYS: [u32; 2] = [2, 4];
 
 #[test]
@@ -261,7 +261,7 @@ fn a_shared_interlock_keeps_its_holder_and_binds_the_new_machines() {
 }
 
 #[test]
-fn additions_outlast_a_blackout_of_nodes_that_have_only_the_first_file() {
+fn additions_outlast_a_full_outage_of_nodes_that_have_only_the_first_file() {
     let mut port = Port::new(1, TRIPS, |it| it);
     port.apply(&carts(4, "w", "'west'"));
     assert!(port.tell(5, &Resume {}, Terms::safety(millis(50))));
@@ -307,8 +307,8 @@ fn what_no_running_cluster_can_take_is_named() {
     let with = |entries: &str| why(port.file.clone() + entries);
     assert_eq!(with(&entering(0, "east")), Some(Obstacle::Moves("east".into())));
     assert_eq!(with(&carts(1, "w", "'none'")), Some(Obstacle::Empty("none".into())));
-    let keeper = carts(3, "w", "") + "[[set]]\nname = 'east'\nmembers = []\nkept_by = ['cart/4']\n";
-    assert_eq!(with(&keeper), Some(Obstacle::Keepers("east".into())));
+    let owner = carts(3, "w", "") + "[[set]]\nname = 'east'\nmembers = []\nkept_by = ['cart/4']\n";
+    assert_eq!(with(&owner), Some(Obstacle::Owners("east".into())));
     assert_eq!(why(port.file.replacen("count = 2", "count = 3", 1)), Some(Obstacle::Renumbers));
     assert_eq!(
         why(port.file.replace("'cart/2', 'cart/3'", "'cart/2'")),

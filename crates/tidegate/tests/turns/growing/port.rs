@@ -492,7 +492,7 @@ impl Port {
         let names = self.names(client);
         let (id, set) = (SetId(name_hash(set)), names.set(set).unwrap());
         self.world.with_client(client, |it, now| {
-            let is_fixed = !it.cluster().changing_sets.contains_key(&id);
+            let is_fixed = !it.cluster().dynamic_sets.contains_key(&id);
             let count = if is_fixed { names.members(set).len() } else { it.recipients(now, id).len() };
             let ticket =
                 Session::new(it, &names, now).broadcast(set, message, Terms::safety(within)).unwrap();

@@ -44,7 +44,7 @@ fn a_rule_that_time_opens_lets_no_stale_timer_by() {
 }
 
 #[test]
-fn a_timer_whose_slack_may_have_ended_behind_a_stop_in_a_blackout_is_missed() {
+fn a_timer_whose_slack_may_have_ended_behind_a_stop_in_a_full_outage_is_missed() {
     let rules = [
         "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]",
         "requires = [{ message = 'drive', after = 'resume', revoked_by = 'stop' }]",
@@ -113,7 +113,7 @@ fn a_pause_ends_no_timer_whose_rule_was_renewed_meanwhile_unless_it_had_lapsed()
     }
 }
 
-/// The timer's zone pauses for two seconds, while the keeper's renews the rule.
+/// The timer's zone pauses for two seconds, while the owner's renews the rule.
 fn drives_after_a_pause(rule: &str, lapses: bool, is_taken_over: bool) -> bool {
     let mut site = Site::apart(&synchronizer("site", "machine", &rule.replace("PLACE", PLACES[1])));
     site.run(1, &[later("drive", 1000, 20, &[])]);

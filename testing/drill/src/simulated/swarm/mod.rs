@@ -151,9 +151,9 @@ pub fn search(seeds: impl Iterator<Item = u64> + Send, watch: impl Fn(&Trial) + 
 fn bear(scenario: &str, load: &Load) -> Ran {
     let mut stage = Stage::new(&Scenario::parse("load", scenario)?, |_| {})?;
     let (report, records) = stage.finish();
-    let waitlisted =
+    let best_effort =
         stage.world.nodes().filter_map(|node| stage.world.status(node)).map(|it| it.counters.waitlisted);
-    let problems = [problems(&report, false), load.problems(&report, &records, waitlisted.sum())].concat();
+    let problems = [problems(&report, false), load.problems(&report, &records, best_effort.sum())].concat();
     Ok((problems, report, records))
 }
 

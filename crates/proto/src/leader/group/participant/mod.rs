@@ -5,11 +5,11 @@
 //! then cannot commit. A member runs only on a word to go that names this leader.
 //!
 //! **Why what is accepted is never refused.** A client's member is booked only once it is committed. From then on,
-//! and under every later leader, it ends as missed unless its decider refuses or waitlists the group.
+//! and under every later leader, it ends as missed unless its coordinator refuses the group or makes it best-effort.
 //!
 //! **Why a narrow group may go ahead of a wide one.** The wide group's turn can still count whichever way the narrow
 //! group ends, as [the log keeps it](crate::state). Its commit is only followed once that is known, as if the verdict
-//! had been slow, and the decider keeps the verdict until then.
+//! had been slow, and the coordinator keeps the verdict until then.
 //!
 //! Inputs only note facts. [`Participant::advance`] then brings each group that they concern up to date.
 
@@ -156,7 +156,7 @@ struct Part {
     /// An earlier leader logged one of its members.
     is_inherited: bool,
     /// Its last booking promised nothing.
-    is_waitlisted: bool,
+    is_best_effort: bool,
 
     round: u32,
     attempt: Attempt,
@@ -165,13 +165,13 @@ struct Part {
     eras: Eras,
     booking: Option<Booking>,
     booked_at: UpperTime,
-    /// Of its last booking that the decider has heard of.
+    /// Of its last booking that the coordinator has heard of.
     rank: Option<Span>,
-    /// The decider may have been told of the booking.
+    /// The coordinator may have been told of the booking.
     is_firm: bool,
     /// Its offer is also a grant, for a hold of this length with this spare.
     unbooked_grant: Option<(Span, Span)>,
-    /// One that the decider has asked for, and that has not been looked at.
+    /// One that the coordinator has asked for, and that has not been looked at.
     proposed: Option<Booking>,
     /// In an ordered group, the members up to this one may run in this attempt.
     cleared: (Attempt, u16),
@@ -184,7 +184,7 @@ struct Part {
     claim: GroupClaim,
 
     serial: u32,
-    /// The decider has not been told how things stand.
+    /// The coordinator has not been told how things stand.
     has_news: bool,
     said_at: UpperTime,
     /// An accepted message waits for its verdict.
@@ -194,7 +194,7 @@ struct Part {
     repeat_at: UpperTime,
     repeats: u32,
     gave_way_at: UpperTime,
-    /// In the decider's shard: since when a client's group has been accepted, and when the client is next told.
+    /// In the coordinator's shard: since when a client's group has been accepted, and when the client is next told.
     accepts_at: Option<(UpperTime, UpperTime)>,
     alarm: Alarm,
 }
@@ -327,7 +327,7 @@ impl Participant {
             let refused = !part.was_booked && !matches!(**why, Reason::HandlerFailed(_));
             let no = Ballot::No { member, why: (**why).clone(), refused };
             let said = part.vote((self.shard, self.term), no, Post::of(at.is_strained), false);
-            // Its sender was promised more, and should hear why even if the decider's leader is changing.
+            // Its sender was promised more, and should hear why even if the coordinator's leader is changing.
             let again = part.was_booked.then(|| Committed::Say(Said { post: Post::ToAll, ..said.clone() }));
             self.actions.extend([Action::Say(said)].into_iter().chain(again.map(Action::AfterCommit)));
         }
@@ -378,7 +378,7 @@ impl Participant {
 
     /// A shard's new leader has heard no votes.
     pub fn reroute(&mut self, shard: ShardId) {
-        for (&group, part) in self.parts.iter_mut().filter(|(_, part)| part.membership.decider == shard) {
+        for (&group, part) in self.parts.iter_mut().filter(|(_, part)| part.membership.coordinator == shard) {
             part.has_news = true;
             self.stale.insert(group);
         }
@@ -502,7 +502,7 @@ impl Participant {
 
     fn review(&mut self, group: GroupId, around: &impl Surroundings, at: &Present) {
         let Some(part) = self.parts.get_mut(&group) else { return };
-        let speeds = self.pace.speeds(at, &part.membership, around.round_trip(part.membership.decider));
+        let speeds = self.pace.speeds(at, &part.membership, around.round_trip(part.membership.coordinator));
         let (me, calendars, actions) = ((self.shard, self.term), &self.calendars, &mut self.actions);
         let mut reviewing = Reviewing {
             part,
@@ -556,7 +556,7 @@ impl Part {
             is_promised: false,
             was_booked: false,
             is_inherited: false,
-            is_waitlisted: false,
+            is_best_effort: false,
             round: 0,
             attempt: Attempt::default(),
             stage: Stage::Queued,
@@ -617,11 +617,11 @@ impl Part {
         }
     }
 
-    /// The decider knows of this booking. It waitlists only what it has not accepted, but a new leader may be hearing of
-    /// an older attempt than its predecessor has.
+    /// The coordinator knows of this booking. Only what it has not accepted becomes best-effort, but a new leader may
+    /// be hearing of an older attempt than its predecessor has.
     fn note_booked(&mut self, booking: &Booking) {
-        self.is_waitlisted = booking.is_waitlisted;
-        self.was_booked = !booking.is_waitlisted || self.is_promised || self.is_inherited;
+        self.is_best_effort = booking.is_best_effort;
+        self.was_booked = !booking.is_best_effort || self.is_promised || self.is_inherited;
     }
 
     fn work(&self) -> Span {
@@ -649,7 +649,7 @@ impl Part {
 
     fn claim_as(&self, standing: Readiness) -> GroupClaim {
         let Some(Booking {
-            start, rank, length, spare, standoff, is_slow, is_squeezed, is_waitlisted, ..
+            start, rank, length, spare, standoff, is_slow, is_squeezed, is_best_effort, ..
         }) = self.booking
         else {
             let (length, spare) = self.unbooked_grant.unwrap_or_default();
@@ -665,14 +665,14 @@ impl Part {
             standoff,
             is_slow,
             is_squeezed,
-            is_waitlisted,
+            is_best_effort,
             is_firm: self.is_firm,
             booked_at: self.booked_at,
         }
     }
 
     fn vote(&self, (shard, term): (ShardId, Term), ballot: Ballot, post: Post, patient: bool) -> Said {
-        let GroupMembership { size, ordered, deadline, decider, .. } = self.membership;
+        let GroupMembership { size, ordered, deadline, coordinator, .. } = self.membership;
         let (&Self { group, round, attempt, sent, .. }, count) = (self, self.members.len() as u16);
         let said = (term, self.serial);
         let vote = Vote {
@@ -689,6 +689,6 @@ impl Part {
             deadline,
             ballot,
         };
-        Said { to: decider, word: Word::Vote(vote), post }
+        Said { to: coordinator, word: Word::Vote(vote), post }
     }
 }

@@ -1,8 +1,8 @@
-//! A keeper that has gone back may know nothing of an interlock that has since left the file. Its claimants still do.
+//! An owner that has gone back may know nothing of an interlock that has since left the file. Its claimants still do.
 //!
 //! # Why it is safe
 //!
-//! A claimant keeps its page until the keeper says that the rule is over. A keeper that has ever gone back says so, or
+//! A claimant keeps its page until the owner says that the rule is over. An owner that has ever gone back says so, or
 //! lends a pass without the rule, only if it has kept the rule since, or once it has asked that claimant for the page. It
 //! takes the page up in [doubt](super::super::recounts), like every interlock that it still had.
 
@@ -59,7 +59,7 @@ impl RuleGate {
         if let Some(page) = page.filter(|page| page.rule.id == id && is_lost(cx, page)) {
             self.adopt_page(cx, schedule, Page { live: false, ..*page });
         }
-        self.stir_keeper();
+        self.stir_owner();
     }
 
     /// Call it for each page that is adopted. The leader may fall at any point, so none is live before it is in doubt.

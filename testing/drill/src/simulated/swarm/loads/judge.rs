@@ -67,7 +67,7 @@ impl Load {
             && as_urgent().all(|it| is_steady(it) && has_room(it))
     }
 
-    /// The manual has a message waitlisted if it is due before the verdict on its sender's earlier group must be in.
+    /// The manual has a message best-effort if it is due before the verdict on its sender's earlier group must be in.
     fn follows_own_group(&self, flow: &Flow) -> bool {
         let deadline_ms = |it: &Flow| it.release_ms + it.window_ms;
         let is_ahead = |other: &Flow| {
@@ -92,7 +92,7 @@ impl Load {
         &self,
         report: &Report,
         records: &[Packed],
-        waitlisted: u64,
+        best_effort: u64,
     ) -> Vec<String> {
         let mut problems = Vec::new();
         let figures = |name: &str| report.verdict.traffic.get(name).filter(|it| it.on_time < it.valid);
@@ -111,9 +111,9 @@ impl Load {
         }
         let offered = report.verdict.offered_messages;
         let allowed = offered.div_ceil(100) + self.turns_behind_groups(records);
-        if self.flows.iter().all(|flow| self.has_its_place(flow)) && waitlisted > allowed {
+        if self.flows.iter().all(|flow| self.has_its_place(flow)) && best_effort > allowed {
             problems.push(format!(
-                "waitlisted: {waitlisted} messages, beside {offered} offered after the warm-up"
+                "best-effort: {best_effort} messages, beside {offered} offered after the warm-up"
             ));
         }
         problems.extend(self.inversion(records));

@@ -2,7 +2,7 @@
 //! are using up its memory. Nothing can be said after the kernel's kill, so such a turn is failed before it.
 //!
 //! The I/O thread looks in each cycle, and logs what it finds like any failed turn, so no later leader tries it again.
-//! Whatever takes a question to the kernel is left to a lookout thread, since hundreds of jobs may be out for good.
+//! Whatever takes a question to the kernel is left to a monitor thread, since hundreds of jobs may be out for good.
 
 use std::{
     sync::{
@@ -46,7 +46,7 @@ struct Watched {
 struct Watch {
     /// The oldest is first.
     jobs: Vec<Arc<Watched>>,
-    /// Halted ones, until the lookout has weighed them.
+    /// Halted ones, until the monitor has weighed them.
     unweighed: Vec<Arc<Watched>>,
     halted: u32,
     /// A handler has called exit. Libraries may have cleaned up, and the thread holds the process's right to exit.
@@ -66,19 +66,19 @@ pub(crate) struct Findings {
     pub(crate) worn: Option<&'static str>,
 }
 
-pub(crate) struct Casualties {
+pub(crate) struct CrashedTurns {
     watch: Arc<Mutex<Watch>>,
     pulse: Pulse,
-    lookout: Thread,
+    monitor: Thread,
 }
 
-impl Casualties {
+impl CrashedTurns {
     pub(crate) fn start(inbox: Inbox) -> Result<Self, Error> {
         let watch = Arc::<Mutex<Watch>>::default();
         let watched = watch.clone();
-        let lookout =
-            spawn("tidegate-lookout", Rank::Urgent, move || look_out(&watched, &inbox))?.thread().clone();
-        Ok(Self { watch, pulse: Pulse::default(), lookout })
+        let monitor =
+            spawn("tidegate-monitor", Rank::Urgent, move || look_out(&watched, &inbox))?.thread().clone();
+        Ok(Self { watch, pulse: Pulse::default(), monitor })
     }
 
     /// `job` notes each turn that it is in, and must not unwind. One on the I/O thread is the standby's to watch at first.
@@ -99,7 +99,7 @@ impl Casualties {
         let watched = Arc::new(Watched { turns, thread, turn, words, meter, scale, is_blamed });
         self.watch.lock().jobs.push(watched.clone());
         if is_on_worker {
-            self.lookout.unpark();
+            self.monitor.unpark();
         }
         let result = contain(&watched.words, &self.pulse, || job(&watched.turn));
         watched.meter.end();
@@ -124,13 +124,13 @@ impl Casualties {
             watch.findings.fatal = watch.findings.fatal.or((!crash.is_survivable()).then(|| describe(crash)));
             watch.has_exited |= crash == Crash::Exit;
             watch.unweighed.push(job);
-            self.lookout.unpark();
+            self.monitor.unpark();
         }
         if let Some(oldest) = watch.jobs.first()
             && let now = host_now()
             && now - oldest.meter.began >= LOOK_EVERY
         {
-            self.lookout.unpark();
+            self.monitor.unpark();
             let waits = |job: &mut Arc<Watched>| job.meter.began <= stray_halt();
             if stray_halt() < now - STRAY_PATIENCE {
                 for job in Vec::from_iter(watch.jobs.extract_if(.., waits)) {
@@ -150,11 +150,11 @@ impl Casualties {
     pub(crate) fn end(&self) {
         self.pulse.end();
         self.watch.lock().is_ended = true;
-        self.lookout.unpark();
+        self.monitor.unpark();
     }
 }
 
-impl Drop for Casualties {
+impl Drop for CrashedTurns {
     fn drop(&mut self) {
         self.end();
     }
@@ -170,7 +170,7 @@ impl Watch {
     }
 }
 
-/// The lookout sleeps while no job is out. Each thing that it finds wakes the I/O thread.
+/// The monitor sleeps while no job is out. Each thing that it finds wakes the I/O thread.
 fn look_out(watch: &Mutex<Watch>, inbox: &Inbox) {
     let (mut weigh_at, mut halted_threads) = (host_now(), Vec::new());
     while !watch.lock().is_ended {

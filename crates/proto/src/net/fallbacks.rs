@@ -1,4 +1,4 @@
-//! Which nodes pass a shard's trips on while its zone is down: its [deputies](crate::brake::deputy).
+//! Which nodes pass a shard's trips on while its zone is down: its [fallback nodes](crate::brake::fallback).
 //!
 //! Senders and gateways each work them out from the layout. A node serves whoever asks, so it needs no list.
 
@@ -15,17 +15,17 @@ use super::{
 };
 use crate::{Cluster, Lane, NodeId, Peer, ShardId, Span};
 
-/// So many nodes of a zone share their deputies. A larger zone's trips would queue at one pair.
+/// So many nodes of a zone share their fallback nodes. A larger zone's trips would queue at one pair.
 const NODES_MAX: usize = 16;
 
 #[derive(Debug, Default)]
-pub(super) struct Deputies {
+pub(super) struct Fallbacks {
     made_from: Weak<Cluster>,
     /// By shard. Only one whose actors have endpoints of their own can have trips.
     of_shards: Vec<Option<[NodeId; 2]>>,
 }
 
-impl Deputies {
+impl Fallbacks {
     /// One is in the next zone and one in the previous, so that a zone and its neighbour may be down together.
     fn new(cluster: &Arc<Cluster>) -> Self {
         let (mut numbers, mut zones) = (BTreeMap::new(), Vec::<Vec<NodeId>>::new());
@@ -51,11 +51,11 @@ impl Deputies {
 
 impl Net {
     /// None in a cluster of one zone.
-    pub(crate) fn deputies(&mut self, shard: ShardId) -> SmallVec<[NodeId; 2]> {
-        if self.deputies.made_from.as_ptr() != Arc::as_ptr(&self.cluster) {
-            self.deputies = Deputies::new(&self.cluster);
+    pub(crate) fn fallbacks(&mut self, shard: ShardId) -> SmallVec<[NodeId; 2]> {
+        if self.fallbacks.made_from.as_ptr() != Arc::as_ptr(&self.cluster) {
+            self.fallbacks = Fallbacks::new(&self.cluster);
         }
-        let pair = self.deputies.of_shards.get(shard.0 as usize).copied().flatten();
+        let pair = self.fallbacks.of_shards.get(shard.0 as usize).copied().flatten();
         let mut nodes = SmallVec::from_iter(pair.into_iter().flatten());
         nodes.dedup();
         // A shard may borrow its replicas from other zones.
@@ -70,9 +70,9 @@ impl Net {
     }
 
     #[cold]
-    pub(crate) fn send_to_deputies(&mut self, shard: ShardId, submit: &Submit) {
-        for node in self.deputies(shard) {
-            let frame = Frame::ForDeputy(Box::new(submit.clone()));
+    pub(crate) fn send_to_fallbacks(&mut self, shard: ShardId, submit: &Submit) {
+        for node in self.fallbacks(shard) {
+            let frame = Frame::ForFallback(Box::new(submit.clone()));
             self.send(Peer::Node(node), self.step.at_once(Lane::Safety), frame);
         }
     }
@@ -84,7 +84,7 @@ mod tests {
     use crate::{ActorId, EndpointSpec, NodeSpec, Pool, ShardSpec};
 
     /// Each node is the home of one shard, which has one machine.
-    fn deputies(zones: &str, retired: &[u32]) -> Vec<Option<[u32; 2]>> {
+    fn fallbacks(zones: &str, retired: &[u32]) -> Vec<Option<[u32; 2]>> {
         let mut cluster =
             Cluster { retired: retired.iter().copied().map(NodeId).collect(), ..Cluster::default() };
         for (home, zone) in (0..).zip(zones.chars()) {
@@ -97,22 +97,22 @@ mod tests {
             });
             cluster.endpoints.push(EndpointSpec { name: String::new(), shards: vec![], actor: Some(actor) });
         }
-        let all = Deputies::new(&Arc::new(cluster)).of_shards.into_iter();
+        let all = Fallbacks::new(&Arc::new(cluster)).of_shards.into_iter();
         all.map(|pair| pair.map(|pair| pair.map(|node| node.0))).collect()
     }
 
     #[test]
-    fn deputies_are_in_two_other_zones_and_not_retired() {
-        assert_eq!(deputies("aaa", &[]), [None; 3]);
-        assert_eq!(deputies("aaabbb", &[])[2..4], [Some([3, 4]), Some([0, 1])]);
-        assert_eq!(deputies("aaabbbccc", &[])[0], Some([3, 7]));
-        assert_eq!(deputies("aaabbbccc", &[3])[0], Some([4, 7]));
-        assert_eq!(deputies("aaabbbccc", &[3, 4, 5])[0], Some([6, 7]));
-        assert_eq!(deputies(&("a".repeat(17) + "bbbb"), &[])[15..17], [Some([17, 18]), Some([19, 20])]);
+    fn fallbacks_are_in_two_other_zones_and_not_retired() {
+        assert_eq!(fallbacks("aaa", &[]), [None; 3]);
+        assert_eq!(fallbacks("aaabbb", &[])[2..4], [Some([3, 4]), Some([0, 1])]);
+        assert_eq!(fallbacks("aaabbbccc", &[])[0], Some([3, 7]));
+        assert_eq!(fallbacks("aaabbbccc", &[3])[0], Some([4, 7]));
+        assert_eq!(fallbacks("aaabbbccc", &[3, 4, 5])[0], Some([6, 7]));
+        assert_eq!(fallbacks(&("a".repeat(17) + "bbbb"), &[])[15..17], [Some([17, 18]), Some([19, 20])]);
     }
 
     #[test]
-    fn a_node_that_is_added_to_a_zone_changes_nobody_s_deputies() {
-        assert_eq!(deputies("aaabbbcccb", &[])[..9], deputies("aaabbbccc", &[]));
+    fn a_node_that_is_added_to_a_zone_changes_nobody_s_fallbacks() {
+        assert_eq!(fallbacks("aaabbbcccb", &[])[..9], fallbacks("aaabbbccc", &[]));
     }
 }

@@ -1,8 +1,8 @@
-//! A gateway's calls to the [deputies](crate::brake::deputy) of its machine's shard.
+//! A gateway's calls to the [fallback nodes](crate::brake::fallback) of its machine's shard.
 
 use smallvec::SmallVec;
 
-use crate::{Instant, NodeId, ShardId, Span, net::Net, timeouts::DEPUTIES_CALLED_EVERY};
+use crate::{Instant, NodeId, ShardId, Span, net::Net, timeouts::FALLBACKS_CALLED_EVERY};
 
 /// A gateway wakes twice a second anyway, so a call leaves at the first wake-up that is this close to its time.
 const LEEWAY: Span = Span::millis(250);
@@ -10,7 +10,7 @@ const LEEWAY: Span = Span::millis(250);
 const REPEAT_AFTER: Span = Span::millis(125);
 
 #[derive(Debug)]
-pub(super) struct DeputyCalls {
+pub(super) struct FallbackCalls {
     round_at: Instant,
     /// Those that owe an answer.
     silent: SmallVec<[NodeId; 2]>,
@@ -19,7 +19,7 @@ pub(super) struct DeputyCalls {
     back_off: Span,
 }
 
-impl DeputyCalls {
+impl FallbackCalls {
     /// For a gateway that no shard has welcomed, or whose endpoint is no actor's own and so has no trips.
     pub(super) const NONE: Self = Self {
         round_at: Instant::NEVER,
@@ -44,9 +44,9 @@ impl DeputyCalls {
         }
     }
 
-    /// A node has started. If it is a deputy, it knows of no gateway yet.
+    /// A node has started. If it is a fallback node, it knows of no gateway yet.
     pub(super) fn greet(&mut self, net: &mut Net, shard: ShardId, node: NodeId) {
-        if self.round_at != Instant::NEVER && net.deputies(shard).contains(&node) {
+        if self.round_at != Instant::NEVER && net.fallbacks(shard).contains(&node) {
             self.silent.retain(|other| *other != node);
             self.silent.push(node);
             (self.repeat_at, self.back_off) = (net.now() + REPEAT_AFTER, REPEAT_AFTER);
@@ -61,10 +61,10 @@ impl DeputyCalls {
         }
         self.silent.iter().for_each(|&node| net.doubt(node));
         if self.round_at <= now {
-            (self.silent, self.round_at) = (net.deputies(shard), now + DEPUTIES_CALLED_EVERY - LEEWAY);
+            (self.silent, self.round_at) = (net.fallbacks(shard), now + FALLBACKS_CALLED_EVERY - LEEWAY);
         }
         self.repeat_at = if self.silent.is_empty() { Instant::NEVER } else { now + self.back_off };
-        self.back_off = (self.back_off * 2).min(DEPUTIES_CALLED_EVERY);
+        self.back_off = (self.back_off * 2).min(FALLBACKS_CALLED_EVERY);
         self.silent.clone()
     }
 }

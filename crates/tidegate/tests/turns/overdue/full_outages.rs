@@ -1,9 +1,9 @@
-//! A timer that blackouts put off stays older than the stops that came since.
+//! A timer that full outages put off stays older than the stops that came since.
 
 use super::*;
 
 #[test]
-fn a_timer_that_waits_through_blackouts_stays_older_than_a_later_closing() {
+fn a_timer_that_waits_through_full_outages_stays_older_than_a_later_closing() {
     let rules = [
         "interlock = [{ message = 'drive', after = 'park', until = 'permit' }]",
         "requires = [{ message = 'drive', after = 'permit', revoked_by = 'park' }]",
@@ -24,7 +24,7 @@ fn a_timer_that_waits_through_blackouts_stays_older_than_a_later_closing() {
 }
 
 #[test]
-fn a_resume_timer_that_a_blackout_put_off_does_not_undo_a_stop_that_came_since() {
+fn a_resume_timer_that_a_full_outage_put_off_does_not_undo_a_stop_that_came_since() {
     let rules = [
         "interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]",
         "requires = [{ message = 'drive', after = 'resume', revoked_by = 'stop' }]",
@@ -48,7 +48,7 @@ fn a_resume_timer_that_a_blackout_put_off_does_not_undo_a_stop_that_came_since()
 }
 
 #[test]
-fn a_timer_that_no_leader_has_looked_at_stays_older_than_a_stop_through_a_blackout_and_a_takeover() {
+fn a_timer_that_no_leader_has_looked_at_stays_older_than_a_stop_through_a_full_outage_and_a_takeover() {
     for after in (0..60).step_by(10).map(millis) {
         let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
         // It is behind very many that are due before it.
@@ -76,7 +76,7 @@ fn a_timer_that_no_leader_has_looked_at_stays_older_than_a_stop_through_a_blacko
 }
 
 #[test]
-fn an_ordinary_timer_that_fell_due_in_a_blackout_does_not_undo_a_stop_that_came_since() {
+fn an_ordinary_timer_that_fell_due_in_a_full_outage_does_not_undo_a_stop_that_came_since() {
     let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
     site.run(1, &[later("permit", 8000, 20, &[])]);
     site.black_out(secs(20));
@@ -89,7 +89,7 @@ fn an_ordinary_timer_that_fell_due_in_a_blackout_does_not_undo_a_stop_that_came_
 }
 
 #[test]
-fn a_resume_timer_does_not_undo_a_stop_that_came_between_two_blackouts() {
+fn a_resume_timer_does_not_undo_a_stop_that_came_between_two_full_outages() {
     let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'resume' }]");
     site.run(1, &[Step::ResumeIn(8000)]);
     site.black_out(secs(20));
@@ -104,7 +104,7 @@ fn a_resume_timer_does_not_undo_a_stop_that_came_between_two_blackouts() {
 }
 
 #[test]
-fn a_timer_whose_turn_two_blackouts_cut_short_stays_older_than_a_later_stop() {
+fn a_timer_whose_turn_two_full_outages_cut_short_stays_older_than_a_later_stop() {
     let mut site = Site::new("interlock = [{ message = 'drive', after = 'stop', until = 'permit' }]");
     site.run(1, &[later("permit", 100, 20, &[Step::Spend(3000)])]);
     site.sim.run_for(millis(300));

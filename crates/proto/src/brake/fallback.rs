@@ -2,14 +2,14 @@
 //!
 //! # Why it is safe
 //!
-//! A *deputy* acts as a replica that is alone and has an empty log. It checks the keys of the sender and of the
+//! A *fallback node* acts as a replica that is alone and has an empty log. It checks the keys of the sender and of the
 //! gateways, takes the trips from the rules that all nodes have, and gives the stop the name that its shard would.
 //! The [gate](super::gate) keeps the trip open until a turn of that shard has closed it, whoever passed it on.
 //!
-//! Only gateways that their shard has welcomed call a deputy, so the shard knows of each that may owe it a default
+//! Only gateways that their shard has welcomed call a fallback node, so the shard knows of each that may owe it a default
 //! stop. They name their epochs, and only the word of the latest counts as braked.
 //!
-//! A set's stop must outlast the gateways that it tripped, or a joiner would drive in. So a deputy is a
+//! A set's stop must outlast the gateways that it tripped, or a joiner would drive in. So a fallback node is a
 //! [witness](super::untold) of it, as a replica is.
 
 use std::collections::BTreeMap;
@@ -30,26 +30,26 @@ use crate::{
     rules::Rules,
     sets::Listing,
     stream::{MessageId, Party},
-    timeouts::DEPUTIES_CALLED_EVERY,
+    timeouts::FALLBACKS_CALLED_EVERY,
 };
 
 /// A shard that has lost turns counts its epochs again, so the latest is forgotten once its gateway stops calling.
-const EPOCH_KEPT_FOR: Span = Span(DEPUTIES_CALLED_EVERY.0 * 3);
+const EPOCH_KEPT_FOR: Span = Span(FALLBACKS_CALLED_EVERY.0 * 3);
 /// Replicas that leave a ping unanswered for so long count as down.
 const PING_ANSWERED_WITHIN: Span = Span::millis(4);
 /// An older ping says nothing of the replicas now.
 const PING_COUNTS_FOR: Span = Span::millis(100);
 
-/// The shards whose deputy one node is.
+/// The shards whose fallback node one node is.
 #[derive(Debug)]
-pub(crate) struct Deputy {
+pub(crate) struct Fallback {
     shards: BTreeMap<ShardId, Served>,
     /// The sets' stops of each shard that has had any.
     untold: BTreeMap<ShardId, Untold>,
     wake: Instant,
 }
 
-/// What a deputy has on its disk, behind the id of the host's boot.
+/// What a fallback node has on its disk, behind the id of the host's boot.
 type Note = (u128, Vec<(ShardId, Written)>);
 
 #[derive(Debug)]
@@ -61,7 +61,7 @@ struct Served {
     pinged_at: Instant,
 }
 
-impl Deputy {
+impl Fallback {
     pub(crate) fn new() -> Self {
         Self { shards: BTreeMap::new(), untold: BTreeMap::new(), wake: Instant::NEVER }
     }
@@ -84,7 +84,7 @@ impl Deputy {
         self.wake
     }
 
-    /// Whether this word is for a deputy.
+    /// Whether this word is for a fallback node.
     pub(crate) fn serves(&self, said: &Addressed<FromGateway>) -> bool {
         match said.word {
             FromGateway::StandBy { .. } => true,
@@ -139,19 +139,19 @@ impl Deputy {
             let mut endpoints =
                 rules.trips().tripped_by(to, kind).map(|spec| (spec.endpoint, None)).peekable();
             let Some(actor_type) = net.cluster.actor(to).map(|actor| actor.actor_type) else { continue };
-            // Nothing here says who is in a changing set, so a key that names one allows only its broadcasts.
+            // Nothing here says who is in a dynamic set, so a key that names one allows only its broadcasts.
             let has_right = matches!(stream.party, Party::Shard(_))
                 || permit.is_some_and(|it| {
                     it.may_send(Priority::Safety, kind, to, actor_type, |of| set == Some(of))
                 });
             let may_join = |set| {
-                net.cluster.changing_sets.get(&set).is_some_and(|it| it.candidates.binary_search(&to).is_ok())
+                net.cluster.dynamic_sets.get(&set).is_some_and(|it| it.candidates.binary_search(&to).is_ok())
             };
             if endpoints.peek().is_none() {
                 continue;
             }
             let stops_set = |set| {
-                net.cluster.changing_sets.contains_key(&set)
+                net.cluster.dynamic_sets.contains_key(&set)
                     && (has_right || permit.is_some_and(|it| it.may_tell_set(set, kind, true)))
             };
             if set.is_some_and(stops_set) {

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{deputies::DeputyCalls, touch::Touch};
+use super::{fallbacks::FallbackCalls, touch::Touch};
 use crate::{
     Instant, NodeId, ShardId, Span,
     brake::{AttachmentEpoch, Departure, FromGateway},
@@ -38,7 +38,7 @@ pub(super) struct Attempts {
 }
 
 #[derive(Debug)]
-pub(super) struct Bond {
+pub(super) struct GatewayConnection {
     pub stage: Stage,
     pub attempts: Attempts,
     /// Ends the attempts before this one. Without it the shard would take them for a crash, which costs a resume.
@@ -46,7 +46,7 @@ pub(super) struct Bond {
     /// The replicas that owe an answer to its word.
     pub silent: SmallVec<[NodeId; 3]>,
     pub touch: Touch,
-    pub deputies: DeputyCalls,
+    pub fallbacks: FallbackCalls,
     round_at: Instant,
     pub again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -57,7 +57,7 @@ pub(super) struct Bond {
     dissenter: Option<NodeId>,
 }
 
-impl Bond {
+impl GatewayConnection {
     pub(super) fn new(now: Instant, attempt: u32, attempts: Attempts, last_words: Vec<FromGateway>) -> Self {
         Self {
             stage: Stage::Asking { attempt, replaces: None },
@@ -65,7 +65,7 @@ impl Bond {
             earlier: attempts.departure,
             silent: SmallVec::new(),
             touch: Touch::new(now),
-            deputies: DeputyCalls::NONE,
+            fallbacks: FallbackCalls::NONE,
             round_at: now,
             again_at: Instant::NEVER,
             last_words,
@@ -90,7 +90,7 @@ impl Bond {
         }
         (self.stage, self.round_at, self.again_at) = (stage, at, Instant::NEVER);
         (self.silent, self.refused) = Default::default();
-        self.deputies = DeputyCalls::NONE;
+        self.fallbacks = FallbackCalls::NONE;
     }
 
     pub(super) fn hear(&mut self, node: NodeId) {

@@ -1,12 +1,13 @@
-//! Paces a replica's roll call. It repeats that with each probe, and at a first start every shard asks the same few nodes.
+//! Paces a replica's startup check. It repeats that with each probe, and at a first start every shard asks the same few
+//! nodes.
 
 use crate::{Instant, NodeId, Span, net::Net};
 
 /// The nodes that very many ask and that owe this replica an answer, each with when it may be asked again.
 #[derive(Debug, Default)]
-pub(super) struct RollCalls(Vec<(NodeId, Instant)>);
+pub(super) struct StartupChecks(Vec<(NodeId, Instant)>);
 
-impl RollCalls {
+impl StartupChecks {
     pub(super) fn may_ask(&mut self, net: &Net, node: NodeId) -> bool {
         self.0.retain(|&(_, until)| net.now() < until);
         let (may, wait) = (self.0.iter().all(|&(other, _)| other != node), net.repeats_after(node));

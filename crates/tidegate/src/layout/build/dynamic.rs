@@ -1,6 +1,6 @@
 //! Sets that actors may join and leave.
 
-use tidegate_proto::{ActorId, CANDIDATES_MAX, ChangingSet, SetId, name_hash};
+use tidegate_proto::{ActorId, CANDIDATES_MAX, DynamicSet, SetId, name_hash};
 
 use super::{Builder, Checked, wrong};
 use crate::layout::Members;
@@ -18,13 +18,9 @@ fn take_out(builder: &mut Builder, set: &Members) -> Checked {
         && let Some(mut founders) = builder.cluster.sets.remove(&set.name)
     {
         sort(&mut founders);
-        let spec = ChangingSet {
-            name: set.name.clone(),
-            candidates: founders.clone(),
-            founders,
-            keepers: Vec::new(),
-        };
-        builder.cluster.changing_sets.insert(id(set), spec);
+        let spec =
+            DynamicSet { name: set.name.clone(), candidates: founders.clone(), founders, owners: Vec::new() };
+        builder.cluster.dynamic_sets.insert(id(set), spec);
     }
     Ok(())
 }
@@ -33,11 +29,11 @@ fn extend(builder: &mut Builder, set: &Members) -> Checked {
     let select = |key, names: &[String]| -> Checked<Vec<ActorId>> {
         Ok(names.iter().map(|name| builder.select(key, name)).collect::<Checked<Vec<_>>>()?.concat())
     };
-    let (candidates, keepers) = (select("may_join", &set.may_join)?, select("kept_by", &set.kept_by)?);
-    match builder.cluster.changing_sets.get_mut(&id(set)) {
+    let (candidates, owners) = (select("may_join", &set.may_join)?, select("kept_by", &set.kept_by)?);
+    match builder.cluster.dynamic_sets.get_mut(&id(set)) {
         Some(spec) => {
             spec.candidates.extend(candidates);
-            spec.keepers.extend(keepers.iter().map(|actor| actor.shard));
+            spec.owners.extend(owners.iter().map(|actor| actor.shard));
         }
         None if set.kept_by.is_empty() => {}
         None => return Err(wrong("kept_by", "a fixed set needs no keeping", "remove it, or add `may_join`")),
@@ -46,13 +42,13 @@ fn extend(builder: &mut Builder, set: &Members) -> Checked {
 }
 
 fn finish(builder: &mut Builder, set: &Members) -> Checked {
-    let Some(spec) = builder.cluster.changing_sets.get_mut(&id(set)) else { return Ok(()) };
-    if spec.keepers.is_empty() {
-        spec.keepers.extend(spec.founders.iter().map(|actor| actor.shard));
+    let Some(spec) = builder.cluster.dynamic_sets.get_mut(&id(set)) else { return Ok(()) };
+    if spec.owners.is_empty() {
+        spec.owners.extend(spec.founders.iter().map(|actor| actor.shard));
     }
-    sort(&mut spec.keepers);
+    sort(&mut spec.owners);
     sort(&mut spec.candidates);
-    if spec.keepers.is_empty() {
+    if spec.owners.is_empty() {
         let problem = format!("{:?} starts empty, so no shard keeps its members", set.name);
         Err(wrong("may_join", problem, "name some actors near its senders in `kept_by`"))
     } else if spec.candidates.len() > CANDIDATES_MAX {

@@ -1,14 +1,14 @@
-//! A set's first keeper is its *warden*, and knows which of its declared stops lack which resume.
+//! The first of a set's owners is its *primary owner*, and knows which of its declared stops lack which resume.
 //!
 //! # Why it is safe
 //!
 //! A stop is open for each resume that some candidate pairs with it, until that resume was surely sent later. The two
-//! times are compared when the second is heard of, since a blackout would later hide which came first. What an edit of
+//! times are compared when the second is heard of, since a full outage would later hide which came first. What an edit of
 //! the trips leaves without a meaning passes to the trips that may have taken its place.
 //!
 //! A resume to an empty set has no turn, so it counts on the word of a shard that turned it away. That shard cannot know
-//! that the set was empty, and the warden's roll does not say what has reached an actor that is still entering. So such a
-//! resume only *lifts* a stop, which stands again if that actor's shard tells that it was offered the resume.
+//! that the set was empty, and the primary owner's roll does not say what has reached an actor that is still entering.
+//! So such a resume only *lifts* a stop, which stands again if that actor's shard tells that it was offered the resume.
 
 use std::collections::BTreeSet;
 
@@ -81,17 +81,18 @@ fn end_stop(cx: &mut Context, stop: Fact, sent: Moment) -> Option<Moment> {
     Some(stopped)
 }
 
-/// Logs a keeper's news of a candidate. That replaces all that the roll says of it, so the warden keeps what it needs.
+/// Logs an owner's news of a candidate. That replaces all that the roll says of it, so the primary owner keeps what it
+/// needs.
 pub(super) fn enrol(cx: &mut Context, set: SetId, actor: ActorId, enrolment: Enrolment) {
-    let is_warden = spec(cx.view(), set).is_some_and(|it| it.warden() == cx.shard);
+    let is_primary_owner = spec(cx.view(), set).is_some_and(|it| it.primary_owner() == cx.shard);
     let stays = enrolment.left.is_none()
         && cx.state().rolls.get(&(set, actor)).is_none_or(|known| known.left.is_none())
         && was_member(cx.view(), set, actor, cx.now);
-    if is_warden {
+    if is_primary_owner {
         keep_membership(cx, set, actor);
     }
     cx.log.record(Op::Set(SetChange::Enrol { set, actor, enrolment }));
-    if is_warden && stays && cx.host.rules.trips().of(actor).next().is_some() {
+    if is_primary_owner && stays && cx.host.rules.trips().of(actor).next().is_some() {
         note_fact(cx, Fact::Asked(set, actor), Some(cx.now));
     }
 }
@@ -160,7 +161,7 @@ fn may_have_moved(view: View, set: SetId, (stop, sent): (Kind, Moment), other: (
     is_edited && candidates(view, set).iter().any(|&it| has_other(it) && !has_stop(view, it, stop))
 }
 
-/// Unlike `sent_before`, this gives the same answer after a blackout.
+/// Unlike `sent_before`, this gives the same answer after a full outage.
 fn may_precede(first: Moment, second: Moment) -> bool {
     first.upper <= second.upper || first.lower <= second.lower
 }

@@ -74,7 +74,7 @@ struct Delivery {
 }
 
 #[derive(Debug, Default)]
-pub(crate) struct Courier {
+pub(crate) struct CommandSender {
     deliveries: FxHashMap<Line, Delivery>,
     seen: KnownLog,
     silence: Silence,
@@ -83,7 +83,7 @@ pub(crate) struct Courier {
     warn_at: Option<Instant>,
 }
 
-impl Courier {
+impl CommandSender {
     pub(crate) fn next_wake(&self) -> Instant {
         self.wake.unwrap_or(Instant::NEVER)
     }

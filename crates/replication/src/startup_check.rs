@@ -1,4 +1,4 @@
-//! The roll call before an election of all members.
+//! The startup check before an election of all members.
 //!
 //! Replicas that have restarted cannot know that the shard is still theirs. Their disks may be old copies, from
 //! before it moved away. So the candidate first asks the rest of the zone for newer seats.
@@ -33,8 +33,8 @@ pub(super) const SILENT_MAX: usize = 1;
 type Hearsay = (Seats, Position);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
-pub(super) struct RollCall {
-    /// Every node that can come to hold the shard. Until it is known, no roll is complete.
+pub(super) struct StartupCheck {
+    /// Every node that can come to hold the shard. Until it is known, no startup check is complete.
     zone: Option<Arc<[NodeId]>>,
     /// A first start asks these too. Empty disks cannot tell that their zone has run, or that the file has moved a
     /// shard's nodes to another zone.
@@ -50,7 +50,7 @@ pub(super) struct RollCall {
     has_run: bool,
 }
 
-impl RollCall {
+impl StartupCheck {
     /// Forgets what has been answered.
     pub(super) fn begin_round(&mut self) {
         self.round += u32::from(!self.alive.is_empty() || !self.answered.is_empty());
@@ -129,8 +129,8 @@ enum Answer {
 }
 
 impl Message {
-    /// Any node's answer to a [`Message::Roll`], from its replica if it has one.
-    pub fn roll_answer(replica: Option<&Replica>, has_run: bool, round: u32) -> Self {
+    /// Any node's answer to a [`Message::StartupCheck`], from its replica if it has one.
+    pub fn startup_check_answer(replica: Option<&Replica>, has_run: bool, round: u32) -> Self {
         let held = replica.map(|replica| replica.claim().without_service());
         Self::Present { round, has_run, held }
     }
@@ -139,34 +139,34 @@ impl Message {
 impl Replica {
     /// Names every node that can come to hold this shard.
     pub fn set_zone(&mut self, zone: Arc<[NodeId]>) {
-        self.roll.zone = Some(zone);
+        self.startup_check.zone = Some(zone);
     }
 
     /// Names nodes of other zones that a first start must hear too.
     pub fn set_outsiders(&mut self, outsiders: Vec<NodeId>) {
-        self.roll.outsiders = outsiders;
+        self.startup_check.outsiders = outsiders;
     }
 
     /// This node, or another, knows that the shard has had a leader.
     pub fn note_run(&mut self) {
-        self.roll.has_run = true;
+        self.startup_check.has_run = true;
     }
 
     pub fn has_run(&self) -> bool {
-        self.roll.has_run || self.log.last().index > 0
+        self.startup_check.has_run || self.log.last().index > 0
     }
 
     pub(super) fn rest_of_zone(&self) -> Option<Vec<NodeId>> {
-        Some(self.roll.zone.as_ref()?.iter().copied().filter(|&node| node != self.me).collect())
+        Some(self.startup_check.zone.as_ref()?.iter().copied().filter(|&node| node != self.me).collect())
     }
 
-    pub(super) fn ask_for_roll(&mut self, node: NodeId) {
-        self.send(node, Message::Roll { round: self.roll.round });
+    pub(super) fn ask_for_startup_check(&mut self, node: NodeId) {
+        self.send(node, Message::StartupCheck { round: self.startup_check.round });
     }
 
     pub(super) fn on_present(&mut self, node: NodeId, round: u32, has_run: bool, held: Option<&SeatsClaim>) {
         let seats = self.seats;
-        self.roll.has_run |= has_run;
+        self.startup_check.has_run |= has_run;
         let is_rival = held.is_some_and(|claim| !self.hear_claim(node, claim));
         // A learner of another history is no witness to it, and its disk might as well be empty.
         let held = held.filter(|claim| !(is_rival && claim.is_a_learners));
@@ -175,10 +175,12 @@ impl Replica {
         if objects || self.seats != seats || self.rank(node).is_some() {
             return;
         }
-        match self.roll.take_answer(node, round, held, is_rival) {
-            Answer::First if self.roll.to_ask(self.seats).contains(&node) => {
-                self.roll.to_ask(self.seats).into_iter().for_each(|node| self.ask_for_roll(node))
-            }
+        match self.startup_check.take_answer(node, round, held, is_rival) {
+            Answer::First if self.startup_check.to_ask(self.seats).contains(&node) => self
+                .startup_check
+                .to_ask(self.seats)
+                .into_iter()
+                .for_each(|node| self.ask_for_startup_check(node)),
             Answer::Second => _ = self.weigh_standings(),
             Answer::First | Answer::Old => {}
         }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{
-    Action, GroupPlace, Loan, Permitted, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToKeeper,
+    Action, GroupPlace, Loan, Permitted, Present, RENEW, REPEAT, RuleMessage, Serial, ToClaimant, ToOwner,
 };
 use crate::engine::{
     CellKey, Cells, ClosingTurn, Decided, Forgotten, Form, Gate, Role, Rule, RuleId, Rules, Stale, Timing,
@@ -31,7 +31,7 @@ pub(crate) type Loans = FxHashMap<Serial, Box<Loan>>;
 /// Whether a claim of this shard must wait although its cells are free, and what it is to be told meanwhile.
 type Bar<'a> = dyn Fn(ShardId, &[Touch]) -> Option<Option<Reason>> + 'a;
 
-/// What a keeper has in its log, and the rules that it keeps.
+/// What an owner has in its log, and the rules that it keeps.
 #[derive(Clone, Copy)]
 pub struct Kept<'a> {
     pub rules: &'a Rules,
@@ -45,7 +45,7 @@ pub struct Kept<'a> {
 }
 
 /// One leadership's queues. Claimants renew their places, so none of this is logged.
-pub struct Keeper {
+pub struct Owner {
     serial: Serial,
     waiters: FxHashMap<Serial, Waiter>,
     queues: FxHashMap<CellKey, Queue>,
@@ -125,7 +125,7 @@ impl Loan {
         recalls.into_iter().map(|(shard, recall)| say(shard, RuleMessage::Recall(recall))).collect()
     }
 
-    /// The turn's times on the keeper's timeline. It lay between the loan and now.
+    /// The turn's times on the owner's timeline. It lay between the loan and now.
     fn timing(&self, theirs: Timing, Present { ours, theirs: now }: Present, cells: &Cells) -> Timing {
         let since_end = now.since(theirs.ended).least.max(Span::ZERO);
         // Across a full stop, the two shards' clocks may both have lost the time.
@@ -144,7 +144,7 @@ impl Loan {
     }
 }
 
-impl Keeper {
+impl Owner {
     pub fn new(shard: ShardId, term: Term) -> Self {
         Self {
             serial: Serial { shard, term, number: 0 },
@@ -184,14 +184,14 @@ impl Keeper {
         !self.stirred.is_empty()
     }
 
-    pub fn hear(&mut self, word: ToKeeper, kept: Kept<'_>, present: Present, out: &mut Vec<Action>) {
+    pub fn hear(&mut self, word: ToOwner, kept: Kept<'_>, present: Present, out: &mut Vec<Action>) {
         let Kept { rules, cells, loans, .. } = kept;
-        if let ToKeeper::PassClaim { claim, .. } = word {
+        if let ToOwner::PassClaim { claim, .. } = word {
             self.claimants.insert((claim.shard, claim.term), present.ours.upper);
         }
         match word {
-            ToKeeper::PassClaim { claim, .. } if self.borrowers.contains(&claim) => {}
-            ToKeeper::PassClaim { claim, actor, touches, deadline, stale_at, waited, decided } => {
+            ToOwner::PassClaim { claim, .. } if self.borrowers.contains(&claim) => {}
+            ToOwner::PassClaim { claim, actor, touches, deadline, stale_at, waited, decided } => {
                 let (heard, arrived) = (present.ours.upper, present.ours.upper - waited);
                 if let Some(waiter) = self.waiters.get_mut(&claim) {
                     waiter.heard = heard;
@@ -231,15 +231,15 @@ impl Keeper {
                 );
             }
             // Its pass will come back unused, so it need not wait for a recall.
-            ToKeeper::Withdraw { claim } if self.borrowers.contains(&claim) => {
+            ToOwner::Withdraw { claim } if self.borrowers.contains(&claim) => {
                 out.extend(loans.iter().find(|(_, it)| it.claim == claim).map(|(&pass, it)| it.offer(pass)));
             }
-            ToKeeper::Withdraw { claim } => drop(self.remove(claim)),
-            ToKeeper::Recalled { recall, from } => {
+            ToOwner::Withdraw { claim } => drop(self.remove(claim)),
+            ToOwner::Recalled { recall, from } => {
                 let cleared = recall.note_answer(from, kept, present.ours, out);
                 out.extend(cleared.map(|(pass, loan)| loan.offer(pass)));
             }
-            ToKeeper::Return { pass, from, used, commands_last } => {
+            ToOwner::Return { pass, from, used, commands_last } => {
                 if let Some(loan) = loans.get(&pass) {
                     if commands_last > Span::ZERO {
                         loan.note_commands(commands_last, kept, present.ours, out);
@@ -329,7 +329,7 @@ impl Keeper {
     ) -> bool {
         let free = |waiter: &&Waiter| !cells_of(&waiter.touches).any(|cell| self.lent.contains(cell));
         let Some(waiter) = self.waiters.get(&claim).filter(free) else { return false };
-        // This keeper's file lacks the member's rule, or has another version. With a pass it would run alone.
+        // This owner's file lacks the member's rule, or has another version. With a pass it would run alone.
         if matches!(waiter.touches[0].role, Role::Member(_)) {
             return false;
         }

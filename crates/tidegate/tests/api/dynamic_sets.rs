@@ -223,7 +223,7 @@ fn with_no_fault_every_stop_of_a_crossing_carrier_is_delivered() {
     }
 }
 
-/// Every kind of fault strikes the node, while the keepers are being told or as the carrier leaves.
+/// Every kind of fault strikes the node, while the owners are being told or as the carrier leaves.
 fn cross_under_faults(node: NodeId) {
     let moments = [0, 4, 10, 18, 27, 36, 48, 65, 90, 600, 1040, 1060, 1075, 1090, 1110, 1140];
     for (at, fault) in moments.into_iter().flat_map(|at| Fault::ALL.map(|fault| (at, fault))) {
@@ -251,12 +251,12 @@ fn a_crossing_carrier_is_never_left_out_when_its_own_node_fails() {
 }
 
 #[test]
-fn a_crossing_carrier_is_never_left_out_when_a_keeper_of_its_old_zone_fails() {
+fn a_crossing_carrier_is_never_left_out_when_an_owner_of_its_old_zone_fails() {
     cross_under_faults(NodeId(1));
 }
 
 #[test]
-fn a_crossing_carrier_is_never_left_out_when_a_keeper_of_its_new_zone_fails() {
+fn a_crossing_carrier_is_never_left_out_when_an_owner_of_its_new_zone_fails() {
     cross_under_faults(NodeId(3));
 }
 
@@ -269,7 +269,7 @@ fn in_yard(peer: Peer) -> bool {
 }
 
 #[test]
-fn a_client_that_reaches_no_keeper_still_stops_a_newcomer_in_time() {
+fn a_client_that_reaches_no_owner_still_stops_a_newcomer_in_time() {
     for seed in 0..12 {
         let mut port = Port::new(seed);
         port.sim.world().impair_each(lose(|a, b| matches!(a, Peer::Client(_)) && in_yard(b)));
@@ -303,7 +303,7 @@ fn a_stop_that_is_on_its_way_when_the_carrier_leaves_is_still_delivered() {
 }
 
 #[test]
-fn a_deposed_keeper_gives_out_no_roll() {
+fn a_deposed_owner_gives_out_no_roll() {
     for seed in 0..12 {
         // The client hears only n3 of the yard, which no other node hears.
         let mut port = Port::new(seed);
@@ -334,7 +334,7 @@ fn a_carrier_stays_in_its_old_zone_while_the_new_one_cannot_be_told() {
 }
 
 #[test]
-fn a_move_survives_a_blackout_and_a_change_of_mind() {
+fn a_move_survives_a_full_outage_and_a_change_of_mind() {
     for wait in [0, 30, 500, 1070, 1500] {
         let mut port = Port::new(wait);
         port.cross(0, 1);
@@ -370,7 +370,7 @@ fn after_a_crossing() -> Port {
 
 /// The time that it was down is lost to a shard, so the leave can seem more recent than the broadcast.
 #[test]
-fn a_blackout_does_not_bring_a_carrier_the_broadcasts_of_a_zone_that_it_has_left() {
+fn a_full_outage_does_not_bring_a_carrier_the_broadcasts_of_a_zone_that_it_has_left() {
     let mut port = after_a_crossing();
     (0..6).for_each(|node| Fault::CutPower.plan(&mut port.sim, NodeId(node), Span::ZERO, Span::secs(5)));
     port.sim.run_for(secs(3));
@@ -426,7 +426,7 @@ fn a_stop_goes_to_the_members_alone_and_is_as_fast_as_for_a_fixed_set() {
 }
 
 #[test]
-fn a_key_for_a_changing_set_follows_its_members() {
+fn a_key_for_a_dynamic_set_follows_its_members() {
     let mut port = Port::new(0);
     let grant =
         Grant { priority: Priority::Safety, targets: Some(vec!["quay".into()]), ..Grant::everything() };
@@ -466,7 +466,7 @@ fn a_failed_broadcast_gives_its_message_back() {
 }
 
 #[test]
-fn what_cannot_follow_a_changing_set_is_rejected() {
+fn what_cannot_follow_a_dynamic_set_is_rejected() {
     let error =
         |entries: &str, rules| format!("{:?}", deploy(entries, rules, Confirmed::default()).err().unwrap());
     let rule = r#"synchronizer = [{ name = "r", scope = ["carrier"],

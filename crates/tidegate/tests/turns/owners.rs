@@ -1,4 +1,4 @@
-//! What a keeper of a rule across actors knows outlasts its leader.
+//! What an owner of a rule across actors knows outlasts its leader.
 
 use tidegate::{NodeId, prelude::*};
 
@@ -9,7 +9,7 @@ fn key(number: u32) -> Vec<Step> {
 }
 
 #[test]
-fn a_new_keeper_ends_only_the_timers_that_its_rule_held() {
+fn a_new_owner_ends_only_the_timers_that_its_rule_held() {
     let rule = "interlock = [{ message = 'drive', after = 'park', until = 'permit', key = 'steps', \
                 shared = true, kept_by = 'machine/1' }]";
     let mut site = Site::apart(&synchronizer("site", "machine", rule));
@@ -33,7 +33,7 @@ fn a_new_keeper_ends_only_the_timers_that_its_rule_held() {
 }
 
 #[test]
-fn a_keeper_ends_no_timer_whose_key_was_never_closed_however_many_others_open() {
+fn an_owner_ends_no_timer_whose_key_was_never_closed_however_many_others_open() {
     let rule = "interlock = [{ message = 'drive', after = 'park', until = 'permit', key = 'steps', \
                 shared = true, kept_by = 'machine/1' }]";
     let ended = |others: u32| {
@@ -75,7 +75,7 @@ fn keeps_its_place(first: usize, number: u32, between: Duration, fault: impl Fn(
 }
 
 #[test]
-fn like_members_keep_their_order_when_their_keeper_has_a_new_leader() {
+fn like_members_keep_their_order_when_their_owner_has_a_new_leader() {
     // Some of these keys are kept in the shard of `machine/2`.
     for (first, number) in (0..2).flat_map(|first| (0..6).map(move |number| (first, number))) {
         for between in [100, 110, 120, 130].map(millis) {
@@ -126,5 +126,5 @@ fn silent_members_passed() -> usize {
 
 #[test]
 fn a_member_whose_shard_is_silent_holds_up_no_group_and_joins_the_next() {
-    assert!(silent_members_passed() > 0, "every keeper was as silent as the first member");
+    assert!(silent_members_passed() > 0, "every owner was as silent as the first member");
 }

@@ -19,9 +19,9 @@ use crate::{
     writes::Writes,
 };
 
-pub(crate) struct Owner(Host);
+pub(crate) struct OwnedHost(Host);
 
-impl Deref for Owner {
+impl Deref for OwnedHost {
     type Target = Host;
 
     fn deref(&self) -> &Host {
@@ -29,13 +29,13 @@ impl Deref for Owner {
     }
 }
 
-impl DerefMut for Owner {
+impl DerefMut for OwnedHost {
     fn deref_mut(&mut self) -> &mut Host {
         &mut self.0
     }
 }
 
-impl Owner {
+impl OwnedHost {
     pub(crate) fn new(
         now: Instant,
         id: NodeId,
