@@ -71,3 +71,5 @@ So was keeping a thread raised for 11 ms after a stop, and not 2.8: two runs had
 - That longer ticks would free the host. With 30 ms it was as full.
 - That the clients woke late for their stops, or that the log's thread was not yet raised. Raising either from outside changed nothing.
 - That nodes need not make their heaps ready. Without that they started sooner, and the one run then collapsed. Whether that was its cause is not known.
+
+The least number of nodes first counted the whole cluster's. An independent reader (a model) saw that a port with a host for each of its 200 nodes could then be saturated too, and lose its watchdog. It now counts those that share the node's address.

@@ -4,7 +4,7 @@
 
 use std::cell::Cell;
 
-/// The unit is one look at an item. Making, copying or dynamic one counts as this many.
+/// The unit is one look at an item. Making, copying or changing one counts as this many.
 pub const CHANGE: usize = 16;
 
 thread_local! {

@@ -46,10 +46,10 @@ fn is_threaded(device: &Path, file_system: u32) -> bool {
     device.to_string_lossy().contains("/virtual/block/") || THREADED_FILE_SYSTEMS.contains(&file_system)
 }
 
-/// Whether another node has this one's host, as far as their addresses show.
-pub(crate) fn shares_host(id: NodeId, nodes: &[SocketAddr]) -> bool {
+/// How many nodes this one's host has, as far as their addresses show.
+pub(crate) fn nodes_on_host(id: NodeId, nodes: &[SocketAddr]) -> usize {
     let own = nodes[id.0 as usize].ip();
-    nodes.iter().filter(|node| node.ip() == own || node.ip().is_loopback() && own.is_loopback()).count() > 1
+    nodes.iter().filter(|node| node.ip() == own || node.ip().is_loopback() && own.is_loopback()).count()
 }
 
 #[cfg(test)]
@@ -60,7 +60,7 @@ mod tests {
     fn nodes_share_a_host_by_address_or_by_loopback() {
         let nodes = ["10.0.0.1:1", "10.0.0.1:4", "10.0.0.2:1", "127.0.0.1:1", "127.0.0.2:1"];
         let nodes = nodes.map(|address| address.parse().unwrap());
-        assert_eq!([0, 2, 3].map(|id| shares_host(NodeId(id), &nodes)), [true, false, true]);
+        assert_eq!([0, 2, 3].map(|id| nodes_on_host(NodeId(id), &nodes)), [2, 1, 2]);
     }
 
     #[test]

@@ -126,7 +126,7 @@ impl Starting {
         let disk_faults = faults.as_ref().map(|faults| faults.open_disk());
         let mut wire = Wire::bind(link, |lane| lane_address(address, lane), &cluster, faults)?;
         if crate::device::syncs_need_threads(&data_dir)
-            && crate::device::shares_host(id, &wire.link.network().nodes)
+            && crate::device::nodes_on_host(id, &wire.link.network().nodes) > 1
         {
             tracing::info!(
                 "the disk syncs through other threads, and several nodes here would starve them, so none is raised to real time for a stop"

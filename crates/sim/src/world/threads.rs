@@ -380,6 +380,7 @@ impl World {
     fn tell_of_sleep(&mut self, index: usize) {
         let (time, tick) = (self.now, self.cluster().settings.tick);
         let (host, Processors { cores, shared, .. }) = (self.host_of(index), self.processors());
+        let nodes_on_host = if shared { self.cluster().nodes.len() } else { 1 };
         let (idle, stolen) = (self.hosts[host].idle(time), self.hosts[host].stolen(time));
         let process = self.process(index);
         let io = &mut process.io;
@@ -401,7 +402,7 @@ impl World {
             let (during, idle, stolen) = (time - since, idle - was_idle, stolen - was_stolen);
             let busy = (during - stolen) * i64::from(cores) - idle;
             let foreign = if shared { Span::ZERO } else { busy - (io.processor_time - had_run) };
-            node.handle_idle(HostTime { during, idle, stolen, foreign, cores });
+            node.handle_idle(HostTime { during, idle, stolen, foreign, cores }, nodes_on_host);
         }
     }
 

@@ -42,7 +42,7 @@ const BYSTANDERS: [&str; 12] = [
     "tidegate-heap",
     "tidegate-boost",
     "tidegate-drop",
-    "tidegate-look",
+    "tidegate-monit",
     "tidegate-limits",
     "tidegate-recall",
     "tidegate-twin",
