@@ -175,7 +175,7 @@ Cells are percent on time. The right half is `whole-load` on its own narrow link
 | a fading peak of the queue, against four times the present jitter | 100 | 99.2 | 79 | 41 | 108 |
 | **four times, and at least 20 ms** | 99.9 | 99.1 | 84 | 42 | 76 |
 
-The last two rows ran on eight bad seeds of those 16, where nodes had taken their first waits for proof, before they knew the jitter. The worst of them now has 99.5% of bulk and 98.8% of 50 ms messages. Twice the jitter everywhere also cost narrow links with 3 ms of it seven points of their 50 ms messages. In every row some runs have a group that was accepted and missed: two in 16 before, and four in the last eight. That was not traced.
+The last two rows ran on eight bad seeds of those 16, where nodes had taken their first waits for proof, before they knew the jitter. The worst of them now has 99.5% of bulk and 98.8% of 50 ms messages. Twice the jitter everywhere also cost narrow links with 3 ms of it seven points of their 50 ms messages. In every row some runs have a group that was accepted and missed: two in 16 before, and four in the last eight. That was not traced. The chosen row's 76 late brakes, against 65, may be its price: the two were not run on the same seeds.
 
 ## Bad seconds on a shared link
 
