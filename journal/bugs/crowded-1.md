@@ -22,4 +22,6 @@ The late stops point at the host, and at no node:
 
 A stop wakes 63 gateways and ten nodes. To the kernel a frozen core looks like any other, so it places one of those threads there in about nine stops of ten. No priority helps a thread that waits on such a core. Gateways on machines of their own do not share this fate.
 
+**Freezes may not explain all of it.** In [the last runs](../../docs/performance.md#one-machine), 7b7252f0 failed to brake 4 stops in each of its two calmest runs, with 2 and 4 core-seconds withheld, and none with 21. 0.7.0 failed 1, 2 and 0, while carrying about half as much. 1233e7b7 had failed 0, 3 and 5, for 0, 2 and 1. Those stops were not traced. Next: see by `not_braked_at_s` whether they fall at the scenario's kill.
+
 There is no test.
