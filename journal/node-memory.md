@@ -48,3 +48,5 @@ The two ran side by side on three cores beside a build, and both were overloaded
 
 
 Four runs of 8 s, in turn on four cores, then carried the zone's whole load with every stop on time. 3b62c6db took 96 MB, and 1.29 and 1.33 cores. The later build took 83 MB, and 1.31 and 1.09 cores.
+
+On [200 machines](where-the-time-goes.md#5e8e785c) the gain did not show: the largest node took 182 MB, against 181 before, on hosts that stalled twice as much.

@@ -175,3 +175,74 @@ The misses are not comparable: some work that was called `Accepted` now [runs wi
 ## The question for a fourth run
 
 The third run's refusals came mostly from the script that measured its time shares, and a third of its late brakes from a gateway's thread that woke on a withheld core. Both are mended, but the second fix has run only on 40 hosts, and in another form. Only all 200 have wide groups, stops from across the terminal, and enough bad hosts. Does the main job now reach 399,000 messages a second with no broken promise, and are unbraked stops at most 0.7 of the probe's? And does one stop of the whole terminal fail at most twice as often as all zones' own stops at one instant? That has not been run on separate hosts since 0.7.0.
+
+## 5e8e785c
+
+One whole run on a fourth set of hosts, in a release build. **This set lost twice as much time to its hypervisors as the third,** 13.8% against 7.0%, and the probe failed over twice as often. No earlier build ran on it, so only the ratios to the probe compare with the third run. The probe sent 2,947 stops, and the drill 31,218.
+
+| | c843d77d | 5e8e785c | the limit, beside 5e8e785c |
+|---|---|---|---|
+| messages on time a second | 398,647 | 397,393 | 400,000 offered |
+| cores; µs a message | 44.0; 110 | 55.1; 139 | 5.4; 13.6 |
+| last machine braked: median; p99, ms | 8.5; 75.1 | 12.7; 62.1 | 13.3; 78.4 |
+| stops not braked in 20 ms | 11.6%, 1.09 of the probe's | 19.0%, **0.79** | 24.2% |
+| stops not confirmed in 20 ms | 10.4%, 0.68 of the probe's | 41.4%, **1.12** | 37.0% |
+| bulk; normal | 99.53%; 99.91% | 99.83%; 99.93% | |
+| control of 100 ms; of 50 ms; lifts | 99.96%; 99.70%; 99.65% | 99.84%; 98.70%; 99.00% | |
+| groups of 4; of 300 | 99.6%; 96.1% | 99.0%; 88.4% | |
+| takeovers; hand-overs | 3,139; 2,065 | 3,491; 1,527 | about 16 of each |
+| accepted misses, unexcused; excused by stalls | 0; 173 | 0; 897 | 0 |
+| late reports, unexcused | 2 | 2 | 0 |
+| stops refused; unconfirmed | 607; 500 | 1,685; 2,875 | |
+| default stops | 20,394 | 47,271 | |
+| largest node, MB | 181 | 182 | |
+
+| phase: typical; slowest 1% | half | 90% | the last | the tail |
+|---|---|---|---|---|
+| brake at the gateway | 6.0; 23.3 | 10.1; 36.1 | 12.7; 62.1 | 1.6; 37.6 |
+| the actor's turn begins | 2.7; never | 4.0; never | 4.5; never | 0.2; never |
+| its command at the gateway | 12.7; never | 20.2; never | 24.3; never | 1.8; never |
+| sender holds every receipt | | | 17.7; never | |
+
+The time shares are of 30 s of a separate run with no faults, so that the profiler could not disturb the first.
+
+| of each second, over the nodes | mean | 90% of them |
+|---|---|---|
+| computing | 12.3% | 22.4% |
+| sending; receiving | 2.0%; 0.5% | 3.2%; 0.8% |
+| writing and syncing, on a processor | 1.5% | 2.3% |
+| falling asleep and waking; other kernel | 1.9%; 1.7% | 3.2%; 2.7% |
+| the I/O thread queued for a processor | 4.7% | 9.5% |
+| the I/O thread waiting for packets or timers | 79.6% | 100% |
+| the busiest log blocked on the disk | 17.8% | 24.3% |
+| the host: busy; stolen | 34.3%; 14.2% | 42.8%; 37.7% |
+
+**Why the last were last.** Of 5,946 stops that did not brake, 3,718 found all gateways of one host late, 1,464 only some of a host's gateways, and 764 left a stalled button. Six hosts ended 1,463 of them. All but 32 met no injected fault.
+
+| stolen from the button's host in that second | stops | not confirmed |
+|---|---|---|
+| under 5% | 13,087 | 26% |
+| 5% to 15% | 6,903 | 35% |
+| 15% to 30% | 4,449 | 44% |
+| 30% to 45% | 3,130 | 66% |
+| over 45% | 3,649 | 85% |
+
+### The whole terminal's stop
+
+On the same hosts with no other load, in three rounds of 10 s each:
+
+| | presses | not all braked in 20 ms | not all confirmed | last brake: median; 90%, ms |
+|---|---|---|---|---|
+| one stop of all 1,260 machines | 163 | 99.4% | 100% | 45; 126 |
+| all 20 zones' own stops at one instant | 150 | 91.3% | 100% | 30; 49 |
+
+The aim was to fail at most twice as often, and 1.09 meets it only because both nearly always fail. Some host of 200 is nearly always stalled. The one stop is half as slow again in the median, and 2.6 times as slow at 90%.
+
+### What stands in the way
+
+1. **The hosts.** A zone stop needs the button's host and every gateway's host to run within 20 ms. The probe, which does nothing else, failed a quarter of the time. Brakes now beat it, as [the second I/O thread](stops-on-noisy-hosts.md) had on 40 hosts, though one run cannot show that the thread is why.
+2. **Confirmations lost ground against the probe, and that is not traced.** The probe's median was 15.9 ms, so on this set a millisecond more moves many stops past 20 ms. The second thread cost up to that on 40 hosts. Both builds on one set would tell.
+3. **Short deadlines, and no longer refusals for load.** Of 391,000 messages that failed, 255,000 were refused as `deadline_too_short`, nearly all of 50 and 100 ms, and 93,000 as `overloaded`, against 240,000 before.
+4. **Wide groups** wait for the slowest of 80 hosts. 100 of their 189 failures lacked votes.
+5. **Two reports were late again,** by 29 ms, to two carriers. So the checker's false alarm was not the whole cause, or not this one. They are not traced.
+6. **Cost.** Nodes wait four fifths of the time here. On one machine, [spending slack on fewer ticks](slack-by-ticks.md) lost.

@@ -8,6 +8,7 @@ Found by the project's own benchmarks, on [200 virtual machines](../where-the-ti
 
 What is left:
 
+- **[On a set that lost twice as much time](../where-the-time-goes.md#5e8e785c)** two reports were late by 29 ms, and 12% of wide groups and 1% of lifts failed. Stops went unconfirmed 1.12 times as often as the probe's, against 0.68 in the run before. The clients' second I/O thread may have caused some of that. None of it is traced.
 - **[On 200 machines](../where-the-time-goes.md#c843d77d)** 0.5% of bulk and 2% of wide groups were still refused, [mostly beside a busy loop](../crowded-by-others.md), which no longer counts.
 - **About one zone stop in ten did not brake in time there,** nearly always because the host of a gateway or of the button stalled. [The journal](../stops-on-noisy-hosts.md) traces that run, and has the fixes for stops that never left, for two false alarms of late reports, and for gateways that woke on a withheld core.
 - **Stalls still cost deadlines.** Those runs lost 0.1% to 0.3% of 50 ms messages and 0.2% to 0.4% of lifts, and confirmed 84% to 93% of stops.
