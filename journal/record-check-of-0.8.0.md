@@ -231,9 +231,75 @@ The pages on guarantees, brakes, buttons, resuming, gateways, ids, topics, backu
 - Groups and ids through a `Session`, and clients in Python or C.
 - Elections beyond what random faults bring about, on at most seven nodes. Upgrades from 0.7.0, and the later profiles of `witness` and `ledgers`, did not run.
 
+## Pins, alarms, overdue stops and the second I/O thread
+
+A model that wrote none of the product checked it on real processes, and wrote the new checks too. The last commit was 5e8e785c. Rounds ran up to six at a time on four or eight cores, on a busy host, so nothing here measures speed. **No lost data, wrong answer or move of a stopped machine was found.** Several checks failed all the same, and [each is listed](#every-failure).
+
+### What the rounds lacked
+
+- [`pins.py`](../testing/bugs/records/machines/pins.py) unparks a machine while `apply` moves or retires it. The command is killed or paused, a node fails, or a zone is cut off between the pin and the vote. That zone's alarms then stop and resume the sets. After each race a button sends a stop that is 21 ms to 8 s old.
+- Half the seeds of `moves.py` now pair stops by sender.
+- A client has its second I/O thread only while time is stolen, so no round could count on it. [`withheld.py`](../testing/bugs/records/withheld.py) shows a round's processes stolen time. In one round, 20 such threads had woken 91,000 times. No core is really withheld.
+- `build-0.7.0` no longer built.
+
+### What ran
+
+Each cell has rounds, turns and faults. For `machines` it has the moves that gateways were handed, and for `changes` only rounds.
+
+| commit | `witness` | `ledgers` and `streams` | `busy` | `machines` | `changes` |
+|---|---|---|---|---|---|
+| 8d2b049a | 2; 27,529; 36 | 2; 33,959; 58 | | | |
+| 98d27f35 | 4; 114,400; 75 | 5; 379,341; 89 | 7; 3,638,100; 50 | 4; 3,638; 41 | 4 |
+| 7b7252f0 | 4; 127,745; 62 | 4; 56,942; 130 | | 4; 3,528; 39 | 4 |
+| **5e8e785c** | 10; 284,201; 212 | 9; 694,682; 286 | 23; 12,979,427; 181 | 12; 11,949; 128 | 6 |
+
+Those are the soaks. On 5e8e785c, 21 of their 60 rounds saw stolen time. On each commit but 98d27f35, one round of `witness` and one of `ledgers` began on 0.7.0. These also ran on 5e8e785c:
+
+| | |
+|---|---|
+| `pins.py`, six rounds with the soak's two | 70 races, of which `apply` won 43. Alarms: 33 stops and 42 resumes. 70 overdue stops, with 112 trips checked. All held. |
+| `moves.py`, paired by sender | Three rounds, with 25 moves and retirements. All held. |
+| The example's year, with 10 s allowed for a stop | 2,686 jobs, each once, and 2,812 after the restore |
+| The example's `crashes.py` | 15,132 jobs, each once, through 52 kills and wipes |
+| The audit, on six nodes | Six runs failed, as below. One that had an operator kept every promise in 23,590 deliveries. |
+
+### The checks can fail
+
+On 3b62c6db, which has neither pins nor overdue stops, all three rounds of `pins.py` failed `stuck` and `overdue_stop_never_brakes`. A machine that had been unparked was parked again, and overdue stops braked nothing. They did not show [moves-2](bugs/moves-2.md), so the checks of alarms have noticed only corrupted records.
+
+With `--prove` on 5e8e785c, all 11 corruptions of `pins.py`, 6 of `moves.py` and 12 of `machines` were noticed. In a first try, `busy` noticed 15 of 19 and `ledgers` 24 of 25. The four of `busy` all alter the record's first success, which may have been a question's, and those checks skip questions. That was not confirmed, and `record_skipped` was not traced. In a second try with another seed, `ledgers` noticed all 25, and `busy` all 18 that had a case. So `ran_after_unconfirmed` was not shown to fail.
+
+### Every failure
+
+No check was relaxed for these, so the false alarms are still there.
+
+| Check | Commit | Cause |
+|---|---|---|
+| `ledgers`: `reordered`, once | 5e8e785c | A false alarm. A group's turn sent a stop. Before that turn was committed, a safety turn of the same actor sent to the same target, and its message came first. The manual [says so](../docs/brakes.md#stops-that-an-actor-raises). The same safety turn cancelled the other message of the group's turn, so that turn was indeed uncommitted. |
+| `moves.py`: `moves_before_resume`, seed 100 | 98d27f35 | A false alarm, repeated three times. After two moves in a row, the first stay's check runs on into the second, where a resume of the newest set rightly frees the machine. It should end at the next `unpark`. |
+| audit: `stuck`, three runs | 98d27f35, 5e8e785c | `two-blank` gives a node a copy of its disk. A copy beside an empty disk can [wait for an operator](../docs/restarts.md#two-histories). With the disk renamed instead, the same faults of two seeds left no shard waiting. |
+| audit: `lost_join`, three runs | 5e8e785c | The audit never ends the restart hold, under which machines wait to join. With `release restart` every second, the same faults of one seed gave 32 joins and no failure. |
+| audit: `false_supersession`, once | 5e8e785c | A false alarm. A stop ran 0.25 ms after a resume, sent nothing, and withdrew the resume's command. The judge does not know that every stop brakes. |
+| audit: `crash`, one of the stuck runs | 5e8e785c | After `add-node`, a node refused to start, since its `layouts/` had none of its file's addresses. The audit's relay gives each node other addresses. Not traced further. |
+| `pins.py`: `overdue_stop_never_brakes`, once | 8d2b049a | A stop that was dated before its gateway attached tripped nothing, though the machine had been resumed since. Its sender was told `Refused` and not braked. That is by design, and the manual now says so. For such a stop the new check asks only for a true answer. |
+| `pins.py`: `stuck`, once | 8d2b049a | A carrier under an alarm's stop of the quay joined the yard, and got that stop as the yard's too. `stops` listed it. That is needless but safe, and the round's operator now resumes it. |
+| `witness`: `no_alarm`, once | 98d27f35 | The alarm came 17 ms late, within a second of stalls of 26 to 37 ms. |
+| `late_actor_report` and `timer_missed_in_calm`, once each | 7b7252f0 | A report came 79 ms after its deadline, and a timer with 10 ms of slack was reported as missed. Recorded waits for a core explain neither. Not traced. |
+| Checks that end in `_in_stall` | | 7 cases on 98d27f35, 4 on 7b7252f0, and 46 on 5e8e785c. Of those 46, 41 were in one round with no fault, on four cores that three rounds shared. |
+
+One more round on 98d27f35 could not be judged, because a button had ended. It had been paused when the shell that started the round exited, and a paused `sleep` got SIGHUP in the same way. The rig now keeps what its buttons say.
+
+### Not checked
+
+- Rekeying has no check of its own. Sessions were opened under load at every restart, but nothing counted their exchanges or aimed a fault at one.
+- The two I/O threads while one really loses its core.
+- In moves: alarms under unpaired rules or rules paired by sender, alarms of shared demands, dynamic sets, stops that actors broadcast, and a restore. Overdue stops came only from clients, and with no fault.
+- Best-effort work for an actor that enters a set has no check of its own. Crossing carriers ran in `witness` and `machines`.
+- More than seven nodes, so nothing ran that treats a host as saturated. Clients in Python or C, real disks, and `witness --prove`.
+
 ## A retired actor's brake
 
-[rough-edges-1](bugs/rough-edges-1.md) suspected, by reading, that a shared endpoint reports the brake of a retired actor. It does. On three real nodes, two carriers commanded one belt, and one of them was parked and then retired.
+[rough-edges-1](bugs/rough-edges-1.md) suspected, by reading, that a shared endpoint reports the brake of a retired actor. It does. On three real nodes at 8d2b049a, two carriers commanded one belt, and one of them was parked and then retired.
 
 | The belt's gateway | `status --json` lists the retired carrier as |
 |---|---|
