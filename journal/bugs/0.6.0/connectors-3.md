@@ -1,6 +1,6 @@
 # connectors-3: `send` had part of a long file refused on a busy machine
 
-Status: fixed
+Status: partly fixed
 
 Found by CI, and by an outside test of the connectors (a model). Of 150 lines of 1 MB with 20 s each, up to 98 were refused as `overloaded`.
 
@@ -17,3 +17,7 @@ Fix, taken from [the work that failed CI](../../refused-work.md): while a shard'
 Test: `room::a_burst_with_time_left_waits_for_disks_that_are_behind` in `crates/sim/tests/contract`, which failed on 0.6.0. The test after it holds the refusals that must stay.
 
 Cost: a sender hears of a disk that stays behind later than it did.
+
+Still open: [the outside script](../../outside-scripts-of-0.8.0.md#scripts), with three nodes and four busy loops on two cores, failed 4 of 12 runs on 5e8e785c and 3 of 12 on 3b62c6db. Where lines were counted, 7 to 106 of 150 were refused, with nearly all of their 20 s left. The refusals are true, and the other lines were delivered. `explain` names the log's room.
+
+By reading, two causes give that answer with no wait: a follower that has much to fetch (`followers_afford`), and commits that halt (`link_share::is_lost_on`). They were not told apart. No test is expected to fail, but `test_a_long_file_of_large_messages_is_paced_and_not_refused` in `python/tests` may on a busy host.
