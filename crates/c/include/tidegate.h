@@ -272,7 +272,7 @@ enum tidegate_status tidegate_send_group(struct tidegate_client client,
 // Why this thread's last failed call failed. It is never null, and lasts until the thread's next failure.
 const char *tidegate_error(void);
 
-// The library's version, such as "0.8.0".
+// The library's version, such as "0.9.0".
 const char *tidegate_version(void);
 
 #ifdef __cplusplus

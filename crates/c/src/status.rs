@@ -76,7 +76,7 @@ pub extern "C" fn tidegate_error() -> *const c_char {
     with_own(|own| own.error.as_ptr())
 }
 
-/// The library's version, such as "0.8.0".
+/// The library's version, such as "0.9.0".
 #[unsafe(no_mangle)]
 pub extern "C" fn tidegate_version() -> *const c_char {
     concat!(env!("CARGO_PKG_VERSION"), "\0").as_ptr().cast()
