@@ -82,18 +82,12 @@ def write():
         cluster = make()
         sleep(1)
         cluster.down()
-        skip = "--exclude=reserve --exclude='spare-*' --exclude='next-*' --exclude='n?.log' --exclude=clients.txt"
-        sh(f"tar -C {cluster.dir} {skip} -cJf {archive(make.__name__.removeprefix('write_'))} .")
+        cluster.pack(archive(make.__name__.removeprefix("write_")))
         cluster.close()
 
 
 def unpack(name, nodes=3):
-    """Its nodes have yet to start. Their directories are left as in an upgrade, and do not count as copies."""
-    cluster = Cluster(rigs(1), start=False)
-    sh(f"cd {cluster.dir} && rm -r ./* && tar -xJf {archive(name)}")
-    for note in sh(f"find {cluster.dir} -name created.txt").split():
-        created = int(sh(f"stat -c %.9W {os.path.dirname(note)}/started").replace(".", ""))
-        cluster.write(os.path.relpath(note, cluster.dir), f"{created}\n" if created else "")
+    cluster = Cluster.unpack(archive(name))
     cluster.boot(*range(nodes))
     return cluster
 

@@ -140,6 +140,20 @@ class Cluster:
             skip = shutil.ignore_patterns("reserve", "spare-*", "next-*")
             shutil.copytree(f"{self.dir}/{source}", f"{self.dir}/{target}", ignore=skip)
 
+    def pack(self, archive):
+        skip = "--exclude=reserve --exclude='spare-*' --exclude='next-*' --exclude='n?.log' --exclude=clients.txt"
+        sh(f"tar -C {self.dir} {skip} -cJf {archive} .")
+
+    @staticmethod
+    def unpack(archive):
+        """Its nodes have yet to start. Their directories are left as in an upgrade, and do not count as copies."""
+        cluster = Cluster(rigs(1), start=False)
+        sh(f"cd {cluster.dir} && rm -r ./* && tar -xJf {archive}")
+        for note in sh(f"find {cluster.dir} -name created.txt").split():
+            created = int(sh(f"stat -c %.9W {os.path.dirname(note)}/started").replace(".", ""))
+            cluster.write(os.path.relpath(note, cluster.dir), f"{created}\n" if created else "")
+        return cluster
+
     def start(self, *ns, prefix=(), args=(), **more):
         for n in ns:
             log, boot = open(f"{self.dir}/n{n}.log", "a"), []
