@@ -54,12 +54,12 @@ pub struct CommandId {
 
 /// Marks a command of a turn whose message is a declared trip.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Stop {
+pub struct StopMark {
     /// As the actor's shard names the message. A timer has no name, and was no trip.
     pub id: Option<MessageId>,
 }
 
-impl Stop {
+impl StopMark {
     /// Whether the replicas that received the message have passed it on. A gateway's own default stop is not.
     pub fn is_tripped(self, gateway: ClientId) -> bool {
         self.id.is_some_and(|id| id.stream.track.is_safety() && id.stream.party != Party::Client(gateway))

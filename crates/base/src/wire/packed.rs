@@ -48,7 +48,7 @@ pub struct Cursor {
     terms: Terms,
 }
 
-/// A message with no release, group or id.
+/// A message with no release, second time, group or id.
 #[derive(Clone, Copy, Debug)]
 pub struct Record<'a> {
     pub sender: u32,
@@ -93,8 +93,19 @@ impl<'a> Record<'a> {
     #[inline]
     pub fn message(&self) -> Message {
         let Self { sender, target, kind, sent, deadline, payload, .. } = *self;
-        let (payload, release) = (payload.into(), Span::ZERO);
-        Message { sender, target, kind, payload, sent, deadline, release, group: None, send_id: None }
+        let (payload, release, given_after) = (payload.into(), Span::ZERO, Span::ZERO);
+        Message {
+            sender,
+            target,
+            kind,
+            payload,
+            sent,
+            deadline,
+            release,
+            given_after,
+            group: None,
+            send_id: None,
+        }
     }
 }
 
@@ -187,8 +198,11 @@ impl Packer {
     /// Whether a record can say all of this message.
     #[inline]
     pub fn takes(message: &Message) -> bool {
-        let Message { payload, release, group, send_id, .. } = message;
-        payload.len() <= INLINE_BYTES_MAX && *release == Span::ZERO && group.is_none() && send_id.is_none()
+        let Message { payload, release, given_after, group, send_id, .. } = message;
+        payload.len() <= INLINE_BYTES_MAX
+            && (release.0 | given_after.0) == 0
+            && group.is_none()
+            && send_id.is_none()
     }
 
     pub fn bytes(&self) -> usize {

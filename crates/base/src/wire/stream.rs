@@ -181,6 +181,9 @@ pub struct Message {
     pub sent: Moment,
     pub deadline: Span,
     pub release: Span,
+    /// How long after `sent` it was given. That is positive for a backdated safety message, and negative for what a timer
+    /// or a command had decided earlier.
+    pub given_after: Span,
     pub group: Option<Box<GroupMembership>>,
     pub send_id: Option<Box<SendId>>,
 }
@@ -193,13 +196,16 @@ enum Extras<Group, Id> {
     Id(Id),
     /// A rule has gathered it.
     Both(Group, Id),
+    Given(Span, Option<Group>, Option<Id>),
 }
 
 impl Serialize for Message {
     #[inline]
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let Self { sender, target, kind, payload, sent, deadline, release, group, send_id } = self;
+        let Self { sender, target, kind, payload, sent, deadline, release, given_after, group, send_id } =
+            self;
         let extras = match (group, send_id) {
+            _ if *given_after != Span::ZERO => Extras::Given(*given_after, group.as_ref(), send_id.as_ref()),
             (None, None) => Extras::None,
             (Some(group), None) => Extras::Group(group),
             (None, Some(id)) => Extras::Id(id),
@@ -214,13 +220,14 @@ impl<'de> Deserialize<'de> for Message {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let (sender, target, kind, payload, sent, deadline, release, extras) =
             Deserialize::deserialize(deserializer)?;
-        let (group, send_id) = match extras {
-            Extras::None => (None, None),
-            Extras::Group(group) => (Some(group), None),
-            Extras::Id(id) => (None, Some(id)),
-            Extras::Both(group, id) => (Some(group), Some(id)),
+        let (given_after, group, send_id) = match extras {
+            Extras::None => (Span::ZERO, None, None),
+            Extras::Group(group) => (Span::ZERO, Some(group), None),
+            Extras::Id(id) => (Span::ZERO, None, Some(id)),
+            Extras::Both(group, id) => (Span::ZERO, Some(group), Some(id)),
+            Extras::Given(after, group, id) => (after, group, id),
         };
-        Ok(Self { sender, target, kind, payload, sent, deadline, release, group, send_id })
+        Ok(Self { sender, target, kind, payload, sent, deadline, release, given_after, group, send_id })
     }
 }
 
@@ -237,9 +244,25 @@ impl Message {
             sent,
             deadline,
             release,
+            given_after: Span::ZERO,
             group: None,
             send_id: None,
         }
+    }
+
+    /// When it counts from if it is a stop. Backdating changes only a stop's deadline.
+    pub fn given(&self) -> Moment {
+        self.sent + self.given_after.max(Span::ZERO)
+    }
+
+    /// When it counts from if it is a resume, or opens a rule.
+    pub fn decided(&self) -> Moment {
+        self.sent + self.given_after.min(Span::ZERO)
+    }
+
+    /// What was left of its deadline when it was [given](Self::given).
+    pub fn time_allowed(&self) -> Span {
+        self.deadline - self.given_after.max(Span::ZERO)
     }
 
     /// The deadline may have passed.

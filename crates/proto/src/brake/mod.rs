@@ -24,7 +24,7 @@ pub(crate) mod untold;
 mod words;
 
 pub(crate) use crate::wire::line::{AttachmentEpoch, CommandId};
-pub(crate) use crate::wire::line::{DEFAULT_STOP, DEFAULT_STOP_SENDER, GO_SAFE, Line, LineMark, Stop};
+pub(crate) use crate::wire::line::{DEFAULT_STOP, DEFAULT_STOP_SENDER, GO_SAFE, Line, LineMark, StopMark};
 pub use signal::{Command, GoSafe, Signal, Trip};
 
 pub(crate) use words::*;

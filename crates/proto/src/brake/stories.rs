@@ -209,7 +209,7 @@ impl World {
             expires: moment(at).upper + DEADLINE,
             began: moment(at),
             ended: moment(at),
-            stop: id(turn).map(|id| Stop { id: Some(id) }),
+            stop: id(turn).map(|id| StopMark { id: Some(id) }),
             trip: None,
             opens_epoch: false,
         };

@@ -15,7 +15,7 @@ use super::{
 };
 use crate::{
     Address, EndpointId, FIRST_SPAWNED_SLOT, Letter, Moment, UpperTime,
-    brake::{GO_SAFE, Line, Stop},
+    brake::{GO_SAFE, Line, StopMark},
     program::Effect,
     state::{Author, LineChange, Op, SafetyCommand, State},
 };
@@ -68,7 +68,8 @@ pub(super) fn mark_stop(ops: &mut [Op]) {
             && let LineChange::Issue { line, author, ref command } = **change
             && command.stop.is_none()
         {
-            let command = SafetyCommand { stop: Some(Stop { id: None }), ..SafetyCommand::clone(command) };
+            let command =
+                SafetyCommand { stop: Some(StopMark { id: None }), ..SafetyCommand::clone(command) };
             **change = LineChange::IssueForStop { line, author, command: Arc::new(command) };
         }
     }
@@ -78,7 +79,7 @@ pub(super) fn mark_stop(ops: &mut [Op]) {
 /// had a gateway to move. A new set's own stop sends one before any can attach.
 pub(super) fn is_needless(state: &State, line: Line, command: &SafetyCommand) -> bool {
     command.outgoing.message.kind == GO_SAFE
-        && command.stop == Some(Stop { id: None })
+        && command.stop == Some(StopMark { id: None })
         && state.gateway(line.endpoint).is_none()
 }
 

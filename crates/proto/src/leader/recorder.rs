@@ -27,7 +27,7 @@ use crate::{
     state::{Latching, LineChange, Note, Op, SafetyCommand, State, Told},
     wire::{
         Message, MessageId, Party, Status,
-        line::{DEFAULT_STOP_SENDER, GO_SAFE, Line, Stop},
+        line::{DEFAULT_STOP_SENDER, GO_SAFE, Line, StopMark},
     },
 };
 
@@ -100,13 +100,13 @@ pub(crate) fn note_turn(
 }
 
 /// What the stored command still shows of a turn that an earlier leader ran.
-fn inherited_occasion(state: &State, host: &Services, line: Line, stop: Option<Stop>) -> Occasion {
+fn inherited_occasion(state: &State, host: &Services, line: Line, stop: Option<StopMark>) -> Occasion {
     let is_default = |id| state.latched_stops(line.endpoint).iter().any(|it| it.0 == id);
     let machine = host.net.cluster.endpoints.get(line.endpoint.0 as usize).and_then(|it| it.actor);
     let has_trip =
         machine.is_some_and(|it| it.slot == line.slot && host.rules.trips().of(it).next().is_some());
     match stop {
-        Some(Stop { id: Some(id) }) if is_default(id) => Occasion::DefaultStop,
+        Some(StopMark { id: Some(id) }) if is_default(id) => Occasion::DefaultStop,
         // The stops of a machine with a trip are all marked.
         None if has_trip => Occasion::Resume,
         _ => Occasion::Unknown,

@@ -16,12 +16,14 @@ const COPIES_MAX: usize = 15;
 
 pub(super) fn differ_only_in_target(first: &Item, other: &Item) -> bool {
     let Item { message, after, large } = first;
-    let Message { sender, target: _, kind, payload, sent, deadline, release, group, send_id } = message;
+    let Message { sender, target: _, kind, payload, sent, deadline, release, given_after, group, send_id } =
+        message;
     let theirs = &other.message;
     payload.is(&theirs.payload)
         && (sender, kind, sent, deadline, release, group)
             == (&theirs.sender, &theirs.kind, &theirs.sent, &theirs.deadline, &theirs.release, &theirs.group)
-        && (send_id, after, large) == (&theirs.send_id, &other.after, &other.large)
+        && (given_after, send_id, after, large)
+            == (&theirs.given_after, &theirs.send_id, &other.after, &other.large)
 }
 
 /// Each original, with the targets of the copies that follow it.

@@ -3,10 +3,13 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ActorId, Address, Blob, ClientId, Kind, Moment,
+    Address, Blob, ClientId, Kind, Moment,
     history::{Source, WallTime},
     name_hash,
-    wire::line::DEFAULT_STOP_SENDER,
+    wire::{
+        line::DEFAULT_STOP_SENDER,
+        stop::{Stop, Stopper},
+    },
 };
 
 /// What the stops of one actor or one set may take. Several such lists must fit a frame.
@@ -14,22 +17,12 @@ pub(crate) const STOPS_BYTES_MAX: usize = 20 << 10;
 /// A stop that is given again in a key's name has this sender.
 const REPLAY_SENDER: u32 = DEFAULT_STOP_SENDER - 1;
 
-/// Who sent a stop, as rules tell senders apart.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) enum Stopper {
-    /// It is a default stop, or stands for one whose sender is unknown.
-    Nobody,
-    Actor(ActorId),
-    /// A client, by the name of its key.
-    Key(Box<str>),
-}
-
 impl Stopper {
     pub(crate) fn source(&self) -> Source {
         match self {
             Self::Nobody => Source::Default,
             Self::Actor(actor) => Source::Actor(*actor),
-            Self::Key(name) => Source::Key(name.clone()),
+            Self::Key(name) => Source::Key((**name).into()),
         }
     }
 
@@ -55,6 +48,13 @@ pub(crate) struct KeptStop {
     pub payload: Blob,
     /// When its holder first stopped, since its last resume.
     pub since: WallTime,
+}
+
+impl Stop {
+    #[allow(dead_code)]
+    pub(crate) fn kept(&self, since: WallTime) -> KeptStop {
+        KeptStop { kind: self.kind, from: self.from.clone(), payload: self.payload.clone(), since }
+    }
 }
 
 impl KeptStop {

@@ -66,11 +66,12 @@ fn pack_posts(saw: u64, posts: &[(StreamKey, Outgoing)]) -> Vec<Op> {
 
 fn are_posts_alike((_, a): &(StreamKey, Outgoing), (_, b): &(StreamKey, Outgoing)) -> bool {
     let Outgoing { message, ticket: _, reports } = a;
-    let Message { sender, target: _, kind, payload, sent, deadline, release, group, send_id } = message;
+    let Message { sender, target: _, kind, payload, sent, deadline, release, given_after, group, send_id } =
+        message;
     let (is_told_alike, b) = (*reports == b.reports, &b.message);
     is_told_alike
         && (sender, kind, sent, deadline, release) == (&b.sender, &b.kind, &b.sent, &b.deadline, &b.release)
-        && (group, send_id, payload) == (&b.group, &b.send_id, &b.payload)
+        && (given_after, group, send_id, payload) == (&b.given_after, &b.group, &b.send_id, &b.payload)
 }
 
 fn are_notices_alike(a: &Op, b: &Op) -> bool {

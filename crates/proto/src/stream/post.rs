@@ -114,6 +114,7 @@ impl Poster<'_> {
             // An overdue stop expires as it leaves, so that its refusal has the usual time to come back.
             deadline: terms.deadline.max(backdate + Span(1)).min(life),
             release: terms.release,
+            given_after: if may_trip(letter, terms) { backdate } else { Span::ZERO },
             group: None,
             send_id: None,
         })

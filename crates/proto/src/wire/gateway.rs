@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     Epoch, MessageId, Run, Stamp, Track,
-    line::{AttachmentEpoch, CommandId, Stop},
+    line::{AttachmentEpoch, CommandId, StopMark},
 };
 use crate::{
     Address, Age, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Term, Ticket,
@@ -198,7 +198,7 @@ pub(crate) struct CommandWord {
     /// When its turn began, and ended.
     pub began: Moment,
     pub ended: Moment,
-    pub stop: Option<Stop>,
+    pub stop: Option<StopMark>,
     /// That stop's trip, unless the gateway is known to have had it.
     pub trip: Option<TripWord>,
     /// Those before it were for earlier gateways.

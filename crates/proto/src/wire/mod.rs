@@ -1,6 +1,7 @@
 //! The [plain values](tidegate_base::wire) that travel between processes, with those that only the protocol knows.
 
 pub(crate) mod gateway;
+pub(crate) mod stop;
 mod transfer;
 
 use serde::{Deserialize, Serialize};

@@ -84,5 +84,6 @@ pub(in crate::leader) fn message_of(view: View, alarm: &Alarm, target: u32) -> M
         release: Span::ZERO,
         group: None,
         send_id: None,
+        given_after: Span::ZERO,
     }
 }

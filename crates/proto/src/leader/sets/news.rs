@@ -212,7 +212,7 @@ fn sender_to_set(view: View, set: SetId, id: MessageId, message: &Message) -> St
             if view.host.rules.has_any_holders()
                 && let Some(permit) = view.host.permit(client).filter(|it| it.covers(set)) =>
         {
-            Stopper::Key((*permit.name).into())
+            Stopper::Key(permit.name.clone())
         }
         _ => Stopper::Nobody,
     }
