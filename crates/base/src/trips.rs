@@ -77,6 +77,11 @@ impl Trips {
         self.pairs.iter().copied()
     }
 
+    /// Those that some actor pairs with this stop.
+    pub fn resumes_of(&self, stop: Kind) -> impl Iterator<Item = Kind> {
+        self.pairs().filter(move |pair| pair.0 == stop).map(|pair| pair.1)
+    }
+
     /// Whether it is some actor's stop, or else a resume. `None` if it is neither.
     pub fn is_stop(&self, kind: Kind) -> Option<bool> {
         self.pairs()

@@ -7,7 +7,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use crate::{
     ActorId, ActorType, ClientId, Cluster, EndpointId, Grant, Instant, Kind, Priority, SetId, ShardId, Span,
     name_hash,
-    wire::{Party, StreamKey},
+    wire::{Party, StreamKey, stop::Stopper},
 };
 
 /// Far longer than an arrival waits to be admitted.
@@ -168,6 +168,17 @@ impl Permit {
             && self.grant.kinds.contains(kind)
             && (is_stop || !self.grant.kinds.bar_every_resume())
             && (self.covers(set) || is_stop && self.touched_sets.contains(&set))
+    }
+
+    /// Names it as the sender of a stop that has these resumes, or of one of those.
+    #[allow(dead_code)]
+    pub(crate) fn stopper(&self, resumes: impl IntoIterator<Item = Kind>) -> Stopper {
+        let (name, kinds) = (self.name.clone(), &self.grant.kinds);
+        match !kinds.bar_every_resume() && resumes.into_iter().any(|it| kinds.contains(it)) {
+            false => Stopper::StopOnlyKey(name),
+            true if self.grant.operator => Stopper::OperatorKey(name),
+            true => Stopper::Key(name),
+        }
     }
 
     /// Whether its targets include whoever is in this set, now or later.

@@ -22,16 +22,22 @@ impl Stopper {
         match self {
             Self::Nobody => Source::Default,
             Self::Actor(actor) => Source::Actor(*actor),
-            Self::Key(name) => Source::Key((**name).into()),
+            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) => {
+                Source::Key((**name).into())
+            }
+            Self::Alarm(actor) => Source::Alarm(*actor),
+            Self::Unknown => Source::Unknown,
         }
     }
 
     /// As a handler and the rules see it. A key's address is that of no running client.
     pub(crate) fn address(&self) -> Address {
         match self {
-            Self::Nobody => Address::Client { client: ClientId(0), sender: DEFAULT_STOP_SENDER },
-            Self::Actor(actor) => Address::Actor(*actor),
-            Self::Key(name) => {
+            Self::Nobody | Self::Unknown => {
+                Address::Client { client: ClientId(0), sender: DEFAULT_STOP_SENDER }
+            }
+            Self::Actor(actor) | Self::Alarm(actor) => Address::Actor(*actor),
+            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) => {
                 let halves = [name_hash(name), name_hash(&format!("key {name}"))].map(u64::from);
                 let client = ClientId(halves[0] << 32 | halves[1]);
                 Address::Client { client, sender: REPLAY_SENDER }
@@ -60,7 +66,7 @@ impl Stop {
 impl KeptStop {
     /// With what is kept beside it.
     pub(crate) fn bytes(&self) -> usize {
-        64 + self.payload.len() + if let Stopper::Key(name) = &self.from { name.len() } else { 0 }
+        64 + self.payload.len() + self.from.key_name().map_or(0, |name| name.len())
     }
 
     pub(crate) fn all_fit<'a>(stops: impl Iterator<Item = &'a Self>) -> bool {

@@ -222,7 +222,7 @@ impl Ties for WithSender<'_> {
     }
 
     fn key_name(&self, _: ClientId) -> Option<&str> {
-        if let Stopper::Key(name) = self.1 { Some(name) } else { None }
+        self.1.key_name().map(|name| &**name)
     }
 }
 

@@ -183,7 +183,7 @@ pub(super) fn replay(cx: &mut Context, to @ (slot, _): (u32, Option<SetId>), sto
     {
         return;
     }
-    if let (Stopper::Key(name), Address::Client { client, .. }) = (&stop.from, stop.from.address())
+    if let (Some(name), Address::Client { client, .. }) = (stop.from.key_name(), stop.from.address())
         && !cx.state().added.rulebook.names.contains_key(&client)
     {
         cx.log.record(Op::Rulebook(RulebookChange::Name(client, Some((**name).into()))));
