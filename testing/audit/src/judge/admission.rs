@@ -122,14 +122,23 @@ fn is_stop(run: &Run) -> bool {
     delivery(run).is_some_and(|turn| turn.order.verb == Verb::Halt)
 }
 
-/// Whether it is a command that a later safety turn bars. An open trip bars it before that turn has run.
+/// Whether it is a command that a later stop or safety command bars. An open trip bars it before that turn has run.
 fn is_barred(history: &History, command: &Message, told: Stamp) -> bool {
     let (Party::Hoist(number), Some(cause)) = (command.to, command.cause) else { return false };
     let seen = cause.latch as usize + usize::from(cause.order.verb.is_safety());
-    safety_turns(history, cause.to).skip(seen).any(|run| {
-        let in_time = !history.clocks.before(told, run.start);
-        let closes_interlock = is_stop(run) && cause.order.verb == Verb::Drive;
-        (in_time && (closes_interlock || !run.sends.is_empty())) || (is_stop(run) && has_trip(number))
+    let bars = |run: &Run| run.safety && (is_stop(run) || !run.sends.is_empty());
+    safety_turns(history, cause.to)
+        .skip(seen)
+        .any(|run| bars(run) && !history.clocks.before(told, run.start) || is_stop(run) && has_trip(number))
+        || undone_between(history, &cause, told).any(bars)
+}
+
+/// The actor's turns since this one that a change of leader has undone. What they withdrew stays withdrawn.
+fn undone_between<'a>(history: &'a History, turn: &Delivery, told: Stamp) -> impl Iterator<Item = &'a Run> {
+    let undone = history.lives.get(&turn.to).into_iter().flat_map(|life| life.undone.iter().copied());
+    let since = turn.opened;
+    undone.filter(move |run| {
+        !history.clocks.before(run.start + run.took, since) && !history.clocks.before(told, run.start)
     })
 }
 
@@ -151,10 +160,10 @@ fn is_between_gateways(history: &History, command: &Message, told: Stamp) -> boo
 /// Whether it is the command of a lift whose permit was revoked before the report.
 fn is_revoked(history: &History, command: &Message, told: Stamp) -> bool {
     let Some(lift) = command.cause.filter(|cause| cause.order.verb == Verb::Lift) else { return false };
-    let revokes = |turn: Delivery| {
-        (turn.order.verb, turn.order.key) == (Verb::Unlock, lift.order.key)
-            && history.precedes(&lift, &turn)
-            && !history.clocks.before(told, turn.start)
-    };
-    command.to.is_endpoint() && history.lives[&lift.to].deliveries().any(revokes)
+    let unlocks = |turn: &Delivery| (turn.order.verb, turn.order.key) == (Verb::Unlock, lift.order.key);
+    let is_between =
+        |turn: Delivery| history.precedes(&lift, &turn) && !history.clocks.before(told, turn.start);
+    command.to.is_endpoint()
+        && (history.lives[&lift.to].deliveries().filter(unlocks).any(is_between)
+            || undone_between(history, &lift, told).filter_map(delivery).any(|turn| unlocks(&turn)))
 }

@@ -97,6 +97,8 @@ impl Message {
 pub(super) struct Life<'a> {
     pub turns: Vec<&'a Run>,
     pub safety_turns: Vec<&'a Run>,
+    /// The runs of its handlers that did not count.
+    pub undone: Vec<&'a Run>,
     pub stays: Vec<Stay<'a>>,
     pub last: Statement,
     /// The history holds everything that was due before any of these.
@@ -364,11 +366,12 @@ impl<'a> History<'a> {
                     stays: stays(actor, &turns),
                     turns,
                     safety_turns: trace(true, last.latch)?,
+                    undone: Vec::new(),
                     last,
                     closings,
                 })
             });
-            let Some(life) = life else {
+            let Some(mut life) = life else {
                 verdict.unknown.push(actor);
                 continue;
             };
@@ -385,6 +388,9 @@ impl<'a> History<'a> {
                 let counted = holds(&life.safety_turns, run.latch);
                 verdict.check(Check::Phantom, counted, || format!("{run:?} saw a latch that did not count"));
             }
+            let counted =
+                |run: &Run| holds(if run.safety { &life.safety_turns } else { &life.turns }, run.link);
+            life.undone = runs.values().copied().filter(|run| run.actor == actor && !counted(run)).collect();
             self.lives.insert(actor, life);
         }
         let counted: usize = self.lives.values().map(|life| life.turns.len() + life.safety_turns.len()).sum();

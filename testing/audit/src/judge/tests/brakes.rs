@@ -169,6 +169,37 @@ fn a_command_gives_way_while_gateways_change() {
 }
 
 #[test]
+fn a_stop_that_sends_nothing_supersedes_only_its_own_machines_older_commands_even_if_it_is_undone() {
+    use Verb::{Halt, Resume};
+    // The command's turn is at 10 ms, and its report at 30. Its machine has no trip.
+    for (to, verb, ms, counts, right) in [
+        (B, Halt, 15, true, true),
+        (B, Halt, 15, false, true),
+        (B, Halt, 5, false, false),
+        (B, Halt, 35, true, false),
+        (B, Halt, 35, false, false),
+        (A, Halt, 15, true, false),
+        (A, Halt, 15, false, false),
+        (B, Resume, 15, true, false),
+        (B, Resume, 15, false, false),
+    ] {
+        let found = broken(|s| {
+            s.deliver(10, B, Verb::Note).sends.push((7, one(Hoist(1), Verb::Note)));
+            let (message, before) = (one(to, verb), *s.state(to));
+            s.call(ms, &message);
+            s.run(ms, &message, 0);
+            s.tell(ms + 1, &message, if counts { DELIVERED } else { missed() });
+            if !counts {
+                *s.state(to) = before;
+            }
+            let word = Word::Missed("Superseded".into());
+            s.turn(30, B, Cause::Report { ticket: 7, to: Hoist(1), word, given_back: None });
+        });
+        assert_eq!(found.contains(&Check::FalseSupersession), !right, "{to:?} {verb:?} {ms} {counts}");
+    }
+}
+
+#[test]
 fn no_older_command_follows_a_call_to_go_safe() {
     let found = broken(|s| {
         let (drive, halt) = (one(Hoist(0), Verb::Drive), one(Hoist(0), Verb::Halt));
