@@ -30,6 +30,7 @@ pub(crate) enum Purpose {
     Exchange,
     Ticket,
     Resumption,
+    PageToken,
 }
 
 impl Purpose {

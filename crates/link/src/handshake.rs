@@ -97,6 +97,11 @@ impl Caller {
         !self.is_revoked(keys) && keys.secrets.iter().any(|secret| self.key_from(secret) == *key)
     }
 
+    /// Whether it is a client whose key ends with the rotation that is under way. The new secret is the last at each step.
+    pub(crate) fn has_old_secret(&self, key: &Key, keys: &NodeKeys) -> bool {
+        matches!((self, &keys.secrets[..]), (Self::Client { .. }, [_, .., new]) if self.key_from(new) != *key)
+    }
+
     fn is_revoked(&self, keys: &NodeKeys) -> bool {
         matches!(self, Self::Client { claim, .. } if keys.revoked.contains(&claim.name))
     }

@@ -197,6 +197,11 @@ impl ClientKey {
         &self.claim.grant
     }
 
+    /// Stands in the address of a page that shows what this key may read. It gives nothing of the key away.
+    pub fn page_token(&self) -> String {
+        hex::encode(&self.key.derive(Purpose::PageToken, &[]).0[..16])
+    }
+
     /// Refuses a file from an early release that does not record what its key may do.
     pub fn load(path: &Path) -> Result<Self, KeyError> {
         Self::of_file(read(path)?, path)

@@ -24,6 +24,7 @@ const STRANGER_SLOTS: usize = 256;
 /// Nodes answer the clients that keep in touch with them more often than this.
 pub(crate) const LOST_AFTER: Span = Span::secs(3);
 const SWEEP_GAP: Span = Span::secs(1);
+const CENSUS_GAP: Span = Span::millis(500);
 const WARNING_GAP: Span = Span::secs(1);
 
 #[derive(Clone, Debug, PartialEq)]
@@ -122,6 +123,7 @@ pub struct Link {
     strayed: Vec<NodeId>,
     next_sweep: Instant,
     next_warning: Instant,
+    next_census: Instant,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -166,6 +168,7 @@ impl Link {
             strayed: Vec::new(),
             next_sweep: Instant::LONG_AGO,
             next_warning: Instant::LONG_AGO,
+            next_census: Instant::LONG_AGO,
         })
     }
 
@@ -304,8 +307,19 @@ impl Link {
     pub fn set_keys(&mut self, keys: NodeKeys) -> Result<Vec<Peer>, KeyError> {
         self.me.key = keys.current()?.node_key();
         let ended = self.peers.retain(|slot| slot.agreed.peer.may_use(&slot.agreed.key, &keys), |_| false);
-        self.keys = Some(keys);
+        self.peers.forget_secrets();
+        (self.keys, self.next_census) = (Some(keys), Instant::LONG_AGO);
         Ok(ended)
+    }
+
+    /// While a secret is rotated, the names of the running clients' keys that are of the old one. It gives them twice a
+    /// second, and is cheap to call more often.
+    #[inline]
+    pub fn poll_keys_of_old_secret(&mut self, now: Instant) -> Option<Vec<&str>> {
+        let keys = self.keys.as_ref().filter(|keys| keys.secrets.len() > 1)?;
+        is_due(&mut self.next_census, now, CENSUS_GAP)
+            .then(|| Vec::from_iter(self.peers.keys_of_old_secret(now, keys)))
+            .filter(|names| !names.is_empty())
     }
 
     /// Frees what has grown stale, and gives the clients that were idle too long. Cheap to call often.

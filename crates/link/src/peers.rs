@@ -5,14 +5,14 @@
 //! other end was alive after that nonce was drawn. Adopting a run therefore forgets the attempt, and
 //! every offer to another run: whatever completes later was begun after the adoption.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeSet, net::SocketAddr};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use tidegate_base::{CLIENT_IDLE_MAX, Instant, Lane, NodeId, Peer, Span, cache::fetch};
 
 use crate::{
-    NewSession, SESSIONS_MAX,
+    NewSession, NodeKeys, SESSIONS_MAX,
     crypto::random,
     datagram::SessionId,
     handshake::{Agreed, Attempt, Caller},
@@ -54,6 +54,8 @@ pub(crate) struct Slot {
     share: Option<Share>,
     /// Stops depend on its key.
     pub(crate) is_urgent: bool,
+    /// Whether it is a client's, with a key of the secret that a rotation is replacing. `None` until that is worked out.
+    has_old_secret: Option<bool>,
 }
 
 impl Slot {
@@ -114,6 +116,24 @@ impl Peers {
     pub(crate) fn clients(&self) -> impl Iterator<Item = (SessionId, &Slot)> {
         let clients = self.contacts.iter().filter(|(peer, _)| matches!(peer, Peer::Client(_)));
         clients.filter_map(|(_, contact)| contact.sessions.last()).map(|id| (*id, &*self.slots[id]))
+    }
+
+    /// The names of the running clients' keys that a rotation will end.
+    pub(crate) fn keys_of_old_secret(&mut self, now: Instant, keys: &NodeKeys) -> BTreeSet<&str> {
+        let in_use =
+            self.slots.values_mut().filter(|slot| slot.offer.is_none() && now - slot.heard <= LOST_AFTER);
+        in_use
+            .filter_map(|slot| {
+                let Slot { agreed, has_old_secret, .. } = &mut **slot;
+                let is_old =
+                    *has_old_secret.get_or_insert_with(|| agreed.peer.has_old_secret(&agreed.key, keys));
+                agreed.peer.key_name().filter(|_| is_old)
+            })
+            .collect()
+    }
+
+    pub(crate) fn forget_secrets(&mut self) {
+        self.slots.values_mut().for_each(|slot| slot.has_old_secret = None);
     }
 
     /// Fetches what sealing for this peer takes.
@@ -189,7 +209,18 @@ impl Peers {
         let share = agreed.peer.key_name().map(|name| self.shares.take(name));
         self.slots.insert(
             id,
-            Box::new(Slot { agreed, peer, serial, offer, addresses, heard: now, path, share, is_urgent }),
+            Box::new(Slot {
+                agreed,
+                peer,
+                serial,
+                offer,
+                addresses,
+                heard: now,
+                path,
+                share,
+                is_urgent,
+                has_old_secret: None,
+            }),
         );
     }
 

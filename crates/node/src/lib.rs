@@ -43,7 +43,7 @@ mod workers;
 
 pub use client::{ClientHandle, ClientSetup, ClientTask, run_client};
 pub use clock::host_now;
-pub use engine::JobCounters;
+pub use engine::{JobCounters, OLD_SECRET_IN_USE};
 pub use error::Error;
 pub use hooks::{Direction, FaultHooks, Shaper};
 pub use hosts::look_up;

@@ -1,7 +1,7 @@
 // The demo's live page and report, and states that are made up from its own. `.ci/pages` runs these files in a browser.
 
 import assert from "node:assert/strict";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync, statSync, writeFileSync } from "node:fs";
 import { test } from "node:test";
 
 import { DESKTOP, PHONE, assertNotGreen, figure, fitsAcross, rig, see, shoot } from "./rig.mjs";
@@ -57,7 +57,7 @@ test("the demo's pages", async (t) => {
   const { directory, start, open } = await rig(t);
   // Stands in for the desktop's opener, and notes what it was given.
   writeFileSync(`${directory}/xdg-open`, `#!/bin/sh\nprintf %s "$1" >${directory}/opened\n`, { mode: 0o755 });
-  const demo = start("demo --open --html report.html", { PATH: `${directory}:${process.env.PATH}` });
+  const demo = start("demo --open --html report.html", { TMPDIR: directory, PATH: `${directory}:${process.env.PATH}` });
   const url = await demo.says(/http:\S+/);
   const page = await open(url);
   let state;
@@ -84,8 +84,10 @@ test("the demo's pages", async (t) => {
     assert.ok((await page.locator("main").evaluate((main) => getComputedStyle(main).opacity)) < 1);
   });
 
-  await t.test("--open gave the desktop its address", () => {
-    assert.equal(readFileSync(`${directory}/opened`, "utf8"), url);
+  await t.test("--open gave the desktop a private file that leads to its address", () => {
+    const file = readFileSync(`${directory}/opened`, "utf8");
+    assert.ok(readFileSync(file, "utf8").includes(`"0;url=${url}"`));
+    assert.equal(statSync(file).mode & 0o077, 0);
   });
 
   await t.test("with 200 nodes, the zone in trouble is on the first screen and a click away", async () => {

@@ -34,6 +34,10 @@ impl Trouble {
     pub const fn condition(name: &'static str, advice: &'static str) -> Self {
         Self { name, advice, lasts: Span::secs(2) }
     }
+
+    pub const fn name(&self) -> &'static str {
+        self.name
+    }
 }
 
 /// A kind of trouble that a node has had since it started.

@@ -62,6 +62,8 @@ struct Connection {
     handle: ClientHandle<Hub>,
     /// As it was given.
     layout: Layout,
+    #[cfg(feature = "http")]
+    page_token: String,
     directories: Arc<Directories>,
     open: async_channel::Receiver<Infallible>,
 }
@@ -129,19 +131,33 @@ impl Client {
 
     /// Starts connecting, and does not wait.
     pub(crate) fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
+        #[cfg(feature = "http")]
+        let page_token = key.page_token();
         let rereading = Rereading::new(layout.clone(), key.clone());
         let setup =
             ClientSetup { cluster: layout.cluster().clone(), network: layout.network(), key, faults: None };
         let (closer, open) = async_channel::bounded(1);
         let directories = Directories::new(layout.directory().clone());
         let handle = tidegate_node::run_client(setup, Hub::new(directories.clone(), rereading, closer))?;
-        let connection = Connection { handle, layout: layout.clone(), directories, open };
+        let connection = Connection {
+            handle,
+            layout: layout.clone(),
+            #[cfg(feature = "http")]
+            page_token,
+            directories,
+            open,
+        };
         Ok(Self { first: Sender::new(Arc::new(connection)) })
     }
 
     /// Why a node last turned it away.
     pub(crate) fn refusal(&self) -> Option<Refusal> {
         self.connection().handle.refusal()
+    }
+
+    #[cfg(feature = "http")]
+    pub(crate) fn page_token(&self) -> &str {
+        &self.connection().page_token
     }
 
     pub(crate) fn cluster_name(&self) -> &str {

@@ -9,25 +9,21 @@ use std::{
 
 use futures_lite::future::block_on;
 use miette::{IntoDiagnostic, WrapErr, ensure, miette};
-use tidegate_node::{
-    FileLock,
-    layout::Revocation,
-    link::{NodeKeys, Secret},
-};
-use tidegate_proto::{Grant, Kinds, Priority, READ_LEASE, name_hash};
+use tidegate_node::{FileLock, layout::Revocation, link::NodeKeys};
+use tidegate_proto::{Grant, Kind, Kinds, Priority, READ_LEASE, name_hash};
 
 use super::{
     Access, ClusterOption,
     amending::{Amender, names, reason_of},
+    rotation::Rotate,
     say,
 };
 use crate::{
-    ActorInfo, App, Client, ClientKey, ClusterFile, Deployment, Directory, Error, Layout, Unknown,
-    directory::actors_of, layout::seeds_in, plain, secs,
+    App, Client, ClientKey, ClusterFile, Deployment, Directory, Error, Layout, Unknown, directory::actors_of,
+    layout::seeds_in, plain, secs,
 };
 
 const RESUME: &str = "resume";
-const SPREAD: &str = "Copy the key file to every node and send each a SIGHUP.";
 
 #[derive(Debug, clap::Args)]
 pub struct Key {
@@ -44,7 +40,7 @@ enum Action {
     /// Shut out every key that was issued under a name, and wait until every node has done so
     Revoke(Revoke),
     /// Replace the cluster's secret while it runs, in three steps
-    Rotate { step: Step },
+    Rotate(Rotate),
 }
 
 #[derive(Debug, clap::Args)]
@@ -63,22 +59,22 @@ struct Revoke {
 struct Issue {
     /// Names the client in logs, and the key when it is revoked
     name: String,
-    /// The most urgent priority that it may use: safety, control, normal or bulk
-    #[arg(long, default_value = "normal", value_parser = plain::priority)]
-    priority: Priority,
-    /// A set, actor or actor type that it may send to; repeat for more [default: none]
+    /// The most urgent priority that it may use: safety, control, normal or bulk [default: normal; an operator's: safety]
+    #[arg(long, value_parser = plain::priority)]
+    priority: Option<Priority>,
+    /// A set, actor or actor type that it may send to; repeat for more [default: none; an operator's: all]
     #[arg(long = "target", value_name = "NAME")]
     targets: Vec<String>,
     /// Let it send to every actor
     #[arg(long, conflicts_with = "targets")]
     any_target: bool,
-    /// A kind of message that it may send; repeat for more [default: all, but a safety key may not resume]
+    /// A kind of message that it may send; repeat for more [default: all but resumes; a safety key's: only stops; an operator's: all]
     #[arg(long = "kind", value_name = "NAME")]
     kinds: Vec<String>,
     /// Let it send every kind of message, resumes too
     #[arg(long, conflicts_with = "kinds")]
     any_kind: bool,
-    /// An endpoint that it may attach as; repeat for more [default: none]
+    /// An endpoint that it may attach as; repeat for more [default: none; an operator's: all]
     #[arg(long = "endpoint", value_name = "NAME")]
     endpoints: Vec<String>,
     /// Let it read every actor's state, the history and every topic
@@ -87,22 +83,12 @@ struct Issue {
     /// Topics that it may read, by a name in which `*` is any text; repeat for more [default: none]
     #[arg(long = "topic", value_name = "PATTERN", value_parser = super::subscribe::pattern)]
     topics: Vec<String>,
-    /// Let it change the cluster, and read
+    /// Let it change the cluster, read, and stop and resume every machine
     #[arg(long)]
     operator: bool,
     /// Where to write it [default: NAME.key, beside the cluster's key]
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
-}
-
-#[derive(Clone, Copy, Debug, clap::ValueEnum)]
-enum Step {
-    /// 1. Add a new secret, which nodes accept but do not use yet
-    Add,
-    /// 2. Use the new secret between nodes and for new client keys
-    Switch,
-    /// 3. Drop the old secret, and with it every client key that was issued before step 2
-    Retire,
 }
 
 impl Key {
@@ -113,11 +99,7 @@ impl Key {
                 issue.run(&file, &NodeKeys::load(&file.keys).map_err(Error::from)?, app)
             }
             Action::Revoke(revoke) => revoke.run(self.cluster),
-            Action::Rotate { step } => {
-                let (file, next) = change_keys(&self.cluster, |keys| rotate(&mut keys.secrets, step))?;
-                say!("Changed {}. {SPREAD}{next}", file.keys.display());
-                Ok(())
-            }
+            Action::Rotate(rotate) => rotate.run(&self.cluster),
         }
     }
 }
@@ -127,7 +109,7 @@ pub(super) fn load(path: &Path) -> Result<ClientKey, Error> {
     Ok(ClientKey::load_or_derive(path, "a command")?)
 }
 
-fn change_keys<T>(
+pub(super) fn change_keys<T>(
     cluster: &ClusterOption,
     change: impl FnOnce(&mut NodeKeys) -> miette::Result<T>,
 ) -> miette::Result<(ClusterFile, T)> {
@@ -225,36 +207,6 @@ impl Revoke {
     }
 }
 
-/// The secrets go `[old]`, `[old, new]`, `[new, old, new]`, `[new]`. Repeating the new one marks the
-/// third state, so that steps taken out of order cannot drop the wrong secret.
-fn rotate(secrets: &mut Vec<Secret>, step: Step) -> miette::Result<&'static str> {
-    Ok(match (step, &secrets[..]) {
-        (Step::Add, [old]) => {
-            secrets.push(old.successor());
-            " Then run `key rotate switch`."
-        }
-        (Step::Switch, [_, new]) => {
-            secrets.insert(0, new.clone());
-            " Then issue every client a new key, and run `key rotate retire`."
-        }
-        (Step::Retire, [_, _, _, ..]) => {
-            secrets.truncate(1);
-            ""
-        }
-        (_, [_]) => miette::bail!("no rotation is under way; begin one with `key rotate add`"),
-        (_, [_, _]) => miette::bail!("the next step is `key rotate switch`"),
-        _ => miette::bail!("the next step is `key rotate retire`"),
-    })
-}
-
-/// The kinds that are known to undo a stop: by their name, or because a trip says so.
-fn resumes(deployment: &Deployment, app: &App) -> Vec<String> {
-    let declared: Vec<_> = deployment.rules().trips().iter().map(|trip| trip.resume.0).collect();
-    let names = app.catalogue().kinds.iter().map(|kind| &*kind.name);
-    let others = names.filter(|&name| name != RESUME && declared.contains(&name_hash(name)));
-    others.chain([RESUME]).map(String::from).collect()
-}
-
 fn default_path(file: &ClusterFile, name: &str) -> PathBuf {
     file.keys.with_file_name(format!("{name}.key"))
 }
@@ -284,47 +236,57 @@ impl Issue {
         })?;
         keys.issue(&self.name, grant.clone()).and_then(|key| key.save(&path)).map_err(Error::from)?;
         say!("Wrote {}. Nodes accept it at once, unless `layout` lists its name as revoked.", path.display());
-        if let Kinds::AllBut(barred) = grant.kinds {
-            say!("It may not send {}; --kind or --any-kind would allow that.", barred.join(" or "));
+        match grant.kinds {
+            Kinds::AllBut(_) => say!("It may send no resume; --kind or --any-kind would allow that."),
+            Kinds::Only(stops) if self.kinds.is_empty() => {
+                say!("It may send only {}; --kind or --any-kind would allow more.", stops.join(" and "));
+            }
+            Kinds::Only(_) | Kinds::All => {}
         }
         Ok(())
     }
 
-    /// The right to stop a machine must not bring the right to start it, unless that is asked for.
+    fn priority(&self) -> Priority {
+        self.priority.unwrap_or(if self.operator { Priority::Safety } else { Priority::Normal })
+    }
+
+    /// Only an operator's key may undo a stop without naming the kind, and a safety key may otherwise only stop.
     fn kinds(&self, file: &ClusterFile, app: &App) -> miette::Result<Kinds> {
-        // Keys can also be issued with a binary that has other actors.
-        let catalogue = app.program(&file.layout).is_ok().then(|| app.catalogue());
         if !self.kinds.is_empty() {
-            let is_unknown =
-                |name: &&String| catalogue.is_some_and(|it| it.kinds.iter().all(|kind| kind.name != **name));
-            if let Some(name) = self.kinds.iter().find(is_unknown) {
-                return Err(Error::from(Unknown::new("kind of message", name)).into());
+            // Keys can also be issued with a binary that has other actors.
+            if app.program(&file.layout).is_ok() {
+                self.kinds.iter().try_for_each(|name| self.check_kind(name, app))?;
             }
             return Ok(Kinds::Only(self.kinds.clone()));
         }
-        let sends = self.any_target || !self.targets.is_empty();
-        if self.any_kind || self.operator || self.priority != Priority::Safety || !sends {
+        if self.any_kind || self.operator || !self.any_target && self.targets.is_empty() {
             return Ok(Kinds::All);
         }
-        let deployment = Deployment::from_file(file, app).map_err(|why| {
-            miette!(
-                help =
-                    "use the nodes' own binary, name what the key may send with --kind, or give --any-kind",
-                "this binary cannot tell which messages undo a stop: {why}"
-            )
-        })?;
-        let resumes = resumes(&deployment, app);
-        for ActorInfo { name, handlers, .. } in catalogue.iter().flat_map(|it| &it.actors) {
-            let left = handlers.iter().filter(|it| it.safety && !resumes.contains(&it.kind));
-            let left: Vec<_> = left.map(|it| &*it.kind).collect();
-            ensure!(
-                left.len() <= 1,
-                help = "name what it may send with --kind, or give --any-kind",
-                "a {name} takes the safety messages {}, and one of them may undo a stop",
-                left.join(", ")
-            );
+        if self.priority() != Priority::Safety {
+            return Ok(Kinds::AllBut(vec![RESUME.into()]));
         }
-        Ok(Kinds::AllBut(resumes))
+        let help = "name what the key may send with --kind, or give --any-kind";
+        let deployment = Deployment::from_file(file, app)
+            .map_err(|why| miette!(help = help, "this binary cannot tell which messages are stops: {why}"))?;
+        let names = app.catalogue().kinds.iter().map(|kind| kind.name.clone());
+        let stops = Vec::from_iter(names.filter(|name| deployment.rules().is_stop(Kind(name_hash(name)))));
+        ensure!(!stops.is_empty(), help = help, "the rules call no message a stop");
+        Ok(Kinds::Only(stops))
+    }
+
+    /// Refuses a kind that the key could never send.
+    fn check_kind(&self, name: &str, app: &App) -> miette::Result<()> {
+        let catalogue = app.catalogue();
+        if catalogue.kinds.iter().all(|kind| kind.name != name) {
+            return Err(Error::from(Unknown::new("kind of message", name)).into());
+        }
+        let handlers = || catalogue.actors.iter().flat_map(|it| &it.handlers).filter(|it| it.kind == name);
+        ensure!(
+            self.priority() == Priority::Safety || handlers().count() == 0 || handlers().any(|it| !it.safety),
+            help = "add --priority safety",
+            "{name} is a safety message, so this key could not send it"
+        );
+        Ok(())
     }
 
     fn grant(&self, directory: &Directory, app: &App, kinds: Kinds) -> Result<Grant, Unknown> {
@@ -339,10 +301,12 @@ impl Issue {
             }
         }
         self.endpoints.iter().try_for_each(|name| directory.endpoint(name).map(drop))?;
+        let has_every_target = self.any_target || self.operator && self.targets.is_empty();
+        let has_every_endpoint = self.operator && self.endpoints.is_empty();
         Ok(Grant {
-            priority: self.priority,
-            targets: (!self.any_target).then(|| self.targets.clone()),
-            endpoints: Some(Vec::new()),
+            priority: self.priority(),
+            targets: (!has_every_target).then(|| self.targets.clone()),
+            endpoints: (!has_every_endpoint).then(Vec::new),
             endpoint_names: self.endpoints.clone(),
             operator: self.operator,
             kinds,

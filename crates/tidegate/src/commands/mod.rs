@@ -19,6 +19,7 @@ mod operate;
 mod output;
 mod own_files;
 mod revocations;
+mod rotation;
 mod seen;
 mod send;
 mod subscribe;

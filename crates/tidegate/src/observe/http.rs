@@ -27,6 +27,7 @@ const CONNECTIONS_MAX: usize = 64;
 #[must_use = "the server stops when this is dropped"]
 pub struct Server {
     address: SocketAddr,
+    pub(super) path: String,
     _running: async_channel::Sender<()>,
 }
 
@@ -45,7 +46,7 @@ impl Server {
             let serve = async move { _ = axum::serve(listener, routes).await };
             let stop = async move { _ = stopped.recv().await };
             thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(serve.or(stop)))?;
-            Ok(Self { address, _running: running })
+            Ok(Self { address, path: "/".into(), _running: running })
         };
         start().map_err(|cause| Error::Serve { address, cause })
     }
@@ -53,6 +54,11 @@ impl Server {
     /// Where it listens.
     pub fn address(&self) -> SocketAddr {
         self.address
+    }
+
+    /// The path of its first page, with a `/` at each end. That of the live page is a secret.
+    pub fn path(&self) -> &str {
+        &self.path
     }
 }
 

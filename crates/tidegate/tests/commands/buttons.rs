@@ -14,7 +14,7 @@ use tidegate::{Json, prelude::*};
 
 use super::{
     Running, Site, append_node, eventually, ports,
-    seeing::{get, json_of},
+    seeing::{LivePage, json_of},
 };
 
 /// Starts `send`, and gives it its key through a pipe. So the time that is returned leaves out the program's start.
@@ -116,15 +116,7 @@ pub(crate) fn stops_inspect_status_and_the_page_agree_on_who_is_left(_: &Site) {
     let mut nodes = site.nodes();
     let mut gateway = site.spawn("watch --as hoist/0 --key keys/operator.key");
     gateway.says("go_safe");
-    let mut child = site
-        .command("live --listen 127.0.0.1:0")
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .unwrap();
-    let said = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
-    let _live = Running { output: BufReader::new(child.stdout.take().unwrap()), child };
-    let port = said.trim_end_matches('/').rsplit(':').next().unwrap().parse().unwrap();
+    let live = LivePage::start(&site);
 
     let press = |key: &str, kind: &str| {
         let line = format!("send yard {kind} --broadcast --priority safety --within 5s --key keys/{key}.key");
@@ -139,9 +131,7 @@ pub(crate) fn stops_inspect_status_and_the_page_agree_on_who_is_left(_: &Site) {
             json!(senders)
         };
         eventually(|| {
-            let page: Value =
-                serde_json::from_str(get(port, "localhost", "/state").split_once("\r\n\r\n").unwrap().1)
-                    .unwrap();
+            let page = live.state();
             let braked = if keys.is_empty() { json!([]) } else { json!(["crane/0"]) };
             senders(&json_of(&site, "stops --json")["stops"]) == holders
                 && senders(&json_of(&site, "inspect crane/0 --json")["stops"]) == holders

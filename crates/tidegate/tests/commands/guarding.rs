@@ -7,7 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tidegate::{HandleSafety, prelude::*};
+use tidegate::{Grant, HandleSafety, Kinds, NodeKeys, prelude::*};
 
 use crate::{AS_BINARY, Running, Site, eventually};
 
@@ -99,6 +99,9 @@ fn send<M: Message>(site: &Site, key: &str, message: &M, terms: Terms) -> Outcom
 
 pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
     let (_up, terms) = (start(site), Terms::safety(secs(9)));
+    // Nothing says that `halt` is a stop.
+    assert!(!succeeds(site, "resuming", "key issue unclear --priority safety --target gate"));
+    fs::write(site.path("gates/rules.toml"), "stops = ['halt']").unwrap();
     for (key, options, expected) in [
         ("button", "", [true, false]),
         ("named", " --kind halt", [true, false]),
@@ -114,8 +117,6 @@ pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
         assert_eq!(outcomes.map(|outcome| outcome != Outcome::Refused(Reason::Forbidden)), expected, "{key}");
     }
     assert!(!succeeds(site, "resuming", "key issue slip --priority safety --target gate --kind hlat"));
-    // Nothing says which of `halt` and `release` is the stop.
-    assert!(!succeeds(site, "releasing", "key issue unclear --priority safety --target gate"));
 
     let path = site.path("gates/keys/named.key");
     let text = fs::read_to_string(&path).unwrap();
@@ -142,19 +143,72 @@ pub(crate) fn a_stop_button_cannot_resume_unless_its_key_says_so(site: &Site) {
     assert!(succeeds(site, "releasing", "check"));
     assert!(succeeds(site, "releasing", "key issue clear --priority safety --target gate"));
     let key = tidegate::ClientKey::load(&site.path("gates/keys/clear.key")).unwrap();
-    assert_eq!(key.grant().kinds, tidegate::Kinds::AllBut(vec!["release".into(), "resume".into()]));
+    assert_eq!(key.grant().kinds, tidegate::Kinds::Only(vec!["halt".into()]));
 }
 
 pub(crate) fn a_stop_button_cannot_send_a_resume_that_was_declared_after_its_key(site: &Site) {
     fs::create_dir(site.path("gates")).unwrap();
     assert!(succeeds(site, "resuming", &format!("init --port {}", site.port)));
+    fs::write(site.path("gates/rules.toml"), "stops = ['halt']").unwrap();
     assert!(succeeds(site, "resuming", "key issue button --priority safety --target gate"));
+    // As 0.8.0 issued a button's key.
+    let kinds = Kinds::AllBut(vec!["resume".into()]);
+    let keys = NodeKeys::load(&site.path("gates/keys/cluster.key")).unwrap();
+    let earlier = keys.issue("earlier", Grant { kinds, operator: false, ..Grant::everything() }).unwrap();
+    earlier.save(&site.path("gates/keys/earlier.key")).unwrap();
     fs::write(site.path("gates/rules.toml"), "stops = ['halt']\nresumes = ['release']\n").unwrap();
     let _up = up(site, "releasing");
     let terms = Terms::safety(secs(20));
-    assert!(matches!(send(site, "button", &Halt, terms), Outcome::Delivered(_)));
-    assert_eq!(send(site, "button", &Release, terms), Outcome::Refused(Reason::Forbidden));
+    for key in ["button", "earlier"] {
+        assert!(matches!(send(site, key, &Halt, terms), Outcome::Delivered(_)));
+        assert_eq!(send(site, key, &Release, terms), Outcome::Refused(Reason::Forbidden));
+    }
     assert!(matches!(send(site, "operator", &Release, terms), Outcome::Delivered(_)));
+}
+
+pub(crate) fn a_key_that_names_no_kind_cannot_undo_a_stop_and_a_button_cannot_move_a_machine(site: &Site) {
+    fs::write(site.path("rules.toml"), format!("resumes = ['locked']\n{}", crate::terminal::RULES)).unwrap();
+    site.run("key issue button --priority safety --target crane").unwrap();
+    site.run("key issue planner --priority control --target crane").unwrap();
+    let _nodes = site.nodes();
+    let may_send = |key: &str, message: &str| {
+        let sent = site.command(&format!("send crane/0 {message} --within 1s --key keys/{key}.key")).output();
+        let said = String::from_utf8(sent.unwrap().stdout).unwrap();
+        assert!(said.contains("outcome"), "{said}");
+        !said.contains("forbidden")
+    };
+    let messages = ["stop --priority safety", r#"lift {"container":"A"}"#, r#"locked {"container":"A"}"#];
+    assert_eq!(messages.map(|it| may_send("button", it)), [true, false, false]);
+    assert_eq!(messages.map(|it| may_send("planner", it)), [false, true, false]);
+}
+
+pub(crate) fn a_new_key_can_send_the_stop_that_it_is_meant_for(site: &Site) {
+    site.run("key issue second --operator").unwrap();
+    let load = |name: &str| tidegate::ClientKey::load(&site.path(&format!("keys/{name}.key"))).unwrap();
+    assert_eq!(load("second").grant(), load("operator").grant());
+    site.run("key issue narrow --operator --priority normal --target quay --endpoint hoist/0").unwrap();
+    let Grant { priority, targets, endpoints, .. } = load("narrow").grant().clone();
+    assert_eq!(
+        (priority, targets, endpoints),
+        (tidegate::Priority::Normal, Some(vec!["quay".into()]), Some(vec![]))
+    );
+    site.fails("key issue button --target quay --kind stop", "add --priority safety");
+}
+
+pub(crate) fn a_secret_is_not_retired_while_a_running_client_has_a_key_of_it(site: &Site) {
+    let issue = "key issue button-7 --priority safety --target quay";
+    site.run(issue).unwrap();
+    let (nodes, button) = (site.nodes(), site.client("button-7").unwrap());
+    ["add", "switch"].into_iter().for_each(|step| _ = site.run(&format!("key rotate {step}")).unwrap());
+    site.fails("key rotate retire", "do not have the new secret");
+    nodes.iter().for_each(|node| node.signal(rustix::process::Signal::HUP));
+    eventually(|| super::applying::status(site).contains("button-7"));
+    fs::remove_file(site.path("keys/button-7.key")).unwrap();
+    site.run(issue).unwrap();
+    site.fails("key rotate retire", "button-7");
+    drop(button);
+    let _button = site.client("button-7").unwrap();
+    eventually(|| site.run("key rotate retire").is_ok());
 }
 
 pub(crate) fn a_panic_cannot_forge_a_line_of_the_log(site: &Site) {

@@ -121,7 +121,7 @@ pub(crate) fn a_binary_that_cannot_read_the_rules_issues_no_default_safety_key(s
     let rules =
         "[[synchronizer]]\nname = 'b'\nscope = ['crane']\ntrips = [{ message = 'stop', resume = 'clear' }]";
     fs::write(site.path("rules.toml"), rules).unwrap();
-    site.fails("key issue button --priority safety --target crane", "which messages undo a stop");
+    site.fails("key issue button --priority safety --target crane", "which messages are stops");
     site.run("key issue button --priority safety --target crane --kind stop").unwrap();
 }
 

@@ -23,6 +23,46 @@ pub(super) fn get(port: u16, host: &str, path: &str) -> String {
     response
 }
 
+/// A run of `live`.
+pub(super) struct LivePage {
+    port: u16,
+    path: String,
+    _process: Running,
+}
+
+impl LivePage {
+    pub(super) fn start(site: &Site) -> Self {
+        Self::with_key(site, "operator")
+    }
+
+    fn with_key(site: &Site, key: &str) -> Self {
+        let mut command = site.command(&format!("live --listen 127.0.0.1:0 --key keys/{key}.key"));
+        let mut child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+        let said = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
+        let rest = said.rsplit(':').next().unwrap();
+        let (port, path) = rest.split_at(rest.find('/').unwrap());
+        let _process = Running { output: BufReader::new(child.stdout.take().unwrap()), child };
+        Self { port: port.parse().unwrap(), path: path.into(), _process }
+    }
+
+    /// Null while the page has no fresh picture.
+    pub(super) fn state(&self) -> Value {
+        let response = get(self.port, "localhost", &format!("{}state", self.path));
+        serde_json::from_str(response.split_once("\r\n\r\n").unwrap().1).unwrap_or_default()
+    }
+}
+
+pub(crate) fn the_live_page_is_only_at_an_address_that_its_key_gives(site: &Site) {
+    site.run("key issue guest --target crane").unwrap();
+    let [first, again, guest] = ["operator", "operator", "guest"].map(|key| LivePage::with_key(site, key));
+    eventually(|| first.state().is_object());
+    for path in ["/", "/state", &guest.path, &format!("{}state", guest.path)] {
+        assert!(get(first.port, "localhost", path).starts_with("HTTP/1.1 404"), "{path}");
+    }
+    // So a display that stays open finds a page that was started again.
+    assert_eq!(first.path, again.path);
+}
+
 /// Null if it printed none.
 pub(super) fn json_of(site: &Site, line: &str) -> Value {
     serde_json::from_slice(&site.command(line).output().unwrap().stdout).unwrap_or_default()
@@ -129,22 +169,11 @@ pub(crate) fn the_first_failed_stop_shows_in_status_and_metrics(site: &Site) {
 
 pub(crate) fn metrics_and_the_live_page_count_what_was_sent(site: &Site) {
     let nodes = site.nodes();
-    let mut child = site
-        .command("live --listen 127.0.0.1:0")
-        .stdout(Stdio::piped())
-        .stderr(Stdio::piped())
-        .spawn()
-        .unwrap();
-    let said = BufReader::new(child.stderr.take().unwrap()).lines().next().unwrap().unwrap();
-    let _live = Running { output: BufReader::new(child.stdout.take().unwrap()), child };
-    let port = said.trim_end_matches('/').rsplit(':').next().unwrap().parse().unwrap();
-    let state = || {
-        let response = get(port, "localhost", "/state");
-        serde_json::from_str::<Value>(response.split_once("\r\n\r\n").unwrap().1).unwrap()
-    };
+    let live = LivePage::start(site);
+    let (port, state) = (live.port, || live.state());
     eventually(|| state()["healthy"] == true && state()["equipment"]["unknown_shards"] == 0);
-    assert!(get(port, "127.0.0.1:1", "/").contains("default-src 'none'"));
-    assert!(get(port, "rebound.example", "/state").starts_with("HTTP/1.1 403"));
+    assert!(get(port, "127.0.0.1:1", &live.path).contains("default-src 'none'"));
+    assert!(get(port, "rebound.example", &format!("{}state", live.path)).starts_with("HTTP/1.1 403"));
     site.fails(&format!("live --listen 127.0.0.1:{port}"), "cannot serve HTTP");
 
     let client = site.client("operator").unwrap();

@@ -86,9 +86,8 @@ pub fn run(scenario: &Scenario, places: Places, show: Option<Show>) -> Result<Re
         serves_metrics: show.as_ref().is_some_and(|show| show.onlookers),
     };
     let page = show.map(|show| anyhow::Ok(show.page.serve(watcher(&stage)?)?)).transpose()?;
-    let look_on = |page: &Server| {
-        anyhow::Ok(Onlookers::start(watcher(&stage)?, stage.addresses.clone(), page.address()))
-    };
+    let look_on =
+        |page: &Server| anyhow::Ok(Onlookers::start(watcher(&stage)?, stage.addresses.clone(), page));
     let onlookers = page.as_ref().filter(|_| stage.serves_metrics).map(look_on).transpose()?;
     let fleet = Fleet::new(stage, &scenario.parties().collect::<Vec<_>>())?;
     let mut conductor = Conductor::new(fleet, Box::new(|_| Ok(())))?;

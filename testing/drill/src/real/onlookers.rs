@@ -9,7 +9,10 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use tidegate::{Catalogue, observe::Watcher};
+use tidegate::{
+    Catalogue,
+    observe::{Server, Watcher},
+};
 
 const ROUND_EVERY: Duration = Duration::from_millis(100);
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -39,7 +42,8 @@ impl Onlooker {
 pub(super) struct Onlookers([Onlooker; 3]);
 
 impl Onlookers {
-    pub(super) fn start(watcher: Watcher, nodes: Vec<SocketAddr>, page: SocketAddr) -> Self {
+    pub(super) fn start(watcher: Watcher, nodes: Vec<SocketAddr>, page: &Server) -> Self {
+        let (page, state) = (page.address(), format!("{}state", page.path()));
         let survey = move || {
             usize::from(
                 watcher.overview().is_ok()
@@ -48,7 +52,7 @@ impl Onlookers {
         };
         Self([
             Onlooker::start(move || nodes.iter().filter(|&&node| get(node, "/metrics").is_ok()).count()),
-            Onlooker::start(move || usize::from(get(page, "/state").is_ok())),
+            Onlooker::start(move || usize::from(get(page, &state).is_ok())),
             Onlooker::start(survey),
         ])
     }

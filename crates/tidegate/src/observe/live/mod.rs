@@ -37,7 +37,7 @@ const POLICY: &str =
 #[cfg(feature = "cli")]
 #[derive(Clone, Debug, clap::Args)]
 pub struct LiveOptions {
-    /// Where to serve the live page. It asks for no key, so take care beyond loopback
+    /// Where to serve the live page. It is not encrypted, so take care beyond loopback
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7399")]
     pub listen: SocketAddr,
     /// Open the live page in a browser
@@ -50,10 +50,10 @@ impl LiveOptions {
     /// Serves the page, says where on standard error, and opens it if asked to.
     pub fn serve(&self, watcher: Watcher) -> Result<Server, Error> {
         let server = serve_live(watcher, self.listen)?;
-        let url = format!("http://{}/", server.address());
+        let url = format!("http://{}{}", server.address(), server.path());
         eprintln!("The live page is at {url}");
         if self.open
-            && let Err(why) = open::that_detached(url)
+            && let Err(why) = open_privately(&url)
         {
             eprintln!("Open it yourself, since no browser could be started: {why}");
         }
@@ -61,7 +61,17 @@ impl LiveOptions {
     }
 }
 
-/// Serves a page that shows the watcher's cluster as it runs.
+/// Every user of the host can read a browser's arguments, so it is given a private file that leads on to the page.
+#[cfg(feature = "cli")]
+fn open_privately(url: &str) -> std::io::Result<()> {
+    let file = tempfile::Builder::new().prefix("tidegate-live-").suffix(".html").tempfile()?;
+    std::fs::write(&file, format!("<!doctype html><meta http-equiv=\"refresh\" content=\"0;url={url}\">"))?;
+    // The browser may read it after this program has ended.
+    open::that_detached(file.keep()?.1)
+}
+
+/// Serves a page that shows the watcher's cluster as it runs. It shows what the watcher's key may read, so it is at a
+/// [path](Server::path) that only that key gives.
 pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error> {
     let layout = watcher.client.layout();
     let (mut history, mut equipment) = (History::new(&layout), Equipment::new(&layout));
@@ -82,13 +92,18 @@ pub fn serve_live(watcher: Watcher, address: SocketAddr) -> Result<Server, Error
             (made.elapsed() < STALE_AFTER).then(|| respond("application/json", json.clone()).into_inner());
         std::future::ready(fresh.ok_or(StatusCode::SERVICE_UNAVAILABLE))
     };
-    let routes = Router::new()
+    let path = format!("/{}/", watcher.client.page_token());
+    let page = Router::new()
         .route("/", asset("text/html; charset=utf-8", include_str!("index.html")))
         .route("/live.css", asset("text/css", include_str!("live.css")))
         .route("/live.js", asset("text/javascript; charset=utf-8", include_str!("live.js")))
         .route("/concerns.js", asset("text/javascript; charset=utf-8", include_str!("concerns.js")))
         .route("/state", get(latest));
-    let server = Server::start("live-page", address, routes)?;
+    let elsewhere =
+        async || (StatusCode::NOT_FOUND, "use the address that was printed when this page was started\n");
+    let mut server =
+        Server::start("live-page", address, Router::new().nest(&path, page).fallback(elsewhere))?;
+    server.path = path;
     thread::spawn(move || {
         let inquiries = Inquiries::new(&watcher.client);
         for period in 0u64.. {
