@@ -23,6 +23,7 @@ use crate::{
     host,
     inbox::{Inbox, Notice},
     layouts::{Input, LayoutKeeping, LayoutSource, LayoutView, RulesCompiler},
+    parkings::ParkingNote,
     recall::Recall,
     restores::RestoreWatch,
     restoring::{Read, Reading},
@@ -231,13 +232,14 @@ impl Starting {
         let watch = host::watch_directory(&data_dir, known, report_troubles, move |error| {
             stopper.post(Lane::Prompt, Notice::Stop(Err(error)))
         })?;
+        let parkings = ParkingNote::start(&data_dir, &keeping.outside, &mut node)?;
         let (thread, layouts) = keeping.start(inbox.clone())?;
         let outcome = Engine::start(
             id,
             node,
             wire,
             store,
-            (Recall::start(&data_dir)?, restores),
+            (Recall::start(&data_dir)?, restores, parkings),
             thread,
             (inbox.clone(), notices),
         )?;

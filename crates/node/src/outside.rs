@@ -62,6 +62,10 @@ impl OutsideFiles {
         self.directory.join(format!("{}.{extension}", self.node))
     }
 
+    pub(crate) fn parkings(&self) -> PathBuf {
+        self.file("parked")
+    }
+
     pub(crate) fn anchor(&self, shards: usize, predates_tokens: bool) -> Anchor {
         Anchor { owner: self.owner.clone(), token: self.file(TOKEN), shards, predates_tokens }
     }

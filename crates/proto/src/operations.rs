@@ -136,6 +136,10 @@ pub(crate) enum Operation {
     /// The sender is about to [restart](crate::host::restarting), so the receiver should not.
     Restarting,
     Files(crate::topics::FileWord),
+    /// The sender has noted these actors as parked, and has no replica that says so.
+    WereParked(Vec<u32>),
+    /// The log has the parking of each of these, or its end.
+    ParkingsSettled(Vec<u32>),
 }
 
 /// What a replica says of its program.

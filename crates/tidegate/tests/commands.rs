@@ -191,6 +191,7 @@ fn main() -> ExitCode {
         a_stop_from_the_command_line_does_not_wait_for_a_dead_node,
         the_page_on_backups_runs_as_written,
         a_restore_holds_machines_and_tells_readers_once,
+        a_restore_unparks_no_machine_while_any_node_has_its_note,
         a_client_that_runs_through_two_restores_gets_the_answers_of_each,
         a_node_that_ran_through_a_restore_stops_and_empty_disks_catch_up,
         one_of_a_pair_that_is_left_out_undoes_no_restore_though_the_third_starts_late,

@@ -103,6 +103,8 @@ pub struct Whereabouts {
     pub sets: Vec<(SetId, Membership)>,
     /// It waits for a resume, or for `release machines`.
     pub is_held: bool,
+    /// It is in a dynamic set whose primary owner may be under its restart hold.
+    pub is_held_visitor: bool,
     /// If it is parked: the mark that an [order](crate::Order::Unpark) to end that must quote.
     pub parking: Option<u64>,
 }

@@ -84,6 +84,9 @@ impl Node {
             {
                 return self.host.answer_invitation(from, *shard, what);
             }
+            Frame::Operation { shard, what } if let Operation::ParkingsSettled(slots) = &**what => {
+                return self.parkings.hear_leader(&self.shards, *shard, slots);
+            }
             Frame::WhenSent { stream, .. } => stream.from,
             Frame::SendTimes(answer) => answer.stream.to,
             Frame::Fetch { what: Download::Payload { stream, .. }, .. } => stream.from,

@@ -68,7 +68,14 @@ impl Inspector {
         let whereabouts = |slot| {
             let id = ActorId { shard: self.shard, slot };
             let is_held = self.state.added.set_facts.contains_key(&Fact::Held(id));
-            Whereabouts { slot, sets: self.sets(id), is_held, parking: self.state.parking(slot) }
+            let is_held_visitor = self.state.is_held_visitor(&self.cluster, id);
+            Whereabouts {
+                slot,
+                sets: self.sets(id),
+                is_held,
+                is_held_visitor,
+                parking: self.state.parking(slot),
+            }
         };
         (0..listed).filter(|slot| self.state.actors.contains_key(slot)).map(whereabouts).collect()
     }

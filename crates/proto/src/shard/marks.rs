@@ -27,6 +27,7 @@ use crate::{
     host::Host,
     net::frame::{Frame, OldMark, Stamp},
     operations::Operation,
+    replication::Interregnum,
     state::{Outages, Record},
     timeouts::{BOOT_DOUBT, OUTAGE_JUMP},
 };
@@ -287,14 +288,20 @@ impl Shard {
     }
 
     /// The time at which a new leader starts, and what it must log of the outage, if there was one.
-    pub(super) fn resume_time(&mut self, host: &Host, after_full_stop: bool) -> (Moment, Option<Outages>) {
+    ///
+    /// A shard that has lost turns gives the time up too, since those turns may have ended any message that still waits.
+    pub(super) fn resume_time(
+        &mut self,
+        host: &Host,
+        Interregnum { was_full_stop: after_full_stop, was_restored, .. }: Interregnum,
+    ) -> (Moment, Option<Outages>) {
         let (now, drift_ppm, logged) = (host.net.now(), host.net.drift_ppm(), self.state.time());
         let last = self.replica.log().last();
         if last.index == 0 {
             return (logged, None);
         }
         let stopped = Outages { full_stop: Some(logged), ..self.state.outages() };
-        if let Some(heard) = self.timeline.map(|timeline| timeline.at(now)) {
+        if let Some(heard) = self.timeline.map(|timeline| timeline.at(now)).filter(|_| !was_restored) {
             let moment =
                 Moment { upper: heard.upper.max(logged.upper), lower: heard.lower.max(logged.lower) };
             return (moment, after_full_stop.then_some(stopped));
@@ -306,7 +313,7 @@ impl Shard {
             self.readings().map(|it| it.timeline(drift_ppm).at(now).parted(width(logged))).collect();
         // The same disks may be restored twice. Gateways tell safety commands apart by their times, so those must differ.
         let drawn = Span((FxBuildHasher.hash_one(self.replica.term()) % 1_000_000) as i64);
-        match narrowest(&readings, logged, least) {
+        match narrowest(&readings, logged, least).filter(|_| !was_restored) {
             Some(moment) => (moment, after_full_stop.then_some(stopped)),
             None => (
                 Moment { upper: logged.upper + OUTAGE_JUMP + drawn, lower: least },

@@ -12,7 +12,7 @@ use crate::{
     brake::{AttachmentEpoch, Line},
     host::Host,
     observe::{Contact, ShardGateways},
-    state::{Fact, Holders, Told},
+    state::{Holders, Told},
     timeouts::GATEWAY_SILENT_AFTER,
     wire::{
         Status,
@@ -108,10 +108,7 @@ impl Shard {
                 all.tripped.push(endpoint);
             }
         }
-        let facts = self.state.added.set_facts.keys();
-        all.parked =
-            facts.filter_map(|it| if let Fact::Parked(slot) = *it { Some(slot) } else { None }).collect();
-        all.parked.retain(|slot| self.state.actors.contains_key(slot));
+        all.parked = self.state.parked().collect();
         all.parked.sort_unstable();
         let holders =
             Holders { shard: self.id, state: &self.state, rules: host.rules(), program: &**host.program() };

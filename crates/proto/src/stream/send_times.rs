@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use super::{MessageId, Outbound};
+use super::{MessageId, Outbound, outflow::Told};
 use crate::{
     Lane, Peer, Timeline,
     net::{
@@ -20,7 +20,11 @@ impl Outbound {
         stream: StreamId,
         range: Range<u64>,
     ) {
-        let sent = |seq| Some(self.flight(MessageId { stream: stream.at_sender(), seq })?.message.sent);
+        // A shard that asks about a message with an outcome has lost that outcome.
+        let sent = |seq| {
+            let flight = self.flight(MessageId { stream: stream.at_sender(), seq })?;
+            (flight.told != Told::Final).then_some(flight.message.sent)
+        };
         let (first, times) = (range.start, range.take(SendTimes::COUNT_MAX as usize).map(sent).collect());
         let answer = SendTimes { stream, first, stamp: Stamp::of(timeline, net.now()), times };
         net.send(asker, net.step.at_once(Lane::Prompt), Frame::SendTimes(Box::new(answer)));

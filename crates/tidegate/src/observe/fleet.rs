@@ -110,10 +110,12 @@ impl Fleet {
             let own = gateways.remove(&Some(name)).unwrap_or_default();
             let joined = known.iter().flat_map(|it| &it.sets).filter(|(_, is)| *is != Membership::Joining);
             let joined = joined.filter_map(|(set, _)| Some(cluster.dynamic_sets.get(set)?.name.clone()));
+            let awaits_release =
+                restarted.contains(&id.shard.0) || known.is_some_and(|it| it.is_held_visitor);
             let holds = [
                 ("parked", known.is_some_and(|it| it.parking.is_some())),
                 ("hold", known.is_some_and(|it| it.is_held)),
-                ("restart", restarted.contains(&id.shard.0) && !own.is_empty()),
+                ("restart", awaits_release && !own.is_empty()),
                 ("trip", own.iter().any(|it| it.is_tripped)),
             ];
             let holds = holds.into_iter().filter(|it| it.1).map(|it| it.0.into());

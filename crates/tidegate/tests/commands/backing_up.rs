@@ -417,3 +417,43 @@ fn follow_advice_until_healthy(site: &Site) {
         site.run("status").is_ok()
     });
 }
+
+fn parked(site: &Site) -> Vec<String> {
+    let listed = site.run("actors").unwrap_or_default();
+    let rows = listed.lines().filter(|row| row.contains("parked"));
+    rows.map(|row| row.split(' ').next().unwrap().into()).collect()
+}
+
+pub(crate) fn a_restore_unparks_no_machine_while_any_node_has_its_note(site: &Site) {
+    let nodes = back_up(site);
+    let notes =
+        || [0, 1, 2].map(|it| fs::read_to_string(site.path(&format!("data/node-{it}/parked.txt"))).ok());
+    let all_note = |count| notes().iter().all(|it| it.as_ref().is_some_and(|it| it.lines().count() == count));
+    site.run("park crane/0 crane/1").unwrap();
+    eventually(|| all_note(2));
+    site.run("unpark crane/1").unwrap();
+    eventually(|| all_note(1));
+    drop(nodes);
+
+    // Only `layouts/` is left, and only that of a node which does not lead the crane.
+    let forget = |numbers: &str| {
+        let line = format!("rm -r data keys/layouts/*/node-[{numbers}].*");
+        assert!(
+            Command::new("sh").args(["-c", &line]).current_dir(site.path("")).status().unwrap().success()
+        );
+    };
+    forget("01");
+    let said = site.run("restore backup").unwrap();
+    assert!(said.contains("stay parked: crane/0.") && said.contains("for node-0, node-1."), "{said}");
+    let nodes = site.nodes();
+    eventually(|| parked(site) == ["crane/0"]);
+    site.run("unpark crane/0").unwrap();
+    eventually(|| all_note(0));
+    drop(nodes);
+
+    let said = site.run("restore backup").unwrap();
+    assert!(!said.contains("parked"), "{said}");
+    let _nodes = site.nodes();
+    notes_with(site, 3);
+    assert!(parked(site).is_empty());
+}

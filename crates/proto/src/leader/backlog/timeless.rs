@@ -10,6 +10,9 @@
 //! further messages are not taken meanwhile, except for its safety messages, and those first end the waiting
 //! messages that they could overtake. A declared stop is passed instead, but by no resume.
 //! A message with a provisional turn holds its actor, so it is not kept back.
+//!
+//! A message that waited before the shard lost turns may have run or been cancelled in those. So nobody is asked about it.
+//! For a loss that the shard does not know of, a sender gives no time for a message whose outcome it has.
 
 use std::ops::Range;
 
@@ -20,7 +23,7 @@ use crate::{
     HORIZON, Instant, Lane, LowerTime, Moment, Reason, Span,
     leader::context::{Context, View},
     net::frame::{Frame, SendTimes, Stamp, StreamId, Submit},
-    state::{Op, State},
+    state::{Fact, Op, State},
     stream::{Message, MessageId, Party, Slot, Status, StreamKey},
 };
 
@@ -200,9 +203,11 @@ fn is_stop(view: View, message: &Message) -> bool {
     view.host.rules.only_stops(view.actor(message.target), message.kind)
 }
 
-/// Whether it may only seem to have expired.
-pub(super) fn is_timeless(view: View, message: &Message) -> bool {
-    view.state.outages().lost_time_since(message.sent.upper) && view.now.lower < message.expired()
+/// Whether it may only seem to have expired, and no lost turn can have ended it.
+fn is_timeless(view: View, message: &Message) -> bool {
+    view.state.outages().lost_time_since(message.sent.upper)
+        && view.now.lower < message.expired()
+        && view.state.added.set_facts.get(&Fact::LastLoss).is_none_or(|loss| loss.upper < message.sent.upper)
 }
 
 /// `None` if the sender has lost the time too, or says less than this shard knows to have passed.

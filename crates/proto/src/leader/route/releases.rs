@@ -13,9 +13,11 @@ use rustc_hash::FxBuildHasher;
 
 use super::Router;
 use crate::{
-    Held, LowerTime, Order, Term,
-    leader::{context::Context, disagreements, sets},
-    state::State,
+    Held, LowerTime, NodeId, Order, Term,
+    leader::{commits::AfterCommit, context::Context, disagreements, sets},
+    net::frame::Frame,
+    operations::Operation,
+    state::{Op, State},
 };
 
 impl Router {
@@ -40,6 +42,19 @@ impl Router {
         let has_changed = sets::obey_parking(cx, order);
         self.route(cx);
         has_changed
+    }
+
+    /// Answers a node that has noted these actors as parked. Gives those that it has parked again.
+    pub(crate) fn park_again(&mut self, cx: &mut Context, by: NodeId, mut slots: Vec<u32>) -> Vec<u32> {
+        // The node tells of these again, until they can be parked.
+        slots.retain(|&slot| !cx.state().is_unborn(slot));
+        let parked = slots.iter().copied().filter(|&slot| sets::park_again(cx, slot)).collect();
+        // The answer may rest on entries that have yet to be committed.
+        cx.log.record(Op::Nothing);
+        let answer = Frame::Operation { shard: cx.shard, what: Box::new(Operation::ParkingsSettled(slots)) };
+        cx.log.after_commit(AfterCommit::Node(by, Box::new(answer)));
+        self.route(cx);
+        parked
     }
 
     /// True if the order names a hold that stands.

@@ -6,7 +6,11 @@
 
 use std::collections::BTreeSet;
 
-use super::{holds, is_in, moves, primary_owner::note_fact, stops};
+use super::{
+    holds, is_in, moves,
+    primary_owner::{fact, note_fact},
+    stops,
+};
 use crate::{
     EndpointId, FIRST_SPAWNED_SLOT, Order, Reason,
     leader::{
@@ -35,6 +39,7 @@ pub(in crate::leader) fn obey_parking(cx: &mut Context, order: Order) -> bool {
             if is_listed(cx, slot) {
                 stop_machine(cx, slot);
             }
+            note_fact(cx, Fact::Unparked(slot), Some(cx.now));
             note_fact(cx, Fact::Parked(slot), None);
             moves::drop_pin(cx, slot);
         }
@@ -43,10 +48,18 @@ pub(in crate::leader) fn obey_parking(cx: &mut Context, order: Order) -> bool {
     true
 }
 
-/// It is owed its default stops, or is held. Either way it waits for a resume.
+/// A node has noted this actor as parked, and its replica lacks that. True if lost turns had the parking, which now stands
+/// again.
+pub(in crate::leader) fn park_again(cx: &mut Context, slot: u32) -> bool {
+    let [unparked, loss] =
+        [Fact::Unparked(slot), Fact::LastLoss].map(|it| fact(cx.view(), it).map(|at| at.upper));
+    unparked <= loss && obey_parking(cx, Order::Park(slot))
+}
+
+/// It is owed its default stops, or is held. Either way it waits for a resume, also if its endpoint comes later.
 pub(super) fn stop_machine(cx: &mut Context, slot: u32) {
     default_stops(cx.view(), slot).into_iter().for_each(|op| cx.log.record(op));
-    if holds::needs_hold(cx.view(), slot) && holds::has_endpoints(cx.view()) {
+    if holds::needs_hold(cx.view(), slot) {
         holds::hold(cx, slot);
     }
 }

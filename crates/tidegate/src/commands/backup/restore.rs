@@ -15,9 +15,9 @@ use tidegate_node::{
     Identity, LayoutFile, OutsideFiles, Replacement,
     layout::Stored,
     link::{NodeKeys, RestoreId},
-    marks_of, read_stored_layout, restore_of, restore_record,
+    marks_of, noted_parkings, read_stored_layout, restore_of, restore_record,
 };
-use tidegate_proto::{Grant, NodeId, Notary, Rope, backup::ShardCut};
+use tidegate_proto::{ActorId, Grant, NodeId, Notary, Rope, backup::ShardCut};
 
 use super::file::Summary;
 use crate::{
@@ -71,6 +71,8 @@ struct Target {
     directory: Replacement,
     /// The layout that it is to keep.
     stored: Stored,
+    /// The machines that it has noted as parked, unless that note is lost.
+    parked: Option<BTreeSet<ActorId>>,
 }
 
 impl Restore {
@@ -102,6 +104,7 @@ impl Restore {
             }
         }
         say!("Restore {} has {backup}. It took {:.1} s.", restore.number, began.elapsed().as_secs_f64());
+        tell_of_parkings(deployment.layout(), &targets);
         advise(&deployment, &backup);
         Ok(())
     }
@@ -187,17 +190,19 @@ impl Restore {
 
     /// The layout that a node is to keep.
     fn stored(&self, site: &Site, backup: &Summary, name: &str) -> Result<Stored, Error> {
+        let mut inside = read_stored_layout(&self.directory_of(site, name))?;
+        // Another cluster's directory is refused once it is locked.
+        inside.agreed.take_if(|it| it.head().name != backup.version.head().name);
+        Ok(inside.or_newer(self.outside(site, backup, name)?.read_copy()?).restored_with(&backup.version))
+    }
+
+    fn outside(&self, site: &Site, backup: &Summary, name: &str) -> Result<OutsideFiles, Error> {
         let data = self.directory_of(site, name);
         let usual_key_file = site.file.as_ref().map_or(Path::new(KEYS), |it| &it.keys);
         let cluster_file = site.file.as_ref().map(|_| &*self.cluster.path);
         let usual = || default_layouts(&site.key_file, usual_key_file, cluster_file, &data);
         let layouts = self.layouts.clone().unwrap_or_else(usual);
-        let outside =
-            OutsideFiles::new(&layouts, &backup.version.head().name, &site.keys.current()?.mark(), name);
-        let mut inside = read_stored_layout(&data)?;
-        // Another cluster's directory is refused once it is locked.
-        inside.agreed.take_if(|it| it.head().name != backup.version.head().name);
-        Ok(inside.or_newer(outside.read_copy()?).restored_with(&backup.version))
+        Ok(OutsideFiles::new(&layouts, &backup.version.head().name, &site.keys.current()?.mark(), name))
     }
 
     fn directory_of(&self, site: &Site, name: &str) -> PathBuf {
@@ -230,7 +235,8 @@ impl Restore {
                     "{path} was written under another cluster key"
                 );
             }
-            Ok(Target { id, stored: self.stored(site, backup, &name)?, name, directory })
+            let parked = noted_parkings(directory.path(), &self.outside(site, backup, &name)?);
+            Ok(Target { id, stored: self.stored(site, backup, &name)?, name, directory, parked })
         };
         nodes.into_iter().map(lock).collect()
     }
@@ -291,6 +297,22 @@ fn check_stopped(site: &Site, layout: &Layout, restore: RestoreId) -> miette::Re
          restored ones would lose their messages, tear their groups and forget who holds their interlocks"
     );
     Ok(())
+}
+
+fn tell_of_parkings(layout: &Layout, targets: &[Target]) {
+    let noted = BTreeSet::from_iter(targets.iter().flat_map(|it| it.parked.iter().flatten()));
+    let parked = Vec::from_iter(noted.into_iter().filter_map(|&it| Some(&*layout.cluster().actor(it)?.name)));
+    if !parked.is_empty() {
+        say!("These machines stay parked: {}.", parked.join(", "));
+    }
+    let lost = Vec::from_iter(targets.iter().filter(|it| it.parked.is_none()).map(|it| &*it.name));
+    if !lost.is_empty() {
+        say!(
+            "There is no note of parked machines for {}. Before any release, check `actors --stopped` for those that \
+             were parked after the backup, and `park` any that it lacks.",
+            lost.join(", ")
+        );
+    }
 }
 
 /// Says what is left to do.

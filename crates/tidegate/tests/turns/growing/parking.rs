@@ -71,3 +71,15 @@ fn only_an_operator_parks() {
     port.order(1, Order::Park);
     assert_eq!(port.probe(1), [0, 1, 2, 3]);
 }
+
+#[test]
+fn a_new_machine_waits_for_a_resume_though_its_endpoint_comes_later() {
+    let mut port = Port::new(1, "", |it| it);
+    // This node has no shard yet, so the new cart's has no endpoint.
+    port.apply("[[actors]]\ntype = 'cart'\ncount = 1\nequipment = true\nnode = 'n2'\n");
+    port.apply(MOTORS);
+    port.run(secs(13));
+    assert_eq!(port.probe(1), [0, 1, 2, 3]);
+    assert!(port.tell(4, &Resume {}, Terms::safety(millis(200))));
+    assert_eq!(port.probe(2), [0, 1, 2, 3, 4]);
+}
