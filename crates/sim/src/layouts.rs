@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, rc::Rc, sync::Arc};
 
-use tidegate_layout::{Errand, Follower, Mail, Origin, Registrar, Stored, Texts, Version};
+use tidegate_layout::{Errand, Follower, Head, Mail, Origin, Registrar, Stored, Texts, Version};
 use tidegate_link::{MTU_DEFAULT, Network};
 use tidegate_proto::{ClientId, Cluster, Instant, NodeId, Peer, Program, rules::Rules};
 
@@ -11,10 +11,12 @@ use crate::{World, process::Core};
 /// Makes the rules and the program of a version.
 pub(crate) type Compiler = Rc<dyn Fn(&Version) -> (Arc<Rules>, Arc<dyn Program>)>;
 
+/// A registrar, with the cluster that its node has and the version that it last took up.
+type Keeper = (Registrar, Arc<Cluster>, Arc<Head>);
+
 #[derive(Default)]
 pub(crate) struct Layouts {
-    /// With the cluster that its node has.
-    pub(crate) registrar: Option<Box<(Registrar, Arc<Cluster>)>>,
+    pub(crate) registrar: Option<Box<Keeper>>,
     follower: Follower,
     errand: Option<Rc<RefCell<dyn Errand>>>,
 }
@@ -33,7 +35,7 @@ impl World {
         self.machines[node.0 as usize].files = Some(files);
     }
 
-    /// Nodes that have files take their rules and programs from this, and so can follow additions.
+    /// Nodes that have files take their rules and programs from this, and so can follow additions and edits of the rules.
     pub fn compile_with(&mut self, compiler: impl Fn(&Version) -> (Arc<Rules>, Arc<dyn Program>) + 'static) {
         self.compiler = Some(Rc::new(compiler));
     }
@@ -83,7 +85,7 @@ impl World {
         cores.all(|core| !matches!(core, Core::Node(node) if !node.has_taken_rules()))
     }
 
-    pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<(Registrar, Arc<Cluster>)>> {
+    pub(crate) fn new_registrar(&mut self, node: NodeId) -> Option<Box<Keeper>> {
         let (now, machine) = (self.local_now(Peer::Node(node)), &self.machines[node.0 as usize]);
         let (files, stored) = (machine.files.clone()?, Stored::decode(&machine.disk.synced.layout));
         let stored = stored.unwrap_or_default();
@@ -98,8 +100,8 @@ impl World {
         if self.machines[node.0 as usize].awaits_founding {
             registrar.await_founding(false);
         }
-        let cluster = registrar.running().head().renew(&cluster);
-        Some(Box::new((registrar, cluster)))
+        let head = registrar.running().head().clone();
+        Some(Box::new((registrar, head.renew(&cluster), head)))
     }
 
     /// Call it before a process advances. Returns when it wants to be called again.
@@ -108,7 +110,7 @@ impl World {
         let Layouts { registrar, follower, errand } = &mut process.layouts;
         match (&mut process.core, registrar.as_deref_mut()) {
             (Core::Node(_), None) => Instant::NEVER,
-            (Core::Node(node), Some((registrar, cluster))) => {
+            (Core::Node(node), Some((registrar, cluster, head))) => {
                 std::iter::from_fn(|| node.poll_layout_news())
                     .for_each(|news| registrar.take_news(now, news));
                 // With no compiler, rules come by `renew_rules`, and not with a version.
@@ -119,8 +121,9 @@ impl World {
                 registrar.advance(now);
                 if registrar.take_change() {
                     let version = registrar.running();
+                    let is_edit = std::mem::replace(head, version.head().clone()).rules != head.rules;
                     let compiler =
-                        self.compiler.as_ref().filter(|_| *version.head().growth() != cluster.growth);
+                        self.compiler.as_ref().filter(|_| is_edit || *head.growth() != cluster.growth);
                     let grown = compiler.and_then(|_| version.cluster());
                     *cluster = version.head().renew(grown.as_ref().unwrap_or(cluster));
                     node.set_layout(cluster.clone(), registrar.edition());

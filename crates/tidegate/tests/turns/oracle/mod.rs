@@ -1,0 +1,72 @@
+//! One swarm for all stops, judged only by calls, outcomes and what gateways were handed.
+//!
+//! It is written from the manual. [`judge`] says which moves are forbidden, and [`ending`] that every stop can be ended.
+//! [`draw`] lists what a seed may vary, and the four rules that it can be held to.
+//!
+//! `RULES=123 SEEDS=0..10000 cargo test -p tidegate --test turns oracle::chosen -- --ignored --nocapture` runs more, on
+//! every core. It shortens the story of one failure of each kind, unless `STORIES` is `whole` or `none`.
+
+mod cast;
+mod changes;
+mod draw;
+mod ending;
+mod faults;
+mod judge;
+mod listing;
+mod record;
+mod search;
+mod steps;
+mod terminal;
+
+use self::{
+    draw::Rules,
+    search::{Stories, search},
+};
+
+fn hold_to(rules: &str) {
+    search(Rules(rules), 0..40, 1, Stories::Whole);
+}
+
+#[test]
+fn what_needs_none_of_the_four_rules_holds() {
+    hold_to("0");
+}
+
+#[test]
+#[should_panic(expected = "Moved/")]
+fn a_stop_is_one_value() {
+    hold_to("1");
+}
+
+#[test]
+#[should_panic(expected = "/Delivered")]
+fn one_table_says_what_stands() {
+    hold_to("2");
+}
+
+#[test]
+#[should_panic(expected = "/Calm")]
+fn a_trips_stop_is_owed_until_a_leader_has_logged_it() {
+    hold_to("3");
+}
+
+#[test]
+#[should_panic(expected = "Braked")]
+fn success_needs_a_word_and_a_word_lapses() {
+    hold_to("4");
+}
+
+#[test]
+#[ignore = "runs the rules and seeds that the environment names"]
+fn chosen_rules_and_seeds() {
+    let variable = |name, default: &str| std::env::var(name).unwrap_or(default.into());
+    let seeds = variable("SEEDS", "0..100");
+    let (first, end) = seeds.split_once("..").expect("SEEDS is like 0..1000");
+    let stories = match &*variable("STORIES", "") {
+        "none" => Stories::None,
+        "whole" => Stories::Whole,
+        _ => Stories::Shortened,
+    };
+    let threads = std::thread::available_parallelism().map_or(1, Into::into);
+    search(Rules(&variable("RULES", "1234")), first.parse().unwrap()..end.parse().unwrap(), threads, stories);
+}
