@@ -1,6 +1,6 @@
 # connectors-3: `send` had part of a long file refused on a busy machine
 
-Status: partly fixed
+Status: fixed
 
 Found by CI, and by an outside test of the connectors (a model). Of 150 lines of 1 MB with 20 s each, up to 98 were refused as `overloaded`.
 
@@ -18,6 +18,13 @@ Test: `room::a_burst_with_time_left_waits_for_disks_that_are_behind` in `crates/
 
 Cost: a sender hears of a disk that stays behind later than it did.
 
-Still open: [the outside script](../../outside-scripts-of-0.8.0.md#scripts), with three nodes and four busy loops on two cores, failed 4 of 12 runs on 5e8e785c and 3 of 12 on 3b62c6db. Where lines were counted, 7 to 106 of 150 were refused, with nearly all of their 20 s left. The refusals are true, and the other lines were delivered. `explain` names the log's room.
+That was not all. [The outside script](../../outside-scripts-of-0.8.0.md#scripts), with three nodes and four busy loops on two cores, failed 4 of 12 runs on 5e8e785c and 3 of 12 on 3b62c6db. Where lines were counted, 7 to 106 of 150 were refused, with nearly all of their 20 s left. The refusals are true, and the other lines were delivered. `explain` names the log's room.
 
-By reading, two causes give that answer with no wait: a follower that has much to fetch (`followers_afford`), and commits that halt (`link_share::is_lost_on`). They were not told apart. No test is expected to fail, but `test_a_long_file_of_large_messages_is_paced_and_not_refused` in `python/tests` may on a busy host.
+Two more causes gave that answer with no wait, and both are shown in virtual time:
+
+- A follower that had much to fetch counted as a shortage that lasts. But a pause is just what lets it catch up. On two busy cores a traced build met this state twice in 20 files, for bulk.
+- After five halts of a commit, losses left the log under 4 KiB, and a burst was refused though losses are forgotten 350 ms after the last. A payload that was in the log already was refused for that too.
+
+A burst now waits for both, as it does for disks: for up to half of its time. Tests: `room::so_it_does_for_a_follower_that_has_much_to_fetch` and `room::so_it_does_for_losses_to_end`, which both fail without the change.
+
+Not shown: that these were the causes of CI's failures. On the machine of this fix the script's load passed 24 of 24 files on 0.8.0.

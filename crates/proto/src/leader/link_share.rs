@@ -60,11 +60,14 @@ fn loss_room(cx: &Context, priority: Priority) -> Option<usize> {
     Some(loss_limit(cx.view(), priority)?.saturating_sub(cx.log.uncommitted_bytes() + cx.log.open_bytes()))
 }
 
-/// Whether losses leave so little room that a message is better refused than kept waiting.
+/// Whether losses leave this priority next to no room.
+pub(super) fn is_trickling(cx: &Context, priority: Priority) -> bool {
+    priority > Priority::Control && loss_limit(cx.view(), priority).is_some_and(|limit| limit < TRICKLE_BYTES)
+}
+
+/// Whether a message that will wait no longer for the losses to end must be refused.
 pub(super) fn is_lost_on(cx: &Context, priority: Priority, bytes: usize) -> bool {
-    priority > Priority::Control
-        && loss_limit(cx.view(), priority).is_some_and(|limit| limit < TRICKLE_BYTES)
-        && loss_room(cx, priority) < Some(bytes)
+    is_trickling(cx, priority) && loss_room(cx, priority) < Some(bytes)
 }
 
 /// The most of a batch's changes that share an entry. An entry leaves whole, and a stop may have to follow it.

@@ -15,12 +15,16 @@ const MB: usize = 1_000_000;
 
 /// Gives a planner of node 0 a new state of this size.
 fn rewrite(lab: &mut Lab, slot: u32, bytes: usize, priority: Priority) -> Outcome {
+    rewrite_on(lab, slot, bytes, terms(priority, 5_000))
+}
+
+fn rewrite_on(lab: &mut Lab, slot: u32, bytes: usize, terms: Terms) -> Outcome {
     let (letter, seed) = (lab.work(planner(0, slot), ms(1), Span::ZERO), lab.now().0 as u64);
     lab.script(&letter, move |_, state| {
         state.ballast = vec![0; bytes];
         Rng::with_seed(seed).fill(&mut state.ballast);
     });
-    let sent = lab.send(&letter, terms(priority, 5_000));
+    let sent = lab.send(&letter, terms);
     lab.outcome(&sent)
 }
 
@@ -155,7 +159,10 @@ fn writes_that_outrun_a_replica_are_refused_until_it_has_caught_up() {
         );
         lab.restart(NodeId(2));
         lab.run_for(Span::secs(1));
-        let refused = (0..200).find(|_| matches!(rewrite(lab, 0, MB, Priority::Bulk), Outcome::Refused(_)));
+        // Each waits for half of its time first, and with seconds of that the replica would catch up meanwhile.
+        let hasty = terms(Priority::Bulk, 300);
+        let is_refused = |outcome| matches!(outcome, Outcome::Refused(Reason::Overloaded { .. }));
+        let refused = (0..200).find(|_| is_refused(rewrite_on(lab, 0, MB, hasty)));
         assert!(refused.is_some_and(|after| after > 50), "{refused:?}");
         assert!(matches!(rewrite(lab, 0, MB, Priority::Control), Outcome::Delivered(_)));
         lab.run_for(Span::secs(30));

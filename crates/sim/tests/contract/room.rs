@@ -110,15 +110,19 @@ fn the_logs_that_are_kept_for_a_node_that_died_while_it_caught_up_share_one_boun
     assert!((100 << 20..210 << 20).contains(&most), "{} MiB on each node", most >> 20);
 }
 
+fn burst(lab: &mut Lab, to: ActorId, bytes: usize, deadline: i64) -> Vec<Sent> {
+    Vec::from_iter((0..16).map(|_| {
+        let letter = lab.letter(Address::Actor(to), kind_with_budget(ms(1)), bytes);
+        lab.send(&letter, terms(Priority::Normal, deadline))
+    }))
+}
+
 /// Sends a burst of normal messages while every disk says this, and mends the disks after a time.
 fn burst_beside(lab: &mut Lab, room: DiskRoom, lasts: Span, bytes: usize, deadline: i64) -> Vec<Sent> {
     let report = |lab: &mut Lab, room| (0..3).for_each(|node| lab.report_room(NodeId(node), room));
     report(lab, room);
     lab.run_for(ms(100));
-    let sent = Vec::from_iter((0..16).map(|_| {
-        let letter = lab.letter(Address::Actor(carrier(0, 7)), kind_with_budget(ms(1)), bytes);
-        lab.send(&letter, terms(Priority::Normal, deadline))
-    }));
+    let sent = burst(lab, carrier(0, 7), bytes, deadline);
     lab.run_for(lasts);
     report(lab, AMPLE);
     sent
@@ -131,6 +135,40 @@ fn a_burst_with_time_left_waits_for_disks_that_are_behind() {
             for sent in burst_beside(lab, BEHIND, ms(2_000), bytes, 20_000) {
                 lab.expect_delivered(&sent);
             }
+        });
+    }
+}
+
+#[test]
+fn so_it_does_for_a_follower_that_has_much_to_fetch() {
+    let (mut lab, actor) = (Lab::new(1, |_| {}), planner(0, 0));
+    (0..8).for_each(|_| rewrite(&mut lab, actor, 3_000_000));
+    lab.kill(node(2));
+    lab.run_for(Span::secs(2));
+    lab.replace_disk(NodeId(2), DiskImage::default());
+    let slow = Conditions { delay: ms(100), ..Conditions::PERFECT };
+    let impairment = lab.impair(Ends::only([node(2)]), Ends::all(), false, slow);
+    lab.restart(NodeId(2));
+    lab.run_for(Span::secs(2));
+    (0..36).for_each(|_| rewrite(&mut lab, actor, 3_000_000));
+    let sent = burst(&mut lab, actor, 500_000, 30_000);
+    lab.run_for(ms(500));
+    lab.heal(impairment);
+    sent.iter().for_each(|sent| _ = lab.expect_delivered(sent));
+}
+
+#[test]
+fn so_it_does_for_losses_to_end() {
+    for bytes in [8_000, 60_000] {
+        in_lab(|lab| {
+            let lossy = Conditions { loss: 0.2, ..Conditions::PERFECT };
+            let impairment = lab.impair(Ends::only([node(0)]), Ends::only([node(1), node(2)]), true, lossy);
+            let sent = Vec::from_iter((0..4).flat_map(|_| {
+                lab.run_for(ms(400));
+                burst(lab, carrier(0, 7), bytes, 30_000)
+            }));
+            lab.heal(impairment);
+            sent.iter().for_each(|sent| _ = lab.expect_delivered(sent));
         });
     }
 }

@@ -464,8 +464,10 @@ impl Router {
         self.route(cx);
         self.admission.count_assembled(id.stream);
         let mut hindrances = self.hindrances(cx, message, priority);
-        // Its bytes are in the log by now, so a refusal would not help the disks to catch up.
-        hindrances.is_log_full &= !cx.host.room.is_behind(cx.host.net.now(), cx.shard, priority);
+        // Its bytes are in the log by now, so a refusal would help neither a lossy link nor disks that are behind.
+        let room = &cx.host.room;
+        hindrances.is_log_full =
+            !room.admits(cx.shard, priority) && !room.is_behind(cx.host.net.now(), cx.shard, priority);
         let reserved = match cx.state().actors.contains_key(&message.target) {
             true => self.reserve(cx, id, message, Vetted { priority, cost }, hindrances),
             false => Err(cx.state().absence(message.target)),

@@ -123,7 +123,7 @@ impl Shard {
     }
 
     /// The lowest priority that one follower has room for, and that lets any other catch up. Also whether that will last,
-    /// since one needs space or has much to fetch.
+    /// since one needs space.
     pub(in crate::shard) fn followers_afford(&self, now: Instant) -> (Priority, bool) {
         let (transfers, log) = (&self.snapshots.transfers, self.replica.log());
         // A jammed link loses heartbeats, so a follower that has just told how it stands may not seem to listen.
@@ -140,7 +140,7 @@ impl Shard {
             pins.filter(|&after| after >= log.base().index).min().map_or(0, |after| log.bytes_after(after));
         let pinned = self.snapshots.pinned_bytes() as u64;
         let patient = lowest_within([pinned / 2, pinned * 3 / 4, u64::MAX], |most| lag as u64 <= most);
-        let will_last = patient != Priority::Bulk || standings().any(|(_, it)| it.is_short_of_space);
+        let will_last = standings().any(|(_, it)| it.is_short_of_space);
         (patient.min(roomiest.unwrap_or(Priority::Bulk)), will_last)
     }
 
