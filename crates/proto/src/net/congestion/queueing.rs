@@ -34,6 +34,8 @@ const BEARABLE: [(Priority, Span); 3] = [
     (Priority::Normal, Span::millis(4)),
     (Priority::Control, Span::millis(8)),
 ];
+/// On a link that is narrow, the window's backlog is at most about this many times the queue that peers see.
+const BACKLOG_TIMES_SEEN: i64 = 3;
 /// However long the queues, a dead peer is noticed in the end.
 const QUEUE_MAX: Span = Span::secs(1);
 
@@ -180,7 +182,13 @@ impl Queueing {
         self.to_nodes.expected().max(self.backlog.max(peers) - USUAL)
     }
 
-    /// The same for a hop to a client.
+    /// As much of that as peers' words bear out. The window's own backlog follows from its guess at the link's rate, and
+    /// so is no proof of that guess.
+    pub(super) fn borne_out(&self) -> Span {
+        self.longest().min(self.to_nodes.remembered * BACKLOG_TIMES_SEEN)
+    }
+
+    /// What a hop to a client may take beyond its best.
     pub(super) fn longest_to_clients(&self) -> Span {
         let latest = (self.any.second - self.own_delay()).min(self.to_clients.remembered * 2 + LONG) - USUAL;
         self.longest().max(self.to_clients.expected()).max(latest)
@@ -265,6 +273,15 @@ mod tests {
         (0..2).for_each(|id| queueing.observe_wait(Peer::Client(crate::ClientId(id)), Span::millis(12)));
         queueing.observe_tick(Span::ZERO, TICK, TICK);
         assert_eq!((queueing.longest(), queueing.longest_to_clients()), (Span::ZERO, Span::millis(10)));
+    }
+
+    #[test]
+    fn a_backlog_that_no_peer_has_seen_proves_no_queue() {
+        let mut queueing = Queueing::default();
+        queueing.observe_backlog(Span::millis(30));
+        assert_eq!((queueing.longest(), queueing.borne_out()), (Span::millis(28), Span::ZERO));
+        run(&mut queueing, 1, 3, Span::ZERO);
+        assert_eq!(queueing.borne_out(), queueing.longest());
     }
 
     #[test]

@@ -197,7 +197,7 @@ impl Net {
         let surprise = waited - expected;
         let beyond_own = surprise - own_delay.min(surprise.max(Span::ZERO));
         let (surprise, agreed) = self.congestion.waits.agree(now, from, departure.sent.0, beyond_own);
-        let jitter = self.congestion.waits.allowance(now, self.congestion.queueing.longest());
+        let jitter = self.congestion.waits.allowance(now, self.congestion.queueing.borne_out());
         let without_jitter =
             |surprise: Span| (surprise - jitter).min(own_max - expected).max(Span::ZERO - expected);
         // A client is seldom what fills a link, and its radio or its route may be slower at any time.
