@@ -44,9 +44,16 @@ impl Archive {
     }
 }
 
-/// Cuts off a last line that was written in part.
-fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<FileLock> {
+/// Whether it is what a write leaves that was cut short. After a power cut, the file may go on with zeros.
+fn is_torn(line: &[u8]) -> bool {
     const START: &[u8] = br#"{"id":""#;
+    let written = &line[..line.iter().rposition(|&byte| byte != 0).map_or(0, |last| last + 1)];
+    written.starts_with(START) || START.starts_with(written)
+}
+
+/// Cuts off a last line that was written in part, and ends one that lacks only its newline.
+fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<FileLock> {
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
     #[derive(serde::Deserialize)]
     struct Line<'a> {
         id: &'a str,
@@ -55,28 +62,31 @@ fn open(path: &Path, cursor: &mut Cursor) -> miette::Result<FileLock> {
     ensure!(file.metadata().into_diagnostic()?.is_file(), "it is not a plain file; use --json and --cursor");
     let lock =
         FileLock::try_take(file).map_err(|_| miette!("another `history` or `subscribe` is writing to it"))?;
-    let file = lock.file();
+    let mut file = lock.file();
     let (mut reader, mut line, mut whole) = (BufReader::new(file), Vec::new(), 0);
     let mut saved = cursor.clone();
     for number in 1.. {
         line.clear();
         reader.read_until(b'\n', &mut line).into_diagnostic()?;
-        if !line.ends_with(b"\n") && (line.starts_with(START) || START.starts_with(&line)) {
+        let is_last = !line.ends_with(b"\n");
+        let text = line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&line).trim_ascii();
+        let read = serde_json::from_slice(text).ok();
+        if is_last && read.is_none() && is_torn(text) {
             break;
         }
-        if line.ends_with(b"\n") && line.trim_ascii().is_empty() {
-            whole += line.len() as u64;
-            continue;
-        }
-        let read = serde_json::from_slice(&line).ok().filter(|_| line.ends_with(b"\n"));
-        let passed = read.and_then(|Line { id }| cursor.pass_towards(id, &mut saved).ok());
         ensure!(
-            passed.is_some(),
+            text.is_empty() || read.is_some_and(|Line { id }| cursor.pass_towards(id, &mut saved).is_ok()),
             "line {number} is not an event that `history` wrote, nor a record of `subscribe`"
         );
         whole += line.len() as u64;
+        if is_last {
+            file.write_all(b"\n").into_diagnostic()?;
+            whole += 1;
+            break;
+        }
     }
-    file.set_len(whole).into_diagnostic()?;
+    // An earlier run may have been killed before its sync, and the cursor is about to pass its lines.
+    file.set_len(whole).and_then(|()| file.sync_data()).into_diagnostic()?;
     // A new file's name must be on disk before a cursor is saved past its events.
     let folder = std::path::absolute(path).into_diagnostic()?.with_file_name(".");
     File::open(folder).and_then(|folder| folder.sync_all()).into_diagnostic()?;

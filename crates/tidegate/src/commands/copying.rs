@@ -12,7 +12,7 @@ use futures_lite::{FutureExt, future::block_on};
 use miette::{IntoDiagnostic, WrapErr, ensure, miette};
 use tidegate_node::link::Refusal;
 
-use super::{archive::Archive, remark};
+use super::{archive::Archive, reader::Reader, remark};
 use crate::{
     Client, Error,
     history::{
@@ -61,8 +61,10 @@ impl<'a> Copier<'a> {
         line: impl Fn(&S::Item) -> miette::Result<String>,
     ) -> miette::Result<()> {
         match self.copy(client, &mut pages, last, line) {
-            // As under `| head`.
-            Err(why) if why.downcast_ref::<ReaderGone>().is_some() => return Ok(()),
+            // As under `| head`. With a cursor it is a feed whose reader has failed.
+            Err(why) if why.downcast_ref::<ReaderGone>().is_some() && self.cursor_file.is_none() => {
+                return Ok(());
+            }
             copied => copied?,
         }
         let unreached = pages.unreached();
@@ -117,7 +119,12 @@ impl<'a> Copier<'a> {
         match &mut self.archive {
             _ if self.unwritten.is_empty() => {}
             Some(archive) => archive.append(&self.unwritten).wrap_err("cannot write the events")?,
-            None => io::stdout().write_all(&self.unwritten).map_err(write_error)?,
+            None => {
+                io::stdout().write_all(&self.unwritten).map_err(write_error)?;
+                // Lines that lie in a pipe are lost with its reader, so the cursor must not pass them.
+                let has_read = || Reader::of_stdout().and_then(Reader::await_reading).map_err(write_error);
+                ensure!(self.cursor_file.is_none() || has_read()?, ReaderGone);
+            }
         }
         let is_urgent = is_last || !self.unwritten.is_empty();
         self.unwritten.clear();

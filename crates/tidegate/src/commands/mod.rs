@@ -18,6 +18,7 @@ mod observe;
 mod operate;
 mod output;
 mod own_files;
+mod reader;
 mod revocations;
 mod rotation;
 mod seen;

@@ -29,6 +29,21 @@ pub(crate) fn a_rotated_history_goes_on_in_the_new_file(site: &Site) {
     assert_eq!(stops_in(site, "events.1"), 1);
 }
 
+pub(crate) fn an_archive_that_an_editor_or_a_power_cut_has_left_keeps_every_event(site: &Site) {
+    let (_up, export) = (site.up(), || site.run("history --append events --cursor cursor").unwrap());
+    stop(site);
+    export();
+    let whole = fs::read_to_string(site.path("events")).unwrap();
+    let saved_on_windows = format!("\u{feff}{}", whole.trim_end().replace('\n', "\r\n"));
+    let torn = [format!("{whole}{}", "\0".repeat(5000)), format!("{whole}{{\"id\":\"1.\0\0\0")];
+    for text in [whole.trim_end().into(), saved_on_windows].into_iter().chain(torn) {
+        fs::write(site.path("events"), text).unwrap();
+        export();
+        let text = fs::read_to_string(site.path("events")).unwrap().replace(['\r', '\u{feff}'], "");
+        assert!(text.starts_with(&whole) && !text.contains('\0'), "{text:?}");
+    }
+}
+
 pub(crate) fn a_follower_outlasts_an_outage_that_it_cannot_tell_of(site: &Site) {
     let mut child = site.command("history --follow --append events");
     let mut child = child.stdout(Stdio::piped()).stderr(io::pipe().unwrap().1).spawn().unwrap();

@@ -77,6 +77,36 @@ pub(crate) fn watch_fails_as_soon_as_its_reader_has_gone(_: &Site) {
     }
 }
 
+pub(crate) fn so_it_does_while_it_waits_to_attach(site: &Site) {
+    let (_alone, (reader, writer)) = (site.node(0), pipe().unwrap());
+    eventually(|| site.client("operator").is_ok());
+    let mut watch =
+        Watch(site.command("watch --as hoist/0 --key keys/operator.key").stdout(writer).spawn().unwrap());
+    // It must fail whenever the reader ends. This makes it likely that it has connected by then.
+    std::thread::sleep(secs(3));
+    drop(reader);
+    assert_eq!(watch.status().code(), Some(1));
+}
+
+pub(crate) fn a_cursor_passes_no_line_that_its_reader_has_not_read(site: &Site) {
+    let _up = site.up();
+    site.run("send crane/0 stop --priority safety --within 20s").unwrap();
+    let (piped, unix) = (pipe().unwrap(), UnixStream::pair().unwrap());
+    for (reader, writer) in [(OwnedFd::from(piped.0), OwnedFd::from(piped.1)), (unix.0.into(), unix.1.into())]
+    {
+        let mut follower =
+            Watch(site.command("history --follow --cursor cursor").stdout(writer).spawn().unwrap());
+        poll(&mut [PollFd::new(&reader, PollFlags::IN)], None).unwrap();
+        // Time to save a cursor that it must not save.
+        std::thread::sleep(secs(1));
+        drop(reader);
+        site.run("send crane/1 stop --priority safety --within 20s").unwrap();
+        assert_eq!(follower.status().code(), Some(1));
+        assert!(site.run("history --cursor cursor").unwrap().contains("crane/0"));
+        std::fs::remove_file(site.path("cursor")).unwrap();
+    }
+}
+
 pub(crate) fn watch_calls_no_stop_braked_that_it_could_not_print(_: &Site) {
     let site = Site::of("looking-back");
     let (_up, (mut reader, writer)) = (site.up(), pipe().unwrap());

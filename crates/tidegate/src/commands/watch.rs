@@ -1,7 +1,5 @@
 //! `watch`: an endpoint's commands as JSON.
 
-mod reader;
-
 use std::{
     convert::Infallible,
     io::{self, Write},
@@ -23,8 +21,10 @@ use miette::{IntoDiagnostic, WrapErr, miette};
 use serde::Serialize;
 use signal_hook::consts::SIGINT;
 
-use self::reader::{Reader, State};
-use super::{Access, ClusterOption};
+use super::{
+    Access, ClusterOption,
+    reader::{Reader, State},
+};
 use crate::{
     Attachment, Client, Error, Leaver, Priority, Signal, client::when_up, observe::printable_json,
     plain::PlainCommand,
@@ -90,19 +90,20 @@ impl Watch {
             !matches!(reader.state(), State::Gone)
         })?;
         let endpoint = client.directory().endpoint(&self.endpoint).map_err(Error::from)?;
+        // An attachment would displace the successor that was started for the reader that has gone.
+        if reader.state() == State::Gone {
+            return Err(reader_gone());
+        }
         let mut attachment = client.attach(endpoint);
         if let Some(quiet) = self.silence_after {
             attachment = attachment.silence_after(quiet);
         }
         gateway.get_or_init(|| (client.clone(), attachment.leaver()));
-        let attached = attachment.blocking_attached().into_diagnostic();
-        let relayed = attached.and_then(|()| {
-            beside_reader(reader, |gone| {
-                block_on(relay(&client, &mut attachment, reader, self.count).or(async {
-                    _ = gone.recv().await;
-                    Err(reader_gone())
-                }))
-            })
+        let relayed = beside_reader(reader, |gone| {
+            block_on(relay(&client, &mut attachment, reader, self.count).or(async {
+                _ = gone.recv().await;
+                Err(reader_gone())
+            }))
         });
         ending.yield_to_signal();
         relayed?;
@@ -138,6 +139,7 @@ async fn relay(
     reader: Reader,
     count: Option<u64>,
 ) -> miette::Result<()> {
+    attachment.attached().await.into_diagnostic()?;
     print(&Event::Attached)?;
     let mut commands = 0;
     while count != Some(commands) {

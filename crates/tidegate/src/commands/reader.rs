@@ -1,0 +1,103 @@
+//! The program that reads standard output: whether it is still there, and how far it has read.
+
+use std::{
+    fs::{File, FileType},
+    io::{self, PipeReader},
+    net::TcpStream,
+    os::{
+        fd::{AsFd, AsRawFd},
+        unix::fs::FileTypeExt,
+    },
+    thread,
+    time::Duration,
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::{ioctl_fionread, retry_on_intr},
+};
+
+/// Nothing tells a writer that its output has been read, so it looks again after a pause, which doubles up to this.
+const LOOK_AGAIN_MAX: Duration = Duration::from_millis(8);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum State {
+    /// The output has room for a line.
+    Ready,
+    /// The output is full.
+    Behind,
+    Gone,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Reader {
+    /// What shows that it has gone, beside the hang-up and the error that `poll` always reports.
+    end: PollFlags,
+    output: FileType,
+}
+
+impl Reader {
+    pub(super) fn of_stdout() -> io::Result<Self> {
+        // A TCP peer that has closed shows only as RDHUP. On a Unix socket that flag says nothing of the reader:
+        // systemd shuts that direction of a service's output down.
+        let is_tcp = TcpStream::from(io::stdout().as_fd().try_clone_to_owned()?).local_addr().is_ok();
+        let output = File::from(io::stdout().as_fd().try_clone_to_owned()?).metadata()?.file_type();
+        Ok(Self { end: if is_tcp { PollFlags::RDHUP } else { PollFlags::empty() }, output })
+    }
+
+    pub(super) fn state(self) -> State {
+        self.poll(Some(&Timespec::default()))
+    }
+
+    /// Waits for as long as it is behind.
+    pub(super) fn await_room(self) -> State {
+        self.poll(None)
+    }
+
+    /// Waits until it has read all that was written. Gives false if it has gone before that.
+    pub(super) fn await_reading(self) -> io::Result<bool> {
+        let mut pause = Duration::from_micros(50);
+        loop {
+            let (unread, is_gone) = (self.unread_bytes()?, self.state() == State::Gone);
+            if is_gone {
+                // A socket drops what its peer has left unread, and a pipe keeps it.
+                return Ok(!self.output.is_socket() && self.unread_bytes()? == 0);
+            } else if unread == 0 {
+                return Ok(true);
+            }
+            thread::sleep(pause);
+            pause = (pause * 2).min(LOOK_AGAIN_MAX);
+        }
+    }
+
+    /// Over TCP, those that the reader's host has not received.
+    fn unread_bytes(self) -> io::Result<u64> {
+        if self.output.is_fifo() {
+            return Ok(ioctl_fionread(io::stdout())?);
+        } else if !self.output.is_socket() {
+            return Ok(0);
+        }
+        let mut bytes: libc::c_int = 0;
+        // SAFETY: On a socket this request writes one integer, and nothing else.
+        #[allow(unsafe_code)]
+        let failed = unsafe { libc::ioctl(io::stdout().as_raw_fd(), libc::TIOCOUTQ, &raw mut bytes) } < 0;
+        if failed { Err(io::Error::last_os_error()) } else { Ok(bytes as u64) }
+    }
+
+    /// Waits until it has gone, or the other end of `unless` is closed.
+    pub(super) fn await_end(self, unless: &PipeReader) {
+        let output = io::stdout();
+        let mut ends = [PollFd::new(&output, self.end), PollFd::new(unless, PollFlags::empty())];
+        _ = retry_on_intr(|| poll(&mut ends, None));
+    }
+
+    fn poll(self, at_most: Option<&Timespec>) -> State {
+        let output = io::stdout();
+        let mut asked = [PollFd::new(&output, self.end | PollFlags::OUT)];
+        match retry_on_intr(|| poll(&mut asked, at_most)) {
+            Ok(0) => State::Behind,
+            Ok(_) if asked[0].revents() == PollFlags::OUT => State::Ready,
+            _ => State::Gone,
+        }
+    }
+}
