@@ -142,10 +142,13 @@ impl<'a> Judge<'a> {
             false => stop.told_of_all(|cart, _| in_time.iter().any(|it| *it.0 == cart)),
         };
         let is_had = self.is_trip(stop) && self.reached_set(stop, stay).is_some_and(|at| at <= stay.asked);
+        // Rule 3 keeps a trip's stop for a member that is not yet born. Any other stop must fail, by rule 4.
+        let is_meant =
+            was_member && (!stay.is_applied || self.rules.has(if self.is_trip(stop) { 3 } else { 4 }));
         let calm = self.arrived(stop, stay.confirmed).filter(|_| was_member || stay.is_dynamic());
         [
-            (Ground::SetDelivered, delivered.filter(|_| was_member)),
-            (Ground::SetBraked, braked.filter(|_| was_member).map(|at| at.max(last_braked))),
+            (Ground::SetDelivered, delivered.filter(|_| is_meant)),
+            (Ground::SetBraked, braked.filter(|_| is_meant).map(|at| at.max(last_braked))),
             (
                 if stay.is_dynamic() { Ground::Joined } else { Ground::Added },
                 is_had.then_some(stay.confirmed),

@@ -109,11 +109,17 @@ pub(super) struct Stay {
     pub left: Span,
     /// When it was surely out of a fixed set.
     pub gone: Span,
+    /// Whether `apply` put it there.
+    pub is_applied: bool,
 }
 
 impl Stay {
     pub(super) fn new(cart: u32, set: &str, asked: Span, confirmed: Span) -> Self {
-        Self { cart, set: set.into(), asked, confirmed, left: NEVER, gone: NEVER }
+        Self { cart, set: set.into(), asked, confirmed, left: NEVER, gone: NEVER, is_applied: false }
+    }
+
+    pub(super) fn applied(cart: u32, set: &str, asked: Span, agreed: Span) -> Self {
+        Self { is_applied: true, ..Self::new(cart, set, asked, agreed) }
     }
 
     pub(super) fn is_dynamic(&self) -> bool {
