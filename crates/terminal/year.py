@@ -113,9 +113,11 @@ class Year:
         port.start_nodes(*nodes)
         self.add_carriers(4, "rail")
 
-    def back_up(self) -> None:
-        self.port.run("backup", "nightly.backup", "--timeout", "120")
-        self.port.run("backup", "--verify", "nightly.backup")
+    def back_up(self) -> str:
+        name = f"night-{len(list(self.port.directory.glob('*.backup'))) + 1}.backup"
+        self.port.run("backup", name, "--timeout", "120")
+        self.port.run("backup", "--verify", name)
+        return name
 
     def change_rule(self) -> None:
         rules = self.port.directory / "rules.toml"
@@ -192,7 +194,7 @@ class Year:
         print(f"  Press {button.presses} braked all {len(fleet)} machines.")
         port.resume()
 
-    def live(self, step: Callable[["Year"], None]) -> tuple[int, int]:
+    def live(self, step: Callable[["Year"], object]) -> tuple[int, int]:
         """Gives how many working machines it has stopped, and how many stops have failed."""
         port, began, pressed = self.port, time.time(), self.depot_button.presses
         working = port.machines("fleet")
@@ -228,12 +230,12 @@ class Year:
     def restore(self) -> None:
         """Every disk is lost, and so are the feed's marks. The backup's ids keep the jobs from running again."""
         port, nodes = self.port, self.port.nodes()
-        self.back_up()
+        backup = self.back_up()
         clients = [name for name in port.processes if name.startswith(("gateway", "feed", "reader"))]
         port.end(*clients, self.fleet_button.name, self.depot_button.name)
         port.end(*nodes, how=signal.SIGKILL)
         shutil.rmtree(port.directory / "data")
-        port.run("restore", "nightly.backup")
+        port.run("restore", backup)
         port.query("update jobs set is_sent = false")
         port.start_nodes(*nodes)
         for name in clients:

@@ -471,4 +471,9 @@ pub enum Order {
         slot: u32,
         version: u32,
     },
+    /// Gives the parking with this mark a new one, so that no [`Unpark`](Self::Unpark) that is on its way ends it.
+    RenewParking {
+        slot: u32,
+        mark: u64,
+    },
 }

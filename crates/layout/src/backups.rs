@@ -1,8 +1,16 @@
-//! The layout that goes with a backup.
+//! The layout that goes with a backup, and what a restore makes of it.
+//!
+//! A restore founds the cluster again. Its nodes may all have lost the versions that followed the backup's, and a node
+//! that returns late may have any of them.
+//!
+//! # Why it is safe
+//!
+//! A restored node votes for no version whose number is below the restore's id, which is a time in seconds. So the first
+//! version after a restore is greater than all before it, and no late node undoes a change.
 
 use tidegate_proto::Blob;
 
-use crate::{Extent, Stored, Version, version::encode};
+use crate::{Extent, Head, NodeEntry, Stored, Version, version::encode};
 
 impl Version {
     pub fn to_bytes(&self) -> Blob {
@@ -22,5 +30,51 @@ impl Stored {
     #[must_use]
     pub fn restored_with(&self, backup: &Version) -> Self {
         self.copy().or_newer(Self { agreed: Some(backup.clone()), ..Self::default() })
+    }
+
+    /// The same, for the restore with this id.
+    #[must_use]
+    pub fn refounded(self, id: u64) -> Self {
+        Self { least_number: self.least_number.max(id.try_into().unwrap_or(0)), ..self }
+    }
+
+    /// The same, with the addresses of the cluster file that the restore is given, unless that is merely old.
+    ///
+    /// A file is old if the node has run with it, or where it has a node's former address while another node stays.
+    #[must_use]
+    pub fn at_addresses_of(self, files: &Version) -> Self {
+        let Some(agreed) = self.agreed.as_ref().filter(|_| !self.has_seen(files.head())) else { return self };
+        let other_place = |entry: &NodeEntry| {
+            files
+                .head()
+                .nodes
+                .iter()
+                .find(|it| it.spec.name == entry.spec.name)
+                .filter(|it| it.place() != entry.place())
+        };
+        let is_listed =
+            |entry: &&NodeEntry| files.head().nodes.iter().any(|it| it.spec.name == entry.spec.name);
+        let mut serving = agreed.head().nodes.iter().filter(|it| !it.is_retired).filter(is_listed);
+        let is_other_site = serving.all(|it| other_place(it).is_some());
+        let next = agreed.after(agreed);
+        let mut head = Head::clone(next.head());
+        for entry in &mut head.nodes {
+            if let Some(new) =
+                other_place(entry).filter(|it| is_other_site || !entry.former.contains(&it.place()))
+            {
+                // With its former places, a trial's layout would pass for the real cluster's.
+                (entry.address, entry.host, entry.former) =
+                    (new.address, new.host.clone(), Default::default());
+            }
+        }
+        match head != **next.head() && head.is_sound() {
+            true => Self { agreed: Some(next.saying(head, &next)), ..self },
+            false => self,
+        }
+    }
+
+    /// Whether the node has yet to learn of a version that was agreed after its restore.
+    pub(crate) fn awaits_refounding(&self) -> bool {
+        self.agreed.as_ref().is_some_and(|it| it.id().number < self.least_number)
     }
 }

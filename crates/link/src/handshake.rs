@@ -298,9 +298,8 @@ pub(crate) fn answer(
         Caller::Node(node) if hello.descent.restore != me.descent.restore => Some(node),
         _ => None,
     };
-    // A node that was left out of a restore may have another layout too, and must still hear that it was.
-    let is_overruled = |refusal: &Refusal| *refusal == Refusal::Cluster && apart.is_some();
-    if let Some(refusal) = objection(&hello, me, keys, network).filter(|it| !is_overruled(it)) {
+    // A node that was left out of a restore may have another layout, or be unknown here, and must still hear that it was.
+    if let Some(refusal) = objection(&hello, me, keys, network).filter(|_| apart.is_none()) {
         return Ok(Answer::Refuse(refusal, hello.from.key_name().map(String::from)));
     }
     let ticket = hello.ticket.and_then(|name| find_ticket(hello.from.peer(), name));

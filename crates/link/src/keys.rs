@@ -72,6 +72,11 @@ impl Secret {
         format!("{:016x}", self.0.family(Purpose::Family, &[]))
     }
 
+    /// Tells it from its successors. It need not be kept secret.
+    pub fn fingerprint(&self) -> u64 {
+        crate::Digest::of(self).brief()
+    }
+
     /// It outlasts a rotation, as a client that holds it does.
     pub(crate) fn prove_cut(&self, cut: u32) -> u64 {
         self.0.family(Purpose::Cut, &cut.to_le_bytes())
@@ -131,11 +136,14 @@ pub struct NodeKeys {
     /// Names of client keys that are no longer accepted. A file must have the list even if it is empty,
     /// so that one which is cut short cannot be read.
     pub revoked: BTreeSet<String>,
+    /// The [fingerprints](Secret::fingerprint) of the secrets that the node has seen rotated out. No key file has them.
+    #[serde(skip)]
+    pub rotated_out: BTreeSet<u64>,
 }
 
 impl NodeKeys {
     pub fn generate() -> Self {
-        Self { secrets: vec![Secret::generate()], revoked: BTreeSet::new() }
+        Self { secrets: vec![Secret::generate()], revoked: BTreeSet::new(), rotated_out: BTreeSet::new() }
     }
 
     pub fn issue(&self, name: &str, grant: Grant) -> Result<ClientKey, KeyError> {

@@ -12,6 +12,10 @@ impl Notary for NodeKeys {
     fn accepts(&self, cut: u32, proof: u64) -> bool {
         self.secrets.iter().any(|secret| secret.prove_cut(cut) == proof)
     }
+
+    fn rotated_out(&self) -> Vec<u64> {
+        self.rotated_out.iter().copied().collect()
+    }
 }
 
 #[cfg(test)]

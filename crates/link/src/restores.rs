@@ -59,6 +59,12 @@ impl HeardRestores {
         self.0.remove(&node);
     }
 
+    /// What these nodes have said.
+    #[must_use]
+    pub fn among(&self, counts: impl Fn(NodeId) -> bool) -> Self {
+        Self(self.0.iter().filter(|it| counts(*it.0)).map(|(&node, &descent)| (node, descent)).collect())
+    }
+
     /// The latest restore that has enough witnesses, or else the latest of those that have the most.
     pub fn prevailing(&self) -> Option<RestoreId> {
         let mut witnesses = BTreeMap::<RestoreId, usize>::new();

@@ -83,7 +83,12 @@ impl OutsideFiles {
         let copy = self.read_copy()?;
         // A machine's own files may have other addresses for all nodes than the agreed version has.
         let fits = |it: &Version| is_ours(it) || copy.has_seen(given) || port(it.head()) == port(given);
-        if !copy.agreed.as_ref().is_none_or(fits) {
+        // A restore has read the copy, and may have given every node another address.
+        let is_replaced = |it: &Version| {
+            inside.agreed.as_ref().is_some_and(|own| own.id() > it.id())
+                && crate::restore_of(data_dir).is_ok_and(|it| it.number > 0)
+        };
+        if !copy.agreed.as_ref().is_none_or(|it| fits(it) || is_replaced(it)) {
             return Err(Error::ForeignLayout(self.directory.clone()));
         }
         // Release 0.6.0 named its copy by the node alone, so that may be another cluster's.
@@ -163,13 +168,17 @@ impl OutsideFiles {
         move || misplaced.iter().cloned().chain(owner.fault().map(|why| (LAYOUT_UNCOPIED, why))).collect()
     }
 
-    /// Whether a node of this name and port has run in a cluster of this name, before its key was made anew.
-    pub(crate) fn has_run_under_another_key(&self, port: u16) -> bool {
+    /// The files of nodes of this name, in clusters of this name that have other keys. Those may be neighbours.
+    pub fn under_other_keys(&self) -> impl Iterator<Item = Self> {
         let clusters = fs::read_dir(&self.layouts).into_iter().flatten().flatten().map(|entry| entry.path());
         let others =
             clusters.filter(|it| *it != self.directory && it.file_stem() == self.directory.file_stem());
-        let mut copies = others
-            .filter_map(|directory| read(&directory.join(format!("{}.{COPY}", self.node))).ok()?.agreed);
+        others.map(|directory| Self { directory, ..self.clone() })
+    }
+
+    /// Whether a node of this name and port has run in a cluster of this name, before its key was made anew.
+    pub(crate) fn has_run_under_another_key(&self, port: u16) -> bool {
+        let mut copies = self.under_other_keys().filter_map(|it| it.read_copy().ok()?.agreed);
         copies.any(|copy| {
             copy.head().nodes.iter().any(|it| it.spec.name == self.node && it.address.port() == port)
         })

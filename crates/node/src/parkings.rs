@@ -9,6 +9,7 @@ use std::{
 };
 
 use tidegate_proto::{ActorId, Node, ShardId};
+use tidegate_store::{DiskError, LayoutFile};
 
 use crate::{
     Error, OutsideFiles,
@@ -21,6 +22,15 @@ const FILE: &str = "parked.txt";
 pub fn noted_parkings(data_dir: &Path, outside: &OutsideFiles) -> Option<BTreeSet<ActorId>> {
     let texts = places(data_dir, outside).into_iter().filter_map(|path| fs::read(path).ok());
     texts.map(|text| parse(&String::from_utf8_lossy(&text))).reduce(|one, other| &one | &other)
+}
+
+/// Replaces the note beside the data.
+pub fn note_parkings(data_dir: &Path, parked: &BTreeSet<ActorId>) -> Result<(), DiskError> {
+    LayoutFile { directory: data_dir.into(), name: FILE.into() }.write(text_of(parked).as_bytes())
+}
+
+fn text_of(parked: &BTreeSet<ActorId>) -> String {
+    parked.iter().map(|it| format!("@{}.{}\n", it.shard.0, it.slot)).collect()
 }
 
 fn places(data_dir: &Path, outside: &OutsideFiles) -> [PathBuf; 2] {
@@ -47,13 +57,11 @@ impl ParkingNote {
         let noted = noted_parkings(data_dir, outside).unwrap_or_default();
         node.recall_parkings(noted.clone());
         let (notes, received) = mpsc::channel();
-        let (inside, outside) =
-            (tidegate_store::LayoutFile { directory: data_dir.into(), name: FILE.into() }, outside.clone());
+        let (data_dir, outside) = (data_dir.to_owned(), outside.clone());
         let write = move || {
             for noted in [noted].into_iter().chain(received) {
-                let text: String = noted.iter().map(|it| format!("@{}.{}\n", it.shard.0, it.slot)).collect();
-                outside.keep(&outside.parkings(), text.as_bytes());
-                if let Err(why) = inside.write(text.as_bytes()) {
+                outside.keep(&outside.parkings(), text_of(&noted).as_bytes());
+                if let Err(why) = note_parkings(&data_dir, &noted) {
                     tracing::warn!(%why, "cannot note the parked machines beside the data");
                 }
             }

@@ -77,7 +77,9 @@ impl RestoreWatch {
         other: tidegate_proto::NodeId,
         theirs: Descent,
     ) -> Result<(), Error> {
-        let (own, heard) = (link.descent().restore, link.heard_restores());
+        // A retired host may be used for anything, such as the trial of a backup.
+        let is_in_service = |it| !node.cluster().retired.contains(&it);
+        let (own, heard) = (link.descent().restore, link.heard_restores().among(is_in_service));
         if !self.has_data {
             if let Some(restore) = heard.prevailing().filter(|&it| it != own) {
                 // First, so that no data of that restore is ever on a disk which names another.
@@ -92,7 +94,7 @@ impl RestoreWatch {
                 tracing::error!(%why, "cannot note that this node was left out of a restore");
             }
             return Err(Error::LeftOut { directory: self.data_dir.clone(), restore });
-        } else if theirs.has_data {
+        } else if theirs.has_data && is_in_service(other) {
             let side = |it: RestoreId| match it.number {
                 0 => "was never restored".into(),
                 _ => format!("is from restore {it}"),

@@ -13,6 +13,8 @@
 //! So no shard's copy has an effect whose cause another's lacks. Together they are what a full outage could have left, and
 //! a restore starts from them as from one.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -43,19 +45,20 @@ impl ShardCut {
         head as u64 + file.bytes
     }
 
-    pub fn is_seated(&self, node: NodeId) -> bool {
-        self.seats.seated().any(|it| it == node)
+    /// A restore gives the state to all three, also to one that was out at the cut.
+    pub fn is_member(&self, node: NodeId) -> bool {
+        self.seats.members.contains(&node)
     }
 
-    /// What a restore puts on a node's disk. One with no seat only learns where the shard is.
+    /// What a restore puts on a node's disk. One that is no member only learns where the shard is.
     pub fn stored_on(&self, node: NodeId, cluster: &Cluster, state: &Rope) -> Option<StoredShard> {
-        let is_seated = self.is_seated(node);
-        let has_replica =
-            self.seats.members.contains(&node) || cluster.shard(self.shard)?.members.contains(&node);
+        let is_member = self.is_member(node);
+        let has_replica = is_member || cluster.shard(self.shard)?.members.contains(&node);
+        let seats = self.seats.out().and_then(|out| self.seats.swap(out, out)).unwrap_or(self.seats);
         has_replica.then(|| StoredShard {
             shard: self.shard,
-            meta: meta_of_restored(self.position, self.seats, is_seated),
-            snapshot: is_seated.then(|| Snapshot { position: self.position, bytes: state.clone() }),
+            meta: meta_of_restored(self.position, seats, is_member),
+            snapshot: is_member.then(|| Snapshot { position: self.position, bytes: state.clone() }),
             ..StoredShard::default()
         })
     }
@@ -76,6 +79,8 @@ pub enum Piece {
     End,
     /// One that the shard's state lists, with its bytes.
     File(ShardId, TopicFile, crate::Blob),
+    /// Follows the cut, with all that the leaders' [notaries](crate::Notary::rotated_out) know.
+    RotatedOut(BTreeSet<u64>),
 }
 
 /// Why one try at a backup has failed. Its pieces are of no use.
@@ -111,6 +116,7 @@ pub(crate) enum Answer {
     /// With what the client needs to begin the cut.
     Planned {
         proof: u64,
+        rotated_out: Vec<u64>,
     },
     /// Its node has heard of that cut already.
     Past,

@@ -42,6 +42,7 @@ impl Wishes {
             | Order::GoOnAlone { .. }
             | Order::FormerRelease(_)
             | Order::Park(_)
+            | Order::RenewParking { .. }
             | Order::Unpark { .. }
             | Order::Pin { .. }
             | Order::Release { .. } => {}

@@ -5,6 +5,9 @@ use serde::{Deserialize, Serialize};
 use super::{Ancestry, Replica, Seats, Unsynced};
 use tidegate_base::{Blob, NodeId, Position, StoredShard, Write, codec};
 
+/// Tells a backup's shard from a copied directory's, until the shard keeps a note of its own.
+const NOTE_OF_BACKUP: &[u8] = b"backup";
+
 pub(super) struct Meta {
     pub epoch: u64,
     pub seats: Seats,
@@ -106,6 +109,11 @@ impl Replica {
         &self.kept.note
     }
 
+    /// Whether its disk is a copy of a directory. Those of other shards may then be of other moments.
+    pub fn is_copied_directory(&self) -> bool {
+        self.is_copy && self.kept.note[..] != *NOTE_OF_BACKUP
+    }
+
     pub fn keep_note(&mut self, note: Blob) {
         self.kept.note = note;
         self.write_meta(Unsynced::Index(0), self.term.epoch());
@@ -135,7 +143,7 @@ pub fn meta_of_restored(last: Position, seats: Seats, is_seated: bool) -> Blob {
     let meta = Meta {
         epoch: last.term.epoch(),
         seats,
-        since_4: Since4 { blank: !is_seated, ..Since4::default() },
+        since_4: Since4 { blank: !is_seated, note: NOTE_OF_BACKUP.into(), ..Since4::default() },
         since_5: Since5 { proven: Ancestry::up_to(last, &[]), ..Since5::default() },
         tenure: is_seated.then_some(seats),
         is_copy: true,

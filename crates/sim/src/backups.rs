@@ -53,7 +53,7 @@ impl World {
                         .1
                         .extend(&bytes[..]),
                     Ok(Piece::File(shard, file, rows)) => _ = backup.topic_files.insert((shard, file), rows),
-                    Ok(Piece::Cut { .. }) => {}
+                    Ok(Piece::Cut { .. } | Piece::RotatedOut(_)) => {}
                     Ok(Piece::End) => backup.is_whole = true,
                     Err((_, setback)) => {
                         backup.setbacks.push(setback);
@@ -80,7 +80,7 @@ impl World {
             Some((shard, cut.stored_on(node, self.cluster(), &state.clone().into())?))
         });
         let mut topic_files = backup.topic_files.clone();
-        topic_files.retain(|(shard, _), _| backup.shards[shard].0.is_seated(node));
+        topic_files.retain(|(shard, _), _| backup.shards[shard].0.is_member(node));
         let image = DiskImage { shards: stored.collect(), topic_files, ..DiskImage::default() };
         self.replace_disk(node, image.restored());
     }

@@ -6,7 +6,7 @@
 //! and nothing is deleted. While files move, a mark keeps any node from starting on the mixture.
 
 use std::{
-    fs,
+    fs, io,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -32,6 +32,8 @@ pub(crate) const UNFINISHED_FILE: &str = "restore.unfinished";
 const DRAFT: &str = "restore.new";
 /// Holds the old data until all of it has been moved, so that a second try does not split it.
 const MOVED: &str = "restore.old";
+/// No file has this name.
+const ABSENT: &str = "restore.none";
 /// Each start makes this file.
 const STARTED_FILE: &str = "started";
 /// With anything but a time in it, a start takes the directory for a copy.
@@ -72,6 +74,16 @@ impl Replacement {
         let is_new = !path.exists();
         create_directory(path)?;
         Ok(Self { path: path.into(), is_new, _lock: FileLock::of_directory(path)? })
+    }
+
+    /// A part of the data that [`install`](Self::install) could not move, since it is a link or a volume of its own.
+    pub fn immovable_part(&self) -> Option<PathBuf> {
+        // A rename between two mounts fails as such before it looks for the file, even if both are of one device.
+        let is_mounted = |part: &Path| {
+            let tried = fs::rename(part.join(ABSENT), self.path.join(ABSENT));
+            tried.is_err_and(|why| why.kind() == io::ErrorKind::CrossesDevices)
+        };
+        data_names().map(|name| self.path.join(name)).find(|part| part.is_symlink() || is_mounted(part))
     }
 
     pub fn path(&self) -> &Path {

@@ -157,12 +157,19 @@ impl Registrar {
         self.stored.agreed.as_ref().map(Version::id)
     }
 
+    /// A vote for the first version after a restore may have passed, so no version from before the restore replaces it.
+    fn is_news(&self, id: VersionId) -> bool {
+        Some(id) > self.agreed() && (id.number >= self.stored.least_number || self.stored.accepted.is_none())
+    }
+
     fn adopt(&mut self, now: Instant, version: Version) {
-        if Some(version.id()) <= self.agreed() {
+        if !self.is_news(version.id()) {
             return;
         }
         let was_held = self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
+        // The first version after a restore need not descend from this node's last.
+        self.stored.revoked.extend(before.iter().flat_map(|it| &it.head().revoked).cloned());
         self.stored.drop_agreed_revocations();
         self.is_version_wanted = false;
         self.stop_awaiting_founding();
@@ -312,7 +319,9 @@ impl Registrar {
             self.tell_at = self.tell_at.min(now + TELL_GAP_MIN);
         }
         let (Request::Promise { ballot, .. } | Request::Accept { ballot, .. }) = request else { return };
-        if parent != self.agreed() || ballot < self.stored.promised {
+        // A command's number would be too low, and its tries would keep the nodes from proposing.
+        let is_too_early = self.stored.awaits_refounding() && matches!(from, Peer::Client(_));
+        if parent != self.agreed() || ballot < self.stored.promised || is_too_early {
             return;
         }
         self.promise(ballot);
@@ -335,7 +344,7 @@ impl Registrar {
     }
 
     fn learn(&mut self, now: Instant, from: Peer, agreed: Option<VersionId>) {
-        let Some(id) = agreed.filter(|_| agreed > self.agreed()) else { return };
+        let Some(id) = agreed.filter(|&id| self.is_news(id)) else { return };
         if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
             self.adopt(now, version);
         } else if self.news.is_none() {
@@ -436,6 +445,8 @@ impl Registrar {
                 || parent.is_some_and(|it| {
                     it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
                 });
+            let is_allowed =
+                is_allowed && (parent.is_none() || version.id().number >= self.stored.least_number);
             if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
                 (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
             }
@@ -451,11 +462,19 @@ impl Registrar {
         let edit = self.edit.as_ref().map(|edit| (edit.version.clone(), Motion::Edit));
         let agreed = self.stored.agreed.as_ref();
         let step = agreed.and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
-        let same = agreed.filter(|_| self.is_version_wanted).map(|it| (it.after(it), Motion::Plain));
+        let same = agreed.filter(|_| self.wants_version()).map(|it| (it.after(it), Motion::Plain));
         // Any may be unable to pass, and must not shut the others out.
         let mut motions = Vec::from_iter([edit, step, same].into_iter().flatten());
         self.random.shuffle(&mut motions);
-        motions.pop()
+        let least = if agreed.is_some() { self.stored.least_number } else { 0 };
+        let lift =
+            |it: Version| if it.id().number < least { it.edited(|head| head.number = least) } else { it };
+        motions.pop().map(|(version, motion)| (lift(version), motion))
+    }
+
+    /// Any version will do.
+    fn wants_version(&self) -> bool {
+        self.is_version_wanted || self.stored.awaits_refounding()
     }
 
     fn propose(&mut self, now: Instant) {
@@ -480,7 +499,7 @@ impl Registrar {
         let has_motion = self.edit.is_some()
             || self.stored.accepted.is_some()
             || self.is_halfway()
-            || self.is_version_wanted;
+            || self.wants_version();
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads

@@ -25,6 +25,7 @@ pub(super) struct Backup {
     number: u32,
     /// Of that cut, once a leader has planned it.
     proof: u64,
+    rotated_out: std::collections::BTreeSet<u64>,
     is_cut: bool,
     unfinished: BTreeMap<ShardId, Source>,
     slots: [(Pacer, Option<Fetching>); SOURCES_MAX],
@@ -62,6 +63,7 @@ impl Client {
         self.backup = Some(Box::new(Backup {
             number: self.net.eras.latest_cut().max(self.last_cut_tried).saturating_add(1),
             proof: 0,
+            rotated_out: Default::default(),
             is_cut: false,
             unfinished: (0..self.net.cluster.shards.len() as u32).map(|it| (ShardId(it), source())).collect(),
             slots: Default::default(),
@@ -80,7 +82,7 @@ impl Client {
             (None, None) => Ok(backup.unfinished.is_empty().then_some(Piece::End)?),
         };
         match &next {
-            Ok(Piece::Cut { .. } | Piece::Shard(_)) => {}
+            Ok(Piece::Cut { .. } | Piece::RotatedOut(_) | Piece::Shard(_)) => {}
             Ok(Piece::Part(_, bytes) | Piece::File(_, _, bytes)) => backup.untaken_bytes -= bytes.len(),
             Ok(Piece::End) | Err(_) => self.end_backup(),
         }
@@ -113,7 +115,8 @@ impl Backup {
         source.heard = now;
         let slot = self.slots.iter_mut().find(|(_, it)| it.as_ref().is_some_and(|it| it.shard == shard));
         match (answer, slot) {
-            (Answer::Planned { proof }, _) if !self.is_cut => {
+            (Answer::Planned { proof, rotated_out }, _) if !self.is_cut => {
+                self.rotated_out.extend(rotated_out);
                 (self.proof, source.node, source.due) = (proof, Some(from), now + KEEP_EVERY)
             }
             (Answer::Past, _) if number == u32::MAX => self.setback = Some((shard, Setback::Lost)),
@@ -140,6 +143,7 @@ impl Backup {
             self.is_cut = true;
             net.eras.begin_cut(self.number, self.proof);
             self.pieces.push_back(Piece::Cut { number: self.number, proof: self.proof });
+            self.pieces.push_back(Piece::RotatedOut(std::mem::take(&mut self.rotated_out)));
             self.unfinished.values_mut().for_each(|it| it.due = now);
         }
         if self.is_cut {

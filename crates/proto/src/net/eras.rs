@@ -50,6 +50,10 @@ impl Eras {
         self.notary = Some(notary);
     }
 
+    pub(crate) fn rotated_out(&self) -> Vec<u64> {
+        self.notary.as_ref().map_or_else(Vec::new, |notary| notary.rotated_out())
+    }
+
     pub(crate) fn prove(&self, cut: u32) -> Option<u64> {
         self.notary.as_ref().map(|notary| notary.prove(cut))
     }

@@ -90,7 +90,10 @@ impl Shard {
             *heard = host.net.now();
         }
         Some(match (request, made.as_mut().filter(|it| it.ready().is_some())) {
-            (Request::Plan, _) => Answer::Planned { proof: host.net.eras.prove(*number)? },
+            (Request::Plan, _) => Answer::Planned {
+                proof: host.net.eras.prove(*number)?,
+                rotated_out: host.net.eras.rotated_out(),
+            },
             (Request::Fetch(PartRequest { ticket, offset, bytes }), Some(made)) if offset >= made.offset => {
                 let portion = &made.ready()?.bytes;
                 let part = portion.read(

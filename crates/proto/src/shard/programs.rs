@@ -75,7 +75,7 @@ impl Shard {
     }
 
     /// Whether the log has adopted this node's program. One with no manifest needs no adoption.
-    fn has_adopted(&self, host: &Host) -> bool {
+    pub(crate) fn has_adopted(&self, host: &Host) -> bool {
         self.adopted().map_or(0, |adopted| adopted.digest) == host.program().manifest().digest()
     }
 

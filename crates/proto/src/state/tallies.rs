@@ -45,6 +45,8 @@ pub(crate) struct Tally {
 pub(crate) enum Lack {
     Deliveries,
     Sends,
+    /// It went on from a copied directory, so other shards may be of other moments. It names itself.
+    Cut,
 }
 
 impl State {

@@ -198,3 +198,18 @@ fn a_full_outage_at_any_moment_of_a_restores_first_election_tells_readers_once()
         assert_eq!(reader.found(SHARD), [Err(Gap::Restored)], "{micros} µs after the election");
     }
 }
+
+#[test]
+fn a_member_that_was_out_at_the_cut_is_restored_like_the_others() {
+    let mut lab = Lab::new(1, |_| {});
+    lab.cut_power(NodeId(2));
+    lab.run_for(Span::secs(3));
+    let backup = back_up(&mut lab);
+    let (cut, state) = &backup.shards[&SHARD];
+    assert_eq!(cut.seats.out(), Some(NodeId(2)));
+    let stored = cut.stored_on(NodeId(2), lab.cluster(), &state.clone().into()).unwrap();
+    assert!(stored.snapshot.is_some());
+    restore(&mut lab, &backup);
+    lab.await_settled(Span::secs(10));
+    lab.stop_crane();
+}

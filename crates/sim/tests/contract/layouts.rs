@@ -2,7 +2,9 @@
 
 use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 
-use tidegate_layout::{Amendment, Errand, Extent, Lookup, Mail, Progress, Version, VersionId, Wanted, Word};
+use tidegate_layout::{
+    Amendment, Errand, Extent, Lookup, Mail, Progress, Stored, Version, VersionId, Wanted, Word,
+};
 use tidegate_proto::*;
 use tidegate_sim::{Conditions, DiskImage, Rng, Setup, World, files_of};
 
@@ -457,5 +459,56 @@ fn a_node_serves_only_with_those_that_have_one_of_its_rules_files() {
             renew_rules(lab, 1..NODES, files);
             lab.await_settled(Span::secs(10));
         });
+    }
+}
+
+/// Each host is restored from a past of its own, and a minority of them returns only after further changes.
+#[test]
+fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
+    const RESTORE: u64 = 1_800_000_000;
+    for seed in 0..40 {
+        let mut rng = Rng::with_seed(seed);
+        let (nodes, loss) = (rng.u32(3..8), [0.0, 0.1][rng.usize(..2)]);
+        let world = &mut bare_world(seed, nodes, |network| (network.loss, network.jitter) = (loss, ms(5)));
+        // Unlike a revocation, a setting does not pass from one version into a rival.
+        let change = |world: &mut World, through: u32, seconds: i64| {
+            let parent = running(world, through);
+            let mut cluster = Cluster::clone(&parent.cluster().unwrap());
+            cluster.settings.keep_ids_for = Span::secs(seconds);
+            let (client, _) = propose(world, &parent, files_of(&cluster).applied_to(&parent));
+            await_that(world, |world| running(world, through).id() > parent.id());
+            world.kill(Peer::Client(client));
+            running(world, through).head().settings.keep_ids_for == Span::secs(seconds)
+        };
+        let (backup, mut pasts) = (running(world, 0), vec![DiskImage::default()]);
+        for seconds in 1..6 {
+            assert!(change(world, 0, seconds));
+            world.run_for(Span::secs(1));
+            pasts.push(world.copy_disk(NodeId(0)));
+        }
+        let mut order = Vec::from_iter(0..nodes);
+        rng.shuffle(&mut order);
+        // One more than a majority, since none of them is sure of its votes.
+        let (first, late) = order.split_at(nodes.min(nodes / 2 + 2) as usize);
+        for &number in &order {
+            let past = Stored::decode(&rng.choice(&pasts).unwrap().layout).unwrap_or_default();
+            // A late node may start empty instead, with only its own copy of the layout.
+            let stored = match late.contains(&number) && rng.bool() {
+                true => past.copy(),
+                false => past.restored_with(&backup).refounded(RESTORE),
+            };
+            world.cut_power(NodeId(number));
+            world.replace_disk(NodeId(number), DiskImage { layout: stored.encode(), ..DiskImage::default() });
+        }
+        for &number in first {
+            world.restart(NodeId(number));
+            world.run_for(ms(rng.i64(0..500)));
+        }
+        world.run_for(Span::secs(rng.i64(0..4)));
+        while !change(world, first[0], 77) {}
+        late.iter().for_each(|&it| world.restart(NodeId(it)));
+        world.run_for(Span::secs(20));
+        let kept = Vec::from_iter((0..nodes).map(|it| running(world, it).head().settings.keep_ids_for));
+        assert!(kept.iter().all(|&it| it == Span::secs(77)), "seed {seed}: {kept:?}");
     }
 }

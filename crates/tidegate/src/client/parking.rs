@@ -42,7 +42,15 @@ impl Client {
     /// Stops this actor's machine, keeps it from moving whoever resumes it, and leaves its gateway out of the alerts.
     /// It returns once that has counted, and waits about this long at most.
     pub fn blocking_park(&self, actor: &str, within: Duration) -> Result<(), ParkError> {
-        self.steer(actor, within, |slot, parking| Ok(parking.is_none().then_some(Order::Park(slot))))
+        let mut first = None;
+        self.steer(actor, within, |slot, parking| {
+            Ok(match (*first.get_or_insert(parking), parking) {
+                (_, None) => Some(Order::Park(slot)),
+                // An order to end that parking may be on its way.
+                (Some(old), Some(mark)) if old == mark => Some(Order::RenewParking { slot, mark }),
+                _ => None,
+            })
+        })
     }
 
     /// Ends the [parking](Self::blocking_park), if there is one. The machine stays stopped until its next resume.

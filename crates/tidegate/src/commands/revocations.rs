@@ -13,9 +13,13 @@ use tidegate_node::{
     link::{Digest, KeyError, NodeKeys, Secret},
 };
 
+const INHERITED: &str = "rotated-out.json";
+
 pub(super) struct Revocations {
     names: Kept<BTreeSet<String>>,
     rotations: Kept<Vec<Rotation>>,
+    /// The fingerprints of further secrets that were rotated out, from backups that were restored here.
+    inherited: BTreeSet<u64>,
     /// Where `layouts`, which outlives the data, has the rotations too. The layout's own copy there has the names.
     outside: PathBuf,
 }
@@ -41,12 +45,25 @@ impl Revocations {
                 None => rotations.value.push(rotation.clone()),
             }
         }
-        Ok(Self { names: Kept::read(data.join("revoked.json"))?, rotations, outside: outside.path })
+        let inherited = Kept::read(data.join(INHERITED))?.value;
+        Ok(Self {
+            names: Kept::read(data.join("revoked.json"))?,
+            rotations,
+            inherited,
+            outside: outside.path,
+        })
+    }
+
+    /// Has the node of this directory keep these secrets out too.
+    pub(super) fn inherit(data: &Path, rotated_out: &BTreeSet<u64>) -> Result<(), KeyError> {
+        let mut inherited = Kept::<BTreeSet<u64>>::read(data.join(INHERITED))?;
+        inherited.value.extend(rotated_out);
+        inherited.save()
     }
 
     /// The file's keys, with every name that was ever revoked, and no secret that was rotated out.
     pub(super) fn load_keys(&mut self, file: &Path) -> Result<NodeKeys, KeyError> {
-        let NodeKeys { mut secrets, revoked } = NodeKeys::load(file)?;
+        let NodeKeys { mut secrets, revoked, .. } = NodeKeys::load(file)?;
         let names = &mut self.names.value;
         for name in names.difference(&revoked) {
             tracing::warn!(name, "the key file lacks an earlier revocation, which still holds");
@@ -54,19 +71,20 @@ impl Revocations {
         names.extend(revoked);
         let rotations = &mut self.rotations.value;
         note_rotation(rotations, &secrets);
-        let is_out =
-            |secret: &mut Secret| rotations.iter().any(|it| it.is_over && it.old == Digest::of(secret));
-        if secrets.extract_if(.., is_out).count() > 0 {
+        let over = rotations.iter().filter(|it| it.is_over).map(|it| it.old.brief());
+        let rotated_out = BTreeSet::from_iter(over.chain(self.inherited.iter().copied()));
+        if secrets.extract_if(.., |it| rotated_out.contains(&it.fingerprint())).count() > 0 {
             tracing::warn!("the key file has a secret that was rotated out, which stays out");
         }
         if secrets.is_empty() {
             let [inside, outside] = [&self.rotations.path, &self.outside].map(|it| it.display());
             let why = format!(
-                "its secret was rotated out; use the newest file, or stop the node, delete {inside} and {outside}, and start it"
+                "its secret was rotated out; use the newest file, or stop the node, delete {inside} and {outside}, and any \
+                 {INHERITED} beside the first, and start it"
             );
             return Err(KeyError::Invalid { path: file.into(), why });
         }
-        Ok(NodeKeys { secrets, revoked: self.names.value.clone() })
+        Ok(NodeKeys { secrets, revoked: self.names.value.clone(), rotated_out })
     }
 
     /// Only once the node has taken the directory as its own.

@@ -6,7 +6,7 @@ use tidegate_node::{
     Record, host_now,
     layout::{Stored, Version},
 };
-use tidegate_proto::{Node, NodeId, StoredShard};
+use tidegate_proto::{Misfit, Node, NodeId, StoredShard};
 
 use super::{Deployment, Error};
 use crate::layout::{RecordError, record};
@@ -22,7 +22,7 @@ impl Deployment {
     ) -> Result<Vec<Record>, Error> {
         let cluster = version.cluster().ok_or_else(Error::unreadable_layout)?;
         // The nodes that agreed on a later version have vetted its rules, and the backup's need not fit the program.
-        let is_newest = stored.agreed.as_ref().is_none_or(|it| it.id() == version.id());
+        let is_newest = stored.agreed.as_ref().is_none_or(|it| it.head().may_serve_for(version.head()));
         let own = || {
             Self::of_version(self.layout.following(version.head(), cluster.clone()), &self.app, version, true)
         };
@@ -31,13 +31,22 @@ impl Deployment {
         Ok(record::of_backup(file, (&cluster, rules.as_deref()), present, self.program.manifest().digest())?)
     }
 
-    /// Fails unless this node could run on this shard of a backup.
-    pub(crate) fn examine(&self, id: NodeId, shard: StoredShard, file: &Path) -> Result<(), Error> {
+    /// Fails unless this node could run on this shard of a backup. As at a start, the program that the shard last ran
+    /// passes even if it does not fit, and this gives the reason.
+    pub(crate) fn examine(
+        &self,
+        id: NodeId,
+        shard: StoredShard,
+        file: &Path,
+    ) -> Result<Option<Misfit>, Error> {
         let (cluster, program) = (self.layout.cluster().clone(), self.program.clone());
         let node = Node::new(host_now(), id, cluster, self.rules.clone(), program, vec![shard]);
-        match node.map_err(|why| tidegate_node::Error::Start(why.into()))?.examine() {
-            Some(misfit) => Err(RecordError::Misfit { directory: file.into(), misfit }.into()),
-            None => Ok(()),
+        let mut node = node.map_err(|why| tidegate_node::Error::Start(why.into()))?;
+        match node.examine() {
+            Some(misfit) if !node.has_adopted_program() => {
+                Err(RecordError::Misfit { directory: file.into(), misfit }.into())
+            }
+            misfit => Ok(misfit),
         }
     }
 }

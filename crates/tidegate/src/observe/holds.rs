@@ -52,7 +52,7 @@ pub(super) fn hold_views(cluster: &Cluster, replicas: &[Vec<(NodeId, &ShardStatu
             Held::RESTART => "machines take no move, since their shard has restarted or lost turns",
             Held::MACHINES => "machines that may have missed a stop take no move until they are resumed",
             Held::STOPS => "nobody joins a set that has had more stops at once than it can remember",
-            Held::SHARDS => "messages are lost that another shard knows of",
+            Held::SHARDS => "shards may have gone back to different moments",
             _ => "the rule lets nobody by, since its owner shard may have lost a turn",
         };
         let place = if has_zones { format!(" --zone {}", shell_word(zone)) } else { String::new() };

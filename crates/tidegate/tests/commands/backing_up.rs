@@ -262,12 +262,12 @@ pub(crate) fn a_damaged_foreign_or_too_new_backup_changes_nothing(site: &Site) {
         site.fails("backup --verify bad", "cannot use bad");
         site.fails("restore bad", "cannot use bad");
     }
-    for line in ["tidegate backup 2, state 9\n", "tidegate backup 1, state 999\n"] {
+    for line in ["tidegate backup 3, state 9\n", "tidegate backup 1, state 999\n"] {
         fs::write(site.path("bad"), [line.as_bytes(), frame].concat()).unwrap();
         site.fails("restore bad", "from a later release");
     }
     site.fails("restore cluster.toml", "not a file that `backup` wrote");
-    site.fails("backup cluster.toml", "not an earlier backup");
+    site.fails("backup cluster.toml", "replaces no file");
     fs::write(site.path("notes.partial"), "somebody's notes").unwrap();
     site.fails("backup notes", "notes.partial is in the way");
     assert_eq!(fs::read(site.path("notes.partial")).unwrap(), b"somebody's notes");
@@ -365,8 +365,9 @@ pub(crate) fn a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was(site: &S
     let [_first, second, third] = back_up(site);
     let last = fs::read(site.path("backup")).unwrap();
     drop((second, third));
-    site.fails("backup backup --timeout 0", "no backup was taken");
-    assert!(fs::read(site.path("backup")).unwrap() == last && !site.path("backup.partial").exists());
+    site.fails("backup next --timeout 0", "no backup was taken");
+    assert_eq!(fs::read(site.path("backup")).unwrap(), last);
+    assert!(!site.path("next").exists() && !site.path("next.partial").exists());
 }
 
 pub(crate) fn a_backup_is_restored_after_a_node_and_actors_were_added(site: &Site) {
@@ -418,6 +419,12 @@ fn follow_advice_until_healthy(site: &Site) {
     });
 }
 
+/// The hosts with these digits lose their data and their files in `layouts/`.
+fn forget(site: &Site, numbers: &str) {
+    let line = format!("rm -r data/node-[{numbers}] keys/layouts/*/node-[{numbers}].*");
+    assert!(Command::new("sh").args(["-c", &line]).current_dir(site.path("")).status().unwrap().success());
+}
+
 fn parked(site: &Site) -> Vec<String> {
     let listed = site.run("actors").unwrap_or_default();
     let rows = listed.lines().filter(|row| row.contains("parked"));
@@ -436,13 +443,8 @@ pub(crate) fn a_restore_unparks_no_machine_while_any_node_has_its_note(site: &Si
     drop(nodes);
 
     // Only `layouts/` is left, and only that of a node which does not lead the crane.
-    let forget = |numbers: &str| {
-        let line = format!("rm -r data keys/layouts/*/node-[{numbers}].*");
-        assert!(
-            Command::new("sh").args(["-c", &line]).current_dir(site.path("")).status().unwrap().success()
-        );
-    };
-    forget("01");
+    fs::remove_dir_all(site.path("data/node-2")).unwrap();
+    forget(site, "01");
     let said = site.run("restore backup").unwrap();
     assert!(said.contains("stay parked: crane/0.") && said.contains("for node-0, node-1."), "{said}");
     let nodes = site.nodes();
@@ -456,4 +458,209 @@ pub(crate) fn a_restore_unparks_no_machine_while_any_node_has_its_note(site: &Si
     let _nodes = site.nodes();
     notes_with(site, 3);
     assert!(parked(site).is_empty());
+}
+
+pub(crate) fn a_backup_replaces_no_file_and_writes_to_none_that_it_finds(site: &Site) {
+    let _nodes = back_up(site);
+    let first = fs::read(site.path("backup")).unwrap();
+    site.fails("backup backup", "replaces no file");
+    site.fails("backup other.partial", "only unfinished backups");
+    std::os::unix::fs::symlink("backup", site.path("linked.partial")).unwrap();
+    site.fails("backup linked", "is in the way");
+    fs::hard_link(site.path("backup"), site.path("second.partial")).unwrap();
+    site.run("backup second").unwrap();
+    assert_eq!(fs::read(site.path("backup")).unwrap(), first);
+
+    let mut planted =
+        fs::File::options().create_new(true).read(true).write(true).open(site.path("third.partial")).unwrap();
+    planted.set_permissions(PermissionsExt::from_mode(0o666)).unwrap();
+    site.run("backup third").unwrap();
+    assert_eq!(fs::metadata(site.path("third")).unwrap().permissions().mode() & 0o077, 0);
+    assert_eq!(std::io::copy(&mut planted, &mut std::io::sink()).unwrap(), 0);
+}
+
+pub(crate) fn a_backup_keeps_out_the_secrets_that_were_rotated_out_before_it(site: &Site) {
+    let (nodes, key_file) = (site.nodes(), site.path("keys/cluster.key"));
+    let first = fs::read(&key_file).unwrap();
+    drop(nodes);
+    let mut keys = tidegate::NodeKeys::load(&key_file).unwrap();
+    keys.secrets.push(keys.secrets[0].successor());
+    for kept in [0..2, 1..2] {
+        tidegate::NodeKeys { secrets: keys.secrets[kept].into(), ..keys.clone() }.save(&key_file).unwrap();
+        drop(site.nodes());
+    }
+    let (newest, mut nodes) = (fs::read(&key_file).unwrap(), site.nodes());
+    // The second is of a cluster that knows of the rotation only from the first.
+    for name in ["first", "second"] {
+        site.run(&format!("backup {name} --key keys/cluster.key")).unwrap();
+        drop(nodes);
+        ["data", "keys/layouts"].into_iter().for_each(|it| fs::remove_dir_all(site.path(it)).unwrap());
+        fs::write(&key_file, &first).unwrap();
+        site.fails(&format!("restore {name}"), "rotated out before the backup");
+        fs::write(&key_file, &newest).unwrap();
+        site.run(&format!("restore {name}")).unwrap();
+        fs::write(&key_file, &first).unwrap();
+        site.fails("node node-0", "rotated out");
+        fs::write(&key_file, &newest).unwrap();
+        nodes = site.nodes();
+    }
+}
+
+pub(crate) fn copied_directories_are_in_doubt_until_an_order_and_a_restore_is_not(site: &Site) {
+    drop(back_up(site));
+    copy(site, "data", "copies");
+    site.run("restore backup").unwrap();
+    let nodes = site.nodes();
+    release(site);
+    eventually(|| site.run("status").is_ok());
+    drop(nodes);
+
+    copy(site, "copies", "data");
+    let _nodes = site.nodes();
+    release(site);
+    eventually(|| status(site).contains("gone on from a copied directory"));
+    assert!(site.run("status").is_err());
+    site.run("release shards").unwrap();
+    eventually(|| site.run("status").is_ok());
+}
+
+pub(crate) fn a_restore_changes_nothing_if_a_part_of_the_data_is_elsewhere(site: &Site) {
+    drop(back_up(site));
+    fs::rename(site.path("data/node-1/planning"), site.path("volume")).unwrap();
+    std::os::unix::fs::symlink(site.path("volume"), site.path("data/node-1/planning")).unwrap();
+    site.fails("restore backup", "a link or a volume");
+    let _nodes = site.nodes();
+    assert_eq!(notes_with(site, 3), [1, 2, 3]);
+}
+
+/// Another site with this one's name and keys, at its own addresses.
+fn trial_site(site: &Site) -> Site {
+    let other = Site::new();
+    let [ours, theirs] = [site, &other].map(|it| fs::read_to_string(it.path("cluster.toml")).unwrap());
+    let [name, other_name] = [&ours, &theirs].map(|it| it.lines().find(|it| it.starts_with("name")).unwrap());
+    fs::write(other.path("cluster.toml"), theirs.replace(other_name, name)).unwrap();
+    for key in ["keys/cluster.key", "keys/operator.key"] {
+        fs::copy(site.path(key), other.path(key)).unwrap();
+    }
+    other
+}
+
+pub(crate) fn a_trial_with_too_few_nodes_to_vote_has_none_of_its_originals_addresses(site: &Site) {
+    let (_nodes, trial) = (back_up(site), trial_site(site));
+    trial.run(&format!("restore {}", site.path("backup").display())).unwrap();
+    let _lone = trial.node(0);
+    eventually(|| trial.run("layout --key keys/cluster.key").is_ok());
+    let printed = trial.run("layout --key keys/cluster.key").unwrap();
+    let lists = |it: &Site| [0, 3, 6].map(|node| printed.contains(&format!(":{}\"", it.port + node)));
+    assert_eq!([lists(&trial), lists(site)], [[true; 3], [false; 3]], "{printed}");
+}
+
+pub(crate) fn a_backup_is_restored_at_addresses_that_its_cluster_has_left(site: &Site) {
+    let (mut nodes, first) =
+        (Vec::from(site.nodes()), fs::read_to_string(site.path("cluster.toml")).unwrap());
+    notes_with(site, 1);
+    for number in 0..3 {
+        drop(nodes.remove(0));
+        let [old, new] = ["1", "2"].map(|host| format!("127.0.0.{host}:{}", site.port + 3 * number as u16));
+        let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+        fs::write(site.path("cluster.toml"), file.replace(&old, &new)).unwrap();
+        eventually(|| site.run("apply").is_ok());
+        nodes.push(site.node(number));
+        eventually(|| site.run("status").is_ok());
+    }
+    site.run("backup backup").unwrap();
+    nodes.clear();
+    ["data", "keys/layouts"].into_iter().for_each(|it| fs::remove_dir_all(site.path(it)).unwrap());
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    assert!(site.run("restore backup").unwrap().contains("other addresses"));
+    let _nodes = site.nodes();
+    assert_eq!(notes_with(site, 2), [1, 2]);
+}
+
+pub(crate) fn a_node_that_returns_late_undoes_no_change_since_the_restore(site: &Site) {
+    site.append_fourth_node();
+    let nodes = four_nodes(site);
+    site.run("backup backup").unwrap();
+    let apply = |time: &str| {
+        site.run("layout").unwrap();
+        site.run("layout --rules").unwrap();
+        fs::write(site.path("rules.toml"), terminal::RULES.replace("150ms", time)).unwrap();
+        eventually(|| site.run("apply").is_ok());
+    };
+    ["151ms", "152ms", "153ms"].into_iter().for_each(apply);
+    drop(nodes);
+    forget(site, "012");
+    fs::write(site.path("rules.toml"), terminal::RULES).unwrap();
+    let restore = restore_with_id();
+    site.run(&format!("{restore} --node node-0 --node node-1 --node node-2")).unwrap();
+    let _nodes = start(site, 0..3);
+    apply("154ms");
+    site.run(&format!("{restore} --node node-3")).unwrap();
+    let mut late = site.node(3);
+    late.says("is ready");
+    eventually(|| status(site).contains("4 of 4 nodes") && !status(site).contains("has only version"));
+    assert!(site.run("layout --rules").unwrap().contains("154ms"));
+}
+
+pub(crate) fn a_trial_on_retired_hosts_stops_no_node_in_service(site: &Site) {
+    let (old, trial) = (back_up(site), trial_site(site));
+    fs::copy(site.path("cluster.toml"), trial.path("cluster.toml")).unwrap();
+    let (port, _ports) = ports::reserve(9);
+    (0..3).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, ""));
+    site.run("apply").unwrap();
+    let mut new = start(site, 3..6);
+    for number in 0..3 {
+        eventually(|| site.run("status").is_ok());
+        let (file, name) = (site.run("layout").unwrap(), format!("name = \"node-{number}\"\n"));
+        fs::write(site.path("cluster.toml"), file.replace(&name, &format!("{name}retired = true\n")))
+            .unwrap();
+        site.run("apply").unwrap();
+    }
+    drop(old);
+    trial.run(&format!("restore {}", site.path("backup").display())).unwrap();
+    let _trial = start(&trial, 0..3);
+    eventually(|| (0..3).all(|it| trial.path(&format!("data/node-{it}/started")).exists()));
+    // A node that starts calls every other.
+    drop(new.remove(0));
+    new.push(site.node(3));
+    thread::sleep(secs(3));
+    assert!(new.iter_mut().all(|it| it.child.try_wait().unwrap().is_none()));
+    assert_eq!(notes_with(site, 4), [1, 2, 4]);
+}
+
+pub(crate) fn a_node_that_the_restored_layout_lacks_stops_too(site: &Site) {
+    let (nodes, first) = (back_up(site), fs::read(site.path("cluster.toml")).unwrap());
+    site.append_fourth_node();
+    site.run("apply").unwrap();
+    let mut added = site.node(3);
+    site.run("move crane/0 --to node-3").unwrap();
+    added.pause();
+    drop(nodes);
+    forget(site, "012");
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    site.run("restore backup").unwrap();
+    let _nodes = site.nodes();
+    added.signal(Signal::CONT);
+    eventually(|| added.child.try_wait().unwrap().is_some_and(|it| !it.success()));
+}
+
+pub(crate) fn a_restore_under_a_new_key_keeps_the_layout_and_the_parkings_of_the_old(site: &Site) {
+    let nodes = back_up(site);
+    fs::write(site.path("new-rules.toml"), terminal::RULES.replace("150ms", "151ms")).unwrap();
+    fs::write(site.path("new.toml"), site.run("layout").unwrap().replace("rules.toml", "new-rules.toml"))
+        .unwrap();
+    site.run("apply new.toml").unwrap();
+    site.run("park crane/0").unwrap();
+    let notes = || Command::new("grep").arg("-r").arg("^@").arg(site.path("keys/layouts")).output().unwrap();
+    eventually(|| notes().status.success());
+    drop(nodes);
+    fs::remove_dir_all(site.path("data")).unwrap();
+    let other = Site::new();
+    for key in ["keys/cluster.key", "keys/operator.key"] {
+        fs::copy(other.path(key), site.path(key)).unwrap();
+    }
+    site.run("restore backup --other-key").unwrap();
+    let _nodes = site.nodes();
+    assert!(site.run("layout --rules").unwrap().contains("151ms"));
+    eventually(|| parked(site) == ["crane/0"]);
 }

@@ -228,3 +228,10 @@ pub(crate) fn watch_waits_for_its_cluster_and_send_takes_an_address(site: &Site)
     assert!(stop(id.slot).unwrap().contains("crane/1"));
     assert!(stop(1 << 20).is_err());
 }
+
+pub(crate) fn parking_a_parked_machine_is_recorded(site: &Site) {
+    let _nodes = site.nodes();
+    site.run("park crane/0").unwrap();
+    site.run("park crane/0").unwrap();
+    eventually(|| site.run("history").unwrap().matches("park crane/0").count() == 2);
+}

@@ -156,6 +156,7 @@ pub(crate) fn an_upgrade_after_going_back_is_refused_until_layouts_is_deleted(si
 
     ["data/node-3", "keys/layouts"].iter().for_each(|it| fs::remove_dir_all(site.path(it)).unwrap());
     let _nodes = site.nodes();
+    site.run("release shards").unwrap();
     await_version(site, 1);
     assert_eq!(note(&site.client("operator").unwrap(), 3), [1, 3]);
 }

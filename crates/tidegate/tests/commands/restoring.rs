@@ -22,6 +22,7 @@ pub(crate) fn go_on_without_takes_each_node_whose_history_status_doubts(site: &S
     copy(site, "backup", "data");
     let nodes = four_nodes(site);
     note(&site.client("operator").unwrap(), 1);
+    site.run("release shards").unwrap();
     eventually(|| site.run("status").is_ok());
     drop(nodes);
 
@@ -46,6 +47,7 @@ pub(crate) fn go_on_without_takes_each_node_whose_history_status_doubts(site: &S
     }
     eventually(|| {
         _ = site.run("go-on-without node-3 --accept-loss --timeout 5");
+        _ = site.run("release shards --timeout 1");
         site.run("status").is_ok()
     });
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);

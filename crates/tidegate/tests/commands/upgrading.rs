@@ -221,3 +221,25 @@ pub(crate) fn a_flipped_bit_in_a_record_is_called_damage(_: &Site) {
     }
     site.nodes_of("first");
 }
+
+pub(crate) fn the_program_that_took_a_backup_restores_it_though_it_rejects_a_state(_: &Site) {
+    let site = Site::of_cranes();
+    let nodes = site.nodes_of("first");
+    let client = site.client("operator").unwrap();
+    let stop = client.send(cranes(&client)[0], &Stop, Terms::safety(secs(9))).unwrap();
+    assert!(stop.blocking_settled().is_delivered());
+    let run = |release, line| site.as_release(release, line).output().unwrap();
+    assert!(run("first", "backup before").status.success());
+    drop((nodes, client));
+    // These two have the same types, so either counts as the program that last ran.
+    drop(site.nodes_of("second"));
+    let nodes = site.nodes_of("failing_migration");
+    assert!(run("failing_migration", "backup after").status.success());
+    drop(nodes);
+
+    assert!(!run("failing_migration", "restore before").status.success());
+    let restored = run("failing_migration", "restore after");
+    let remarks = String::from_utf8(restored.stderr).unwrap();
+    assert!(restored.status.success() && remarks.contains("crane/0 cannot load"), "{remarks}");
+    site.nodes_of("failing_migration");
+}

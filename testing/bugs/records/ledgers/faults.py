@@ -313,6 +313,7 @@ class Faults(World):
 
     def backup(self, n: int, span: float) -> None:
         """Takes a backup while a node fails, runs on, and restores it over whatever the disks then have."""
+        Path(self.dir, "backup").unlink(missing_ok=True)
         since, words = now(), [self.lab, "backup", "backup"]
         command = subprocess.Popen(words, cwd=self.dir, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE)
         with ThreadPoolExecutor() as pool:

@@ -194,6 +194,7 @@ class Faults:
         """From a backup that was taken under load. 0.7.0 has no such command."""
         if self.cluster.run("backup", "--help").returncode:
             return self.copies(zone)
+        Path(self.cluster.dir, "backup").unlink(missing_ok=True)
         since = now()
         self.cluster.run("backup", "backup", check=True)
         self.go_on_from(since, lambda: self.cluster.run("restore", "backup", check=True))

@@ -25,6 +25,14 @@ impl Router {
         self.route(cx);
     }
 
+    /// The shard goes on from a copied directory. No shard would notice a client's group that the copies have torn.
+    pub(crate) fn note_copy(&mut self, cx: &mut Context) {
+        if cx.host.net.cluster.shards.len() > 1 {
+            disagreements::note(cx, Lack::Cut, cx.shard);
+            self.route(cx);
+        }
+    }
+
     /// A floor that comes before its sender's answer would wipe out the sign of lost messages.
     #[inline]
     pub(super) fn tally_before_floor(&mut self, cx: &mut Context, submit: &Submit) {

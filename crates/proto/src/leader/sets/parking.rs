@@ -30,6 +30,9 @@ pub(in crate::leader) fn obey_parking(cx: &mut Context, order: Order) -> bool {
             holds::warn_shared_gateways(cx);
             default_stops(cx.view(), slot).into_iter().for_each(|op| cx.log.record(op));
         }
+        Order::RenewParking { slot, mark } if cx.state().parking(slot) == Some(mark) => {
+            note_fact(cx, Fact::Parked(slot), Some(cx.now))
+        }
         Order::Pin { slot, version } => return moves::pin(cx, slot, version),
         Order::Unpark { slot, mark } if cx.state().parking(slot) == Some(mark) => {
             if !moves::may_unpark(cx, slot) {

@@ -24,7 +24,8 @@ use tidegate_proto::{
 
 use super::progress::{Progress, size};
 
-const FORMAT: u32 = 1;
+/// Format 1 lists no secrets that were rotated out.
+const FORMAT: u32 = 2;
 /// No earlier release took backups.
 const FIRST_STATE_VERSION: u32 = 9;
 const TITLE: &str = "tidegate backup ";
@@ -51,33 +52,46 @@ pub(super) struct Draft {
     lock: FileLock,
 }
 
-/// Fails unless nothing is there, or what an earlier `backup` has written or begun.
-fn check_replaceable(path: &Path) -> miette::Result<()> {
-    if path.exists() {
-        ensure!(path.is_file(), "it is not a plain file");
-        let mut start = Vec::new();
-        File::open(path)
-            .and_then(|it| it.take(TITLE.len() as u64).read_to_end(&mut start))
-            .into_diagnostic()?;
-        ensure!(TITLE.as_bytes().starts_with(&start), "it exists, and is not an earlier backup");
-    }
-    Ok(())
-}
+const DRAFT_EXTENSION: &str = "partial";
 
 impl Draft {
+    /// The draft is always a new file, so that it has no other owner, mode or name.
     pub(super) fn beside(target: &Path) -> miette::Result<Self> {
-        let path = target.with_added_extension("partial");
-        check_replaceable(target)?;
-        check_replaceable(&path).wrap_err_with(|| format!("{} is in the way", path.display()))?;
-        let file = File::options().create(true).write(true).truncate(false).mode(0o600).open(&path);
-        let lock = FileLock::try_take(file.into_diagnostic()?);
+        ensure!(
+            target.symlink_metadata().is_err(),
+            help = "put the date in each backup's name, and delete old ones yourself",
+            "it exists, and `backup` replaces no file"
+        );
+        ensure!(
+            target.extension().is_none_or(|it| it != DRAFT_EXTENSION),
+            "only unfinished backups have names that end in .{DRAFT_EXTENSION}"
+        );
+        let path = target.with_added_extension(DRAFT_EXTENSION);
+        Self::remove_abandoned(&path).wrap_err_with(|| format!("{} is in the way", path.display()))?;
+        let file = File::options().create_new(true).write(true).mode(0o600).open(&path);
+        Self::hold(path, file.into_diagnostic()?)
+    }
+
+    /// Fails unless nothing is there, or what a `backup` that has ended had begun.
+    fn remove_abandoned(path: &Path) -> miette::Result<()> {
+        let Ok(found) = path.symlink_metadata() else { return Ok(()) };
+        ensure!(found.is_file(), "it is not a plain file");
+        let (file, mut start) = (File::open(path).into_diagnostic()?, Vec::new());
+        (&file).take(TITLE.len() as u64).read_to_end(&mut start).into_diagnostic()?;
+        ensure!(TITLE.as_bytes().starts_with(&start), "it is not an unfinished backup");
+        let _abandoned = Self::hold(path.into(), file)?;
+        fs::remove_file(path).into_diagnostic()
+    }
+
+    fn hold(path: PathBuf, file: File) -> miette::Result<Self> {
         // The other backup may have finished between the opening and the lock.
-        let draft = lock.ok().map(|lock| Self { path, lock }).filter(Self::has_its_name);
+        let draft = FileLock::try_take(file).ok().map(|lock| Self { path, lock }).filter(Self::has_its_name);
         draft.ok_or_else(|| miette!("another backup is writing to it"))
     }
 
     fn has_its_name(&self) -> bool {
-        let inodes = [fs::metadata(&self.path), self.lock.file().metadata()].map(|it| it.map(|it| it.ino()));
+        let inodes =
+            [self.path.symlink_metadata(), self.lock.file().metadata()].map(|it| it.map(|it| it.ino()));
         matches!(inodes, [Ok(named), Ok(own)] if named == own)
     }
 
@@ -96,7 +110,11 @@ impl Draft {
     /// Gives its size.
     pub(super) fn keep_as(self, target: &Path) -> io::Result<u64> {
         self.lock.file().sync_all()?;
-        fs::rename(&self.path, target)?;
+        if !self.has_its_name() {
+            return Err(io::Error::other(format!("{} was moved or replaced", self.path.display())));
+        }
+        // A file may have come there meanwhile.
+        tempfile::TempPath::try_from_path(&self.path)?.persist_noclobber(target)?;
         File::open(std::path::absolute(target)?.with_file_name("."))?.sync_all()?;
         Ok(self.lock.file().metadata()?.len())
     }
@@ -139,6 +157,8 @@ pub(super) struct Summary {
     pub version: Version,
     pub cut: u32,
     pub proof: u64,
+    /// The fingerprints of secrets.
+    pub rotated_out: BTreeSet<u64>,
     pub shards: Vec<ShardCut>,
 }
 
@@ -163,8 +183,8 @@ impl Summary {
     }
 
     /// The nodes that hold its shards.
-    pub(super) fn seated(&self) -> BTreeSet<NodeId> {
-        self.shards.iter().flat_map(|cut| cut.seats.seated()).collect()
+    pub(super) fn members(&self) -> BTreeSet<NodeId> {
+        self.shards.iter().flat_map(|cut| cut.seats.members).collect()
     }
 }
 
@@ -217,7 +237,7 @@ impl<'a> Reader<'a> {
         let all = version.cluster().ok_or_else(|| self.unsound())?.shards.len();
         let Piece::Cut { number: cut, proof } = self.record()? else { return Err(self.unsound()) };
         let (mut shards, mut unfinished) = (Vec::new(), BTreeMap::<ShardId, Unfinished>::new());
-        let (mut bytes, mut progress) = (0, Progress::new());
+        let (mut bytes, mut progress, mut rotated_out) = (0, Progress::new(), BTreeSet::new());
         loop {
             progress.tell(|| {
                 format!("{}: {} of {all} shards, {} so far.", self.purpose, shards.len(), size(bytes))
@@ -230,6 +250,10 @@ impl<'a> Reader<'a> {
                 }
                 Piece::Part(shard, part) => (shard, part, None),
                 Piece::File(shard, file, rows) => (shard, rows, Some(file)),
+                Piece::RotatedOut(secrets) => {
+                    rotated_out.extend(secrets);
+                    continue;
+                }
                 Piece::Cut { .. } => return Err(self.unsound()),
                 Piece::End => break,
             };
@@ -258,7 +282,9 @@ impl<'a> Reader<'a> {
         let is_whole = self.frame.read(&mut [0]).map_err(|why| self.unreadable(why))? == 0
             && unfinished.is_empty()
             && shards.iter().map(|cut| cut.shard.0 as usize).eq(0..all);
-        is_whole.then_some(Summary { header, version, cut, proof, shards }).ok_or_else(|| self.unsound())
+        is_whole
+            .then_some(Summary { header, version, cut, proof, rotated_out, shards })
+            .ok_or_else(|| self.unsound())
     }
 
     fn record<T: DeserializeOwned>(&mut self) -> miette::Result<T> {

@@ -26,7 +26,7 @@ use crate::{Client, millis, secs};
 
 #[derive(Debug, clap::Args)]
 pub struct Backup {
-    /// Where to write it. An earlier backup there is replaced once the new one is whole
+    /// Where to write it. No file may be there, so put the date in its name
     file: PathBuf,
     #[command(flatten)]
     access: Access,
@@ -122,7 +122,7 @@ fn try_once(client: &Client, version: &Version, mut writer: Writer<'_>) -> io::R
         };
         writer.write(&piece)?;
         match piece {
-            Piece::Cut { .. } => {}
+            Piece::Cut { .. } | Piece::RotatedOut(_) => {}
             // A leader may lag by a version, but a later one may have rules that the file's layout lacks.
             Piece::Shard(cut) if cut.version > version.id().number => return Ok(changed()),
             Piece::Shard(_) => shards += 1,

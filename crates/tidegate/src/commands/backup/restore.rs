@@ -15,14 +15,16 @@ use tidegate_node::{
     Identity, LayoutFile, OutsideFiles, Replacement,
     layout::Stored,
     link::{NodeKeys, RestoreId},
-    marks_of, noted_parkings, read_stored_layout, restore_of, restore_record,
+    marks_of, note_parkings, noted_parkings, read_stored_layout, restore_of, restore_record,
 };
 use tidegate_proto::{ActorId, Grant, NodeId, Notary, Rope, backup::ShardCut};
 
 use super::file::Summary;
 use crate::{
     App, ClusterFile, Deployment, Error, Layout,
-    commands::{ClusterOption, amending::names, node::default_layouts, say},
+    commands::{
+        ClusterOption, amending::names, node::default_layouts, remark, revocations::Revocations, say,
+    },
     layout::{DATA, KEYS, check_plain_name, seeds_in},
 };
 
@@ -90,7 +92,13 @@ impl Restore {
         let unfinished = "the restore is unfinished; mend that, and run it again";
         targets.iter().try_for_each(|it| it.directory.bar_starts()).into_diagnostic().wrap_err(unfinished)?;
         let aside = format!("{ASIDE}{}", restore.number);
-        for Target { name, directory, .. } in &targets {
+        for Target { name, directory, parked, .. } in &targets {
+            if let Some(parked) = parked {
+                note_parkings(directory.path(), parked).into_diagnostic().wrap_err(unfinished)?;
+            }
+            Revocations::inherit(directory.path(), &backup.rotated_out)
+                .into_diagnostic()
+                .wrap_err(unfinished)?;
             let earlier = set_aside_in(directory.path()).into_diagnostic().wrap_err(unfinished)?;
             match directory.install(&aside).into_diagnostic().wrap_err(unfinished)? {
                 Some(old) => {
@@ -137,15 +145,19 @@ impl Restore {
             for record in records.iter().chain([&restore_record(restore)]) {
                 directory.add_record(record).into_diagnostic()?;
             }
-            LayoutFile::inside(directory.draft()).write(&stored.encode()).into_diagnostic()?;
+            LayoutFile::inside(directory.draft())
+                .write(&stored.clone().refounded(restore.number).encode())
+                .into_diagnostic()?;
         }
         backup.read_shards(
             &self.file,
-            |cut| targets.iter().any(|it| cut.is_seated(it.id)),
+            |cut| targets.iter().any(|it| cut.is_member(it.id)),
             |cut, state| self.add_shard(&deployment, &targets, cut, &state),
             |cut, file, rows| {
-                let mut seated = targets.iter().filter(|it| cut.is_seated(it.id));
-                seated.try_for_each(|it| it.directory.add_topic_file(cut.shard, file, rows)).into_diagnostic()
+                let mut members = targets.iter().filter(|it| cut.is_member(it.id));
+                members
+                    .try_for_each(|it| it.directory.add_topic_file(cut.shard, file, rows))
+                    .into_diagnostic()
             },
         )?;
         Ok((deployment, targets, restore))
@@ -163,6 +175,12 @@ impl Restore {
             self.other_key || site.keys.accepts(backup.cut, backup.proof),
             help = "only if this cluster's key was lost and made anew since, add --other-key",
             "it is a backup of another cluster than that of {}",
+            site.key_file.display()
+        );
+        ensure!(
+            site.keys.secrets.iter().any(|it| !backup.rotated_out.contains(&it.fingerprint())),
+            help = "use the newest key file. If that is lost, make a new key, and add --other-key",
+            "the secret in {} was rotated out before the backup, and would let its client keys back in",
             site.key_file.display()
         );
         Ok(())
@@ -193,16 +211,31 @@ impl Restore {
         let mut inside = read_stored_layout(&self.directory_of(site, name))?;
         // Another cluster's directory is refused once it is locked.
         inside.agreed.take_if(|it| it.head().name != backup.version.head().name);
-        Ok(inside.or_newer(self.outside(site, backup, name)?.read_copy()?).restored_with(&backup.version))
+        let mut stored = inside;
+        for outside in self.outside(site, backup, name)? {
+            stored = stored.or_newer(outside.read_copy()?);
+        }
+        let stored = stored.restored_with(&backup.version);
+        Ok(match &site.file {
+            Some(file) => stored.at_addresses_of(&file.layout.draft(&file.parsed_texts()?)),
+            None => stored,
+        })
     }
 
-    fn outside(&self, site: &Site, backup: &Summary, name: &str) -> Result<OutsideFiles, Error> {
+    /// What the node has in `layouts/`. A key that is made anew gets another place there.
+    fn outside(&self, site: &Site, backup: &Summary, name: &str) -> Result<Vec<OutsideFiles>, Error> {
         let data = self.directory_of(site, name);
         let usual_key_file = site.file.as_ref().map_or(Path::new(KEYS), |it| &it.keys);
         let cluster_file = site.file.as_ref().map(|_| &*self.cluster.path);
         let usual = || default_layouts(&site.key_file, usual_key_file, cluster_file, &data);
         let layouts = self.layouts.clone().unwrap_or_else(usual);
-        Ok(OutsideFiles::new(&layouts, &backup.version.head().name, &site.keys.current()?.mark(), name))
+        let own =
+            OutsideFiles::new(&layouts, &backup.version.head().name, &site.keys.current()?.mark(), name);
+        let is_of_this_cluster = |files: &OutsideFiles| {
+            let copy = files.read_copy().ok().and_then(|it| it.agreed);
+            self.other_key && copy.is_some_and(|it| it.head().shares_a_place_with(backup.version.head()))
+        };
+        Ok(own.under_other_keys().filter(is_of_this_cluster).chain([own.clone()]).collect())
     }
 
     fn directory_of(&self, site: &Site, name: &str) -> PathBuf {
@@ -215,12 +248,19 @@ impl Restore {
         let mut nodes: BTreeSet<_> = named.collect::<Result<_, _>>().map_err(Error::from)?;
         if nodes.is_empty() {
             let all = (0..cluster.nodes.len() as u32).map(NodeId);
-            nodes = all.filter(|it| !cluster.retired.contains(it) || backup.seated().contains(it)).collect();
+            nodes = all.filter(|it| !cluster.retired.contains(it) || backup.members().contains(it)).collect();
         }
         let lock = |id: NodeId| {
             let name = cluster.nodes[id.0 as usize].name.clone();
             let directory = Replacement::lock(&self.directory_of(site, &name))
                 .map_err(|why| miette::miette!(help = "stop every node first", "{why}"))?;
+            if let Some(part) = directory.immovable_part() {
+                bail!(
+                    help = "unmount or unlink it, and keep that volume until you no longer need the old data",
+                    "{} is a link or a volume of its own, and a restore moves the data within one file system",
+                    part.display()
+                );
+            }
             if let Some(found) = directory.identity() {
                 let path = directory.path().display();
                 ensure!(
@@ -235,7 +275,11 @@ impl Restore {
                     "{path} was written under another cluster key"
                 );
             }
-            let parked = noted_parkings(directory.path(), &self.outside(site, backup, &name)?);
+            let notes = self
+                .outside(site, backup, &name)?
+                .into_iter()
+                .filter_map(|it| noted_parkings(directory.path(), &it));
+            let parked = notes.reduce(|one, other| &one | &other);
             Ok(Target { id, stored: self.stored(site, backup, &name)?, name, directory, parked })
         };
         nodes.into_iter().map(lock).collect()
@@ -270,8 +314,11 @@ impl Restore {
             else {
                 continue;
             };
-            if stored.snapshot.is_some() && !std::mem::replace(&mut is_examined, true) {
-                deployment.examine(target.id, stored.clone(), &self.file)?;
+            if stored.snapshot.is_some()
+                && !std::mem::replace(&mut is_examined, true)
+                && let Some(misfit) = deployment.examine(target.id, stored.clone(), &self.file)?
+            {
+                remark(format_args!("As before the backup, {misfit}."));
             }
             target.directory.add_shard(spec.pool, stored).into_diagnostic()?;
         }
@@ -318,7 +365,14 @@ fn tell_of_parkings(layout: &Layout, targets: &[Target]) {
 /// Says what is left to do.
 fn advise(deployment: &Deployment, backup: &Summary) {
     let cluster = deployment.layout().cluster();
-    let retired = Vec::from_iter(backup.seated().intersection(&cluster.retired).copied());
+    let layout = deployment.version();
+    let pairs = layout.head().nodes.iter().zip(&backup.version.head().nodes);
+    let moved = pairs.filter(|(new, old)| !new.is_retired && new.place() != old.place());
+    let moved = Vec::from_iter(moved.map(|(new, _)| format!("{} at {}", new.spec.name, new.place())));
+    if !moved.is_empty() {
+        say!("These nodes have other addresses than in the backup: {}.", moved.join(", "));
+    }
+    let retired = Vec::from_iter(backup.members().intersection(&cluster.retired).copied());
     if !retired.is_empty() {
         let retired = names(backup.version.head(), &retired);
         say!(

@@ -83,3 +83,15 @@ fn a_new_machine_waits_for_a_resume_though_its_endpoint_comes_later() {
     assert!(port.tell(4, &Resume {}, Terms::safety(millis(200))));
     assert_eq!(port.probe(2), [0, 1, 2, 3, 4]);
 }
+
+#[test]
+fn a_late_unpark_ends_no_parking_that_was_renewed() {
+    let mut port = Port::new(1, TRIPS, |it| it);
+    assert!(port.park(1));
+    let mark = port.parking(1).flatten().unwrap();
+    port.order(1, |slot| Order::RenewParking { slot, mark });
+    port.order(1, |slot| Order::Unpark { slot, mark });
+    port.resume_all();
+    assert_eq!(port.probe(1), [0, 2, 3]);
+    assert!(port.unpark(1));
+}

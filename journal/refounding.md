@@ -1,0 +1,22 @@
+# A restore founds the cluster again
+
+In 0.8.0 a restore renewed the data's identity and nothing else. Outside tests showed six faults of that: [vault-1](bugs/0.8.0/vault-1.md), [2](bugs/0.8.0/vault-2.md), [3](bugs/0.8.0/vault-3.md), [6](bugs/0.8.0/vault-6.md), [8](bugs/0.8.0/vault-8.md) and [9](bugs/0.8.0/vault-9.md). The options below were weighed by reading. Only the chosen ones were built.
+
+## Numbers
+
+| Option | Why not, or why |
+|---|---|
+| A version names its restore, which is compared first. | Pins, steps of growth and every envelope compare plain numbers. Heads would change their bytes. |
+| `restore` gives its version the id as a number. | Hosts that have kept different layouts would make rivals of one number, and a digest would choose among them. |
+| **The nodes agree on the next version, with the id as its number.** | The newest layout among the first majority wins, by the usual vote. |
+
+Four things follow from the jump.
+
+- Until that version is agreed, restored nodes promise a command nothing. At first they only refused its version. The new swarm then hung, since each of the command's tries made the nodes put off their own proposal.
+- A node that has voted for that version takes no older cluster's version afterwards. That would wipe out a vote which may have passed.
+- A trial's numbers are now above its original's. Nodes tell retired addresses of their layout, and the original may have taken such a node back. So a restored node does not tell one whose layout is from before the restore and shares no address with its nodes in service. This was found by reading, and has no test.
+- The id is a time in seconds. A second restore is above the first one's versions only if those were made at less than one a second, on average.
+
+## Addresses
+
+A cluster file that differs from the layout may name new hosts, or may be old. Taking every address would have a wiped host's old file undo a move for all nodes. So `restore` passes over a file that the node has run with, and takes a former address only if every node moves. It lists the nodes whose addresses differ from the backup's.
