@@ -163,7 +163,7 @@ impl Starting {
         if opening.shards_in_doubt().is_none() {
             keeping.trust_noted_vote();
         }
-        node.set_revoked(revoked);
+        node.set_revoked(wire.clock.now(), revoked);
         node.set_notary(keys);
         let restores = RestoreWatch::start(&data_dir, &mut wire.link, &node)?;
         host::tell_boot(&mut node, &wire.clock)?;

@@ -1,6 +1,9 @@
 //! What each client may do. Only a session, or another node's introduction, changes that.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -20,8 +23,10 @@ pub(crate) struct Permits {
     sessions: FxHashMap<ClientId, Permit>,
     /// Clients that other nodes have spoken for, and when one last did.
     introduced: FxHashMap<ClientId, (Permit, Instant)>,
-    /// Names of keys. A node that speaks for one may not know of that yet.
-    revoked: BTreeSet<String>,
+    /// Names of keys, and when this node learnt of each. A node that speaks for one may not know of that yet.
+    revoked: BTreeMap<String, Instant>,
+    /// Likewise the actors that the layout has retired.
+    retired: BTreeMap<ActorId, Instant>,
     /// Those whose names were resolved before the cluster grew.
     outdated: Vec<ClientId>,
 }
@@ -56,9 +61,26 @@ impl Permits {
         }
     }
 
-    pub(crate) fn set_revoked(&mut self, names: BTreeSet<String>) {
+    pub(crate) fn set_revoked(&mut self, now: Instant, names: BTreeSet<String>) {
         self.introduced.retain(|_, (permit, _)| !names.contains(&*permit.name));
-        self.revoked = names;
+        self.revoked.retain(|name, _| names.contains(name));
+        names.into_iter().for_each(|name| _ = self.revoked.entry(name).or_insert(now));
+    }
+
+    pub(crate) fn set_retired(&mut self, now: Instant, actors: &BTreeSet<ActorId>) {
+        actors.iter().for_each(|&actor| _ = self.retired.entry(actor).or_insert(now));
+    }
+
+    /// Since when this node has known that a stop's sender will never resume.
+    pub(crate) fn gone_since(&self, sender: &Stopper) -> Option<Instant> {
+        match sender {
+            Stopper::Actor(actor) => self.retired.get(actor).copied(),
+            _ => self.revoked.get(&**sender.key_name()?).copied(),
+        }
+    }
+
+    pub(crate) fn revoked(&self) -> impl Iterator<Item = &String> {
+        self.revoked.keys()
     }
 
     pub(crate) fn introduce(
@@ -71,7 +93,7 @@ impl Permits {
     ) {
         if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
             *at = now;
-        } else if !self.sessions.contains_key(&client) && !self.revoked.contains(&*name) {
+        } else if !self.sessions.contains_key(&client) && !self.revoked.contains_key(&*name) {
             self.introduced.retain(|_, (_, at)| now - *at < INTRODUCTION_LASTS);
             self.introduced.insert(client, (Permit::new(name, grant, cluster), now));
         }
@@ -154,12 +176,23 @@ impl Permit {
         actor_type: ActorType,
         is_member: impl Fn(SetId) -> bool,
     ) -> bool {
-        priority >= self.grant.priority
-            && self.grant.kinds.contains(kind)
-            && (self.grant.targets.is_none()
-                || self.actors.contains(&to)
-                || self.types.contains(&actor_type)
-                || self.dynamic_sets.iter().copied().any(is_member))
+        self.may_use(priority, kind) && self.reaches(to, actor_type, is_member)
+    }
+
+    pub(crate) fn may_use(&self, priority: Priority, kind: Kind) -> bool {
+        priority >= self.grant.priority && self.grant.kinds.contains(kind)
+    }
+
+    pub(crate) fn reaches(
+        &self,
+        to: ActorId,
+        actor_type: ActorType,
+        is_member: impl Fn(SetId) -> bool,
+    ) -> bool {
+        self.grant.targets.is_none()
+            || self.actors.contains(&to)
+            || self.types.contains(&actor_type)
+            || self.dynamic_sets.iter().copied().any(is_member)
     }
 
     /// Whether its broadcast of a declared stop or resume counts for the set itself, whichever actor that reaches.
@@ -171,7 +204,6 @@ impl Permit {
     }
 
     /// Names it as the sender of a stop that has these resumes, or of one of those.
-    #[allow(dead_code)]
     pub(crate) fn stopper(&self, resumes: impl IntoIterator<Item = Kind>) -> Stopper {
         let (name, kinds) = (self.name.clone(), &self.grant.kinds);
         match !kinds.bar_every_resume() && resumes.into_iter().any(|it| kinds.contains(it)) {

@@ -126,8 +126,10 @@ pub struct Held {
 impl Held {
     /// All the shard's machines, since it has restarted or has found that it lost turns.
     pub const RESTART: &str = "restart";
-    /// Machines with no trip that may have missed a stop.
+    /// Machines with no trip that may have missed a stop, and new members that wait to hear of their set's.
     pub const MACHINES: &str = "machines";
+    /// The places in interlocks whose actors have retired, or whose keys are revoked.
+    pub const PLACES: &str = "places";
     /// The finding that the shard lacks messages which another knows of.
     pub const SHARDS: &str = "shards";
     /// Joins of a set that has had more stops at once than it can remember.

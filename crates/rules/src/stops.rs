@@ -15,6 +15,8 @@ pub(crate) struct Directions {
     pub stops: BTreeSet<Kind>,
     /// Safety messages that undo a stop, and so are dropped if they were decided before it.
     pub resumes: BTreeSet<Kind>,
+    /// The stops that the file does not call so.
+    pub implied: Vec<Kind>,
     pub words: Vec<PlainWords>,
 }
 
@@ -71,7 +73,7 @@ pub(crate) fn read(
             implied.push(closer.pattern.kind);
         }
     }
-    stops.extend(implied);
+    stops.extend(&implied);
     for draft in drafts {
         if let Form::Demand { otherwise: alarm, .. } = &draft.form
             && alarm.priority == Priority::Safety
@@ -92,7 +94,7 @@ pub(crate) fn read(
             ));
         }
     }
-    Ok(Directions { stops, resumes, words })
+    Ok(Directions { stops, resumes, implied, words })
 }
 
 /// The kinds of this name, with or without a capital.

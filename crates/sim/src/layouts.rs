@@ -132,7 +132,7 @@ impl World {
                         node.set_rules(now, rules).expect("the rules fit the data");
                     }
                     node.hold(registrar.is_held() || registrar.awaits_word());
-                    node.set_revoked(registrar.revoked().cloned().collect());
+                    node.set_revoked(now, registrar.revoked().cloned().collect());
                     node.remark_on_layout(registrar.remark());
                 }
                 node.allow_reads_until(registrar.readable_until());

@@ -112,10 +112,12 @@ pub struct Whereabouts {
 /// A stop that has had no resume of its own. It is an actor's if it has a slot, and otherwise the set's.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Standing {
-    /// The dynamic set that it was sent to, if that is known.
+    /// The set that it was sent to, if that is known.
     pub set: Option<SetId>,
-    /// What its resume must have too: each field or `@sender`, with its value. With none, any resume ends it.
+    /// What its resume must have too: each field or `@sender`, with its value.
     pub holder: Vec<(String, String)>,
+    /// An operator's resume can do without that sender. With neither this nor a holder, any resume ends it.
+    pub operator_may_end: bool,
     pub stop: Told,
     /// The interlock that it has closed, if that has left the rules file.
     pub former_rule: Option<String>,
@@ -123,7 +125,7 @@ pub struct Standing {
 
 impl Standing {
     pub(crate) fn new(set: Option<SetId>, holder: Vec<(String, String)>, stop: Told) -> Self {
-        Self { set, holder, stop, former_rule: None }
+        Self { set, holder, operator_may_end: false, stop, former_rule: None }
     }
 }
 

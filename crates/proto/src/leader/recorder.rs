@@ -2,14 +2,14 @@
 //!
 //! # Why it is safe
 //!
-//! A record never makes an entry wait or leave early, and the protocol reads only who is stopped, after an edit. That of a delivered
+//! A record never makes an entry wait or leave early, and only an upgrade reads it. That of a delivered
 //! turn is one of the turn's changes. Any other follows its event into the open entry, which has room beyond its usual
 //! size for that. Only if an entry is full of them does a record go into the next.
 //!
 //! A flood of failures must stay cheap. So those that nobody asked for are only counted, and the rest are rationed.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, VecDeque},
     ops::Range,
 };
 
@@ -17,9 +17,9 @@ use super::LogWriter;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    ActorId, Address, Blob, ClientId, EndpointId, FIRST_SPAWNED_SLOT, Instant, Kind, LowerTime, Part,
-    Priority, Reason, Span, UpperTime, codec,
-    history::{Contents, Ending, Happened, Occasion, RESUME, Ring, STOP, Source},
+    ActorId, Address, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Part, Priority, Reason, Span,
+    UpperTime, codec,
+    history::{Contents, Ending, Happened, Occasion, RESUME, Ring, Source},
     host::Services,
     job::Cause,
     rules::{Rules, Ties},
@@ -55,8 +55,6 @@ pub(crate) struct Recorder {
     counting_since: Instant,
     /// They did not fit their events' entries.
     overflow: Vec<Op>,
-    /// Those for which stops of earlier terms wait.
-    inherited_resumes: Option<BTreeSet<Kind>>,
     /// Of the safety commands that await their last record, by when each was sent.
     occasions: BTreeMap<(UpperTime, Line), Occasion>,
     /// The latest trips that each endpoint's gateway has taken, and by when.
@@ -71,7 +69,6 @@ pub(crate) fn is_recorded(rules: &Rules, cause: &Cause) -> bool {
 
 /// The record of a turn that counts, if it is to have one. `age` is the most since its message was sent.
 pub(crate) fn note_turn(
-    recorder: &mut Recorder,
     host: &Services,
     state: &State,
     (actor, is_safety): (ActorId, bool),
@@ -94,9 +91,8 @@ pub(crate) fn note_turn(
         ),
         Cause::Start { .. } | Cause::Report(_) => return None,
     };
-    let latch = is_safety.then(|| latching(recorder, host, state, actor, letter.kind)).flatten();
     let what = Happened::Message { from, letter, ending: Ending::Delivered, took };
-    Some(note(host, if is_safety { Ring::Safety } else { Ring::Other }, Some(actor.slot), &what, latch))
+    Some(note(host, if is_safety { Ring::Safety } else { Ring::Other }, Some(actor.slot), &what, None))
 }
 
 /// What the stored command still shows of a turn that an earlier leader ran.
@@ -416,33 +412,6 @@ fn is_decision(reason: &Reason) -> bool {
         Reason::Constraint { .. } | Reason::HandlerFailed(_) | Reason::Superseded | Reason::Forbidden => true,
         _ => false,
     }
-}
-
-fn latching(
-    recorder: &mut Recorder,
-    host: &Services,
-    state: &State,
-    actor: ActorId,
-    kind: Kind,
-) -> Option<Latching> {
-    let declared = || host.rules.trips().of(actor).map(|trip| (trip.stop, trip.resume));
-    // The stop of a spawned actor that has retired would never be dropped.
-    let is_there = actor.slot < FIRST_SPAWNED_SLOT || state.actors.contains_key(&actor.slot);
-    let usual = (declared().next().is_none() && is_there).then_some((STOP, RESUME));
-    let pairs = || declared().chain(usual);
-    if let Some((_, resume)) = pairs().find(|pair| pair.0 == kind) {
-        return Some(Latching::Stop(resume));
-    }
-    // An edit can leave a stop waiting for a resume that is none any more.
-    let history = &state.added.history;
-    let inherited = recorder.inherited_resumes.get_or_insert_with(|| history.awaited().collect());
-    let awaited = inherited.iter().copied().filter(|&resume| history.awaits(actor.slot, resume));
-    let mut ended: Vec<_> = awaited.filter(|&it| it == kind || pairs().all(|pair| pair.1 != it)).collect();
-    match pairs().any(|pair| pair.1 == kind) {
-        true => ended.push(kind),
-        false => ended.retain(|&it| it == kind),
-    }
-    (!ended.is_empty()).then_some(Latching::Resumes(ended))
 }
 
 fn note(host: &Services, ring: Ring, slot: Option<u32>, what: &Happened, latch: Option<Latching>) -> Op {

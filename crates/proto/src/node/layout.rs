@@ -31,6 +31,8 @@ impl Node {
             self.host.net.raise_fence(cluster.fence_at_start());
         }
         let old = self.host.net.set_cluster(cluster.clone());
+        let now = self.host.net.now();
+        self.host.permits_mut().set_retired(now, &cluster.retirements.actors);
         let has_grown = old.growth != cluster.growth;
         if has_grown {
             self.host.permits_mut().outdate();

@@ -30,6 +30,16 @@ impl Stopper {
         }
     }
 
+    /// Whether its stop is a *lock-out* where no rule names a holder: no other key's resume ends that, but an operator's.
+    pub(crate) fn locks_out(&self) -> bool {
+        matches!(self, Self::Key(_) | Self::OperatorKey(_) | Self::Unknown)
+    }
+
+    /// Whether its resume ends any key's lock-out.
+    pub(crate) fn overrides_lock_outs(&self) -> bool {
+        matches!(self, Self::OperatorKey(_) | Self::Actor(_) | Self::Alarm(_))
+    }
+
     /// As a handler and the rules see it. A key's address is that of no running client.
     pub(crate) fn address(&self) -> Address {
         match self {
@@ -79,7 +89,7 @@ impl KeptStop {
 pub(crate) struct Holder {
     pub stop: Kind,
     pub resume: Kind,
-    /// A digest of what the rules pair the two by. Without one, any resume of that kind ends the stop.
+    /// A digest of what the rules pair the two by, and of the key that has locked others out. Without one, any resume of that kind ends the stop.
     pub name: Option<u64>,
 }
 

@@ -10,12 +10,13 @@
 //! There are two rounds. The first shows that every shard can log, and a pause then lets those that have just come back
 //! hear of the stops that they missed.
 //!
-//! A shard that is down may never answer. So a query is given up in the end, and the joiner then gets every stop.
+//! A shard that is down may never answer. So a query is given up in the end, and the joiner then gets every stop. No
+//! stop can stand for a paired one, so where rules pair them that takes an operator's word.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Asking, MemberStops, StopQueryId};
-use crate::{ActorId, Moment, SetId, ShardId, Span, Term};
+use crate::{ActorId, LowerTime, Moment, SetId, ShardId, Span, Term};
 
 /// A joiner that has not asked for this long has called its join off, or will start another query.
 const ABANDONED_AFTER: Span = Span::secs(10);
@@ -44,7 +45,12 @@ pub(crate) struct StopQuery {
     pub asking: Asking,
     pub began: Moment,
     asked: Moment,
+    /// When its present round began, or the pause before that.
+    began_last: Moment,
     round: Round,
+    /// Since then it has been overdue, and has waited for an operator.
+    stuck_since: Option<LowerTime>,
+    is_released: bool,
     pub unheard: BTreeSet<ShardId>,
     /// Of all the shards that have answered.
     pub held: MemberStops,
@@ -60,11 +66,22 @@ impl StopQueries {
     ) -> &StopQuery {
         let is_current =
             |key: &_, it: &StopQuery| *key != (set, actor) || it.asking.version >= asking.version;
-        self.open.retain(|key, it| is_current(key, it) && now.since(it.asked).least < ABANDONED_AFTER);
+        self.open.retain(|key, it| is_current(key, it));
         self.begun += 1;
         let id = StopQueryId { set, actor, term, number: self.begun };
         let (round, unheard, held) = (Round::First, shards.clone(), MemberStops::default());
-        let new = StopQuery { id, asking, began: now, asked: now, round, unheard, held };
+        let new = StopQuery {
+            id,
+            asking,
+            began: now,
+            began_last: now,
+            asked: now,
+            round,
+            stuck_since: None,
+            is_released: false,
+            unheard,
+            held,
+        };
         let stop_query = self.open.entry((set, actor)).or_insert(new);
         stop_query.asked = now;
         if matches!(stop_query.round, Round::Pause { since } if now.since(since).least >= NEWS_WITHIN) {
@@ -73,11 +90,37 @@ impl StopQueries {
         stop_query
     }
 
+    #[inline]
+    pub(crate) fn forget_abandoned(&mut self, now: Moment) {
+        if !self.open.is_empty() {
+            self.open.retain(|_, it| now.since(it.asked).least < ABANDONED_AFTER);
+        }
+    }
+
     /// Gives this join's query if some shard has kept it waiting for too long.
-    pub(crate) fn give_up(&mut self, set: SetId, actor: ActorId, now: Moment) -> Option<StopQuery> {
+    pub(crate) fn give_up(
+        &mut self,
+        join: (SetId, ActorId),
+        needs_release: bool,
+        now: Moment,
+    ) -> Option<StopQuery> {
         let is_overdue =
-            |it: &StopQuery| !it.unheard.is_empty() && now.since(it.began).least >= GIVEN_UP_AFTER;
-        self.open.get(&(set, actor)).is_some_and(is_overdue).then(|| self.open.remove(&(set, actor)))?
+            |it: &&mut StopQuery| !it.unheard.is_empty() && now.since(it.began_last).least >= GIVEN_UP_AFTER;
+        let query = self.open.get_mut(&join).filter(is_overdue)?;
+        if needs_release && !query.is_released {
+            query.stuck_since.get_or_insert(now.lower);
+            return None;
+        }
+        self.open.remove(&join)
+    }
+
+    /// When the latest join began to wait for an operator.
+    pub(crate) fn stuck_since(&self) -> Option<LowerTime> {
+        self.open.values().filter(|it| !it.is_released).filter_map(|it| it.stuck_since).max()
+    }
+
+    pub(crate) fn release(&mut self) {
+        self.open.values_mut().for_each(|it| it.is_released = it.stuck_since.is_some());
     }
 
     /// Gives the query once this was its last answer.
@@ -88,11 +131,15 @@ impl StopQueries {
         now: Moment,
     ) -> Option<StopQuery> {
         let stop_query = self.open.get_mut(&(id.set, id.actor)).filter(|stop_query| stop_query.id == id)?;
-        if stop_query.unheard.remove(&from) && stop_query.round == Round::Second {
+        if stop_query.unheard.remove(&from) {
             stop_query.held.add(held);
         }
         match (stop_query.round, stop_query.unheard.is_empty()) {
-            (Round::First, true) => stop_query.round = Round::Pause { since: now },
+            (Round::First, true) => {
+                // The second round's answers are newer.
+                (stop_query.round, stop_query.held) = (Round::Pause { since: now }, MemberStops::default());
+                (stop_query.began_last, stop_query.stuck_since) = (now, None);
+            }
             (Round::Second, true) => return self.open.remove(&(id.set, id.actor)),
             _ => {}
         }

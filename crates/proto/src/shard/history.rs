@@ -9,14 +9,6 @@ use crate::{
 /// Keeps a reply to a few hundred kilobytes.
 pub(crate) const PAGE_RECORDS: usize = 1000;
 
-/// The stops that have had no resume, the oldest first.
-pub(crate) fn stops(history: &History, program: &dyn Program, of: Option<u32>) -> Vec<Told> {
-    let wanted = history.stops().filter(|(slot, ..)| of.is_none_or(|of| of == *slot));
-    let mut stops: Vec<_> = wanted.map(|(slot, at, what)| Told::new(program, at, Some(slot), what)).collect();
-    stops.sort_by_key(|stop| (stop.at, stop.slot));
-    stops
-}
-
 /// `history` holds only what is committed, and with `is_current` all of that.
 pub(crate) fn turn_page(
     (history, seams): (&History, &Seams),

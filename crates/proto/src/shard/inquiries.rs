@@ -163,6 +163,7 @@ impl Shard {
             rules: host.rules().clone(),
             cluster: host.net.cluster.clone(),
             names,
+            revoked: host.permits().revoked().cloned().collect(),
         };
         let (shard, committed) = (self.id, self.replica.committed());
         Box::new(move || {

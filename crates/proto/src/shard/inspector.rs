@@ -1,6 +1,6 @@
 //! Reads what an inquiry asks of one actor, from a copy of its shard's state.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use rustc_hash::FxHashMap;
 
@@ -38,6 +38,8 @@ pub(crate) struct Inspector {
     pub file: Arc<Rules>,
     pub cluster: Arc<Cluster>,
     pub names: Names,
+    /// The names of the revoked keys.
+    pub revoked: BTreeSet<String>,
 }
 
 impl Inspector {

@@ -12,7 +12,7 @@ use crate::{
     brake::{AttachmentEpoch, Line},
     host::Host,
     observe::{Contact, ShardGateways},
-    state::{Holders, Told},
+    state::{Progress, Told},
     timeouts::GATEWAY_SILENT_AFTER,
     wire::{
         Status,
@@ -110,11 +110,7 @@ impl Shard {
         }
         all.parked = self.state.parked().collect();
         all.parked.sort_unstable();
-        let holders =
-            Holders { shard: self.id, state: &self.state, rules: host.rules(), program: &**host.program() };
-        let held = holders.candidates().filter(|&slot| holders.is_held(slot));
-        let stopped: FxHashSet<_> =
-            self.state.added.history.stops().map(|(slot, ..)| slot).chain(held).collect();
+        let stopped = FxHashSet::from_iter(self.state.stopped_actors());
         if stopped.is_empty() {
             return all;
         }
@@ -150,7 +146,7 @@ impl Shard {
         // A stop from before 0.8.0 need not have sent a command, nor need a `stop` that the rules do not count as one.
         let is_of_stop = last.command.stop.is_some()
             // Then every command but a stop's becomes "go safe".
-            || added.actor_stops.get(&line.slot).is_some_and(|it| it.is_partly_resumed)
+            || self.state.stop_rows(line.slot).iter().any(|it| it.progress == Progress::PassedOver)
             || added.stop_entries.get(&line.slot).is_some_and(|&entry| entry <= last.index);
         let (ended, call) = (last.command.ended.upper, self.last_call(line.endpoint));
         let intake = call.map(|call| call.intake).unwrap_or_default();

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use super::{history, inspector::Inspector};
+use super::inspector::Inspector;
 use crate::{
     ActorId, Kind, Moment, Priority, SetId, Shown, Span,
     history::{Contents, Ending, Happened, Source, Told, WallTime},
     inquiry::Standing,
-    rules::Rule,
-    sets::{KeptStop, SetStop},
-    state::{Fact, Holders, StopList},
+    rules::{BY_SENDER, Rule},
+    sets::{KeptStop, SetStop, Stopper},
+    state::{Fact, Holders, StopList, StopRow},
 };
 
 impl Inspector {
@@ -17,32 +17,48 @@ impl Inspector {
         Holders { shard: self.shard, state: &self.state, rules: &self.file, program: &*self.program }
     }
 
-    /// The stops of one actor, or of all, that have had no resume of their own. The oldest come first.
+    /// The stops that stand at one actor, or at all. The oldest come first.
     pub(crate) fn actor_stops(&self, of: Option<u32>) -> Vec<Standing> {
-        let (holders, mut all) = (self.holders(), Vec::new());
-        for slot in holders.candidates().filter(|&slot| of.is_none_or(|of| of == slot)) {
-            for (own, _) in holders.standing(slot) {
-                let message = (own.stop.kind, &own.stop.from, &own.stop.payload[..]);
-                let holder =
-                    holders.with_subject(slot, message, |it| self.file.paired_fields(&*self.program, it));
-                all.push(Standing::new(own.set, holder, self.told(Some(slot), &own.stop)));
-            }
-            for (kind, mark) in holders.unlisted(slot) {
-                let at = mark.closed_at(&self.state.cells).map_or(self.wall_time, |it| self.wall_time_of(it));
-                let holder = vec![(mark.paired_by(&self.file).into(), mark.holder().into())];
-                all.push(Standing::new(None, holder, self.unknown(Some(slot), kind, at)));
-            }
-        }
-        let listed = all.len();
-        for stop in history::stops(&self.state.added.history, &*self.program, of) {
-            if !all[..listed].iter().any(|it| is_same(&it.stop, &stop)) {
-                all.push(Standing::new(self.set_of(&stop), Vec::new(), stop));
-            }
-        }
-        // The history keeps the stop of a listed actor that has retired, which no resume can reach.
-        all.retain(|it| it.stop.slot.is_some_and(|slot| self.state.actors.contains_key(&slot)));
+        let slots = self.state.stopped_actors().filter(|&slot| of.is_none_or(|of| of == slot));
+        let rows =
+            slots.flat_map(|slot| self.state.stop_rows(slot).iter().map(move |row| self.of_row(slot, row)));
+        let mut all = Vec::from_iter(rows);
         all.sort_by_key(|it| (it.stop.at, it.stop.slot));
         all
+    }
+
+    fn of_row(&self, slot: u32, row: &StopRow) -> Standing {
+        let marks = self.holders().pairing(slot, row);
+        let fields =
+            if marks.is_empty() { Vec::new() } else { self.holders().paired_fields(slot, &row.stop) };
+        self.standing(
+            (Some(slot), row.scope.set()),
+            &row.stop,
+            (fields, marks.iter().any(|it| it.names_holder)),
+        )
+    }
+
+    /// `fields` are what rules pair the stop by, and with `names_holder` one of them is a `paired_by`.
+    fn standing(
+        &self,
+        (slot, set): (Option<u32>, Option<SetId>),
+        stop: &KeptStop,
+        (mut fields, names_holder): (Vec<(String, String)>, bool),
+    ) -> Standing {
+        let is_lock_out = stop.from.locks_out() && !names_holder;
+        fields.retain(|it| it.0 != BY_SENDER || !matches!(stop.from, Stopper::Alarm(_)));
+        let is_gone = match &stop.from {
+            Stopper::Actor(actor) => {
+                self.cluster.retirements.actors.contains(actor)
+                    || self.state.added.set_facts.contains_key(&Fact::Gone(*actor))
+                    || actor.shard == self.shard && self.state.has_retired(actor.slot)
+            }
+            from => from.key_name().is_some_and(|name| self.revoked.contains(&**name)),
+        };
+        let operator_may_end = is_lock_out || is_gone && fields.iter().any(|it| it.0 == BY_SENDER);
+        let key = stop.from.key_name().filter(|_| is_lock_out);
+        fields.extend(key.map(|name| (BY_SENDER.into(), format!("client {name}"))));
+        Standing { operator_may_end, ..Standing::new(set, fields, self.told(slot, stop)) }
     }
 
     /// What holds each actor by an interlock that has left the rules file. The stop that closed it may have been resumed.
@@ -69,15 +85,6 @@ impl Inspector {
         all
     }
 
-    /// A dynamic set under whose stop of this kind the actor is.
-    fn set_of(&self, stop: &Told) -> Option<SetId> {
-        let (slot, kind) = (stop.slot?, stop.what.as_ref()?.contents()?.kind);
-        let is_under = |&set: &SetId| {
-            self.state.added.set_holds.get(&(slot, set, kind)).is_some_and(|it| it.1.stopped.is_some())
-        };
-        self.cluster.dynamic_sets.keys().copied().find(is_under)
-    }
-
     /// Those of the dynamic sets that this shard is the primary owner of.
     pub(crate) fn set_stops(&self) -> Vec<Standing> {
         let mut all = Vec::new();
@@ -102,8 +109,12 @@ impl Inspector {
             return Standing::new(Some(set), Vec::new(), self.unknown(None, stop.kind, stop.since));
         }
         let (pair, message) = ((holder.stop, holder.resume), (stop.kind, &stop.from, &stop.payload[..]));
-        let holder = self.holders().holder_in_set(&self.cluster, set, pair, message).unwrap_or_default();
-        Standing::new(Some(set), holder, self.told(None, stop))
+        let fields = self.holders().holder_in_set(&self.cluster, set, pair, message).unwrap_or_default();
+        self.standing(
+            (None, Some(set)),
+            stop,
+            (fields, self.holders().names_holder_in_set(&self.cluster, set, pair)),
+        )
     }
 
     fn told(&self, slot: Option<u32>, KeptStop { kind, from, payload, since }: &KeptStop) -> Told {
@@ -114,7 +125,7 @@ impl Inspector {
             at: *since,
             slot,
             what: Some(what),
-            shown: Some(Shown::of(&*self.program, *kind, Some(payload))),
+            shown: Some(Shown::of(&*self.program, *kind, (*from != Stopper::Unknown).then_some(payload))),
         }
     }
 
@@ -130,23 +141,4 @@ impl Inspector {
     fn wall_time_of(&self, moment: Moment) -> WallTime {
         self.wall_time - self.now.since(moment).least.0 / 1000
     }
-}
-
-/// Whether the history's record of an actor's first stop since its last resume tells of a stop that is listed.
-fn is_same(listed: &Told, recorded: &Told) -> bool {
-    let [
-        Some(Happened::Message { from: own, letter, .. }),
-        Some(Happened::Message { from, letter: its, .. }),
-    ] = [&listed.what, &recorded.what]
-    else {
-        return false;
-    };
-    let is_same_sender = match (own, from) {
-        (Source::Unknown, _) | (Source::Default, Source::DefaultStop(_) | Source::StoppedSet) => true,
-        (Source::Actor(_), Source::Timer) => true,
-        (Source::Actor(own), Source::Alarm(raiser)) => own == raiser,
-        (_, Source::Replay(holder)) => own == &**holder,
-        _ => own == from,
-    };
-    is_same_sender && (listed.slot, letter.kind) == (recorded.slot, its.kind)
 }

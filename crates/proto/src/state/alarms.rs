@@ -46,6 +46,13 @@ pub(crate) enum Via {
 }
 
 impl Via {
+    pub(crate) fn set(self) -> Option<SetId> {
+        match self {
+            Self::NoSet => None,
+            Self::Dynamic(set) | Self::Fixed(set) => Some(set),
+        }
+    }
+
     pub(crate) fn dynamic(self) -> Option<SetId> {
         if let Self::Dynamic(set) = self { Some(set) } else { None }
     }

@@ -1,4 +1,4 @@
-//! A shard's [history](crate::history): two rings of records, and the stops that have had no resume.
+//! A shard's [history](crate::history): two rings of records.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -24,11 +24,10 @@ pub(crate) struct Note {
     pub latch: Option<Latching>,
 }
 
-/// What a record changes beside its ring. Each kind names the resume.
+/// What a record changes beside its ring. The first three are only in logs up to 0.8.0, and their kinds name resumes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Latching {
     Stop(Kind),
-    /// Only in logs from before 0.5.0.
     Resume(Kind),
     Resumes(Vec<Kind>),
     /// Both rings have a [`Seam`] ahead of this record.
@@ -56,7 +55,7 @@ struct Drops {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     rings: [Records; 2],
-    /// By actor and resume: the first stop since that resume.
+    /// Only in data up to 0.8.0, until the stops are adopted. By actor and resume: the first stop since that resume.
     stops: Table<(u32, Kind), (WallTime, Blob)>,
     #[serde(skip)]
     drops: [Option<Arc<Drops>>; 2],
@@ -91,24 +90,15 @@ impl History {
         &self.rings[ring as usize]
     }
 
-    pub(crate) fn stops(&self) -> impl Iterator<Item = (u32, WallTime, &Blob)> {
-        self.stops.iter().map(|(&(slot, _), (at, what))| (slot, *at, what))
+    /// Each with its actor, the resume that it awaits, and its record.
+    pub(crate) fn former_stops(&self) -> impl Iterator<Item = (u32, Kind, WallTime, &Blob)> {
+        self.stops.iter().map(|(&(slot, resume), (at, what))| (slot, resume, *at, what))
     }
 
-    /// The resume for which each stop waits.
-    pub(crate) fn awaited(&self) -> impl Iterator<Item = Kind> {
-        self.stops.keys().map(|&(_, resume)| resume)
-    }
-
-    pub(crate) fn awaits(&self, slot: u32, resume: Kind) -> bool {
-        self.stops.contains_key(&(slot, resume))
-    }
-
-    /// A spawned actor has no trips, so it can have only the usual stop.
-    pub(super) fn forget_spawned(&mut self, index: u64, slot: u32) {
-        if self.awaits(slot, crate::history::RESUME) {
-            self.stops.set(index, (slot, crate::history::RESUME), None);
-        }
+    pub(super) fn forget_former_stops(&mut self, index: u64) {
+        Vec::from_iter(self.stops.keys().copied())
+            .into_iter()
+            .for_each(|key| self.stops.set(index, key, None));
     }
 
     /// A copy without the entries after `index`.
@@ -152,7 +142,7 @@ impl super::State {
     pub(super) fn apply_note(&mut self, index: u64, note: &Note) {
         if let (Some(slot), Some(Latching::Stop(resume))) = (note.slot, &note.latch)
             && slot < crate::FIRST_SPAWNED_SLOT
-            && !self.added.history.awaits(slot, *resume)
+            && !self.added.history.stops.contains_key(&(slot, *resume))
         {
             let first = self.added.stop_entries.get(&slot).map_or(index, |&first| first.max(index));
             self.added.stop_entries.set(index, slot, Some(first));
@@ -195,7 +185,7 @@ mod tests {
             notes in prop::collection::vec((any::<bool>(), 0usize..3000, 0u32..6), 1..500),
         ) {
             let (mut history, mut earlier, mut pushed) = (History::default(), Vec::new(), [Vec::new(), Vec::new()]);
-            let print = |history: &History| (codec::exactly(&history.rings), history.stops().map(|it| it.1).sum::<i64>());
+            let print = |history: &History| (codec::exactly(&history.rings), history.former_stops().map(|it| it.2).sum::<i64>());
             for (index, (is_safety, bytes, latch)) in (1..).zip(notes) {
                 earlier.push(print(&history));
                 let ring = if is_safety { Ring::Safety } else { Ring::Other };

@@ -110,6 +110,14 @@ impl Cell {
         self.holders().into_iter().flat_map(Holders::names)
     }
 
+    pub(super) fn without_holder(&self, name: &str) -> Self {
+        let mut cell = self.clone();
+        if let Memory::Holders(holders) = Arc::make_mut(&mut cell.memory) {
+            holders.remove(name);
+        }
+        cell
+    }
+
     pub(super) fn holders(&self) -> Option<&Holders> {
         if let Memory::Holders(holders) = &*self.memory { Some(holders) } else { None }
     }

@@ -42,6 +42,10 @@ impl Holders {
         self.0.iter().filter(|(_, hold)| hold.places > 0).map(|(name, _)| &**name)
     }
 
+    pub(super) fn remove(&mut self, name: &str) {
+        self.0.remove(name);
+    }
+
     pub(super) fn with_several_places(&self) -> impl Iterator<Item = &str> {
         self.0.iter().filter(|(_, hold)| ![0, 1, UNCOUNTED].contains(&hold.places)).map(|(name, _)| &**name)
     }

@@ -18,6 +18,7 @@ mod overflow;
 mod page;
 mod pairing;
 mod permits;
+mod places;
 mod polls;
 mod questions;
 
@@ -48,7 +49,8 @@ use keys::{Keys, UNREADABLE, touches};
 use overflow::Chain;
 use page::Phase;
 pub use page::{Page, Pages, Succession};
-pub use pairing::Mark;
+pub use pairing::{BY_SENDER, Mark, Reopening};
+pub use places::{Occupant, free_places};
 pub use polls::{Poll, Polls, Question};
 use replace::Edit;
 pub use replace::Incompatible;
@@ -106,6 +108,8 @@ pub struct Rules {
     /// The messages that are stops, and the safety messages that undo one.
     stops: Vec<Kind>,
     resumes: Vec<Kind>,
+    /// The stops that the file does not call so, but that close a rule.
+    implied_stops: Vec<Kind>,
     /// The kinds that close a rule, those that undo that, and the rules that let them however old they are.
     closers: Vec<Kind>,
     openers: Vec<Kind>,
@@ -144,7 +148,7 @@ impl Rules {
 
     fn list_sides(&mut self, at: usize) {
         let Some(opener) = self.rules[at].opener() else { return };
-        let has_holders = self.rules[at].has_holders();
+        let has_holders = self.rules[at].sees_safety && self.rules[at].has_holders();
         for (role, pattern) in self.rules[at].patterns.iter().filter(|(role, _)| *role != Role::Gated) {
             if has_holders && !self.with_holders.contains(&pattern.kind) {
                 self.with_holders.push(pattern.kind);
@@ -355,7 +359,21 @@ impl Rules {
         for (word, bit) in ruled.chain(&stops).chain(&resumes).copied().map(place_of) {
             self.named[word] |= bit;
         }
+        // An ordinary stop has holders too.
+        let is_stopped =
+            |rule: &&Rule| rule.has_holders() && rule.kinds(rule.closer()).any(|it| stops.contains(&it));
+        for rule in self.rules.iter().filter(is_stopped) {
+            for kind in rule.kinds(rule.closer()).chain(rule.kinds(rule.opener())) {
+                if !self.with_holders.contains(&kind) {
+                    self.with_holders.push(kind);
+                }
+            }
+        }
         Self { stops, resumes, in_turn_order, ..self }
+    }
+
+    pub fn with_implied_stops(self, implied_stops: Vec<Kind>) -> Self {
+        Self { implied_stops, ..self }
     }
 
     pub fn recording(self, recorded: Vec<Kind>) -> Self {

@@ -120,6 +120,7 @@ impl Rules {
         let in_turn_order =
             self.in_turn_order.iter().chain(&next.in_turn_order).filter(in_both).copied().collect();
         both = both.with_directions(stops, resumes, in_turn_order);
+        both = both.with_implied_stops([&self.implied_stops[..], &next.implied_stops].concat());
         both.edit.former_groups = [&self.edit.former_groups[..], &next.edit.former_groups].concat();
         both.edit.outgoing = leaving().map(|old| old.id).collect();
         both.edit.incoming = coming.iter().map(|new| new.id).collect();

@@ -17,7 +17,7 @@ const RULE_SHOWN_AFTER: Span = Span::secs(2);
 #[derive(Clone, Debug, Serialize)]
 #[non_exhaustive]
 pub struct HoldView {
-    /// `restart`, `machines`, `shards`, `stops`, or the name of a shared rule.
+    /// `restart`, `machines`, `places`, `shards`, `stops`, or the name of a shared rule.
     pub name: String,
     /// Where.
     pub zone: String,
@@ -50,9 +50,12 @@ pub(super) fn hold_views(cluster: &Cluster, replicas: &[Vec<(NodeId, &ShardStatu
     let view = |((_, name, zone), shards): ((_, &str, &str), BTreeSet<u32>)| {
         let what = match name {
             Held::RESTART => "machines take no move, since their shard has restarted or lost turns",
-            Held::MACHINES => "machines that may have missed a stop take no move until they are resumed",
+            Held::MACHINES => "machines that may have missed a stop take no move, or wait to join their set",
             Held::STOPS => "nobody joins a set that has had more stops at once than it can remember",
             Held::SHARDS => "shards may have gone back to different moments",
+            Held::PLACES => {
+                "a retired actor or a revoked key has a place in an interlock; check that the place is empty"
+            }
             _ => "the rule lets nobody by, since its owner shard may have lost a turn",
         };
         let place = if has_zones { format!(" --zone {}", shell_word(zone)) } else { String::new() };

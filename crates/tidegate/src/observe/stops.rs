@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
-    time::SystemTime,
+    time::{Duration, SystemTime},
 };
 
 use futures_lite::future::block_on;
@@ -24,6 +24,8 @@ use crate::{
 
 /// The text names so many of a stop's actors.
 const ACTORS_NAMED: usize = 6;
+/// Stops of single actors share a line if they came within this long of its first.
+const TOGETHER: Duration = Duration::from_secs(1);
 
 /// Every stop that has had no resume of its own.
 #[derive(Clone, Debug, Serialize)]
@@ -47,8 +49,10 @@ pub struct StopView {
     pub kind: String,
     /// Who sent it: an actor, `key NAME`, `default stop` or `an unknown sender`.
     pub from: String,
-    /// What its resume must have too: each field or `@sender`, with its value. If it is empty, any resume ends the stop.
+    /// What its resume must have too: each field or `@sender`, with its value.
     pub holder: BTreeMap<String, String>,
+    /// An operator's resume can do without that sender. With neither this nor a holder, any resume ends the stop.
+    pub operator_may_end: bool,
     /// The interlock that it has closed, if that has left the rules file. Only that rule's `until` or `forget` ends it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub former_rule: Option<String>,
@@ -98,9 +102,10 @@ impl Client {
 }
 
 /// Makes one view of what a set's primary owner and each actor's shard say of the same stop.
-fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> {
-    let mut all = BTreeMap::<_, StopView>::new();
-    for (shard, Standing { set, holder, stop, former_rule }) in found {
+fn grouped(names: &Directory, mut found: Vec<(ShardId, Standing)>) -> Vec<StopView> {
+    let mut all = BTreeMap::<_, Vec<StopView>>::new();
+    found.sort_by_key(|it| it.1.stop.at);
+    for (shard, Standing { set, holder, operator_may_end, stop, former_rule }) in found {
         let set = set.and_then(|set| {
             let fixed = || names.cluster().fixed_set(set).map(|(name, _)| name);
             names.cluster().dynamic_sets.get(&set).map(|it| &it.name).or_else(fixed).cloned()
@@ -113,12 +118,27 @@ fn grouped(names: &Directory, found: Vec<(ShardId, Standing)>) -> Vec<StopView> 
         let (kind, from) = (kind.unwrap_or_default(), from.unwrap_or_default());
         let sender = holder.is_empty().then(|| from.clone());
         let key = (set.clone(), kind.clone(), holder.clone(), sender, former_rule.clone());
-        let new = StopView { set, kind, from, holder, former_rule, message, since: time, actors: Vec::new() };
-        let view = all.entry(key).or_insert(new);
-        view.since = view.since.min(time);
-        view.actors.extend(actor);
+        let lines = all.entry(key).or_default();
+        if lines
+            .last()
+            .is_none_or(|last| set.is_none() && former_rule.is_none() && last.since + TOGETHER < time)
+        {
+            let actors = Vec::new();
+            lines.push(StopView {
+                set,
+                kind,
+                from,
+                holder,
+                operator_may_end,
+                former_rule,
+                message,
+                since: time,
+                actors,
+            });
+        }
+        lines.last_mut().expect("it has one by now").actors.extend(actor);
     }
-    let mut all = Vec::from_iter(all.into_values());
+    let mut all = Vec::from_iter(all.into_values().flatten());
     // A primary owner knows no sender of a stop that has no holder, but its members do.
     let named = all.iter().filter(|it| it.holder.is_empty() && !it.actors.is_empty());
     let named = BTreeSet::from_iter(named.map(|it| (it.set.clone(), it.kind.clone())));
@@ -140,7 +160,8 @@ impl Stops {
             let holder = Vec::from_iter(it.holder.iter().map(|(key, value)| format!("{key} = {value}")));
             let resume = match &it.former_rule {
                 Some(rule) => format!("{rule}, which has left the rules file"),
-                None if holder.is_empty() => "any".into(),
+                None if holder.is_empty() => if it.operator_may_end { "an operator" } else { "any" }.into(),
+                None if it.operator_may_end => format!("{} or an operator", holder.join(", ")),
                 None => holder.join(", "),
             };
             let (named, rest) = it.actors.split_at(it.actors.len().min(ACTORS_NAMED));

@@ -1,5 +1,8 @@
 //! A zone is stopped while any of its stops stands.
 
+mod declared;
+mod lock_outs;
+mod rows;
 mod swarm;
 mod zone;
 
@@ -107,7 +110,7 @@ fn the_resume_of_one_set_ends_no_stop_of_another_even_if_one_is_fixed() {
 #[test]
 fn nor_one_that_a_rules_alarm_has_sent_to_a_set() {
     for yard in [FIXED_YARD, YARD] {
-        let mut zone = Zone::with_watchdog(yard);
+        let mut zone = Zone::with_watchdog(yard, Pairing::Field);
         zone.join(3, "quay");
         assert!(zone.moves(3, 0), "{yard}");
         zone.creep(0);
@@ -120,16 +123,17 @@ fn nor_one_that_a_rules_alarm_has_sent_to_a_set() {
 }
 
 #[test]
-fn a_fixed_sets_stop_awaits_that_set_at_those_whom_an_edit_adds_and_not_at_those_that_it_takes_out() {
+fn a_fixed_sets_stop_awaits_that_set_at_those_whom_an_edit_adds_and_at_those_that_it_takes_out() {
     let mut zone = Zone::new("members = ['rig/3', 'rig/4']", Pairing::Sender);
     [1, 4].into_iter().for_each(|rig| zone.join(rig, "quay"));
     zone.stop(0, "yard");
     zone.edit("members = ['rig/1', 'rig/3']", Pairing::Sender);
     assert!(!zone.moves(4, 0));
     zone.resume(0, "quay");
-    assert_eq!([1, 4].map(|rig| zone.moves(rig, 0)), [false, true]);
+    assert_eq!([1, 4].map(|rig| zone.moves(rig, 0)), [false, false]);
     zone.resume(0, "yard");
-    assert!(zone.moves(1, 0));
+    zone.resume_alone(0, 4);
+    assert_eq!([1, 4].map(|rig| zone.moves(rig, 0)), [true, true]);
 }
 
 /// The stops fall before and after the primary owner's answer to the joiner.
@@ -279,17 +283,16 @@ fn an_edit_that_pairs_stops_otherwise_keeps_them() {
     assert_eq!(zone.latch(1).stops, ["1"]);
 }
 
-/// That is also how release 0.7.0 leaves a stopped set.
 #[test]
-fn a_stop_from_before_the_rules_paired_any_ends_with_any_resume() {
-    for is_resumed in [false, true] {
-        let mut zone = stopped_twice(EMPTY_YARD, Pairing::None);
-        zone.edit(EMPTY_YARD, Pairing::Sender);
-        if is_resumed {
-            zone.resume(2, "yard");
-        }
+fn stops_from_before_the_rules_paired_any_are_paired_too() {
+    for yard in [EMPTY_YARD, YARD] {
+        let mut zone = stopped_twice(yard, Pairing::None);
+        zone.edit(yard, Pairing::Sender);
+        [0, 2].into_iter().for_each(|button| zone.resume(button, "yard"));
         zone.join(1, "yard");
-        assert_eq!(zone.moves(1, 0), is_resumed);
+        assert!(!zone.moves(1, 0) && (yard == EMPTY_YARD || !zone.moves(3, 0)), "{yard}");
+        zone.resume(1, "yard");
+        assert!(zone.moves(1, 0) && zone.moves(3, 0), "{yard}");
     }
 }
 
@@ -316,7 +319,7 @@ fn nobody_joins_a_set_that_has_lost_count_of_its_stops() {
     zone.tell(1, Step::Join("yard".into()));
     zone.sim.run_for(secs(5));
     assert!(zone.sim.state(zone.rig(1)).sets.is_empty());
-    zone.release_stops();
+    zone.release("stops");
     zone.sim.run_for(secs(2));
     assert_eq!(zone.sim.state(zone.rig(1)).sets.len(), 1);
 }

@@ -398,6 +398,8 @@ fn a_member_that_joins_again_gets_the_stop_that_it_has_missed() {
     assert_eq!(port.broadcast("yard", &Stop::default(), urgent()), 1);
     port.sim.run_for(secs(12));
     port.start(0..3);
+    assert_eq!(port.flags(0), STOPPED, "the set has passed it on");
+    assert!(port.sim.deliver(port.rig(0), &Resume::default(), urgent()).is_delivered());
     assert_eq!(port.flags(0), FREE);
     assert_eq!(port.enter(0), STOPPED);
 }

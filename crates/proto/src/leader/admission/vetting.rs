@@ -8,7 +8,7 @@ use crate::{
         gateways::unwrap_default_stop,
         rules::RuleGate,
         schedule::{Cost, Costs},
-        sets::{is_granted, overhear, unwrap_for_member},
+        sets::{holds_stopped, is_granted, overhear, unwrap_for_member},
     },
     rules::Tightened,
     stream::{Inbound, Message, MessageId, Party},
@@ -60,7 +60,9 @@ pub(in crate::leader) fn vet(
         let permit = view.host.permit(client);
         if !permit.is_some_and(|it| {
             let to = view.actor(message.target);
-            it.may_send(claimed, message.kind, to, actor_type, is_in_set)
+            let holds_it = || holds_stopped(view, &it.name, to.slot, message.kind);
+            it.may_use(claimed, message.kind)
+                && (it.reaches(to, actor_type, is_in_set) || holds_it())
                 && !(it.grant.kinds.bar_every_resume() && view.host.rules.resumes(to, message.kind))
         }) {
             return Err(Reason::Forbidden);

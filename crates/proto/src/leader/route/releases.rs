@@ -26,6 +26,7 @@ impl Router {
             (Held::RESTART, sets::restarted_at(state)),
             (Held::MACHINES, self.sets.machines_held_at(state)),
             (Held::STOPS, sets::lost_count_at(state)),
+            (Held::PLACES, self.rules.abandoned_at()),
             (Held::SHARDS, disagreements::found_at(state)),
         ];
         let own = own.into_iter().filter_map(|(name, began)| Some((name, began?)));
@@ -68,6 +69,7 @@ impl Router {
             }
             Held::MACHINES => self.sets.release_machines(cx),
             Held::STOPS => sets::release_stops(cx),
+            Held::PLACES => self.rules.release_places(cx),
             Held::SHARDS => disagreements::release(cx),
             rule => self.rules.release(cx, rule),
         }

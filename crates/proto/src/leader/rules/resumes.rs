@@ -39,9 +39,11 @@ impl RuleGate {
         let must_wait =
             self.trips().is_resume(resume.to, resume.kind) && plans::timer_of(view, item).is_none();
         let pair = decided.pair.filter(|_| !must_wait);
+        let late = view.state.stop_rows(item.slot).iter().filter_map(|row| row.date.late);
         undone
             .filter_map(|stop| stop.date.unknown_to(pair))
             .chain(view.state.unsorted_stops(view.shard, item.slot, pair))
+            .chain(late.map(|given| ClosingTurn::by(view.shard, given)))
             .chain(self.undated_stop(view, item.slot))
             .any(|stop| !decided.follows(&stop, view.now))
     }

@@ -20,7 +20,7 @@ use super::{
 use crate::{
     ActorId, DynamicSet, Instant, LowerTime, SetId, ShardId,
     leader::context::{Context, View},
-    sets::{Addition, KeptStop, SetWord},
+    sets::{Addition, KeptStop, SetWord, Stopper},
 };
 
 /// The waits between questions grow up to this one, about two seconds in. From then on operators are shown the wait.
@@ -122,6 +122,9 @@ impl Additions {
         if self.open.is_empty() || cx.host.net.now() < self.repeat_at {
             return;
         }
+        if self.tries == PATIENT_TRIES {
+            self.give_up(cx);
+        }
         self.tries = PATIENT_TRIES.min(self.tries + 1);
         self.repeat_at = cx.host.net.now() + REPEAT * self.tries;
         for (&set, question) in &self.open {
@@ -152,9 +155,20 @@ impl Additions {
             question.kept.extend(new);
         }
         // Another shard may know of another holder.
-        let has_holders = is_fixed(cx.view(), set)
-            && cx.host.rules.trips().pairs().any(|it| cx.host.rules.has_holders(it.0));
-        if question.is_stopped && !has_holders || question.unheard.is_empty() {
+        if question.unheard.is_empty() {
+            self.settle(cx, set);
+        }
+    }
+
+    /// Lets the new machines of a stopped set do without the silent shards. No stop can stand for a paired one, but any
+    /// key's lock-out has a stand-in.
+    fn give_up(&mut self, cx: &mut Context) {
+        let stopped = self.open.iter().filter(|(_, it)| it.is_stopped && !cx.host.rules.has_any_holders());
+        for set in Vec::from_iter(stopped.map(|(&set, _)| set)) {
+            let unknown =
+                |kind| KeptStop { from: Stopper::Unknown, ..holders::unknown_stop(cx.view(), kind) };
+            let stops = Vec::from_iter(cx.host.rules.named_stops().map(unknown));
+            self.open.entry(set).and_modify(|it| it.kept.extend(stops));
             self.settle(cx, set);
         }
     }
@@ -173,18 +187,16 @@ impl Additions {
             if holds::needs_hold(cx.view(), slot) {
                 holds::hold(cx, slot);
             }
-            if needs_default_stops(cx.view(), set, slot) {
-                let (actor, trips) = (cx.view().actor(slot), cx.host.rules.trips());
-                let all = BTreeSet::from_iter(trips.of(actor).map(|spec| spec.stop));
-                let needs_defaults = has_others || kept.iter().any(|it| !all.contains(&it.kind));
-                for stop in all.into_iter().filter(|_| needs_defaults) {
+            let (actor, trips) = (cx.view().actor(slot), cx.host.rules.trips());
+            let all = BTreeSet::from_iter(trips.of(actor).map(|spec| spec.stop));
+            let needs_defaults = has_others || kept.iter().any(|it| !all.contains(&it.kind));
+            if needs_defaults && needs_default_stops(cx.view(), set, slot) {
+                for stop in all {
                     let Some(spec) = trips.in_set((actor, None), stop, |_| false) else { continue };
                     stops::owe_default_stop(cx, actor, stop, spec.default.clone());
                 }
-                kept.iter().for_each(|stop| {
-                    holders::replay(cx, (slot, is_fixed(cx.view(), set).then_some(set)), stop)
-                });
             }
+            kept.iter().for_each(|stop| holders::inherit(cx, (slot, set), stop, needs_defaults));
         }
         if is_stopped {
             holds::warn_shared_gateways(cx);
@@ -208,11 +220,7 @@ pub(super) fn answer(cx: &mut Context, set: SetId, to: ShardId) {
     let in_file = BTreeSet::from_iter(shards(members(&view.host.net.cluster, set).1));
     let others = shards_ever(view, set).filter(|it| !in_file.contains(it)).collect();
     let is_stopped = leavers::knows_of_stop(view, set);
-    let listed = if is_stopped && is_fixed(view, set) {
-        leavers::kept_stops(view, set)
-    } else {
-        Some((Vec::new(), true))
-    };
+    let listed = if is_stopped { leavers::kept_stops(view, set) } else { Some((Vec::new(), true)) };
     // The new machines wait until enough holders have resumed.
     let Some((kept, has_others)) = listed else { return };
     // A deposed leader might not know of a stop.

@@ -1,150 +1,409 @@
-//! An actor is stopped while any of its stops stands. This notes each holder's stop and resume with its turn.
+//! Writes each actor's [table of stops](crate::state::StopTable): a row for every stop, and its end with a resume.
 //!
 //! # Why it is safe
 //!
-//! Every holder's resume runs its handler, which may clear the latch and command the machine. So from a resume that
-//! leaves another holder's stop standing until the last resume, only a stop's commands pass. That is decided from the
-//! cells as they are before the resume's turn, which shares its batch with no other safety turn of its actor.
+//! A row ends only with a later resume that [may end it](Resume::may_end). Every resume runs its handler, which may clear
+//! the latch and command the machine. So a resume opens no rule that a standing row has closed, and once it has passed a
+//! row over, only a stop's commands leave the actor until that row ends.
+//!
+//! A resume shares its batch with no other safety turn of its actor, so the table that it reads has every stop that has
+//! run. One that was decided before a stop's turn mostly [has no turn](crate::leader::rules), and otherwise leaves its row.
 
-use super::{is_in, lists, news, spec};
+use super::{gone::was_gone, is_granted, is_in, lists, news};
 use crate::{
-    Address, Kind, Moment, Priority, Reason, SetId,
-    leader::context::{Context, View},
-    rules::Mark,
-    sets::{KeptStop, MemberStops, Stopper, sent_before},
-    state::{
-        ActorResume, ActorStop, Alarm, AlarmSort, HolderChange, Holders, Op, Raisings, RulebookChange,
-        SetChange, Via,
+    Address, Kind, Moment, Part, Priority, Reason, SetId, Span, UpperTime,
+    history::RESUME,
+    leader::{
+        context::{Context, View},
+        rules,
+        schedule::{Item, Work},
     },
+    rules::{BY_SENDER, Decided, Mark, Reopening, digest},
+    sets::{KeptStop, MemberStops, Stop, Stopper},
+    state::{
+        Alarm, AlarmSort, Holders, KeptResume, Op, Paired, Progress, Raisings, ResumeTurn, RowDate,
+        RulebookChange, Scope, SetChange, StopChange, StopRow, Via,
+    },
+    wire::line::DEFAULT_STOP_SENDER,
 };
 
-/// The name under which such commands are refused. A rule's name has a slash, so it is never this.
+/// The name under which barred commands are refused. A rule's name has a slash, so it is never this.
 const HOLDERS: &str = "holders";
+/// A stop's time can seem this much later once other shards have passed it on.
+const BLUR: Span = Span::millis(20);
 
 pub(super) fn holders(view: View<'_>) -> Holders<'_> {
     Holders { shard: view.shard, state: view.state, rules: view.host.rules, program: &**view.host.program }
 }
 
-pub(super) fn change(change: HolderChange) -> Op {
-    Op::Set(SetChange::Holders(Box::new(change)))
+pub(super) fn change(change: StopChange) -> Op {
+    Op::Set(SetChange::Stops(Box::new(change)))
 }
 
 pub(super) fn wall_time(view: View) -> crate::history::WallTime {
     view.host.observer.wall_time(view.host.net.now())
 }
 
-/// The changes for a safety turn whose message was `sent` then, perhaps to a `set`. True for a resume that
-/// leaves a holder of which nothing is kept.
-pub(super) fn note_turn(
-    view: View,
-    (slot, set): (u32, Option<SetId>),
-    (message, is_replay): (KeptStop, bool),
-    sent: Moment,
-    ops: &mut Vec<Op>,
-) -> bool {
-    let marks = holders(view).marks(slot, &message);
-    let pairs = || view.host.rules.stops_and_resumes(view.actor(slot));
-    if pairs().any(|(_, resume)| resume == message.kind) {
-        ops.extend(resume(view, (slot, set), &marks, sent));
-        return holders(view).unlisted(slot).iter().any(|(_, left)| marks.iter().all(|it| !it.is_same(left)));
-    } else if !marks.is_empty() {
-        let is_entering = set.is_some_and(|it| news::is_entering(view, slot, it));
-        let (sets, is_early) = match message.from {
-            // A default stop names no set. It stands for the stop of each that the actor is noted to be under.
-            Stopper::Nobody => (news::stopped_in(view, slot, message.kind), false),
-            // One that is entering is given a stop again only once no resume can pass it by.
-            _ => (
-                Vec::from_iter(
-                    set.filter(|&it| is_entering || is_in(view, slot, it) || lists::is_fixed(view, it)),
-                ),
-                is_entering && !is_replay,
-            ),
-        };
-        let (holder, own) = (Mark::digest(&marks), sets.is_empty().then_some(None));
-        for set in sets.into_iter().map(Some).chain(own) {
-            let stop = ActorStop { holder, set, is_early, stop: message.clone() };
-            ops.push(change(HolderChange::StopActor(slot, stop)));
-        }
-    }
-    false
+pub(super) fn unknown_stop(view: View, kind: Kind) -> KeptStop {
+    KeptStop { kind, from: Stopper::Nobody, payload: Default::default(), since: wall_time(view) }
 }
 
-fn resume(view: View, (slot, set): (u32, Option<SetId>), opened: &[Mark], sent: Moment) -> Option<Op> {
-    let (holders, cells) = (holders(view), &view.state.cells);
-    let stays = |mark: &Mark| mark.is_closed(cells) && opened.iter().all(|it| !it.is_same(mark));
-    let mut left = Vec::from_iter(holders.whole_marks(slot).into_iter().map(|it| it.1).filter(stays));
-    let mut ended = Vec::new();
-    for stop in view.state.actor_stops(slot) {
-        let marks = holders.marks(slot, &stop.stop);
-        let is_opened = marks.iter().any(|mark| opened.iter().any(|it| it.is_same(mark)));
-        // One holder may have stopped two sets that the actor is in, and each needs its own resume. That cannot be
-        // asked once an edit or a new program has changed what the rules read of the stop, or has taken the actor out of the set.
-        let awaits_its_set = stop
-            .set
-            .filter(|&own| spec(view, own).is_some() || lists::is_in_fixed(view, slot, own))
-            .is_some_and(|own| !is_opened || set.is_some_and(|it| it != own))
-            && Mark::digest(&marks) == stop.holder;
-        if marks.iter().any(stays) {
-            left.extend(marks.into_iter().filter(|it| it.is_whole && stays(it)));
-        } else if awaits_its_set {
-            left.extend(marks.into_iter().filter(|it| it.is_whole));
-        } else {
-            ended.push((stop.holder, stop.set));
+/// Adds the changes for a turn that has run, if it is a stop or a resume. False for a resume after which the actor may
+/// be under a set's stop that no row names.
+pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op>) -> bool {
+    let (slot, rules) = (item.slot, view.host.rules);
+    let Some((kind, (started, ended))) = kind_of(view, item).zip(item.ran) else { return true };
+    if let Some(resumes) = holders(view).resumes_of(slot, kind) {
+        let Some((stop, set)) = message_of(view, item, &resumes) else { return true };
+        let is_replay = alarm_of(view, item).is_some_and(Alarm::is_replay);
+        // A default stop stands for the stop of each set that the actor is noted to be under.
+        let mut sets =
+            if stop.from == Stopper::Nobody { news::stopped_in(view, slot, kind) } else { Vec::new() };
+        sets.extend(set.filter(|it| !sets.contains(it)));
+        let own = sets.is_empty().then_some(None);
+        for set in sets.into_iter().map(Some).chain(own) {
+            let mut row = new_row(view, (slot, set), &stop, resumes[0]);
+            // One that is entering is given a stop again only once no resume can pass it by.
+            row.speaks_for_set |= is_replay && set.is_some_and(|it| news::is_entering(view, slot, it));
+            (row.progress, row.date.ran) = (Progress::Latched, ended);
+            ops.push(change(StopChange::Add(slot, row)));
         }
+        return true;
     }
-    let is_remembered = !opened.is_empty() && !view.host.net.cluster.dynamic_sets.is_empty();
-    let resume = is_remembered.then(|| ActorResume { holder: Mark::digest(opened), set, sent });
-    let (is_partly_resumed, is_barred) = (!left.is_empty(), left.iter().any(|it| it.binds));
-    (is_remembered || is_partly_resumed || view.state.added.actor_stops.contains_key(&slot))
-        .then(|| change(HolderChange::ResumeActor { slot, ended, resume, is_partly_resumed, is_barred }))
+    let is_remembered = rules.trips().is_resume(view.actor(slot), kind);
+    let is_stale = item.opening.as_ref().is_some_and(|it| it.stale.is_some());
+    if is_stale
+        || !is_remembered && !view.state.stop_rows(slot).iter().any(|it| belongs(view, slot, it, kind))
+    {
+        return true;
+    }
+    let Some((mut message, set)) = message_of(view, item, &[kind]) else { return true };
+    let opened = holders(view).opening_marks(slot, &message);
+    if !rules.has_holders(kind) {
+        message.payload = Default::default();
+    }
+    let decision = rules::decided(view, item);
+    let decided = decision.earliest.min(started.upper);
+    let is_for_own_stops = set.is_none() && is_beyond_its_key(view, item);
+    let kept = KeptResume { message, set, decided, is_for_own_stops, ended: Vec::new(), joined: Vec::new() };
+    let (mut turn, reopening, has_overflow) =
+        Resume { view, slot, kept: &kept, opened }.run(&decision, started);
+    if is_remembered {
+        let of_sets = view.state.stop_rows(slot).iter().filter(|it| it.scope.set().is_some());
+        let ended =
+            of_sets.filter(|it| turn.ended.contains(&(it.id, it.date))).map(|it| (it.id, it.date.ran));
+        turn.resume = Some(KeptResume { ended: ended.collect(), ..kept });
+    }
+    ops.push(change(StopChange::Resume(slot, turn)));
+    item.reopening = reopening.map(Box::new);
+    !is_for_own_stops && !has_overflow
+}
+
+/// The row of a stop that has yet to have its turn.
+pub(super) fn new_row(
+    view: View,
+    (slot, set): (u32, Option<SetId>),
+    stop: &KeptStop,
+    resume: Kind,
+) -> StopRow {
+    let scope =
+        set.map_or(if stop.from == Stopper::Nobody { Scope::Unknown } else { Scope::Actor }, Scope::Set);
+    let marks = holders(view).pairing_marks(slot, stop);
+    let paired = |it: &Mark| if it.is_whole { Paired::Wholly } else { Paired::ByKey };
+    let mut fields = holders(view).paired_fields(slot, stop);
+    fields.retain(|it| it.0 != BY_SENDER);
+    // An actor's own stop must not take the place of its alarm's, which others may end.
+    let sender = (stop.from.address(), stop.from.locks_out(), matches!(stop.from, Stopper::Alarm(_)));
+    StopRow {
+        id: digest(&(stop.kind, scope, sender, fields)),
+        stop: stop.clone(),
+        scope,
+        paired: marks.iter().filter(|it| it.binds).map(paired).max().unwrap_or(Paired::No),
+        resume,
+        speaks_for_set: set.is_some_and(|it| is_in(view, slot, it) || lists::is_fixed(view, it)),
+        is_overflow: false,
+        progress: Progress::Inherited,
+        date: RowDate { ran: view.now, late: None },
+    }
+}
+
+/// Whether this kind is a resume of the row's stop.
+fn belongs(view: View, slot: u32, row: &StopRow, kind: Kind) -> bool {
+    let (rules, actor) = (view.host.rules, view.actor(slot));
+    row.resume == kind
+        || holders(view).resumes_of(slot, row.stop.kind).map_or_else(
+            // An edit has made it no stop, and may have dropped its resume.
+            || rules.trips().is_resume(actor, kind) || kind == RESUME,
+            |all| all.contains(&kind),
+        )
+}
+
+/// A resume at one actor.
+struct Resume<'a> {
+    view: View<'a>,
+    slot: u32,
+    kept: &'a KeptResume,
+    opened: Vec<Mark>,
+}
+
+impl Resume<'_> {
+    /// Whether it has the right to end this row, whichever came first.
+    fn may_end(&self, row: &StopRow) -> bool {
+        let (&Self { view, slot, .. }, KeptResume { message, set, decided, .. }) = (self, self.kept);
+        let (holder, sender) = (&row.stop.from, &message.from);
+        let is_own = holder.key_name().is_some() && holder.key_name() == sender.key_name();
+        if !belongs(view, slot, row, message.kind) || self.kept.is_for_own_stops && !is_own {
+            return false;
+        }
+        let marks = holders(view).pairing(slot, row);
+        let is_resume = message.kind == RESUME || view.host.rules.resumes(view.actor(slot), message.kind);
+        if is_resume && is_lock_out(row, &marks) && !is_own && !sender.overrides_lock_outs() {
+            return false;
+        } else if marks.is_empty() {
+            return true;
+        }
+        let is_alarm = matches!(holder, Stopper::Alarm(_));
+        let fits_scope = match row.scope {
+            Scope::Set(own) => set.is_none_or(|it| it == own),
+            Scope::Actor => set.is_none() || is_alarm,
+            Scope::Unknown => true,
+        };
+        let stands_in =
+            is_alarm || matches!(sender, Stopper::OperatorKey(_)) && was_gone(view, holder, *decided);
+        let is_opened = |mark: &Mark| {
+            self.opened
+                .iter()
+                .any(|it| it.is_same(mark) || stands_in && mark.is_by_sender && it.shares_cell(mark))
+        };
+        let mut own = marks.iter().filter(|it| view.host.rules.can_open(message.kind, it)).peekable();
+        fits_scope && own.peek().is_some() && own.all(is_opened)
+    }
+
+    /// What its turn does to the table and to the rules, and whether it leaves stops that have no rows of their own.
+    fn run(&self, decision: &Decided, started: Moment) -> (ResumeTurn, Option<Reopening>, bool) {
+        let (&Self { view, slot, .. }, kind) = (self, self.kept.message.kind);
+        let is_later = |row: &StopRow| {
+            row.date.ran.upper <= started.upper
+                && row.date.late.is_none_or(|it| is_after(view, self.kept.decided, it))
+                && self.knew_of(row, decision)
+        };
+        let rows = view.state.stop_rows(slot).iter();
+        let (mut ended, mut left): (Vec<_>, Vec<_>) = rows.partition(|it| self.may_end(it) && is_later(it));
+        let is_last = left.iter().all(|it| !belongs(view, slot, it, kind));
+        left.extend(ended.extract_if(.., |it| it.is_overflow && (!is_last || self.leaves_holder(it))));
+        // A message that only closes a rule holds no more than that rule does, until its own resume has run.
+        let is_stop =
+            |row: &StopRow| !view.host.rules.is_implied_stop(row.stop.kind) || belongs(view, slot, row, kind);
+        let is_passed_over = |row: &&&StopRow| row.progress != Progress::PassedOver && is_stop(row);
+        let turn = ResumeTurn {
+            ended: ended.iter().map(|it| (it.id, it.date)).collect(),
+            passed_over: left.iter().filter(is_passed_over).map(|it| it.id).collect(),
+            resume: None,
+        };
+        let has_overflow = left.iter().any(|it| it.is_overflow);
+        (turn, self.reopening(&ended, &left), has_overflow)
+    }
+
+    /// Whether it was decided after the row's turn. A rule that it opens for that very holder has judged that already.
+    fn knew_of(&self, row: &StopRow, decision: &Decided) -> bool {
+        let Self { view, slot, ref opened, .. } = *self;
+        let dates = view.state.stop_dates(slot).iter().filter(|it| it.kind == row.stop.kind);
+        let closed = || holders(view).closing_marks(slot, &row.stop);
+        dates.filter_map(|it| it.date.unknown_to(decision.pair)).all(|it| decision.follows(&it, view.now))
+            || closed().iter().any(|mark| opened.iter().any(|it| it.is_same(mark)))
+    }
+
+    /// Whether an interlock still has a holder for which an overflow row may stand.
+    fn leaves_holder(&self, row: &StopRow) -> bool {
+        let closed = holders(self.view).whole_marks(self.slot, row.stop.kind);
+        closed.iter().any(|mark| self.opened.iter().all(|it| !it.is_same(mark)))
+    }
+
+    fn reopening(&self, ended: &[&StopRow], left: &[&StopRow]) -> Option<Reopening> {
+        let Self { view, slot, ref opened, .. } = *self;
+        if opened.is_empty() {
+            return None;
+        }
+        // The rules let any resume undo a default stop by themselves.
+        let has_sender = |row: &&&StopRow| !matches!(row.stop.from, Stopper::Nobody | Stopper::Unknown);
+        let closed = |row: &&StopRow| holders(view).closing_marks(slot, &row.stop);
+        let is_kept = |row: &&&StopRow| belongs(view, slot, row, self.kept.message.kind);
+        let kept = Vec::from_iter(left.iter().filter(has_sender).filter(is_kept).flat_map(closed));
+        let is_foreign = |mark: &Mark| {
+            opened.iter().any(|it| it.shares_cell(mark)) && opened.iter().all(|it| !it.is_same(mark))
+        };
+        let freed = Vec::from_iter(ended.iter().filter(has_sender).flat_map(closed).filter(is_foreign));
+        (!kept.is_empty() || !freed.is_empty()).then_some(Reopening { kept, freed })
+    }
+}
+
+/// Whether only its own key, an operator's or an actor may end this row, which has that pairing.
+pub(super) fn is_lock_out(row: &StopRow, pairing: &[Mark]) -> bool {
+    row.stop.from.locks_out() && pairing.iter().all(|it| !it.names_holder)
+}
+
+/// Whether what was decided then surely came after this moment.
+fn is_after(view: View, decided: UpperTime, moment: Moment) -> bool {
+    decided > view.now.upper - view.now.since(moment).least
+}
+
+/// Whether a key may send this resume to an actor that it does not name, since its own stop stands there.
+pub(in crate::leader) fn holds_stopped(view: View, key: &str, slot: u32, resume: Kind) -> bool {
+    let is_own = |row: &&StopRow| row.stop.from.key_name().is_some_and(|name| **name == *key);
+    view.state.stop_rows(slot).iter().filter(is_own).any(|row| belongs(view, slot, row, resume))
+}
+
+/// Whether only [that](holds_stopped) can have let this resume in.
+fn is_beyond_its_key(view: View, item: &Item) -> bool {
+    let Some((Address::Client { client, .. }, message)) = item.work.seen() else { return false };
+    let (to, actor_type) = (view.actor(item.slot), view.state.actor_type(item.slot));
+    view.host.permit(client).is_some_and(|permit| {
+        holds_stopped(view, &permit.name, item.slot, message.kind)
+            && !permit.reaches(to, actor_type, |set| is_granted(view, set, None, message))
+    })
+}
+
+fn kind_of(view: View, item: &Item) -> Option<Kind> {
+    match item.work {
+        Work::Timer { key, carried: None } => Some(view.state.timers.get(&(item.slot, key))?.kind),
+        _ => Some(item.work.seen()?.1.kind),
+    }
+}
+
+fn alarm_of<'a>(view: View<'a>, item: &Item) -> Option<&'a Alarm> {
+    let key = match crate::leader::owed::stood_in_for(view.state, &item.work).or(item.debt())? {
+        crate::leader::owed::Debt::Alarm { key } => key,
+        _ => return None,
+    };
+    Some(&view.state.added.alarms.get(&key)?.alarm)
+}
+
+/// A turn's message, timer or alarm, and the set to which that was sent. It is a stop with these `resumes`, or is one.
+pub(super) fn message_of(view: View, item: &Item, resumes: &[Kind]) -> Option<(KeptStop, Option<SetId>)> {
+    let (slot, since) = (item.slot, wall_time(view));
+    if let Some(Alarm { from, via, kind, payload, sort, .. }) = alarm_of(view, item) {
+        let (from, since) = match sort {
+            AlarmSort::Rule => (Stopper::Alarm(*from), since),
+            AlarmSort::DefaultStop => (Stopper::Nobody, since),
+            AlarmSort::Replay { from, since } => (from.clone(), *since),
+        };
+        return Some((KeptStop { kind: *kind, from, payload: payload.clone(), since }, via.set()));
+    }
+    let (from, kind, payload) = match item.work {
+        Work::Timer { key, carried: None } => {
+            let timer = view.state.timers.get(&(slot, key))?;
+            (Address::Actor(view.actor(slot)), timer.kind, &timer.payload)
+        }
+        _ => item.work.seen().map(|(from, it)| (view.state.true_sender(from), it.kind, &it.payload))?,
+    };
+    let from = match from {
+        Address::Actor(actor) => Stopper::Actor(actor),
+        Address::Client { sender: DEFAULT_STOP_SENDER, .. } => Stopper::Nobody,
+        Address::Client { client, .. } => key_of(view, slot, client, resumes),
+        Address::Endpoint(_) => Stopper::Unknown,
+    };
+    let set = item.message().and_then(|(id, _)| view.state.added.set_broadcasts.get(&id).copied());
+    Some((KeptStop { kind, from, payload: payload.clone(), since }, set))
+}
+
+/// A leader may never have met the sender of a message that it inherited. Then that key locks others out, and is no
+/// operator's.
+fn key_of(view: View, slot: u32, client: crate::ClientId, resumes: &[Kind]) -> Stopper {
+    let Some(permit) = view.host.permit(client) else {
+        return view.state.added.rulebook.names.get(&client).cloned().map_or(Stopper::Unknown, Stopper::Key);
+    };
+    let is_ordinary = |&kind: &Kind| {
+        view.host.program.handler(view.state.actor_type(slot), kind).is_some_and(|it| it.part == Part::Body)
+    };
+    permit.stopper(
+        resumes.iter().copied().filter(|it| permit.grant.priority == Priority::Safety || is_ordinary(it)),
+    )
 }
 
 /// Why this actor may send no command but a stop's, behind these changes of its own.
 #[inline]
 pub(super) fn refusal(view: View, slot: u32, ops: &[Op]) -> Option<Reason> {
-    (view.host.rules.has_any_holders() && is_barred(view, slot, ops)).then(|| Reason::Constraint {
+    (!view.state.stop_rows(slot).is_empty() && is_barred(view, slot, ops)).then(|| Reason::Constraint {
         rule: HOLDERS.into(),
         waited_for: "the resume of each stop that `tidegate stops` lists".into(),
     })
 }
 
 fn is_barred(view: View, slot: u32, ops: &[Op]) -> bool {
-    let holds_all = |mark: &Mark| mark.binds && mark.is_whole;
-    let is_held = holders(view).whole_marks(slot).iter().any(|it| holds_all(&it.1))
-        || holders(view).standing(slot).any(|it| it.1.iter().any(holds_all));
-    let by_this_turn = |op: &Op| match op {
-        Op::Set(SetChange::Holders(it)) if let HolderChange::ResumeActor { is_barred, .. } = **it => {
-            Some(is_barred)
-        }
-        _ => None,
+    let turns = || {
+        ops.iter().filter_map(|op| match op {
+            Op::Set(SetChange::Stops(it)) if let StopChange::Resume(_, turn) = &**it => Some(turn),
+            _ => None,
+        })
     };
-    let was_partly_resumed =
-        || view.state.added.actor_stops.get(&slot).is_some_and(|it| it.is_partly_resumed);
-    is_held && ops.iter().rev().find_map(by_this_turn).unwrap_or_else(was_partly_resumed)
+    view.state.stop_rows(slot).iter().any(|row| {
+        (row.progress == Progress::PassedOver || turns().any(|it| it.passed_over.contains(&row.id)))
+            && turns().all(|it| !it.ended.contains(&(row.id, row.date)))
+            && !is_held_by_key(view, slot, row)
+    })
+}
+
+/// Whether a rule keeps back just the messages with this row's key, so that the machine may go on with the others.
+fn is_held_by_key(view: View, slot: u32, row: &StopRow) -> bool {
+    if row.paired != Paired::ByKey || row.is_overflow {
+        return row.paired == Paired::ByKey;
+    }
+    let marks = holders(view).pairing(slot, row);
+    let binding = || marks.iter().filter(|it| it.binds);
+    binding().all(|it| !it.is_whole) && binding().any(|it| it.is_closed(&view.state.cells))
+}
+
+pub(super) fn note_joiner(cx: &mut Context, slot: u32, set: SetId) {
+    if cx.state().kept_resumes(slot).iter().any(|it| !it.joined.contains(&set)) {
+        cx.log.record(change(StopChange::Join(slot, set)));
+    }
 }
 
 pub(super) fn note_leaver(cx: &mut Context, slot: u32, set: SetId) {
-    if cx.state().actor_stops(slot).iter().any(|it| it.set == Some(set)) {
-        cx.log.record(change(HolderChange::Leave(slot, set)));
+    if cx.state().stop_rows(slot).iter().any(|it| it.speaks_for(set)) {
+        cx.log.record(change(StopChange::Leave(slot, set)));
     }
+}
+
+/// Takes an operator's word that a held machine may move, whatever stops its sets had when it was added.
+pub(super) fn release_inherited(cx: &mut Context, slot: u32) {
+    let rows = cx.state().stop_rows(slot).iter();
+    let inherited =
+        rows.filter(|it| it.progress == Progress::Inherited && !is_trip(cx.view(), slot, it.stop.kind));
+    let ended = Vec::from_iter(inherited.map(|it| (it.id, it.date)));
+    if !ended.is_empty() {
+        cx.log.record(change(StopChange::Resume(slot, ResumeTurn { ended, ..ResumeTurn::default() })));
+    }
+}
+
+pub(super) fn is_trip(view: View, slot: u32, kind: Kind) -> bool {
+    view.host.rules.trips().is_tripped_by(view.actor(slot), kind)
+}
+
+/// Whether a default stop cannot stand for this row, since not every resume ends it.
+pub(super) fn has_holder(view: View, slot: u32, row: &StopRow) -> bool {
+    row.stop.from.locks_out() || !holders(view).pairing(slot, row).is_empty()
+}
+
+/// Names a row's kind and holder, at whichever actor.
+pub(super) fn holder_of(view: View, slot: u32, row: &StopRow) -> u64 {
+    let fields = holders(view).paired_fields(slot, &row.stop);
+    let lock = is_lock_out(row, &holders(view).pairing(slot, row)).then(|| row.stop.from.address());
+    digest(&(row.stop.kind, fields, lock))
 }
 
 /// The stops of a dynamic set that this shard's members are still under.
 pub(super) fn member_stops(view: View, set: SetId) -> MemberStops {
     let mut all = MemberStops { lacking: news::held(view, set), ..MemberStops::default() };
-    let own = spec(view, set).into_iter().flat_map(|spec| spec.candidates_in(view.shard));
-    let members = own.filter(|it| view.host.rules.has_any_holders() && is_in(view, it.slot, set));
     let mut known = Vec::new();
-    for slot in members.map(|it| it.slot) {
-        let listed = holders(view).standing(slot).map(|it| it.0).filter(|it| it.speaks_for(set));
-        let listed = listed.map(|it| (it.holder, it.stop.clone()));
-        // Only a default stop can stand for a holder of which nothing is kept.
-        let unlisted = holders(view).unlisted(slot).into_iter().map(|it| it.0);
-        let unlisted = unlisted.filter(|&kind| news::stopped_in(view, slot, kind).contains(&set));
-        for (holder, stop) in listed.chain(unlisted.map(|kind| (0, unknown_stop(view, kind)))) {
-            if !known.contains(&(holder, stop.kind)) && !all.is_cut {
-                known.push((holder, stop.kind));
-                all.kept.push(stop);
+    for slot in lists::present(view, set) {
+        for row in
+            view.state.stop_rows(slot).iter().filter(|it| it.speaks_for(set) && has_holder(view, slot, it))
+        {
+            let holder = holder_of(view, slot, row);
+            if !known.contains(&holder) && !all.is_cut {
+                known.push(holder);
+                all.kept.push(row.stop.clone());
                 all.is_cut = !KeptStop::all_fit(all.kept.iter());
             }
         }
@@ -152,47 +411,61 @@ pub(super) fn member_stops(view: View, set: SetId) -> MemberStops {
     all
 }
 
-pub(super) fn unknown_stop(view: View, kind: Kind) -> KeptStop {
-    KeptStop { kind, from: Stopper::Nobody, payload: Default::default(), since: wall_time(view) }
+/// Whether a copy that was `given` then is of the stop whose turn ended at `ran`, or of an earlier one.
+fn has_run(given: Moment, ran: Moment) -> bool {
+    given.lower <= ran.lower || given.upper <= ran.upper && given.lower <= ran.lower + BLUR
 }
 
-/// Whether a set's stop that was `sent` then is for this member still: it has had no later resume of its holder.
-pub(super) fn is_due(view: View, (slot, set): (u32, SetId), stop: &KeptStop, sent: Moment) -> bool {
-    let marks = holders(view).marks(slot, stop);
-    let holder = Mark::digest(&marks);
-    let ends_it = |it: &ActorResume| {
-        it.holder == holder && it.set.is_none_or(|of| of == set) && !sent_before(it.sent, sent, view.now)
+/// Takes a trip's stop that has had no turn at this actor, unless a later resume has ended it.
+pub(super) fn take_late_stop(cx: &mut Context, slot: u32, stop: &Stop, since: crate::history::WallTime) {
+    let (view, to, kept) = (cx.view(), (slot, stop.scope), stop.clone().kept(since));
+    let Some(resumes) = holders(view).resumes_of(slot, stop.kind) else { return };
+    let row = new_row(view, to, &kept, resumes[0]);
+    let has_ended_it = |kept: &KeptResume| {
+        let is_later = is_after(view, kept.decided, stop.given)
+            || kept.ended.iter().any(|&(id, ran)| id == row.id && has_run(stop.given, ran));
+        let knew_of_set = stop.scope.is_none_or(|set| kept.set == Some(set) || !kept.joined.contains(&set));
+        let opened = || holders(view).opening_marks(slot, &kept.message);
+        is_later && knew_of_set && Resume { view, slot, kept, opened: opened() }.may_end(&row)
     };
-    let is_resumed = view.state.added.actor_stops.get(&slot).is_some_and(|it| it.resumes.iter().any(ends_it));
-    // One that no rule pairs is freed by any resume, so it is given a stop only if it has had none since.
-    !(is_resumed || marks.is_empty() && news::has_news_since(view, (slot, set, stop.kind), sent))
-}
-
-/// Whether the actor is under this holder's stop of the set already, or is about to be.
-fn has(view: View, to @ (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> bool {
-    let holder = Mark::digest(&holders(view).marks(slot, stop));
-    set.is_some_and(|set| {
-        view.state.actor_stops(slot).iter().any(|it| it.holder == holder && it.speaks_for(set))
-    }) || view.state.added.alarms.contains_key(&replay_of(view, to, stop).key())
-}
-
-/// Owes an actor a stop as its holder sent it, if it has that trip and lacks the stop. Its ordinary turns wait behind that.
-pub(super) fn replay(cx: &mut Context, to @ (slot, _): (u32, Option<SetId>), stop: &KeptStop) {
-    if cx.host.rules.trips().tripped_by(cx.view().actor(slot), stop.kind).next().is_none()
-        || has(cx.view(), to, stop)
-    {
+    if view.state.kept_resumes(slot).iter().any(has_ended_it) {
         return;
     }
-    if let (Some(name), Address::Client { client, .. }) = (stop.from.key_name(), stop.from.address())
-        && !cx.state().added.rulebook.names.contains_key(&client)
-    {
-        cx.log.record(Op::Rulebook(RulebookChange::Name(client, Some((**name).into()))));
+    match view.state.stop_rows(slot).iter().find(|it| it.id == row.id) {
+        Some(old)
+            if has_run(stop.given, old.date.ran)
+                || old.date.late.is_some_and(|it| has_run(stop.given, it)) => {}
+        Some(old) => {
+            let date = RowDate { late: Some(stop.given), ..old.date };
+            cx.log.record(change(StopChange::Add(slot, StopRow { date, ..row })));
+        }
+        None => {
+            replay(cx, to, &kept);
+            cx.log.record(change(StopChange::Add(slot, row)));
+        }
     }
-    cx.log.record(replay_of(cx.view(), to, stop).raise(Raisings::once(cx.now)));
 }
 
-fn replay_of(view: View, (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> Alarm {
-    Alarm {
+/// Gives a new member of a set one of that set's stops. With `is_braked`, a default stop or a hold comes with it, which
+/// can stand for its turn unless a rule pairs it.
+pub(super) fn inherit(cx: &mut Context, (slot, set): (u32, SetId), stop: &KeptStop, is_braked: bool) {
+    let (view, to) = (cx.view(), (slot, Some(set)));
+    let handles = view.host.program.handler(view.state.actor_type(slot), stop.kind).is_some();
+    let Some(resumes) = holders(view).resumes_of(slot, stop.kind).filter(|_| handles) else { return };
+    // Nobody can say which holders an unknown sender stands for, so a further joiner must ask for itself.
+    let row =
+        StopRow { speaks_for_set: stop.from != Stopper::Unknown, ..new_row(view, to, stop, resumes[0]) };
+    let old = view.state.stop_rows(slot).iter().find(|it| it.id == row.id).map(|it| it.date);
+    if old.is_none() && is_trip(view, slot, stop.kind) && (row.paired != Paired::No || !is_braked) {
+        replay(cx, to, stop);
+    }
+    cx.log.record(change(StopChange::Add(slot, StopRow { date: old.unwrap_or(row.date), ..row })));
+}
+
+/// Owes an actor a stop as its holder sent it. Its ordinary turns and its resumes wait behind that.
+fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: &KeptStop) {
+    let view = cx.view();
+    let alarm = Alarm {
         from: view.actor(slot),
         to: Address::Actor(view.actor(slot)),
         via: set.map_or(Via::NoSet, |it| {
@@ -202,6 +475,18 @@ fn replay_of(view: View, (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> 
         payload: stop.payload.clone(),
         priority: Priority::Safety,
         deadline: super::stops::STOP_WITHIN,
-        sort: AlarmSort::Replay { from: stop.from.clone(), since: stop.since },
+        sort: match stop.from {
+            Stopper::Nobody => AlarmSort::DefaultStop,
+            _ => AlarmSort::Replay { from: stop.from.clone(), since: stop.since },
+        },
+    };
+    if cx.state().added.alarms.contains_key(&alarm.key()) {
+        return;
     }
+    if let (Some(name), Address::Client { client, .. }) = (stop.from.key_name(), stop.from.address())
+        && !cx.state().added.rulebook.names.contains_key(&client)
+    {
+        cx.log.record(Op::Rulebook(RulebookChange::Name(client, Some(name.clone()))));
+    }
+    cx.log.record(alarm.raise(Raisings::once(cx.now)));
 }

@@ -12,18 +12,22 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    holders::{change, holders},
+    holders::{self, has_holder, holder_of, holders},
     holds::{HOLD, is_machine},
     is_in, lists,
     primary_owner::{fact, note_fact},
     say,
+    standing::change,
 };
 use crate::{
     Instant, Kind, Moment, SetId, ShardId, Span,
     history::STOP,
     leader::context::{Context, View},
+    rules::digest,
     sets::{Holder, KeptStop, LeftStop, SetStop, SetWord, Stopper},
-    state::{Chore, Fact, GuardChange, HolderChange, Op, SetChange, StopList},
+    state::{
+        Chore, Fact, GuardChange, HolderChange, Op, Scope, SetChange, StopDate, StopList, StopRow, StopSort,
+    },
 };
 
 const ASK_EVERY: Span = Span::secs(1);
@@ -127,30 +131,44 @@ pub(super) fn knows_of_stop(view: View, set: SetId) -> bool {
             .any(|it| matches!(*it, Chore::Tell { set: of, is_stop: true, .. } if of == set))
 }
 
-/// The stops with holders that this shard knows a fixed set to be under, and whether it may be under others too.
-/// `None` if they are too many to list.
+/// The stops with holders that this shard knows a set to be under, and whether it may be under others too. A dynamic
+/// set's trips are left to its primary owner. `None` if they are too many to list.
 pub(super) fn kept_stops(view: View, set: SetId) -> Option<(Vec<KeptStop>, bool)> {
     let (stops, left) = (Stops::new(view), StopList::Left(set));
-    let lists = [left, StopList::Standing(set)].into_iter().flat_map(|it| view.state.set_stops(it));
+    let standing = lists::is_fixed(view, set).then_some(StopList::Standing(set));
+    let lists = [left].into_iter().chain(standing).flat_map(|it| view.state.set_stops(it));
     let mut all = Vec::from_iter(lists.map(|it| (it.holder.name, it.stop.clone())));
-    let mut has_others = false;
+    let mut has_others = !lists::is_fixed(view, set);
     for slot in lists::present(view, set) {
-        let own = Vec::from_iter(holders(view).standing(slot).map(|it| it.0));
-        if view.state.added.actor_stops.get(&slot).is_some_and(|it| it.is_full) {
+        let rows = view.state.stop_rows(slot);
+        if rows.iter().any(|it| it.is_overflow) {
             return None;
         }
-        has_others |= !holders(view).unlisted(slot).is_empty()
-            || stops.of(slot).any(|kind| own.iter().all(|it| it.stop.kind != kind));
-        for it in own {
-            if all.iter().all(|known| known.0 != Some(it.holder)) {
-                all.push((Some(it.holder), it.stop.clone()));
+        let is_paired = |row: &StopRow| !holders(view).pairing(slot, row).is_empty();
+        has_others |= !rows.iter().all(is_paired)
+            || stops.of(slot).any(|kind| rows.iter().all(|it| it.stop.kind != kind));
+        for (holder, row) in passed_on(view, set, slot) {
+            if all.iter().all(|known| known.0 != Some(holder)) {
+                all.push((Some(holder), row.stop.clone()));
             }
         }
     }
     let (unnamed, kept): (Vec<_>, Vec<_>) =
         all.into_iter().map(|it| it.1).partition(|it| it.from == Stopper::Nobody);
-    let has_others = has_others || !unnamed.is_empty() || kept.is_empty();
+    has_others |=
+        !unnamed.is_empty() || kept.is_empty() || kept.iter().any(|it| !view.host.rules.has_holders(it.kind));
     (KeptStop::all_fit(kept.iter()) && !view.state.is_full(left)).then_some((kept, has_others))
+}
+
+/// A member's rows that the set's new members must have too, each with its holder.
+fn passed_on(view: View<'_>, set: SetId, slot: u32) -> impl Iterator<Item = (u64, &StopRow)> {
+    let rows = view.state.stop_rows(slot).iter().filter(move |row| {
+        // An edit that takes a member out of the set also takes it out of the rules that paired its stop.
+        [Scope::Set(set), Scope::Unknown].contains(&row.scope)
+            && (row.paired != crate::state::Paired::No || has_holder(view, slot, row))
+            && (lists::is_fixed(view, set) || !holders::is_trip(view, slot, row.stop.kind))
+    });
+    rows.map(move |row| (holder_of(view, slot, row), row))
 }
 
 fn has_stopped_member(view: View, set: SetId) -> bool {
@@ -184,14 +202,13 @@ pub(in crate::leader) fn note_retiring(view: View, slot: u32, ops: &mut Vec<Op>)
     }
 }
 
-/// The changes that leave a member's stops with its fixed set. A dynamic set's primary owner has its own list.
+/// The changes that leave a member's stops with its set.
 fn left_holders(view: View, set: SetId, slot: u32) -> Vec<Op> {
-    // After an edit, the rules may no longer name the actor.
-    let own = view.state.actor_stops(slot).iter().filter(|_| lists::is_fixed(view, set));
-    let left = own.map(|it| {
-        // No resume reaches this list.
-        let holder = Holder { stop: it.stop.kind, resume: HOLD, name: Some(it.holder) };
-        SetStop { holder, stop: it.stop.clone(), sent: view.now, came: view.now }
+    let left = passed_on(view, set, slot).map(|(_, row)| {
+        // No resume reaches this list, and the rules may no longer read the stop at this actor.
+        let name = digest(&(row.stop.from.address(), &row.stop.payload));
+        let holder = Holder { stop: row.stop.kind, resume: HOLD, name: Some(name) };
+        SetStop { holder, stop: row.stop.clone(), sent: view.now, came: view.now }
     });
     left.map(|it| change(HolderChange::StopSet(StopList::Left(set), it))).collect()
 }
@@ -203,8 +220,6 @@ fn left_stopped(set: SetId, kind: Kind, at: Moment) -> Op {
 /// Tells which stops a shard's actors may be under.
 struct Stops<'a> {
     view: View<'a>,
-    /// The resumes for which some actor waits.
-    awaited: BTreeSet<Kind>,
     /// The default stops that have yet to run, by slot.
     owed: BTreeSet<(u32, Kind)>,
 }
@@ -214,26 +229,23 @@ impl<'a> Stops<'a> {
         let added = &view.state.added;
         let owed = added.alarms.values().filter(|it| it.alarm.is_missed_stop());
         let owed = owed.map(|it| (it.alarm.from.slot, it.alarm.kind)).collect();
-        Self { view, awaited: added.history.awaited().collect(), owed }
+        Self { view, owed }
     }
 
     /// [`HOLD`] stands for one of unknown kind.
     fn of(&self, slot: u32) -> impl Iterator<Item = Kind> {
         let (view, actor) = (self.view, self.view.actor(slot));
-        let stop_of = move |&resume: &Kind| {
-            view.host.rules.trips().of(actor).find(|it| it.resume == resume).map_or(STOP, |it| it.stop)
+        // A turn that had no row then may be a stop under the present file, or under a later one.
+        let has_no_row = move |it: &&StopDate| match it.sort {
+            StopSort::Undeclared => !is_trip_or_usual(view, slot, it.kind),
+            _ => it.kind != HOLD && holders(view).resumes_of(slot, it.kind).is_none(),
         };
-        let paired = self.awaited.iter().filter(move |&&it| view.state.added.history.awaits(slot, it));
-        let dated = view.state.stop_dates(slot).iter().map(|it| it.kind);
         let is_unknown =
             [Fact::Held(actor), Fact::UndatedStop(actor)].iter().any(|&it| fact(view, it).is_some())
                 || fact(view, Fact::Restored).is_some() && is_machine(view, slot);
-        paired
-            .map(stop_of)
-            .chain(dated.filter(move |&kind| kind != HOLD && !is_paired(view, slot, kind)))
+        (view.state.stop_rows(slot).iter().map(|it| it.stop.kind))
+            .chain(view.state.stop_dates(slot).iter().filter(has_no_row).map(|it| it.kind))
             .chain(self.owed.range((slot, Kind(0))..=(slot, Kind(u32::MAX))).map(|it| it.1))
-            .chain(holders(view).standing(slot).map(|it| it.0.stop.kind))
-            .chain(holders(view).unlisted(slot).into_iter().map(|it| it.0))
             .chain(is_unknown.then_some(HOLD))
     }
 
@@ -241,14 +253,13 @@ impl<'a> Stops<'a> {
     fn unwatched(&self, set: SetId, slot: u32, latest: &[Kind]) -> BTreeSet<Kind> {
         let is_trip =
             |kind| self.view.host.rules.trips().tripped_by(self.view.actor(slot), kind).next().is_some();
-        let listed = self.view.state.actor_stops(slot).iter().map(|it| it.stop.kind);
-        let all = self.of(slot).chain(listed).chain(latest.iter().copied());
+        let all = self.of(slot).chain(latest.iter().copied());
         all.filter(|&kind| lists::is_fixed(self.view, set) || !is_trip(kind)).collect()
     }
 }
 
-/// Whether the history pairs this actor's stops of that kind with a resume, and so knows when they end.
-pub(super) fn is_paired(view: View, slot: u32, kind: Kind) -> bool {
+/// Whether it is the stop of one of this actor's trips, or else the usual one. Every release has noted when those end.
+pub(super) fn is_trip_or_usual(view: View, slot: u32, kind: Kind) -> bool {
     let (actor, trips) = (view.actor(slot), view.host.rules.trips());
     let handler = || view.host.program.handler(view.state.actor_type(slot), kind);
     match trips.of(actor).next() {

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    holders::{self, holders, unknown_stop},
+    holders::{self, unknown_stop},
     is_granted, is_in, is_member,
     primary_owner::{fact, note_fact},
     spec, standing,
@@ -25,7 +25,7 @@ use crate::{
         schedule::{Item, Work},
     },
     sets::{self, FOR_MEMBER, HolderNews, KeptStop, Listing, SeenStop, Stopper, sent_before},
-    state::{Alarm, AlarmSort, Chore, Fact, Op, Presence, SetChange, SetHold, Via},
+    state::{Alarm, Chore, Fact, Op, Presence, SetChange, SetHold, Via},
     stream::{Message, MessageId, Party, Slot},
 };
 
@@ -51,20 +51,18 @@ pub(in crate::leader) fn set_news(
                 ops.push(Op::Set(SetChange::Payload { key: (set, kind), payload: Some(payload.into()) }));
             }
             ops.extend(owe(view, Chore::Tell { set, kind, is_stop: true }, came_now(view, sent)));
-            if view.host.rules.has_holders(kind) {
-                // No member can have had one that is too large.
-                let is_kept = !crate::sizes::exceeds(SAFETY_BYTES_MAX, kind, payload);
-                let (from, since) =
-                    (if is_kept { from.clone() } else { Stopper::Nobody }, holders::wall_time(view));
-                let times = (no_later_than_now(view, sent), came_now(view, sent));
-                standing::tell_stop(
-                    view,
-                    set,
-                    KeptStop { kind, from, payload: payload.into(), since },
-                    times,
-                    ops,
-                );
-            }
+            // No member can have had one that is too large.
+            let is_kept = !crate::sizes::exceeds(SAFETY_BYTES_MAX, kind, payload);
+            let (from, since) =
+                (if is_kept { from.clone() } else { Stopper::Nobody }, holders::wall_time(view));
+            let times = (no_later_than_now(view, sent), came_now(view, sent));
+            standing::tell_stop(
+                view,
+                set,
+                KeptStop { kind, from, payload: payload.into(), since },
+                times,
+                ops,
+            );
         }
         Some(false) => {
             ops.extend(owe(view, Chore::Unheard { set, kind }, sent));
@@ -95,7 +93,7 @@ pub(in crate::leader) fn adopted_news(view: View, alarm: &Alarm, raised: Moment,
     if let Some(set) =
         alarm.via.dynamic().filter(|_| alarm.priority == Priority::Safety && is_stop(view, alarm.kind))
     {
-        set_news(view, (set, alarm.kind, &alarm.payload), &Stopper::Actor(alarm.from), raised, ops);
+        set_news(view, (set, alarm.kind, &alarm.payload), &Stopper::Alarm(alarm.from), raised, ops);
     }
     alarm_offer(view, alarm, raised, ops);
 }
@@ -147,13 +145,13 @@ pub(super) fn end_entering(cx: &mut Context, slot: u32, set: SetId) {
 #[inline]
 pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) -> Result<(), Reason> {
     if Listing::of(message.kind) == Some(Listing::Fixed) {
-        note_fixed_set(cx, id, message);
+        note_set(cx, id, message);
         return Ok(());
     }
     let (view, slot, priority) = (cx.view(), message.target, id.stream.track.priority());
     let Some(broadcast @ (set, kind, _)) = declared(view, message.kind, &message.payload, priority) else {
         return if sets::unwrap(message.kind, &message.payload).is_some() {
-            check_takers(view, id, message)
+            check_takers(view, id, message).map(|()| note_set(cx, id, message))
         } else {
             Ok(())
         };
@@ -173,9 +171,9 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
             return Err(Reason::Forbidden);
         }
     } else if is_stop {
-        let from = sender_to_set(view, set, id, message);
+        let from = sender_to_set(view, (set, kind), id, message);
         set_news(view, broadcast, &from, message.sent, &mut ops);
-        if from != Stopper::Nobody && is_member(view, set, message) && standing::is_paired(view, set, kind) {
+        if from != Stopper::Nobody && is_member(view, set, message) {
             ops.push(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
         }
         hold(view, (slot, set, kind), Some(id), came_now(view, message.sent), &mut ops);
@@ -187,32 +185,32 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
             ops.push(Op::Set(SetChange::Fact { fact, at }));
         }
     } else if message.expires() > view.now.upper {
-        set_news(view, broadcast, &sender_to_set(view, set, id, message), message.sent, &mut ops);
+        set_news(view, broadcast, &sender_to_set(view, (set, kind), id, message), message.sent, &mut ops);
     }
     ops.into_iter().for_each(|op| cx.log.record(op));
     Ok(())
 }
 
-/// A fixed set has no primary owner to tell. But where rules pair stops, the turn must know which set's this one is.
-fn note_fixed_set(cx: &mut Context, id: MessageId, message: &Message) {
-    if cx.host.rules.has_any_holders()
-        && let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload)
-        && cx.host.rules.has_holders(cx.host.program.true_kind(kind, payload))
-        && spec(cx.view(), set).is_none()
+/// For a broadcast of which no primary owner is told. A stop's row has its set, and a paired resume must fit that.
+fn note_set(cx: &mut Context, id: MessageId, message: &Message) {
+    if let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload)
+        && let kind = cx.host.program.true_kind(kind, payload)
+        && (cx.host.rules.is_stop(kind) || cx.host.rules.has_holders(kind))
     {
         cx.log.record(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
     }
 }
 
 /// A key that reaches only some members is no holder of the whole set, since its resume could not end such a stop.
-fn sender_to_set(view: View, set: SetId, id: MessageId, message: &Message) -> Stopper {
+fn sender_to_set(view: View, (set, kind): (SetId, Kind), id: MessageId, message: &Message) -> Stopper {
     match id.stream.party.address(message.sender) {
         Address::Actor(actor) => Stopper::Actor(actor),
         Address::Client { client, .. }
-            if view.host.rules.has_any_holders()
-                && let Some(permit) = view.host.permit(client).filter(|it| it.covers(set)) =>
+            if let Some(permit) = view.host.permit(client).filter(|it| it.covers(set)) =>
         {
-            Stopper::Key(permit.name.clone())
+            permit.stopper(
+                view.host.rules.trips().resumes_of(kind).chain((!is_stop(view, kind)).then_some(kind)),
+            )
         }
         _ => Stopper::Nobody,
     }
@@ -237,12 +235,12 @@ fn check_takers(view: View, id: MessageId, message: &Message) -> Result<(), Reas
     if spec.candidates.iter().any(takes) { Ok(()) } else { Err(Reason::NoHandler) }
 }
 
-/// The changes that count with a safety turn.
-pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
+/// The changes that count with a safety turn. Unless it `frees_sets`, a resume leaves its actor under their stops.
+pub(in crate::leader) fn turn_news(view: View, item: &Item, frees_sets: bool, ops: &mut Vec<Op>) {
     if let Work::Alarm { key, .. } = item.work {
         ops.extend(super::restored::note_stop_for_loss(view, item, key));
     }
-    if view.host.net.cluster.dynamic_sets.is_empty() && !view.host.rules.has_any_holders() {
+    if view.host.net.cluster.dynamic_sets.is_empty() {
         return;
     }
     let (added, slot) = (&view.state.added, item.slot);
@@ -254,7 +252,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
             let set = added.alarms.get(key).and_then(|owed| match owed.alarm.via {
                 Via::NoSet => None,
                 Via::Dynamic(set) => Some(set),
-                // As for a [message](note_fixed_set), only a paired one differs from one to the actor alone.
+                // Only a paired one differs from one to the actor alone.
                 Via::Fixed(set) => view.host.rules.has_holders(carried.message.kind).then_some(set),
             });
             (carried.message.kind, view.state.raised(*key), set)
@@ -265,9 +263,6 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
         }
         _ => return,
     };
-    // An edit may have dropped the rules under which the actor's stops were listed.
-    let is_listed = view.host.rules.has_holders(kind) || added.actor_stops.contains_key(&slot);
-    let message = is_listed.then(|| as_kept(view, item)).flatten();
     match (view.host.rules.trips().is_stop(kind), set.filter(|&it| spec(view, it).is_some())) {
         // A message was noted when it came.
         (Some(true), Some(set)) if item.message().is_none() => {
@@ -275,14 +270,12 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
         }
         (Some(false), Some(set)) => {
             ops.extend(owe(view, Chore::Tell { set, kind, is_stop: false }, sent));
-            if let Some((KeptStop { from, payload, .. }, _)) = &message {
+            if let Some((KeptStop { from, payload, .. }, _)) = &holders::message_of(view, item, &[kind]) {
                 standing::tell_resume(view, set, (kind, from, payload), (HolderNews::Resumed, sent), ops);
             }
         }
         _ => {}
     }
-    let leaves_unlisted = message
-        .is_some_and(|it| holders::note_turn(view, (slot, set), it, no_later_than_now(view, sent), ops));
     // One that is sent to the actor alone frees it in all its sets, but resumes none.
     let (sent, trips) = (no_later_than_now(view, sent), view.host.rules.trips());
     for spec in trips.of(view.actor(slot)).filter(|spec| spec.resume == kind) {
@@ -291,7 +284,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
             let old = hold_of(view, key);
             if old.stopped.map_or(set.is_some(), |stopped| !sent_before(sent, stopped, view.now)) {
                 let hold =
-                    SetHold { stopped: old.stopped.filter(|_| leaves_unlisted), resumed: Some(sent), ..old };
+                    SetHold { stopped: old.stopped.filter(|_| !frees_sets), resumed: Some(sent), ..old };
                 ops.push(Op::Set(SetChange::Hold { key, hold }));
             }
             let entering = Fact::StoppedEntering(of, spec.actor, spec.stop);
@@ -300,20 +293,6 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, ops: &mut Vec<Op>) {
             }
         }
     }
-}
-
-/// A turn's message, timer or alarm as the rules see it, if they do, and whether it is a set's stop that is given again.
-fn as_kept(view: View, item: &Item) -> Option<(KeptStop, bool)> {
-    let (from, Message { kind, payload, .. }) = item.work.seen()?;
-    let owed = if let Work::Alarm { key, .. } = item.work { view.state.added.alarms.get(&key) } else { None };
-    let (since, is_replay) = match owed.map(|it| &it.alarm.sort) {
-        Some(&AlarmSort::Replay { since, .. }) => (since, true),
-        _ => (holders::wall_time(view), false),
-    };
-    Some((
-        KeptStop { kind: *kind, from: holders(view).stopper(from)?, payload: payload.clone(), since },
-        is_replay,
-    ))
 }
 
 /// The fields of the stop that a gateway asks for by this message. If it stands for a set's stop, that is noted.
@@ -416,11 +395,6 @@ pub(super) fn last_resume(view: View, slot: u32, set: SetId) -> Option<UpperTime
 /// Whether the actor has taken a resume that was surely sent after a stop that came then.
 pub(super) fn is_resumed_since(view: View, key: HoldKey, stopped: Moment) -> bool {
     hold_of(view, key).resumed.is_some_and(|it| !sent_before(it, stopped, view.now))
-}
-
-/// Whether it has had the set's stop, or a resume, since a stop that was sent then.
-pub(super) fn has_news_since(view: View, key: HoldKey, sent: Moment) -> bool {
-    hold_of(view, key).stopped.is_some() || is_resumed_since(view, key, sent)
 }
 
 /// The sets whose stop of this kind the actor is under.

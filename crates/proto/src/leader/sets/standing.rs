@@ -3,8 +3,9 @@
 //! # Why it is safe
 //!
 //! News of a holder travels with the [news](super::news) of its stop or resume, so a query that finds one finds the
-//! other. A listed stop ends only with a resume of its own holder that was surely sent later. One whose holder is
-//! unknown is listed without a name, and any resume ends it. If the list has no room, nobody joins until an operator
+//! other. A listed stop ends only with a resume that was surely sent later, from its own holder or one who may stand
+//! in for that. A paired one whose holder is unknown is listed without a name, and any resume ends it.
+//! If the list has no room, nobody joins until an operator
 //! says so.
 //!
 //! A stop can pass a member by, or reach it only as a default stop, which another holder's resume would end. So the
@@ -14,7 +15,7 @@ use std::collections::BTreeSet;
 
 use super::{
     Sets,
-    holders::{self, change, holders, unknown_stop},
+    holders::{self, holders, unknown_stop},
     is_in, lists, news,
     primary_owner::{self, fact, note_fact},
     recipients, spec,
@@ -25,9 +26,11 @@ use crate::{
     leader::context::{Context, View},
     net::frame::Stamp,
     observe::Trouble,
-    rules::digest,
-    sets::{Holder, HolderNews, JoinerStops, KeptStop, MemberStops, SetStop, StopWord, Stopper, sent_before},
-    state::{Chore, Fact, HolderChange, Op, SetChange, State, StopList},
+    rules::{BY_SENDER, digest},
+    sets::{
+        Holder, HolderNews, JoinerStops, KeptStop, MemberStops, SetStop, Stop, StopWord, Stopper, sent_before,
+    },
+    state::{Chore, Fact, HolderChange, Op, Scope, SetChange, State, StopList},
 };
 
 /// A stop is spread once it is this old, so that members have had its own broadcast. Repeats are as far apart.
@@ -43,6 +46,10 @@ const TOO_MANY_STOPS: Trouble = Trouble::condition(
      run `tidegate release stops`",
 );
 
+pub(super) fn change(change: HolderChange) -> Op {
+    Op::Set(SetChange::Holders(Box::new(change)))
+}
+
 /// The set's trips that its rules pair, and that have this stop or resume.
 fn paired(view: View, set: SetId, kind: Kind) -> Vec<(Kind, Kind)> {
     let (rules, cluster) = (view.host.rules, &view.host.net.cluster);
@@ -57,14 +64,99 @@ pub(super) fn is_paired(view: View, set: SetId, kind: Kind) -> bool {
     !paired(view, set, kind).is_empty()
 }
 
-/// In whose name a stop or resume is sent to the set, for each trip that pairs it.
-fn holders_of(view: View, set: SetId, message @ (kind, from, _): (Kind, &Stopper, &[u8])) -> Vec<Holder> {
-    let holder = |pair @ (stop, resume)| {
-        let read = || holders(view).holder_in_set(&view.host.net.cluster, set, pair, message);
-        let values = (*from != Stopper::Nobody).then(read).flatten();
-        Holder { stop, resume, name: values.map(|all| digest(&Vec::from_iter(all.iter().map(|it| &it.1)))) }
+/// A stop or a resume.
+type Sent<'a> = (Kind, &'a Stopper, &'a [u8]);
+
+/// What a set's rules read of a stop or a resume, for one of its trips.
+struct Reading {
+    pair: (Kind, Kind),
+    is_paired: bool,
+    /// No rule has a `paired_by`, so a key's stop is a lock-out.
+    has_lock_outs: bool,
+    /// The name of each key, and its value. `None` if they cannot be read.
+    values: Option<Vec<(String, String)>>,
+}
+
+impl Reading {
+    fn all(view: View, set: SetId, message @ (kind, from, _): Sent) -> Vec<Self> {
+        let (cluster, paired) = (&view.host.net.cluster, paired(view, set, kind));
+        let read = |pair| {
+            let (is_paired, is_known) =
+                (paired.contains(&pair), !matches!(from, Stopper::Nobody | Stopper::Unknown));
+            let values = || {
+                if is_paired {
+                    holders(view).holder_in_set(cluster, set, pair, message)
+                } else {
+                    Some(Vec::new())
+                }
+            };
+            let has_lock_outs = !is_paired || !holders(view).names_holder_in_set(cluster, set, pair);
+            Self { pair, is_paired, has_lock_outs, values: is_known.then(values).flatten() }
+        };
+        primary_owner::pairs_of(view, set).filter(|it| it.0 == kind || it.1 == kind).map(read).collect()
+    }
+
+    fn is_by_sender(&self) -> bool {
+        self.values.iter().flatten().any(|it| it.0 == BY_SENDER)
+    }
+
+    fn holder(&self, name: Option<u64>) -> Holder {
+        Holder { stop: self.pair.0, resume: self.pair.1, name }
+    }
+
+    /// The holder that the rules name.
+    fn named(&self) -> Holder {
+        self.holder(self.values.as_ref().map(|all| digest(&Vec::from_iter(all.iter().map(|it| &it.1)))))
+    }
+
+    /// That of a key's lock-out. With no key, that of whoever stands in for the sender.
+    fn of_key(&self, key: Option<&str>) -> Holder {
+        let values =
+            self.values.as_ref().map(|all| Vec::from_iter(all.iter().filter(|it| it.0 != BY_SENDER)));
+        self.holder(values.map(|all| digest(&(all, key))))
+    }
+}
+
+/// In whose name a stop stands, for each of the set's trips. A stop that no rule pairs and any resume ends has none.
+fn holders_of(view: View, set: SetId, stop @ (_, from, _): Sent) -> Vec<Holder> {
+    let holder = |it: &Reading| match from.key_name() {
+        Some(key) if it.has_lock_outs && from.locks_out() => Some(it.of_key(Some(key))),
+        // Nobody can resume in an alarm's name.
+        _ if matches!(from, Stopper::Alarm(_)) && it.is_by_sender() => Some(it.holder(None)),
+        _ => it.is_paired.then(|| it.named()),
     };
-    paired(view, set, kind).into_iter().map(holder).collect()
+    Reading::all(view, set, stop).iter().filter_map(holder).collect()
+}
+
+/// The holders whose stops a resume ends.
+fn holders_resumed_by(view: View, set: SetId, resume @ (_, from, _): Sent) -> Vec<Holder> {
+    let holders = |it: Reading| {
+        let is_operator = matches!(from, Stopper::OperatorKey(_));
+        let lock_out = match from.key_name() {
+            _ if it.has_lock_outs && from.overrides_lock_outs() || it.is_by_sender() && is_operator => {
+                Some(None)
+            }
+            Some(key) if it.has_lock_outs => Some(Some(&**key)),
+            _ => None,
+        };
+        [it.is_paired.then(|| it.named()), lock_out.map(|key| it.of_key(key))]
+    };
+    Reading::all(view, set, resume).into_iter().flat_map(holders).flatten().collect()
+}
+
+/// Tells whether a resume in some name, which was sent at some time, ends this stop.
+fn enders<'a>(view: View<'a>, set: SetId, own: &'a SetStop) -> impl Fn(Holder, Moment) -> bool + 'a {
+    let KeptStop { kind, from, payload, .. } = &own.stop;
+    let mut all = Reading::all(view, set, (*kind, from, payload)).into_iter();
+    let reading = all.find(|it| it.pair == (own.holder.stop, own.holder.resume) && own.holder.name.is_some());
+    let stand_in =
+        reading.map(|it| (it.of_key(None), it.has_lock_outs && from.locks_out(), it.is_by_sender()));
+    move |holder, sent| {
+        let stands_in = stand_in.is_some_and(|(name, is_lock_out, is_by_sender)| {
+            name == holder && (is_lock_out || is_by_sender && super::was_gone(view, from, sent.upper))
+        });
+        (holder == own.holder || stands_in) && !sent_before(sent, own.came, view.now)
+    }
 }
 
 /// The changes that owe the primary owner word of a stop that was `sent` then, and that `came` here then.
@@ -100,7 +192,7 @@ pub(super) fn tell_resume(
     (news, sent): (HolderNews, Moment),
     ops: &mut Vec<Op>,
 ) {
-    let all = holders_of(view, set, resume).into_iter().filter(|&holder| has_room(view, set, holder));
+    let all = holders_resumed_by(view, set, resume).into_iter().filter(|&holder| has_room(view, set, holder));
     ops.extend(all.filter_map(|holder| news::owe(view, Chore::Holder { set, holder, news }, sent)));
 }
 
@@ -149,7 +241,9 @@ impl Sets {
                 (HolderNews::Unheard, _) if primary_owner::had_takers(cx.view(), set, holder.resume, at) => {}
                 (HolderNews::Resumed | HolderNews::Unheard, _) => {
                     end(cx, set, holder, at);
-                    end(cx, set, Holder { name: None, ..holder }, at);
+                    if is_paired(cx.view(), set, holder.stop) {
+                        end(cx, set, Holder { name: None, ..holder }, at);
+                    }
                 }
             }
         }
@@ -187,10 +281,10 @@ impl Sets {
         });
         for slot in Vec::from_iter(members) {
             for SetStop { holder, stop, sent, .. } in stops {
-                if has_trip(cx.view(), set, cx.view().actor(slot), *holder)
-                    && holders::is_due(cx.view(), (slot, set), stop, *sent)
-                {
-                    holders::replay(cx, (slot, Some(set)), stop);
+                if has_trip(cx.view(), set, cx.view().actor(slot), *holder) {
+                    let KeptStop { kind, from, payload, since } = stop.clone();
+                    let stop = Stop { kind, from, payload, scope: Some(set), given: *sent };
+                    holders::take_late_stop(cx, slot, &stop, since);
                 }
             }
         }
@@ -223,10 +317,15 @@ fn list_unnamed(cx: &mut Context, set: SetId) {
 fn open(cx: &mut Context, set: SetId, new: SetStop) {
     let KeptStop { kind, ref from, ref payload, .. } = new.stop;
     for holder in holders_of(cx.view(), set, (kind, from, payload)) {
-        if resumed(cx.view(), set, holder).is_some_and(|it| !sent_before(it, new.came, cx.now)) {
+        let new = SetStop { holder, ..new.clone() };
+        let resumes =
+            cx.state().added.set_stops.get(&StopList::Standing(set)).map_or(&[][..], |it| &it.resumes);
+        let is_ended_by = enders(cx.view(), set, &new);
+        if resumes.iter().any(|&(holder, sent)| is_ended_by(holder, sent)) {
             continue;
         }
-        list_stop(cx, set, SetStop { holder, ..new.clone() });
+        drop(is_ended_by);
+        list_stop(cx, set, new);
         if holder.name.is_some() {
             let members =
                 BTreeSet::from_iter(recipients(cx.view(), set, cx.now).into_iter().map(|it| it.shard));
@@ -237,9 +336,9 @@ fn open(cx: &mut Context, set: SetId, new: SetStop) {
 
 fn end(cx: &mut Context, set: SetId, holder: Holder, sent: Moment) {
     let list = StopList::Standing(set);
-    if cx.state().set_stops(list).iter().any(|it| it.holder == holder && !sent_before(sent, it.came, cx.now))
-    {
-        cx.log.record(change(HolderChange::EndSetStop(list, holder)));
+    let ended = cx.state().set_stops(list).iter().filter(|it| enders(cx.view(), set, it)(holder, sent));
+    for ended in Vec::from_iter(ended.map(|it| it.holder)) {
+        cx.log.record(change(HolderChange::EndSetStop(list, ended)));
     }
     if resumed(cx.view(), set, holder).is_none_or(|known| known.upper < sent.upper) {
         cx.log.record(change(HolderChange::ResumeSet(set, holder, sent)));
@@ -280,8 +379,9 @@ pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
 /// Whether a holder may have stopped the set, so that only a query can say what a new member needs.
 pub(super) fn needs_stop_query(view: View, set: SetId) -> bool {
     let has_had_news = || view.state.added.set_stops.contains_key(&StopList::Standing(set));
-    primary_owner::pairs_of(view, set).any(|it| is_paired(view, set, it.0))
-        && (has_had_news() || lists::is_edited(view, set))
+    !view.state.set_stops(StopList::Standing(set)).is_empty()
+        || primary_owner::pairs_of(view, set).any(|it| is_paired(view, set, it.0))
+            && (has_had_news() || lists::is_edited(view, set))
 }
 
 /// All that a joiner must get, with what the `members` are still under. `None` if some stops are unknown.
@@ -305,7 +405,9 @@ pub(super) fn stops_for(
     }
     all.retain(|it| has_trip(view, set, actor, it.0));
     let (named, unnamed): (Vec<_>, Vec<_>) = all.into_iter().partition(|it| it.0.name.is_some());
-    let unnamed = Vec::from_iter(unnamed.iter().map(|it| (it.0.stop, it.0.resume)));
+    // A default stop can stand for the turn of a lock-out that no rule pairs.
+    let unpaired = named.iter().filter(|it| !is_paired(view, set, it.0.stop));
+    let unnamed = Vec::from_iter(unnamed.iter().chain(unpaired).map(|it| (it.0.stop, it.0.resume)));
     let lacking = BTreeSet::from_iter(members.lacking.iter().chain(&unnamed).copied());
     let mut defaults = primary_owner::stops_for(view, set, actor, &lacking);
     defaults.retain(|(stop, _)| {
@@ -318,7 +420,8 @@ pub(super) fn stops_for(
 /// For a shard that has not watched the set's stops. The set may have had those that this member is under.
 pub(super) fn adopt_stops(cx: &mut Context, slot: u32, set: SetId) {
     let mut ops = Vec::new();
-    for (own, _) in holders(cx.view()).standing(slot).filter(|it| it.0.set.is_none_or(|of| of == set)) {
+    let may_be_its = |scope| scope == Scope::Unknown || scope == Scope::Set(set);
+    for own in cx.state().stop_rows(slot).iter().filter(|it| may_be_its(it.scope)) {
         tell_stop(cx.view(), set, own.stop.clone(), (cx.now, cx.now), &mut ops);
     }
     ops.into_iter().for_each(|op| cx.log.record(op));

@@ -58,7 +58,7 @@ fn with_undated_stops(view: View) -> BTreeSet<u32> {
     let is_unpaired = |slot, kind, part| {
         program.handler(view.state.actor_type(slot), kind).is_some_and(|it| it.part == part)
             && !rules.resumes(view.actor(slot), kind)
-            && !leavers::is_paired(view, slot, kind)
+            && !leavers::is_trip_or_usual(view, slot, kind)
     };
     let ring = added.history.ring(Ring::Safety);
     let recorded =

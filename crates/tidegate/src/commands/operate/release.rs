@@ -10,7 +10,7 @@ use crate::commands::say;
 
 #[derive(Debug, clap::Args)]
 pub struct Release {
-    /// `restart`, `machines`, `shards`, `stops`, or a shared rule such as lane/interlock, as `status` names it
+    /// `restart`, `machines`, `places`, `shards`, `stops`, or a shared rule such as lane/interlock, as `status` names it
     #[arg(value_name = "HOLD")]
     name: String,
     /// Only in this zone
@@ -57,11 +57,14 @@ impl Release {
         });
         operator.client.release(&shards, name, given, operator.patience)?;
         match name {
-            Held::MACHINES => say!("machines with no trip take commands again"),
+            Held::MACHINES => say!(
+                "machines with no trip take commands again, and those that waited to join a set enter stopped"
+            ),
             Held::RESTART => {
                 say!("the restart's hold has ended, and machines that were stopped stay stopped")
             }
             Held::STOPS => say!("actors join again, and get only the stops that `tidegate stops` lists"),
+            Held::PLACES => say!("the places of retired actors and revoked keys are free"),
             Held::SHARDS => say!("the shards go on with the pasts that they have"),
             _ => say!("{name} goes on with the holders that its owner shards know"),
         }

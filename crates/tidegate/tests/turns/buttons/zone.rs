@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tidegate::{
-    ActorId, ClusterFile, Deployment, Directory, Grant, NodeId, Session, Span, Ticket,
+    ActorId, ClusterFile, Deployment, Directory, Grant, Kinds, NodeId, Session, Span, Ticket,
     prelude::*,
     proto::{
         ClientId, Peer, ShardId,
@@ -209,11 +209,11 @@ impl Zone {
     }
 
     /// A rule stops the yard in the first button's name, soon after rig 0 has been told anything.
-    pub(super) fn with_watchdog(yard: &str) -> Self {
+    pub(super) fn with_watchdog(yard: &str, pairing: Pairing) -> Self {
         let watchdog = "[[synchronizer]]\nname = 'watchdog'\nscope = ['rig/0']
              [[synchronizer.demand]]\nafter = 'do'\nexpect = 'drive'\nwithin = '100ms'
              otherwise = { send = 'stop', with = { by = '0' }, to = ['yard'], deadline = '50ms' }";
-        let mut zone = Self::of(&deploy(yard, Pairing::Field, "'yard', 'quay'", watchdog), Pairing::Field, 0);
+        let mut zone = Self::of(&deploy(yard, pairing, "'yard', 'quay'", watchdog), pairing, 0);
         zone.end_default_stops();
         zone
     }
@@ -225,6 +225,34 @@ impl Zone {
         });
         sim.run_for(secs(3));
         Self { sim, buttons, pairing, directory: deployment.layout().directory().clone() }
+    }
+
+    /// Gives a button a key that is no operator's, for these kinds and targets.
+    pub(super) fn issue_key(&mut self, button: usize, kinds: &[&str], targets: Option<&[&str]>) {
+        let names = |all: &[&str]| Vec::from_iter(all.iter().map(|it| it.to_string()));
+        let (kinds, targets) = (Kinds::Only(names(kinds)), targets.map(names));
+        let grant = Grant { operator: false, reads: true, kinds, targets, ..Grant::everything() };
+        self.buttons[button] = self.sim.world().add_client_with_key(&format!("button-{button}"), grant);
+        self.sim.run_for(secs(1));
+    }
+
+    /// The first two buttons may stop and resume, and only the last is an operator's.
+    pub(super) fn with_plain_keys(mut self) -> Self {
+        (0..2).for_each(|button| self.issue_key(button, &["stop", "resume"], None));
+        self
+    }
+
+    pub(super) fn stop_alone(&mut self, button: usize, rig: u32) {
+        let (to, stop) = (self.rig(rig), Stop { by: self.name(button, "yard") });
+        self.act(button, |it| it.send(to, &stop, urgent()).unwrap());
+        self.sim.run_for(millis(60));
+    }
+
+    /// Whether a move that no rule sees reaches the gateway.
+    pub(super) fn creeps(&mut self, rig: u32) -> bool {
+        self.signals(rig);
+        self.creep(rig);
+        self.signals(rig).contains(&"move")
     }
 
     pub(super) fn end_default_stops(&mut self) {
@@ -338,6 +366,14 @@ impl Zone {
         })
     }
 
+    /// The nodes of the two zones cannot hear each other, while clients reach both.
+    pub(super) fn part_zones(&mut self) -> Impairment {
+        self.sim.world().impair_each(|from, to| match (from, to) {
+            (Peer::Node(from), Peer::Node(to)) if from.0 / 3 != to.0 / 3 => Conditions::CUT,
+            _ => Conditions::PERFECT,
+        })
+    }
+
     pub(super) fn reboot(&mut self, number: u32) {
         self.sim.world().cut_power(NodeId(number));
         self.sim.run_for(secs(2));
@@ -377,12 +413,27 @@ impl Zone {
 
     /// Stops every node, and starts it on these files. The gateways leave and come back.
     pub(super) fn edit(&mut self, yard: &str, pairing: Pairing) {
+        self.edit_with(yard, pairing, "");
+    }
+
+    pub(super) fn edit_with(&mut self, yard: &str, pairing: Pairing, more_rules: &str) {
+        self.start_on(&deploy(yard, pairing, "'yard', 'quay'", more_rules), pairing, |_| ());
+    }
+
+    /// The two zones start [apart](Self::part_zones).
+    pub(super) fn edit_apart(&mut self, yard: &str, pairing: Pairing) -> Impairment {
+        self.start_on(&deploy(yard, pairing, "'yard', 'quay'", ""), pairing, Self::part_zones)
+    }
+
+    fn start_on<T>(&mut self, files: &Deployment, pairing: Pairing, before: fn(&mut Self) -> T) -> T {
         self.attach(false);
         let disks = self.copy_disks(0..6);
-        *self = Self::under(yard, pairing, "'yard', 'quay'", 1);
+        *self = Self::of(files, pairing, 1);
         self.attach(false);
+        let done = before(self);
         self.restore(0..6, disks);
         self.attach(true);
+        done
     }
 
     pub(super) fn attach(&mut self, is_wanted: bool) {
@@ -392,8 +443,8 @@ impl Zone {
         self.sim.run_for(secs(2));
     }
 
-    pub(super) fn release_stops(&mut self) {
-        (0..6).for_each(|shard| self.sim.world().release(self.buttons[0], ShardId(shard), "stops"));
+    pub(super) fn release(&mut self, hold: &str) {
+        (0..6).for_each(|shard| self.sim.world().release(self.buttons[2], ShardId(shard), hold));
     }
 
     /// Whether `stops` lists an interlock that has left the file for this rig.

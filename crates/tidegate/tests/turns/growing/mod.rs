@@ -1,5 +1,6 @@
 //! `apply` adds, moves and retires machines, sets, endpoints and zones while the cluster serves.
 
+mod holders;
 mod listing;
 mod moving;
 mod parking;

@@ -68,7 +68,8 @@ fn no_stop_of_either_set_fails_during_a_move_and_a_retirement() {
 #[test]
 fn a_button_that_has_missed_a_move_confirms_no_stop_that_skips_and_resumes_no_leaver() {
     let mut port = Port::new(1, TRIPS, with_dock);
-    let [dock, west] = [(); 2].map(|()| port.add_sender(wide_key()));
+    // Only an operator's resume could end the other's stop.
+    let [dock, west] = [wide_key(), tidegate::Grant::everything()].map(|it| port.add_sender(it));
     port.run(secs(1));
     let cuts = [dock, west].map(|it| port.world.partition([Peer::Client(it)]));
     assert!(port.park(1));

@@ -41,6 +41,8 @@ pub(super) struct Rouse(pub String);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Wake;
 #[derive(Serialize, Deserialize)]
+pub(super) struct Quit;
+#[derive(Serialize, Deserialize)]
 pub(super) struct Watch;
 /// Has the cart resume itself after so many seconds.
 #[derive(Serialize, Deserialize)]
@@ -60,6 +62,7 @@ messages!(
     Call = "call",
     Rouse = "rouse",
     Wake = "wake",
+    Quit = "quit",
     Watch = "watch",
     Nap = "nap",
     Enter = "enter",
@@ -112,6 +115,7 @@ handle!(Call, |Call(set), cx| cx.broadcast(
 ));
 handle!(Rouse, |Rouse(set), cx| cx.broadcast(cx.directory().set(&set)?, &Resume {}, Terms::safety(secs(2))));
 handle!(Wake, |_, cx| cx.id());
+handle!(Quit, |_, cx| cx.retire());
 handle!(Watch, |_, cx| cx.id());
 handle!(Nap, |Nap(wait), cx| cx.set_safety_timer::<Cart, _>(Timer::after(secs(wait)), &Resume {}));
 handle!(Enter, |_, cx| cx.id());
@@ -195,8 +199,13 @@ fn first_file() -> String {
 
 pub(super) fn deploy(file: &str, rules: &str) -> Deployment {
     let cart = ActorDef::<Cart>::default().handles::<Drive>().handles::<Join>().handles::<Alarm>();
-    let cart =
-        cart.handles::<Call>().handles::<Rouse>().handles::<Wake>().handles::<Watch>().handles::<Nap>();
+    let cart = cart
+        .handles::<Quit>()
+        .handles::<Call>()
+        .handles::<Rouse>()
+        .handles::<Wake>()
+        .handles::<Watch>()
+        .handles::<Nap>();
     let cart =
         cart.handles::<Enter>().handles::<Cleared>().handles_safety::<Stop>().handles_safety::<Resume>();
     let layout = ClusterFile::parse("cluster.toml", file).unwrap().layout;

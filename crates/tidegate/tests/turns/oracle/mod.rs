@@ -39,7 +39,6 @@ fn a_stop_is_one_value() {
 }
 
 #[test]
-#[should_panic(expected = "/Delivered")]
 fn one_table_says_what_stands() {
     hold_to("2");
 }

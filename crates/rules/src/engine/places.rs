@@ -1,0 +1,52 @@
+//! The places that an actor or a key holds in an interlock, so that an operator can free those of one that is gone.
+
+use super::{Cell, CellKey, Cells, Change, Key, Rules};
+use tidegate_base::{ActorId, ShardId};
+
+/// Who has a place.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Occupant<'a> {
+    Actor(ActorId),
+    /// A client, by the name of its key.
+    Key(&'a str),
+}
+
+impl<'a> Occupant<'a> {
+    /// Reads what [`Key::Sender`] or [`Key::Target`] has written.
+    pub fn parse(text: &'a str) -> Option<Self> {
+        match text.split_once(' ')? {
+            ("client", name) => Some(Self::Key(name)),
+            ("actor", at) => {
+                let (shard, slot) = at.split_once('.')?;
+                Some(Self::Actor(ActorId { shard: ShardId(shard.parse().ok()?), slot: slot.parse().ok()? }))
+            }
+            _ => None,
+        }
+    }
+}
+
+impl Rules {
+    /// Whether any interlock gives its places to actors or keys that can be gone while it lasts.
+    pub fn has_occupants(&self) -> bool {
+        self.rules
+            .iter()
+            .any(|rule| *rule.paired_by() == Key::Sender || rule.is_shared() && rule.is_interlock())
+    }
+
+    /// Those who have a place in this cell, each with its name there.
+    pub fn occupants<'a>(
+        &self,
+        key: &CellKey,
+        cell: &'a Cell,
+    ) -> impl Iterator<Item = (&'a str, Occupant<'a>)> + use<'a> {
+        let has_any =
+            self.rule(key.rule).is_some_and(|rule| matches!(rule.paired_by(), Key::Sender | Key::Target));
+        cell.holder_names().filter(move |_| has_any).filter_map(|name| Some((name, Occupant::parse(name)?)))
+    }
+}
+
+/// The changes that free all of one holder's places in a cell.
+pub fn free_places(cells: &Cells, key: &CellKey, holder: &str) -> [Change; 2] {
+    let left = cells.get(key).map(|cell| cell.without_holder(holder)).filter(Cell::is_closed);
+    [Change::Set(key.clone(), left), Change::Set(key.date(holder), None)]
+}
