@@ -10,7 +10,7 @@ Fix: each replica trusts one run of each other member: the last that it saw lost
 
 What failed on the way: two versions in which a pair that distrusted each other could both hold out for ever. The one with the lower term now gives in.
 
-Not covered: two live processes of one node that both recover within one round of probes, each answered by the two members in the opposite order. The model has one live process of a node at a time.
+Not covered: two live processes of one node that both recover within one round of probes, each answered by the two members in the opposite order. That became [admitted-1](0.8.0/admitted-1.md).
 
 Test: the model's walks with `--twins`.
 

@@ -65,32 +65,39 @@ fn a_resting_leader_that_dies_costs_no_stop() {
     });
 }
 
+/// Each hop and each sync takes the mean of its usual time. Were they drawn, the slowest of a few takeovers would differ
+/// by more than a hop between two runs of the same cluster.
 #[test]
 fn the_first_stop_after_a_rest_is_no_slower_than_in_a_cluster_that_ticks() {
+    const HOP_OR_SYNC: Span = Span::micros(375);
     let slowest = |rests: bool, dead_for: Option<i64>| {
         let confirm = |seed| {
             let mut took = Span::ZERO;
-            Lab::new(seed, |setup| setup.rests_after = Some(Span::secs(if rests { 5 } else { 3600 }))).run(
-                |lab| {
-                    lab.run_for(RESTS_AFTER + ms(23) * seed as i64);
-                    if let Some(millis) = dead_for {
-                        lab.kill(node(0));
-                        lab.run_for(ms(millis * seed as i64));
-                    }
-                    let stop = lab.stop_zone(0);
-                    lab.expect_on_time(&stop);
-                    let last = |letter| lab.reports(&stop, letter).last().unwrap().0;
-                    took = (0..stop.letters.len()).map(last).max().unwrap() - stop.at;
-                },
-            );
+            let steady = |setup: &mut tidegate_sim::Setup| {
+                setup.rests_after = Some(Span::secs(if rests { 5 } else { 3600 }));
+                (setup.network.delay, setup.network.jitter) = (HOP_OR_SYNC, Span::ZERO);
+                setup.hardware.sync_latency = Span::ZERO;
+            };
+            Lab::new(seed, steady).run(|lab| {
+                lab.nodes().for_each(|it| lab.slow_disk(it, HOP_OR_SYNC));
+                lab.run_for(RESTS_AFTER + ms(23) * seed as i64);
+                if let Some(millis) = dead_for {
+                    lab.kill(node(0));
+                    lab.run_for(ms(millis * seed as i64));
+                }
+                let stop = lab.stop_zone(0);
+                lab.expect_on_time(&stop);
+                let last = |letter| lab.reports(&stop, letter).last().unwrap().0;
+                took = (0..stop.letters.len()).map(last).max().unwrap() - stop.at;
+            });
             took
         };
         (1..=8).map(confirm).max().unwrap()
     };
     for dead_for in [None, Some(0), Some(10), Some(30)] {
         let (resting, ticking) = (slowest(true, dead_for), slowest(false, dead_for));
-        // Two hops' jitter.
-        assert!(resting <= ticking + Span::micros(500), "{dead_for:?}: {resting:?} for {ticking:?}");
+        // Only the threads' wake-ups are still drawn.
+        assert!(resting <= ticking + Span::micros(150), "{dead_for:?}: {resting:?} for {ticking:?}");
     }
 }
 
