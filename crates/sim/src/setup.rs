@@ -30,6 +30,8 @@ pub struct Setup {
     pub audits_steps: bool,
     /// The world sets it. Give a clone to whatever needs true time, such as handlers that keep a record.
     pub true_clock: TrueClock,
+    /// Give a clone to handlers that are to crash.
+    pub crash_switch: crate::CrashSwitch,
 }
 
 impl Setup {
@@ -54,6 +56,7 @@ impl Setup {
                 .map(|millis| Span::millis(millis.parse().expect("SIM_RESTS_AFTER_MS is a number"))),
             audits_steps: std::env::var_os("SIM_AUDITS_STEPS").is_some(),
             true_clock: TrueClock::default(),
+            crash_switch: Default::default(),
         }
     }
 }

@@ -1,6 +1,12 @@
 //! The clock of a worker thread: handlers move it, and a pause can fall between any two of their steps.
 
-use std::cell::Cell;
+use std::{
+    cell::Cell,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+};
 
 use tidegate_proto::{Clock, Instant, Span};
 
@@ -14,6 +20,25 @@ const CLOCK_READ: Span = Span(100);
 pub(crate) struct Trap {
     pub(crate) steps: u32,
     pub(crate) lasts: Span,
+}
+
+/// Lets a handler crash its job, as by a fault or a call of `exit`. Its clones are one switch.
+#[derive(Clone, Default)]
+pub struct CrashSwitch {
+    /// What the job that is running has noted of its turn.
+    pub(crate) turn: Arc<AtomicU64>,
+    culprit: Arc<Mutex<Option<u64>>>,
+}
+
+impl CrashSwitch {
+    /// Call it in a handler. When the job ends, its node is told that this turn has crashed, in place of its result.
+    pub fn crash(&self) {
+        self.culprit.lock().expect("no holder panics").get_or_insert(self.turn.load(Relaxed));
+    }
+
+    pub(crate) fn take_culprit(&self) -> Option<u64> {
+        self.culprit.lock().expect("no holder panics").take()
+    }
 }
 
 pub(crate) struct WorkerClock<'a> {

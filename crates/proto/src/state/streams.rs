@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, Lack, Op, State, Unreadable};
 use crate::{
-    LowerTime, ShardId,
+    LowerTime, Reason, ShardId,
     net::frame::Run,
     stream::{Epoch, Epochs, MessageId, Party, SEQ_MAX, Seen, Sieve, Slot, StreamKey},
 };
@@ -47,6 +47,18 @@ pub(crate) enum StreamChange {
         other: ShardId,
         stands: bool,
     },
+    Blame {
+        id: MessageId,
+        blame: Option<Box<Blame>>,
+    },
+}
+
+/// A message's turn has crashed in a run, before anything was logged of it. No leader may try it again.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Blame {
+    pub reason: Reason,
+    /// By then the message has expired.
+    pub keep: LowerTime,
 }
 
 /// By `until`, a client's own clock has passed the deadlines of all that it has sent below `end`.
@@ -76,6 +88,11 @@ impl State {
                 let first = self.inbox.get(&stream).map_or(0, |inbox| inbox.first());
                 epochs.begin(first, self.inbox.end(stream), epoch);
                 self.added.heard_epochs.set(index, stream, Some(epochs));
+                // The numbers from here on may have been given to other messages.
+                let is_ahead = |id: &MessageId| id.stream == stream && id.seq >= self.inbox.end(stream);
+                for id in Vec::from_iter(self.added.blamed.keys().copied().filter(is_ahead)) {
+                    self.added.blamed.set(index, id, None);
+                }
             }
             StreamChange::Pass { stream, base } => {
                 let mut outbox = self.outbox.edit(index, stream);
@@ -88,6 +105,9 @@ impl State {
                 let goes = |seq, slot: &Slot| slot.is_done() && sieve.drops(seq);
                 inbox.drop_aside(sieve.range.clone(), goes);
                 inbox.move_to(sieve.range.end, |seq, slot| !goes(seq, slot));
+            }
+            StreamChange::Blame { id, ref blame } => {
+                self.added.blamed.set(index, id, blame.as_deref().cloned())
             }
             StreamChange::TallyAll => self.tally_all(index),
             StreamChange::TallyPassed(stream) => self.tally_passed(index, stream),
@@ -140,6 +160,13 @@ impl State {
         let old: Vec<_> = self.added.sent_epochs.keys().map(|&stream| (stream, None)).collect();
         old.into_iter().chain(rows).for_each(|(stream, row)| self.added.sent_epochs.set(index, stream, row));
         self.added.epoch.set(index, (), Some(epoch));
+    }
+
+    /// Why this message must fail without a turn, if it must.
+    #[inline]
+    pub(crate) fn blame_of(&self, id: MessageId) -> Option<&Reason> {
+        let blamed = Some(&self.added.blamed).filter(|it| !it.is_empty())?;
+        blamed.get(&id).map(|it| &it.reason)
     }
 
     pub(crate) fn era(&self) -> u64 {

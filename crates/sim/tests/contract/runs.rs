@@ -12,7 +12,7 @@ use std::{
 };
 
 use tidegate_proto::*;
-use tidegate_sim::{Rng, TrueClock, up_to};
+use tidegate_sim::{CrashSwitch, Rng, TrueClock, up_to};
 
 use crate::{lab::*, mayhem, puppet::*};
 
@@ -26,6 +26,7 @@ const KINDS: [Kind; 3] = [Kind(3), Kind(6), Kind(40)];
 struct Deed {
     takes: Span,
     fails: bool,
+    crashes: bool,
     /// The size of the state after it.
     ballast: Option<usize>,
     onward: Option<(Letter, Terms)>,
@@ -52,6 +53,7 @@ struct Chains {
     /// They count from 1.
     tries: Arc<Mutex<Vec<Try>>>,
     true_clock: TrueClock,
+    crash_switch: CrashSwitch,
 }
 
 struct Link {
@@ -98,7 +100,7 @@ impl Live for Link {
             _ => return Ok(()),
         };
         let deed = self.chains.deeds.lock().unwrap()[note as usize].clone();
-        let Deed { takes, fails, ballast, onward, timer } =
+        let Deed { takes, fails, crashes, ballast, onward, timer } =
             if outcome.is_none() { deed } else { Deed::default() };
         turn.clock().spend(takes);
         onward.into_iter().for_each(|(letter, terms)| _ = turn.send([letter], Together::Independent, terms));
@@ -106,7 +108,10 @@ impl Live for Link {
         let (mut tries, ended) = (self.chains.tries.lock().unwrap(), self.chains.true_clock.now());
         tries.push(Try { before: self.last, note, outcome, started, ended, latch });
         (self.last, self.ballast) = (tries.len() as u64, ballast.unwrap_or(self.ballast));
-        if fails { Err("scripted".into()) } else { Ok(()) }
+        if crashes {
+            self.chains.crash_switch.crash();
+        }
+        if fails || crashes { Err("scripted".into()) } else { Ok(()) }
     }
 
     fn save(&self, out: &mut Vec<u8>) -> Result<(), String> {
@@ -156,6 +161,7 @@ impl Yard {
         let mut chains = Chains::default();
         let mut lab = Lab::new(seed, |setup| {
             chains.true_clock = setup.true_clock.clone();
+            chains.crash_switch = setup.crash_switch.clone();
             setup.program = Arc::new(chains.clone());
             for (at, shard) in Arc::make_mut(&mut setup.cluster).shards.iter_mut().enumerate().take(4) {
                 let actor_type = shard.actors[0].actor_type;
@@ -360,6 +366,37 @@ fn a_turn_that_fails_in_a_run_costs_no_other_message() {
     let record = yard.audit();
     assert!(matches!(record.outcomes[700], Outcome::Missed(Reason::HandlerFailed(_))));
     assert!(record.delivered() == 1_499 && record.in_runs > 700, "{}", record.in_runs);
+}
+
+/// The messages ahead of it can be more than one step may admit, and its run may have been written off.
+#[test]
+fn a_turn_that_crashes_in_a_run_is_not_tried_again_by_this_leader_or_the_next() {
+    let cases = [(30, Span::micros(2)), (330, Span::micros(2)), (900, Span::micros(2)), (330, ms(200))];
+    for ((place, takes), does_node_end) in cases.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut yard = Yard::new(1);
+        for at in 0..1_000 {
+            let deed = if at == place { Deed { takes, crashes: true, ..quick() } } else { quick() };
+            let letter = yard.letter(carrier(0, at % 3), KINDS[0], 900, deed);
+            yard.send((yard.clients[0], 0), letter, control(10_000));
+        }
+        let (tries, leader) = (yard.chains.tries.clone(), yard.lab.leaders(carrier(0, 0).shard)[0]);
+        let count = || tries.lock().unwrap().iter().filter(|it| it.note == place).count();
+        let is_blamed = |world: &tidegate_sim::World| {
+            world.observation(leader).unwrap().troubles.iter().any(|it| it.name == "handler_crashed")
+        };
+        assert!(yard.lab.run_until(Span::secs(1), |world| is_blamed(world)));
+        let (told, tried) = (format!("{:?}", yard.lab.observation(leader).unwrap().troubles), count());
+        if does_node_end {
+            yard.lab.terminate(leader);
+        }
+        let outcomes = yard.audit().outcomes;
+        // While a turn is taken to hang, nothing shows yet that it will crash.
+        assert_eq!(count(), if takes < ms(1) { 1 } else { tried }, "{place}, {does_node_end}");
+        assert!(!told.contains("a turn in shard"), "{told}");
+        assert!(matches!(outcomes[place as usize], Outcome::Missed(Reason::HandlerFailed(_))));
+        let mut others = (0..).zip(&outcomes).filter(|(at, _)| *at != place && takes < ms(1));
+        assert!(others.all(|(_, it)| matches!(it, Outcome::Delivered(_))), "{place}, {does_node_end}");
+    }
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! Turns that would have taken the node down. The shell has halted their threads, and names them here.
 //!
-//! Each is failed in the log, so no leader tries it again. But each also costs a thread for good, and a sender
+//! Each is failed in the log, so no leader tries it again. A run's messages are not in the log, so there the blame is
+//! logged under the message's number, and whichever leader comes to that fails it. But each also costs a thread for good, and a sender
 //! that retries could wear out one node after another. So turns like it are paused, for ever longer.
 //!
 //! Nothing tells which other actors would crash alike, so theirs are paused only to save a node that is wearing out. Those
@@ -11,13 +12,14 @@ use rustc_hash::FxHashMap;
 use super::{Executor, Failed, jobs::Running, plain};
 use crate::{
     ActorType, Instant, Kind, Part, Reason, Span,
-    job::{Cause, Crashed},
+    job::{Cause, Crashed, run},
     leader::{
         context::{Context, View},
         owed::{self, Again},
         schedule::{Schedule, Work},
     },
     observe::Trouble,
+    state::{Blame, Op, StreamChange},
     stream::Party,
 };
 
@@ -29,6 +31,8 @@ const PAUSE: Span = Span::millis(250);
 /// By [`Part`].
 const PAUSE_MAX: [Span; 2] = [Span::secs(60), Span::secs(1)];
 const FORGOTTEN_AFTER: Span = Span::secs(600);
+/// The next leader judges a message's age anew, so the blame outlasts its deadline by this.
+const BLAME_OUTLASTS: Span = Span::secs(60);
 
 const HANDLER_CRASHED: Trouble = Trouble::event(
     "handler_crashed",
@@ -127,11 +131,32 @@ impl Executor {
             cx.host.report_trouble(HANDLER_CRASHED, format_args!("a turn in shard {shard} {how}"));
             return None;
         };
-        let name = name_of(cx.view(), slot);
+        Some(Failed { item, reason: self.report_crash(cx, slot, source, crashed), again: Again::Never })
+    }
+
+    /// If a turn of a run has crashed, gives the change that keeps its message from any further turn.
+    pub(in crate::leader) fn blame_run(
+        &mut self,
+        cx: &mut Context,
+        job: Option<&Running>,
+        crashed: &Crashed,
+    ) -> Option<Op> {
+        let (turn, id, slot) =
+            self.runner.turn_of(crashed.turns.number, job, run::place_of(crashed.item?)?)?;
+        let (actor_type, from) = (cx.state().actors.get(&slot)?.actor_type, (id.stream.party, turn.sender));
+        let source = Source::new(actor_type, Some(turn.kind), Some(from), Part::Body, slot);
+        let keep = cx.now.lower + (turn.expires() - cx.now.upper).max(Span::ZERO) + BLAME_OUTLASTS;
+        let blame = Blame { reason: self.report_crash(cx, slot, source, crashed), keep };
+        Some(Op::Stream(StreamChange::Blame { id, blame: Some(blame.into()) }))
+    }
+
+    /// Gives the reason for which the turn fails.
+    fn report_crash(&mut self, cx: &mut Context, slot: u32, source: Source, crashed: &Crashed) -> Reason {
+        let (name, how) = (name_of(cx.view(), slot), crashed.how);
         cx.host.report_trouble(HANDLER_CRASHED, format_args!("a turn of {name} {how}"));
         cx.host.counters.failed_turns += 1;
         self.note_crash(cx.host.net.now(), slot, source, crashed.is_wearing);
-        Some(Failed { item, reason: Reason::HandlerFailed(format!("it {how}").into()), again: Again::Never })
+        Reason::HandlerFailed(format!("it {how}").into())
     }
 
     fn note_crash(&mut self, now: Instant, slot: u32, source: Source, is_wearing: bool) {

@@ -31,7 +31,8 @@ pub(super) use self::{
 
 use std::sync::{Arc, atomic::AtomicU32};
 
-use self::{actors::Occupancy, crashes::Crashes, jobs::Running};
+pub(super) use self::jobs::Running;
+use self::{actors::Occupancy, crashes::Crashes};
 use super::{
     group::{Participant, surroundings::group_of_item},
     owed::Again,

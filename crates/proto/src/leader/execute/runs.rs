@@ -14,13 +14,14 @@
 //!
 //! If a turn fails, the job is slow, or a stop or a rule comes between, no turn of it counts. The messages are then
 //! unpacked and admitted one by one, as if there had been no run. So a run decides no failure, and promises nothing.
+//! Only a turn that [crashes](super::crashes) leaves a mark in the log.
 
 use std::{
     ops::Range,
     sync::{Arc, atomic::Ordering},
 };
 
-use super::{Draft, Executor};
+use super::{Draft, Executor, Running};
 use crate::{
     ActorType, Instant, Job, Kind, Span, UpperTime,
     job::run::{Run, RunPlan, RunTurn},
@@ -61,6 +62,8 @@ pub(in crate::leader) struct Runner {
     /// How many in a row have not counted.
     lost: u32,
     out: Option<Out>,
+    /// Those whose jobs may yet crash, each with its job and its actors' slots. Each keeps a thread, which bounds them.
+    written_off: Vec<(u64, Arc<RunPlan>, Vec<u32>)>,
     /// What an actor's state has lately taken of the log, and to save.
     actor_bytes: usize,
     saving: Span,
@@ -128,6 +131,7 @@ impl Default for Runner {
             paused_until: Instant::LONG_AGO,
             lost: 0,
             out: None,
+            written_off: Vec::new(),
             actor_bytes: ACTOR_BYTES_GUESS,
             saving: SAVING_GUESS,
             turns_max: TURNS_MAX,
@@ -189,7 +193,28 @@ impl Runner {
 
     /// A job has ended. If it was a run, gives its plan and whether it may still count.
     pub(in crate::leader) fn end(&mut self, job: u64) -> Option<(Arc<RunPlan>, bool)> {
+        self.written_off.retain(|(own, ..)| *own != job);
         self.out.take_if(|out| out.job == job).map(|out| (out.plan, !out.streams.is_empty()))
+    }
+
+    /// If this job is a run: its turn at this place, with that one's message and slot. `job` is none if it was written off.
+    pub(super) fn turn_of(
+        &self,
+        number: u64,
+        job: Option<&Running>,
+        place: usize,
+    ) -> Option<(RunTurn, MessageId, u32)> {
+        let out = self
+            .out
+            .as_ref()
+            .filter(|out| out.job == number)
+            .zip(job)
+            .map(|(out, job)| (&out.plan, &job.slots));
+        let written_off =
+            || self.written_off.iter().find(|it| it.0 == number).map(|(_, plan, slots)| (plan, slots));
+        let (plan, slots) = out.or_else(written_off)?;
+        let turn = plan.turns.get(place)?;
+        Some((*turn, plan.id_of(turn), *slots.get(usize::from(turn.batch_actor))?))
     }
 
     pub(in crate::leader) fn note_lost(&mut self, now: Instant, tick: Span) {
@@ -365,6 +390,13 @@ impl Executor {
         let job = self.jobs.iter().filter(|job| job.number == out.job);
         job.for_each(|job| job.cancelled.store(true, Ordering::Relaxed));
         Some(out.plan.clone())
+    }
+
+    /// Like [`Runner::end`], for a job that is still running.
+    pub(in crate::leader) fn write_off_run(&mut self, job: &Running) -> Option<(Arc<RunPlan>, bool)> {
+        let (plan, may_count) = self.runner.end(job.number)?;
+        self.runner.written_off.push((job.number, plan.clone(), job.slots.clone()));
+        Some((plan, may_count))
     }
 }
 

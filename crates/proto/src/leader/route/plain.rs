@@ -32,6 +32,7 @@ impl Router {
             && self.executor.plain.has_room_for(&message, memory)
             && !self.rules.names(message.kind)
             && self.backlog.is_empty()
+            && cx.state().blame_of(id).is_none()
             && self.executor.paused_until(message.target).is_none();
         if !is_simple {
             return Some(message);

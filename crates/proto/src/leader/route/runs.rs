@@ -6,27 +6,25 @@ use crate::{
     cache::Prefetch,
     job::{
         Batch, Crashed,
-        run::{self, MARGIN, Run, RunFrame, RunPlan, RunTurn},
+        run::{MARGIN, Run, RunFrame, RunPlan, RunTurn},
     },
     leader::{
         admission::{self, stops},
         context::Context,
-        execute::{Lent, Returned, RunDraft, Stretch, stretches},
+        execute::{Lent, Returned, RunDraft, Running, Stretch, stretches},
         forgetting, link_share, owed,
         schedule::{Cost, Queue, WorkerId},
     },
     meter,
     sets::Listing,
     state::Op,
-    stream::{Cursor, Message, MessageId, PACKED_MIN, Packed, Party, Record, Slot, Status, StreamKey, Track},
+    stream::{Cursor, Message, MessageId, PACKED_MIN, Packed, Party, Record, Status, StreamKey, Track},
     wire::line::DEFAULT_STOP,
 };
 
 /// A run may pass the bytes that it was planned with by this part of them, and still fits one entry.
 const EXCESS_ONE_IN: usize = 3;
 const RECORDS_AHEAD: usize = 12;
-/// So many slices of arrivals get through any run.
-const SLICES_MAX: usize = 32;
 
 /// A stream, while a run is planned.
 struct Source {
@@ -89,8 +87,8 @@ impl Router {
     }
 
     /// For any job that is written off.
-    pub(super) fn write_off_run(&mut self, cx: &Context, job: u64) {
-        if let Some((plan, true)) = self.executor.runner.end(job) {
+    pub(super) fn write_off_run(&mut self, cx: &Context, job: &Running) {
+        if let Some((plan, true)) = self.executor.write_off_run(job) {
             self.lose_run(cx, &plan, &plan.turns);
         }
     }
@@ -214,6 +212,7 @@ impl Router {
             let is_added = id.seq < end
                 && left > draft.takes() + MARGIN * 2
                 && left <= crate::HORIZON
+                && cx.state().blame_of(id).is_none()
                 && !(has_hindrances && self.is_hindered(cx, id, &record))
                 && cx.host.program.true_kind(record.kind, record.payload) == record.kind
                 && draft.add((stream, record.target), turn, || self.vet_for_run(cx, id, &record));
@@ -357,22 +356,13 @@ impl Router {
         self.executor.runner.note_lost(cx.host.net.now(), cx.host.net.step.tick);
     }
 
-    /// If a run has crashed, admits its messages up to the one that is to blame, and names that by its item. The node
-    /// may be going down, and the next leader must not try it again.
-    pub(super) fn admit_crashed(&mut self, cx: &mut Context, crashed: &mut Crashed) {
-        let place = crashed.item.and_then(run::place_of);
-        crashed.item.take_if(|_| place.is_some());
-        let Some((plan, _)) = self.executor.runner.end(crashed.turns.number) else { return };
-        self.lose_run(cx, &plan, &plan.turns);
-        let Some(id) = place.and_then(|at| plan.turns.get(at)).map(|turn| plan.id_of(turn)) else { return };
-        for _ in 0..SLICES_MAX {
-            if cx.state().inbox.end(id.stream) <= id.seq {
-                self.admit_arrivals(cx);
-                self.admit_plain(cx);
-            }
+    /// For any job that has crashed. If it was a run, logs which message is to blame, and then gives true. The node may
+    /// be going down, and no step need admit that message or those ahead of it.
+    pub(super) fn blame_run(&mut self, cx: &mut Context, job: Option<&Running>, crashed: &Crashed) -> bool {
+        let blame = self.executor.blame_run(cx, job, crashed);
+        if let Some((plan, true)) = self.executor.runner.end(crashed.turns.number) {
+            self.lose_run(cx, &plan, &plan.turns);
         }
-        if let Some(&Slot::Pending { arrival, .. }) = cx.state().inbox.item(id.stream, id.seq) {
-            crashed.item = Some(arrival);
-        }
+        blame.map(|op| self.record(cx, op)).is_some()
     }
 }

@@ -63,6 +63,8 @@ impl Router {
                 fence.keep <= cx.now.lower || fence.below <= first(&channel.stream)
             });
         let mut ops: Vec<_> = passed.map(|(&channel, _)| Op::Fence { channel, fence: None }).collect();
+        let expired = cx.state().added.blamed.iter().filter(|(_, blame)| blame.keep <= cx.now.lower);
+        ops.extend(expired.map(|(&id, _)| Op::Stream(crate::state::StreamChange::Blame { id, blame: None })));
         let is_gone =
             |party| matches!(party, Party::Client(client) if cx.host.permits.get(&client).is_none());
         let unused =
