@@ -1,6 +1,7 @@
 //! A client's part: it fetches the head of each newer version from the node whose envelopes told of it.
 //!
-//! If the cluster has grown, it fetches the actors too.
+//! If the cluster has grown, it fetches the actors too. It takes nothing from a version that is not agreed, since it could
+//! not take that back.
 
 use std::sync::Arc;
 
@@ -22,9 +23,6 @@ pub struct Follower {
     is_in_doubt: bool,
     asked_at: Option<Instant>,
     agreed: Option<Download>,
-    /// A node's own edit may have added nodes that too few others are up to agree on.
-    edit: Option<(NodeId, Digest)>,
-    edited: Option<Download>,
     /// A version with further actors, until it is [taken](Self::take_grown).
     grown: Option<Version>,
     /// From then until the client has [grown](Self::grow).
@@ -35,8 +33,8 @@ pub struct Follower {
 #[derive(Clone, Default)]
 pub struct Heads {
     pub agreed: Option<Arc<Head>>,
-    /// The last that gave it further nodes, without being known to be agreed.
-    pub edited: Option<Arc<Head>>,
+    /// The last that gave it further nodes when it read its file or its seeds again.
+    pub reread: Option<Arc<Head>>,
 }
 
 /// A layout that a client has read by itself.
@@ -94,7 +92,10 @@ impl Follower {
                     self.hear(now, node, &word);
                     overhear(node, word);
                 }
-                LayoutNews::Word { .. } | LayoutNews::Abandoned(_) | LayoutNews::Read => {}
+                LayoutNews::Word { .. }
+                | LayoutNews::OtherRun(_)
+                | LayoutNews::Abandoned(_)
+                | LayoutNews::Read => {}
             }
         }
         while let Some(from) = self.agreed.as_ref().map(|download| download.from)
@@ -110,19 +111,6 @@ impl Follower {
                 self.agreed = Some(Download::new(now, from, known.id().digest, Extent::Actors, Some(&known)));
             }
         }
-        if let Some((node, edit)) = self.edit.take_if(|_| self.agreed.is_none() && !self.is_growing) {
-            self.edited = Some(Download::new(now, Peer::Node(node), edit, Extent::Head, None));
-        }
-        if let Some(version) = download::finish(&mut self.edited, now, &mut mail)
-            && version.head().nodes.len() > client.cluster().nodes.len()
-        {
-            self.heads.edited = Some(version.head().clone());
-            let mut cluster = Cluster::clone(client.cluster());
-            cluster
-                .nodes
-                .extend(version.head().nodes.iter().skip(cluster.nodes.len()).map(|it| it.spec.clone()));
-            updates.push(self.install(client, version.head(), cluster.into()));
-        }
         crate::post(now, client, &mail);
     }
 
@@ -135,7 +123,7 @@ impl Follower {
     pub fn grow(&mut self, client: &mut Client, grown: Option<(Arc<Head>, Arc<Cluster>)>) -> Option<Update> {
         self.is_growing = false;
         let (head, mut cluster) = grown?;
-        // A node's own edit may have told it of further nodes.
+        // Its own file may have further nodes.
         if client.cluster().nodes.len() > cluster.nodes.len() {
             Arc::make_mut(&mut cluster).nodes.clone_from(&client.cluster().nodes);
         }
@@ -156,25 +144,24 @@ impl Follower {
     }
 
     fn is_idle(&self) -> bool {
-        self.agreed.is_none() && self.edit.is_none() && self.edited.is_none() && !self.is_growing
+        self.agreed.is_none() && !self.is_growing
     }
 
     fn hear(&mut self, now: Instant, node: NodeId, word: &Word) {
         let from = Peer::Node(node);
-        [&mut self.agreed, &mut self.edited].into_iter().flatten().for_each(|it| it.hear(now, from, word));
+        self.agreed.iter_mut().for_each(|it| it.hear(now, from, word));
         if let Word::Answer { stance, .. } = word
             && self.asked_at.take().is_some()
         {
             let newer = stance.agreed.filter(|agreed| agreed.number > self.number());
             self.agreed = newer.map(|newer| Download::new(now, from, newer.digest, Extent::Head, None));
-            self.edit = (!stance.runs_agreed()).then_some((node, stance.running));
         }
     }
 
     /// For a client that hears no node, and has read its layout anew. It takes every address.
     pub fn start_over(&mut self, client: &mut Client, Reread { head, grown }: Reread) -> Update {
         if head.nodes.len() > client.cluster().nodes.len() {
-            self.heads.edited = Some(head.clone());
+            self.heads.reread = Some(head.clone());
         }
         self.is_in_doubt = true;
         let (cluster, handshake) = grown.unzip();
@@ -192,10 +179,6 @@ impl Follower {
     }
 
     pub fn next_wake(&self) -> Instant {
-        [&self.agreed, &self.edited]
-            .into_iter()
-            .flatten()
-            .map(Download::next_wake)
-            .fold(Instant::NEVER, Instant::min)
+        self.agreed.as_ref().map_or(Instant::NEVER, Download::next_wake)
     }
 }

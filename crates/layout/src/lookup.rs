@@ -15,7 +15,9 @@ const STRAGGLERS: Span = Span::secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Wanted {
-    /// What the first node to answer runs.
+    /// The first agreed version that a node has, unless that node is starting with an edit which would shut its clients out.
+    Agreed,
+    /// What the first node to answer runs, which may be an edit of its own files. No client may go by that.
     Running,
     /// This one, from a node that runs it.
     Exactly(VersionId),
@@ -77,11 +79,16 @@ impl Lookup {
     }
 
     fn choose(&self, now: Instant) -> Option<(NodeId, Download)> {
-        let fits = |it: &Stance| !matches!(self.wanted, Wanted::Exactly(id) if id.digest != it.running);
+        let fits = |it: &Stance| match self.wanted {
+            Wanted::Agreed => !it.awaits_full_stop_edit,
+            Wanted::Exactly(id) => id.digest == it.running,
+            Wanted::Running | Wanted::Newest | Wanted::Nothing => true,
+        };
         let (&node, stance) =
             self.stances.iter().filter(|(_, it)| fits(it)).max_by_key(|(_, stance)| stance.agreed)?;
         let is_complete = self.stances.len() == self.nodes.len() || now - self.first_answer? >= STRAGGLERS;
         let version = match self.wanted {
+            Wanted::Agreed => stance.agreed?.digest,
             Wanted::Running | Wanted::Exactly(_) => stance.running,
             Wanted::Newest => stance.agreed.filter(|_| is_complete)?.digest,
             Wanted::Nothing => return None,
@@ -111,7 +118,8 @@ impl Errand for Lookup {
                 Fetched::Never => _ = self.stances.remove(node),
                 Fetched::Whole(version) => {
                     let is_agreed = self.stances.values().any(|it| it.agreed == Some(version.id()));
-                    self.found = Some((version, is_agreed || self.wanted == Wanted::Newest));
+                    self.found =
+                        Some((version, is_agreed || matches!(self.wanted, Wanted::Agreed | Wanted::Newest)));
                 }
             }
             self.download = None;

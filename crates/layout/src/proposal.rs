@@ -11,6 +11,9 @@
 //! - A vote counts only once the same run of its node has repeated it in a later round. So there was a moment at which
 //!   the whole majority held it, and a node that forgets it afterwards hears of it before it is sure again.
 //!
+//! The run before may also live on. So nodes count as sure together only if they know the same *tickets*, by which the
+//! [registrar](crate::Registrar) tells a node's latest run from the others.
+//!
 //! Nodes that are lost for good can leave too few voters. So an edit of the nodes' own files also passes once every node
 //! that it leaves in service has it, unless a majority answers and is divided. That rests on the operator's word that
 //! the others are gone.
@@ -43,7 +46,12 @@ pub(crate) fn blocking(voters: usize) -> usize {
 
 /// Whether these voters, of so many in all, may decide.
 fn is_majority(votes: impl Iterator<Item = Stance>, voters: usize) -> bool {
-    let (all, sure) = votes.fold((0, 0), |(all, sure), it| (all + 1, sure + usize::from(it.is_sure)));
+    let (mut all, mut sure_by_tickets) = (0, BTreeMap::<_, usize>::new());
+    for stance in votes {
+        all += 1;
+        *sure_by_tickets.entry(stance.tickets).or_default() += usize::from(stance.is_sure);
+    }
+    let sure = sure_by_tickets.into_values().max().unwrap_or(0);
     all > voters / 2 && (sure >= blocking(voters) || all > blocking(voters) || all == voters)
 }
 

@@ -6,7 +6,12 @@ use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
 use tidegate_proto::Blob;
 
-use crate::{Extent, Head, Version, merge::Matched, version::encode, words::Ballot};
+use crate::{
+    Extent, Head, Version,
+    merge::Matched,
+    version::encode,
+    words::{Ballot, Tickets},
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct Stored {
@@ -22,6 +27,8 @@ pub struct Stored {
     pub(crate) enforced_rules: Option<Digest>,
     /// The id of the node's last restore, or zero. It votes for no version with a lower number.
     pub(crate) least_number: u32,
+    /// The greatest that each node is known to have taken.
+    pub(crate) tickets: Tickets,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,9 +86,21 @@ impl Stored {
         let revoked = self.all_revoked().chain(copy.all_revoked()).cloned().collect();
         let is_newer = copy.agreed.as_ref().map(Version::id) > self.agreed.as_ref().map(Version::id);
         let least_number = self.least_number.max(copy.least_number);
-        let mut newest = Self { revoked, least_number, ..if is_newer { copy } else { self } };
+        let mut newest = Self {
+            revoked,
+            least_number,
+            tickets: self.tickets.clone(),
+            ..if is_newer { copy } else { self }
+        };
         newest.drop_agreed_revocations();
         newest
+    }
+
+    /// Keeps the greater of each node's two. True if any of these was.
+    pub(crate) fn note_tickets(&mut self, tickets: &Tickets) -> bool {
+        let greater = Vec::from_iter(tickets.iter().filter(|(node, it)| self.tickets.get(node) < Some(it)));
+        self.tickets.extend(greater.iter().copied());
+        !greater.is_empty()
     }
 
     pub(crate) fn all_revoked(&self) -> impl Iterator<Item = &String> {
@@ -104,12 +123,22 @@ impl Stored {
             0 => bytes,
             least => [&bytes[..], &encode(&least)].concat().into(),
         };
-        encode(&(Digest::of(&bytes), bytes))
+        let older = (Digest::of(&bytes), bytes);
+        if self.tickets.is_empty() {
+            encode(&older)
+        } else {
+            encode(&(older, Digest::of(&self.tickets), &self.tickets))
+        }
     }
 
     /// `None` if it is damaged.
     pub fn decode(file: &[u8]) -> Option<Self> {
-        let (digest, bytes): (Digest, Blob) = postcard::from_bytes(file).ok()?;
+        let ((digest, bytes), rest): ((Digest, Blob), _) = postcard::take_from_bytes(file).ok()?;
+        // Releases before 0.9.0 wrote no tickets.
+        let tickets = match rest {
+            [] => Tickets::new(),
+            _ => postcard::from_bytes::<(Digest, _)>(rest).ok().filter(|(sum, it)| Digest::of(it) == *sum)?.1,
+        };
         let ((agreed, files, promised, accepted), rest): (Fields, _) =
             postcard::take_from_bytes(Some(&bytes).filter(|bytes| Digest::of(bytes) == digest)?).ok()?;
         // Release 0.6.0 wrote only the fields, and 0.7.0 nothing after the revocations.
@@ -123,6 +152,6 @@ impl Stored {
             |parts: Parts| Version::from_parts(parts).filter(|it| it.parts().len() == Extent::Whole as usize);
         let agreed = agreed.map_or(Some(None), |parts| whole(parts).map(Some))?;
         let accepted = accepted.map_or(Some(None), |(ballot, parts)| Some(Some((ballot, whole(parts)?))))?;
-        Some(Self { agreed, files, promised, accepted, revoked, enforced_rules, least_number })
+        Some(Self { agreed, files, promised, accepted, revoked, enforced_rules, least_number, tickets })
     }
 }

@@ -1,6 +1,6 @@
 //! What processes say to each other about the layout. Any word may be lost, repeated or late.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tidegate_link::Digest;
@@ -102,6 +102,8 @@ pub enum Word {
     },
     /// An operator says that the cluster is new.
     Found,
+    /// The greatest ticket that the sender knows of each node. The receiver answers once it has saved them.
+    Tickets(Tickets),
 }
 
 impl Word {
@@ -135,12 +137,15 @@ pub struct Ballot {
     pub(crate) nonce: u64,
 }
 
+/// Each orders the runs of one node, as ballots order proposals.
+pub(crate) type Tickets = BTreeMap<NodeId, Ballot>;
+
 /// How one node stands.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stance {
     /// The newest version that it knows to be agreed.
     pub agreed: Option<VersionId>,
-    /// The version that a process which starts from it is to have. After an edit of its files, that is not agreed yet.
+    /// The version that a node which starts from it is to have. After an edit of its files, that is not agreed yet.
     pub running: Digest,
     /// No turn can run there under other rules than those of the agreed version.
     pub has_taken_rules: bool,
@@ -148,8 +153,12 @@ pub struct Stance {
     pub(crate) edit: Option<Digest>,
     /// It has started with that edit, and has yet to hear how the others stand.
     pub(crate) is_waiting: bool,
+    /// It is waiting so, and the edit is of what no running client can follow.
+    pub(crate) awaits_full_stop_edit: bool,
     /// Of the revocations that it has beyond the agreed version.
     pub(crate) revoked: u64,
+    /// Of the [`Tickets`] that it knows.
+    pub(crate) tickets: u64,
     /// `None` while its disk lacks any of this.
     pub(crate) vote: Option<Vote>,
     /// It knows that it has forgotten no vote, since it has heard enough others or can trust its disk.

@@ -58,6 +58,7 @@ impl LayoutView {
 }
 
 /// A version's rules and actors, as the node's program has them.
+#[derive(Clone)]
 pub struct Compiled {
     pub cluster: Arc<Cluster>,
     pub rules: Arc<Rules>,
@@ -69,8 +70,12 @@ pub trait RulesCompiler: Send + Sync {
     /// Also refuses rules that would make the node's data forget something.
     fn vet(&self, version: &Version) -> Result<(), String>;
 
-    /// For a version that is agreed. It notes beside the node's data what a later start must know of it.
+    /// For a version that is agreed.
     fn take_up(&self, version: &Version) -> Result<Compiled, String>;
+
+    /// Notes beside the node's data what a later start must know of that. The version is on the disk by then: a start
+    /// takes records that lag its version, but none that are ahead of it.
+    fn record(&self, compiled: &Compiled);
 }
 
 pub(crate) enum Input {
@@ -128,6 +133,9 @@ pub(crate) struct LayoutKeeping {
     saver: Option<JoinHandle<()>>,
     /// With whether the node was sure of it.
     unsaved: Option<(Stored, bool)>,
+    /// What it has taken up, until the saver is given that, and from then until it is [recorded](RulesCompiler::record).
+    unrecorded: Option<Compiled>,
+    recording: Option<Compiled>,
     /// `None` while the saver is at work.
     save_at: Option<Instant>,
     /// The detail of [`RULES_IGNORED`] while that stands, and when it is next reported.
@@ -214,6 +222,8 @@ impl LayoutKeeping {
             is_vote_noted,
             saver: None,
             unsaved: None,
+            unrecorded: None,
+            recording: None,
             save_at: Some(host_now()),
             ignored_rules: None,
         })
@@ -326,7 +336,7 @@ impl LayoutKeeping {
                 if self.unsaved.take().is_some() {
                     self.registrar.handle_saved();
                 }
-                self.save_at = Some(Instant::NEVER);
+                (self.recording, self.save_at) = (None, Some(Instant::NEVER));
             }
             Input::End => return false,
         }
@@ -404,7 +414,7 @@ impl LayoutKeeping {
         let compiled = compiled
             .inspect_err(|why| tracing::error!(why, "cannot take up the agreed rules or actors"))
             .ok()?;
-        self.rules = version.head().rules.clone();
+        (self.rules, self.unrecorded) = (version.head().rules.clone(), Some(compiled.clone()));
         are_new.then_some(compiled)
     }
 
@@ -417,10 +427,12 @@ impl LayoutKeeping {
     fn save(&mut self, own: &mpsc::SyncSender<Input>) {
         let (now, Some(at)) = (host_now(), self.save_at) else { return };
         let news = self.registrar.take_unsaved().map(|stored| (stored, self.registrar.stance().is_sure));
-        if news.is_none() && now < at {
+        if news.is_none() && self.unrecorded.is_none() && now < at {
             return;
         }
         self.unsaved = news.or(self.unsaved.take());
+        self.recording = self.unrecorded.take().or(self.recording.take());
+        let records = self.compiler.clone().zip(self.recording.clone());
         let (unsaved, stored) = (self.unsaved.clone(), self.registrar.stored().clone());
         let (file, outside, own) = (self.file.clone(), self.outside.clone(), own.clone());
         let save = move || {
@@ -428,7 +440,12 @@ impl LayoutKeeping {
             let write = |(stored, is_sure): (Stored, bool)| {
                 file.write(&stored.encode()).and_then(|()| outside.note_vote(&stored, is_sure))
             };
-            _ = own.send(Input::Saved(unsaved.map(write)));
+            let written = unsaved.map(write);
+            if let Some((compiler, compiled)) = records.filter(|_| written.as_ref().is_none_or(Result::is_ok))
+            {
+                compiler.record(&compiled);
+            }
+            _ = own.send(Input::Saved(written));
         };
         self.saver = spawn("tidegate-layout", Rank::Background, save).ok();
         self.save_at = self.saver.is_none().then_some(now + SAVE_AGAIN);

@@ -93,11 +93,20 @@ pub enum Error {
 }
 
 const SILENCE: &str = "no node answered; check that they run, and that the key is this cluster's";
+const NO_AGREEMENT: &str = "the nodes that answer have not agreed on a layout yet; `status` says more";
 
 impl Error {
     /// Whether no node answered, as when the cluster is not up yet. A refusal is no silence.
     pub(crate) fn is_silence(&self) -> bool {
-        matches!(self, Self::Unreachable(why) if why == SILENCE)
+        matches!(self, Self::Unreachable(why) if why == SILENCE) || self.is_lack_of_agreement()
+    }
+
+    pub(crate) fn is_lack_of_agreement(&self) -> bool {
+        matches!(self, Self::Unreachable(why) if why == NO_AGREEMENT)
+    }
+
+    pub(crate) fn lack_of_agreement() -> Self {
+        Self::Unreachable(NO_AGREEMENT.into())
     }
 
     pub(crate) fn unreadable_layout() -> Self {
@@ -460,17 +469,19 @@ impl RulesCompiler for Compiler {
     fn take_up(&self, version: &Version) -> Result<Compiled, String> {
         let Deployment { layout, rules, program, .. } =
             Deployment::following(&self.layout, &self.app, version).map_err(with_help)?;
-        let cluster = layout.cluster().clone();
+        Ok(Compiled { cluster: layout.cluster().clone(), rules, program })
+    }
+
+    fn record(&self, Compiled { cluster, rules, .. }: &Compiled) {
         // A full disk must not leave the node out of the cluster.
-        if let Err(why) = record::note_owners(&self.data_dir, &cluster, &rules) {
+        if let Err(why) = record::note_owners(&self.data_dir, cluster, rules) {
             tracing::error!(%why, "cannot record where the shared rules are kept; copy keepers.txt from another node");
         }
         if cluster.growth.has_grown()
-            && let Err(why) = record::note_layout(&self.data_dir, &cluster)
+            && let Err(why) = record::note_layout(&self.data_dir, cluster)
         {
             tracing::error!(%why, "cannot record the added actors; the node's next start does");
         }
-        Ok(Compiled { cluster, rules, program })
     }
 }
 

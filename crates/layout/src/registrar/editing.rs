@@ -150,7 +150,14 @@ impl Registrar {
         self.edit.as_ref().is_some_and(|edit| edit.wait.is_some())
     }
 
-    /// What it gives to those who start from seeds. After a full stop, nodes that have no files learn of an edit so.
+    /// Whether it waits with an edit of what a client keeps from its start to its end. After a full stop that edit is
+    /// about to be agreed, so no client should start with the version before it.
+    pub(super) fn awaits_full_stop_edit(&self) -> bool {
+        let waiting = self.edit.as_ref().filter(|edit| edit.wait.is_some()).zip(self.stored.agreed.as_ref());
+        waiting.is_some_and(|(edit, agreed)| edit.version.head().fixed() != agreed.head().fixed())
+    }
+
+    /// What it gives to nodes that start from seeds. After a full stop, nodes that have no files learn of an edit so.
     pub(super) fn shown(&self) -> &Version {
         self.edit.as_ref().filter(|edit| edit.wait.is_some()).map_or(&self.running, |edit| &edit.version)
     }
@@ -171,11 +178,13 @@ impl Registrar {
     }
 
     /// Whether the node must take no part in any shard. Its rules or its actors are not the agreed ones, or it hears
-    /// nodes that are retired, or its disk does not say yet that all this is agreed.
+    /// nodes that are retired, or its disk does not say yet that all this is agreed. Or only an edit lists it, so that no
+    /// client knows its address.
     pub fn is_held(&self) -> bool {
         let differs = |agreed: &Version| {
             let (agreed, own) = (agreed.head(), self.running.head());
             agreed.rules != own.rules
+                || agreed.nodes.len() <= self.me.0 as usize
                 || !agreed.extends(self.started.head())
                 || agreed
                     .nodes

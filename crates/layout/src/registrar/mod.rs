@@ -4,13 +4,14 @@ mod awaiting;
 mod editing;
 mod lease;
 mod revoking;
+mod tickets;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidegate_link::Digest;
 use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
 
-use self::{editing::Edit, lease::Lease};
+use self::{editing::Edit, lease::Lease, tickets::Ticket};
 use crate::{
     Enforced, Extent, Mail, Stance, Stored, Version, VersionId, Word,
     download::{self, Download},
@@ -69,8 +70,9 @@ pub struct Registrar {
     /// The node's own files, as they were last read.
     files: Option<Version>,
     are_files_unreadable: bool,
-    /// Those who have had no vote to tell of since this node started. `None` once they are enough.
+    /// Those who have had no vote to tell of since they saved this run's ticket. `None` once they are enough.
     witnesses: Option<BTreeSet<NodeId>>,
+    ticket: Ticket,
     /// Neighbours that may lack the agreed version, or have a newer one.
     untold: BTreeSet<NodeId>,
     tell_at: Instant,
@@ -83,8 +85,8 @@ pub struct Registrar {
     /// Of a version that it is asked to vet, and then that version, with who asked.
     trial: Option<Download>,
     unvetted: Option<(Peer, Version)>,
-    /// The last request that had to wait for the disk or a download.
-    unanswered: Option<(Peer, u64)>,
+    /// Each peer's last round that had to wait for the disk or a download.
+    unanswered: BTreeMap<Peer, u64>,
     proposal: Option<(Proposal, Instant)>,
     propose_at: Instant,
     /// A shard waits for the next version, to end a drain or a pin that a command has left. Any version will do.
@@ -120,6 +122,7 @@ impl Registrar {
             files: None,
             are_files_unreadable: false,
             witnesses: Some(BTreeSet::new()),
+            ticket: Ticket::NONE,
             untold: BTreeSet::new(),
             tell_at: now,
             tell_gap: TELL_GAP_MIN,
@@ -128,7 +131,7 @@ impl Registrar {
             offer_ballot: Ballot::default(),
             trial: None,
             unvetted: None,
-            unanswered: None,
+            unanswered: BTreeMap::new(),
             proposal: None,
             propose_at: now,
             is_version_wanted: false,
@@ -150,7 +153,10 @@ impl Registrar {
     /// The node is known to have forgotten no vote: it was [sure](Stance::is_sure) at its last save, and has started with
     /// what that saved. Call it before any input.
     pub fn trust_disk(&mut self) {
-        self.witnesses = None;
+        // Releases before 0.9.0 took no ticket.
+        if self.stored.tickets.contains_key(&self.me) {
+            (self.witnesses, self.ticket.is_held) = (None, true);
+        }
     }
 
     fn agreed(&self) -> Option<VersionId> {
@@ -236,6 +242,7 @@ impl Registrar {
             }
             LayoutNews::Newer(_) if self.news.is_some() => {}
             LayoutNews::Newer(node) => self.mail.push((Peer::Node(node), Word::tell(self.agreed()))),
+            LayoutNews::OtherRun(node) => self.meet_other_run(now, node),
             LayoutNews::Read => self.want_lease(now),
             LayoutNews::Word { from, rights, bytes } => {
                 Word::decode(&bytes).iter().for_each(|word| self.hear(now, from, rights, word))
@@ -257,8 +264,13 @@ impl Registrar {
                     let is_busy = |it: &Self| (it.changes, it.news.is_some(), it.offer.is_some());
                     let before = is_busy(self);
                     self.obey(now, from, request);
-                    if is_busy(self) != before || self.unanswered.is_some_and(|(peer, _)| peer == from) {
-                        self.unanswered = Some((from, round));
+                    if is_busy(self) != before
+                        || self.saved < self.changes
+                        || self.unanswered.contains_key(&from)
+                    {
+                        // Round 0 is no proposal's, so it must not displace one.
+                        let owed = self.unanswered.entry(from).or_default();
+                        *owed = if round == 0 { *owed } else { round };
                     }
                 }
                 self.mail.push((from, Word::Answer { round, stance: self.stance() }));
@@ -269,6 +281,7 @@ impl Registrar {
             (&Word::Vet(version), _) if rights >= Rights::Change && self.trial.is_none() => {
                 self.trial = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)))
             }
+            (Word::Tickets(tickets), Peer::Node(node)) => self.hear_tickets(now, node, tickets),
             (Word::Found, _) if rights >= Rights::Change => self.stop_awaiting_founding(),
             (Word::Revoked(names), _) if rights >= Rights::Change => {
                 self.revoke(now, names);
@@ -359,12 +372,13 @@ impl Registrar {
         if is_level && self.is_waiting() && self.voters().contains(&node) {
             self.hear_of_edit(now, node, stance);
         }
-        let Some(vote) = stance.vote else { return };
+        let has_same_tickets = self.compare_tickets(now, node, stance);
+        let Some(vote) = stance.vote.filter(|_| has_same_tickets) else { return };
         if let Some(mut witnesses) = self.witnesses.take() {
             if is_level {
                 self.promise(vote.promised);
             }
-            if stance.agreed < self.agreed() || is_level && vote.accepted.is_none() {
+            if self.ticket.is_held && (stance.agreed < self.agreed() || is_level && vote.accepted.is_none()) {
                 witnesses.insert(node);
             }
             let voters = self.voters();
@@ -373,12 +387,14 @@ impl Registrar {
             // The next save records that it is sure.
             self.changes += u64::from(self.witnesses.is_none());
         }
+        let is_no_witness =
+            self.ticket.is_held && self.witnesses.as_ref().is_some_and(|it| !it.contains(&node));
         if is_level && stance.revoked != self.digest_of_revoked() {
             // Even an empty list makes that node compare in its turn.
             let names = Vec::from_iter(self.stored.revoked.iter().cloned());
             let lists = names.chunks(NAMES_IN_A_WORD).chain(names.is_empty().then_some(&[][..]));
             self.mail.extend(lists.map(|it| (Peer::Node(node), Word::Revoked(it.iter().cloned().collect()))));
-        } else if is_level && self.witnesses.as_ref().is_none_or(|witnesses| witnesses.contains(&node)) {
+        } else if is_level && !is_no_witness && !self.wants_ticket() {
             self.untold.remove(&node);
         }
     }
@@ -395,6 +411,8 @@ impl Registrar {
                 .is_some_and(|it| self.taken_rules == Some(it.head().enforced())),
             edit: self.edit.as_ref().map(|edit| edit.intent),
             is_waiting: self.is_waiting(),
+            awaits_full_stop_edit: self.awaits_full_stop_edit(),
+            tickets: self.digest_of_tickets(),
             revoked: self.digest_of_revoked(),
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
             is_sure: self.witnesses.is_none(),
@@ -416,7 +434,7 @@ impl Registrar {
                 self.mail.extend(self.untold.iter().map(|&node| (Peer::Node(node), word.clone())));
             }
             let is_done = self.saved == self.changes && self.news.is_none() && self.offer.is_none();
-            if let Some((to, round)) = self.unanswered.take_if(|_| is_done) {
+            while is_done && let Some((to, round)) = self.unanswered.pop_first() {
                 self.mail.push((to, Word::Answer { round, stance: self.stance() }));
             }
             let me = Peer::Node(self.me);

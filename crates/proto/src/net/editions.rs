@@ -37,6 +37,8 @@ pub enum Rights {
 pub enum LayoutNews {
     /// This node has a newer one. That is said again for as long as it is heard.
     Newer(NodeId),
+    /// A session has begun with another run of this node than the last, which need not be a later one.
+    OtherRun(NodeId),
     Word {
         from: Peer,
         rights: Rights,
@@ -62,10 +64,6 @@ pub(super) struct Editions {
 }
 
 /// Nodes take nothing from each other's edits until those are agreed. A client must reach whichever node a shard is on.
-fn is_newer(me: Peer, theirs: Edition, own: Edition) -> bool {
-    theirs.number > own.number || matches!(me, Peer::Client(_)) && theirs.nodes > own.nodes
-}
-
 impl Net {
     pub(crate) fn edition(&self) -> Edition {
         self.editions.own.edition
@@ -140,7 +138,7 @@ impl Net {
     fn compare_editions(&mut self, peer: Peer) {
         let (Some(link), own) = (self.links.get_mut(&peer), self.editions.own) else { return };
         let (Some(theirs), Peer::Node(_)) = (&link.announced, peer) else { return };
-        link.has_newer_layout = is_newer(self.me, theirs.edition, own.edition);
+        link.has_newer_layout = theirs.edition.number > own.edition.number;
         if matches!(self.me, Peer::Node(_)) && theirs.rules.shared_with(own.rules).is_none() {
             self.editions.dissenters.insert(peer);
         } else {

@@ -91,6 +91,7 @@ mod takeover;
 mod time;
 mod topic_files;
 mod topics;
+mod twin_voters;
 mod uneven;
 mod vacating;
 mod wide_groups;

@@ -36,7 +36,7 @@ impl Client {
     pub fn layout(&self) -> Layout {
         let connection = self.connection();
         let (cluster, heads) = connection.handle.layout();
-        let agreed = heads.agreed.iter().chain(&heads.edited);
+        let agreed = heads.agreed.iter().chain(&heads.reread);
         agreed.fold(connection.layout.clone(), |layout, head| layout.following(head, cluster.clone()))
     }
 

@@ -82,11 +82,11 @@ fn read_if_changed(old: &Layout, key: &ClientKey) -> Option<Reading> {
 }
 
 fn read_additions(old: &Layout, own: Arc<Cluster>, key: &ClientKey) -> Option<Reading> {
-    let (new, version, is_agreed) = block_on(old.fetch_standing(key)).ok()?;
+    let (new, version) = block_on(old.fetch_standing(key)).ok()?;
     let (head, handshake) = (version.head().clone(), handshake_digest(new.cluster()));
     let fits = own.settings.with_live(&head.settings) == head.settings
         && new.cluster().growth_from(&own, 1).is_ok_and(|it| it.moves_nobody());
     let reread = Reread { head, grown: Some((new.cluster().clone(), handshake)) };
-    (is_agreed && fits && handshake != handshake_digest(&own))
+    (fits && handshake != handshake_digest(&own))
         .then(|| Reading::Grown(new.directory().clone(), reread, own))
 }

@@ -172,12 +172,27 @@ struct Access {
 impl Access {
     fn load(&self) -> Result<(Layout, ClientKey), Error> {
         if crate::layout::seeds_in(&self.cluster.path).is_some() {
-            let key = key::load(self.key.as_deref().unwrap_or("keys/operator.key".as_ref()))?;
+            let key = self.key_for_seeds()?;
             return Ok((futures_lite::future::block_on(Layout::open(&self.cluster.path, &key))?, key));
         }
         let file = self.cluster.load()?;
         let key = self.key_for(&file)?;
         Ok((file.layout, key))
+    }
+
+    /// For a command that must also reach nodes which have not agreed on a layout.
+    fn load_even_unagreed(&self) -> Result<(Layout, ClientKey), Error> {
+        use crate::layout::seeds;
+        let Some(places) = seeds::seeds_in(&self.cluster.path).map(seeds::split) else { return self.load() };
+        let key = self.key_for_seeds()?;
+        Ok((
+            futures_lite::future::block_on(Layout::fetch_even_unagreed(&places, &key, seeds::PATIENCE))?,
+            key,
+        ))
+    }
+
+    fn key_for_seeds(&self) -> Result<ClientKey, Error> {
+        key::load(self.key.as_deref().unwrap_or("keys/operator.key".as_ref()))
     }
 
     fn key_for(&self, file: &ClusterFile) -> Result<ClientKey, Error> {

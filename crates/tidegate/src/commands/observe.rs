@@ -12,7 +12,7 @@ use crate::{
 };
 
 fn watch(access: &Access) -> Result<Watcher, Error> {
-    let (layout, key) = access.load()?;
+    let (layout, key) = access.load_even_unagreed()?;
     Watcher::start(&layout, key)
 }
 

@@ -21,7 +21,7 @@ use crate::{Directory, Error, client::run_errand, secs};
 
 const SCHEME: &str = "tidegate://";
 /// Without a further answer.
-const PATIENCE: Duration = secs(5);
+pub(crate) const PATIENCE: Duration = secs(5);
 const PATIENCE_WHEN_REFUSED: Duration = secs(1);
 
 type Visitor = ClientHandle<fn(&mut proto::Client, proto::Instant) -> proto::Instant>;
@@ -36,31 +36,46 @@ impl Layout {
     }
 
     /// Asks any one of these nodes, each given as its `address` in the cluster file. Any key of the cluster will do.
-    /// It fails if none answers within five seconds. Looking host names up blocks.
+    /// It fails if none has answered with a layout that the nodes have agreed on within five seconds. Looking host names
+    /// up blocks.
     pub async fn fetch(seeds: &[&str], key: &ClientKey) -> Result<Self, Error> {
-        Ok(Self::fetch_version(seeds, key, PATIENCE).await?.0)
+        Ok(Self::ask_seeds(seeds, key, Wanted::Agreed, PATIENCE).await?.0)
     }
 
-    /// Also gives the version that it is of.
+    /// What one of these nodes runs, and its version. That need not be agreed, so it serves only to talk to that node, or
+    /// to start another like it.
     pub(crate) async fn fetch_version(
         seeds: &[&str],
         key: &ClientKey,
         patience: Duration,
     ) -> Result<(Self, Version), Error> {
-        Self::ask_seeds(seeds, key, patience).await.map(|(layout, version, _)| (layout, version))
+        Self::ask_seeds(seeds, key, Wanted::Running, patience).await
     }
 
-    /// And whether that is agreed.
-    async fn ask_seeds(
+    /// For a command that also has work to do among nodes which have not agreed on a layout.
+    #[cfg(feature = "cli")]
+    pub(crate) async fn fetch_even_unagreed(
         seeds: &[&str],
         key: &ClientKey,
         patience: Duration,
-    ) -> Result<(Self, Version, bool), Error> {
+    ) -> Result<Self, Error> {
+        let found = match Self::ask_seeds(seeds, key, Wanted::Agreed, patience).await {
+            Err(why) if why.is_lack_of_agreement() => Self::fetch_version(seeds, key, patience).await,
+            found => found,
+        };
+        Ok(found?.0)
+    }
+
+    async fn ask_seeds(
+        seeds: &[&str],
+        key: &ClientKey,
+        wanted: Wanted,
+        patience: Duration,
+    ) -> Result<(Self, Version), Error> {
         let places = parse(seeds)?;
         let visitor = visit(&places, key)?;
         let nodes = (0..places.len() as u32).map(NodeId).collect();
-        let (mut lookup, mut answered) =
-            (Lookup::new(nodes, Wanted::Running, Extent::Actors, None), Instant::now());
+        let (mut lookup, mut answered) = (Lookup::new(nodes, wanted, Extent::Actors, None), Instant::now());
         run_errand(&visitor, &mut lookup, |lookup| {
             if lookup.is_fetching() {
                 answered = Instant::now();
@@ -69,15 +84,19 @@ impl Layout {
             lookup.found().is_some() || is_refused || answered.elapsed() >= patience
         })
         .await;
-        let (version, is_agreed) = lookup.found().ok_or_else(|| Error::unreachable(visitor.refusal()))?;
+        let (version, _) = lookup.found().ok_or_else(|| match visitor.refusal() {
+            None if wanted == Wanted::Agreed && !lookup.stances().is_empty() => Error::lack_of_agreement(),
+            refusal => Error::unreachable(refusal),
+        })?;
         let source = Some(format!("{SCHEME}{}", seeds.join(",")).into());
-        Ok((Self { source, ..Self::of(version)? }, version.clone(), *is_agreed))
+        Ok((Self { source, ..Self::of(version)? }, version.clone()))
     }
 
-    /// What the nodes at this layout's addresses run, however that differs from it.
+    /// What the nodes at this layout's addresses have agreed on, however that differs from it. If they have agreed on
+    /// nothing, what one of them runs.
     #[cfg(feature = "cli")]
     pub(crate) async fn fetch_running(&self, key: &ClientKey) -> Result<Self, Error> {
-        Ok(self.fetch_standing(key).await?.0)
+        self.fetch_running_within(key, PATIENCE).await
     }
 
     /// For a command that can do without the nodes.
@@ -87,23 +106,23 @@ impl Layout {
         key: &ClientKey,
         patience: Duration,
     ) -> Result<Self, Error> {
-        Ok(self.ask_nodes(key, patience).await?.0)
+        let places = self.places_in_service();
+        Self::fetch_even_unagreed(&Vec::from_iter(places.iter().map(String::as_str)), key, patience).await
     }
 
-    /// Also gives its version, and whether that is agreed.
-    pub(crate) async fn fetch_standing(&self, key: &ClientKey) -> Result<(Self, Version, bool), Error> {
-        self.ask_nodes(key, PATIENCE).await
+    /// What they have agreed on, and its version.
+    pub(crate) async fn fetch_standing(&self, key: &ClientKey) -> Result<(Self, Version), Error> {
+        let places = self.places_in_service();
+        Self::ask_seeds(&Vec::from_iter(places.iter().map(String::as_str)), key, Wanted::Agreed, PATIENCE)
+            .await
     }
 
-    async fn ask_nodes(&self, key: &ClientKey, patience: Duration) -> Result<(Self, Version, bool), Error> {
+    fn places_in_service(&self) -> Vec<String> {
         let nodes = (0..)
             .map(NodeId)
             .zip(self.addresses())
             .filter(|(node, _)| !self.cluster().retired.contains(node));
-        let places =
-            nodes.map(|(node, address)| self.host_name(node).map_or(address.to_string(), String::from));
-        Self::ask_seeds(&Vec::from_iter(Vec::from_iter(places).iter().map(String::as_str)), key, patience)
-            .await
+        nodes.map(|(node, address)| self.host_name(node).map_or(address.to_string(), String::from)).collect()
     }
 
     /// Whether nodes answer at this layout's addresses, and are not from this restore. It waits up to a second.
@@ -133,7 +152,8 @@ impl Layout {
         let found = self.addresses().iter().filter(|address| !address.ip().is_unspecified());
         let places = Vec::from_iter(found.map(ToString::to_string));
         let seeds = Vec::from_iter(places.iter().map(String::as_str));
-        let (layout, running) = futures_lite::future::block_on(Self::fetch_version(&seeds, &key, PATIENCE))?;
+        let (layout, running) =
+            futures_lite::future::block_on(Self::ask_seeds(&seeds, &key, Wanted::Agreed, PATIENCE))?;
         let (client, began) = (crate::Client::start(&layout, key)?, Instant::now());
         let mut lookup =
             Lookup::new(running.head().in_service().collect(), Wanted::Newest, Extent::Whole, Some(running));

@@ -6,7 +6,7 @@ use tidegate::{Client, prelude::*};
 
 use super::{
     Crane, Note, Site,
-    applying::{apply, read, status},
+    applying::{apply, await_version, read, status},
     eventually, lift, locked, ports,
     proposing::write,
     terminal::Stop,
@@ -234,4 +234,37 @@ pub(crate) fn parking_a_parked_machine_is_recorded(site: &Site) {
     site.run("park crane/0").unwrap();
     site.run("park crane/0").unwrap();
     eventually(|| site.run("history").unwrap().matches("park crane/0").count() == 2);
+}
+
+/// A directory in the place of a draft makes that write fail, so the node stays between two of its writes.
+pub(crate) fn a_node_starts_although_it_was_killed_before_it_had_saved_all_of_an_addition(_: &Site) {
+    for is_version_saved in [false, true] {
+        let site = &Site::new();
+        site.append_fourth_node();
+        let mut nodes = Vec::from_iter((0..4).map(|number| site.node(number)));
+        await_version(site, 1);
+        let client = site.client("operator").unwrap();
+        let mut clusters = fs::read_dir(site.path("keys/layouts")).unwrap().map(|it| it.unwrap().path());
+        let copy = clusters.find(|it| it.is_dir()).unwrap().join("node-3.version.draft");
+        let drafts = match is_version_saved {
+            true => ["layout.txt", "keepers.txt"].map(|name| site.path(&format!("data/node-3/{name}.draft"))),
+            false => [copy, site.path("data/node-3/layout.version.draft")],
+        };
+        drafts.iter().for_each(|it| eventually(|| fs::create_dir(it).is_ok()));
+        // This is node-3's first planner, so it also gets a new shard.
+        let file =
+            site.run("layout").unwrap() + "\n[[actors]]\ntype = 'planner'\ncount = 1\nnode = 'node-3'\n";
+        write(site, "new.toml", file + &cranes(1, "main"));
+        let command = site.spawn("apply new.toml");
+        eventually(|| takes_note(&client, 3));
+        eventually(|| !status(site).contains("has only") && !status(site).contains("has yet to"));
+        drop(command);
+        nodes.clear();
+        drafts.iter().for_each(|it| fs::remove_dir(it).unwrap());
+
+        site.run("check --data data/node-3").unwrap();
+        nodes.extend((0..4).rev().map(|number| site.node(number)));
+        nodes.iter_mut().for_each(|node| node.says("is ready"));
+        eventually(|| read(site, "data/node-3/layout.txt").contains("crane/3"));
+    }
 }

@@ -3,7 +3,7 @@
 use std::{fs, process::Command};
 
 use rustix::process::Signal;
-use tidegate::{ClientKey, Layout, prelude::*};
+use tidegate::{Client, ClientKey, Layout, prelude::*};
 
 use super::{
     Crane, Running, Site, append_node,
@@ -308,4 +308,79 @@ pub(crate) fn wiped_nodes_on_loopback_start_no_second_cluster_beside_one_that_is
     eventually(|| status(site).contains("run `tidegate found`"));
     let _third = site.node(2);
     eventually(|| status(site).contains("at version 1") && !status(site).contains("tidegate found"));
+}
+
+pub(crate) fn one_nodes_edit_reaches_no_client_or_command_that_starts_from_it(site: &Site) {
+    let mut nodes = site.nodes();
+    await_version(site, 1);
+    write(site, "edited.toml", read(site, "cluster.toml") + PLANNER);
+    nodes[2].ends_well_on(Signal::TERM);
+    nodes[2] = site.spawn("node node-2 --log error -c edited.toml");
+    eventually(|| read(site, "data/node-2/layout.txt").contains("proposed: "));
+    eventually(|| {
+        fetch(site, site.port + 6, "operator").is_err_and(|why| why.to_string().contains("not agreed"))
+    });
+
+    // The edited node answers first.
+    let seed = format!("tidegate://127.0.0.1:{},127.0.0.1:{}", site.port, site.port + 6);
+    nodes[0].pause();
+    let client = std::thread::scope(|scope| {
+        let opening = scope.spawn(|| Client::open_when_up(&seed, site.path("keys/operator.key"), || true));
+        std::thread::sleep(secs(2));
+        nodes[0].signal(Signal::CONT);
+        opening.join().unwrap().unwrap()
+    });
+    assert_eq!(note(&client, 1), [1]);
+    assert_eq!(site.run(&format!("layout -c {seed}")).unwrap(), site.run("layout").unwrap());
+    site.run("key issue lost --target crane").unwrap();
+    // It reports that the edited node has not confirmed, since that one admits no client of the agreed layout.
+    _ = site.run(&format!("key revoke lost --key keys/operator.key --timeout 4 -c {seed}"));
+    eventually(|| fetch(site, site.port, "lost").is_err_and(|why| why.to_string().contains("revoked")));
+}
+
+pub(crate) fn a_client_takes_no_layout_from_nodes_that_have_not_agreed_on_it(site: &Site) {
+    let refusal = |port| fetch(site, port, "operator").err().map(|why| why.to_string()).unwrap_or_default();
+    let mut nodes = vec![site.node(0)];
+    eventually(|| refusal(site.port).contains("have not agreed"));
+    let seeded_status =
+        site.command(&format!("status -c tidegate://127.0.0.1:{}", site.port)).output().unwrap();
+    assert!(String::from_utf8(seeded_status.stdout).unwrap().contains("runs its own files"));
+    nodes.extend([1, 2].map(|number| site.node(number)));
+    await_version(site, 1);
+
+    // After a full stop, the first node to start has an edit that is about to replace the agreed version.
+    let before = fetch(site, site.port, "operator").unwrap();
+    nodes.clear();
+    write(site, "cluster.toml", read(site, "cluster.toml") + PLANNER);
+    nodes.push(site.node(0));
+    eventually(|| refusal(site.port).contains("have not agreed"));
+    nodes.extend([1, 2].map(|number| site.node(number)));
+    eventually(|| {
+        fetch(site, site.port, "operator").inspect(|it| assert!(it.cluster() != before.cluster())).is_ok()
+    });
+}
+
+pub(crate) fn a_node_that_only_one_other_has_been_told_of_gets_no_seat_and_reaches_no_client(site: &Site) {
+    let (first, nodes) = (read(site, "cluster.toml"), [1, 2].map(|number| site.node(number)));
+    write(site, "own.toml", &first);
+    let told = site.spawn("node node-0 --log error -c own.toml");
+    await_version(site, 1);
+    let (client, (port, _ports)) = (site.client("operator").unwrap(), ports::reserve(3));
+    write(site, "own.toml", format!("{first}\n[[node]]\nname = 'node-3'\naddress = '127.0.0.1:{port}'\n"));
+    told.signal(Signal::HUP);
+    let unagreed =
+        site.spawn("node node-3 --log error -c own.toml --data unagreed --layouts unagreed-layouts");
+    eventually(|| {
+        let said = String::from_utf8(site.command("status -c own.toml").output().unwrap().stdout).unwrap();
+        said.contains("node-3 serves nothing until most nodes have its edit")
+    });
+    assert_eq!(note(&client, 1), [1]);
+    assert_eq!(client.layout().addresses().len(), 3);
+
+    drop((unagreed, told));
+    let _running = (nodes, site.node(0));
+    await_version(site, 1);
+    apply(site, with_fourth_node(site)).unwrap();
+    let _added = site.spawn("node node-3 --log error -c new.toml");
+    eventually(|| client.nodes_connected() == 4);
 }

@@ -20,7 +20,7 @@ pub struct Found {
 
 impl Found {
     pub(in crate::commands) fn run(self) -> miette::Result<()> {
-        let (layout, key) = self.options.access.load()?;
+        let (layout, key) = self.options.access.load_even_unagreed()?;
         ensure!(
             key.grant().operator,
             help = "use `--key` with a key that was issued with `--operator`",
