@@ -154,7 +154,7 @@ fn so_it_does_for_a_follower_that_has_much_to_fetch() {
     let sent = burst(&mut lab, actor, 500_000, 30_000);
     lab.run_for(ms(500));
     lab.heal(impairment);
-    sent.iter().for_each(|sent| _ = lab.expect_delivered(sent));
+    sent.iter().for_each(|sent| lab.expect_delivered(sent));
 }
 
 #[test]
@@ -168,7 +168,7 @@ fn so_it_does_for_losses_to_end() {
                 burst(lab, carrier(0, 7), bytes, 30_000)
             }));
             lab.heal(impairment);
-            sent.iter().for_each(|sent| _ = lab.expect_delivered(sent));
+            sent.iter().for_each(|sent| lab.expect_delivered(sent));
         });
     }
 }
