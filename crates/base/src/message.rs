@@ -36,6 +36,8 @@ pub struct Terms {
     pub release: Span,
     /// It counts as sent this long before the call (for an actor, before the start of its turn).
     pub backdate: Span,
+    /// It was decided this long before the call, by a timer or a command that has waited. A resume counts from then.
+    pub decided_before: Span,
     /// Whether an actor is told of success too. A client always is.
     pub report_success: bool,
     /// It waits for no tick on its way or before its turn, however far off its deadline is.

@@ -8,7 +8,7 @@ use crate::{ActorId, Address, Age, Span};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Outcome {
-    /// Not accepted, and can never be delivered.
+    /// Not accepted, and can never be delivered. A trip's stop is replayed all the same, here and if it is missed.
     Refused(Reason),
     /// Time is reserved for it, and it is synced on two nodes. Not final.
     Accepted,

@@ -176,7 +176,7 @@ pub struct Turn<'a> {
     pub effects: &'a mut Vec<Effect>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Effect {
     // With `is_copy`, it is one letter of a broadcast.
     Send { ticket: Ticket, letter: Letter, terms: Terms, is_copy: bool },

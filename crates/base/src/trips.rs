@@ -20,6 +20,8 @@ pub struct TripSpec {
     pub resume: Kind,
     /// The dynamic sets through which its scope names the actor, unless that names it outright.
     pub sets: Vec<SetId>,
+    /// The fixed sets in its scope that the actor is in.
+    pub fixed_sets: Vec<SetId>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -47,7 +49,8 @@ impl FromIterator<TripSpec> for Trips {
         for spec in specs {
             let own = by_actor.entry(spec.actor).or_default();
             own.retain(|other| {
-                (other.endpoint, other.stop, &other.sets) != (spec.endpoint, spec.stop, &spec.sets)
+                (other.endpoint, other.stop, &other.sets, &other.fixed_sets)
+                    != (spec.endpoint, spec.stop, &spec.sets, &spec.fixed_sets)
             });
             own.push(spec);
         }
@@ -112,7 +115,7 @@ impl Trips {
         all().enumerate().filter(move |(at, spec)| is_last(*at, spec.endpoint)).map(|(_, spec)| spec)
     }
 
-    /// The trip that says what this stop is in the chosen sets: their own, or else one for no set, or else any.
+    /// The trip that says what this stop is in the chosen sets: their own, or else the last for no dynamic set, or else any.
     pub fn in_set(
         &self,
         (actor, endpoint): (ActorId, Option<EndpointId>),
@@ -121,7 +124,9 @@ impl Trips {
     ) -> Option<&TripSpec> {
         let all =
             self.of(actor).filter(|it| it.stop == stop && endpoint.is_none_or(|own| own == it.endpoint));
-        all.max_by_key(|spec| (spec.sets.iter().any(|&set| is_chosen(set)), spec.sets.is_empty()))
+        all.max_by_key(|spec| {
+            (spec.sets.iter().chain(&spec.fixed_sets).any(|&set| is_chosen(set)), spec.sets.is_empty())
+        })
     }
 
     /// An actor's stops, each with the resume that ends it in this set.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crate::engine::{Form, Role};
 use tidegate_base::{
-    ActorType, Address, EndpointId, Kind, Part, SAFETY_BYTES_MAX, TripSpec, Trips, name_hash,
+    ActorType, Address, EndpointId, Kind, Part, SAFETY_BYTES_MAX, SetId, TripSpec, Trips, name_hash,
 };
 
 use crate::{
@@ -69,6 +69,7 @@ pub(crate) fn read(
     let owned = endpoints.filter_map(|(endpoint, spec)| Some((endpoint, spec.actor?)));
     let (kinds, default) =
         ([stop, resume].map(|kind| Kind(name_hash(&kind.name))), tidegate_base::Blob::from(default));
+    let fixed = Vec::from_iter(scope.written.iter().filter_map(|it| names.cluster.sets.get_key_value(it)));
     let specs: Vec<_> = (owned.filter(|(_, actor)| scope.actors.contains(actor)))
         .map(|(endpoint, actor)| TripSpec {
             actor,
@@ -78,6 +79,9 @@ pub(crate) fn read(
             has_default: table.get("default").is_some(),
             resume: kinds[1],
             sets: scope.roaming.get(&actor).into_iter().flatten().copied().collect(),
+            fixed_sets: (fixed.iter().filter(|(_, members)| members.binary_search(&actor).is_ok()))
+                .map(|(name, _)| SetId(name_hash(name)))
+                .collect(),
         })
         .collect();
     let covered: BTreeSet<_> = specs.iter().map(|spec| spec.actor).collect();

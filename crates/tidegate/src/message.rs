@@ -92,6 +92,7 @@ impl Terms {
             release: Span::ZERO,
             backdate: Span::ZERO,
             report_success: false,
+            decided_before: Span::ZERO,
             unbatched: false,
         })
     }

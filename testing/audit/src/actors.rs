@@ -5,8 +5,8 @@ use crate::ballast::Ballast;
 use crate::clock::{MS, duration, now};
 use crate::mix::{Mix, SLACK};
 use crate::order::{
-    Actuate, Alarm, Depart, Dispatch, Droplet, Echoed, Inspect, Letter, Party, Post, Shape, Verb, given_back,
-    yard,
+    Actuate, Alarm, DEFAULT_STOP, Depart, Dispatch, Droplet, Echoed, Inspect, Letter, Order, Party, Post,
+    Shape, Verb, given_back, yard,
 };
 use crate::record::{Cause, Event, Link, Run, Statement, record};
 use crate::site::{Site, first_yard};
@@ -263,7 +263,11 @@ impl HandleSafety<Letter> for Winch {
     const BUDGET: Duration = BUDGET;
 
     fn handle(latch: &mut Link, letter: Letter, cx: &mut SafetyContext) -> Handled {
-        let (order, seen) = (letter.open(), *latch);
+        let (mut order, seen) = (letter.open(), *latch);
+        // A replay is no delivery of its message. The judge holds it to all that it asks of a default stop.
+        if cx.is_replay() {
+            order = Order { id: DEFAULT_STOP, key: 0, amount: 0, size: 0, ..order };
+        }
         let mut run = Run { safety: true, ..begin(cx, latch, seen, Cause::Order(order)) };
         // Most stops command the hoist, and a few resumes do.
         if (order.verb == Verb::Halt) == (order.amount == 0) {

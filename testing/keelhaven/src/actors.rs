@@ -8,7 +8,9 @@ use tidegate::{
     Actor, ActorDef, Address, App, Context, Failure, Handle, HandleSafety, Handled, Message, Report,
     SafetyContext, Terms, Timer, Turn, secs,
 };
-use tidegate_check::{Author, Chain, Cursor, Event, Moves, Nanos, Part, Passed, Record, Schedule, nanos};
+use tidegate_check::{
+    Author, Chain, Cursor, Event, MessageId, Moves, Nanos, Part, Passed, Record, Schedule, nanos,
+};
 use tidegate_scenario::{Arrival, Kind, Priority, Sender, Target, Traffic};
 
 use crate::{
@@ -270,6 +272,12 @@ impl<const ROLE: usize> HandleSafety<Order> for Worker<ROLE> {
     const BUDGET: Duration = MESSAGE_COST;
 
     fn handle(latch: &mut Trail, order: Order, cx: &mut SafetyContext<'_>) -> Handled {
+        // A replay is no delivery of its message. The checker holds it to all that it asks of a default stop.
+        let order = if cx.is_replay() {
+            Order::new(MessageId::default_stop(order.id().traffic()), 0, 0)
+        } else {
+            order
+        };
         carry_out(site(cx)?, cx, &order, (Part::Latch, latch), 0)
     }
 }

@@ -344,6 +344,18 @@ impl Status {
         !matches!(self, Self::Accepted | Self::BestEffort | Self::Unconfirmed { last: false })
     }
 
+    /// Whether a trip's stop with this outcome is owed no longer: it has had its turn, or is to have none.
+    pub fn settles_stop(&self) -> bool {
+        use Reason::{Forbidden, NoHandler, NotAMember, Retired, TooLarge};
+        match self {
+            Self::Delivered { .. } => true,
+            Self::Refused(why) | Self::Missed(why) => {
+                matches!(**why, NotAMember | Forbidden | Retired | NoHandler | TooLarge { .. })
+            }
+            Self::Accepted | Self::BestEffort | Self::Unconfirmed { .. } => false,
+        }
+    }
+
     pub fn outcome(&self, now: Moment) -> Outcome {
         match self {
             Self::Accepted => Outcome::Accepted,

@@ -37,6 +37,7 @@ pub(crate) fn terms(kind: Kind) -> Terms {
         release: Span::ZERO,
         backdate: Span::ZERO,
         report_success: false,
+        decided_before: Span::ZERO,
         unbatched: false,
     }
 }

@@ -9,19 +9,20 @@
 //! Only gateways that their shard has welcomed call a fallback node, so the shard knows of each that may owe it a default
 //! stop. They name their epochs, and only the word of the latest counts as braked.
 //!
-//! A set's stop must outlast the gateways that it tripped, or a joiner would drive in. So a fallback node is a
-//! [witness](super::untold) of it, as a replica is.
+//! A stop must outlast the gateways that it tripped, and reach the actors whose gateways it did not. So a fallback node is
+//! a [witness](super::untold) of it, as a replica is.
 
 use std::collections::BTreeMap;
 
 use super::{
-    Addressed, AttachmentEpoch, FromGateway, Shift, ToGateway, TripWord,
+    Addressed, AttachmentEpoch, FromGateway, Shift, ToGateway,
     answers::Answers,
-    relay::{ANSWERED_WITHIN, Logged, Relay, TripCopy, tell_braked},
-    untold::{Untold, Written},
+    arrival::Reader,
+    relay::{Logged, Relay, TripCopy, tell_braked},
+    untold::{FormerWritten, Untold, Written},
 };
 use crate::{
-    ActorId, Blob, Boot, EndpointId, Instant, Lane, NodeId, Priority, Program, ShardId, Span, codec,
+    ActorId, Blob, Boot, EndpointId, Instant, Lane, NodeId, Program, ShardId, Span, codec,
     net::{
         Net,
         frame::{Frame, Submit},
@@ -37,20 +38,20 @@ use crate::{
 const EPOCH_KEPT_FOR: Span = Span(FALLBACKS_CALLED_EVERY.0 * 3);
 /// Replicas that leave a ping unanswered for so long count as down.
 const PING_ANSWERED_WITHIN: Span = Span::millis(4);
-/// An older ping says nothing of the replicas now.
+/// An older ping says nothing of the replicas now. Late stops are repeated so seldom that for them it counts for longer.
 const PING_COUNTS_FOR: Span = Span::millis(100);
 
 /// The shards whose fallback node one node is.
 #[derive(Debug)]
 pub(crate) struct Fallback {
     shards: BTreeMap<ShardId, Served>,
-    /// The sets' stops of each shard that has had any.
+    /// The stops of each shard that has had any.
     untold: BTreeMap<ShardId, Untold>,
     wake: Instant,
 }
 
-/// What a fallback node has on its disk, behind the id of the host's boot.
-type Note = (u128, Vec<(ShardId, Written)>);
+/// What a fallback node has on its disk, behind the id of the host's boot. Releases up to 0.8.0 wrote only the first list.
+type Note = (u128, Vec<(ShardId, FormerWritten)>, Vec<(ShardId, Written)>);
 
 #[derive(Debug)]
 struct Served {
@@ -68,16 +69,21 @@ impl Fallback {
 
     /// Takes up the last note that [`advance`](Self::advance) gave to an earlier run.
     pub(crate) fn recall(&mut self, now: Instant, boot: Boot, note: &[u8]) {
-        let (written_in, shards): Note = postcard::from_bytes(note).unwrap_or_default();
-        for (shard, written) in shards {
+        let Ok(((written_in, former), rest)) =
+            postcard::take_from_bytes::<(u128, Vec<(ShardId, FormerWritten)>)>(note)
+        else {
+            return;
+        };
+        let shards: Vec<(ShardId, Written)> = postcard::from_bytes(rest).unwrap_or_default();
+        for (shard, written) in former.into_iter().map(|(shard, it)| (shard, it.into())).chain(shards) {
             self.untold.entry(shard).or_default().recall(now, boot, written_in, written);
             self.wake = now;
         }
     }
 
     /// The shard's log has these stops.
-    pub(crate) fn hear_noted(&mut self, shard: ShardId, noted: &[(MessageId, bool)]) {
-        self.untold.entry(shard).and_modify(|untold| untold.hear_noted(noted));
+    pub(crate) fn hear_noted(&mut self, net: &mut Net, shard: ShardId, noted: &[MessageId]) {
+        self.untold.entry(shard).and_modify(|untold| untold.hear_noted(net, shard, noted));
     }
 
     pub(crate) fn next_wake(&self) -> Instant {
@@ -118,66 +124,56 @@ impl Fallback {
         }
     }
 
-    /// Passes on the declared stops in a frame. A client needs its `permit`.
+    /// Passes on the declared stops in a frame. A client needs its `permit`. True if the replicas must judge some.
     pub(crate) fn handle_stops(
         &mut self,
         net: &mut Net,
         (rules, program): (&Rules, &dyn Program),
         permit: Option<&Permit>,
         submit: &Submit,
-    ) {
-        let (now, stream, Party::Shard(shard)) = (net.now(), submit.stream.at_receiver(), submit.stream.to)
-        else {
-            return;
-        };
+    ) -> bool {
+        let (now, Party::Shard(shard)) = (net.now(), submit.stream.to) else { return false };
         let served = self.shards.entry(shard).or_insert_with(|| Served::new(shard, now));
         let shift =
             Shift { theirs: submit.stamp.timeline(net.drift_ppm()).at(now), ours: Relay::moment(net) };
-        for (at, message) in submit.items.iter().map(|item| &item.message).enumerate() {
-            let Some(trip) = served.relay.new_trip((submit, at), shift, program) else { continue };
-            let (to, TripWord { set, kind, .. }) = (ActorId { shard, slot: trip.slot }, trip);
-            let mut endpoints =
-                rules.trips().tripped_by(to, kind).map(|spec| (spec.endpoint, None)).peekable();
-            let Some(actor_type) = net.cluster.actor(to).map(|actor| actor.actor_type) else { continue };
+        let reader = Reader { submit, shift, rules, program, permit };
+        let mut is_for_replicas = false;
+        for item @ (_, id, message) in reader.messages() {
+            let is_new = !served.relay.has_seen(id, reader.given(message), shift.ours);
+            let to = ActorId { shard, slot: message.target };
+            let Some(arrival) = (is_new || submit.is_late()).then(|| reader.read(to, item)).flatten() else {
+                continue;
+            };
             // Nothing here says who is in a dynamic set, so a key that names one allows only its broadcasts.
-            let has_right = matches!(stream.party, Party::Shard(_))
-                || permit.is_some_and(|it| {
-                    it.may_send(Priority::Safety, kind, to, actor_type, |of| set == Some(of))
-                });
+            let has_right = reader.has_right(&net.cluster, to, &arrival, |_| false);
+            let Some(owed) = reader.owed(&net.cluster, &arrival, has_right) else { continue };
+            self.untold.entry(shard).or_default().add(now, owed);
+            self.wake = now;
             let may_join = |set| {
                 net.cluster.dynamic_sets.get(&set).is_some_and(|it| it.candidates.binary_search(&to).is_ok())
             };
-            if endpoints.peek().is_none() {
-                continue;
-            }
-            let stops_set = |set| {
-                net.cluster.dynamic_sets.contains_key(&set)
-                    && (has_right || permit.is_some_and(|it| it.may_tell_set(set, kind, true)))
-            };
-            if set.is_some_and(stops_set) {
-                self.untold.entry(shard).or_default().add(now, trip.as_seen(false));
-                self.wake = now;
-            }
-            if !has_right || !set.is_none_or(may_join) {
-                continue;
-            }
-            let is_meant = match Listing::of(message.kind) {
-                None | Some(Listing::Listed | Listing::Fixed) => true,
-                Some(Listing::Witness) => false,
-                // This trips machines that may be anywhere, so the sender's own bad link must not be the only sign.
-                Some(Listing::Unknown) => {
-                    served.finds_replicas_silent(net, shard)
-                        && submit.stamp.moment.since(message.sent).least
-                            >= ANSWERED_WITHIN.min(message.deadline / 2)
+            let is_meant = match arrival.listed_in {
+                _ if !has_right || !is_new => false,
+                Some((set, listing)) if !may_join(set) || listing == Listing::Witness => false,
+                // Only the replicas know who has joined, and whether a resume has ended a late stop. So they are the judges
+                // unless this node cannot reach them either.
+                listed_in if submit.is_late() || matches!(listed_in, Some((_, Listing::Unknown))) => {
+                    let counts_for = if submit.is_late() { PING_COUNTS_FOR * 10 } else { PING_COUNTS_FOR };
+                    let is_alone = served.finds_replicas_silent(net, shard, counts_for);
+                    is_for_replicas |= !is_alone;
+                    is_alone && arrival.is_unanswered
                 }
+                _ => true,
             };
-            if is_meant {
-                if served.relay.handle_stop((net, &served.answers), TripCopy::First, trip, endpoints) {
-                    tell_braked(net, shard, &trip, now);
-                }
-                self.wake = now;
+            let endpoints =
+                rules.trips().tripped_by(to, arrival.trip.stop.kind).map(|it| (it.endpoint, None));
+            if is_meant
+                && served.relay.handle_stop((net, &served.answers), TripCopy::First, &arrival.trip, endpoints)
+            {
+                tell_braked(net, shard, &arrival.trip, now);
             }
         }
+        is_for_replicas
     }
 
     /// Sends the trips that are due, and tells of the stops that it is a witness of. Gives a new note for the disk.
@@ -201,7 +197,7 @@ impl Fallback {
         }
         let written = |(&shard, untold): (_, &mut Untold)| Some((shard, untold.for_disk(net, boot, true)?));
         let shards = wants_write.then(|| self.untold.iter_mut().filter_map(written).collect())?;
-        let note: Note = (boot?.id, shards);
+        let note: Note = (boot?.id, Vec::new(), shards);
         Some(codec::exactly(&note))
     }
 }
@@ -213,8 +209,8 @@ impl Served {
     }
 
     /// Pings them unless it has done so lately. The sender's next repeat then finds the result.
-    fn finds_replicas_silent(&mut self, net: &mut Net, shard: ShardId) -> bool {
-        if net.now() - self.pinged_at > PING_COUNTS_FOR {
+    fn finds_replicas_silent(&mut self, net: &mut Net, shard: ShardId, counts_for: Span) -> bool {
+        if net.now() - self.pinged_at > counts_for {
             self.pinged_at = net.now();
             net.send_to_replicas(shard, net.step.at_once(Lane::Prompt), &Frame::Ping);
         }

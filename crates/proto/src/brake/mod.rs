@@ -7,11 +7,15 @@
 //! - A *safety command* is what the stop's turn sent. It is numbered on its *line*, which joins one actor and one
 //!   endpoint, and stays in the shard's state until the gateway has it. Any replica may send it ([`command_sender`]).
 //!
+//! A trip's stop is owed until a leader has logged it. Its sender repeats it, each node that has had it is a
+//! [witness](untold), and a gateway whose trip has had no command asks for the turn.
+//!
 //! The gateway's [`Gate`] decides what is handed over. An ordinary command carries the number that its line had when
 //! its turn began, and passes only while that is the last one handed over and no trip is open. So the machine never
 //! moves on a command whose turn had not seen every stop that the gateway has.
 
 pub(crate) mod answers;
+pub(crate) mod arrival;
 pub(crate) mod command_sender;
 pub(crate) mod fallback;
 pub(crate) mod gate;

@@ -18,7 +18,10 @@ use crate::{
     ActorId, Address, ClientId, Kind, LowerTime, Moment, NodeId, Priority, ShardId, Span, Term, Ticket,
     UpperTime,
     stream::{Party, StreamKey, Track},
-    wire::MessageId,
+    wire::{
+        MessageId,
+        stop::{Stop, Stopper},
+    },
 };
 
 const ACTOR: ActorId = ActorId { shard: ShardId(0), slot: 0 };
@@ -156,15 +159,22 @@ impl World {
                 self.presses[stop].arrived.get_or_insert(self.asked.len());
                 let (id, sent) = (id(Turn::Stop(stop)).unwrap(), moment(self.presses[stop].at));
                 let (from, ticket) = (Address::Client { client: ClientId(0), sender: 0 }, Ticket(id.seq));
+                let payload = vec![stop as u8].into();
                 let trip = TripWord {
                     epoch: Default::default(),
                     id,
                     slot: 0,
-                    kind: STOP,
-                    set: None,
+                    stop: Stop {
+                        kind: STOP,
+                        from: Stopper::Key("button".into()),
+                        payload,
+                        scope: None,
+                        given: sent,
+                    },
+                    holds_set: true,
                     from,
                     ticket,
-                    sent,
+                    backdate: Span::ZERO,
                     expires: sent.upper + DEADLINE,
                 };
                 self.gate.handle_trip(ACTOR.shard, trip, self.shift());

@@ -1,54 +1,64 @@
-//! The stops that a replica or a fallback node is a witness of, until their shard's log has them.
+//! The trips' stops that a replica or a fallback node is a witness of, until their shard's log has them.
 //!
-//! A stop can brake by its trip and then expire before any leader has seen it. Its set is stopped all the same. And if
-//! the gateway was only asking to attach, no entry says that its successor owes a default stop. So the witness keeps
-//! such a stop on its disk, and tells each leader until that is committed, whether or not it has a seat.
+//! A stop can brake by its trip, or by nothing, and then expire before any leader has seen it. It counts all the same.
+//! So the witness keeps the whole stop on its disk, and tells each leader until that is committed, whether or not it has a
+//! seat.
+
+mod former;
 
 use std::collections::BTreeMap;
 
-use super::{Shift, TripWord, relay::Relay};
+pub(crate) use self::former::FormerWritten;
+use super::{Shift, relay::Relay};
 use crate::{
-    Boot, Instant, Kind, Lane, Moment, NodeId, SetId, ShardId, Span,
+    Blob, Boot, Instant, Kind, Lane, Moment, NodeId, SetId, ShardId, Span,
     group::GroupMessage,
     net::{
         Net,
         frame::{Frame, Stamp},
     },
-    sets::{SeenStop, StopWord},
-    stream::MessageId,
+    sets::{StopWord, Stopper},
+    stream::{MessageId, Party},
     timeouts::{BOOT_DOUBT, OUTAGE_JUMP},
+    wire::{FRAME_BYTES_MAX, stop::OwedStop},
 };
 
 /// The log has nearly every stop sooner than this.
 const REPEAT: Span = Span::millis(50);
 /// Two logs have nearly every stop sooner than this, so it seldom costs a write of its own.
 const KEEP_AFTER: Span = Span::millis(10);
-const TOLD_AT_ONCE_MAX: usize = 512;
+const FRAMES_AT_ONCE_MAX: usize = 4;
+/// One sender's stops of one actor may differ in their fields so many times. The oldest then stands as nobody's.
+const VARIANTS_MAX: usize = 64;
+/// Stops beyond so many bytes go to the disk as nobody's, without their fields.
+const WRITTEN_BYTES_MAX: usize = 256 << 10;
 
 /// Stops as the disk has them, with the timeline of their times on the clock of the host's boot.
-pub(crate) type Written = (Stamp, Vec<SeenStop>);
+pub(crate) type Written = (Stamp, Vec<OwedStop>);
 
-impl TripWord {
-    pub(crate) fn as_seen(self, needs_latch: bool) -> SeenStop {
-        let Self { id, slot, set, kind, sent, .. } = self;
-        SeenStop { id, slot, set, kind, sent, needs_latch }
-    }
+/// A stop takes the place of an earlier one that has the same actor, scope, kind, sender and fields.
+type Key = ((u32, Option<SetId>, Kind, Stopper), Blob);
+
+fn key_of(OwedStop { slot, stop, .. }: &OwedStop) -> Key {
+    ((*slot, stop.scope, stop.kind, stop.from.clone()), stop.payload.clone())
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 struct Witnessed {
-    stop: SeenStop,
+    owed: OwedStop,
     /// When it came, or the first of those that it has replaced.
     came: Instant,
+    told_at: Instant,
     is_on_disk: bool,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct Untold {
-    /// The latest of each kind for each actor.
-    stops: BTreeMap<(u32, Option<SetId>, Kind), Witnessed>,
+    /// Those that have come since the last look. The log has most by then, so they are sorted only if it lacks them.
+    fresh: Vec<(Instant, OwedStop)>,
+    stops: BTreeMap<Key, Witnessed>,
     /// What an earlier run left on the disk, with the timeline of its times.
-    recalled: Option<(Stamp, Vec<SeenStop>)>,
+    recalled: Option<Written>,
     /// The disk has a stop that has since been logged or replaced.
     is_disk_stale: bool,
     look_at: Instant,
@@ -56,18 +66,8 @@ pub(crate) struct Untold {
 }
 
 impl Untold {
-    pub(crate) fn add(&mut self, now: Instant, stop: SeenStop) {
-        let new = Witnessed { stop, came: now, is_on_disk: false };
-        let known = self.stops.entry((stop.slot, stop.set, stop.kind)).or_insert(new);
-        let is_later = match known.stop.id.stream == stop.id.stream {
-            true => known.stop.id.seq < stop.id.seq,
-            false => known.stop.sent.lower < stop.sent.lower,
-        };
-        let needs_latch = known.stop.needs_latch || stop.needs_latch;
-        if is_later || needs_latch != known.stop.needs_latch {
-            self.is_disk_stale |= std::mem::take(&mut known.is_on_disk);
-            known.stop = SeenStop { needs_latch, ..if is_later { stop } else { known.stop } };
-        }
+    pub(crate) fn add(&mut self, now: Instant, owed: OwedStop) {
+        self.fresh.push((now, owed));
     }
 
     /// Takes up what was written in the boot `written_in`. After another boot, nobody knows how old the stops are.
@@ -82,8 +82,8 @@ impl Untold {
 
     /// When it next has something to write or to tell.
     pub(crate) fn due_at(&self) -> Instant {
-        let has_any = !self.stops.is_empty() || self.is_disk_stale || self.recalled.is_some();
-        if has_any { self.look_at } else { Instant::NEVER }
+        let is_idle = self.fresh.is_empty() && self.stops.is_empty() && self.recalled.is_none();
+        if is_idle && !self.is_disk_stale { Instant::NEVER } else { self.look_at }
     }
 
     pub(crate) fn is_due(&self, now: Instant) -> bool {
@@ -91,22 +91,27 @@ impl Untold {
     }
 
     /// Takes the leader's answer.
-    pub(crate) fn hear_noted(&mut self, noted: &[(MessageId, bool)]) {
-        self.forget(|stop| noted.contains(&(stop.id, stop.needs_latch)));
+    pub(crate) fn hear_noted(&mut self, net: &mut Net, shard: ShardId, noted: &[MessageId]) {
+        self.forget(net, shard, |owed| noted.contains(&owed.id));
     }
 
-    pub(crate) fn forget(&mut self, is_logged: impl Fn(&SeenStop) -> bool) {
-        for (_, logged) in self.stops.extract_if(.., |_, it| is_logged(&it.stop)) {
-            self.is_disk_stale |= logged.is_on_disk;
-        }
+    /// Drops those that the log has, and tells the senders that are still repeating them.
+    pub(crate) fn forget(&mut self, net: &mut Net, shard: ShardId, is_logged: impl Fn(&OwedStop) -> bool) {
+        let fresh = self.fresh.extract_if(.., |(_, it)| is_logged(it)).map(|(_, it)| it);
+        let older = self.stops.extract_if(.., |_, it| is_logged(&it.owed)).map(|(_, it)| {
+            self.is_disk_stale |= it.is_on_disk;
+            it.owed
+        });
+        tell_senders(net, shard, Vec::from_iter(fresh.chain(older).filter(|it| it.is_late).map(|it| it.id)));
     }
 
     /// Whether the disk should be written now. A stop that `may_count` already is given longer to do so.
-    pub(crate) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&SeenStop) -> bool) -> bool {
+    pub(crate) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&OwedStop) -> bool) -> bool {
         self.take_up_recalled(net);
+        std::mem::take(&mut self.fresh).into_iter().for_each(|(came, owed)| self.file(came, owed));
         self.look_at = net.now() + KEEP_AFTER / 2;
         let is_overdue =
-            |it: &Witnessed| net.now() - it.came >= if may_count(&it.stop) { REPEAT } else { KEEP_AFTER };
+            |it: &Witnessed| net.now() - it.came >= if may_count(&it.owed) { REPEAT } else { KEEP_AFTER };
         self.is_disk_stale || self.stops.values().any(|it| !it.is_on_disk && is_overdue(it))
     }
 
@@ -116,17 +121,35 @@ impl Untold {
         // A write for another cause takes no new stop along, since taking that off again would cost another.
         let takes_all = std::mem::take(&mut self.is_disk_stale) || wanted;
         self.stops.values_mut().for_each(|it| it.is_on_disk |= takes_all);
-        let stops = Vec::from_iter(self.stops.values().filter(|it| it.is_on_disk).map(|it| it.stop));
+        let (mut stops, mut bytes) = (Vec::new(), 0);
+        for Witnessed { owed, .. } in self.stops.values().filter(|it| it.is_on_disk) {
+            bytes += owed.stop.payload.len();
+            stops.push(if bytes <= WRITTEN_BYTES_MAX { owed.clone() } else { owed.as_nobodys() });
+        }
         let stamp = Stamp { at: net.now() - boot?.ahead, moment: Relay::moment(net) };
         (!stops.is_empty()).then_some((stamp, stops))
     }
 
-    /// Tells the shard's leader of those that are overdue.
+    /// Tells the shard's leader of those that are overdue, beginning with those that have waited longest for that.
     pub(crate) fn tell(&mut self, net: &mut Net, shard: ShardId, by: NodeId) {
         let now = net.now();
-        let overdue = self.stops.values().filter(|it| self.tell_at <= now && now - it.came >= REPEAT);
-        let stops: Vec<_> = overdue.map(|it| it.stop).take(TOLD_AT_ONCE_MAX).collect();
-        if !stops.is_empty() {
+        let is_overdue =
+            |it: &&mut Witnessed| self.tell_at <= now && (it.owed.is_late || now - it.came >= REPEAT);
+        let mut overdue = Vec::from_iter(self.stops.values_mut().filter(is_overdue));
+        // A sender's latest stop goes first, since its earlier ones may then need no turn.
+        overdue.sort_by_key(|it| (it.told_at, std::cmp::Reverse(it.owed.stop.given.lower)));
+        let mut overdue = overdue.into_iter();
+        for _ in 0..FRAMES_AT_ONCE_MAX {
+            let (mut stops, mut bytes) = (Vec::new(), 0);
+            while bytes < FRAME_BYTES_MAX
+                && let Some(next) = overdue.next()
+            {
+                (next.told_at, bytes) = (now, bytes + next.owed.stop.bytes());
+                stops.push(next.owed.clone());
+            }
+            if stops.is_empty() {
+                break;
+            }
             self.tell_at = now + REPEAT;
             let stamp = Stamp { at: now, moment: Relay::moment(net) };
             let message = GroupMessage::SetStop(StopWord::Seen { stops, stamp, by });
@@ -135,12 +158,51 @@ impl Untold {
         }
     }
 
+    fn file(&mut self, came: Instant, owed: OwedStop) {
+        let key = key_of(&owed);
+        let Some(known) = self.stops.get_mut(&key) else {
+            let sender = key.0.clone();
+            self.stops.insert(key, Witnessed { owed, came, told_at: Instant::LONG_AGO, is_on_disk: false });
+            let variants =
+                || self.stops.range((sender.clone(), Blob::default())..).take_while(|it| it.0.0 == sender);
+            let oldest = || variants().min_by_key(|(_, it)| it.owed.stop.given.lower).map(|it| it.0.clone());
+            if let Some(key) = variants().nth(VARIANTS_MAX).and_then(|_| oldest())
+                && let Some(oldest) = self.stops.remove(&key)
+            {
+                self.file(oldest.came, oldest.owed.as_nobodys());
+            }
+            return;
+        };
+        let (old, is_for_actor) = (&mut known.owed, owed.is_for_actor);
+        let is_later = match (old.id.stream, old.epoch) == (owed.id.stream, owed.epoch) {
+            true => old.id.seq < owed.id.seq,
+            false => old.stop.given.lower < owed.stop.given.lower,
+        };
+        old.is_late |= old.id == owed.id && owed.is_late;
+        if is_later {
+            self.is_disk_stale |= std::mem::take(&mut known.is_on_disk);
+            // A button that repeats a stop with a long deadline must not put its turn off for ever.
+            let expires = old.expires.min(owed.expires);
+            *old = OwedStop { expires, is_for_actor: old.is_for_actor, ..owed };
+        }
+        old.is_for_actor |= is_for_actor;
+    }
+
     fn take_up_recalled(&mut self, net: &Net) {
         let Some((stamp, stops)) = self.recalled.take() else { return };
         let shift = Shift { theirs: stamp.timeline(net.drift_ppm()).at(net.now()), ours: Relay::moment(net) };
-        stops
-            .into_iter()
-            .for_each(|stop| self.add(net.now(), SeenStop { sent: shift.moment(stop.sent), ..stop }));
+        stops.into_iter().for_each(|owed| self.file(net.now(), shift.owed(owed)));
         self.is_disk_stale = true;
+    }
+}
+
+/// Tells the senders of these [late](crate::net::frame::Path::Late) messages that they need not repeat them.
+pub(crate) fn tell_senders(net: &mut Net, shard: ShardId, mut settled: Vec<MessageId>) {
+    settled.sort_unstable();
+    for ids in settled.chunk_by(|a, b| a.stream == b.stream) {
+        let (stream, seqs) = (ids[0].stream, ids.iter().map(|id| id.seq).collect());
+        let stream =
+            crate::net::frame::StreamId { from: stream.party, to: Party::Shard(shard), track: stream.track };
+        net.send_to(stream.from, net.step.at_once(Lane::Prompt), Frame::Noted { stream, seqs });
     }
 }

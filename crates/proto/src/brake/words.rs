@@ -11,6 +11,7 @@ use crate::{
         Net,
         frame::{Frame, Stamp},
     },
+    wire::stop::{OwedStop, Stop},
 };
 
 /// Moves times from a sender's timeline to the receiver's, given the same moment on both.
@@ -30,7 +31,15 @@ impl Shift {
     }
 
     pub(crate) fn trip(self, trip: TripWord) -> TripWord {
-        TripWord { sent: self.moment(trip.sent), expires: self.upper(trip.expires), ..trip }
+        TripWord { stop: self.stop(trip.stop), expires: self.upper(trip.expires), ..trip }
+    }
+
+    pub(crate) fn owed(self, owed: OwedStop) -> OwedStop {
+        OwedStop { stop: self.stop(owed.stop), expires: self.upper(owed.expires), ..owed }
+    }
+
+    fn stop(self, stop: Stop) -> Stop {
+        Stop { given: self.moment(stop.given), ..stop }
     }
 
     pub(crate) fn lower(self, time: LowerTime) -> LowerTime {

@@ -110,9 +110,9 @@ impl Attachment {
         self.is_awaited |= is_repeat;
         for trip in trips {
             // Once its command has come, there is nothing to wait for.
-            let is_known = self.gate.trip_end(shard, trip.id).is_some();
+            let (id, is_known) = (trip.id, self.gate.trip_end(shard, trip.id).is_some());
             self.gate.handle_trip(shard, trip, shift);
-            let is_new = self.ask(now, (shard, node, trip.id));
+            let is_new = self.ask(now, (shard, node, id));
             // The command's receipt would go with that answer, and a fallback node could not pass it on.
             let can_wait = net.is_near(Peer::Node(node)) && net.replicas(shard).contains(&node);
             if is_new && !is_known && can_wait && !losses.are_recent(now) {

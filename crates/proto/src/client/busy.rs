@@ -32,10 +32,11 @@ impl Client {
         (to, kind, payload): (ActorId, Kind, &[u8]),
         terms: &Terms,
     ) -> Option<Ticket> {
-        let &Terms { deadline, release, backdate, unbatched, priority: _, report_success: _ } = terms;
+        let &Terms { deadline, release, backdate, decided_before, unbatched, priority: _, report_success: _ } =
+            terms;
         let is_usual = (Span(1)..=HORIZON).contains(&deadline)
             && (Span::ZERO..=deadline / 2).contains(&backdate)
-            && release == Span::ZERO
+            && (release, decided_before) == (Span::ZERO, Span::ZERO)
             && !unbatched
             && payload.len() <= INLINE_BYTES_MAX
             && Listing::of(kind).is_none()

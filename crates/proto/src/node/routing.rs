@@ -87,7 +87,7 @@ impl Node {
             Frame::Operation { shard, what } if let Operation::ParkingsSettled(slots) = &**what => {
                 return self.parkings.hear_leader(&self.shards, *shard, slots);
             }
-            Frame::WhenSent { stream, .. } => stream.from,
+            Frame::WhenSent { stream, .. } | Frame::Noted { stream, .. } => stream.from,
             Frame::SendTimes(answer) => answer.stream.to,
             Frame::Fetch { what: Download::Payload { stream, .. }, .. } => stream.from,
             Frame::Chunk { what: Download::Payload { stream, .. }, .. } => stream.to,
@@ -96,7 +96,7 @@ impl Node {
                 Party::Shard(*to)
             }
             Frame::Group { to, message: GroupMessage::SetStop(StopWord::Noted(noted)), .. } => {
-                self.fallback.hear_noted(*to, noted);
+                self.fallback.hear_noted(net, *to, noted);
                 Party::Shard(*to)
             }
             &Frame::Replicate(Replicate { shard, message: Message::StartupCheck { round }, .. }) => {

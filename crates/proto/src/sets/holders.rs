@@ -67,7 +67,6 @@ pub(crate) struct KeptStop {
 }
 
 impl Stop {
-    #[allow(dead_code)]
     pub(crate) fn kept(&self, since: WallTime) -> KeptStop {
         KeptStop { kind: self.kind, from: self.from.clone(), payload: self.payload.clone(), since }
     }

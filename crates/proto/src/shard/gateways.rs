@@ -65,9 +65,7 @@ impl Shard {
                 // The entry that says that it has left can overtake its last word.
                 let last = known.map(|(_, it)| it.epoch - u64::from(it.client.is_none()));
                 let mut at = now;
-                if epoch.is_none() {
-                    self.witness_trips(now, endpoint, handed);
-                } else if last <= epoch {
+                if epoch.is_some() && last <= epoch {
                     let commanded =
                         |&id: &_| logged(&self.state, self.replica.committed(), id) == Logged::Commanded;
                     at = self.relay.handle_tripped(
@@ -100,7 +98,6 @@ impl Shard {
                 true
             }
             FromGateway::Attach { .. } if is_direct => {
-                self.presence.note_request(now, endpoint);
                 self.relay.listen(endpoint, client);
                 true
             }

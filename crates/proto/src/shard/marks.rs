@@ -23,7 +23,9 @@ use serde::{Deserialize, Serialize};
 
 use super::Shard;
 use crate::{
-    Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline, codec,
+    Boot, HORIZON, Instant, Lane, LowerTime, Moment, NodeId, Peer, Position, Role, Span, Timeline,
+    brake::untold::FormerWritten,
+    codec,
     host::Host,
     net::frame::{Frame, OldMark, Stamp},
     operations::Operation,
@@ -108,7 +110,9 @@ impl Shard {
         else {
             return;
         };
-        if let Ok(Some(written)) = postcard::from_bytes(rest) {
+        if let Ok((former, rest)) = postcard::take_from_bytes::<Option<FormerWritten>>(rest)
+            && let Some(written) = former.map(Into::into).or_else(|| postcard::from_bytes(rest).ok()?)
+        {
             self.untold.recall(now, boot, id, written);
         }
         [self.marks.latest, self.marks.settled] = marks.map(|mark| {
@@ -180,7 +184,7 @@ impl Shard {
         if let Some(Boot { id, ahead }) = host.boot() {
             let kept =
                 [marks.latest, marks.settled].map(|mark| mark.map(|it| it.shifted(Span::ZERO - ahead)));
-            self.replica.keep_note(codec::exactly(&(id, kept, stops)));
+            self.replica.keep_note(codec::exactly(&(id, kept, None::<FormerWritten>, stops)));
         }
     }
 

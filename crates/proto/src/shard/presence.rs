@@ -39,24 +39,11 @@ struct Call {
 pub(super) struct Presence {
     /// The last call of each endpoint's latest gateway.
     calls: FxHashMap<EndpointId, Call>,
-    /// When a gateway last asked to attach as each.
-    requests: FxHashMap<EndpointId, Instant>,
     /// The latest command of each line that a program is known to have taken.
     handed: FxHashMap<Line, CommandId>,
 }
 
 impl Presence {
-    pub(super) fn note_request(&mut self, now: Instant, endpoint: EndpointId) {
-        self.requests.insert(endpoint, now);
-    }
-
-    /// Whether a gateway may be asking to attach as this endpoint.
-    pub(super) fn is_asked_for(&self, now: Instant, endpoint: EndpointId) -> bool {
-        self.requests.get(&endpoint).is_some_and(|&asked| {
-            now - asked < GATEWAY_SILENT_AFTER && self.calls.get(&endpoint).is_none_or(|call| call.at < asked)
-        })
-    }
-
     pub(super) fn note_call(
         &mut self,
         now: Instant,

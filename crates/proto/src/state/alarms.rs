@@ -13,7 +13,7 @@ use crate::{
     history::WallTime,
     rules::{Armed, RuleId},
     sets::Stopper,
-    stream::Status,
+    stream::{Epoch, Message, MessageId, Party, Status},
     wire::line::Line,
 };
 
@@ -137,9 +137,30 @@ pub(crate) enum AlarmChange {
     Ordered(Line, LineCauses),
     /// When the first and the last of the raisings that follow were armed.
     Armed(u64, [Armed; 2]),
+    /// Its turn's command closes the trip of this message, which its sender sent in this epoch.
+    Trip(u64, (MessageId, Epoch)),
+    /// Its recipient has come to life.
+    Wake(u64),
 }
 
 impl Alarm {
+    /// The message that hands an alarm to its recipient's shard. It is from no actor, so it has no place in any
+    /// actor's send order.
+    pub(crate) const HAND_OVER: Kind = Kind(crate::name_hash("tidegate/alarm"));
+    pub(crate) const HANDED_BY: u32 = u32::MAX - 1;
+
+    #[inline]
+    pub(crate) fn is_hand_over(id: MessageId, message: &Message) -> bool {
+        (message.sender, message.kind) == (Self::HANDED_BY, Self::HAND_OVER)
+            && !matches!(id.stream.party, Party::Client(_))
+    }
+
+    /// The alarm that this message hands over, if it is such a message.
+    pub(crate) fn handed_over(id: MessageId, message: &Message) -> Option<Self> {
+        let payload = Self::is_hand_over(id, message).then_some(&message.payload)?;
+        postcard::take_from_bytes(payload).ok().map(|(alarm, _)| alarm)
+    }
+
     /// As its handler and the rules see it.
     pub(crate) fn sender(&self) -> Address {
         match &self.sort {
@@ -257,6 +278,8 @@ impl State {
                 let first = if self.added.alarms.contains_key(&key) { old() } else { first };
                 self.added.alarms_armed.set(index, key, Some([first, last]));
             }
+            AlarmChange::Trip(key, trip) => self.added.alarm_trips.set(index, key, Some(trip)),
+            AlarmChange::Wake(key) => events.emit(|| Event::AlarmOwed { key, failed: None }),
             AlarmChange::Adopted(key, adoption) => self.added.adoptions.set(index, key, adoption),
             AlarmChange::Ordered(line, causes) => self.added.line_causes.set(index, line, Some(causes)),
             AlarmChange::Out(key) => {
@@ -276,6 +299,7 @@ impl State {
                 }
                 if !self.added.alarms.contains_key(&key) {
                     self.added.alarms_armed.set(index, key, None);
+                    self.added.alarm_trips.set(index, key, None);
                 }
                 self.disown_stand_in(index, super::Owing::Alarm(key));
                 events.emit(|| Event::AlarmDone { key });

@@ -730,6 +730,10 @@ impl Outflow {
 }
 
 impl Flight {
+    pub(super) fn is_untold(&self) -> bool {
+        self.told == Told::Nothing
+    }
+
     #[inline]
     fn give_back(&self, stream: StreamKey, room: &mut Room) {
         room.give_back(Share::sent(stream.party, stream.track.priority(), &self.message), self.charged);

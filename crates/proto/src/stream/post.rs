@@ -7,7 +7,6 @@ use crate::{
     Address, Age, BYTES_MAX, COMMAND_LIFE_MAX, ClientId, Cluster, EndpointId, GROUP_MEMBERS_MAX, HORIZON,
     Letter, Moment, Priority, Reason, SAFETY_BYTES_MAX, Span, Term, Terms, Ticket,
     group::{GroupId, GroupMembership},
-    timeouts::TRIP_AGE_MAX,
     wire::line::MARK_BYTES_MAX,
 };
 
@@ -105,6 +104,7 @@ impl Poster<'_> {
         if terms.release >= life {
             return Err(Reason::DeadlineTooFar);
         }
+        let given_after = backdate - terms.decided_before;
         Ok(Message {
             sender: local_part(self.from),
             target: local_part(letter.to),
@@ -114,7 +114,7 @@ impl Poster<'_> {
             // An overdue stop expires as it leaves, so that its refusal has the usual time to come back.
             deadline: terms.deadline.max(backdate + Span(1)).min(life),
             release: terms.release,
-            given_after: if may_trip(letter, terms) { backdate } else { Span::ZERO },
+            given_after: if may_trip(letter, terms) { given_after } else { given_after.min(Span::ZERO) },
             group: None,
             send_id: None,
         })
@@ -170,11 +170,9 @@ impl Poster<'_> {
     }
 }
 
-/// A stop leaves even if it is overdue, since its trip still brakes the machine. Its shard refuses it.
+/// A stop leaves even if it is overdue, since its trip still brakes the machine. Its shard refuses the message, and owes the turn.
 fn may_trip(letter: &Letter, terms: &Terms) -> bool {
-    terms.priority == Priority::Safety
-        && matches!(letter.to, Address::Actor(_))
-        && terms.backdate < TRIP_AGE_MAX
+    terms.priority == Priority::Safety && matches!(letter.to, Address::Actor(_))
 }
 
 /// Refuses what no receiver could take, whatever its load.

@@ -5,10 +5,11 @@ use serde::{Deserialize, Serialize};
 use super::{
     Epoch, MessageId, Run, Stamp, Track,
     line::{AttachmentEpoch, CommandId, StopMark},
+    stop::{OwedStop, Stop},
 };
 use crate::{
-    Address, Age, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Term, Ticket,
-    UpperTime,
+    Address, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Span, Term,
+    Ticket, UpperTime,
 };
 
 /// A word between one shard and one gateway. Its times are on the timeline of its stamp.
@@ -150,29 +151,50 @@ pub(crate) struct Welcome {
     pub is_held: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct TripWord {
     pub id: MessageId,
-    /// Of its sender. One that has lost turns uses their numbers again, but in another epoch.
+    /// As in [`OwedStop`].
     pub epoch: Epoch,
     pub slot: u32,
-    pub kind: Kind,
-    /// The dynamic set to which it was broadcast.
-    pub set: Option<SetId>,
+    pub stop: Stop,
+    pub holds_set: bool,
     pub from: Address,
     pub ticket: Ticket,
-    pub sent: Moment,
+    /// It counts as sent this long before it was given. Only the age that the gateway's program sees rests on that.
+    pub backdate: Span,
     pub expires: UpperTime,
 }
 
-/// What a gateway asks for.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+impl TripWord {
+    /// Larger fields would slow the brake, so only witnesses carry those.
+    pub(crate) const FIELDS_BYTES_MAX: usize = 200;
+
+    pub(crate) fn owed(&self) -> OwedStop {
+        let &Self { id, epoch, slot, ref stop, holds_set, expires, .. } = self;
+        OwedStop {
+            id,
+            epoch,
+            slot,
+            stop: stop.clone(),
+            expires,
+            holds_set,
+            is_for_actor: true,
+            is_late: false,
+        }
+    }
+}
+
+/// What a gateway asks for when a trip has had no command: a turn for that trip's stop, or else a default stop.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct DefaultStop {
     pub kind: Kind,
     /// It wants this set's.
-    pub set: Option<SetId>,
-    /// It stands for a broadcast to that set, which was so old when it was asked for.
-    pub age: Option<Age>,
+    pub scope: Option<SetId>,
+    /// The latest trip that it stands for. `None` if only an earlier gateway may have had one.
+    pub trip: Option<OwedStop>,
+    /// When it was asked for, on the timeline of that.
+    pub asked: Moment,
 }
 
 /// Consecutive safety commands of one line. Any before them that the gateway lacks have expired.

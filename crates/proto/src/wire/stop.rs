@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, Blob, Kind, Moment, SetId};
+use super::{Epoch, MessageId};
+use crate::{ActorId, Blob, Kind, Moment, SetId, UpperTime};
 
 /// Who sent a stop, as rules tell senders apart.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,7 +34,6 @@ impl Stopper {
     }
 }
 
-#[allow(dead_code)]
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub(crate) struct Stop {
     pub kind: Kind,
@@ -44,4 +44,41 @@ pub(crate) struct Stop {
     pub scope: Option<SetId>,
     /// On the timeline of whoever holds it. Only a resume that was surely decided later ends it.
     pub given: Moment,
+}
+
+impl Stop {
+    /// About what it takes of a frame, with what travels beside it.
+    pub(crate) fn bytes(&self) -> usize {
+        80 + self.payload.len() + self.from.key_name().map_or(0, |name| name.len())
+    }
+
+    /// For where there is no room for it. A default stop then stands for it, which closes all that any sender's would.
+    pub(crate) fn as_nobodys(&self) -> Self {
+        Self { from: Stopper::Nobody, payload: Blob::default(), ..*self }
+    }
+}
+
+/// A trip's stop for one actor, which that one's log may lack. Part of the disk format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct OwedStop {
+    pub id: MessageId,
+    /// Of its sender. One that has lost turns uses their numbers again, but in another epoch.
+    pub epoch: Epoch,
+    pub slot: u32,
+    pub stop: Stop,
+    /// Until then its own message may have a turn.
+    pub expires: UpperTime,
+    /// Its sender reaches all of its scope. A key that reaches only some members is no holder of a dynamic set, since its
+    /// resume could not end such a stop.
+    pub holds_set: bool,
+    /// Its sender may stop this actor. Otherwise it counts only for its dynamic set.
+    pub is_for_actor: bool,
+    /// Its sender has given up on the message, and repeats it until it is told that the log has it.
+    pub is_late: bool,
+}
+
+impl OwedStop {
+    pub(crate) fn as_nobodys(&self) -> Self {
+        Self { stop: self.stop.as_nobodys(), ..*self }
+    }
 }

@@ -560,7 +560,13 @@ impl Rules {
                 }
                 Target::Type(_) | Target::Actor(_) => Reach::Binds,
             };
-            let heard = pattern.from.as_ref().is_none_or(|senders| senders.include(from));
+            // A default stop may stand for any sender's.
+            let is_nobody = matches!(
+                from,
+                Address::Client { sender: tidegate_base::wire::line::DEFAULT_STOP_SENDER, .. }
+            );
+            let heard = is_nobody && rule.closer() == Some(role)
+                || pattern.from.as_ref().is_none_or(|senders| senders.include(from));
             heard.then_some(Match { rule, role, pattern, reach })
         };
         [Target::Type(subject.actor_type), Target::Actor(subject.to)]

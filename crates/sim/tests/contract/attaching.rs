@@ -91,7 +91,7 @@ fn a_gateway_that_leaves_right_after_a_stop_gives_its_receipts_and_its_successor
         quay.gateway = quay.lab.attach_gateway();
         quay.lab.run_for(Span::secs(2));
         assert!(!quay.lab.journal(quay.lab.client).braked.is_empty());
-        assert_eq!((quay.default_stops(), quay.lab.reports_to(MACHINE)), (0, vec![]));
+        assert_eq!((quay.late_stops(), quay.lab.reports_to(MACHINE)), (0, vec![]));
     });
 }
 
@@ -105,7 +105,7 @@ fn leaving_and_attaching_again_at_once_costs_no_stop() {
             });
             quay.lab.run_for(ms(500));
         }
-        assert!(quay.drives() && quay.default_stops() == 0);
+        assert!(quay.drives() && quay.late_stops() == 0);
     });
 }
 
@@ -159,6 +159,7 @@ fn a_gateway_that_owes_a_default_stop_is_not_barred_when_its_trip_is_edited() {
                 has_default: false,
                 resume: STOP,
                 sets: Vec::new(),
+                fixed_sets: Vec::new(),
             };
             quay.lab.set_rules(Rules::default().with_trips(is_renamed.then_some(spec).into_iter().collect()));
             (0..NODES).for_each(|number| quay.lab.restart(NodeId(number)));

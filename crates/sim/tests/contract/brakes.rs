@@ -44,6 +44,7 @@ pub(crate) fn quay_lab(adjust: impl FnOnce(&mut Cluster), seed: u64, trips: bool
         has_default: false,
         resume: RESUME,
         sets: Vec::new(),
+        fixed_sets: Vec::new(),
     };
     quay_lab_with(adjust, seed, Rules::default().with_trips(trips.then_some(spec).into_iter().collect()))
 }
@@ -111,12 +112,13 @@ impl Quay<'_> {
         self.lab.with_client(self.gateway, |_, _| ());
     }
 
-    pub(crate) fn default_stops(&mut self) -> usize {
+    /// The turns that stand for a stop which has had none: its replay, or a default stop.
+    pub(crate) fn late_stops(&mut self) -> usize {
         self.lab
             .history(MACHINE)
             .latch
             .iter()
-            .filter(|seen| seen.cause == Cause::Message(DEFAULT_NOTE))
+            .filter(|seen| matches!(seen.cause, Cause::Replay(_) | Cause::Message(DEFAULT_NOTE)))
             .count()
     }
 
@@ -391,7 +393,7 @@ fn a_trip_is_handed_over_once_and_its_command_closes_it() {
         drop(journal);
         let braked = quay.lab.journal(quay.lab.client).braked[0];
         assert!(braked.0 - stop.at < ms(5) && braked.1 == (trip.ticket, MACHINE), "{braked:?}");
-        assert_eq!((quay.handed(), quay.default_stops()), (vec![command], 0));
+        assert_eq!((quay.handed(), quay.late_stops()), (vec![command], 0));
         assert!(quay.drives());
     });
 }
@@ -418,7 +420,7 @@ fn a_stop_that_is_overdue_when_it_is_sent_still_brakes_and_the_latch_follows() {
             let took = quay.braked_after(at);
             assert!(took.is_some_and(|it| it < ms(5)), "{took:?} at {age_ms} ms, {is_from_actor}");
             assert_eq!(quay.lab.history(MACHINE).latch.len(), 1);
-            assert_eq!(quay.default_stops(), 1);
+            assert_eq!(quay.late_stops(), 1);
         });
     }
 }
@@ -436,7 +438,7 @@ fn a_trip_that_has_waited_over_ten_seconds_for_its_gateway_becomes_a_call_to_go_
         assert_eq!(quay.went_safe_for(), [None, None]);
         (0..2).for_each(|number| quay.lab.restart(NodeId(number)));
         quay.lab.run_for(Span::secs(5));
-        assert!(quay.default_stops() > 0);
+        assert!(quay.late_stops() > 0);
     });
 }
 
@@ -457,7 +459,7 @@ fn a_trip_brakes_with_two_nodes_down_or_every_disk_stalled_and_the_latch_follows
             assert!(quay.lab.journal(quay.lab.client).braked[0].0 - stop.at < ms(5));
             down.iter().for_each(|&node| quay.lab.restart(node));
             quay.lab.run_for(Span::secs(4));
-            assert!(quay.default_stops() >= 1);
+            assert_eq!(quay.lab.history(MACHINE).latch.len(), 1, "its own turn counts, or else its replay");
             assert_eq!(quay.lab.journal(quay.gateway).trips.len(), 1);
             assert!(quay.drives());
         });
@@ -543,10 +545,10 @@ fn a_crashed_gateway_costs_a_stop_and_one_that_left_does_not() {
         quay.lab.with_client(quay.gateway, |client, now| client.detach(now, GATEWAY));
         quay.lab.run_for(ms(20));
         quay.gateway = quay.lab.attach_gateway();
-        assert!(quay.drives() && quay.default_stops() == 0);
+        assert!(quay.drives() && quay.late_stops() == 0);
         quay.lab.kill(Peer::Client(quay.gateway));
         quay.gateway = quay.lab.attach_gateway();
-        assert!(quay.drives() && quay.default_stops() == 1);
+        assert!(quay.drives() && quay.late_stops() == 1);
     });
 }
 
@@ -563,7 +565,7 @@ fn a_key_without_the_right_trips_nothing_and_a_gateway_needs_none_for_its_defaul
         quay.lab.run_for(ms(200));
         assert_eq!(quay.lab.journal(stranger).reports[0].1.outcome, Outcome::Refused(Reason::Forbidden));
         assert!(quay.lab.journal(quay.gateway).trips.is_empty());
-        assert!(quay.drives() && quay.default_stops() == 1);
+        assert!(quay.drives() && quay.late_stops() == 1);
     });
 }
 

@@ -107,7 +107,7 @@ fn an_actor_s_stop_brakes_too() {
 fn the_trip_stays_open_until_the_machine_s_own_shard_has_run_a_stop() {
     for crashes in [false, true] {
         at_quay(false, |quay| {
-            let (before, apart) = (quay.default_stops(), quay.lab.partition((0..3).map(node)));
+            let (before, apart) = (quay.late_stops(), quay.lab.partition((0..3).map(node)));
             // It reaches the shard after the stop has braked the machine, and before any stop has run there.
             let resume = quay.lab.letter(Address::Actor(MACHINE), RESUME, 4);
             let other = quay.lab.add_client(Grant::everything());
@@ -125,9 +125,9 @@ fn the_trip_stays_open_until_the_machine_s_own_shard_has_run_a_stop() {
                 quay.gateway = quay.lab.attach_gateway();
                 quay.lab.run_for(Span::secs(1));
             }
-            assert!(quay.default_stops() > before);
+            assert!(quay.late_stops() > before);
             let last = quay.lab.history(MACHINE).latch.last().map(|turn| turn.cause.clone());
-            assert_eq!(last, Some(Cause::Message(DEFAULT_NOTE)));
+            assert!(matches!(last, Some(Cause::Replay(_) | Cause::Message(DEFAULT_NOTE))), "{last:?}");
             assert!(quay.drives());
         });
     }
@@ -136,13 +136,13 @@ fn the_trip_stays_open_until_the_machine_s_own_shard_has_run_a_stop() {
 #[test]
 fn the_shard_runs_the_stop_when_its_zone_has_restarted() {
     at_quay(false, |quay| {
-        let before = quay.default_stops();
+        let before = quay.late_stops();
         kill_zone(quay.lab);
         assert!(stop_brakes(quay));
         quay.lab.run_for(Span::secs(30));
         (0..3).for_each(|number| quay.lab.restart(NodeId(number)));
         quay.lab.run_for(Span::secs(5));
-        assert!(quay.default_stops() > before);
+        assert!(quay.late_stops() > before);
     });
 }
 

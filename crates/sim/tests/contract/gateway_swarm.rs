@@ -323,7 +323,9 @@ impl Swarm {
         let notes: Vec<_> =
             self.stops.iter().map(|(_, it)| note_of(&it.letters[0].payload)).chain([0]).collect();
         let mut turns = self.lab.history(MACHINE).latch;
-        turns.retain(|turn| matches!(turn.cause, Cause::Message(note) if notes.contains(&note)));
+        turns.retain(
+            |turn| matches!(turn.cause, Cause::Message(note) | Cause::Replay(note) if notes.contains(&note)),
+        );
         for Machine { handed, .. } in &self.machines {
             let mut tripped = None;
             for &(at, what) in handed {

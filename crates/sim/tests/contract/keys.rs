@@ -76,6 +76,7 @@ fn rules(declare_resume: bool) -> Rules {
         has_default: false,
         resume: RESUME,
         sets: Vec::new(),
+        fixed_sets: Vec::new(),
     };
     Rules::default().with_trips(declare_resume.then_some(trip).into_iter().collect())
 }

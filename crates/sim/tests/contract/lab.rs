@@ -42,6 +42,7 @@ pub(crate) fn terms(priority: Priority, deadline_ms: i64) -> Terms {
         release: Span::ZERO,
         backdate: Span::ZERO,
         report_success: false,
+        decided_before: Span::ZERO,
         unbatched: false,
     }
 }
@@ -428,6 +429,11 @@ impl Lab {
         for actor in targets.collect::<std::collections::BTreeSet<_>>() {
             let history = self.history(actor);
             assert_eq!(history.body.iter().filter(|seen| seen.cause == Cause::Start).count(), 1);
+            for seen in &history.latch {
+                let Cause::Replay(note) = seen.cause else { continue };
+                let is_its = |it: &&Seen| [Cause::Message(note), Cause::Replay(note)].contains(&it.cause);
+                assert_eq!(history.latch.iter().filter(is_its).count(), 1, "stop {note} has had two turns");
+            }
             for part in [history.body, history.latch] {
                 assert!(
                     part.is_sorted_by_key(|seen| seen.timeline),

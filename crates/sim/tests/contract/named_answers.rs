@@ -26,6 +26,7 @@ pub(crate) fn crane_lab(seed: u64) -> Lab {
             has_default: false,
             resume: RESUME,
             sets: Vec::new(),
+            fixed_sets: Vec::new(),
         };
         setup.rules =
             Arc::new(Rules::default().with_trips([GATEWAY, TROLLEY].map(trip).into_iter().collect()));

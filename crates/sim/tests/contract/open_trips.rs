@@ -76,7 +76,7 @@ fn an_open_trip_outlives_the_attachment_that_was_handed_it() {
             // So only the gateway knows of it.
             quay.lab.replace_disk(NodeId(2), disk);
             quay.end_outage();
-            assert!(quay.trips() == 1 && quay.default_stops() > 0 && quay.drives(), "{gap}");
+            assert!(quay.trips() == 1 && quay.late_stops() > 0 && quay.drives(), "{gap}");
         });
     }
 }
@@ -101,7 +101,7 @@ fn an_attachment_that_is_given_up_before_its_welcome_costs_a_stop_only_if_one_wa
             let gateway = lab.attach_gateway();
             let mut quay = Quay { lab, gateway };
             assert!(quay.drives());
-            assert_eq!(quay.default_stops(), usize::from(was_owed), "after {patience} us");
+            assert_eq!(quay.late_stops(), usize::from(was_owed), "after {patience} us");
         });
     }
 }
@@ -119,12 +119,12 @@ fn the_trip_of_a_stop_from_before_an_attachment_undoes_no_later_resume() {
             quay.lab.run_for(ms(300));
             quay.gateway = quay.lab.attach_gateway();
             quay.lab.run_for(Span::secs(1));
-            let before = quay.default_stops();
+            let before = quay.late_stops();
             quay.press(RESUME);
             quay.lab.run_for(ms(50));
             assert!(quay.drives());
             quay.lab.run_for(Span::secs(5));
-            assert_eq!(quay.default_stops(), before);
+            assert_eq!(quay.late_stops(), before);
             quay.lab.heal(cut);
         });
     }
@@ -146,7 +146,7 @@ fn the_latch_follows_the_trip_of_a_gateway_that_died_while_it_was_asking_to_atta
                 quay.lab.cut_power(NodeId(survivor));
             }
             quay.end_outage();
-            assert_eq!(quay.default_stops(), 1, "{survivor} {restarts}");
+            assert_eq!(quay.late_stops(), 1, "{survivor} {restarts}");
         });
     }
 }
@@ -171,7 +171,7 @@ fn so_does_it_if_the_replica_that_passed_the_trip_has_lost_its_seat() {
     assert!(lab.run_until(Span::secs(30), has_left));
     lab.heal(cut);
     lab.run_for(Span::secs(4));
-    assert!(Quay { lab, gateway }.default_stops() > 0);
+    assert!(Quay { lab, gateway }.late_stops() > 0);
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn a_default_stop_goes_round_a_leader_that_has_never_met_its_gateway_whatever_th
         quay.lab.impair(gateway, Ends::only([node(0)]), false, Conditions::CUT);
         quay.lab.with_client(quay.gateway, |client, now| client.attach(now, GATEWAY));
         quay.lab.run_for(Span::secs(3));
-        assert_eq!((quay.default_stops(), quay.lab.leaders(MACHINE.shard)), (1, vec![NodeId(0)]));
+        assert_eq!((quay.late_stops(), quay.lab.leaders(MACHINE.shard)), (1, vec![NodeId(0)]));
     });
 }
 
@@ -203,7 +203,7 @@ fn no_further_default_stop_is_asked_for_while_the_command_of_one_waits_for_a_bus
         quay.lab.run_for(Span::secs(4));
         quay.hold(false);
         assert!(quay.drives());
-        assert_eq!(quay.default_stops(), 1);
+        assert_eq!(quay.late_stops(), 1);
     });
 }
 
@@ -227,7 +227,7 @@ fn a_stop_from_before_a_gateway_asked_to_attach_costs_no_default_stop_however_sl
         quay.lab.heal(cut);
         quay.lab.run_for(Span::secs(3));
         assert_eq!(quay.lab.journal(quay.gateway).attached.len(), 1);
-        assert_eq!((quay.trips(), quay.default_stops()), (0, 0));
+        assert_eq!((quay.trips(), quay.late_stops()), (0, 0));
     });
 }
 
@@ -243,7 +243,7 @@ fn a_gateway_that_cannot_hear_that_its_default_stop_has_counted_causes_no_other(
         quay.lab.heal(deaf);
         quay.lab.run_for(Span::secs(2));
         assert!(quay.drives());
-        assert_eq!(quay.default_stops(), 1);
+        assert_eq!(quay.late_stops(), 1);
     });
 }
 
@@ -261,7 +261,7 @@ fn stop_during_attachments(stop: impl Fn(&mut Quay<'_>)) {
         let quay = &mut Quay { lab, gateway };
         stop(quay);
         quay.lab.run_for(Span::secs(3));
-        assert_eq!(quay.default_stops(), 0, "a stop that had counted ran again, at {moment} ms");
+        assert_eq!(quay.late_stops(), 0, "a stop that had counted ran again, at {moment} ms");
     }
 }
 
@@ -301,7 +301,7 @@ fn nor_are_several_whose_leader_ends_before_the_welcome() {
     quay.lab.kill(node(0));
     quay.lab.heal(mute);
     quay.lab.run_for(Span::secs(3));
-    assert_eq!((quay.trips(), quay.default_stops()), (3, 0));
+    assert_eq!((quay.trips(), quay.late_stops()), (3, 0));
     assert!(quay.drives());
 }
 
@@ -319,7 +319,7 @@ fn a_gateway_that_is_deaf_until_its_default_stop_is_given_up_on_causes_no_other(
         quay.lab.heal(deaf);
         quay.lab.run_for(Span::secs(5));
         assert!(quay.drives());
-        assert_eq!(quay.default_stops(), 1);
+        assert_eq!(quay.late_stops(), 1);
     });
 }
 
@@ -338,7 +338,7 @@ fn nor_does_one_that_misses_its_command_among_many_late_ones() {
         quay.lab.heal(deaf);
         quay.lab.run_for(Span::secs(3));
         assert!(quay.drives());
-        assert_eq!(quay.default_stops(), 1);
+        assert_eq!(quay.late_stops(), 1);
     });
 }
 

@@ -45,8 +45,13 @@ pub(crate) fn note_of(payload: &[u8]) -> u32 {
 pub(crate) enum Cause {
     Start,
     Message(u32),
+    /// Of a trip's stop whose own message has had no turn.
+    Replay(u32),
     Timer(u32),
-    Report { returned: Option<u32>, outcome: Outcome },
+    Report {
+        returned: Option<u32>,
+        outcome: Outcome,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -174,6 +179,9 @@ impl Live for Puppet {
             }
             Input::Start => (Cause::Start, 0),
             Input::Restored => return Ok(()),
+            Input::Message { payload, .. } if turn.is_replay() => {
+                (Cause::Replay(note_of(payload)), payload.len())
+            }
             Input::Message { payload, .. } => (Cause::Message(note_of(payload)), payload.len()),
             Input::Timer { payload, .. } => (Cause::Timer(note_of(payload)), payload.len()),
             Input::Report(report) if report.kind == QUERY => return Ok(()),
@@ -189,7 +197,7 @@ impl Live for Puppet {
             Cause::Report { returned: Some(note), .. } => {
                 self.program.scripts.lock().unwrap().get(&!note).cloned()
             }
-            Cause::Start | Cause::Report { .. } => None,
+            Cause::Start | Cause::Replay(_) | Cause::Report { .. } => None,
         };
         // Noted before the script runs, so that a turn that panics and is not undone shows.
         let (timeline, latched) = (turn.now(), !turn.latch().is_empty());

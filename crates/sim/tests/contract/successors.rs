@@ -22,7 +22,7 @@ fn expect_no_trip_at_the_successor(misses_the_resume: bool) {
         quay.gateway = quay.lab.attach_gateway();
         quay.lab.run_for(Span::secs(6));
         assert!(quay.lab.journal(quay.gateway).trips.is_empty());
-        assert!(quay.drives() && quay.default_stops() == 0);
+        assert!(quay.drives() && quay.late_stops() == 0);
         cut.into_iter().for_each(|cut| quay.lab.heal(cut));
     });
 }

@@ -39,6 +39,7 @@ fn in_terminal(test: impl Fn(&mut Lab)) {
             has_default: false,
             resume: RESUME,
             sets,
+            fixed_sets: Vec::new(),
         };
         setup.rules = Arc::new(Rules::default().with_trips([trip].into_iter().collect()));
         setup.cluster = Arc::new(cluster);

@@ -57,7 +57,15 @@ impl Draft {
 
 pub(crate) fn terms(kind: &str, release: Span, deadline: Span) -> Terms {
     let priority = if SAFETY.contains(&kind) { Priority::Safety } else { Priority::Control };
-    Terms { priority, deadline, release, backdate: Span::ZERO, report_success: true, unbatched: false }
+    Terms {
+        priority,
+        deadline,
+        release,
+        backdate: Span::ZERO,
+        report_success: true,
+        decided_before: Span::ZERO,
+        unbatched: false,
+    }
 }
 
 impl Backstage {
@@ -243,9 +251,10 @@ impl Live for Player {
                 run.from = if let Address::Actor(from) = from { Some(number_of(from)) } else { None };
                 stage.identify(&mut run, kind, payload);
                 // Like a default stop, it is the runtime's own, and no sender is told of it.
-                // Only a set's stop may be given again, so anything else is still judged as its sender's message.
-                let is_set_stop = |it: &Post| matches!(it.way, Way::Broadcast(_)) && it.kind != RESUME;
-                if turn.is_replay() && stage.record.post(run.note).is_none_or(is_set_stop) {
+                // Only a stop may be given again, so anything else is still judged as its sender's message.
+                let is_stop =
+                    |it: &Post| it.kind == STOP || matches!(it.way, Way::Broadcast(_)) && it.kind != RESUME;
+                if turn.is_replay() && stage.record.post(run.note).is_none_or(is_stop) {
                     (run.note, run.sent) = (DEFAULT_STOP_NOTE, [Span::ZERO, started]);
                 }
             }

@@ -104,12 +104,19 @@ fn check_order(books: &Books<'_>, own: &[Order<'_>], tally: &mut Tally) {
 /// The latch follows the brake, and nothing moves before it has.
 fn check_trips(books: &Books<'_>, actor: u32, own: &[Order<'_>], tally: &mut Tally) {
     for (place, handed) in books.record.handed.iter().enumerate().filter(|(_, it)| it.actor == actor) {
-        let Signal::Trip(ticket, from) = handed.signal else { continue };
-        let is_it = |(_, post): &(u32, &Post)| {
-            post.kind == STOP && post.ticket == ticket && books.author(post).map(|it| it.actor) == from
+        let sent = match handed.signal {
+            Signal::Trip(ticket, from) => {
+                let is_it = |(_, post): &(u32, &Post)| {
+                    post.kind == STOP
+                        && post.ticket == ticket
+                        && books.author(post).map(|it| it.actor) == from
+                };
+                // The two clients count their tickets alike.
+                books.posts().filter(is_it).map(|(_, post)| post.sent).min()
+            }
+            Signal::AlarmTrip(sent) => Some(sent),
+            _ => continue,
         };
-        // The two clients count their tickets alike.
-        let sent = books.posts().filter(is_it).map(|(_, post)| post.sent).min();
         let is_stop =
             |run: &&Run| run.actor == actor && run.is(STOP) && sent.is_some_and(|at| at <= run.started);
         let stop = books.turns.iter().find(is_stop);

@@ -106,6 +106,8 @@ pub(crate) enum Signal {
     },
     /// With its ticket, and the actor that sent it if one did.
     Trip(Ticket, Option<u32>),
+    /// The trip of an alarm, which was sent no earlier than this.
+    AlarmTrip(Span),
     GoSafe,
 }
 

@@ -245,8 +245,8 @@ impl<'a> Turn<'a> {
         self.sender.map(|(address, _)| address)
     }
 
-    /// Whether this turn's stop was sent to a set earlier, and is given to this actor now because it still stands.
-    /// Its sender was told no outcome of this turn.
+    /// Whether this turn's stop was sent earlier, and is given to this actor now because it still stands: its own
+    /// message had no turn, or the actor has joined its set since. Its sender was told no outcome of this turn.
     pub fn is_replay(&self) -> bool {
         self.raw.borrow().view().is_replay()
     }

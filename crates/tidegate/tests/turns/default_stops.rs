@@ -1,6 +1,6 @@
 //! What stands in for a stop, or for a safety command, bars as much as that would have.
 
-use tidegate::{NodeId, prelude::*};
+use tidegate::{Grant, prelude::*, proto::EndpointId};
 
 use crate::{
     quay::{self, Quay},
@@ -26,13 +26,9 @@ fn a_default_stop_closes_every_key_until_the_next_resume() {
         let drives =
             |quay: &mut Quay| quay.sim.deliver(crane, &quay::Drive { zone: 7 }, control(1000)).is_delivered();
         resume(&mut quay);
-        // The stop reaches only a follower, so it trips the machine and never counts.
-        let NodeId(leader) = quay.sim.world().leaders(crane.id().shard)[0];
-        let paused = [leader, (leader + 1) % 3].map(node);
-        paused.into_iter().for_each(|it| quay.sim.world().pause(it));
-        quay.sim.send(crane, &quay::Stop { zone: 7 }, safety());
-        quay.sim.run_for(secs(1));
-        paused.into_iter().for_each(|it| quay.sim.world().resume(it));
+        // A gateway that is displaced may have had a trip.
+        let successor = quay.sim.world().add_client(Grant::everything());
+        quay.sim.world().with_client(successor, |it, now| it.attach(now, EndpointId(0)));
         quay.sim.run_for(secs(3));
         assert!(quay.latch().stops.starts_with(&[0]) && !drives(&mut quay), "{rule}");
         resume(&mut quay);

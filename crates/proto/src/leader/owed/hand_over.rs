@@ -19,13 +19,9 @@ use crate::{
     name_hash,
     rules::Armed,
     state::{Adoption, Alarm, AlarmChange, AlarmSort, Op, Raisings, Via},
-    stream::{Message, MessageId, Party, Status},
+    stream::{Message, MessageId, Status},
 };
 
-/// The message that hands an alarm to its recipient's shard. It is from no actor, so it has no place in any
-/// actor's send order.
-pub(super) const HAND_OVER: Kind = Kind(name_hash("tidegate/alarm"));
-pub(super) const HANDED_BY: u32 = u32::MAX - 1;
 /// An alarm whose payload is the report of another's failure, for the actor that raised that.
 const FAILED: Kind = Kind(name_hash("tidegate/alarm-failed"));
 const FAILED_WITHIN: Span = Span::millis(100);
@@ -97,7 +93,11 @@ impl HandOvers {
         } else {
             leader::sets::adopted_news(cx.view(), &alarm, raisings.last, &mut ops);
             if leader::sets::is_due(cx.view(), &alarm, message) {
+                let kind = cx.host.program.true_kind(alarm.kind, &alarm.payload);
+                let is_trip = cx.host.rules.trips().is_tripped_by(cx.view().actor(message.target), kind);
+                let trip = AlarmChange::Trip(alarm.key(), (id, cx.state().heard_epoch(id)));
                 ops.extend(alarm.raise_armed(armed, raisings));
+                ops.extend(is_trip.then_some(Op::Alarm(trip)));
             }
         }
         cx.log.append_together(ops, 0);
@@ -119,10 +119,6 @@ impl HandOvers {
 
 fn is_handed_over(view: View, alarm: &Alarm) -> bool {
     matches!(alarm.to, Address::Actor(to) if to.shard != view.shard)
-}
-
-pub(in crate::leader) fn is_hand_over(id: MessageId, message: &Message) -> bool {
-    message.sender == HANDED_BY && message.kind == HAND_OVER && !matches!(id.stream.party, Party::Client(_))
 }
 
 /// The change that tells the actor in whose name an alarm was raised, in whichever shard, that it has failed.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Router;
 use crate::{
     Job, Lane, Part, Pool, Priority, Reason, Span, UpperTime,
+    brake::DEFAULT_STOP,
     leader::{
         admission::{
             self, LOG_SHARE, Vetted, Visit,
@@ -13,13 +14,13 @@ use crate::{
         },
         backlog,
         context::Context,
-        forgetting, link_share, owed,
+        forgetting, link_share,
         schedule::{Cost, Schedule, TimeClaim, WorkerPlace},
         staged::{Arrived, Whole},
     },
     net::frame::Stamp,
     observe::Hold,
-    state::{FragmentQueue, Op},
+    state::{Alarm, FragmentQueue, Op},
     stream::{
         Arrival, Epoch, INLINE_BYTES_MAX, Inbound, Message, MessageId, PACKED_MIN, Party, Slot, Status,
         StreamKey, Track,
@@ -129,7 +130,7 @@ impl Router {
                 && !rules.has_terms(message.kind)
                 && !(rules.raises_any()
                     && admission::may_raise_to(cx, rules, message.kind, &message.payload).is_some())
-                && !owed::is_hand_over(id, message)
+                && !Alarm::is_hand_over(id, message)
                 && state.hearing(id, epoch).is_none()
         };
         let end_of = |stream| plain.end_of(stream).unwrap_or_else(|| state.inbox.end(stream));
@@ -433,8 +434,13 @@ impl Router {
         needed: UpperTime,
     ) {
         self.admit_plain_before(cx, id);
+        // A gateway's request that another turn answers is no failure.
+        let is_answered = reason == Reason::Superseded && message.is_some_and(|it| it.kind == DEFAULT_STOP);
         let status = admission::reject(cx, id, count, reason, needed);
         self.route(cx);
+        if is_answered {
+            return;
+        }
         self.note_rejected(cx, id, count, message, &status);
         let (run, sent) =
             ((id.stream.track.priority(), count), message.map(|it| (id.stream.party.address(it.sender), it)));
@@ -627,7 +633,7 @@ impl Router {
 
     /// Takes over the alarm that this message hands over, if it is such a message.
     fn adopt_alarm(&mut self, cx: &mut Context, id: MessageId, message: &Message) -> bool {
-        if !owed::is_hand_over(id, message) {
+        if !Alarm::is_hand_over(id, message) {
             return false;
         }
         self.admit_plain(cx);

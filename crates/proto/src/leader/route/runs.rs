@@ -12,12 +12,12 @@ use crate::{
         admission::{self, stops},
         context::Context,
         execute::{Lent, Returned, RunDraft, Running, Stretch, stretches},
-        forgetting, link_share, owed,
+        forgetting, link_share,
         schedule::{Cost, Queue, WorkerId},
     },
     meter,
     sets::Listing,
-    state::Op,
+    state::{Alarm, Op},
     stream::{Cursor, Message, MessageId, PACKED_MIN, Packed, Party, Record, Status, StreamKey, Track},
     wire::line::DEFAULT_STOP,
 };
@@ -261,7 +261,7 @@ impl Router {
         // These are not what they seem, or their turns leave a record.
         let is_special = Listing::of(kind).is_some()
             || kind == DEFAULT_STOP
-            || owed::is_hand_over(id, &message)
+            || Alarm::is_hand_over(id, &message)
             || cx.host.rules.records(kind);
         if is_special
             || !self.is_clear_for(cx, target, kind)

@@ -12,6 +12,7 @@ use std::num::NonZeroU64;
 
 use super::RuleGate;
 use crate::{
+    Part,
     leader::{
         context::View,
         owed::{self, Debt},
@@ -45,7 +46,15 @@ pub(super) fn timer_of(view: View, item: &Item) -> Option<TimerId> {
 
 /// Part of the disk format.
 pub(super) fn plan_of(view: View, id @ (slot, _): TimerId) -> Option<u64> {
-    view.state.added.timers_set.get(&id).map(|set| RuleId::of(&("plan", view.actor(slot), set)).0)
+    let (kind, rules) = (view.state.timers.get(&id)?.kind, view.host.rules);
+    let handler = view.host.program.handler(view.state.actor_type(slot), kind);
+    // An ordinary stop that no rule sees is in no plan, so only a later decision resumes.
+    let is_planned =
+        handler.is_some_and(|it| it.part == Part::Latch) || rules.watches(kind) || rules.may_resume(kind);
+    view.state
+        .timer_set_at(id)
+        .filter(|_| is_planned)
+        .map(|set| RuleId::of(&("plan", view.actor(slot), set)).0)
 }
 
 /// The timer's plan, unless a closing may have run that was planned for the same time or later.

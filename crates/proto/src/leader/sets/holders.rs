@@ -416,10 +416,26 @@ fn has_run(given: Moment, ran: Moment) -> bool {
     given.lower <= ran.lower || given.upper <= ran.upper && given.lower <= ran.lower + BLUR
 }
 
-/// Takes a trip's stop that has had no turn at this actor, unless a later resume has ended it.
-pub(super) fn take_late_stop(cx: &mut Context, slot: u32, stop: &Stop, since: crate::history::WallTime) {
+/// What a stop that comes late means to its actor's table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum LateStop {
+    /// A later resume has ended it, or it is no stop.
+    Ended,
+    /// Its row stands, and is as recent.
+    Covered,
+    /// It has written its row, or raised that one's date.
+    News,
+}
+
+/// Takes a trip's stop that has had no turn at this actor.
+pub(super) fn take_late_stop(
+    cx: &mut Context,
+    slot: u32,
+    stop: &Stop,
+    since: crate::history::WallTime,
+) -> LateStop {
     let (view, to, kept) = (cx.view(), (slot, stop.scope), stop.clone().kept(since));
-    let Some(resumes) = holders(view).resumes_of(slot, stop.kind) else { return };
+    let Some(resumes) = holders(view).resumes_of(slot, stop.kind) else { return LateStop::Ended };
     let row = new_row(view, to, &kept, resumes[0]);
     let has_ended_it = |kept: &KeptResume| {
         let is_later = is_after(view, kept.decided, stop.given)
@@ -429,12 +445,15 @@ pub(super) fn take_late_stop(cx: &mut Context, slot: u32, stop: &Stop, since: cr
         is_later && knew_of_set && Resume { view, slot, kept, opened: opened() }.may_end(&row)
     };
     if view.state.kept_resumes(slot).iter().any(has_ended_it) {
-        return;
+        return LateStop::Ended;
     }
     match view.state.stop_rows(slot).iter().find(|it| it.id == row.id) {
         Some(old)
             if has_run(stop.given, old.date.ran)
-                || old.date.late.is_some_and(|it| has_run(stop.given, it)) => {}
+                || old.date.late.is_some_and(|it| has_run(stop.given, it)) =>
+        {
+            return LateStop::Covered;
+        }
         Some(old) => {
             let date = RowDate { late: Some(stop.given), ..old.date };
             cx.log.record(change(StopChange::Add(slot, StopRow { date, ..row })));
@@ -444,6 +463,7 @@ pub(super) fn take_late_stop(cx: &mut Context, slot: u32, stop: &Stop, since: cr
             cx.log.record(change(StopChange::Add(slot, row)));
         }
     }
+    LateStop::News
 }
 
 /// Gives a new member of a set one of that set's stops. With `is_braked`, a default stop or a hold comes with it, which
@@ -463,7 +483,7 @@ pub(super) fn inherit(cx: &mut Context, (slot, set): (u32, SetId), stop: &KeptSt
 }
 
 /// Owes an actor a stop as its holder sent it. Its ordinary turns and its resumes wait behind that.
-fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: &KeptStop) {
+pub(super) fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: &KeptStop) {
     let view = cx.view();
     let alarm = Alarm {
         from: view.actor(slot),

@@ -17,22 +17,22 @@ use super::{
     spec, standing,
 };
 use crate::{
-    ActorId, Address, Blob, EndpointId, Kind, Moment, Part, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span,
-    Terms, UpperTime,
-    brake::DefaultStop,
+    ActorId, Address, EndpointId, Kind, Moment, Part, Priority, Reason, SAFETY_BYTES_MAX, SetId, Span, Terms,
+    UpperTime,
     leader::{
         context::{Context, View},
         schedule::{Item, Work},
     },
-    sets::{self, FOR_MEMBER, HolderNews, KeptStop, Listing, SeenStop, Stopper, sent_before},
+    sets::{self, FOR_MEMBER, HolderNews, KeptStop, Listing, Stop, Stopper, sent_before},
     state::{Alarm, Chore, Fact, Op, Presence, SetChange, SetHold, Via},
     stream::{Message, MessageId, Party, Slot},
+    wire::stop::OwedStop,
 };
 
 /// An actor's slot, a set and a stop.
 type HoldKey = (u32, SetId, Kind);
 
-/// The changes for a safety broadcast that was sent then, if it is a declared stop, or a resume that nobody here takes.
+/// The changes for a safety broadcast that was given or decided then, if it is a declared stop, or a resume that nobody here takes.
 pub(in crate::leader) fn set_news(
     view: View,
     (set, kind, payload): (SetId, Kind, &[u8]),
@@ -42,27 +42,9 @@ pub(in crate::leader) fn set_news(
 ) {
     match view.host.rules.trips().is_stop(kind) {
         Some(true) => {
-            let is_new =
-                view.state.added.set_payloads.get(&(set, kind)).is_none_or(|old| old[..] != *payload);
-            if is_new
-                && !crate::sizes::exceeds(SAFETY_BYTES_MAX, kind, payload)
-                && view.host.rules.trips().lacks_default(kind)
-            {
-                ops.push(Op::Set(SetChange::Payload { key: (set, kind), payload: Some(payload.into()) }));
-            }
-            ops.extend(owe(view, Chore::Tell { set, kind, is_stop: true }, came_now(view, sent)));
-            // No member can have had one that is too large.
-            let is_kept = !crate::sizes::exceeds(SAFETY_BYTES_MAX, kind, payload);
-            let (from, since) =
-                (if is_kept { from.clone() } else { Stopper::Nobody }, holders::wall_time(view));
-            let times = (no_later_than_now(view, sent), came_now(view, sent));
-            standing::tell_stop(
-                view,
-                set,
-                KeptStop { kind, from, payload: payload.into(), since },
-                times,
-                ops,
-            );
+            let stop =
+                Stop { kind, from: from.clone(), payload: payload.into(), scope: Some(set), given: sent };
+            stop_news(view, set, &stop, came_now(view, sent), ops);
         }
         Some(false) => {
             ops.extend(owe(view, Chore::Unheard { set, kind }, sent));
@@ -70,6 +52,25 @@ pub(in crate::leader) fn set_news(
         }
         None => {}
     }
+}
+
+/// The changes for a set's stop. Only a resume that was sent after it `came` ends it.
+fn stop_news(
+    view: View,
+    set: SetId,
+    stop @ &Stop { kind, ref payload, .. }: &Stop,
+    came: Moment,
+    ops: &mut Vec<Op>,
+) {
+    // No member can have had one that is too large.
+    let is_kept = !crate::sizes::exceeds(SAFETY_BYTES_MAX, kind, payload);
+    let is_new = view.state.added.set_payloads.get(&(set, kind)) != Some(payload);
+    if is_new && is_kept && view.host.rules.trips().lacks_default(kind) {
+        ops.push(Op::Set(SetChange::Payload { key: (set, kind), payload: Some(payload.clone()) }));
+    }
+    ops.extend(owe(view, Chore::Tell { set, kind, is_stop: true }, came));
+    let kept = if is_kept { stop.kept(holders::wall_time(view)) } else { unknown_stop(view, kind) };
+    standing::tell_stop(view, set, kept, (no_later_than_now(view, stop.given), came), ops);
 }
 
 /// Likewise for the broadcast of a turn that started then. A resume that has recipients is left to them.
@@ -83,7 +84,8 @@ pub(in crate::leader) fn broadcast_news(
     if let Some(broadcast @ (_, kind, _)) = declared(view, FOR_MEMBER[0], wrapped, terms.priority)
         && (is_for_nobody && !super::restarted::has_unreleased_loss(view) || is_stop(view, kind))
     {
-        let sent = started + (Span::ZERO - terms.backdate.max(Span::ZERO));
+        let earlier = if is_stop(view, kind) { Span::ZERO } else { terms.backdate.max(terms.decided_before) };
+        let sent = started + (Span::ZERO - earlier);
         set_news(view, broadcast, &Stopper::Actor(view.actor(slot)), sent, ops);
     }
 }
@@ -172,20 +174,26 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
         }
     } else if is_stop {
         let from = sender_to_set(view, (set, kind), id, message);
-        set_news(view, broadcast, &from, message.sent, &mut ops);
+        set_news(view, broadcast, &from, message.given(), &mut ops);
         if from != Stopper::Nobody && is_member(view, set, message) {
             ops.push(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
         }
-        hold(view, (slot, set, kind), Some(id), came_now(view, message.sent), &mut ops);
+        hold(view, (slot, set, kind), Some(id), came_now(view, message.given()), &mut ops);
     } else if is_member(view, set, message) && view.host.program.handler(actor_type, kind).is_some() {
         ops.push(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
-        offer(view, (slot, set), kind, message.sent, &mut ops);
+        offer(view, (slot, set), kind, message.decided(), &mut ops);
         if view.state.place(slot, set).is_some_and(|it| it.owed_word || it.standing == Presence::Entering) {
             let (fact, at) = (Fact::Resuming(set, view.actor(slot)), Some(message.sent + message.deadline));
             ops.push(Op::Set(SetChange::Fact { fact, at }));
         }
     } else if message.expires() > view.now.upper {
-        set_news(view, broadcast, &sender_to_set(view, (set, kind), id, message), message.sent, &mut ops);
+        set_news(
+            view,
+            broadcast,
+            &sender_to_set(view, (set, kind), id, message),
+            message.decided(),
+            &mut ops,
+        );
     }
     ops.into_iter().for_each(|op| cx.log.record(op));
     Ok(())
@@ -246,7 +254,7 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, frees_sets: bool, op
     let (added, slot) = (&view.state.added, item.slot);
     let (kind, sent, set) = match &item.work {
         Work::Message { id, inbound } => {
-            (inbound.message.kind, inbound.message.sent, added.set_broadcasts.get(id).copied())
+            (inbound.message.kind, inbound.message.decided(), added.set_broadcasts.get(id).copied())
         }
         Work::Alarm { key, carried } => {
             let set = added.alarms.get(key).and_then(|owed| match owed.alarm.via {
@@ -295,27 +303,6 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, frees_sets: bool, op
     }
 }
 
-/// The fields of the stop that a gateway asks for by this message. If it stands for a set's stop, that is noted.
-pub(in crate::leader) fn default_stop(
-    cx: &mut Context,
-    endpoint: EndpointId,
-    DefaultStop { kind, set, age }: DefaultStop,
-    message: &Message,
-) -> Option<Blob> {
-    let (view, slot) = (cx.view(), message.target);
-    let may_join = |&set: &SetId| {
-        spec(view, set).is_some_and(|spec| spec.candidates.binary_search(&view.actor(slot)).is_ok())
-    };
-    let set = set.filter(may_join);
-    let is_chosen = |of| set.map_or_else(|| is_member(view, of, message), |set| set == of);
-    let spec = view.host.rules.trips().in_set((view.actor(slot), Some(endpoint)), kind, is_chosen);
-    let payload = spec.map(|spec| spec.default.clone());
-    if let Some((set, age)) = set.zip(age) {
-        note_stop(cx, (slot, set, kind), None, message.sent.before(age));
-    }
-    payload
-}
-
 /// The default stops that stand for any trip which a gateway may have had. That may have come from any of its
 /// actor's sets, and one set's resume must not end another's stop.
 pub(in crate::leader) fn possible_stops(
@@ -329,7 +316,8 @@ pub(in crate::leader) fn possible_stops(
     {
         let has_own = trips.of(actor).any(|it| it.stop == stop && !it.sets.is_empty());
         let is_member = |set| view.state.is_member(actor, set, spec(view, set), Some((view.now, view.now)));
-        let sets = view.host.net.cluster.dynamic_sets.keys().filter(|&&set| has_own && is_member(set));
+        let dynamic = view.host.net.cluster.dynamic_sets.keys().filter(|&&set| has_own && is_member(set));
+        let sets = trips.of(actor).filter(|it| it.stop == stop).flat_map(|it| &it.fixed_sets).chain(dynamic);
         let default =
             |set| trips.in_set((actor, Some(endpoint)), stop, |it| it == set).map(|it| &it.default[..]);
         let defaults: BTreeMap<_, _> = sets.map(|&set| (default(set), set)).collect();
@@ -341,26 +329,28 @@ pub(in crate::leader) fn possible_stops(
     stops
 }
 
-/// Takes a replica's word of a stop. Its time is on this shard's timeline.
-pub(super) fn hear_replica(cx: &mut Context, stop @ SeenStop { id, slot, set, kind, sent, .. }: SeenStop) {
-    if let Some(set) = set.filter(|_| !cx.state().has_noted(&stop, u64::MAX)) {
-        note_stop(cx, (slot, set, kind), Some(id), sent);
+/// Takes note of a dynamic set's stop that is heard of late. A resume that was sent after it was given has ended it.
+pub(super) fn hear_of_late_stop(
+    cx: &mut Context,
+    &OwedStop { id, slot, ref stop, holds_set, .. }: &OwedStop,
+) {
+    let (view, mut ops) = (cx.view(), Vec::new());
+    let may_join = |&set: &SetId| {
+        spec(view, set).is_some_and(|spec| spec.candidates.binary_search(&view.actor(slot)).is_ok())
+    };
+    let is_news = |&set: &SetId| !view.state.has_noted((slot, set, stop.kind), id);
+    let Some(set) = stop.scope.filter(may_join).filter(is_news) else { return };
+    let (key, given) = ((slot, set, stop.kind), stop.given);
+    if stop.from == Stopper::Nobody {
+        return note_stop(cx, key, Some(id), given);
     }
-    let (view, actor) = (cx.view(), cx.view().actor(slot));
-    let is_latched =
-        view.state.added.stopped.get(&slot).is_some_and(|&ended| !sent_before(ended, sent, view.now));
-    let is_chosen = |of| set.map_or_else(|| is_in(view, slot, of), |set| set == of);
-    if stop.needs_latch
-        && !is_latched
-        && view.state.actors.contains_key(&slot)
-        && let Some(spec) = view.host.rules.trips().in_set((actor, None), kind, is_chosen)
-    {
-        let default = spec.default.clone();
-        super::stops::owe_default_stop(cx, actor, kind, default);
-    }
+    let from = if holds_set { stop.from.clone() } else { Stopper::Nobody };
+    stop_news(view, set, &Stop { from, ..stop.clone() }, given, &mut ops);
+    hold(view, key, Some(id), given, &mut ops);
+    ops.into_iter().for_each(|op| cx.log.record(op));
 }
 
-/// For a stop that is heard of late. A resume that was sent after it has ended it.
+/// For a stop whose sender and fields are unknown.
 pub(super) fn note_stop(
     cx: &mut Context,
     key @ (_, set, kind): HoldKey,

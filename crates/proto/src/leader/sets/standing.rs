@@ -255,8 +255,10 @@ impl Sets {
         for (set, shard, at) in owed {
             let named =
                 || cx.state().set_stops(StopList::Standing(set)).iter().filter(|it| it.holder.name.is_some());
-            let stops =
-                Vec::from_iter(named().filter(|it| cx.now.since(it.sent).most >= SPREAD_AFTER).cloned());
+            // A repeat does not begin the wait again.
+            let stood = |it: &SetStop| Span::micros(holders::wall_time(cx.view()) - it.stop.since);
+            let is_ripe = |it: &&SetStop| cx.now.since(it.sent).most.max(stood(it)) >= SPREAD_AFTER;
+            let stops = Vec::from_iter(named().filter(is_ripe).cloned());
             if named().next().is_none() {
                 cx.log.record(Op::Set(SetChange::Done(Chore::Spread { set, shard })));
             } else if is_due && !stops.is_empty() {

@@ -57,6 +57,7 @@ impl Outbound {
                     let (settings, message) = (&net.cluster.settings, &flight.message);
                     let is_news = flight.epoch == receipt.seen.epochs.at(seq) && !is_forgotten(flight);
                     if is_news {
+                        self.late.note(MessageId { stream, seq }, flight, &run.status);
                         listener.tell(MessageId { stream, seq }, flight, &run.status);
                         self.reports.cancel(settings, message.deadline, message.expires());
                         self.open_groups.note_ended(message);
@@ -102,6 +103,7 @@ impl Outbound {
                 (flight.answered, answered_until) = (true, seq);
                 if news && !forgotten {
                     let id = MessageId { stream, seq };
+                    self.late.note(id, flight, status);
                     listener.tell(id, flight, status);
                     if status.is_final() {
                         let (settings, message) = (&net.cluster.settings, &flight.message);

@@ -4,7 +4,11 @@ mod request;
 
 use std::{
     io::{self, BufRead, Read, Write},
-    sync::mpsc::{self, Receiver, Sender, TryRecvError},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+        mpsc::{self, Receiver, Sender, TryRecvError},
+    },
     thread,
     time::{Duration, Instant},
 };
@@ -23,6 +27,9 @@ use crate::{
     observe::printable_json,
     plain::{self, PlainCommand, PlainReport},
 };
+
+/// So much of the input is read while the client connects. A writer that has more waits.
+const EARLY_BYTES_MAX: usize = 1 << 20;
 
 /// Twice the largest message, so that one that is somewhat too large is refused as such.
 const LINE_BYTES_MAX: u64 = 2 * tidegate_proto::BYTES_MAX as u64;
@@ -120,7 +127,8 @@ impl Send {
         let (layout, key) = self.access.load()?;
         let (asked, directory) = (Instant::now(), layout.directory());
         // The first line may be a stop, so it is read while the client connects.
-        let (reading, mut first) = (self.to.is_none().then(read_first_line), None);
+        let is_connected = Arc::new(AtomicBool::new(false));
+        let (reading, mut first) = (self.to.is_none().then(|| read_early_lines(is_connected.clone())), None);
         let learn = || {
             let line: &Line = first.insert(reading.as_ref()?.try_recv().ok()?).as_ref().ok()?;
             Some(Request::parse(line.text()).ok()?.purpose(directory, &self.terms))
@@ -128,6 +136,7 @@ impl Send {
         let purpose = self.request().map_or(Purpose::Unknown, |it| it.purpose(directory, &self.terms));
         let client = block_on(Client::connect_for(&layout, key, purpose, learn))?;
         let (connected, listener) = (Instant::now(), client.clone());
+        is_connected.store(true, Ordering::Relaxed);
         let replies = thread::spawn(move || print_replies(&listener));
 
         let ((opened, open), (close, closed)) = (mpsc::channel(), mpsc::channel());
@@ -136,10 +145,7 @@ impl Send {
             let printer = scope.spawn(|| print_responses(&client, open, close));
             let posted = match reading {
                 None => self.post_one(&client, window, asked),
-                Some(reading) => {
-                    let first = first.unwrap_or_else(|| reading.recv().expect("reading does not panic"));
-                    self.post_lines(&client, window, (first, connected))
-                }
+                Some(early) => self.post_lines(&client, window, (first.into_iter().chain(early), connected)),
             };
             (posted, printer.join().expect("printing does not panic"))
         });
@@ -163,8 +169,9 @@ impl Send {
 
     fn post_one(&self, client: &Client, mut window: Window, asked: Instant) -> miette::Result<()> {
         let request = self.request().expect("a recipient requires a kind");
-        let response =
-            request.post(client, (client, Some(asked)), &self.terms).map_err(miette::Report::msg)?;
+        let response = request
+            .post(client, (client, Some(asked), Some(asked)), &self.terms)
+            .map_err(miette::Report::msg)?;
         window.push(Open { line: 1, bytes: 0, response });
         Ok(())
     }
@@ -173,19 +180,22 @@ impl Send {
         &self,
         client: &Client,
         mut window: Window,
-        (first, connected): (io::Result<Line>, Instant),
+        (early, connected): (impl Iterator<Item = io::Result<Line>>, Instant),
     ) -> miette::Result<()> {
-        let mut input = io::stdin().lock();
-        let lines = std::iter::once(first).chain(std::iter::repeat_with(|| Line::read(&mut input)));
+        let mut input = None;
+        let later = std::iter::repeat_with(|| Line::read(input.get_or_insert_with(|| io::stdin().lock())));
+        let lines = early.chain(later);
         for (number, line) in (1..).zip(lines) {
             let line = line.into_diagnostic().wrap_err("cannot read the input")?;
             let (sender, text) = (client.timed_from_now(), line.text());
-            let asked = (line.read < connected).then_some(line.read);
+            let decided = (line.read < connected).then_some(line.read);
+            let asked = decided.filter(|_| number == 1);
             let posted = match line.bytes.len() as u64 {
                 0 => break,
                 LINE_BYTES_MAX.. => Err(format!("the line is longer than {LINE_BYTES_MAX} bytes").into()),
                 _ if text.is_empty() => continue,
-                _ => Request::parse(text).and_then(|it| it.post(client, (&sender, asked), &self.terms)),
+                _ => Request::parse(text)
+                    .and_then(|it| it.post(client, (&sender, asked, decided), &self.terms)),
             };
             let response = posted.unwrap_or_else(|why| Box::pin(future::ready(Response::Error(why))));
             if window.push(Open { line: number, bytes: text.len(), response }).is_none() {
@@ -218,10 +228,21 @@ impl Line {
     }
 }
 
-fn read_first_line() -> Receiver<io::Result<Line>> {
-    let (read, first) = mpsc::channel();
-    thread::spawn(move || read.send(Line::read(&mut io::stdin().lock())));
-    first
+/// Reads the lines that come while the client connects, so that each has the time at which it came.
+fn read_early_lines(is_connected: Arc<AtomicBool>) -> Receiver<io::Result<Line>> {
+    let (read, early) = mpsc::channel();
+    thread::spawn(move || {
+        let (mut input, mut bytes) = (io::stdin().lock(), 0);
+        while bytes < EARLY_BYTES_MAX && !is_connected.load(Ordering::Relaxed) {
+            let line = Line::read(&mut input);
+            let length = line.as_ref().map_or(0, |it| it.bytes.len());
+            if read.send(line).is_err() || length == 0 {
+                return;
+            }
+            bytes += length;
+        }
+    });
+    early
 }
 
 /// Prints in the order of the input. Gives the number of sends, and of those that failed.

@@ -98,3 +98,33 @@ fn and_frees_its_place_in_an_interlock() {
     port.run(secs(3));
     assert!(port.world.release_order(owner, "places").is_none());
 }
+
+#[test]
+fn a_stop_that_reaches_a_machine_before_its_birth_and_the_others_after_it_keeps_its_holder() {
+    let mut port = Port::new(1, &with_pairs(), |it| it);
+    let button = port.add_sender(super::wide_key());
+    port.run(secs(1));
+    assert!(port.propose(&carts(1, "e", "'west'")));
+    let has_new_member = |port: &mut Port| {
+        let names = port.names(button);
+        names.members(names.set("west").unwrap()).len() == 3
+    };
+    while !has_new_member(&mut port) {
+        port.run(millis(10));
+    }
+    port.run(millis(100));
+    let peer = tidegate_proto::Peer::Client(button);
+    let cut = port.world.impair_each(move |from, to| match from == peer && (0..3).any(|it| to == node(it)) {
+        true => tidegate_sim::Conditions::CUT,
+        false => tidegate_sim::Conditions::PERFECT,
+    });
+    port.broadcast(button, "west", &Stop {}, secs(9));
+    port.finish();
+    port.run(secs(1));
+    assert!(port.resume(port.operator, "west"));
+    assert!(!port.probe(1).contains(&4));
+    port.world.heal(cut);
+    port.run(secs(1));
+    assert!(port.resume(button, "west"));
+    assert_eq!(port.probe(2), [0, 1, 2, 3, 4]);
+}

@@ -29,7 +29,7 @@ fn an_alarm_stops_the_machine() {
         port.run(secs(2));
         assert!(port.tell(0, &Watch, Terms::control(secs(1))));
         port.run(secs(1));
-        assert!(port.probe(1).contains(&3), "{sort}");
+        assert!(!port.probe(1).contains(&3), "a fallback node has tripped it: {sort}");
         port.world.heal(cut);
         port.run(secs(3));
         assert_eq!(port.probe(2).iter().find(|&&it| it >= 2), Some(&2), "{sort}");

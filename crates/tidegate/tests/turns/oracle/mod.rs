@@ -33,7 +33,6 @@ fn what_needs_none_of_the_four_rules_holds() {
 }
 
 #[test]
-#[should_panic(expected = "Moved/")]
 fn a_stop_is_one_value() {
     hold_to("1");
 }
@@ -44,7 +43,6 @@ fn one_table_says_what_stands() {
 }
 
 #[test]
-#[should_panic(expected = "/Calm")]
 fn a_trips_stop_is_owed_until_a_leader_has_logged_it() {
     hold_to("3");
 }

@@ -143,6 +143,7 @@ impl Wide {
                 release: Span::ZERO,
                 backdate: Span::ZERO,
                 report_success: false,
+                decided_before: Span::ZERO,
                 unbatched: false,
             };
             stage.world.at(at, move |world| _ = world.send(client, letters, Together::Independent, terms));

@@ -1,0 +1,518 @@
+//! A trip's stop keeps its sender, fields, scope and time on whichever way it comes, and comes however late.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tidegate::{
+    Address, ClusterFile, Deployment, Directory, Grant, NodeId, Reason, Session, Signal,
+    prelude::*,
+    proto::{ClientId, Peer},
+    testing::Simulation,
+};
+use tidegate_sim::{Conditions, Impairment};
+
+#[derive(Default, Serialize, Deserialize)]
+struct Rig {
+    /// How many of its sends were.
+    superseded: u32,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct Latch {
+    is_stopped: bool,
+    /// The field of each stop.
+    stops: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Do {
+    Join,
+    /// Works for this many milliseconds, and then stops rig 3.
+    StopAfterWork(u64),
+    /// Has its timer's handler resume this rig or set in a second.
+    PlanResume(String),
+    Resume(String),
+    Arm,
+}
+#[derive(Serialize, Deserialize)]
+struct Drive;
+#[derive(Serialize, Deserialize)]
+struct Stop {
+    by: String,
+}
+#[derive(Serialize, Deserialize)]
+struct Resume {
+    by: String,
+}
+messages!(Do = "do", Drive = "drive", Stop = "stop", Resume = "resume");
+
+impl Actor for Rig {
+    const NAME: &str = "rig";
+    type Latch = Latch;
+
+    fn outcome(&mut self, report: Report, _: &mut Context<Self>) -> Handled {
+        self.superseded += u32::from(report.outcome == Outcome::Missed(Reason::Superseded));
+        Ok(())
+    }
+}
+
+impl Handle<Do> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, step: Do, cx: &mut Context<Self>) -> Handled {
+        match step {
+            Do::Join => cx.join(cx.directory().set("yard")?)?,
+            Do::StopAfterWork(work) => {
+                cx.spend(millis(work));
+                cx.send(Address::Actor(cx.directory().actor("rig/3")?), &stop("rig"), urgent());
+            }
+            Do::PlanResume(to) => cx.set_timer(Timer::after(secs(1)), &Do::Resume(to)),
+            Do::Resume(to) => match cx.directory().set(&to) {
+                Ok(set) => _ = cx.broadcast(set, &resume("rig"), Terms::safety(secs(1))),
+                Err(_) => {
+                    _ = cx.send(
+                        Address::Actor(cx.directory().actor(&to)?),
+                        &resume("rig"),
+                        Terms::safety(secs(1)),
+                    )
+                }
+            },
+            Do::Arm => {}
+        }
+        Ok(())
+    }
+}
+
+impl Handle<Drive> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: Drive, cx: &mut Context<Self>) -> Handled {
+        if !cx.latch()?.is_stopped {
+            cx.send(cx.own_endpoint("motor")?, &Drive, Terms::control(millis(100)));
+        }
+        Ok(())
+    }
+}
+
+impl HandleSafety<Stop> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(latch: &mut Latch, Stop { by }: Stop, _: &mut SafetyContext) -> Handled {
+        latch.is_stopped = true;
+        latch.stops.push(by);
+        Ok(())
+    }
+}
+
+impl HandleSafety<Resume> for Rig {
+    const BUDGET: Duration = micros(30);
+    fn handle(latch: &mut Latch, _: Resume, _: &mut SafetyContext) -> Handled {
+        *latch = Latch::default();
+        Ok(())
+    }
+}
+
+fn stop(by: &str) -> Stop {
+    Stop { by: by.into() }
+}
+
+fn resume(by: &str) -> Resume {
+    Resume { by: by.into() }
+}
+
+fn urgent() -> Terms {
+    Terms::safety(millis(20))
+}
+
+fn node(number: u32) -> Peer {
+    Peer::Node(NodeId(number))
+}
+
+fn trip(scope: &str, default: &str) -> String {
+    format!(
+        "[[synchronizer]]\nname = '{default}'\nscope = ['{scope}']
+         trips = [{{ message = 'stop', default = {{ by = '{default}' }}, resume = 'resume' }}]\n"
+    )
+}
+
+fn plain() -> String {
+    trip("rig", "default")
+}
+
+fn paired(scope: &str, by: &str) -> String {
+    let interlock = "interlock = [{ message = 'drive', after = 'stop', until = 'resume'";
+    format!("{}{interlock}, paired_by = '{by}' }}]\n", trip(scope, "default"))
+}
+
+/// Rig `n` is led from node `n`. Nodes 0 to 2 are one zone, and 3 to 5 another. Rigs 0 and 3 are in the dynamic `yard`,
+/// and rigs 3 and 4 in the fixed `quay` and `berth`.
+struct Port {
+    sim: Simulation,
+    buttons: [ClientId; 2],
+    directory: Arc<Directory>,
+}
+
+impl Port {
+    fn new(rules: &str) -> Self {
+        Self::in_zones(2, rules)
+    }
+
+    /// With one zone there are no fallback nodes.
+    fn in_zones(zones: usize, rules: &str) -> Self {
+        let each = |text: &dyn Fn(usize) -> String| (0..6).map(text).collect::<String>();
+        let node = |n| {
+            format!("{{ name = 'n{n}', address = '127.0.0.1:{}', zone = 'z{}' }},", 1 + 3 * n, n / 3 % zones)
+        };
+        let (nodes, rigs) = (
+            each(&node),
+            each(&|n| format!("{{ type = 'rig', count = 1, equipment = true, node = 'n{n}' }},")),
+        );
+        let file = format!(
+            "node = [{nodes}]\nactors = [{rigs}]\nendpoint = [{{ name = 'motor', each = 'rig' }}]
+             set = [{{ name = 'yard', members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/0'] }},
+                    {{ name = 'quay', members = ['rig/3', 'rig/4'] }}, {{ name = 'berth', members = ['rig/3', 'rig/4'] }}]"
+        );
+        let rig = ActorDef::<Rig>::default().handles::<Do>().handles::<Drive>();
+        let app = App::new().actor(rig.handles_safety::<Stop>().handles_safety::<Resume>());
+        let layout = ClusterFile::parse("cluster.toml", &file).unwrap().layout;
+        let directory = layout.directory().clone();
+        let mut sim = Simulation::of(&Deployment::new(layout, &app, rules).unwrap(), 0);
+        let key = || Grant { operator: false, ..Grant::everything() };
+        let buttons = [0, 1].map(|n| sim.world().add_client_with_key(&format!("button-{n}"), key()));
+        sim.run_for(secs(3));
+        sim.broadcast(sim.set("yard"), &resume("default"), Terms::safety(secs(1)));
+        sim.run_for(secs(1));
+        Self { sim, buttons, directory }
+    }
+
+    fn rig(&self, number: u32) -> Addr<Rig> {
+        self.sim.find(&format!("rig/{number}"))
+    }
+
+    /// Sends to a set, or to a single rig.
+    fn send(&mut self, button: usize, to: &str, message: &impl Message, terms: Terms) {
+        let directory = self.directory.clone();
+        self.sim.world().with_client(self.buttons[button], |client, now| {
+            let mut session = Session::new(client, &directory, now);
+            match directory.set(to) {
+                Ok(set) => session.broadcast(set, message, terms).unwrap(),
+                Err(_) => session.send(Address::Actor(directory.actor(to).unwrap()), message, terms).unwrap(),
+            }
+        });
+    }
+
+    /// The button's own name is its field.
+    fn stop(&mut self, button: usize, to: &str, terms: Terms) {
+        self.send(button, to, &stop(&button.to_string()), terms);
+    }
+
+    fn resume(&mut self, button: usize, to: &str) {
+        self.send(button, to, &resume(&button.to_string()), Terms::safety(millis(100)));
+        self.sim.run_for(millis(200));
+    }
+
+    fn tell(&mut self, rig: u32, step: Do) {
+        assert!(self.sim.deliver(self.rig(rig), &step, Terms::control(secs(5))).is_delivered());
+    }
+
+    fn stops(&mut self, rig: u32) -> Vec<String> {
+        self.sim.latch(self.rig(rig)).stops
+    }
+
+    fn moves(&mut self, rig: u32) -> bool {
+        let motor = format!("motor/{rig}");
+        self.sim.commands(&motor);
+        self.sim.deliver(self.rig(rig), &Drive, Terms::control(millis(100)));
+        self.sim.run_for(millis(150));
+        !self.sim.commands(&motor).is_empty()
+    }
+
+    fn trips(&mut self, rig: u32) -> usize {
+        self.sim.brakes(&format!("motor/{rig}")).iter().filter(|it| matches!(it, Signal::Trip(_))).count()
+    }
+
+    /// The first button reaches only these nodes.
+    fn reach_only(&mut self, nodes: &'static [u32]) -> Impairment {
+        let button = Peer::Client(self.buttons[0]);
+        self.sim.world().impair_each(move |from, to| match (from, to) {
+            (Peer::Node(NodeId(it)), client) | (client, Peer::Node(NodeId(it)))
+                if client == button && !nodes.contains(&it) =>
+            {
+                Conditions::CUT
+            }
+            _ => Conditions::PERFECT,
+        })
+    }
+
+    /// This node hears clients, but no other node.
+    fn isolate(&mut self, number: u32) -> Impairment {
+        self.sim.world().impair_each(move |from, to| match (from, to) {
+            (Peer::Node(a), Peer::Node(b)) if (a.0 == number) != (b.0 == number) => Conditions::CUT,
+            _ => Conditions::PERFECT,
+        })
+    }
+
+    /// Rig 3's gateway ends as if it had crashed.
+    fn displace_gateway(&mut self) {
+        let (directory, motor) = (self.directory.clone(), self.directory.endpoint("motor/3").unwrap());
+        self.sim
+            .world()
+            .with_client(self.buttons[1], |it, now| Session::new(it, &directory, now).attach(motor));
+        self.sim.run_for(secs(3));
+    }
+
+    fn end_button(&mut self) {
+        self.sim.world().kill(Peer::Client(self.buttons[0]));
+    }
+}
+
+#[test]
+fn a_stop_that_only_trips_keeps_its_holder() {
+    for (by, to) in ["@sender", "by"].into_iter().flat_map(|by| ["rig/3", "quay", "yard"].map(|to| (by, to)))
+    {
+        // Through fallback nodes, and through a follower that only the gateway hears.
+        for reached in [&[0, 1, 2][..], &[5]] {
+            let mut port = Port::new(&paired("rig", by));
+            port.stop(1, to, urgent());
+            port.sim.run_for(millis(100));
+            let cuts = [port.reach_only(reached), port.isolate(if reached == [5] { 5 } else { 9 })];
+            port.stop(0, to, urgent());
+            port.sim.run_for(millis(500));
+            port.resume(1, to);
+            assert!(!port.moves(3), "{by} {to} {reached:?}");
+            cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+            port.sim.run_for(secs(3));
+            port.resume(0, to);
+            port.sim.run_for(secs(3));
+            assert!(port.moves(3), "{by} {to} {reached:?}");
+        }
+    }
+}
+
+#[test]
+fn a_stop_that_has_had_no_turn_gets_exactly_one_with_its_own_fields() {
+    for to in ["rig/3", "quay", "yard"] {
+        let mut port = Port::new(&[trip("quay", "quay"), trip("yard", "yard")].concat());
+        [3, 4].into_iter().for_each(|it| port.sim.world().pause(node(it)));
+        port.stop(0, to, urgent());
+        port.sim.run_for(millis(500));
+        assert_eq!(port.trips(3), 1);
+        [3, 4].into_iter().for_each(|it| port.sim.world().resume(node(it)));
+        port.sim.run_for(secs(5));
+        assert_eq!(port.stops(3), ["0"], "{to}");
+        port.resume(0, to);
+        port.sim.run_for(secs(5));
+        assert!(port.moves(3), "{to}");
+    }
+}
+
+#[test]
+fn fields_that_are_too_large_for_a_trip_come_with_a_witness_after_the_default_of_their_scope() {
+    let (mut port, large) =
+        (Port::new(&[trip("quay", "quay"), trip("berth", "berth")].concat()), "x".repeat(4000));
+    let cuts = [port.reach_only(&[5]), port.isolate(5)];
+    port.send(0, "quay", &stop(&large), urgent());
+    port.sim.run_for(millis(500));
+    assert_eq!(port.stops(3), ["quay"]);
+    port.end_button();
+    cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+    port.sim.run_for(secs(3));
+    assert_eq!(port.stops(3), ["quay", &large]);
+}
+
+#[test]
+fn a_crashed_gateway_leaves_the_default_stop_of_each_fixed_set() {
+    let mut port = Port::new(&[trip("quay", "quay"), trip("berth", "berth")].concat());
+    port.displace_gateway();
+    let mut stops = port.stops(3);
+    stops.sort();
+    assert_eq!(stops, ["berth", "quay"]);
+}
+
+#[test]
+fn a_default_stop_closes_a_rule_that_names_the_stops_sender() {
+    let rule =
+        "interlock = [{ message = 'do', after = { kind = 'stop', from = ['rig/0'] }, until = 'resume' }]";
+    let mut port = Port::new(&[&plain(), rule].concat());
+    port.displace_gateway();
+    assert!(!port.sim.deliver(port.rig(3), &Do::Arm, Terms::control(millis(200))).is_delivered());
+    port.resume(0, "rig/3");
+    port.tell(3, Do::Arm);
+}
+
+const WATCHDOG: &str = "[[synchronizer]]\nname = 'watchdog'\nscope = ['rig/0']
+    [[synchronizer.demand]]\nafter = 'do'\nexpect = 'drive'\nwithin = '100ms'
+    otherwise = { send = 'stop', with = { by = 'watchdog' }, to = ['SET'], deadline = '20ms' }";
+
+#[test]
+fn a_safety_alarm_trips_with_no_quorum() {
+    for (set, down) in ["quay", "yard"].into_iter().flat_map(|set| [(set, 3..5), (set, 3..6)]) {
+        let mut port = Port::new(&(plain() + &WATCHDOG.replace("SET", set)));
+        down.clone().for_each(|it| port.sim.world().pause(node(it)));
+        port.tell(0, Do::Arm);
+        port.sim.run_for(millis(160));
+        assert_eq!(port.trips(3), 1, "{set} {down:?}");
+    }
+}
+
+#[test]
+fn an_alarms_turn_closes_its_trip() {
+    let mut port = Port::new(&(plain() + &WATCHDOG.replace("SET", "quay")));
+    port.tell(0, Do::Arm);
+    port.sim.run_for(secs(2));
+    assert_eq!((port.trips(3), port.stops(3)), (1, vec!["watchdog".into()]));
+    port.resume(0, "quay");
+    assert!(port.moves(3));
+}
+
+#[test]
+fn an_actors_stop_that_commits_after_its_deadline_still_trips_and_latches() {
+    let mut port = Port::new(&plain());
+    port.tell(0, Do::StopAfterWork(80));
+    port.sim.run_for(millis(30));
+    assert_eq!(port.trips(3), 1);
+    port.sim.run_for(secs(2));
+    assert_eq!(port.stops(3), ["rig"]);
+
+    port.resume(0, "rig/3");
+    [1, 2].into_iter().for_each(|it| port.sim.world().pause(node(it)));
+    port.sim.send(port.rig(0), &Do::StopAfterWork(0), Terms::control(secs(5)).unbatched());
+    port.sim.run_for(millis(100));
+    [1, 2].into_iter().for_each(|it| port.sim.world().resume(node(it)));
+    port.sim.run_for(secs(2));
+    assert_eq!(port.stops(3), ["rig"]);
+}
+
+#[test]
+fn a_stop_that_reached_nobody_counts_when_its_link_is_back_however_late() {
+    for (to, cut_for) in [("rig/3", 1), ("quay", 20), ("yard", 100)] {
+        let mut port = Port::new(&plain());
+        let cut = port.reach_only(&[]);
+        port.stop(0, to, urgent());
+        port.sim.run_for(secs(cut_for));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(5));
+        assert_eq!(port.stops(3), ["0"], "{to}");
+        assert!(!port.moves(3), "{to}");
+    }
+}
+
+#[test]
+fn a_later_resume_has_ended_such_a_stop_and_a_late_resume_never_runs() {
+    let mut port = Port::new(&plain());
+    let cut = port.reach_only(&[]);
+    port.stop(0, "rig/3", urgent());
+    port.sim.run_for(secs(1));
+    port.sim.deliver(port.rig(3), &resume("operator"), urgent());
+    port.sim.deliver(port.rig(4), &stop("operator"), urgent());
+    port.resume(0, "rig/4");
+    port.sim.world().heal(cut);
+    port.sim.run_for(secs(5));
+    assert_eq!([3, 4].map(|rig| port.moves(rig)), [true, false]);
+}
+
+#[test]
+fn a_button_outlasts_the_only_witness_of_its_stop() {
+    let mut port = Port::new(&plain());
+    let motor = port.sim.directory().endpoint("motor/3").unwrap();
+    port.sim.session(|it| it.detach(motor));
+    let cuts = [port.reach_only(&[5]), port.isolate(5)];
+    port.stop(0, "yard", urgent());
+    port.sim.run_for(millis(1));
+    port.sim.world().cut_power(NodeId(5));
+    port.sim.run_for(secs(1));
+    cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+    port.sim.run_for(secs(3));
+    port.tell(1, Do::Join);
+    port.sim.run_for(secs(3));
+    assert!(!port.moves(1));
+}
+
+#[test]
+fn a_fallback_node_brings_a_stop_to_a_member_that_its_sender_does_not_know() {
+    let mut port = Port::new(&plain());
+    port.reach_only(&[1, 2, 0]);
+    // The button's roll runs out meanwhile.
+    let cut = port.reach_only(&[]);
+    port.tell(4, Do::Join);
+    port.sim.run_for(secs(3));
+    port.sim.world().heal(cut);
+    port.stop(0, "yard", urgent());
+    port.sim.run_for(millis(20));
+    assert_eq!([4, 5].map(|rig| port.trips(rig)), [1, 0]);
+    port.sim.run_for(millis(300));
+    assert_eq!(port.stops(4), ["0"]);
+}
+
+#[test]
+fn an_overdue_stop_latches_though_its_gateway_has_attached_since() {
+    for backdate in [secs(3), secs(30)] {
+        let mut port = Port::new(&plain());
+        let motor = port.sim.directory().endpoint("motor/3").unwrap();
+        port.sim.session(|it| it.detach(motor));
+        port.sim.run_for(millis(300));
+        port.sim.session(|it| it.attach(motor));
+        port.sim.run_for(secs(1));
+        assert!(port.moves(3));
+        port.stop(0, "rig/3", urgent().backdate(backdate));
+        port.sim.run_for(millis(10));
+        assert_eq!(port.trips(3), 1);
+        port.sim.run_for(secs(1));
+        assert_eq!(port.stops(3), ["0"]);
+    }
+}
+
+#[test]
+fn a_backdated_stop_brakes_a_zone_that_has_just_gone_down() {
+    let mut port = Port::new(&plain());
+    (3..6).for_each(|it| port.sim.world().kill(node(it)));
+    port.sim.run_for(millis(200));
+    port.stop(0, "rig/3", urgent().backdate(secs(1)));
+    port.sim.run_for(millis(20));
+    assert_eq!(port.trips(3), 1);
+}
+
+#[test]
+fn a_set_keeps_a_stop_that_is_backdated_to_before_its_resume() {
+    let mut port = Port::in_zones(1, &plain());
+    port.resume(0, "yard");
+    let cuts = [port.reach_only(&[5]), port.isolate(5)];
+    ["motor/0", "motor/3"].into_iter().for_each(|name| {
+        let motor = port.sim.directory().endpoint(name).unwrap();
+        port.sim.session(|it| it.detach(motor));
+    });
+    port.stop(0, "yard", Terms::safety(secs(1) + millis(20)).backdate(secs(1)));
+    port.sim.run_for(millis(15));
+    port.end_button();
+    cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+    port.sim.run_for(secs(3));
+    port.tell(1, Do::Join);
+    port.sim.run_for(secs(3));
+    assert!(!port.moves(1));
+}
+
+#[test]
+fn a_set_gives_a_member_the_stop_that_passed_it_by_if_that_is_backdated_or_repeated() {
+    for (backdate, presses) in [(secs(1), 1), (secs(0), 20)] {
+        let mut port = Port::in_zones(1, &paired("yard", "@sender"));
+        port.resume(0, "yard");
+        port.reach_only(&[0, 1, 2]);
+        for _ in 0..presses {
+            port.stop(0, "yard", Terms::safety(backdate + millis(20)).backdate(backdate));
+            port.sim.run_for(millis(1000) / presses);
+        }
+        assert_eq!(port.stops(3).first().map(String::as_str), Some("0"), "{presses}");
+    }
+}
+
+#[test]
+fn a_timer_that_was_set_before_a_stop_sends_no_resume_that_undoes_it() {
+    for (planner, to) in [(3, "rig/3"), (0, "rig/3"), (0, "quay"), (0, "yard")] {
+        let mut port = Port::new(&plain());
+        port.tell(planner, Do::PlanResume(to.into()));
+        port.sim.broadcast(port.sim.set(if to == "yard" { to } else { "quay" }), &stop("operator"), urgent());
+        port.sim.run_for(secs(2));
+        assert!(!port.moves(3), "{planner} {to}");
+        assert!(port.sim.state(port.rig(planner)).superseded > 0);
+        port.tell(planner, Do::PlanResume(to.into()));
+        port.sim.run_for(secs(2));
+        assert!(port.moves(3), "{planner} {to}");
+    }
+}
