@@ -10,4 +10,4 @@ Fix: a process takes a [ticket](../../tickets.md#the-vote-on-the-layout) before 
 
 Cost: each start of a node that cannot trust its disk makes every node save `layout.version` once more. A cluster of over ten voters takes no tickets, so where their number is odd a change always needs one vote over a bare majority.
 
-Tests: `twin_voters` in `crates/sim/tests/contract`, and that script.
+Tests: `twin_voters` in `crates/sim/tests/contract`, and that script, which now passes in 2 of 2 runs.
