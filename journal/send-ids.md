@@ -27,6 +27,17 @@ A shard can hold millions of ids. The usual large table has 512 buckets that a s
 - **Bytes are not content.** A `HashMap` and a database's JSON column both give their fields in another order after a restart. That repeat would be refused as other content, which invites a retry under a new id. So JSON, and typed messages that have a map, are hashed with their fields sorted.
 - **A repeat cannot wait past its own deadline.** Its sender would say `Unconfirmed`, which promises that no turn can start any more.
 
+## Order
+
+In 0.8.0 a waiting repeat had no place in its sender's order ([mill-1](bugs/0.8.0/mill-1.md)). These were compared on paper.
+
+| Option | Verdict |
+|---|---|
+| Refuse a repeat from another run as `id_pending` | It keeps the letter of the promise. The machine still moves after the stop, and job 2 still runs before job 1. |
+| Let the repeat take the first's place | The first's sender may be alive, and would lose its own order. |
+| A table of waiting repeats by sender, which dispatch consults | Plain messages, runs, fences and a takeover would each need to know of it. |
+| **A placeholder in the inbox and on the schedule** | Chosen. All of those already respect a queue's items. |
+
 ## Answers
 
 A feed that books a slot needs the booking's answer, and after a crash it could learn only that the question had been delivered. The turn's answer is now one more of its changes, and is forgotten with the id. A bit of the content's hash marks a question, so rows did not grow and a plain send keeps nothing.

@@ -16,7 +16,7 @@ use crate::{
     KeptAnswer, Letter, Reason, SendId, Span,
     program::Effect,
     state::{IdChange, KeptId, KeptIds, Op},
-    stream::{Message, MessageId, Party, Status},
+    stream::{Inbound, Message, MessageId, Party, Status},
 };
 
 /// The most repeats that wait for one message.
@@ -30,8 +30,8 @@ const FORGET_SLICE: usize = 4096;
 pub(super) enum Sighting {
     First,
     Delivered(Status),
-    /// With the status that the first has so far.
-    Waiting(MessageId, Status),
+    /// With the first.
+    Waiting(MessageId, Box<Inbound>),
 }
 
 /// Makes an arrival's id its key's and its target's own.
@@ -62,8 +62,7 @@ pub(super) fn look_up<'a>(
         if outlasts_by > settings.ask_after() || view.state.repeats_of(first).len() == REPEATS_MAX {
             return Err(Reason::IdPending { retry_after: settings.retry_after() });
         }
-        let status = if inbound.best_effort { Status::BestEffort } else { Status::Accepted };
-        return Ok(Sighting::Waiting(first, status));
+        return Ok(Sighting::Waiting(first, Box::new(inbound.clone())));
     }
     let mut count = added.kept_ids.len() + added.waiting_ids.len() + plain;
     for other in unlogged.filter_map(|it| it.send_id.as_deref()) {

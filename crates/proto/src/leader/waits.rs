@@ -17,9 +17,9 @@ impl Item {
     }
 }
 
-/// Ends a message whose deadline has passed.
+/// Ends a message whose deadline has passed. A repeat ends with the message that it waits for.
 pub(super) fn expire(cx: &mut Context, schedule: &mut Schedule, number: u64) {
-    let Some(item) = schedule.get(number) else { return };
+    let Some(item) = schedule.get(number).filter(|it| !it.is_placeholder()) else { return };
     let (status, rule) = (lapse_of(cx.view(), schedule, item), item.holding_rule().cloned().map(Box::new));
     // The next may expire before it is ever up for a turn, and has waited for the same rule.
     let next = item.next.filter(|_| item.previous.is_none());

@@ -25,6 +25,8 @@ pub(crate) enum Event {
     /// A repeat has the outcome of the message that it waited for.
     RepeatDecided {
         id: MessageId,
+        /// Of its placeholder. A repeat that 0.8.0 logged has none.
+        arrival: Option<u64>,
     },
     Posted {
         id: MessageId,

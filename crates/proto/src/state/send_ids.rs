@@ -15,10 +15,12 @@ pub(crate) enum IdChange {
     Keep(KeptId),
     /// Drops so many of the oldest.
     Forget(u32),
-    /// A stream's next message repeats one that waits. It has this status until it shares that one's outcome.
+    /// What 0.8.0 logged for [`Follow`](Self::Follow). A stream's next message has this status meanwhile.
     Repeat { stream: StreamKey, first: MessageId, status: Status },
     /// Follows the [`Keep`](Self::Keep) of a question.
     Answer(IdHash, KeptAnswer),
+    /// A repeat, whose placeholder this entry admits, shares the outcome of a message that waits.
+    Follow { repeat: MessageId, first: MessageId },
 }
 
 impl State {
@@ -35,13 +37,16 @@ impl State {
                 self.added.kept_ids.forget(index, count as usize)
             }
             IdChange::Repeat { stream, first, ref status } => {
-                let mut repeats = self.repeats_of(first).to_vec();
-                repeats.push(MessageId { stream, seq: self.inbox.end(stream) });
-                self.added.repeats.set(index, first, Some(repeats));
+                self.add_repeat(index, MessageId { stream, seq: self.inbox.end(stream) }, first);
                 self.answer(index, stream, 1, status)?;
             }
+            IdChange::Follow { repeat, first } => self.add_repeat(index, repeat, first),
         }
         Ok(())
+    }
+
+    fn add_repeat(&mut self, index: u64, repeat: MessageId, first: MessageId) {
+        self.added.repeats.set(index, first, Some([self.repeats_of(first), &[repeat]].concat()));
     }
 
     fn set_answer(&mut self, index: u64, name: IdHash, answer: Option<KeptAnswer>) {
@@ -85,9 +90,15 @@ impl State {
         let Some(repeats) = self.added.repeats.get(&first).cloned() else { return };
         self.added.repeats.set(index, first, None);
         for id in repeats {
+            let arrival = match self.inbox.item(id.stream, id.seq) {
+                Some(&Slot::Pending { arrival: number, .. }) => Some(number),
+                Some(Slot::Done { status: Status::Accepted | Status::BestEffort, .. }) => None,
+                // Its placeholder has lost its time in a full outage, or its actor.
+                _ => continue,
+            };
             let done = |_, _: &Slot| Some(Slot::Done { status: status.clone(), index });
             self.inbox.edit(index, id.stream).replace(id.seq..id.seq + 1, done);
-            events.emit(|| Event::RepeatDecided { id });
+            events.emit(|| Event::RepeatDecided { id, arrival });
         }
     }
 }

@@ -132,6 +132,61 @@ fn a_repeat_waits_for_the_first_through_a_takeover_unless_its_own_deadline_is_so
     });
 }
 
+/// A feed dies while its job waits for a second. Gives the next run, which has repeated the job.
+fn restart_feed(lab: &mut Lab, job: &Letter) -> (Feed, Ticket) {
+    let feed = Feed::start(lab);
+    feed.send(lab, "job", job, window(1_000, 4_000));
+    lab.run_for(ms(100));
+    lab.kill(Peer::Client(feed.0));
+    let feed = Feed::start(lab);
+    (feed, feed.send(lab, "job", job, control(5_000)))
+}
+
+#[test]
+fn a_stop_supersedes_the_job_that_its_senders_repeat_waits_for() {
+    // The stop may overtake the repeat, find a new leader, or have a backlog to fence off.
+    for (pause, has_takeover, backlog) in [(0, false, 0), (100, false, 0), (100, true, 0), (100, false, 600)]
+    {
+        in_lab(|lab| {
+            let (job, stop) = (lab.note(carrier(0, 0)), lab.stop(carrier(0, 0)));
+            let (feed, repeat) = restart_feed(lab, &job);
+            let later = Vec::from_iter((0..backlog).map(|_| lab.letter(job.to, TINY, 4)));
+            for (at, letter) in later.iter().enumerate() {
+                feed.send(lab, &at.to_string(), letter, control(5_000));
+            }
+            lab.run_for(ms(pause));
+            if has_takeover {
+                lab.kill(node(0));
+            }
+            let terms = terms(Priority::Safety, 100);
+            let stop = tidegate_sim::World::send(lab, feed.0, [stop], Together::Independent, terms);
+            assert!(matches!(feed.outcome(lab, stop), Outcome::Delivered(_)));
+            assert_eq!(feed.outcome(lab, repeat), Outcome::Missed(Reason::Superseded));
+            lab.run_for(Span::secs(2));
+            assert!(later.iter().chain([&job]).all(|it| turns_of(lab, it) == 0));
+        });
+    }
+}
+
+#[test]
+fn a_repeat_holds_back_its_senders_later_messages_and_no_others() {
+    for has_takeover in [false, true] {
+        in_lab(|lab| {
+            let [job, next] = [(); 2].map(|()| lab.note(planner(0, 0)));
+            let (feed, repeat) = restart_feed(lab, &job);
+            let later = feed.send(lab, "next", &next, control(5_000));
+            let other = lab.send_note(planner(0, 0), control(100));
+            lab.expect_delivered(&other);
+            lab.run_for(ms(100));
+            if has_takeover {
+                lab.kill(node(0));
+            }
+            assert!([repeat, later].iter().all(|&it| matches!(feed.outcome(lab, it), Outcome::Delivered(_))));
+            assert!(lab.turn_of(&job).unwrap().ended <= lab.turn_of(&next).unwrap().started);
+        });
+    }
+}
+
 #[test]
 fn repeats_in_one_frame_share_one_turn_or_one_failure_and_a_failure_frees_the_id() {
     in_lab(|lab| {

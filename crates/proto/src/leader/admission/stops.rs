@@ -12,7 +12,7 @@ use crate::{
     HORIZON, Part, Reason, Span, UpperTime,
     leader::{
         context::{Context, View},
-        schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage},
+        schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
     },
     state::{Channel, Fence, Op, State},
     stream::{Message, MessageId, Party, SHORT_DEADLINE_MAX, Slot, StreamKey, Track},
@@ -40,9 +40,11 @@ impl Superseded {
         let mut left = SLICE;
         self.queues.retain(|&queue, &mut stop| {
             let earlier = schedule.forwards(queue).take_while(|&(number, _)| number < stop);
-            let ended = earlier.filter(|(_, item)| item.is_waiting() && !is_stop(cx.view(), item));
-            for number in Vec::from_iter(ended.take(left).map(|(number, _)| number)) {
-                cx.miss(schedule, number, Reason::Superseded);
+            let ended = earlier
+                .map(|it| placeholders::resolve(cx.state(), schedule, it))
+                .filter(|(_, item)| item.is_waiting() && !item.is_placeholder() && !is_stop(cx.view(), item));
+            for (number, item) in Vec::from_iter(ended.take(left)) {
+                supersede(cx, schedule, number, item);
                 left -= 1;
             }
             left == 0
@@ -67,7 +69,9 @@ pub(in crate::leader) fn make_way(
     is_undecided: bool,
 ) -> bool {
     let (Some((queue, give_up)), now) = (behind(schedule, number), cx.now) else { return true };
-    let ahead = || schedule.backwards(queue).filter(|(earlier, _)| *earlier < number).take(HURRIED_MAX);
+    let earlier = schedule.backwards(queue).filter(|(earlier, _)| *earlier < number).take(HURRIED_MAX);
+    let earlier = Vec::from_iter(earlier.map(|it| placeholders::resolve(cx.state(), schedule, it)));
+    let ahead = || earlier.iter().copied();
     let Some((_, last)) = ahead().next() else { return true };
     let is_free = |item: &Item| {
         (item.due <= give_up || !item.is_waiting())
@@ -110,16 +114,25 @@ pub(in crate::leader) fn make_way(
     for (earlier, item) in ahead() {
         if item.is_waiting() && is_stop(cx.view(), item) {
             continue;
-        } else if item.is_waiting() {
+        } else if item.is_waiting() && !item.is_placeholder() {
             superseded.missed_at_once += 1;
-            cx.miss(schedule, earlier, Reason::Superseded);
+            supersede(cx, schedule, earlier, item);
         } else if let Some((id, inbound)) = item.message() {
-            // A turn that has begun may count, but if it is undone it must not run again.
+            // A turn that has begun may count, but if it is undone it must not run again. Nor may a repeat's first that
+            // a new leader has yet to schedule.
             cx.log.make_room(128);
             fence(cx, id, &inbound.message);
         }
     }
     true
+}
+
+/// Misses a waiting message. One with repeats may come up several times.
+fn supersede(cx: &mut Context<'_>, schedule: &Schedule, number: u64, item: &Item) {
+    let slot = item.message().and_then(|(id, _)| cx.state().inbox.item(id.stream, id.seq));
+    if slot.is_some_and(|it| !it.is_done()) {
+        cx.miss(schedule, number, Reason::Superseded);
+    }
 }
 
 /// Keeps all that arrived before `number` on a party's ordinary streams, between this sender and target, from starting.
@@ -160,11 +173,19 @@ pub(in crate::leader) fn has_fence(state: &State, id: MessageId, (sender, target
     state.fences.get(&Channel { stream: id.stream, sender, target }).is_some_and(|fence| id.seq < fence.below)
 }
 
-/// Whether a message must not start, because a later safety message of its sender has gone ahead.
+/// Whether a message must not start, because a later safety message of its sender, or of a repeat's, has gone ahead.
 #[inline]
 pub(in crate::leader) fn is_superseded(view: View, id: MessageId, message: &Message) -> bool {
-    is_fenced(view.state, id, message)
+    (is_fenced(view.state, id, message) || message.send_id.is_some() && has_fenced_repeat(view.state, id))
         && !view.host.rules.only_stops(view.actor(message.target), message.kind)
+}
+
+#[cold]
+fn has_fenced_repeat(state: &State, first: MessageId) -> bool {
+    state.repeats_of(first).iter().any(|&id| {
+        matches!(state.inbox.item(id.stream, id.seq), Some(Slot::Pending { inbound, .. })
+            if is_fenced(state, id, &inbound.message))
+    })
 }
 
 fn is_stop(view: View, item: &Item) -> bool {

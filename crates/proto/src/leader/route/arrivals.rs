@@ -597,7 +597,13 @@ impl Router {
     }
 
     /// Schedules the inherited messages that this one must follow. False if that would take too long.
-    fn resume_ahead_of(&mut self, cx: &mut Context, party: Party, message: &Message, arrival: u64) -> bool {
+    pub(super) fn resume_ahead_of(
+        &mut self,
+        cx: &mut Context,
+        party: Party,
+        message: &Message,
+        arrival: u64,
+    ) -> bool {
         let Some(ahead) = self.backlog.ahead_of(party, message, arrival) else { return false };
         ahead.into_iter().for_each(|id| self.resume(cx, id));
         true

@@ -158,10 +158,12 @@ impl Worker {
         true
     }
 
-    /// Makes an item ready.
+    /// Makes an item ready, unless it only holds a [repeat's](super::placeholders) place.
     #[inline(always)]
     pub(super) fn list(&mut self, number: u64, item: &mut Item) {
-        item.stage = Stage::Ready;
-        self.ready.push(Reverse((item.due, number)));
+        if !item.is_placeholder() {
+            item.stage = Stage::Ready;
+            self.ready.push(Reverse((item.due, number)));
+        }
     }
 }
