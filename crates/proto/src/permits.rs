@@ -28,7 +28,7 @@ pub(crate) struct Permits {
     /// Likewise the actors that the layout has retired.
     retired: BTreeMap<ActorId, Instant>,
     /// Those whose names were resolved before the cluster grew.
-    outdated: Vec<ClientId>,
+    outdated: BTreeSet<ClientId>,
 }
 
 impl Permits {
@@ -53,7 +53,16 @@ impl Permits {
     }
 
     pub(crate) fn renew_some(&mut self, cluster: &Cluster) {
-        for client in self.outdated.drain(self.outdated.len().saturating_sub(RENEWED_PER_TICK)..) {
+        for client in Vec::from_iter(self.outdated.iter().take(RENEWED_PER_TICK).copied()) {
+            self.renew(client, cluster);
+        }
+    }
+
+    /// Call it before a client's word is judged. An outdated permit lacks what the cluster has gained, and would turn a
+    /// new machine's gateway away, or pass it no stop.
+    #[inline]
+    pub(crate) fn renew(&mut self, client: ClientId, cluster: &Cluster) {
+        if self.outdated.remove(&client) {
             let introduced = self.introduced.get_mut(&client).map(|(permit, _)| permit);
             for permit in self.sessions.get_mut(&client).into_iter().chain(introduced) {
                 *permit = Permit::new(permit.name.clone(), permit.grant.clone(), cluster);
@@ -91,6 +100,7 @@ impl Permits {
         grant: Grant,
         cluster: &Cluster,
     ) {
+        self.renew(client, cluster);
         if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
             *at = now;
         } else if !self.sessions.contains_key(&client) && !self.revoked.contains_key(&*name) {
