@@ -20,3 +20,7 @@ Four things follow from the jump.
 ## Addresses
 
 A cluster file that differs from the layout may name new hosts, or may be old. Taking every address would have a wiped host's old file undo a move for all nodes. So `restore` passes over a file that the node has run with, and takes a former address only if every node moves. It lists the nodes whose addresses differ from the backup's.
+
+## What was run
+
+The outside scripts of all six passed once each, and so did their controls. With each fix switched off, its test on real processes failed. The swarm's first form passed without the fix, since its first majority nearly always had the newest past. It now bounds their pasts.

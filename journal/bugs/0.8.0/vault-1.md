@@ -8,6 +8,6 @@ An outside test found it, in 7 of 7 runs. The backup had version 1, the lost clu
 
 **Fix.** A restored node [votes for no number below the restore's id](../../refounding.md), and proposes a version with that number. A node keeps the revocations of a version that it replaces.
 
-**Cost.** Version numbers have ten digits after a restore. A newer layout that only a late node has now loses.
+**Cost.** Version numbers have ten digits after a restore. A newer layout that only a late node has now loses. If that had further actors, the node refuses to start until its directory and its files in `layouts/` are deleted.
 
 **Test.** `no_change_after_a_restore_is_undone_whatever_past_each_host_has`, in `contract/layouts.rs`, and `a_node_that_returns_late_undoes_no_change_since_the_restore`, in `commands/backing_up.rs`.

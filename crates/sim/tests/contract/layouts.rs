@@ -490,8 +490,11 @@ fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
         rng.shuffle(&mut order);
         // One more than a majority, since none of them is sure of its votes.
         let (first, late) = order.split_at(nodes.min(nodes / 2 + 2) as usize);
+        let newest_of_first = rng.usize(..pasts.len());
         for &number in &order {
-            let past = Stored::decode(&rng.choice(&pasts).unwrap().layout).unwrap_or_default();
+            let past =
+                if late.contains(&number) { rng.usize(..pasts.len()) } else { rng.usize(..=newest_of_first) };
+            let past = Stored::decode(&pasts[past].layout).unwrap_or_default();
             // A late node may start empty instead, with only its own copy of the layout.
             let stored = match late.contains(&number) && rng.bool() {
                 true => past.copy(),
