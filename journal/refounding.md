@@ -13,7 +13,7 @@ In 0.8.0 a restore renewed the data's identity and nothing else. Outside tests s
 Four things follow from the jump.
 
 - Until that version is agreed, restored nodes promise a command nothing. At first they only refused its version. The new swarm then hung, since each of the command's tries made the nodes put off their own proposal.
-- A node that has voted for that version takes no older cluster's version afterwards. That would wipe out a vote which may have passed.
+- A node that has voted for that version takes no version from before the restore for 10 s. That would wipe out a vote which may have passed. At first it refused for good, and the swarm hung: the other voters had taken such a version, and neither side had a majority. By reading, two versions can now get the restore's number if a voter is cut off for those 10 s. The nodes then settle on the greater, and an `apply` on the other could be lost.
 - A trial's numbers are now above its original's. Nodes tell retired addresses of their layout, and the original may have taken such a node back. So a restored node does not tell one whose layout is from before the restore and shares no address with its nodes in service. This was found by reading, and has no test.
 - The id is a time in seconds. A second restore is above the first one's versions only if those were made at less than one a second, on average.
 
@@ -23,4 +23,4 @@ A cluster file that differs from the layout may name new hosts, or may be old. T
 
 ## What was run
 
-The outside scripts of all six passed once each, and so did their controls. With each fix switched off, its test on real processes failed. The swarm's first form passed without the fix, since its first majority nearly always had the newest past. It now bounds their pasts.
+The outside scripts of all six passed once each, and so did their controls. With each fix switched off, its test on real processes failed. The swarm's first form passed without the fix, since its first majority nearly always had the newest past. It now bounds their pasts, and fails on its first seed without the fix.

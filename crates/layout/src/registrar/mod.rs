@@ -33,6 +33,8 @@ const FIXED_TURNS: u32 = 4;
 const PROPOSER_SILENCE: Span = Span::secs(1);
 /// A command has this long to take its second step, before the nodes take it.
 const SECOND_STEP_AFTER: Span = Span::secs(2);
+/// By then a voter has heard whether its vote has passed, unless it is cut off from all who know.
+const VOTE_KEPT_FOR: Span = Span::secs(10);
 const FEW_NODES: usize = 64;
 const NAMES_IN_A_WORD: usize = 100;
 const OBJECTION_CHARS_MAX: usize = 2000;
@@ -82,6 +84,8 @@ pub struct Registrar {
     /// Of a version that it is asked to accept under `offer_ballot`.
     offer: Option<Download>,
     offer_ballot: Ballot,
+    /// When it last accepted a version, or else started.
+    accepted_at: Instant,
     /// Of a version that it is asked to vet, and then that version, with who asked.
     trial: Option<Download>,
     unvetted: Option<(Peer, Version)>,
@@ -129,6 +133,7 @@ impl Registrar {
             news: None,
             offer: None,
             offer_ballot: Ballot::default(),
+            accepted_at: now,
             trial: None,
             unvetted: None,
             unanswered: BTreeMap::new(),
@@ -163,13 +168,15 @@ impl Registrar {
         self.stored.agreed.as_ref().map(Version::id)
     }
 
-    /// A vote for the first version after a restore may have passed, so no version from before the restore replaces it.
-    fn is_news(&self, id: VersionId) -> bool {
-        Some(id) > self.agreed() && (id.number >= self.stored.least_number || self.stored.accepted.is_none())
+    /// A vote for the first version after a restore may have passed, so no version from before the restore replaces it
+    /// at once. It must in the end, since the other voters may have taken that one, and then neither side has a majority.
+    fn is_news(&self, now: Instant, id: VersionId) -> bool {
+        let keeps_vote = self.stored.accepted.is_some() && now < self.accepted_at + VOTE_KEPT_FOR;
+        Some(id) > self.agreed() && (id.number >= self.stored.least_number || !keeps_vote)
     }
 
     fn adopt(&mut self, now: Instant, version: Version) {
-        if !self.is_news(version.id()) {
+        if !self.is_news(now, version.id()) {
             return;
         }
         let was_held = self.is_waiting() && self.is_held();
@@ -357,7 +364,7 @@ impl Registrar {
     }
 
     fn learn(&mut self, now: Instant, from: Peer, agreed: Option<VersionId>) {
-        let Some(id) = agreed.filter(|&id| self.is_news(id)) else { return };
+        let Some(id) = agreed.filter(|&id| self.is_news(now, id)) else { return };
         if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
             self.adopt(now, version);
         } else if self.news.is_none() {
@@ -467,6 +474,7 @@ impl Registrar {
                 is_allowed && (parent.is_none() || version.id().number >= self.stored.least_number);
             if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
                 (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
+                self.accepted_at = now;
             }
         }
     }
