@@ -476,4 +476,6 @@ pub enum Order {
         slot: u32,
         mark: u64,
     },
+    /// The files of topics that no running node has become gaps.
+    GiveUpFiles,
 }

@@ -53,4 +53,7 @@ pub trait TopicDisk: Send + Sync {
     fn write(&self, shard: ShardId, file: TopicFile, rows: &[u8]) -> Result<(), String>;
 
     fn remove(&self, shard: ShardId, file: TopicFile) -> Result<(), String>;
+
+    /// Takes a damaged file off the list. Its bytes stay for a rescue by hand, until a sound copy is written.
+    fn set_aside(&self, shard: ShardId, file: TopicFile) -> Result<(), String>;
 }

@@ -70,9 +70,9 @@ pub trait Program: Send + Sync {
         true
     }
 
-    /// What a shard keeps of this topic, where that differs from the cluster's settings.
-    fn retention(&self, _topic: &str) -> Option<Retention> {
-        None
+    /// What a shard keeps of the topics that match each pattern, in place of the cluster's settings. The first counts.
+    fn retentions(&self) -> &[(String, Retention)] {
+        &[]
     }
 
     /// Tells people one binary from another.

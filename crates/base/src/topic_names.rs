@@ -36,6 +36,22 @@ pub fn matches(pattern: &str, name: &str) -> bool {
     between.and_then(|text| parts.try_fold(text, |text, part| Some(text.split_once(part)?.1))).is_some()
 }
 
+/// Whether some name matches both patterns.
+pub fn overlap(one: &str, other: &str) -> bool {
+    fn ends(pattern: &str) -> Option<(&str, &str)> {
+        Some((pattern.split_once('*')?.0, pattern.rsplit_once('*')?.1))
+    }
+    match (ends(one), ends(other)) {
+        (None, _) => matches(other, one),
+        (_, None) => matches(one, other),
+        // A name can have whatever either wants between its first star and its last.
+        (Some(one), Some(other)) => {
+            (one.0.starts_with(other.0) || other.0.starts_with(one.0))
+                && (one.1.ends_with(other.1) || other.1.ends_with(one.1))
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -58,6 +74,7 @@ mod tests {
         ) {
             prop_assert_eq!(matches(&granted, &name), slowly(granted.as_bytes(), name.as_bytes()));
             prop_assert!(!matches(&granted, &asked) || !matches(&asked, &name) || matches(&granted, &name));
+            prop_assert!(!matches(&granted, &name) || !matches(&asked, &name) || overlap(&granted, &asked));
         }
     }
 }

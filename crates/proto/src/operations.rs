@@ -40,6 +40,7 @@ impl Wishes {
             | Order::Report
             | Order::GoOnWithout { .. }
             | Order::GoOnAlone { .. }
+            | Order::GiveUpFiles
             | Order::FormerRelease(_)
             | Order::Park(_)
             | Order::RenewParking { .. }
@@ -68,6 +69,10 @@ pub struct Seating {
     pub vacated: Vec<(NodeId, u32)>,
     /// From a leader: the members that are up to date, and have the wishes on disk.
     pub in_step: Vec<NodeId>,
+    /// From a leader: the members that are not known to have every file of the shard's topics.
+    pub lacking_files: Vec<NodeId>,
+    /// How many such files it has asked every running node for in vain.
+    pub lost_files: u64,
     /// From a leader: the members whose programs may not run the shard.
     pub barred: Vec<NodeId>,
     /// From a replica of a shard that cannot start: what it needs, and of whom.
@@ -79,6 +84,17 @@ pub struct Seating {
     pub owners: Vec<(String, Vec<ShardId>)>,
     /// The sender's key is not an operator's, so the order was ignored.
     pub forbidden: bool,
+}
+
+impl Seating {
+    /// Whether a leader's answer shows that the shard needs nothing of this node. Until the members have every file, the
+    /// node may have the last copies. The drain may be one that ends by itself.
+    pub fn has_left_for_now(&self, node: NodeId) -> bool {
+        self.wishes.drained.contains(&node)
+            && !self.members.contains(&node)
+            && self.in_step.len() == 3
+            && self.lacking_files.is_empty()
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -52,6 +52,8 @@ pub struct ShardStatus {
     pub is_blank: bool,
     /// Its disk is known to be an old copy, and it has not caught up.
     pub is_outdated: bool,
+    /// It has not found every file of the shard's topics on its disk, or has yet to look.
+    pub lacks_files: bool,
     /// It leads, and for a second has had entries and committed none.
     pub is_stalled: bool,
     /// Accepted messages that have not run. Counted by the leader alone.

@@ -12,8 +12,8 @@ pub(crate) enum FileWord {
     /// To the leader: the sender has synced these unfiled files.
     Holds(Vec<TopicFile>),
     AskWhole,
-    /// The sender has a seat, and lacks no file.
-    Whole,
+    /// The sender has a seat, and has found every file on its disk under this version of the seats.
+    Whole(u32),
     Copy(TopicFile, CopyWord),
 }
 
@@ -26,10 +26,24 @@ pub(crate) enum CopyWord {
     Part(PartRequest, Blob),
 }
 
+/// What a replica knows of its directory.
+#[derive(Default)]
+pub(crate) struct OnDisk {
+    pub files: BTreeSet<TopicFile>,
+    /// The directory has these names too, but reading them has failed.
+    pub failing: BTreeSet<TopicFile>,
+    /// Where the scrub goes on, unless its pass is over.
+    pub scrub_from: Option<TopicFile>,
+    /// A pass has ended since the node started.
+    pub is_scrubbed: bool,
+}
+
 /// What a job has done on the disk.
 pub(crate) struct Tended {
     /// `None` if the directory could not be read.
-    pub on_disk: Option<BTreeSet<TopicFile>>,
+    pub on_disk: Option<OnDisk>,
+    /// A file that had counted could not be read.
+    pub found_damage: bool,
     pub survey: Option<Survey>,
     /// Why not all was written.
     pub refusal: Option<String>,
@@ -39,8 +53,6 @@ pub(crate) struct Tended {
 pub(crate) struct Survey {
     /// The oldest that it lacks, in order, and how many more.
     pub lacking: (Vec<TopicFile>, usize),
-    /// That state had every entry that counted.
-    pub is_current: bool,
     /// The list's edition, if the disk has nothing else.
     pub swept_for: Option<u64>,
 }

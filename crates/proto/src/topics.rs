@@ -7,7 +7,7 @@
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use crate::topic_files::{CopyWord, FileWord, Survey, Tended};
+pub(crate) use crate::topic_files::{CopyWord, FileWord, OnDisk, Survey, Tended};
 use crate::{
     Blob, Turn, codec,
     history::{Filter, Gap, RingMark},
@@ -91,6 +91,8 @@ pub struct RecordPage {
     pub(crate) found: Blob,
     /// Its place after all of them, and after what it did not want.
     pub end: Bookmark,
+    /// How many records the shard has committed.
+    pub committed: u64,
     pub has_more: bool,
     /// The reader has had more than this replica. Only a [current](crate::inquiry::Freshness::Current) one can say why.
     pub is_behind: bool,

@@ -274,6 +274,15 @@ impl World {
         self.machine(node).disk.topics.files().clear();
     }
 
+    /// The file keeps its name, so only a read shows the damage.
+    pub fn damage_topic_file(
+        &mut self,
+        node: NodeId,
+        file: (tidegate_proto::ShardId, tidegate_proto::topics::TopicFile),
+    ) {
+        self.machine(node).disk.topics.files().entry(file).and_modify(|rows| *rows = rows[1..].into());
+    }
+
     /// Kills the node and gives it this disk: an empty one, an older copy or a damaged one.
     pub fn replace_disk(&mut self, node: NodeId, mut image: DiskImage) {
         self.kill(Peer::Node(node));
@@ -299,6 +308,14 @@ impl World {
         }
         machine.oscillator.set_drift(now, machine.wanted_drift);
         self.wake_by(index, now);
+    }
+
+    /// Until the node restarts, its wall clock is this far ahead of true time.
+    pub fn set_wall_clock(&mut self, node: NodeId, ahead: Span) {
+        let (now, since_1970) = (self.local_now(Peer::Node(node)), self.now() + ahead);
+        if let Some(Core::Node(node)) = self.machine(node).process.as_mut().map(|process| &mut process.core) {
+            node.handle_wall_clock(now, since_1970);
+        }
     }
 
     /// The monotonic clock jumps ahead, which is outside the fault model.

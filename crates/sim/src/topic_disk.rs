@@ -41,14 +41,18 @@ impl TopicDisk for SimulatedTopicDisk {
     }
 
     fn read(&self, shard: ShardId, file: TopicFile) -> Result<Option<Vec<u8>>, String> {
-        Ok(self.files().get(&(shard, file)).map(|rows| rows.to_vec()))
+        Ok(self
+            .files()
+            .get(&(shard, file))
+            .filter(|rows| rows.len() as u64 == file.bytes)
+            .map(|rows| rows.to_vec()))
     }
 
     fn write(&self, shard: ShardId, file: TopicFile, rows: &[u8]) -> Result<(), String> {
         if self.refuses_writes.load(Relaxed) {
             return Err("the disk is full".into());
         }
-        let old = self.files().insert((shard, file), rows.into());
+        let old = self.files().insert((shard, file), rows.into()).filter(|old| old.len() == rows.len());
         assert!(
             rows.len() as u64 == file.bytes && old.is_none_or(|old| *old == *rows),
             "{file:?} has other bytes"
@@ -59,5 +63,9 @@ impl TopicDisk for SimulatedTopicDisk {
     fn remove(&self, shard: ShardId, file: TopicFile) -> Result<(), String> {
         self.files().remove(&(shard, file));
         Ok(())
+    }
+
+    fn set_aside(&self, shard: ShardId, file: TopicFile) -> Result<(), String> {
+        self.remove(shard, file)
     }
 }

@@ -354,6 +354,11 @@ impl Directory {
         }
     }
 
+    pub(crate) fn rename(&self, from: &str, to: &str) -> Result<(), DiskError> {
+        let from = self.path.join(from);
+        self.disk.rename(&from, &self.path.join(to)).cannot("rename", &from)
+    }
+
     pub(crate) fn sync(&self) -> Result<(), DiskError> {
         in_turn(&self.pace, 0, || self.disk.sync_directory(&self.path)).cannot("sync", &self.path)
     }

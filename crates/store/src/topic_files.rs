@@ -19,6 +19,7 @@ use crate::{
 };
 
 pub(crate) const DIRECTORY: &str = "topics";
+const DAMAGED_SUFFIX: &str = ".damaged";
 /// A file is not worth the space without which the node refuses work, and two other replicas may have room for it.
 const KEPT_FREE_BYTES: u64 = 2 * SPARE_BYTES_MAX;
 
@@ -96,10 +97,16 @@ impl TopicDisk for TopicFiles {
         if self.locked(Directory::free_bytes)? < file.bytes + KEPT_FREE_BYTES {
             return Err(format!("its disk has under {} MB free", KEPT_FREE_BYTES / 1_000_000));
         }
-        self.locked(|directory| write(directory, shard, file, rows))
+        self.locked(|directory| write(directory, shard, file, rows))?;
+        _ = self.locked(|directory| directory.remove(&(name(shard, file) + DAMAGED_SUFFIX)));
+        Ok(())
     }
 
     fn remove(&self, shard: ShardId, file: TopicFile) -> Result<(), String> {
         self.locked(|directory| directory.remove(&name(shard, file)))
+    }
+
+    fn set_aside(&self, shard: ShardId, file: TopicFile) -> Result<(), String> {
+        self.locked(|directory| directory.rename(&name(shard, file), &(name(shard, file) + DAMAGED_SUFFIX)))
     }
 }

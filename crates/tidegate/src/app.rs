@@ -243,8 +243,8 @@ impl Program for Bound {
         crate::payload::thread(payload).and_then(crate::payload::Thread::answered).is_some()
     }
 
-    fn retention(&self, topic: &str) -> Option<Retention> {
-        self.retentions.iter().find(|(pattern, _)| topics::matches(pattern, topic)).map(|(_, it)| *it)
+    fn retentions(&self) -> &[(String, Retention)] {
+        &self.retentions
     }
 
     fn build(&self) -> &str {

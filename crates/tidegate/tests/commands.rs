@@ -217,6 +217,8 @@ fn main() -> ExitCode {
         a_backup_is_restored_on_other_machines_while_its_cluster_goes_on,
         a_repeat_of_a_question_gets_the_first_answer_after_a_restart_of_everything,
         records_outlast_a_busier_topic_a_wiped_disk_damaged_files_and_a_restore,
+        a_file_that_no_disk_has_keeps_status_failing_until_it_is_given_up,
+        a_reader_begins_and_ends_at_places_and_not_at_times,
         a_restore_keeps_moved_seats_and_the_newer_layout_and_revives_no_key,
         a_backup_is_restored_after_a_node_and_actors_were_added,
         a_backup_is_restored_after_one_of_its_nodes_was_retired,

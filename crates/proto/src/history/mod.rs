@@ -8,7 +8,7 @@ mod page;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::page::{Filter, Found, Gap, Page, RingMark, Seam, Told};
+pub use self::page::{Filter, Found, Gap, Page, RingMark, Seam, Since, Told};
 pub use crate::WallTime;
 pub(crate) use crate::trips::{RESUME, STOP};
 use crate::{ActorId, Blob, EndpointId, Kind, Order, Priority, Reason, Span};

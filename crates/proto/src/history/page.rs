@@ -29,8 +29,39 @@ pub struct Seam {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Filter {
     pub slot: Option<u32>,
-    pub since: Option<WallTime>,
+    /// Only until the shard has given the reader a place.
+    pub since: Option<Since>,
     pub until: Option<WallTime>,
+}
+
+/// Where a reader begins: at a shard's first record from this time on, or at its end. Whatever follows in the log is
+/// later, so the reader gets it whichever time its leader's clock has shown.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Since {
+    pub time: WallTime,
+    /// By the reader's clock.
+    pub asked_at: WallTime,
+}
+
+impl Since {
+    /// Of a record from a clock that is further ahead of the reader's, only its place in the log says anything.
+    const AHEAD_MAX: WallTime = 60_000_000;
+
+    pub(crate) fn is_reached_at(self, at: WallTime) -> bool {
+        (self.time..=self.asked_at.saturating_add(Self::AHEAD_MAX)).contains(&at)
+    }
+
+    /// The number of the record that it begins at, among these in the log's order.
+    pub(crate) fn find(self, records: impl Iterator<Item = (u64, WallTime)>) -> Option<u64> {
+        let mut first = None;
+        for (number, at) in records {
+            first = first.or(Some(number)).filter(|_| self.time <= at);
+            if self.is_reached_at(at) {
+                break;
+            }
+        }
+        first
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -39,6 +70,8 @@ pub struct Page {
     pub found: Vec<(Ring, RingMark, Found)>,
     /// Its place after all of them, and after what the filter left out.
     pub end: [RingMark; 2],
+    /// How many records each ring has committed, if any came after the reader's place.
+    pub committed: [u64; 2],
     pub has_more: bool,
     /// The reader has had more than this replica. Only a [current](crate::inquiry::Freshness::Current) one can say why.
     pub is_behind: bool,

@@ -6,7 +6,7 @@ use super::context::Context;
 use crate::{
     Blob, Retention, Span,
     history::WallTime,
-    state::{FURTHER_TOPICS, Listed, Op, RetainedChange, TopicChange, Topics},
+    state::{Listed, Op, Retained, RetainedChange, TopicChange, Topics},
 };
 
 /// The ring keeps so much, and for so long, for readers that follow. Others need a thread and the disk.
@@ -48,7 +48,8 @@ pub(super) fn tend(cx: &mut Context) {
         return;
     }
     if let Some(number) = first_to_stay(cx) {
-        cx.log.record(Op::Topic(TopicChange::SortBelow(number)));
+        let patterns = cx.host.program.retentions().iter().map(|(pattern, _)| pattern.clone()).collect();
+        cx.log.record(Op::Topic(TopicChange::SortBelow(number, patterns)));
     }
     for change in due_changes(cx) {
         cx.log.record(Op::Topic(TopicChange::Retained(change)));
@@ -75,8 +76,7 @@ fn due_changes(cx: &Context) -> Vec<RetainedChange> {
     let is_older = |second, time| second < Topics::second(cx.now.lower - time);
     let (mut changes, mut opens) = (Vec::new(), SmallVec::<[_; 8]>::new());
     for (name, topic) in retained.topics.iter() {
-        let own = (**name != *FURTHER_TOPICS).then(|| cx.host.program.retention(name)).flatten();
-        let Retention { time, bytes } = own.unwrap_or(usual);
+        let Retention { time, bytes } = Retained::retention(name, cx.host.program.retentions(), usual);
         if let Some(open) = &topic.open {
             if open.file.bytes >= FILE_BYTES.min(bytes / FILES_PER_RETENTION)
                 || is_older(open.seconds[0], FILE_TIME.min(time / FILES_PER_RETENTION as i64))

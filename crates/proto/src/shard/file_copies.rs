@@ -2,7 +2,7 @@
 //!
 //! The receiver repeats its requests and sets the pace, as for a snapshot. A source holds one file in memory for each.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{Shard, filing::say};
 use crate::{
@@ -29,6 +29,8 @@ pub(super) struct FileCopies {
     wanted: VecDeque<(TopicFile, Instant)>,
     /// How many the next survey will add.
     more: usize,
+    /// Those of them that no running node had, when each was last asked for.
+    lost: BTreeSet<TopicFile>,
     unreadable: Vec<TopicFile>,
     fetching: Option<Fetching>,
     fetched: Vec<(TopicFile, Vec<Blob>)>,
@@ -47,6 +49,8 @@ struct Fetching {
     pieces: Vec<Blob>,
     progressed: Instant,
     ask_at: Instant,
+    /// A source that runs, and may have it, was too slow.
+    was_slow: bool,
 }
 
 impl Fetching {
@@ -65,14 +69,21 @@ impl FileCopies {
         self.wanted.len() + self.more + usize::from(self.fetching.is_some())
     }
 
+    pub(super) fn lost(&self) -> &BTreeSet<TopicFile> {
+        &self.lost
+    }
+
     /// Takes a survey's list, in place of the last.
     pub(super) fn want(&mut self, (lacking, more): (Vec<TopicFile>, usize)) {
         self.more = more;
         self.fetching.take_if(|it| lacking.binary_search(&it.file).is_err());
+        self.lost.retain(|file| lacking.binary_search(file).is_ok());
         let fetching = self.fetching.as_ref().map(|it| it.file);
         let is_under_way = |file| Some(file) == fetching || self.fetched.iter().any(|it| it.0 == file);
-        let waiting = lacking.into_iter().filter(|&file| !is_under_way(file));
-        self.wanted = waiting.map(|file| (file, Instant::LONG_AGO)).collect();
+        let mut waiting = Vec::from_iter(lacking.into_iter().filter(|&file| !is_under_way(file)));
+        // A lost file is slow to ask for, and must not keep the others back.
+        waiting.sort_by_key(|file| self.lost.contains(file));
+        self.wanted = waiting.into_iter().map(|file| (file, Instant::LONG_AGO)).collect();
     }
 
     pub(super) fn stop_fetching(&mut self) {
@@ -113,9 +124,15 @@ impl Shard {
         while let Some(mut fetching) = self.filing.copies.fetching.take().or_else(|| self.begin_fetch(host)) {
             let (copies, file) = (&mut self.filing.copies, fetching.file);
             if now - fetching.progressed > PATIENCE {
+                // A node with no replica never answers.
+                let runs = |&node: &NodeId| {
+                    self.replica.rank(node).is_some() && host.net.heard(node) > fetching.progressed
+                };
+                fetching.was_slow |= fetching.parts.is_some() || fetching.sources.last().is_some_and(runs);
                 fetching.give_up_source(now);
             }
             let Some(&source) = fetching.sources.last() else {
+                copies.lost.extend((!fetching.was_slow).then_some(file));
                 copies.wanted.push_back((file, now + RETRY_AFTER));
                 continue;
             };
@@ -158,7 +175,15 @@ impl Shard {
                 Some(node) != leader,
             )
         });
-        Some(Fetching { file, sources, parts: None, pieces: Vec::new(), progressed: now, ask_at: now })
+        Some(Fetching {
+            file,
+            sources,
+            parts: None,
+            pieces: Vec::new(),
+            progressed: now,
+            ask_at: now,
+            was_slow: false,
+        })
     }
 
     pub(super) fn handle_copy_word(
@@ -193,6 +218,7 @@ impl Shard {
             }
             (CopyWord::Ready, _, Some(fetching)) => {
                 fetching.parts.get_or_insert_default();
+                copies.lost.remove(&file);
                 fetching.progressed = now;
             }
             (CopyWord::Lacks, _, Some(fetching)) => fetching.give_up_source(now),

@@ -9,29 +9,36 @@
 //! A replica removes a file only while it is in step with a leader that serves, and neither its state nor what is
 //! committed of it lists the file. One that has lost its seat removes none until three members have said that they
 //! lack none. And no working member is made to leave while one that stays lacks any.
+//!
+//! A replica is *whole* only once this run has compared its disk with a current list. Its word says under which seats
+//! it did so. Every later file is on two of those seats' disks, so the word of all three frees a former member. A slow
+//! *scrub* reads each file in turn, and one that is damaged counts as lacking.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
 };
 
-use super::{Shard, file_copies::FileCopies, older_records::joined};
+use super::{
+    Shard,
+    file_chores::{Chore, NAMED_AT_ONCE},
+    file_copies::FileCopies,
+};
 use crate::{
-    Blob, Instant, NodeId, Peer, Priority, ShardId, Span,
+    Instant, NodeId, Peer, Priority, ShardId, Span,
     host::Host,
     job::{FileWork, Task},
     observe::Trouble,
     operations::Operation,
     room::{MIB, lowest_within},
     state::{Op, Retained, RetainedChange, TopicChange},
-    tables::journal::Journaled,
-    topics::{FileWord, Survey, Tended, TopicDisk, TopicFile},
+    topics::{FileWord, OnDisk, Survey, Tended, TopicDisk, TopicFile},
 };
 
 const RECORDS_INCOMPLETE: Trouble = Trouble::condition(
     "records_incomplete",
     "it copies them from other nodes. Wipe no other disk meanwhile. If the count does not fall, start the nodes that \
-     are down, or free space on this one",
+     are down, or free space on this one. If a file is lost for good, run `go-on-without` with this node's name",
 );
 
 /// With more than this in unfiled files, bulk, normal work and control are refused.
@@ -49,13 +56,14 @@ const ASK_EVERY: Span = Span::secs(5);
 const WHOLE_FOR: Span = Span::secs(1);
 /// One job writes no more of its own files, so that the leader soon hears of them.
 const WRITTEN_AT_ONCE: usize = 16;
-/// The most files that a frame names, or a survey hands to the node's own thread.
-const NAMED_AT_ONCE: usize = 1024;
+/// A leader that has lacked files for so long hands over to a member that has them.
+const LEADS_LACKING_FOR: Span = Span::secs(3);
+const SCRUB_EVERY: Span = Span::secs(1);
 
 #[derive(Default)]
 pub(super) struct Filing {
     /// What the disk has, if that is known. A job takes it along.
-    on_disk: Option<BTreeSet<TopicFile>>,
+    on_disk: Option<OnDisk>,
     is_working: bool,
     /// The disk may have files, whether or not the state lists any.
     may_have_files: Option<bool>,
@@ -63,16 +71,23 @@ pub(super) struct Filing {
     written: (Vec<TopicFile>, Option<Instant>),
     /// The edition of the list that the disk was last swept for, unless it was found lacking since.
     swept_for: Option<u64>,
-    /// The last survey was of the present state, and found every file.
-    is_whole: bool,
+    /// The version of the seats at the last survey, if that was of the present state and found every file.
+    whole_under: Option<u32>,
+    /// Likewise for the survey that is under way.
+    surveying_under: Option<u32>,
+    /// Since when each survey has found a file lacking.
+    lacking_since: Option<Instant>,
+    scrubbed_at: Option<Instant>,
     surveyed_at: Option<Instant>,
     listed_at: Option<Instant>,
     /// Why the disk has last refused, and when.
     refusal: Option<(String, Instant)>,
     /// In a leader: who has each unfiled file, and when it first heard of that.
     holders: BTreeMap<TopicFile, (BTreeSet<NodeId>, Instant)>,
-    /// When each node has last said that it lacks nothing, and when a former member last asked.
-    whole: (BTreeMap<NodeId, Instant>, Option<Instant>),
+    /// Each node's last word that it is whole: under which seats, and when it came.
+    whole: BTreeMap<NodeId, (u32, Instant)>,
+    /// In a former member: when it last asked for those.
+    asked_at: Option<Instant>,
     pub copies: FileCopies,
 }
 
@@ -84,7 +99,7 @@ impl Filing {
 
     /// The replica has another state, of whose list nothing is known.
     pub(super) fn doubt(&mut self) {
-        (self.swept_for, self.is_whole) = (None, false);
+        (self.swept_for, self.whole_under, self.surveying_under) = (None, None, None);
     }
 
     /// A file that it took for granted could not be read.
@@ -96,64 +111,6 @@ impl Filing {
 
 fn has_passed(since: Option<Instant>, span: Span, now: Instant) -> bool {
     since.is_none_or(|since| now - since >= span)
-}
-
-/// One piece of work on the disk, for another thread.
-struct Chore {
-    disk: Arc<dyn TopicDisk>,
-    shard: ShardId,
-    on_disk: Option<BTreeSet<TopicFile>>,
-    /// It reads the directory even so.
-    lists: bool,
-    /// Each could not be read.
-    unreadable: Vec<TopicFile>,
-    to_write: Vec<(TopicFile, Vec<Blob>)>,
-    /// To compare with the disk. With the last committed entry, what it does not list is removed.
-    list: Option<(Retained, Option<u64>)>,
-}
-
-impl Chore {
-    fn run(self) -> Tended {
-        let Self { disk, shard, on_disk, lists, unreadable, to_write, list } = self;
-        let mut on_disk =
-            match on_disk.filter(|_| !lists).map_or_else(|| disk.list(shard).map(BTreeSet::from_iter), Ok) {
-                Ok(on_disk) => on_disk,
-                Err(why) => return Tended { on_disk: None, survey: None, refusal: Some(why) },
-            };
-        for file in unreadable {
-            match disk.read(shard, file) {
-                Ok(Some(_)) => continue,
-                // Its name would pass for the file in the next listing.
-                Ok(None) => _ = disk.remove(shard, file),
-                // It may yet be sound, so it stays until a copy replaces it.
-                Err(_) => {}
-            }
-            on_disk.remove(&file);
-        }
-        let mut refusal = None;
-        for (file, pieces) in to_write {
-            if refusal.is_none() && !on_disk.contains(&file) {
-                refusal = disk.write(shard, file, &joined(&pieces)).err();
-                on_disk.extend(refusal.is_none().then_some(file));
-            }
-        }
-        let survey = list.map(|(mut list, committed)| {
-            let (mut lacking, edition) = (list.filed(), list.edition());
-            lacking.retain(|file| !on_disk.contains(file));
-            let more = lacking.drain(lacking.len().min(NAMED_AT_ONCE)..).count();
-            let lacking = (lacking.clone(), more);
-            let mut is_swept = false;
-            if let Some(committed) = committed {
-                let mut listed = BTreeSet::from_iter(list.files());
-                list.undo(committed);
-                listed.extend(list.files());
-                on_disk.retain(|&file| listed.contains(&file) || disk.remove(shard, file).is_err());
-                is_swept = list.edition() == edition;
-            }
-            Survey { lacking, is_current: committed.is_some(), swept_for: is_swept.then_some(edition) }
-        });
-        Tended { on_disk: Some(on_disk), survey, refusal }
-    }
 }
 
 impl Shard {
@@ -173,7 +130,7 @@ impl Shard {
         self.filing.may_have_files = Some(true);
         self.filing.copies.forget_served(host.net.now());
         if self.is_seated() {
-            self.filing.whole.1 = None;
+            self.filing.asked_at = None;
             self.keep_files(host, disk);
             self.tell_of_files(host);
             self.fetch_files(host);
@@ -184,9 +141,9 @@ impl Shard {
     }
 
     /// Whether its log has every entry that counted a moment ago.
-    fn is_up_to_date(&self, host: &Host) -> bool {
-        let is_in_step = !has_passed(self.following.in_step_at, WHOLE_FOR, host.net.now());
-        host.net.serves(self.id) && (self.leader.is_some() || is_in_step) && !self.replica.is_blank()
+    fn is_up_to_date(&self, now: Instant) -> bool {
+        let is_in_step = !has_passed(self.following.in_step_at, WHOLE_FOR, now);
+        (self.leader.is_some() || is_in_step) && !self.replica.is_blank()
     }
 
     fn keep_files(&mut self, host: &mut Host, disk: Arc<dyn TopicDisk>) {
@@ -195,38 +152,49 @@ impl Shard {
             return;
         }
         let lists = has_passed(filing.listed_at, LIST_EVERY, now);
+        let is_scrubbing = filing.on_disk.as_ref().is_some_and(|it| it.scrub_from.is_some());
+        let scrubs = (lists || is_scrubbing) && has_passed(filing.scrubbed_at, SCRUB_EVERY, now);
+        let seats = Some(self.replica.seats().version());
         let has_changed = filing.swept_for != Some(self.state.added.retained.edition());
-        let pause = if filing.is_whole || filing.copies.lacking() > 0 { SURVEY_EVERY } else { REPEAT_AFTER };
-        let surveys = lists || has_changed && has_passed(filing.surveyed_at, pause, now);
+        let is_known = filing.whole_under == seats || filing.copies.lacking() > 0;
+        let pause = if is_known { SURVEY_EVERY } else { REPEAT_AFTER };
+        let surveys = lists || (has_changed || !is_known) && has_passed(filing.surveyed_at, pause, now);
+        let is_current = surveys && self.is_up_to_date(now);
         // A backup reads the files that its cut lists.
-        let may_sweep = surveys && self.is_up_to_date(host) && self.cut.is_none();
-        if may_sweep {
+        let may_sweep = is_current && host.net.serves(self.id) && self.cut.is_none();
+        if is_current {
             self.catch_up();
         }
         let (filing, retained) = (&mut self.filing, &self.state.added.retained);
-        let is_new = |file: &TopicFile| filing.on_disk.as_ref().is_none_or(|all| !all.contains(file));
+        let is_new = |file: &TopicFile| filing.on_disk.as_ref().is_none_or(|it| !it.files.contains(file));
         let mut to_write = Vec::from_iter(retained.unfiled.iter().filter(|(file, _)| is_new(file)));
         to_write.sort_unstable_by_key(|(file, _)| **file);
         let to_write = to_write.into_iter().take(WRITTEN_AT_ONCE).map(|(file, it)| (*file, it.clone()));
         let (unreadable, fetched) = filing.copies.take_for_disk();
         let to_write = Vec::from_iter(to_write.chain(fetched));
-        if to_write.is_empty() && unreadable.is_empty() && !surveys {
+        if to_write.is_empty() && unreadable.is_empty() && !surveys && !scrubs {
             return;
         }
         let list = surveys.then(|| (retained.clone(), may_sweep.then_some(self.replica.committed())));
         filing.surveyed_at = filing.surveyed_at.max(surveys.then_some(now));
         filing.listed_at = filing.listed_at.max(lists.then_some(now));
-        let (shard, on_disk) = (self.id, filing.on_disk.take());
-        self.start_on_disk(host, Chore { disk, shard, on_disk, lists, unreadable, to_write, list });
+        filing.scrubbed_at = filing.scrubbed_at.max(scrubs.then_some(now));
+        filing.surveying_under = seats.filter(|_| is_current);
+        let on_disk = filing.on_disk.take();
+        self.start_on_disk(host, disk, Chore { on_disk, lists, scrubs, unreadable, to_write, list });
     }
 
-    fn start_on_disk(&mut self, host: &mut Host, chore: Chore) {
+    fn start_on_disk(&mut self, host: &mut Host, disk: Arc<dyn TopicDisk>, chore: Chore) {
         self.filing.is_working = true;
-        self.start_in_background(host, Task::Files(Box::new(move || FileWork::Tended(chore.run()))));
+        let shard = self.id;
+        self.start_in_background(
+            host,
+            Task::Files(Box::new(move || FileWork::Tended(chore.run(disk, shard)))),
+        );
     }
 
     pub(super) fn handle_file_work(&mut self, host: &mut Host, work: FileWork) {
-        let Tended { on_disk, survey, refusal } = match work {
+        let Tended { on_disk, found_damage, survey, refusal } = match work {
             FileWork::Tended(tended) => tended,
             FileWork::Read(node, file, bytes) => return self.offer_file(host, node, file, bytes),
             FileWork::Page(case, Ok(reply)) => return self.readers.handle_page(case, reply),
@@ -237,19 +205,24 @@ impl Shard {
             }
         };
         let (filing, unfiled) = (&mut self.filing, &self.state.added.retained.unfiled);
-        let is_written = |file: &&TopicFile| on_disk.as_ref().is_some_and(|all| all.contains(file));
+        let is_written = |file: &&TopicFile| on_disk.as_ref().is_some_and(|it| it.files.contains(file));
         let mut written = Vec::from_iter(unfiled.keys().filter(is_written).copied());
         written.sort_unstable();
         if written != filing.written.0 {
             filing.written = (written, None);
         }
         filing.refusal = refusal.map(|why| (why, host.net.now()));
-        if let Some(Survey { lacking, is_current, swept_for }) = survey {
-            filing.is_whole = is_current && lacking.0.is_empty();
-            filing.swept_for = swept_for.filter(|_| filing.is_whole);
+        if found_damage {
+            filing.doubt();
+        }
+        if let Some(Survey { lacking, swept_for }) = survey {
+            let has_all = lacking.0.is_empty();
+            filing.whole_under = filing.surveying_under.take().filter(|_| has_all);
+            filing.lacking_since = filing.lacking_since.or(Some(host.net.now())).filter(|_| !has_all);
+            filing.swept_for = swept_for.filter(|_| filing.whole_under.is_some());
             filing.copies.want(lacking);
         }
-        if on_disk.as_ref().is_some_and(BTreeSet::is_empty) && !self.replica.is_seated() {
+        if on_disk.as_ref().is_some_and(|it| it.files.is_empty()) && !self.replica.is_seated() {
             filing.may_have_files = Some(false);
         }
         (filing.on_disk, filing.is_working) = (on_disk, false);
@@ -262,6 +235,11 @@ impl Shard {
             host.report_trouble(
                 RECORDS_INCOMPLETE,
                 format_args!("shard {shard} cannot keep its records: {why}"),
+            );
+        } else if let count @ 1.. = filing.copies.lost().len() {
+            host.report_trouble(
+                RECORDS_INCOMPLETE,
+                format_args!("shard {shard} lacks {count} files of records that no running node has"),
             );
         } else if let count @ 1.. = filing.copies.lacking() {
             host.report_trouble(
@@ -311,28 +289,69 @@ impl Shard {
                     self.filing.holders.entry(file).or_insert((BTreeSet::new(), now)).0.insert(from);
                 }
             }
-            FileWord::AskWhole if self.is_seated() && self.lacks_no_file() && self.is_up_to_date(host) => {
-                say(host, (from, self.id), FileWord::Whole)
+            // A leader that has only just taken over may ask, though it is too soon to say that it serves.
+            FileWord::AskWhole
+                if self.is_seated()
+                    && self.is_up_to_date(now)
+                    && (self.replica.leader() == Some(from) || host.net.serves(self.id)) =>
+            {
+                self.catch_up();
+                if let Some(seats) = self.whole_under() {
+                    say(host, (from, self.id), FileWord::Whole(seats))
+                }
             }
-            FileWord::Whole => _ = self.filing.whole.0.insert(from, now),
+            FileWord::Whole(seats) => _ = self.filing.whole.insert(from, (seats, now)),
             FileWord::Copy(file, word) => self.handle_copy_word(host, from, file, word),
             FileWord::Holds(_) | FileWord::AskWhole => {}
         }
     }
 
-    pub(crate) fn lacks_no_file(&self) -> bool {
-        !self.state.added.retained.has_files() || self.filing.is_whole
+    fn whole_under(&self) -> Option<u32> {
+        match self.state.added.retained.has_filed() {
+            true => self.filing.whole_under,
+            false => Some(self.replica.seats().version()),
+        }
     }
 
-    /// The members that have lately said that they lack no file. It asks them again.
-    pub(super) fn whole_members(&mut self, host: &mut Host) -> Vec<NodeId> {
-        let (now, members) = (host.net.now(), self.replica.members());
-        if !self.state.added.retained.has_files() {
-            return members.into();
+    pub(super) fn lacks_no_file(&self) -> bool {
+        self.whole_under().is_some()
+    }
+
+    /// Whether it serves readers and backups so badly that it should not lead.
+    pub(super) fn has_long_lacked_files(&self, now: Instant) -> bool {
+        self.filing.lacking_since.is_some_and(|since| now - since >= LEADS_LACKING_FOR)
+    }
+
+    /// A leader knows which members are whole only while it goes on asking.
+    pub(super) fn ask_whole(&self, host: &mut Host) {
+        if self.leader.is_some() && self.state.added.retained.has_filed() {
+            self.replica
+                .members()
+                .into_iter()
+                .for_each(|node| say(host, (node, self.id), FileWord::AskWhole));
         }
-        members.into_iter().for_each(|node| say(host, (node, self.id), FileWord::AskWhole));
-        let is_whole = |node: &NodeId| !has_passed(self.filing.whole.0.get(node).copied(), WHOLE_FOR, now);
-        members.into_iter().filter(is_whole).collect()
+    }
+
+    /// Whether a member has lately said that it is whole under the present seats.
+    pub(super) fn is_whole(&self, now: Instant, node: NodeId) -> bool {
+        let counts =
+            |&(seats, at): &(u32, Instant)| seats == self.replica.seats().version() && now - at < WHOLE_FOR;
+        !self.state.added.retained.has_filed() || self.filing.whole.get(&node).is_some_and(counts)
+    }
+
+    pub(super) fn members_lacking_files(&self, now: Instant) -> Vec<NodeId> {
+        self.replica.members().into_iter().filter(|&node| !self.is_whole(now, node)).collect()
+    }
+
+    /// Logs that the files which no running node has are lost. True if there are any.
+    pub(super) fn give_up_files(&mut self, host: &mut Host) -> bool {
+        let lost = Vec::from_iter(self.filing.copies.lost().iter().copied());
+        if self.leader.is_none() || lost.is_empty() {
+            return false;
+        }
+        self.record(host, Op::Topic(TopicChange::Retained(RetainedChange::Lose(lost))));
+        self.filing.copies.stop_fetching();
+        true
     }
 
     /// For a former member, whose files may be the only ones that a newcomer can still fetch.
@@ -340,17 +359,17 @@ impl Shard {
         let (now, filing) = (host.net.now(), &mut self.filing);
         filing.doubt();
         filing.copies.stop_fetching();
-        let (whole, asked_at) = &mut filing.whole;
-        if whole.len() >= 3 && asked_at.is_some() && !filing.is_working && !self.replica.is_learning() {
-            filing.whole = Default::default();
-            let (shard, list) = (self.id, Some((Retained::default(), Some(0))));
-            let (unreadable, to_write) = Default::default();
-            self.start_on_disk(
-                host,
-                Chore { disk, shard, on_disk: None, lists: true, unreadable, to_write, list },
-            );
-        } else if has_passed(*asked_at, ASK_EVERY, now) {
-            filing.whole = (BTreeMap::new(), Some(now));
+        filing.lacking_since = None;
+        if filing.whole.len() >= 3
+            && filing.asked_at.is_some()
+            && !filing.is_working
+            && !self.replica.is_learning()
+        {
+            (filing.whole, filing.asked_at) = Default::default();
+            let list = Some((Retained::default(), Some(0)));
+            self.start_on_disk(host, disk, Chore { list, ..Chore::default() });
+        } else if has_passed(filing.asked_at, ASK_EVERY, now) {
+            (filing.whole, filing.asked_at) = (BTreeMap::new(), Some(now));
             host.net.confirm_route(self.id);
             host.net
                 .replicas(self.id)

@@ -3,7 +3,7 @@
 use crate::{
     Program, Shown,
     history::{Filter, Found, Gap, Happened, Page, Ring, RingMark, Seam, Told, WallTime},
-    state::{History, Position, Seams},
+    state::{History, Position, Row, Seams},
 };
 
 /// Keeps a reply to a few hundred kilobytes.
@@ -17,7 +17,8 @@ pub(crate) fn turn_page(
     from: [RingMark; 2],
     filter: Filter,
 ) -> Page {
-    let mut page = Page { end: from, ..Page::default() };
+    let committed = Ring::ALL.map(|ring| history.ring(ring).end().next);
+    let mut page = Page { end: from, committed, ..Page::default() };
     for (ring, mark) in Ring::ALL.into_iter().zip(&mut page.end) {
         let records = history.ring(ring);
         let is_as_far = is_current || mark.next <= records.end().next;
@@ -35,31 +36,41 @@ pub(crate) fn turn_page(
         if mark.next < records.start().next {
             let first = std::mem::replace(mark, seams.mark(ring, records.start())).next;
             let is_spared = filter.slot.is_some_and(|slot| history.has_all_of(ring, slot, first));
-            if !is_spared && filter.since.is_none_or(|since| since <= mark.at) {
+            if !is_spared && filter.since.is_none_or(|since| since.time <= mark.at) {
                 page.found.push((ring, *mark, Found::Gap(Gap::Dropped(mark.next - first))));
             }
         }
         page.is_behind |= mark.next > records.end().next;
     }
-    let mut rings =
-        Ring::ALL.map(|ring| (ring, history.ring(ring).rows_from(page.end[ring as usize].next).peekable()));
-    while let Some((_, ring, rows)) = (rings.iter_mut())
-        .filter_map(|(ring, rows)| Some((rows.peek()?.1.order, *ring, rows)))
-        .min_by_key(|(order, ..)| *order)
-    {
+    let times = in_order(history, [0; 2]).map(|(.., row)| (row.order, row.at));
+    let first = filter.since.map_or(0, |since| since.find(times).unwrap_or(u64::MAX));
+    for (ring, number, row) in in_order(history, page.end.map(|mark| mark.next)) {
         if page.found.len() >= PAGE_RECORDS {
             page.has_more = true;
             break;
         }
-        let (number, row) = rows.next().expect("it was just seen");
         let mark = seams.mark(ring, Position { next: number + 1, at: row.at });
         page.end[ring as usize] = mark;
-        if filter.allows_time(row.at) && filter.slot.is_none_or(|slot| row.slot == Some(slot)) {
+        if row.order >= first
+            && filter.until.is_none_or(|until| row.at < until)
+            && filter.slot.is_none_or(|slot| row.slot == Some(slot))
+        {
             let told = Told::new(program, row.at, row.slot, row.what);
             page.found.push((ring, mark, Found::Record(Box::new(told))));
         }
     }
     page
+}
+
+/// The rows of both rings from these numbers on, each with its own, in the order of the log.
+fn in_order(history: &History, from: [u64; 2]) -> impl Iterator<Item = (Ring, u64, Row<'_>)> {
+    let mut rings =
+        Ring::ALL.map(|ring| (ring, history.ring(ring).rows_from(from[ring as usize]).peekable()));
+    std::iter::from_fn(move || {
+        let heads = rings.iter_mut().filter_map(|(ring, rows)| Some((rows.peek()?.1.order, *ring, rows)));
+        let (_, ring, rows) = heads.min_by_key(|(order, ..)| *order)?;
+        rows.next().map(|(number, row)| (ring, number, row))
+    })
 }
 
 /// The number from which the reader's records are not the ring's, if a seam lies between the two.
@@ -83,12 +94,6 @@ impl Told {
         let contents = what.as_ref().and_then(Happened::contents);
         let shown = contents.map(|it| Shown::of(program, it.kind, it.payload.as_deref()));
         Self { at, slot, what, shown }
-    }
-}
-
-impl Filter {
-    pub(super) fn allows_time(&self, at: WallTime) -> bool {
-        self.since.is_none_or(|since| since <= at) && self.until.is_none_or(|until| at < until)
     }
 }
 

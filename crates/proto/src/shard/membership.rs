@@ -198,6 +198,9 @@ impl Shard {
             self.review_vacated(host);
             self.tell_drains(host);
             self.look_for_absence(host);
+            if self.able_home(host) != host.id() || self.has_long_lacked_files(now) {
+                self.ask_whole(host);
+            }
             self.review_learner(now, REVIEW_EVERY);
             self.review_seats(host, wanted_since, inviting_since);
         }
@@ -276,11 +279,12 @@ impl Shard {
             (Some((wanted_since, urgent)), inviting_since);
         let (members, in_step, learner) =
             (self.replica.members(), self.in_step(host), self.replica.learner());
-        let whole = self.whole_members(host);
+        self.ask_whole(host);
         swaps.retain(|swap| {
             // A member that works may have the last copies of files that the others have yet to fetch.
-            let can_stay =
-                |node| in_step.contains(node) && (whole.contains(node) || !in_step.contains(&swap.leaving));
+            let can_stay = |node| {
+                in_step.contains(node) && (self.is_whole(now, *node) || !in_step.contains(&swap.leaving))
+            };
             members.iter().all(|node| *node == swap.leaving || can_stay(node))
                 && learner.is_none_or(|node| node == swap.joining || swap.joining == swap.leaving)
         });

@@ -1,12 +1,15 @@
 //! Reads [retained](crate::state::Retained) records of several topics as one sequence. It waits for the disk.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::{Reverse, max_by_key},
+    collections::BinaryHeap,
+};
 
 use crate::{
     Blob, ShardId, codec,
     history::WallTime,
-    state::{FURTHER_TOPICS, Listed, Position, Retained, Row, Topic},
-    topics::{TopicDisk, TopicFile, matches},
+    state::{Listed, Position, Retained, Row, Topic},
+    topics::{TopicDisk, TopicFile},
 };
 
 /// A shard's committed records that have left its ring.
@@ -32,32 +35,39 @@ pub(super) struct Merged<'a> {
     /// The number of each cursor's next row.
     next: BinaryHeap<Reverse<(u64, usize)>>,
     from: u64,
+    /// Files that end before this time are left out.
+    since: Option<WallTime>,
+    /// The first record in the lost files that it has come to, and the place after the last.
+    pub lost: Option<(u64, Position)>,
 }
 
 impl<'a> Older<'a> {
-    fn topics(self, patterns: &'a [String]) -> impl Iterator<Item = &'a Topic> {
-        let is_wanted = |name: &str| name == FURTHER_TOPICS || patterns.iter().any(|it| matches(it, name));
-        self.retained.topics.iter().filter(move |(name, _)| is_wanted(name)).map(|(_, topic)| &**topic)
+    /// Those that may have had records of these patterns, each with the number from which it has had none.
+    fn topics(self, patterns: &'a [String]) -> impl Iterator<Item = (&'a Topic, u64)> {
+        self.retained.topics.iter().filter_map(move |(name, topic)| {
+            let reach = patterns.iter().map(|pattern| self.retained.reach(name, topic, pattern)).max()?;
+            (reach > 0).then_some((&**topic, reach))
+        })
     }
 
     /// After the last record that these topics no longer keep.
     pub(super) fn dropped(self, patterns: &'a [String]) -> Position {
-        self.topics(patterns).map(|topic| topic.dropped).max_by_key(|it| it.next).unwrap_or_default()
+        let each = self
+            .topics(patterns)
+            .map(|(it, reach)| Position { next: it.dropped.next.min(reach), ..it.dropped });
+        each.max_by_key(|it| it.next).unwrap_or_default()
     }
 
     /// The rows of these topics from this number on. Files that end before `since` are left out.
     pub(super) fn rows(self, patterns: &'a [String], from: u64, since: Option<WallTime>) -> Merged<'a> {
-        let mut merged = Merged { older: self, cursors: Vec::new(), next: BinaryHeap::new(), from };
-        for topic in self.topics(patterns) {
+        let mut merged =
+            Merged { older: self, cursors: Vec::new(), next: BinaryHeap::new(), from, since, lost: None };
+        for (topic, _) in self.topics(patterns).filter(|(_, reach)| from < *reach) {
             let (mut place, mut end) = (topic.files.start, topic.files.end);
             while place < end {
                 let middle = place.midpoint(end);
                 let is_passed = self.retained.file(topic, middle).is_some_and(|it| it.file.next <= from);
                 (place, end) = if is_passed { (middle + 1, end) } else { (place, middle) };
-            }
-            // Wall clocks can go back, so no search finds this.
-            while self.retained.file(topic, place).is_some_and(|it| Some(it.file.at) < since) {
-                place += 1;
             }
             merged.cursors.push(Cursor { topic, place, rows: Vec::new(), offset: 0 });
             merged.queue(merged.cursors.len() - 1);
@@ -69,9 +79,13 @@ impl<'a> Older<'a> {
     pub(super) fn time_of(self, number: u64, patterns: &'a [String]) -> Option<WallTime> {
         let among = |patterns: &[String]| {
             let mut rows = self.rows(patterns, number, None);
-            rows.next_below(number + 1).ok().flatten().map(|row| row.at)
+            (rows.next_below(number + 1).ok().flatten().map(|row| row.at), rows.lost)
         };
-        among(patterns).or_else(|| among(&["*".into()]))
+        match among(patterns) {
+            // The gap for a lost file may have the time of the record after it.
+            (None, None) => among(&["*".into()]).0,
+            (at, _) => at,
+        }
     }
 
     /// A topic's file at this place, and its pieces if they are in memory.
@@ -96,6 +110,14 @@ impl Merged<'_> {
             let cursor = &mut self.cursors[at];
             if cursor.offset == cursor.rows.len() {
                 let Some((file, pieces)) = self.older.source(cursor.topic, cursor.place) else { continue };
+                if self.older.retained.file(cursor.topic, cursor.place).is_some_and(Listed::is_lost) {
+                    let end = Position { next: file.next, at: file.at };
+                    let (first, last) = self.lost.unwrap_or((file.first, end));
+                    self.lost = Some((first, max_by_key(last, end, |it| it.next)));
+                    cursor.place += 1;
+                    self.queue(at);
+                    continue;
+                }
                 let (disk, shard) = self.older.disk;
                 cursor.rows =
                     pieces.map(|it| joined(it)).or_else(|| disk?.read(shard, file).ok()?).ok_or(file)?;
@@ -119,6 +141,13 @@ impl Merged<'_> {
         let cursor = &mut self.cursors[at];
         let number = cursor.row_at(cursor.offset).map(|(row, _)| row.order).or_else(|| {
             cursor.offset = cursor.rows.len();
+            // Wall clocks can go back, so no search finds this.
+            while let Some((listed, since)) =
+                self.older.retained.file(cursor.topic, cursor.place).zip(self.since)
+                && listed.precedes(since)
+            {
+                cursor.place += 1;
+            }
             Some(self.older.source(cursor.topic, cursor.place)?.0.first)
         });
         self.next.extend(number.map(|number| Reverse((number, at))));

@@ -173,7 +173,9 @@ impl Shard {
     }
 
     fn may_take_thread(&self, request: &PageRequest) -> bool {
-        request.wanted.latest_only || request.from.mark.next < self.state.added.topics.ring.start().next
+        request.wanted.latest_only
+            || request.wanted.filter.since.is_some()
+            || request.from.mark.next < self.state.added.topics.ring.start().next
     }
 
     fn has_work_for(&self, reader: &Reader, (now, ticked): (Instant, Instant), spare: &Spare) -> bool {

@@ -8,17 +8,17 @@
 //! Only a restore gives a number to a second record. So a reader's place also names its [`Branch`], and the shard knows
 //! where each of its own ended. A branch that was given up for another restore names where it left its parent. Either
 //! way, the last record that reader and shard share is known without a clock. Where it is not, the reader goes back
-//! as far as it may have to.
+//! to where they surely agree.
 
 use std::{borrow::Cow, cmp::max_by_key};
 
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::older_records::Older;
 use crate::{
     codec,
-    history::{Gap, WallTime},
-    state::{Position, Topics},
+    history::{Gap, Since},
+    state::{Latest, Position, Row, Topics},
     topics::{Bookmark, Branch, PageRequest, Published, RecordPage, TopicFile, Wanted, matches},
 };
 
@@ -26,6 +26,8 @@ use crate::{
 const PAGE_BYTES: usize = 192 << 10;
 /// A page from the disk is longer, since each reads whole files.
 const OLDER_PAGE_BYTES: usize = 1 << 20;
+/// How much of the files one page searches for actors' latest records.
+const SEARCHED_BYTES: usize = 8 << 20;
 /// What a row counts for beyond its bytes, and each pattern that it is held against.
 const LOOK_BYTES: usize = 16;
 
@@ -49,6 +51,13 @@ pub(super) enum Lack {
 
 /// An actor's slot and its encoded record, or a gap.
 type Found<'a> = Result<(u32, Cow<'a, [u8]>), Gap>;
+
+/// Actors' latest records that only files and the ring have, each with its actor's slot.
+struct Displaced {
+    found: Vec<(u32, Latest)>,
+    /// How far the search has come, if later records may replace them.
+    searched_to: Option<Position>,
+}
 
 /// A page in the making. Its places are the ring's own.
 #[derive(Default)]
@@ -90,10 +99,9 @@ impl Draft<'_> {
     }
 }
 
-fn is_wanted(wanted: &Wanted, slot: u32, at: WallTime, what: &[u8]) -> bool {
+fn is_wanted(wanted: &Wanted, slot: u32, what: &[u8]) -> bool {
     let topic = Published::topic_of(what);
-    wanted.filter.allows_time(at)
-        && wanted.filter.slot.is_none_or(|only| only == slot)
+    wanted.filter.slot.is_none_or(|only| only == slot)
         && wanted.patterns.iter().any(|pattern| matches(pattern, topic))
 }
 
@@ -120,15 +128,13 @@ impl<'a> Committed<'a> {
     fn begin(self, PageRequest { from, wanted, .. }: &PageRequest) -> Result<Draft<'a>, Lack> {
         let (mark, branch) = (Position::from(from.mark), from.branch);
         let mut page = Draft { end: mark, ..Draft::default() };
-        // From here on it has every record that the reader wants.
-        let whole_from = || Ok(self.older.ok_or(Lack::Thread)?.dropped(&wanted.patterns));
         let shared = match self.branch(branch.tag) {
             Some((_, Some(ended))) if ended.next < mark.next => ended,
             Some(_) if mark.next <= self.end.next && !self.is_rewritten(mark, wanted)? => return Ok(page),
             _ if !self.is_current => return Ok(Draft { ahead: Some(*from), ..page }),
             // Every disk was put back, and nothing said so.
-            Some((began, _)) => max_by_key(began, whole_from()?, |it| it.next),
-            None => self.shared_with(branch, wanted)?.map_or_else(whole_from, Ok)?,
+            Some((began, _)) => began,
+            None => self.shared_with(branch, wanted)?.unwrap_or_default(),
         };
         page.add_gap(shared, Gap::Rewritten(from.mark));
         Ok(page)
@@ -162,29 +168,48 @@ impl<'a> Committed<'a> {
         Ok(Some(Position { next, at: at.unwrap_or(ring.start().at) }))
     }
 
-    pub(super) fn read(
-        self,
-        request @ PageRequest { wanted, from, .. }: &PageRequest,
-    ) -> Result<Draft<'a>, Lack> {
+    /// The number of the record at which a reader begins.
+    fn first_since(self, since: Since, wanted: &Wanted) -> Result<u64, Lack> {
+        let (ring, start) = (&self.topics.ring, self.topics.ring.start());
+        let mut rows = self.older.ok_or(Lack::Thread)?.rows(&wanted.patterns, 0, Some(since.time));
+        // Any record of a file that cannot be read may be the first.
+        let older = std::iter::from_fn(|| match rows.next_below(start.next) {
+            Ok(row) => row.map(|row| (row.order, row.at)),
+            Err(file) => Some((file.first, since.time)),
+        });
+        let last_older = start.next.checked_sub(1).map(|number| (number, start.at));
+        let newer = ring.rows_from(0).map(|(number, row)| (number, row.at));
+        let found = since.find(older.chain(last_older).chain(newer));
+        // These outlast their files.
+        let latest = wanted.latest_only.then(|| self.topics.latest()).into_iter().flatten();
+        let latest = latest.filter(|(_, it)| since.is_reached_at(it.at)).map(|(_, it)| it.number);
+        Ok(latest.chain(found).chain(rows.lost.map(|(first, _)| first)).fold(self.end.next, u64::min))
+    }
+
+    pub(super) fn read(self, request @ PageRequest { wanted, .. }: &PageRequest) -> Result<Draft<'a>, Lack> {
         let (ring, mut page) = (&self.topics.ring, self.begin(request)?);
         if page.ahead.is_some() {
             return Ok(page);
-        } else if wanted.latest_only && (page.end.next < ring.start().next || !page.found.is_empty()) {
-            return self.read_latest(page, wanted);
+        }
+        let first = wanted.filter.since.map_or(Ok(0), |since| self.first_since(since, wanted))?;
+        if wanted.latest_only && (page.end.next < ring.start().next || !page.found.is_empty()) {
+            return self.read_latest(page, wanted, first);
         } else if page.end.next < ring.start().next {
-            self.read_older(&mut page, wanted)?;
+            self.read_older(&mut page, wanted, first)?;
             if page.has_more {
                 return Ok(page);
             }
         }
-        if let Some(since) = wanted.filter.since.filter(|_| *from == Bookmark::default()) {
-            let early = ring.before_time(since);
-            page.end = if (page.end.next..=self.end.next).contains(&early.next) { early } else { page.end };
+        if page.end.next < first
+            && let Some((_, last)) = ring.rows_from(first - 1).next()
+        {
+            page.add_restores(self.topics, first);
+            page.end = Position { next: first, at: last.at };
         }
         for (number, row) in ring.rows_from(page.end.next).take_while(|(number, _)| *number < self.end.next) {
             if page.bytes >= PAGE_BYTES {
                 return match wanted.latest_only {
-                    true => self.read_latest(self.begin(request)?, wanted),
+                    true => self.read_latest(self.begin(request)?, wanted, first),
                     false => Ok(Draft { has_more: true, ..page }),
                 };
             }
@@ -192,7 +217,7 @@ impl<'a> Committed<'a> {
             page.bytes += LOOK_BYTES * (1 + wanted.patterns.len());
             match row.slot {
                 None => page.add_gap(page.end, Gap::Restored),
-                Some(slot) if is_wanted(wanted, slot, row.at, row.what) => {
+                Some(slot) if is_wanted(wanted, slot, row.what) => {
                     page.found.push((page.end, Ok((slot, row.what.into()))));
                     page.bytes += row.what.len();
                 }
@@ -211,44 +236,55 @@ impl<'a> Committed<'a> {
         Ok(page)
     }
 
-    /// Goes on up to the ring, unless the page fills first.
-    fn read_older(self, page: &mut Draft<'a>, wanted: &Wanted) -> Result<(), Lack> {
-        let (older, start, since) =
-            (self.older.ok_or(Lack::Thread)?, self.topics.ring.start(), wanted.filter.since);
-        let dropped =
-            Some(older.dropped(&wanted.patterns)).filter(|it| since <= Some(it.at)).unwrap_or_default();
-        let (mut rows, from) = (older.rows(&wanted.patterns, page.end.next, since), page.end);
+    /// Goes on up to the ring, unless the page fills first. It gives no record before `first`.
+    fn read_older(self, page: &mut Draft<'a>, wanted: &Wanted, first: u64) -> Result<(), Lack> {
+        let (older, start) = (self.older.ok_or(Lack::Thread)?, self.topics.ring.start());
+        let is_missed =
+            |it: &Position| first < it.next || wanted.filter.since.is_some_and(|since| since.time <= it.at);
+        let dropped = Some(older.dropped(&wanted.patterns)).filter(is_missed).unwrap_or_default();
+        let (mut rows, from) = (older.rows(&wanted.patterns, page.end.next.max(first), None), page.end);
         while page.bytes < OLDER_PAGE_BYTES {
-            let row = match rows.next_below(start.next) {
-                Ok(Some(row)) => row,
-                Ok(None) => {
-                    page.pass(self.topics, start, dropped);
-                    page.end = start;
-                    return Ok(());
+            let (place, row) = match rows.next_below(start.next) {
+                Ok(Some(row)) => {
+                    page.bytes += LOOK_BYTES + row.what.len();
+                    let slot = row.slot.filter(|&slot| is_wanted(wanted, slot, row.what));
+                    (
+                        Position { next: row.order, at: row.at },
+                        Some(slot.map(|slot| (slot, row.what.to_vec().into()))),
+                    )
                 }
+                Ok(None) => (start, None),
                 Err(file) if page.end == from => return Err(Lack::File(file)),
                 Err(_) => break,
             };
-            page.pass(self.topics, Position { next: row.order, at: row.at }, dropped);
-            page.end = Position { next: row.order + 1, at: row.at };
-            page.bytes += LOOK_BYTES + row.what.len();
-            if let Some(slot) = row.slot.filter(|&slot| is_wanted(wanted, slot, row.at, row.what)) {
-                page.found.push((page.end, Ok((slot, row.what.to_vec().into()))));
-            }
+            let missing = rows.lost.map_or(dropped, |(_, lost)| max_by_key(dropped, lost, |it| it.next));
+            page.pass(self.topics, place, missing);
+            let Some(found) = row else {
+                page.end = start;
+                return Ok(());
+            };
+            page.end = Position { next: place.next + 1, ..place };
+            page.found.extend(found.map(|found| (page.end, Ok(found))));
         }
         page.has_more = true;
         Ok(())
     }
 
-    fn read_latest(self, mut page: Draft<'a>, wanted: &Wanted) -> Result<Draft<'a>, Lack> {
+    fn read_latest(self, mut page: Draft<'a>, wanted: &Wanted, first: u64) -> Result<Draft<'a>, Lack> {
         // Only then is all that it has committed, and there is time to look at it.
-        self.older.ok_or(Lack::Thread)?;
+        let older = self.older.ok_or(Lack::Thread)?;
         if let Some((mark, _)) = page.found.first_mut() {
             // Any actor's latest may now be an older one.
             (*mark, page.end) = Default::default();
         }
-        let later = self.topics.latest().filter(|(_, it)| it.number >= page.end.next);
-        let mut rows: Vec<_> = later.filter(|(slot, it)| is_wanted(wanted, *slot, it.at, &it.what)).collect();
+        let from = page.end.next.max(first);
+        let Displaced { found: displaced, searched_to } = self.displaced(older, wanted, from)?;
+        let end = searched_to.unwrap_or(self.end);
+        let kept = self
+            .topics
+            .latest()
+            .filter(|(slot, it)| (from..end.next).contains(&it.number) && is_wanted(wanted, *slot, &it.what));
+        let mut rows = Vec::from_iter(kept.map(|(slot, it)| (slot, it.clone())).chain(displaced));
         rows.sort_unstable_by_key(|(_, row)| row.number);
         for (slot, row) in rows {
             if page.bytes >= PAGE_BYTES {
@@ -256,11 +292,45 @@ impl<'a> Committed<'a> {
             }
             page.add_restores(self.topics, row.number);
             page.end = Position { next: row.number + 1, at: row.at };
-            page.found.push((page.end, Ok((slot, row.what[..].into()))));
+            page.found.push((page.end, Ok((slot, row.what.to_vec().into()))));
             page.bytes += LOOK_BYTES + row.what.len();
         }
-        page.add_restores(self.topics, self.end.next);
-        Ok(Draft { end: self.end, ..page })
+        page.add_restores(self.topics, end.next);
+        Ok(Draft { end, has_more: searched_to.is_some(), ..page })
+    }
+
+    /// The latest records from this number on that the state has given up for their actors' other topics.
+    fn displaced(self, older: Older<'a>, wanted: &Wanted, from: u64) -> Result<Displaced, Lack> {
+        let mut actors = FxHashMap::from_iter(self.topics.with_many_topics());
+        actors.retain(|slot, _| wanted.filter.slot.is_none_or(|only| only == *slot));
+        let until = actors.values().map(|kept| kept[0].number).max().unwrap_or(0);
+        let (mut found, mut searched_to) = (FxHashMap::default(), None);
+        let mut note = |number, Row { at, slot, what, .. }: Row<'_>| {
+            let topic = Published::topic_of(what);
+            let is_displaced =
+                |kept: &&[Latest]| kept.iter().all(|it| Published::topic_of(&it.what) != topic);
+            if let Some(slot) = slot
+                .filter(|slot| actors.get(slot).is_some_and(is_displaced) && is_wanted(wanted, *slot, what))
+            {
+                found.insert((slot, topic.to_owned()), (slot, Latest { number, at, what: what.into() }));
+            }
+        };
+        let (mut rows, mut bytes) = (older.rows(&wanted.patterns, from, None), 0);
+        while from < until
+            && searched_to.is_none()
+            && let Some(row) = rows.next_below(until).map_err(Lack::File)?
+        {
+            note(row.order, row);
+            bytes += LOOK_BYTES + row.what.len();
+            searched_to = (bytes >= SEARCHED_BYTES).then_some(Position { next: row.order + 1, at: row.at });
+        }
+        let newer = self
+            .topics
+            .ring
+            .rows_from(from)
+            .take_while(|(number, _)| *number < until && searched_to.is_none());
+        newer.for_each(|(number, row)| note(number, row));
+        Ok(Displaced { found: found.into_values().collect(), searched_to })
     }
 
     pub(super) fn finish(self, Draft { found, end, has_more, ahead, bytes }: Draft<'_>) -> RecordPage {
@@ -270,6 +340,6 @@ impl<'a> Committed<'a> {
             encoded.extend_from_slice(found.as_ref().map_or(&[], |(_, what)| what));
         }
         let (end, is_behind) = (ahead.unwrap_or(self.named(end)), ahead.is_some());
-        RecordPage { found: encoded.into(), end, has_more, is_behind }
+        RecordPage { found: encoded.into(), end, committed: self.end.next, has_more, is_behind }
     }
 }

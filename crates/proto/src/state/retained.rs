@@ -3,14 +3,18 @@
 //! A topic's newest ones are *open*. A leader *seals* them as a [file](TopicFile), which is *unfiled* until enough
 //! replicas have it on disk. From then on the state only lists it.
 
+mod sharing;
+
 use std::{ops::Range, sync::Arc};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use self::sharing::{ANY_TOPIC, Sharing, TOPICS_MAX};
 use super::ring::{Position, Row};
 use crate::{
     Blob, codec,
+    history::WallTime,
     tables::{
         buckets::LargeTable,
         journal::{Journaled, Table},
@@ -18,10 +22,8 @@ use crate::{
     topics::{Published, TopicFile},
 };
 
-/// So many topics of a shard have a retention of their own...
-pub(crate) const TOPICS_MAX: usize = 256;
-/// ...and further ones share that of this name, which no topic can have.
-pub(crate) const FURTHER_TOPICS: &str = "*";
+/// A record whose time is further behind that of the one before begins a new file.
+const STEP_BACK_MAX: WallTime = 1_000_000;
 /// A smaller piece is joined with the next, so that copies of a topic stay cheap.
 const PIECE_BYTES_MIN: usize = 4 << 10;
 
@@ -50,9 +52,21 @@ pub(crate) struct Topic {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Listed {
+    /// With no bytes if it is lost.
     pub file: TopicFile,
     /// Of its last record.
     pub second: u64,
+}
+
+impl Listed {
+    pub(crate) fn is_lost(self) -> bool {
+        self.file.bytes == 0
+    }
+
+    /// Whether each of its records is from before this time.
+    pub(crate) fn precedes(self, time: WallTime) -> bool {
+        self.file.at.saturating_add(STEP_BACK_MAX) < time
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -60,8 +74,12 @@ pub(crate) enum RetainedChange {
     Seal(Arc<str>),
     /// Enough disks have it.
     Filed(TopicFile),
+    /// Only in logs of 0.8.0. It also forgets the topic, if that is then empty and there are many.
+    FormerDrop(Arc<str>, u64),
     /// This many of a topic's oldest files have left its retention.
     Drop(Arc<str>, u64),
+    /// An operator has given up these files, which are in order.
+    Lose(Vec<TopicFile>),
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -87,9 +105,14 @@ impl Retained {
         self.files.len() > 0
     }
 
-    /// In no order.
+    /// Whether there are any that only disks have.
+    pub(crate) fn has_filed(&self) -> bool {
+        self.files.len() > self.unfiled.len()
+    }
+
+    /// Those that are not lost, in no order.
     pub(crate) fn files(&self) -> impl Iterator<Item = TopicFile> {
-        self.files.iter().map(|(_, listed)| listed.file)
+        self.files.iter().filter(|(_, listed)| !listed.is_lost()).map(|(_, listed)| listed.file)
     }
 
     /// Those that only disks have, the oldest first.
@@ -103,13 +126,37 @@ impl Retained {
         self.unfiled.keys().map(|file| file.bytes).sum()
     }
 
-    /// Takes rows that leave the ring, each with its number.
-    pub(super) fn add<'a>(&mut self, index: u64, rows: impl Iterator<Item = (u64, Row<'a>)>) {
-        let (mut added, mut count) = (FxHashMap::<&str, (Open, Vec<u8>)>::default(), self.topics.len());
+    /// Takes rows that leave the ring, each with its number. `patterns` are those of the program's retentions. An entry
+    /// of 0.8.0 has none, and must have the effect that it had.
+    pub(super) fn add<'a>(
+        &mut self,
+        index: u64,
+        rows: impl Iterator<Item = (u64, Row<'a>)>,
+        patterns: Option<&[String]>,
+    ) {
+        let (mut added, mut sharing) =
+            (FxHashMap::<Arc<str>, (Open, Vec<u8>)>::default(), patterns.map(Sharing::new));
         for (number, row) in rows.filter(|(_, row)| row.slot.is_some()) {
-            let mut name = Published::topic_of(row.what);
-            if !added.contains_key(name) && !self.topics.contains_key(name) {
-                (name, count) = if count < TOPICS_MAX { (name, count + 1) } else { (FURTHER_TOPICS, count) };
+            let topic = Published::topic_of(row.what);
+            let name = match (self.topics.get_key_value(topic), &mut sharing) {
+                (Some((name, _)), _) => name.clone(),
+                (None, Some(sharing)) => {
+                    sharing.place((self, index), (topic, number), |it| added.contains_key(it))
+                }
+                (None, None) => if self.topics.len() < TOPICS_MAX { topic } else { ANY_TOPIC }.into(),
+            };
+            if !self.topics.contains_key(&name) {
+                self.topics.set(
+                    index,
+                    name.clone(),
+                    Some(Arc::new(Topic { key: number, ..Topic::default() })),
+                );
+            }
+            let open =
+                added.get(&name).map(|(open, _)| open).or_else(|| self.topics.get(&name)?.open.as_ref());
+            if sharing.is_some() && open.is_some_and(|it| row.at.saturating_add(STEP_BACK_MAX) < it.file.at) {
+                added.remove(&name).into_iter().for_each(|new| self.append(index, name.clone(), new));
+                self.apply(index, &RetainedChange::Seal(name.clone()));
             }
             let (open, bytes) = added.entry(name).or_insert_with(|| {
                 let file = TopicFile { first: number, ..TopicFile::default() };
@@ -118,28 +165,35 @@ impl Retained {
             codec::append(&Row { order: number, ..row }, bytes);
             (open.file.next, open.file.at, open.seconds[1]) = (number + 1, row.at, row.order);
         }
-        for (name, (new, mut bytes)) in added {
-            let known =
-                self.topics.get_key_value(name).map(|(name, topic)| (name.clone(), Topic::clone(topic)));
-            let (name, mut topic) =
-                known.unwrap_or_else(|| (name.into(), Topic { key: new.file.first, ..Topic::default() }));
-            let open = topic.open.get_or_insert(new.clone());
-            open.file =
-                TopicFile { first: open.file.first, bytes: open.file.bytes + bytes.len() as u64, ..new.file };
-            open.seconds[1] = new.seconds[1];
-            if let Some(small) = open.pieces.pop_if(|last| last.len() < PIECE_BYTES_MIN) {
-                bytes.splice(..0, small.iter().copied());
-            }
-            open.pieces.push(bytes.into());
-            self.topics.set(index, name, Some(Arc::new(topic)));
+        added.into_iter().for_each(|(name, new)| self.append(index, name, new));
+    }
+
+    fn append(&mut self, index: u64, name: Arc<str>, (new, mut bytes): (Open, Vec<u8>)) {
+        let Some(mut topic) = self.topics.get(&name).map(|it| Topic::clone(it)) else { return };
+        let open = topic.open.get_or_insert(new.clone());
+        open.file =
+            TopicFile { first: open.file.first, bytes: open.file.bytes + bytes.len() as u64, ..new.file };
+        open.seconds[1] = new.seconds[1];
+        if let Some(small) = open.pieces.pop_if(|last| last.len() < PIECE_BYTES_MIN) {
+            bytes.splice(..0, small.iter().copied());
         }
+        open.pieces.push(bytes.into());
+        self.topics.set(index, name, Some(Arc::new(topic)));
     }
 
     pub(super) fn apply(&mut self, index: u64, change: &RetainedChange) {
         match change {
             RetainedChange::Seal(name) => self.seal(index, name),
             RetainedChange::Filed(file) => self.unfiled.set(index, *file, None),
+            RetainedChange::FormerDrop(name, count) => {
+                self.drop_files(index, name, *count);
+                let is_forgotten = self.topics.len() > TOPICS_MAX / 2 && **name != *ANY_TOPIC;
+                if let Some(topic) = self.topics.get(name).filter(|it| it.is_empty() && is_forgotten) {
+                    self.forget(index, name.clone(), topic.dropped, (ANY_TOPIC.into(), topic.key));
+                }
+            }
             RetainedChange::Drop(name, count) => self.drop_files(index, name, *count),
+            RetainedChange::Lose(files) => self.lose(index, files),
         }
         self.edition.set(index, (), Some(self.edition().wrapping_add(1)));
     }
@@ -162,16 +216,31 @@ impl Retained {
             (topic.files.start, topic.bytes) = (place + 1, topic.bytes.saturating_sub(file.bytes));
             topic.note_dropped(Position { next: file.next, at: file.at });
         }
-        // Names can be made up without end. Once they are many, an empty topic hands its gap on and is forgotten.
-        let is_empty = topic.files.is_empty() && topic.open.is_none();
-        if is_empty && self.topics.len() > TOPICS_MAX / 2 && **name != *FURTHER_TOPICS {
-            let further = self.topics.get(FURTHER_TOPICS).map(|it| Topic::clone(it));
-            let mut further = further.unwrap_or(Topic { key: topic.key, ..Topic::default() });
-            further.note_dropped(topic.dropped);
-            self.topics.set(index, FURTHER_TOPICS.into(), Some(Arc::new(further)));
-            return self.topics.set(index, name.clone(), None);
-        }
         self.topics.set(index, name.clone(), Some(Arc::new(topic)));
+    }
+
+    /// An empty topic hands its gap on to a shared one, which gets this key if it is new.
+    fn forget(&mut self, index: u64, name: Arc<str>, dropped: Position, (heir, key): (Arc<str>, u64)) {
+        let mut shared =
+            self.topics.get(&heir).map_or(Topic { key, ..Topic::default() }, |it| Topic::clone(it));
+        shared.note_dropped(dropped);
+        self.topics.set(index, heir, Some(Arc::new(shared)));
+        self.topics.set(index, name, None);
+    }
+
+    /// Each keeps its place in the list until it expires, so that readers are told of it.
+    fn lose(&mut self, index: u64, files: &[TopicFile]) {
+        let is_lost = |file| files.binary_search(&file).is_ok() && !self.unfiled.contains_key(&file);
+        let lost =
+            Vec::from_iter(self.files.iter().filter(|(_, it)| is_lost(it.file)).map(|(at, it)| (*at, *it)));
+        for (at, listed) in lost {
+            self.files.set(index, at, Some(Listed { file: TopicFile { bytes: 0, ..listed.file }, ..listed }));
+            if let Some((name, topic)) = self.topics.iter().find(|(_, topic)| topic.key == at.0) {
+                let topic =
+                    Topic { bytes: topic.bytes.saturating_sub(listed.file.bytes), ..Topic::clone(topic) };
+                self.topics.set(index, name.clone(), Some(Arc::new(topic)));
+            }
+        }
     }
 
     fn tables(&mut self) -> [&mut dyn Journaled; 4] {
@@ -181,6 +250,10 @@ impl Retained {
 }
 
 impl Topic {
+    fn is_empty(&self) -> bool {
+        self.files.is_empty() && self.open.is_none()
+    }
+
     fn note_dropped(&mut self, end: Position) {
         self.dropped = std::cmp::max_by_key(self.dropped, end, |it| it.next);
     }

@@ -137,11 +137,6 @@ impl Records {
             .map_or(self.end().next, |(number, _)| number)
     }
 
-    /// The place before the first chunk that ends at this time or later.
-    pub(crate) fn before_time(&self, time: WallTime) -> Position {
-        self.before_chunk(self.chunks.iter().take_while(|chunk| chunk.end.at < time).count())
-    }
-
     /// A chunk is full once it has `chunk_bytes`.
     pub(super) fn push(&mut self, index: u64, row: &Row<'_>, chunk_bytes: usize) {
         let end = self.end();

@@ -36,9 +36,11 @@ pub(crate) enum TopicChange {
         second: u64,
         at: WallTime,
     },
-    /// The records before this one leave the ring for their topics.
-    SortBelow(u64),
+    /// Only in logs of 0.8.0, in which all further topics shared one retention.
+    FormerSortBelow(u64),
     Retained(RetainedChange),
+    /// The records before this one leave the ring for their topics. The leader's program has retentions for these patterns.
+    SortBelow(u64, Vec<String>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -79,6 +81,14 @@ impl Topics {
         self.latest.iter().flat_map(|(&slot, all)| all.iter().map(move |latest| (slot, latest)))
     }
 
+    /// The actors whose latest of some topics may be missing from those. Each has the ones that are kept, the oldest first.
+    pub(crate) fn with_many_topics(&self) -> impl Iterator<Item = (u32, &[Latest])> {
+        self.latest
+            .iter()
+            .filter(|(_, all)| all.len() >= LATEST_TOPICS_MAX)
+            .map(|(&slot, all)| (slot, &all[..]))
+    }
+
     pub(super) fn apply(&mut self, index: u64, change: &TopicChange, retained: &mut Retained) {
         match *change {
             TopicChange::Publish { second, at, slot, ref what } => {
@@ -104,12 +114,17 @@ impl Topics {
                 let restore = Restore { before, after: self.ring.end(), branch };
                 self.restores.set(index, (), Some([self.restores(), &[restore]].concat()));
             }
-            TopicChange::SortBelow(number) => {
-                retained.add(index, self.ring.rows_from(0).take_while(|(own, _)| *own < number));
-                self.ring.drop_below(index, number)
+            TopicChange::FormerSortBelow(number) => self.sort_below(index, number, retained, None),
+            TopicChange::SortBelow(number, ref patterns) => {
+                self.sort_below(index, number, retained, Some(patterns))
             }
             TopicChange::Retained(ref change) => retained.apply(index, change),
         }
+    }
+
+    fn sort_below(&mut self, index: u64, number: u64, retained: &mut Retained, patterns: Option<&[String]>) {
+        retained.add(index, self.ring.rows_from(0).take_while(|(own, _)| *own < number), patterns);
+        self.ring.drop_below(index, number)
     }
 
     fn note_latest(&mut self, index: u64, slot: u32, new: Latest) {

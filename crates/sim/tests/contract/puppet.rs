@@ -3,7 +3,7 @@
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex},
+    sync::{Arc, LazyLock, Mutex},
 };
 
 use serde::{Deserialize, Serialize};
@@ -129,8 +129,12 @@ impl Program for Puppets {
         if kind == WRITES_MEGABYTES { 4_100_000 } else { BYTE_BUDGET_DEFAULT }
     }
 
-    fn retention(&self, topic: &str) -> Option<Retention> {
-        (topic == "brief").then_some(Retention { time: Span::secs(2), bytes: 1 << 30 })
+    fn retentions(&self) -> &[(String, Retention)] {
+        static ALL: LazyLock<[(String, Retention); 2]> = LazyLock::new(|| {
+            let retention = |seconds| Retention { time: Span::secs(seconds), bytes: 1 << 30 };
+            [("brief*".into(), retention(2)), ("lasting/*".into(), retention(86_400))]
+        });
+        &*ALL
     }
 
     fn field(&self, _: Kind, _: &str, _: &[u8]) -> Option<String> {

@@ -12,17 +12,17 @@ use crate::{
 };
 
 /// Node 0's planners, on nodes 0, 1 and 2.
-const SHARD: ShardId = ShardId(1);
+pub(crate) const SHARD: ShardId = ShardId(1);
 
 /// About 70 kB each, of two topics and uneven sizes.
-fn fill(lab: &mut Lab, count: usize) -> Vec<Found> {
+pub(crate) fn fill(lab: &mut Lab, count: usize) -> Vec<Found> {
     let topic = |at: usize| if at % 7 == 3 { "moves" } else { "scans" };
     let all = (0..count).map(|at| deliver(lab, planner(0, 0), topic(at), at * 7_919 % 140_000)).collect();
     lab.run_for(Span::secs(1));
     all
 }
 
-fn read(lab: &mut Lab, pattern: &str, patience: Span) -> Vec<Found> {
+pub(crate) fn read(lab: &mut Lab, pattern: &str, patience: Span) -> Vec<Found> {
     let reader = Reader::start(lab, all_of(pattern));
     lab.run_for(patience);
     lab.kill(Peer::Client(reader.client));
@@ -33,7 +33,7 @@ fn files(lab: &Lab, node: u32) -> usize {
     lab.copy_disk(NodeId(node)).topic_files.keys().filter(|(shard, _)| *shard == SHARD).count()
 }
 
-fn is_incomplete(lab: &Lab, node: u32) -> bool {
+pub(crate) fn is_incomplete(lab: &Lab, node: u32) -> bool {
     let troubles = lab.observation(NodeId(node)).unwrap().troubles;
     troubles.iter().any(|it| it.name == "records_incomplete" && it.stands)
 }

@@ -72,7 +72,9 @@ impl Reader {
             }
             for (shard, freshness, waits) in unasked.drain(..) {
                 let from = stored.cursor.get(&shard).copied().unwrap_or_default();
-                let request = Box::new(PageRequest { reader: 0, wanted: own.clone(), from, waits });
+                let mut wanted = own.clone();
+                wanted.filter.since.take_if(|_| stored.cursor.contains_key(&shard));
+                let request = Box::new(PageRequest { reader: 0, wanted, from, waits });
                 asked.insert(client.inquire(shard, Query::Records(request), freshness), shard);
             }
             Instant::NEVER
@@ -217,6 +219,56 @@ fn a_reader_that_followed_the_wrong_backup_goes_back_exactly_to_what_the_right_o
             assert_eq!(found[1..], Vec::from_iter(again.into_iter().chain([Err(Gap::Restored), new])));
         }
     });
+}
+
+#[test]
+fn a_reader_of_two_abandoned_restores_is_never_taken_forward() {
+    in_lab(|lab| {
+        let mut reader = Reader::start(lab, all_of("*"));
+        let (first, early) = (deliver(lab, planner(0, 0), "moves", 0), back_up(lab));
+        lab.await_settled(Span::secs(5));
+        let second = deliver(lab, planner(0, 0), "moves", 0);
+        (0..9).for_each(|_| _ = deliver(lab, planner(0, 0), "brief", 0));
+        lab.run_for(Span::secs(15));
+        let (right, mut wrong) = (back_up(lab), early);
+        for _ in 0..2 {
+            restore(lab, &wrong);
+            lab.await_settled(Span::secs(5));
+            deliver(lab, planner(0, 0), "moves", 0).unwrap();
+            wrong = back_up(lab);
+        }
+        reader.restart(lab);
+        lab.run_for(Span::secs(2));
+        reader.stored.borrow_mut().found.clear();
+        restore(lab, &right);
+        reader.restart(lab);
+        lab.await_settled(Span::secs(5));
+        lab.run_for(Span::secs(2));
+        let (_, back_to, gap) = reader.stored.borrow().found[&SHARD][0];
+        assert!(matches!(gap, Err(Gap::Rewritten(_))) && back_to.next == 0, "{gap:?} {back_to:?}");
+        assert_eq!(reader.found(SHARD)[1..], [first, second, Err(Gap::Dropped(9)), Err(Gap::Restored)]);
+    });
+}
+
+#[test]
+fn the_latest_of_each_topic_is_given_however_many_its_actor_has() {
+    for bytes in [0, 100_000] {
+        in_lab(|lab| {
+            let mut round = || {
+                Vec::from_iter(
+                    (0..40).map(|lane| deliver(lab, planner(0, 0), &format!("lane/{lane}"), bytes)),
+                )
+            };
+            let rounds = [round(), round(), round()];
+            lab.run_for(Span::secs(15));
+            let readers =
+                ["lane/*", "lane/0"].map(|it| Reader::start(lab, Wanted { latest_only: true, ..all_of(it) }));
+            lab.run_for(Span::secs(10));
+            let all = readers[0].found(SHARD);
+            assert!(all.ends_with(&rounds[2]) && (bytes > 0 || all.len() == 40), "{all:?}");
+            assert_eq!(readers[1].found(SHARD), [rounds[2][0]]);
+        });
+    }
 }
 
 #[test]

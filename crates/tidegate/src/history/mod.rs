@@ -38,7 +38,7 @@ use crate::{Client, ReadError};
 pub struct Filter {
     /// Only what happened at this actor, such as `crane/0`, or at its endpoints.
     pub actor: Option<String>,
-    /// From this time on.
+    /// In each shard, from its first event at this time or later on. All that follow come too, whatever their times.
     pub since: Option<SystemTime>,
     /// Before this time.
     pub until: Option<SystemTime>,
@@ -49,6 +49,7 @@ impl Filter {
     pub(crate) fn resolve(&self, client: &Client) -> Result<(Option<ShardId>, stored::Filter), ReadError> {
         let actor = self.actor.as_deref().map(|name| client.directory().any_actor(name)).transpose()?;
         let [since, until] = [self.since, self.until].map(|time| time.map(wall_time));
+        let since = since.map(|time| stored::Since { time, asked_at: wall_time(SystemTime::now()) });
         Ok((actor.map(|it| it.shard), stored::Filter { slot: actor.map(|it| it.slot), since, until }))
     }
 }

@@ -32,14 +32,19 @@ pub(crate) trait Source {
     const WAITS: bool;
     const FORBIDDEN: ReadError;
 
-    fn query(&self, from: Marks, waits: bool) -> Query;
+    /// Once a shard has given the reader its place, no time of a record counts any more.
+    fn query(&self, from: Marks, is_placed: bool, waits: bool) -> Query;
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Self::Item>>;
+    /// Whether a reader that does not follow gets this even if it came after its call.
+    fn outlasts_call(&self, item: &Self::Item) -> bool;
 }
 
 pub(crate) struct Page<T> {
     /// Each with its ring, and the place after it.
     pub found: VecDeque<(u8, Bookmark, T)>,
     pub end: Marks,
+    /// How many records each ring has.
+    pub committed: [u64; 2],
     pub has_more: bool,
     pub is_behind: bool,
 }
@@ -49,6 +54,24 @@ struct Feed<T> {
     page: Page<T>,
     is_asking: bool,
     freshness: Freshness,
+    /// What the shard had committed when a leader first answered.
+    at_call: Option<[u64; 2]>,
+}
+
+impl<T> Page<T> {
+    /// Leaves out what came after the rings had so many records. The page began at `from`.
+    fn end_at<S: Source<Item = T>>(&mut self, source: &S, from: Marks, committed: [u64; 2]) {
+        let rank = |ring: u8| usize::from(ring - S::RINGS.start);
+        let is_earlier = |(ring, place, item): &&(u8, Bookmark, T)| {
+            place.mark.next <= committed[rank(*ring)] || source.outlasts_call(item)
+        };
+        let count = self.found.iter().take_while(is_earlier).count();
+        if count < self.found.len() {
+            self.found.truncate(count);
+            (self.end, self.has_more) = (from, false);
+            self.found.iter().for_each(|(ring, place, _)| self.end[rank(*ring)] = *place);
+        }
+    }
 }
 
 pub(crate) struct Pages<S: Source> {
@@ -136,8 +159,8 @@ impl<S: Source> Pages<S> {
         for shard in all.filter(|&shard| self.only.is_none_or(|only| only == shard)) {
             self.feeds.entry(shard).or_insert_with(|| {
                 let (found, end) = (VecDeque::new(), self.cursor.marks(shard, S::RINGS.start));
-                let page = Page { found, end, has_more: true, is_behind: false };
-                Feed { page, is_asking: false, freshness: Freshness::Current }
+                let page = Page { found, end, committed: [0; 2], has_more: true, is_behind: false };
+                Feed { page, is_asking: false, freshness: Freshness::Current, at_call: None }
             });
         }
         Vec::from_iter(self.feeds.keys().copied()).into_iter().for_each(|shard| self.ask(shard));
@@ -145,9 +168,13 @@ impl<S: Source> Pages<S> {
 
     fn ask(&mut self, shard: ShardId) {
         let is_live = self.is_live();
-        let Feed { page, is_asking, freshness } = self.feeds.get_mut(&shard).expect("it has a feed");
+        let Feed { page, is_asking, freshness, at_call } = self.feeds.get_mut(&shard).expect("it has a feed");
         if page.found.is_empty() && !std::mem::replace(is_asking, true) {
-            self.inquiries.ask(shard, self.source.query(page.end, is_live && !page.has_more), *freshness);
+            self.inquiries.ask(
+                shard,
+                self.source.query(page.end, at_call.is_some(), is_live && !page.has_more),
+                *freshness,
+            );
         }
     }
 
@@ -158,11 +185,15 @@ impl<S: Source> Pages<S> {
         self.unreached.insert(shard.0);
         match answer {
             Ok(Reply { freshness, finding, .. }) => {
-                let Some(page) = S::read(self.inquiries.client().directory(), shard, finding) else {
+                let Some(mut page) = S::read(self.inquiries.client().directory(), shard, finding) else {
                     return;
                 };
                 if freshness != Freshness::Any {
                     self.unreached.remove(&shard.0);
+                    feed.at_call = feed.at_call.or((!page.is_behind).then_some(page.committed));
+                }
+                if let Some(committed) = feed.at_call.filter(|_| self.poll_at.is_none()) {
+                    page.end_at(&self.source, feed.page.end, committed);
                 }
                 feed.freshness = if page.is_behind { Freshness::Current } else { Freshness::Leader };
                 feed.page = page;

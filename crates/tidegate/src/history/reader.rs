@@ -20,15 +20,24 @@ impl Source for stored::Filter {
     const WAITS: bool = false;
     const FORBIDDEN: ReadError = ReadError::Forbidden;
 
-    fn query(&self, from: Marks, _: bool) -> Query {
-        Query::History { from: from.map(|it| it.mark), filter: *self }
+    fn query(&self, from: Marks, is_placed: bool, _: bool) -> Query {
+        Query::History {
+            from: from.map(|it| it.mark),
+            filter: Self { since: self.since.filter(|_| !is_placed), ..*self },
+        }
     }
 
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Event>> {
-        let Finding::History(stored::Page { found, end, has_more, is_behind }) = finding else { return None };
+        let Finding::History(stored::Page { found, end, committed, has_more, is_behind }) = finding else {
+            return None;
+        };
         let found =
             found.into_iter().map(|it| (it.0 as u8, it.1.into(), Event::new(names, shard, it))).collect();
-        Some(Page { found, end: end.map(Into::into), has_more, is_behind })
+        Some(Page { found, end: end.map(Into::into), committed, has_more, is_behind })
+    }
+
+    fn outlasts_call(&self, event: &Event) -> bool {
+        event.event == "gap"
     }
 }
 

@@ -123,6 +123,7 @@ mod tests {
             committed: 0,
             is_blank,
             is_outdated,
+            lacks_files: false,
             is_stalled: false,
             backlog: 0,
             rule_keys: 0,

@@ -362,6 +362,8 @@ pub(super) fn shard_view(
         true => format!("run `{command}`"),
         false => "use any machine and an empty data directory, and run `status` again".into(),
     };
+    let lacking =
+        node_names(cluster, replicas.iter().filter(|(_, it)| it.lacks_files).map(|(node, _)| *node));
     let trouble = match (leader, waiting_for.len()) {
         _ if members.iter().any(|node| node.0 as usize >= cluster.nodes.len()) => {
             Some("on a node that has only just been added; ask again".into())
@@ -385,6 +387,10 @@ pub(super) fn shard_view(
                  are gone for good run `{command}`"
             ),
         }),
+        (Some(_), 0) if !lacking.is_empty() => Some(format!(
+            "serving, while files of records are checked or copied on {}",
+            lacking.join(" and ")
+        )),
         (Some((_, it)), 0) => cluster.fatal_domain(members).filter(|_| it.is_to_spread).map(|domain| {
             format!("serving with two members in {domain}, whose loss would halt it, until it has moved back")
         }),

@@ -57,8 +57,8 @@ impl Program for Probe {
         self.program.is_answer(payload)
     }
 
-    fn retention(&self, topic: &str) -> Option<tidegate_proto::Retention> {
-        self.program.retention(topic)
+    fn retentions(&self) -> &[(String, tidegate_proto::Retention)] {
+        self.program.retentions()
     }
 
     fn kind_name(&self, kind: Kind) -> Option<&str> {

@@ -79,7 +79,8 @@ impl Selection {
         self
     }
 
-    /// Only those from this time on, by the nodes' wall clocks.
+    /// Begins at each shard's first record from this time on, by the nodes' wall clocks. All that follow come too, whatever
+    /// their times.
     pub fn since(mut self, time: impl Into<Option<SystemTime>>) -> Self {
         self.filter.since = time.into();
         self
@@ -105,14 +106,27 @@ impl Source for Reader {
     const WAITS: bool = true;
     const FORBIDDEN: ReadError = ReadError::TopicForbidden;
 
-    fn query(&self, [from, _]: Marks, waits: bool) -> Query {
-        Query::Records(Box::new(PageRequest { reader: self.0, wanted: self.1.clone(), from, waits }))
+    fn query(&self, [from, _]: Marks, is_placed: bool, waits: bool) -> Query {
+        let mut wanted = self.1.clone();
+        wanted.filter.since.take_if(|_| is_placed);
+        Query::Records(Box::new(PageRequest { reader: self.0, wanted, from, waits }))
     }
 
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Item>> {
         let Finding::Records(page) = finding else { return None };
         let found = Item::all_of(names, shard, &page).map(|(mark, item)| (RING, mark, item)).collect();
-        Some(Page { found, end: [page.end; 2], has_more: page.has_more, is_behind: page.is_behind })
+        Some(Page {
+            found,
+            end: [page.end; 2],
+            committed: [page.committed; 2],
+            has_more: page.has_more,
+            is_behind: page.is_behind,
+        })
+    }
+
+    /// A gap may stand for earlier records, and so may one that has replaced its actor's latest.
+    fn outlasts_call(&self, item: &Item) -> bool {
+        self.1.latest_only || matches!(item, Item::Gap(_))
     }
 }
 

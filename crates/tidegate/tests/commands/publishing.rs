@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use tidegate::{AskError, Reason};
+use tidegate::{
+    AskError, Reason,
+    topics::{Cursor, Item, Selection},
+};
 
 use super::*;
 
@@ -113,6 +116,49 @@ pub(crate) fn records_outlast_a_busier_topic_a_wiped_disk_damaged_files_and_a_re
     let mut restored = read(site, "moves");
     restored.retain(|it| it != "restored");
     assert_eq!(restored, moves);
+}
+
+pub(crate) fn a_file_that_no_disk_has_keeps_status_failing_until_it_is_given_up(_: &Site) {
+    let site = &Site::of("publishing");
+    let (nodes, client) = (site.nodes(), site.client("operator").unwrap());
+    (0..30).for_each(|number| publish(&client, &job("moves", number, 60_000)));
+    eventually(|| (0..3).all(|node| files(site, node).len() >= 2));
+    drop(nodes);
+    let oldest = |node| {
+        files(site, node).into_iter().find(|it| it.to_string_lossy().split('.').rev().nth(4) == Some("0"))
+    };
+    let damaged = [0, 1, 2].map(|node| oldest(node).unwrap());
+    damaged.iter().for_each(|path| fs::write(path, "damaged").unwrap());
+    let _nodes = [0, 1, 2].map(|node| site.node(node));
+    eventually(|| damaged.iter().all(|path| path.with_extension("records.damaged").exists()));
+    assert!(site.run("status").is_err() && site.run("go-on-without node-0").is_err());
+    eventually(|| site.run("go-on-without node-0 --accept-loss").is_ok());
+    let left = read(site, "moves");
+    assert!(left[0] == "dropped" && left[1] != 0 && left.last().unwrap() == 29, "{left:?}");
+    eventually(|| site.run("backup backup").is_ok());
+}
+
+pub(crate) fn a_reader_begins_and_ends_at_places_and_not_at_times(_: &Site) {
+    let site = &Site::of("publishing");
+    let (_nodes, client) = (site.nodes(), site.client("operator").unwrap());
+    let number = |item| match item {
+        Item::Record(record) => serde_json::from_str::<Job>(&record.json.to_string()).unwrap().number,
+        Item::Gap(gap) => panic!("{gap:?}"),
+    };
+    (0..40).for_each(|number| publish(&client, &job("moves", number, 60_000)));
+    let mut until_now = client.subscribe(&Selection::of(["moves"]).follow(false), Cursor::default()).unwrap();
+    let first = until_now.blocking_next().unwrap();
+    // This reader's clock is an hour ahead of the nodes'.
+    let from_now = Selection::of(["moves"]).since(std::time::SystemTime::now() + secs(3600));
+    let mut from_now = client.subscribe(&from_now, Cursor::default()).unwrap();
+    let mut later = 40..;
+    eventually(|| {
+        publish(&client, &job("moves", later.next().unwrap(), 0));
+        let item = futures_lite::future::block_on(futures_lite::future::poll_once(from_now.next()));
+        item.is_some_and(|it| number(it.unwrap().unwrap()) >= 40)
+    });
+    let rest = std::iter::from_fn(|| until_now.blocking_next().unwrap());
+    assert_eq!(Vec::from_iter(first.into_iter().chain(rest).map(number)), Vec::from_iter(0..40));
 }
 
 pub(crate) fn a_repeat_of_a_question_gets_the_first_answer_after_a_restart_of_everything(_: &Site) {

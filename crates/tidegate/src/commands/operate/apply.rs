@@ -272,7 +272,7 @@ fn vacate(
             seating.vacated.iter().any(|&(held, until)| held == node && until >= version)
                 || client.cluster().retired.contains(&node)
         };
-        leaving.iter().all(|&node| super::has_left_for_now(seating, node) && is_held(node))
+        leaving.iter().all(|&node| seating.has_left_for_now(node) && is_held(node))
     };
     operator.insist(shards, orders, have_left).map_err(|why| {
         let help = "the shards go back by themselves. Give a longer `--timeout`";

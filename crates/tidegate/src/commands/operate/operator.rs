@@ -316,6 +316,9 @@ impl Operator {
             seating.members.into_iter().filter(|node| !seating.in_step.contains(node)).collect();
         let is_placed = seating.members.iter().all(|&node| seating.wishes.wants(node));
         match seating.role {
+            Role::Leader if behind.is_empty() && !seating.lacking_files.is_empty() => {
+                format!("waits for {} to copy its files of records", self.names(&seating.lacking_files))
+            }
             Role::Leader if behind.is_empty() && *from != seating.home && is_placed => format!(
                 "is still led by {}, since {} does not keep up. Check that machine for stalls",
                 self.name(*from),
