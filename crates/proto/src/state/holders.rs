@@ -63,6 +63,13 @@ impl<'a> Holders<'a> {
         self.rules.resumes_of(self.program, actor, stop)
     }
 
+    /// Whether this kind is the resume of something that the file calls a stop.
+    pub(crate) fn ends_any_stop(self, slot: u32, kind: Kind) -> bool {
+        let mut stops = self.rules.named_stops().filter(|&it| !self.rules.is_implied_stop(it));
+        self.rules.may_resume(kind)
+            && stops.any(|it| self.resumes_of(slot, it).is_some_and(|all| all.contains(&kind)))
+    }
+
     /// What the stop closes in the rules that pair it, whether those bind the actor or not.
     pub(crate) fn pairing_marks(self, slot: u32, stop: &KeptStop) -> Vec<Mark> {
         if !self.rules.has_holders(stop.kind) || stop.from == Stopper::Unknown {

@@ -198,9 +198,10 @@ impl Rules {
         if own.is_some() || self.is_implied_stop(stop) {
             return own;
         }
-        first(&mut self.trips.of(actor).map(|it| it.resume).chain(USUAL_RESUMES))
-            .or_else(|| first(&mut self.named_resumes().filter(|&it| !self.opens(it))))
-            .or_else(|| is_usual.then(|| vec![RESUME]))
+        // Nothing says which is its own.
+        let unruled = self.named_resumes().filter(|&it| !self.opens(it));
+        let any = first(&mut self.trips.of(actor).map(|it| it.resume).chain(USUAL_RESUMES).chain(unruled));
+        any.or_else(|| is_usual.then(|| vec![RESUME]))
     }
 
     /// The [latching](Rule::is_latching) rules that this kind can close at an actor, each with its pattern and target.

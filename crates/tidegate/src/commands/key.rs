@@ -190,6 +190,14 @@ impl Revoke {
                 self.outlast_leases(amender.agreed_at.get().unwrap_or_else(Instant::now))
             );
             say!("All {} nodes have shut {} out.", version.head().in_service().count(), self.name);
+            let sender = format!("key {}", self.name);
+            let stops =
+                client.blocking_stops().map(|all| all.stops.iter().filter(|it| it.from == sender).count());
+            if let Ok(count @ 1..) = stops {
+                say!(
+                    "{count} of its stops still stand. `tidegate stops` lists them, and an operator's resume ends them."
+                );
+            }
             return Ok(());
         }
     }

@@ -117,7 +117,7 @@ fn grouped(names: &Directory, mut found: Vec<(ShardId, Standing)>) -> Vec<StopVi
         let Event { time, actor, from, kind, message, .. } = Event::of_stop(names, shard, stop);
         let (kind, from) = (kind.unwrap_or_default(), from.unwrap_or_default());
         let sender = holder.is_empty().then(|| from.clone());
-        let key = (set.clone(), kind.clone(), holder.clone(), sender, former_rule.clone());
+        let key = (set.clone(), kind.clone(), holder.clone(), sender, operator_may_end, former_rule.clone());
         let lines = all.entry(key).or_default();
         if lines
             .last()

@@ -71,10 +71,12 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
         return true;
     }
     let is_remembered = rules.trips().is_resume(view.actor(slot), kind);
-    let is_stale = item.opening.as_ref().is_some_and(|it| it.stale.is_some());
-    if is_stale
-        || !is_remembered && !view.state.stop_rows(slot).iter().any(|it| belongs(view, slot, it, kind))
-    {
+    let rows = view.state.stop_rows(slot);
+    let concerns_rows = || {
+        rows.iter().any(|it| belongs(view, slot, it, kind))
+            || !rows.is_empty() && holders(view).ends_any_stop(slot, kind)
+    };
+    if item.opening.as_ref().is_some_and(|it| it.stale.is_some()) || !is_remembered && !concerns_rows() {
         return true;
     }
     let Some((mut message, set)) = message_of(view, item, &[kind]) else { return true };
@@ -84,7 +86,7 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
     }
     let decision = rules::decided(view, item);
     let decided = decision.earliest.min(started.upper);
-    let is_for_own_stops = set.is_none() && is_beyond_its_key(view, item);
+    let is_for_own_stops = is_beyond_its_key(view, item, set);
     let kept = KeptResume { message, set, decided, is_for_own_stops, ended: Vec::new(), joined: Vec::new() };
     let (mut turn, reopening, has_overflow) =
         Resume { view, slot, kept: &kept, opened }.run(&decision, started);
@@ -253,14 +255,12 @@ pub(in crate::leader) fn holds_stopped(view: View, key: &str, slot: u32, resume:
     view.state.stop_rows(slot).iter().filter(is_own).any(|row| belongs(view, slot, row, resume))
 }
 
-/// Whether only [that](holds_stopped) can have let this resume in.
-fn is_beyond_its_key(view: View, item: &Item) -> bool {
+/// Whether only [that](holds_stopped) can have let this resume in. Its key's stop may have ended since.
+fn is_beyond_its_key(view: View, item: &Item, broadcast: Option<SetId>) -> bool {
     let Some((Address::Client { client, .. }, message)) = item.work.seen() else { return false };
     let (to, actor_type) = (view.actor(item.slot), view.state.actor_type(item.slot));
-    view.host.permit(client).is_some_and(|permit| {
-        holds_stopped(view, &permit.name, item.slot, message.kind)
-            && !permit.reaches(to, actor_type, |set| is_granted(view, set, None, message))
-    })
+    let is_in = |set| broadcast == Some(set) || is_granted(view, set, None, message);
+    view.host.permit(client).is_some_and(|permit| !permit.reaches(to, actor_type, is_in))
 }
 
 fn kind_of(view: View, item: &Item) -> Option<Kind> {

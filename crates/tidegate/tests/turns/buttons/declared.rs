@@ -23,11 +23,23 @@ struct Release;
 #[derive(Serialize, Deserialize)]
 struct Beat;
 #[derive(Serialize, Deserialize)]
+struct Halt;
+#[derive(Serialize, Deserialize)]
+struct Go;
+#[derive(Serialize, Deserialize)]
 struct Lift;
 /// Moves unless the latch is set. No rule sees it.
 #[derive(Serialize, Deserialize)]
 struct Sway;
-messages!(Brake = "brake", Release = "release", Beat = "beat", Lift = "lift", Sway = "sway");
+messages!(
+    Brake = "brake",
+    Release = "release",
+    Beat = "beat",
+    Halt = "halt",
+    Go = "go",
+    Lift = "lift",
+    Sway = "sway"
+);
 
 impl Actor for Hoist {
     const NAME: &str = "hoist";
@@ -62,7 +74,7 @@ macro_rules! latching {
         }
     )*};
 }
-latching!(Brake => Some(true), Release => Some(false), Beat => None);
+latching!(Brake => Some(true), Release => Some(false), Beat => None, Halt => Some(true), Go => Some(false));
 
 struct Crane {
     sim: Simulation,
@@ -80,10 +92,11 @@ impl Crane {
              endpoint = [{{ name = 'winch', each = 'hoist' }}]"
         );
         let rules = format!(
-            "stops = ['brake']\nresumes = ['release']\n[[synchronizer]]\nname = 'crane'\nscope = ['hoist']\n{rule}"
+            "stops = ['brake', 'halt']\nresumes = ['release', 'go']\n[[synchronizer]]\nname = 'crane'\nscope = ['hoist']\n{rule}"
         );
         let hoist = ActorDef::<Hoist>::default().handles::<Lift>().handles::<Sway>();
         let hoist = hoist.handles_safety::<Brake>().handles_safety::<Release>().handles_safety::<Beat>();
+        let hoist = hoist.handles_safety::<Halt>().handles_safety::<Go>();
         let layout = ClusterFile::parse("cluster.toml", &file).unwrap().layout;
         let deployment = Deployment::new(layout, &App::new().actor(hoist), &rules).unwrap();
         let mut sim = Simulation::of(&deployment, 0);
@@ -143,4 +156,17 @@ fn a_heartbeat_ends_no_stop_and_no_stop_keeps_it_from_renewing_its_permit() {
     assert_eq!(crane.listed(), 1);
     crane.press(0, &Release);
     assert!(crane.moves(&Lift));
+}
+
+#[test]
+fn the_resume_of_another_kind_moves_nothing() {
+    let mut crane = Crane::new(
+        "interlock = [{ message = 'lift', after = 'brake', until = 'release' },
+            { name = 'halted', message = 'lift', after = 'halt', until = 'go' }]",
+    );
+    crane.press(0, &Brake);
+    crane.press(0, &Go);
+    assert_eq!((crane.listed(), crane.moves(&Sway)), (1, false));
+    crane.press(0, &Release);
+    assert!(crane.moves(&Sway));
 }

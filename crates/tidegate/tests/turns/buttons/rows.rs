@@ -95,6 +95,9 @@ fn a_key_may_resume_a_leaver_that_it_holds_and_ends_only_its_own_stop_there() {
     zone.sim.run_for(secs(2));
     // No rule binds these two, so any key that names them could end such a stop.
     [1, 3].into_iter().for_each(|rig| zone.stop_alone(1, rig));
+    // The second of these is let in while the first has yet to end the key's own stop.
+    let (to, resume) = (zone.rig(3), Resume { by: "0".into() });
+    zone.act(0, |it| [(); 2].map(|()| it.send(to, &resume, urgent()).unwrap()));
     [1, 3, 4].into_iter().for_each(|rig| zone.resume_alone(0, rig));
     assert_eq!([1, 3, 4].map(|rig| zone.creeps(rig)), [false, false, true]);
     assert_eq!(zone.holders(3), ["button-1"]);
