@@ -79,7 +79,7 @@ pub enum Reason {
     Forbidden,
     #[error("a safety message cannot be held back, be a member of a group or have an id")]
     SafetyCannotWait,
-    #[error("a group's members must be distinct actors")]
+    #[error("a group's members must be distinct actors, and either all stops or none")]
     InvalidGroup,
     #[error("the actor has retired")]
     Retired,

@@ -1,6 +1,6 @@
 # dates-8: a heartbeat ends a declared stop that was sent in a group
 
-Status: limit. A group of stops is fixed, and a group that mixes a stop with a move is all or nothing
+Status: fixed. A group that mixes a stop with a move is [refused since 0.9.0](../0.8.0/admitted-8.md)
 
 Suspected by an outside test of the fixes for stops (a model), and then shown in the simulator. It is [history-1](history-1.md) for a group.
 
@@ -8,11 +8,11 @@ Cause: a group is given back whole if a safety turn has sent to any of its membe
 
 Fix: the log says which members are stops, and only the others can be overtaken. If one of those is, the group still ends whole: its move must not follow what may be a stop, and a group is all or nothing.
 
-Test: `standing_stops::ordinary::a_safety_turn_ends_a_group_only_for_a_member_that_is_no_stop` in `crates/tidegate/tests/turns`.
+Test: `standing_stops::ordinary::a_safety_turn_ends_no_group_of_stops_and_a_group_with_a_move_is_always_refused` in `crates/tidegate/tests/turns`.
 
 Cost: one more kind of author in the log.
 
-## Why the rest stays
+## Why the rest stayed in 0.8.0
 
 A turn sends a group with a stop for one actor and a move for another. Before it counts, a safety turn sends to that other actor. Each way on breaks a promise:
 

@@ -15,6 +15,7 @@ use super::{
 use crate::{
     Instant, Lane, Moment, ShardId, Span, Term, Timeline, UpperTime,
     net::{Net, frame::Stamp},
+    rules::Rules,
     state::{Issued, State, Told, Window},
     stream::Party,
     timeouts::COMMAND_GRACE,
@@ -45,6 +46,7 @@ pub(crate) struct KnownLog {
 pub(crate) struct View<'a> {
     pub shard: ShardId,
     pub state: &'a State,
+    pub rules: &'a Rules,
     pub timeline: Option<Timeline>,
     pub standing: KnownLog,
     /// To the nearer of the other replicas.
@@ -229,7 +231,9 @@ impl Delivery {
         };
         let mut send = |end: u64, vouched: Option<Term>, by_all: bool| {
             let numbers = (self.received + 1).min(end)..end;
-            let within = |bytes| word(window, (line, epoch), numbers.clone(), moment.upper, vouched, bytes);
+            let within = |bytes| {
+                word(view.rules, window, (line, epoch), numbers.clone(), moment.upper, vouched, bytes)
+            };
             if lacks(end) && sent.needs_other_lane(self.tries) {
                 address(within(OTHER_LANE_BYTES_MAX)).send_off_safety_lane(net);
             }
@@ -308,6 +312,7 @@ fn end_at(window: &Window<Issued>, index: u64) -> u64 {
 }
 
 fn word(
+    rules: &Rules,
     window: &Window<Issued>,
     (Line { slot, .. }, epoch): (Line, u64),
     numbers: std::ops::Range<u64>,
@@ -330,6 +335,7 @@ fn word(
         bytes += message.bytes();
         commands.push(CommandWord {
             kind: message.kind,
+            may_move: message.kind != super::GO_SAFE && !rules.is_stop(message.kind),
             payload: message.payload.clone(),
             expires: message.expires(),
             began: message.sent,

@@ -19,6 +19,7 @@ pub(crate) mod arrival;
 pub(crate) mod command_sender;
 pub(crate) mod fallback;
 pub(crate) mod gate;
+pub(crate) mod presence;
 mod progress;
 pub(crate) mod relay;
 mod signal;

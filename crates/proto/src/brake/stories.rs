@@ -210,6 +210,7 @@ impl World {
 
     fn send(&mut self, node: u32, vouched: Option<Term>, first: usize, turns: Vec<(Turn, u8)>) {
         let command = |((turn, at), number): ((Turn, u8), usize)| CommandWord {
+            may_move: matches!(turn, Turn::Resume | Turn::LostResume),
             kind: match turn {
                 Turn::Resume => RELEASE,
                 Turn::LostResume => LOST_RELEASE,

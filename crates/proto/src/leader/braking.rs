@@ -10,17 +10,17 @@ use std::sync::Arc;
 use smallvec::SmallVec;
 
 use super::{
-    context::Context,
+    context::{Context, View},
     gateways::{self, is_safety_command},
 };
 use crate::{
-    Address, EndpointId, FIRST_SPAWNED_SLOT, Letter, Moment, UpperTime,
+    Address, EndpointId, FIRST_SPAWNED_SLOT, Letter, Moment, Span, UpperTime,
     brake::{GO_SAFE, Line, StopMark},
     program::Effect,
     state::{Author, LineChange, Op, SafetyCommand, State},
 };
 
-/// A turn that is a stop, or that a rule has permitted, or both.
+/// A turn that is a stop, that sends one to an endpoint, or that a rule has permitted.
 pub(super) struct BrakingTurn<'a> {
     pub slot: u32,
     pub author: Author,
@@ -36,27 +36,47 @@ pub(super) struct BrakingTurn<'a> {
 /// Begins a turn's changes with "go safe" wherever it must brake and has no safety command that does.
 ///
 /// A stop must brake its actor's own endpoints, and all that it has commanded. A permitted turn must brake wherever it
-/// has asked for a safety command. An endpoint with no gateway is no exception, since its next one must learn of the stop.
+/// has asked for a safety command, and any turn where its stop is too large to be one. An endpoint with no gateway is no
+/// exception, since its next one must learn of the stop.
 pub(super) fn brake_first(cx: &mut Context, turn: &BrakingTurn<'_>, ops: &mut Vec<Op>) {
     let &BrakingTurn { slot, author, is_stop, is_permitted, .. } = turn;
     open_own_lines(cx, slot);
     let own = turn.effects.iter().take_while(|it| !matches!(it, Effect::NextTurn { .. }));
     let sends = own.filter_map(|effect| match effect {
-        Effect::Send { letter: letter @ Letter { to: Address::Endpoint(to), .. }, terms, .. } => {
-            Some((*to, Some(is_safety_command(author, letter, terms))))
-        }
+        Effect::Send { letter: letter @ Letter { to: Address::Endpoint(to), .. }, terms, .. } => Some((
+            *to,
+            Some(is_safety_command(cx.view(), author, letter, terms)),
+            commands_stop(cx.view(), effect),
+        )),
         _ => None,
     });
-    let commanded = cx.state().commanded(slot).iter().filter(|_| is_stop).map(|&to| (to, None));
+    let commanded = cx.state().commanded(slot).iter().filter(|_| is_stop).map(|&to| (to, None, false));
     let mut all = SmallVec::<[_; 4]>::from_iter(sends.chain(commanded));
     all.sort_unstable();
     for alike in all.chunk_by(|a, b| a.0 == b.0) {
         let [has_safety, has_ordinary] = [true, false].map(|sort| alike.iter().any(|it| it.1 == Some(sort)));
-        if (is_stop && (!has_safety || has_ordinary) || is_permitted && has_safety)
+        let has_large_stop = alike.iter().any(|&(_, is_safety, is_stop)| is_stop && is_safety == Some(false));
+        if (is_stop && (!has_safety || has_ordinary) || is_permitted && has_safety || has_large_stop)
             && let Ok(line) = gateways::line(cx.view(), slot, alike[0].0)
         {
             let command = Arc::new(SafetyCommand::go_safe(line, turn.ended).leaving_by(turn.counts_by));
             ops.push(Op::Line(Box::new(LineChange::Issue { line, author, command })));
+        }
+    }
+}
+
+/// Whether the effect tells an endpoint to stop now. That brakes it at any priority, from any turn.
+#[inline]
+pub(super) fn commands_stop(view: View, effect: &Effect) -> bool {
+    matches!(effect, Effect::Send { letter: Letter { to: Address::Endpoint(_), kind, .. }, terms, .. }
+        if terms.release <= Span::ZERO && view.host.rules.is_stop(*kind))
+}
+
+/// Gives the commands that are themselves stops the standing of a stop's, whatever turn has sent them.
+pub(super) fn mark_stop_commands(view: View, ops: &mut [Op]) {
+    for op in ops {
+        if gateways::issued(op).is_some_and(|(_, it)| view.host.rules.is_stop(it.outgoing.message.kind)) {
+            mark_stop(std::slice::from_mut(op));
         }
     }
 }

@@ -9,6 +9,7 @@ use super::{
 };
 use crate::{
     ActorId, Lane, Moment, Pool, Reason, ShardId, Timeline, UpperTime,
+    brake::presence::Presence,
     group::GroupMessage,
     host::Services,
     net::frame::{Frame, Leadership},
@@ -36,6 +37,7 @@ pub(crate) struct Context<'a> {
     pub(super) timeline: &'a Timeline,
     pub(super) log: LogWriter<'a>,
     pub(super) host: Services<'a>,
+    pub(super) presence: &'a Presence,
     pub(super) traces: &'a mut Traces,
     pub(super) recorder: &'a mut Recorder,
     pub(super) urgency: &'a mut Urgency,

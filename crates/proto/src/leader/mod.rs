@@ -43,6 +43,7 @@ use std::sync::Arc;
 use self::{context::Urgency, recorder::Recorder, traces::Traces};
 use crate::{
     Instant, Pool, ShardId, Timeline,
+    brake::presence::Presence,
     host::{Host, Services},
     invariants::Check,
     net::frame::Leadership,
@@ -102,6 +103,7 @@ impl Leader {
         tail: &'a mut LogTail,
         state: &'a mut State,
         replica: &'a mut Replica,
+        presence: &'a Presence,
         host: &'a mut Host,
     ) -> (&'a mut Router, Context<'a>) {
         let Self { shard, pool, leadership, timeline, rules, urgency, traces, recorder, router } = self;
@@ -118,6 +120,7 @@ impl Leader {
                 timeline,
                 log,
                 host: Services { rules, ..host.services() },
+                presence,
                 traces,
                 recorder,
                 urgency,

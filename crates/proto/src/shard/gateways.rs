@@ -149,9 +149,11 @@ impl Shard {
         };
         let (shard, state, timeline, round_trip) =
             (self.id, &self.state, self.timeline, self.round_trip(host));
+        let rules = host.rules().clone();
         let view = View {
             shard,
             state,
+            rules: &rules,
             timeline,
             standing,
             round_trip,

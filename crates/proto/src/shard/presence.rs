@@ -1,97 +1,31 @@
-//! Which gateways live, and which have braked. The log says only which have attached, and one that has died stays attached there.
-//!
-//! Each gateway calls every replica once a second. Nothing waits for such a call.
+//! Which gateways live, and which have braked, for operators.
 
 use std::collections::BTreeSet;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 
 use super::Shard;
 use crate::{
-    EndpointId, Instant, Span,
-    brake::{AttachmentEpoch, Line},
+    EndpointId, Instant,
+    brake::{CommandId, Line, presence::Call},
     host::Host,
     observe::{Contact, ShardGateways},
     state::{Progress, Told},
     timeouts::GATEWAY_SILENT_AFTER,
-    wire::{
-        Status,
-        gateway::{HandOver, Intake},
-        line::CommandId,
-    },
 };
-
-/// Every stop opens a trip for a moment. One that is open for this long has had no turn.
-const TRIPPED_AFTER: Span = Span::millis(500);
-
-#[derive(Debug)]
-struct Call {
-    epoch: AttachmentEpoch,
-    at: Instant,
-    is_deaf: bool,
-    intake: Intake,
-    tripped_since: Option<Instant>,
-    /// Its program has taken a trip since this call.
-    has_news: bool,
-}
-
-#[derive(Debug, Default)]
-pub(super) struct Presence {
-    /// The last call of each endpoint's latest gateway.
-    calls: FxHashMap<EndpointId, Call>,
-    /// The latest command of each line that a program is known to have taken.
-    handed: FxHashMap<Line, CommandId>,
-}
-
-impl Presence {
-    pub(super) fn note_call(
-        &mut self,
-        now: Instant,
-        (endpoint, epoch): (EndpointId, AttachmentEpoch),
-        is_deaf: bool,
-        intake: Intake,
-    ) {
-        let earlier =
-            self.calls.get(&endpoint).filter(|call| call.epoch == epoch).and_then(|call| call.tripped_since);
-        let tripped_since = intake.is_tripped.then_some(earlier.unwrap_or(now));
-        self.calls.insert(endpoint, Call { epoch, at: now, is_deaf, intake, tripped_since, has_news: false });
-    }
-
-    /// A gateway's program has taken a trip.
-    pub(super) fn note_trip(&mut self, endpoint: EndpointId) {
-        self.calls.entry(endpoint).and_modify(|call| call.has_news = true);
-    }
-
-    /// A receipt tells of a hand-over up to a second before the next call does.
-    pub(super) fn note_outcomes(&mut self, line: Line, outcomes: &[HandOver]) {
-        if let Some(&HandOver { ref run, ended: Some(ended) }) = outcomes.last()
-            && matches!(run.status, Status::Delivered { .. })
-        {
-            self.handed.insert(line, CommandId { number: run.first, ended });
-        }
-    }
-}
 
 impl Shard {
     pub(crate) fn gateways(&self, host: &Host) -> ShardGateways {
         let (now, cluster) = (host.net.now(), &host.net.cluster);
         let mut all = ShardGateways { shard: self.id, ..ShardGateways::default() };
         for (&endpoint, (_, gateway)) in self.state.added.gateways.iter() {
-            // A follower can hear of a gateway before its log does.
-            let call = self
-                .last_call(endpoint)
-                .filter(|call| call.epoch >= gateway.epoch && now - call.at < GATEWAY_SILENT_AFTER);
-            let contact = match call {
-                Some(call) if call.is_deaf => Contact::Deaf,
-                Some(call) if call.intake.is_hung => Contact::Hung,
-                Some(_) => Contact::Heard,
-                None if gateway.client.is_some() => Contact::Silent,
-                None => continue,
-            };
+            let call = self.last_call(endpoint).filter(|call| call.epoch >= gateway.epoch);
+            let contact = call.map_or(Contact::Silent, |call| call.contact(now));
+            if contact == Contact::Silent && gateway.client.is_none() {
+                continue;
+            }
             all.contacts.push((endpoint, contact));
-            if call
-                .is_some_and(|call| call.tripped_since.is_some_and(|since| call.at - since >= TRIPPED_AFTER))
-            {
+            if contact != Contact::Silent && call.is_some_and(Call::is_tripped) {
                 all.tripped.push(endpoint);
             }
         }
@@ -119,11 +53,8 @@ impl Shard {
         all
     }
 
-    /// Of the endpoint's latest gateway, even if that has left.
     fn last_call(&self, endpoint: EndpointId) -> Option<&Call> {
-        let (_, gateway) = self.state.gateway(endpoint)?;
-        let epoch = gateway.epoch - u64::from(gateway.client.is_none());
-        self.presence.calls.get(&endpoint).filter(|call| call.epoch >= epoch)
+        self.presence.last_call(endpoint, self.state.gateway(endpoint)?.1)
     }
 
     /// Whether a gateway's program has taken a stopped actor's last command, or something in its place. None if
@@ -150,7 +81,7 @@ impl Shard {
             Some(true)
         } else if !is_of_stop {
             None
-        } else if self.presence.handed.get(&line) == Some(&CommandId { number, ended })
+        } else if self.presence.has_handed(line, CommandId { number, ended })
             || intake.taken_until.is_some_and(is_taken)
         {
             Some(true)

@@ -221,6 +221,8 @@ pub(crate) struct CommandWord {
     pub began: Moment,
     pub ended: Moment,
     pub stop: Option<StopMark>,
+    /// It is neither a stop itself, nor "go safe". Even a stop's turn can send such a command, say to lower a load.
+    pub may_move: bool,
     /// That stop's trip, unless the gateway is known to have had it.
     pub trip: Option<TripWord>,
     /// Those before it were for earlier gateways.

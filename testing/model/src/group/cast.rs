@@ -101,6 +101,7 @@ impl Group {
             expires: UpperTime(0) + DEADLINE,
             is_promised: false,
             is_inherited,
+            is_stop: false,
         }
     }
 }

@@ -32,7 +32,7 @@ pub(in crate::leader) fn group_of_item(item: &Item) -> Option<(GroupId, GroupMem
 }
 
 impl Joiner {
-    /// It is taken to be new, promised nothing, and to share its actor with no other group.
+    /// It is taken to be new, promised nothing, no stop, and to share its actor with no other group.
     pub(in crate::leader) fn of(id: MessageId, message: &Message, number: u64, cost: Span) -> Option<Self> {
         let (group, membership) = group_of(id, message)?;
         Some(Self {
@@ -49,6 +49,7 @@ impl Joiner {
             expires: message.expires(),
             is_promised: false,
             is_inherited: false,
+            is_stop: false,
         })
     }
 

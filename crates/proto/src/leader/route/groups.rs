@@ -156,7 +156,8 @@ impl Router {
         cx.host
             .net
             .needs_sample(Party::Shard(new.membership.coordinator), || message.expires() - cx.now.upper);
-        let new = Joiner { layer: self.around(cx).layer_of(message, cost), ..new };
+        let is_stop = self.rules.stops(cx.view().actor(message.target), message.kind);
+        let new = Joiner { layer: self.around(cx).layer_of(message, cost), is_stop, ..new };
         let group = new.group;
         self.participant.join(new.logged(inbound, is_inherited), &at);
         if cx.log.is_urged(id) {

@@ -225,17 +225,20 @@ fn a_resume_does_not_pass_a_stop_that_waited_through_a_power_cut() {
 }
 
 #[test]
-fn a_safety_turn_ends_a_group_only_for_a_member_that_is_no_stop() {
-    for (drives, beaten, parks) in [(false, 1, true), (false, 2, true), (true, 1, true), (true, 2, false)] {
+fn a_safety_turn_ends_no_group_of_stops_and_a_group_with_a_move_is_always_refused() {
+    for (drives, beaten) in
+        [false, true].into_iter().flat_map(|it| [None, Some(1), Some(2)].map(|to| (it, to)))
+    {
         let (mut sim, [from, parked, other]) = carts(DECLARED);
         sim.session(|it| it.sender(5).send(from, &Task::Group { drives }, control(3000).unbatched()))
             .unwrap();
         sim.run_for(millis(50));
-        assert!(sim.deliver(from, &Beat(Some(beaten)), safety()).is_delivered());
+        assert!(sim.deliver(from, &Beat(beaten), safety()).is_delivered());
         sim.run_for(secs(2));
         let turns = [parked, other].map(|it| sim.state(it).turns.len());
-        assert_eq!(turns, [usize::from(parks); 2], "{drives} {beaten}");
-        assert_eq!(sim.state(from).failures, Vec::from_iter((!parks).then_some(SUPERSEDED)));
+        assert_eq!(turns, [usize::from(!drives); 2], "{drives} {beaten:?}");
+        let refusal = drives.then_some(Outcome::Refused(Reason::InvalidGroup));
+        assert_eq!(sim.state(from).failures, Vec::from_iter(refusal));
     }
 }
 

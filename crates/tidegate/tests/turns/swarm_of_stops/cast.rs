@@ -117,7 +117,7 @@ macro_rules! kinds {
                 matches!(self, $(Self::$urgent)|*)
             }
 
-            /// An ordinary message may go in a group with another cart's work.
+            /// An ordinary message may go in a group with another cart's work, and a stop with another stop.
             pub(super) fn send(
                 self,
                 session: &mut Session<'_>,
@@ -127,7 +127,11 @@ macro_rules! kinds {
                 match (self, partner) {
                     $((Self::$ordinary, None) => session.send(cart, &$ordinary { plan }, control(900)),
                     (Self::$ordinary, Some((other, work))) => {
-                        let group = Group::ordered().with(cart, &$ordinary { plan }).with(other, &Work { plan: work });
+                        let group = Group::ordered().with(cart, &$ordinary { plan });
+                        let group = match self.is_stop() {
+                            true => group.with(other, &Park { plan: work }),
+                            false => group.with(other, &Work { plan: work }),
+                        };
                         session.send_group(group, control(900))
                     })*
                     $((Self::$urgent, _) => session.send(cart, &$urgent { plan }, Terms::safety(millis(100))),)*
@@ -149,7 +153,7 @@ impl Sort {
         matches!(self, Self::Lift | Self::Berth)
     }
 
-    /// Whether a command on these terms is a stop's safety command, which nothing withdraws.
+    /// Whether a command on these terms is a stop's safety command.
     pub(super) fn brakes_with(self, way: Way) -> bool {
         let is_safety = way == Way::Safety || way == Way::Control && self.has_safety_handler();
         is_safety && self.is_stop() && !self.is_permitted()

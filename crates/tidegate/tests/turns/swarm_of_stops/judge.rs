@@ -95,14 +95,18 @@ fn judge_stop(record: &Record, stop: &Counted<'_>, endpoint: usize, bounds: Boun
         Told::GoSafe => false,
     });
     for (place, at, order, run) in orders(record, endpoint) {
-        if run.sort.brakes_with(order.way) || run.cart != cart && !must_brake {
+        if run.cart != cart && !must_brake {
             continue;
         }
         let evidence = || format!("{}: {order:?} of {run:?} was handed over at {at:?}", about());
         if run.began + if run.cart == cart { Span::ZERO } else { DOUBT } < stop.began {
             let is_late = at > stop.delivered + bounds.withdrawal || heard.is_some_and(|heard| heard < place);
             verdict.check("nothing older follows", !is_late, evidence);
-        } else if must_brake && run.cart == cart && (is_from_stop(order) || run.began > stop.delivered) {
+        } else if !run.sort.brakes_with(order.way)
+            && must_brake
+            && run.cart == cart
+            && (is_from_stop(order) || run.began > stop.delivered)
+        {
             verdict.check("the brake comes first", brake.is_some_and(|brake| brake < place), evidence);
         }
     }

@@ -60,6 +60,7 @@ pub struct Joiner {
     pub is_promised: bool,
     /// An earlier leader logged it, and may have booked it.
     pub is_inherited: bool,
+    pub is_stop: bool,
 }
 
 /// What the rest of the shard means for one member.
@@ -113,6 +114,7 @@ struct Member {
     index: u16,
     next: Option<ShardId>,
     cost: Span,
+    is_stop: bool,
     is_committed: bool,
     turn: Turn,
 }
@@ -287,6 +289,7 @@ impl Participant {
             index,
             next,
             cost,
+            is_stop: new.is_stop,
             is_committed,
             turn: Turn::None,
         });
@@ -683,6 +686,7 @@ impl Part {
             attempt,
             size,
             count,
+            stops: self.members.iter().filter(|it| it.is_stop).count() as u16,
             ordered,
             patient,
             sent,
