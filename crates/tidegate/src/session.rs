@@ -255,6 +255,10 @@ impl<'a> Session<'a> {
         self.client.take_signal(self.now, to.into()).map(Signal::from)
     }
 
+    pub(crate) fn set_passing_on(&mut self, endpoint: Endpoint, is_passing_on: bool) {
+        self.client.set_passing_on(self.now, endpoint.0, is_passing_on);
+    }
+
     /// What is next for any endpoint or sender, and for which.
     pub fn next_signal(&mut self) -> Option<(Address, Signal)> {
         self.addresses_with_commands().into_iter().find_map(|to| Some((to, self.take_signal(to)?)))

@@ -160,6 +160,7 @@ fn main() -> ExitCode {
         a_cursor_passes_no_line_that_its_reader_has_not_read,
         an_archive_that_an_editor_or_a_power_cut_has_left_keeps_every_event,
         watch_calls_no_stop_braked_that_it_could_not_print,
+        nor_one_that_lies_unread,
         watch_leaves_after_its_count_and_at_a_signal,
         watch_does_not_leave_while_its_reader_is_behind,
         json_may_take_the_whole_limit_and_no_more,
@@ -192,6 +193,7 @@ fn main() -> ExitCode {
         a_gateway_that_missed_the_replacement_of_all_nodes_reads_its_file_again,
         a_gateway_that_missed_the_replacement_of_its_zone_asks_another,
         a_stop_from_the_command_line_does_not_wait_for_a_dead_node,
+        a_stop_is_dated_before_its_layout_and_key_are_loaded,
         the_page_on_backups_runs_as_written,
         a_restore_holds_machines_and_tells_readers_once,
         a_restore_under_a_new_key_keeps_the_layout_and_the_parkings_of_the_old,
@@ -371,7 +373,19 @@ impl Site {
             command.process_group(0).arg("--until-stdin-closes").stdin(LIFELINE.0.try_clone().unwrap());
         }
         let mut child = command.stdout(Stdio::piped()).spawn().unwrap();
-        Running { output: BufReader::new(child.stdout.take().unwrap()), child }
+        let mut output = child.stdout.take().unwrap();
+        if line.starts_with("watch ") {
+            // A gateway whose lines lie unread is hung, so they are read at once, and kept in a further pipe.
+            let (kept, mut keeper) = pipe().unwrap();
+            let mut printed = std::mem::replace(&mut output, std::os::fd::OwnedFd::from(kept).into());
+            std::thread::spawn(move || {
+                let lines = BufReader::new(&mut printed).lines().map_while(Result::ok);
+                lines
+                    .map(|line| line + "\n")
+                    .try_for_each(|line| std::io::Write::write_all(&mut keeper, line.as_bytes()))
+            });
+        }
+        Running { output: BufReader::new(output), child }
     }
 
     fn up(&self) -> Running {

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { createSocket } from "node:dgram";
 import { once } from "node:events";
-import { constants, openSync, readSync, writeSync } from "node:fs";
+import { constants, openSync, readSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
@@ -133,14 +133,16 @@ test("a quay", { timeout: 600_000 }, async (t) => {
 
   await t.test("a machine whose gateway's program hangs is not braked, until that program goes on", async () => {
     await Promise.all(ENDPOINTS.slice(1).map(attach));
-    // `watch` takes nothing once the pipe to its reader is full.
+    // `watch` takes nothing while its last line lies unread.
     execFileSync("mkfifo", [`${directory}/pipe`]);
     const pipe = openSync(`${directory}/pipe`, constants.O_RDWR | constants.O_NONBLOCK);
     const untilBlocked = (step) => assert.throws(() => { for (;;) step(); }, { code: "EAGAIN" });
+    const startReading = () => setInterval(() => untilBlocked(() => readSync(pipe, Buffer.alloc(4096))), 5).unref();
+    const reading = startReading();
     gateways["hoist/0"] = start("watch --as hoist/0 --key keys/gateways.key", {}, openSync(`${directory}/pipe`, "w"));
     await see(figure(page, "Gateways heard"), /^8 of 8$/);
     await see(figure(page, "Machines stopped"), /^8$/);
-    untilBlocked(() => writeSync(pipe, "\n"));
+    clearInterval(reading);
     try {
       await resumeUntil(concern(page, "hoist/0 is hung"));
       await assertNotGreen(page);
@@ -150,7 +152,7 @@ test("a quay", { timeout: 600_000 }, async (t) => {
       await see(concern(page, "Machines cannot be braked"), "hoist/0 is hung");
       assert.match(await run("status"), /NOT braked.* hoist\/0/);
     } finally {
-      untilBlocked(() => readSync(pipe, Buffer.alloc(4096)));
+      startReading();
     }
     await see(figure(page, "Gateways heard"), /^8 of 8$/);
     await see(figure(page, "Machines stopped"), /^8$/);

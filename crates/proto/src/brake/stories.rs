@@ -235,7 +235,7 @@ impl World {
         let Some(handed) = self.gate.take(moment(self.now), &mut Vec::new()) else { return Ok(false) };
         self.is_braked = true;
         match handed {
-            Handed::Trip(trip) => {
+            Handed::Trip(_, trip) => {
                 let is_repeat = std::mem::replace(&mut self.presses[trip.id.seq as usize].is_handed, true);
                 ensure(!is_repeat, "a trip was handed over twice")?;
             }

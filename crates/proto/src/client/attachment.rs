@@ -55,6 +55,10 @@ pub(super) struct Attachment {
     pub heard_at: Option<Instant>,
     /// Its program has been told that it is attached.
     pub is_announced: bool,
+    /// Its program is still passing the last signal on to the one that drives the machine, so no replica may hear of it.
+    pub is_passing_on: bool,
+    /// The last signal, if that was a trip.
+    pub last_trip: Option<(ShardId, MessageId)>,
     receipts: BTreeMap<ActorId, Receipt>,
     /// Trips whose replicas wait to hear that they were handed over.
     unanswered: Vec<(ShardId, NodeId, MessageId)>,
@@ -80,7 +84,8 @@ impl Attachment {
 
     /// For a call to this shard.
     pub(super) fn intake(&mut self, now: Instant, shard: ShardId) -> Intake {
-        if self.gate.has_begun() && !self.gate.has_signal() {
+        let has_signal = self.gate.has_signal() || self.is_passing_on;
+        if self.gate.has_begun() && !has_signal {
             self.taken_until.insert(shard, self.gate.received_until(shard));
         } else if let Some(oldest) = self.gate.oldest_waiting(shard) {
             // One actor's command can arrive after another's later one has been taken.
@@ -88,8 +93,8 @@ impl Attachment {
         }
         Intake {
             taken_until: self.taken_until.get(&shard).copied(),
-            is_tripped: self.gate.has_taken_trip(),
-            is_hung: self.attention.is_hung(now, self.gate.has_signal()),
+            is_tripped: self.gate.has_taken_trip() && !self.is_passing_on,
+            is_hung: self.attention.is_hung(now, has_signal),
         }
     }
 
@@ -153,6 +158,7 @@ impl Attachment {
         is_quiet: bool,
         mut send: impl FnMut(NodeId, ShardId, Moment, FromGateway),
     ) -> Instant {
+        let (is_passing_on, withheld) = (self.is_passing_on, self.last_trip.filter(|_| self.is_passing_on));
         let Self { gate, receipts, unanswered, answered, tripper, is_awaited, .. } = self;
         tripper.take_if(|(.., until)| !is_quiet || *until <= now);
         let mut wake = tripper.map_or(Instant::NEVER, |(.., until)| until);
@@ -161,6 +167,7 @@ impl Attachment {
         let is_due = |&mut (shard, node, id): &mut _| {
             let follows = |it: &Receipt| it.due > Some(now) && it.to.contains(&node);
             gate.trip_end(shard, id).is_some()
+                && withheld != Some((shard, id))
                 && tripper.is_none_or(|it| it.1 != node)
                 && !receipts.values().any(follows)
         };
@@ -178,7 +185,9 @@ impl Attachment {
                 FromGateway::Tripped { handed, spent, epoch: gate.epoch(shard) },
             );
         }
-        for (&from, receipt) in receipts.iter_mut() {
+        // One that is withheld needs no wake-up, since the end of that brings one.
+        let is_withheld = |it: &Receipt| is_passing_on && it.due <= Some(now);
+        for (&from, receipt) in receipts.iter_mut().filter(|(_, it)| !is_withheld(it)) {
             if receipt.due.take_if(|due| *due <= now).is_some()
                 && let Some(word) = receipt.answer(gate, from)
             {
@@ -203,6 +212,9 @@ impl Attachment {
 
     /// What a shard's replicas may not have heard yet. They would repeat those trips to its successor.
     pub(super) fn last_words(&mut self, shard: ShardId, epoch: AttachmentEpoch) -> Vec<FromGateway> {
+        if self.is_passing_on {
+            return Vec::new();
+        }
         let handed: Vec<_> = self.gate.handed(shard).take(OUTCOMES_SENT_MAX).collect();
         let (spent, epoch) = (Vec::new(), Some(epoch));
         let tripped = (!handed.is_empty()).then_some(FromGateway::Tripped { handed, spent, epoch });

@@ -12,6 +12,8 @@ const REPEAT_AFTER: Span = Span::millis(125);
 #[derive(Debug)]
 pub(super) struct FallbackCalls {
     round_at: Instant,
+    /// Those of the last round, if there has been one.
+    called: Option<SmallVec<[NodeId; 2]>>,
     /// Those that owe an answer.
     silent: SmallVec<[NodeId; 2]>,
     repeat_at: Instant,
@@ -23,6 +25,7 @@ impl FallbackCalls {
     /// For a gateway that no shard has welcomed, or whose endpoint is no actor's own and so has no trips.
     pub(super) const NONE: Self = Self {
         round_at: Instant::NEVER,
+        called: None,
         silent: SmallVec::new_const(),
         repeat_at: Instant::NEVER,
         back_off: REPEAT_AFTER,
@@ -56,12 +59,17 @@ impl FallbackCalls {
     /// The nodes to call now.
     pub(super) fn due(&mut self, net: &mut Net, shard: ShardId) -> SmallVec<[NodeId; 2]> {
         let now = net.now();
+        // A new fallback node can pass on no trip until it has been called.
+        if self.called.as_ref().is_some_and(|called| *called != net.fallbacks(shard)) {
+            (self.round_at, self.back_off) = (now, REPEAT_AFTER);
+        }
         if now < self.round_at.min(self.repeat_at) {
             return SmallVec::new();
         }
         self.silent.iter().for_each(|&node| net.doubt(node));
         if self.round_at <= now {
             (self.silent, self.round_at) = (net.fallbacks(shard), now + FALLBACKS_CALLED_EVERY - LEEWAY);
+            self.called = Some(self.silent.clone());
         }
         self.repeat_at = if self.silent.is_empty() { Instant::NEVER } else { now + self.back_off };
         self.back_off = (self.back_off * 2).min(FALLBACKS_CALLED_EVERY);

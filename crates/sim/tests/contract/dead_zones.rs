@@ -243,3 +243,18 @@ fn fallbacks_hear_nothing_of_ordinary_stops_and_cost_a_gateway_a_call_in_eight_s
         assert_eq!((calls.get(), stops.get()), (4, 0));
     });
 }
+
+#[test]
+fn a_gateway_calls_new_fallback_nodes_as_soon_as_it_has_their_layout() {
+    at_quay(false, |quay| {
+        let mut layout = quay.lab.cluster().clone();
+        layout.retired.extend(FALLBACKS.map(NodeId));
+        let layout = std::sync::Arc::new(layout);
+        for client in [quay.gateway, quay.lab.client] {
+            quay.lab.with_client(client, |it, _| it.set_layout(layout.clone(), Edition::default()));
+        }
+        quay.lab.run_for(ms(50));
+        kill_zone(quay.lab);
+        assert!(stop_brakes(quay));
+    });
+}

@@ -13,7 +13,7 @@ use tidegate_node::host_now;
 use tidegate_proto::Lane;
 
 use super::{Connection, hub::Hub, quiet::Quiet};
-use crate::{Endpoint, Signal};
+use crate::{Endpoint, Priority, Signal};
 
 /// The endpoint's commands no longer come here.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -136,15 +136,22 @@ impl Attachment {
     ///
     /// If the connection ends, a silence that was asked for is told at once, before `Detached`.
     pub async fn next(&mut self) -> Result<Signal, Detached> {
-        self.next_passed_to(|_| true).await
+        self.take(false).await
     }
 
-    /// Like [`next`](Self::next), but no replica hears that a signal was taken until `pass_on` has returned true for
-    /// it. If that gives false, the gateway has crashed. It runs under the client's lock, so it must not wait.
-    pub(crate) async fn next_passed_to(
-        &mut self,
-        mut pass_on: impl FnMut(&Signal) -> bool,
-    ) -> Result<Signal, Detached> {
+    /// Like [`next`](Self::next), but no replica hears that a signal which brakes was taken until [`passed_on`](Self::passed_on).
+    pub(crate) async fn next_to_pass_on(&mut self) -> Result<Signal, Detached> {
+        self.take(true).await
+    }
+
+    /// The last signal has reached the program that drives the machine.
+    pub(crate) async fn passed_on(&self) {
+        self.connection.with(Lane::Prompt, |_, session| session.set_passing_on(self.endpoint, false));
+        // The next signal would hold this one's receipt back again.
+        self.connection.transmit().await;
+    }
+
+    async fn take(&mut self, passes_on: bool) -> Result<Signal, Detached> {
         loop {
             let bell = self.post.bell.listen();
             self.post.check()?;
@@ -154,9 +161,8 @@ impl Attachment {
                 let is_replaced =
                     hub.endpoints.get(&self.endpoint).is_some_and(|it| !Arc::ptr_eq(it, &self.post));
                 let signal = if is_replaced { None } else { session.take_signal(self.endpoint) }?;
-                if !pass_on(&signal) && remove(hub, self.endpoint, &self.post) {
-                    session.abandon(self.endpoint);
-                    self.post.detach();
+                if passes_on && !matches!(&signal, Signal::Command(it) if it.priority != Priority::Safety) {
+                    session.set_passing_on(self.endpoint, true);
                 }
                 Some(signal)
             });

@@ -9,7 +9,7 @@ use std::{
         unix::fs::FileTypeExt,
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use rustix::{
@@ -46,12 +46,25 @@ impl Reader {
     }
 
     pub(super) fn state(self) -> State {
-        self.poll(Some(&Timespec::default()))
+        let output = io::stdout();
+        let mut asked = [PollFd::new(&output, self.end | PollFlags::OUT)];
+        match retry_on_intr(|| poll(&mut asked, Some(&Timespec::default()))) {
+            Ok(0) => State::Behind,
+            Ok(_) if asked[0].revents() == PollFlags::OUT => State::Ready,
+            _ => State::Gone,
+        }
     }
 
-    /// Waits for as long as it is behind.
-    pub(super) fn await_room(self) -> State {
-        self.poll(None)
+    /// Gives it so long to read all that was written. It is behind if it does not.
+    pub(super) fn state_within(self, time: Duration) -> State {
+        let began = Instant::now();
+        while self.state() != State::Gone && !matches!(self.unread_bytes(), Ok(0)) {
+            if began.elapsed() >= time {
+                return State::Behind;
+            }
+            thread::sleep(LOOK_AGAIN_MAX / 8);
+        }
+        self.state()
     }
 
     /// Waits until it has read all that was written. Gives false if it has gone before that.
@@ -89,15 +102,5 @@ impl Reader {
         let output = io::stdout();
         let mut ends = [PollFd::new(&output, self.end), PollFd::new(unless, PollFlags::empty())];
         _ = retry_on_intr(|| poll(&mut ends, None));
-    }
-
-    fn poll(self, at_most: Option<&Timespec>) -> State {
-        let output = io::stdout();
-        let mut asked = [PollFd::new(&output, self.end | PollFlags::OUT)];
-        match retry_on_intr(|| poll(&mut asked, at_most)) {
-            Ok(0) => State::Behind,
-            Ok(_) if asked[0].revents() == PollFlags::OUT => State::Ready,
-            _ => State::Gone,
-        }
     }
 }

@@ -5,17 +5,12 @@ use std::{
     io::{self, Write},
     panic,
     path::PathBuf,
-    pin::pin,
     sync::{Arc, Once, OnceLock},
-    task::Poll,
     thread,
     time::Duration,
 };
 
-use futures_lite::{
-    FutureExt,
-    future::{block_on, poll_fn},
-};
+use futures_lite::{FutureExt, future::block_on};
 use humantime_serde::re::humantime::parse_duration;
 use miette::{IntoDiagnostic, WrapErr, miette};
 use serde::Serialize;
@@ -26,9 +21,11 @@ use super::{
     reader::{Reader, State},
 };
 use crate::{
-    Attachment, Client, Error, Leaver, Priority, Signal, client::when_up, observe::printable_json,
-    plain::PlainCommand,
+    Attachment, Client, Error, Leaver, Signal, client::when_up, observe::printable_json, plain::PlainCommand,
 };
+
+/// A reader that leaves a line unread for this long is stuck, and its gateway has crashed.
+const READS_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
 pub struct Watch {
@@ -68,7 +65,7 @@ impl Watch {
             move |signal| {
                 let Some((client, leaver)) = gateway.get() else { return };
                 // Ctrl-C ends the reader too. One that had gone before has ended the attachment already.
-                match (reader.state(), signal) {
+                match (reader.state_within(READS_WITHIN), signal) {
                     (State::Ready, _) | (State::Gone, SIGINT) => leaver.leave(),
                     _ => return,
                 }
@@ -133,39 +130,28 @@ fn beside_reader(
 }
 
 /// Prints signals until `count` commands have come.
+///
+/// It takes each only once the reader has read the last. So no move lies in the pipe ahead of a stop but the one that was
+/// taken before it, and a reader that is stuck makes `status` call the gateway hung.
 async fn relay(
     client: &Client,
     attachment: &mut Attachment,
     reader: Reader,
     count: Option<u64>,
 ) -> miette::Result<()> {
+    let await_reading = || reader.await_reading().into_diagnostic()?.then_some(()).ok_or_else(reader_gone);
     attachment.attached().await.into_diagnostic()?;
     print(&Event::Attached)?;
+    await_reading()?;
     let mut commands = 0;
     while count != Some(commands) {
-        let mut printed = None;
-        // A signal that brakes counts as taken only once it is printed. An ordinary command may be too long to
-        // print under the client's lock.
-        let pass_on = |signal: &Signal| {
-            matches!(signal, Signal::Command(command) if command.priority != Priority::Safety)
-                || printed.insert(print_signal(client, reader, signal)).is_ok()
-        };
-        let signal = while_ready(reader, attachment.next_passed_to(pass_on)).await?.into_diagnostic()?;
-        printed.unwrap_or_else(|| print_signal(client, reader, &signal))?;
+        let signal = attachment.next_to_pass_on().await.into_diagnostic()?;
+        print_signal(client, reader, &signal)?;
+        await_reading()?;
+        attachment.passed_on().await;
         commands += u64::from(matches!(signal, Signal::Command(_)));
     }
     Ok(())
-}
-
-/// Polls `next` only while the output has room. So nothing is taken for a reader that is stuck, and `status` calls
-/// the gateway hung.
-async fn while_ready<T>(reader: Reader, next: impl Future<Output = T>) -> miette::Result<T> {
-    let mut next = pin!(next);
-    poll_fn(|cx| match reader.await_room() {
-        State::Ready => next.as_mut().poll(cx).map(Ok),
-        State::Behind | State::Gone => Poll::Ready(Err(reader_gone())),
-    })
-    .await
 }
 
 fn print_signal(client: &Client, reader: Reader, signal: &Signal) -> miette::Result<()> {

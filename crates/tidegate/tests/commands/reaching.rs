@@ -69,3 +69,19 @@ pub(crate) fn a_stop_from_the_command_line_does_not_wait_for_a_dead_node(site: &
         took < tidegate::millis(500)
     });
 }
+
+/// A key that comes through a pipe holds the command up as seeds do that cannot be reached.
+pub(crate) fn a_stop_is_dated_before_its_layout_and_key_are_loaded(site: &Site) {
+    let _nodes = site.nodes();
+    assert!(Command::new("mkfifo").arg("-m600").arg(site.path("keys/piped.key")).status().unwrap().success());
+    // A slow machine may fail to deliver it at all.
+    eventually(|| {
+        let mut send = site.spawn("send crane/0 stop --priority safety --within 1s --key keys/piped.key");
+        let mut pipe = fs::File::create(site.path("keys/piped.key")).unwrap();
+        std::thread::sleep(tidegate::secs(2));
+        pipe.write_all(&fs::read(site.path("keys/operator.key")).unwrap()).unwrap();
+        drop(pipe);
+        assert!(!send.child.wait().unwrap().success());
+        std::io::read_to_string(&mut send.output).unwrap().contains("late_ms")
+    });
+}

@@ -112,6 +112,28 @@ pub(crate) fn watch_calls_no_stop_braked_that_it_could_not_print(_: &Site) {
     let (_up, (mut reader, writer)) = (site.up(), pipe().unwrap());
     let _watch = Watch::start(&site, "", &mut reader, writer.try_clone().unwrap());
     fill(writer);
+    assert_not_braked(&site);
+}
+
+pub(crate) fn nor_one_that_lies_unread(_: &Site) {
+    // Over TCP it can only know that the reader's host has the line.
+    for (mut reader, writer) in outputs().into_iter().take(2) {
+        let site = Site::of("looking-back");
+        let _up = site.up();
+        let _watch = Watch::start(&site, "", &mut reader, writer);
+        assert_not_braked(&site);
+        let mut lines = BufReader::new(reader).lines();
+        assert!(lines.any(|line| line.unwrap().contains(r#""event":"trip""#)));
+        std::thread::scope(|scope| {
+            let stop = "send crane/0 stop --priority safety --within 20s --braked";
+            let sent = scope.spawn(|| site.command(stop).output().unwrap().status);
+            assert!(lines.any(|line| line.unwrap().contains(r#""event":"trip""#)));
+            assert!(sent.join().unwrap().success());
+        });
+    }
+}
+
+fn assert_not_braked(site: &Site) {
     let sent = site.command("send crane/0 stop --priority safety --within 2s --braked").output().unwrap();
     let said = String::from_utf8(sent.stdout).unwrap();
     assert!(said.contains(r#""not_braked":["crane/0"]"#), "{said}");

@@ -124,11 +124,11 @@ impl Window {
 
 impl Send {
     pub(super) fn run(self) -> miette::Result<()> {
-        let (layout, key) = self.access.load()?;
-        let (asked, directory) = (Instant::now(), layout.directory());
-        // The first line may be a stop, so it is read while the client connects.
-        let is_connected = Arc::new(AtomicBool::new(false));
+        // Seeds can take seconds to give the layout. So a stop is dated, and the first lines are read, before that.
+        let (asked, is_connected) = (Instant::now(), Arc::new(AtomicBool::new(false)));
         let (reading, mut first) = (self.to.is_none().then(|| read_early_lines(is_connected.clone())), None);
+        let (layout, key) = self.access.load()?;
+        let directory = layout.directory();
         let learn = || {
             let line: &Line = first.insert(reading.as_ref()?.try_recv().ok()?).as_ref().ok()?;
             Some(Request::parse(line.text()).ok()?.purpose(directory, &self.terms))
