@@ -11,6 +11,6 @@ A group makes turns atomic, and its users want a lift to be. An outside test hel
 
 The check comes after the handler has run, since only then is it known what the turn commands, and whether it ends the hold itself. A stop's turn is exempt, or one dead gateway would keep a group of stops from the other machines.
 
-A gateway works if it is attached, its predecessor's commands have expired, and its last call to this replica was under 3 s ago and told of no trouble. Every replica keeps those calls for `status`, so a new leader knows as much as the last. A leader that hears the gateway only through its followers fails the group, which errs on the safe side.
+A gateway works if it is attached, its predecessor's commands have expired, and its last call to this replica was under 3 s ago and told of no trouble. Every replica keeps those calls for `status`, so a new leader knows as much as the last. A program that has let a command expire counts as hung until it takes another. If that failed groups too, a crane that only groups command would never work again. So its calls also say whether it has asked for a signal since. A leader that hears the gateway only through its followers fails the group, which errs on the safe side.
 
 What remains is what no shard can know at its vote: a gateway that died in the last 3 s, a fault after the vote, and another shard's hold of a shared endpoint. A member that has voted cannot take that back, since its vote may have decided the group.

@@ -81,7 +81,12 @@ impl Presence {
     /// Whether the gateway is attached, and nothing is known to keep a command from its program.
     pub(crate) fn takes_commands(&self, net: &Net, endpoint: EndpointId, gateway: Gateway) -> bool {
         gateway.client.is_some_and(|client| match self.last_call(endpoint, gateway) {
-            Some(call) => call.contact(net.now()) == Contact::Heard && !call.is_tripped(),
+            Some(call) => match call.contact(net.now()) {
+                Contact::Heard => !call.is_tripped(),
+                // It stays hung until it takes a command, and only groups may send it any.
+                Contact::Hung => call.intake.is_waiting_again && !call.is_tripped(),
+                _ => false,
+            },
             // It has only just attached, or this replica has only just started.
             None => net.has_heard(Party::Client(client), GATEWAY_SILENT_AFTER),
         })

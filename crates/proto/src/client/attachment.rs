@@ -95,6 +95,7 @@ impl Attachment {
             taken_until: self.taken_until.get(&shard).copied(),
             is_tripped: self.gate.has_taken_trip() && !self.is_passing_on,
             is_hung: self.attention.is_hung(now, has_signal),
+            is_waiting_again: !has_signal && self.attention.is_waiting_again(),
         }
     }
 

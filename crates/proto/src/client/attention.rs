@@ -49,6 +49,10 @@ impl Attention {
         self.untaken_since.is_some_and(|since| now - since >= HUNG_AFTER) || self.has_let_expire(now)
     }
 
+    pub(super) fn is_waiting_again(&self) -> bool {
+        self.has_lapsed && !self.awaits_asking()
+    }
+
     fn has_let_expire(&self, now: Instant) -> bool {
         self.has_lapsed || self.has_expired && self.unasked_since.is_some_and(|at| now - at >= ASKS_WITHIN)
     }

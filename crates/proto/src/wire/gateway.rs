@@ -64,6 +64,8 @@ pub(crate) struct Intake {
     pub is_tripped: bool,
     /// It has taken nothing since it let a command expire, or since an earlier call found a signal waiting.
     pub is_hung: bool,
+    /// It is hung only by a command that has expired, and has asked for the next signal since.
+    pub is_waiting_again: bool,
 }
 
 /// The end of a client's attachments to one endpoint at one shard, and of its requests for them.

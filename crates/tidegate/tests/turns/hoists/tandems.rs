@@ -63,6 +63,18 @@ fn lifts_go_on_after_the_release_and_under_a_new_leader() {
 }
 
 #[test]
+fn and_once_a_program_that_let_a_command_expire_asks_for_the_next() {
+    let mut quay = Quay::new("");
+    quay.set_hung("hoist/1", true);
+    quay.work(1, lift("hoist/1"));
+    quay.sim.run_for(secs(7));
+    assert!(!lifts(&mut quay, Group::atomic()));
+    quay.set_hung("hoist/1", false);
+    quay.sim.run_for(secs(2));
+    assert!(lifts(&mut quay, Group::atomic()));
+}
+
+#[test]
 fn a_lift_that_a_rule_has_gathered_fails_whole_too() {
     let mut quay = Quay::new("atomic = [{ members = ['work', 'work'], within = '500ms' }]");
     quay.restart_zone(1);
