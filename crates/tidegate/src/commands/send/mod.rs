@@ -130,6 +130,8 @@ impl Send {
         let (layout, key) = self.access.load()?;
         let directory = layout.directory();
         let learn = || {
+            // It is asked until it gives a purpose, and only one line can be put back.
+            first.is_none().then_some(())?;
             let line: &Line = first.insert(reading.as_ref()?.try_recv().ok()?).as_ref().ok()?;
             Some(Request::parse(line.text()).ok()?.purpose(directory, &self.terms))
         };
