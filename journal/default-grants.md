@@ -21,7 +21,7 @@ Keys below `safety` get all but resumes. Demanding `--kind` of every planner was
 | Nodes list old keys only after `switch` | That was the first design. But a node that never got the SIGHUP for `switch` accepts both secrets and lists nobody, so `retire` would pass. |
 | Nodes list them from `add` on, and `retire` asks | Taken. The list is an alert, so it needs no new question, and `status` and the metrics show it. |
 
-`retire` goes on if a node is silent, and names it. A client keeps in touch with all replicas and fallback nodes of its targets, so one silent node hides none. It also goes on if no node answers under either secret, since the cluster is then down. `--force` is there because a thief who has the cluster key can keep a client running under any name.
+`retire` goes on if a node is silent, and names it. A client keeps in touch with all replicas and fallback nodes of its targets, so one silent node hides none. At first it also went on if no node answered under either secret, taking the cluster for down. An outside test [showed](bugs/0.8.0/safe-2.md) that nodes also turn away an edited cluster file. It now asks for the layout in force, and refuses if no node answers. `--force` is there because a thief who has the cluster key can keep a client running under any name.
 
 ## The live page
 

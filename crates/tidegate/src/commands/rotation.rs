@@ -6,15 +6,16 @@ use std::{
     time::{Duration, Instant},
 };
 
-use miette::{bail, ensure};
+use futures_lite::future::block_on;
+use miette::{bail, miette};
 use tidegate_node::{
     OLD_SECRET_IN_USE,
-    link::{NodeKeys, Secret},
+    link::{ClientKey, NodeKeys, Secret},
 };
 
 use super::{ClusterOption, key::change_keys, say};
 use crate::{
-    Error, millis,
+    Error, Layout, millis,
     observe::{NodeState, Watcher},
     secs,
 };
@@ -26,7 +27,7 @@ const ENDED_CLIENTS_LINGER: Duration = secs(8);
 #[derive(Debug, clap::Args)]
 pub(super) struct Rotate {
     step: Step,
-    /// Retire the old secret even if running clients use it. They are then shut out, stop buttons too
+    /// Retire the old secret even if running clients use it, or no node answers. They are then shut out, stop buttons too
     #[arg(long)]
     force: bool,
 }
@@ -45,19 +46,10 @@ impl Rotate {
     pub(super) fn run(self, cluster: &ClusterOption) -> miette::Result<()> {
         if matches!(self.step, Step::Retire) && !self.force {
             let file = cluster.load()?;
-            let mut keys = NodeKeys::load(&file.keys).map_err(Error::from)?;
-            if let [new, old, _] = &keys.secrets.clone()[..] {
-                let mut watch = |secret: &Secret| {
-                    keys.secrets = vec![secret.clone()];
-                    Watcher::start(&file.layout, keys.own_client_key("key rotate")?)
-                };
-                if !await_new_keys(&watch(new)?)? {
-                    ensure!(
-                        watch(old)?.overview().is_err(),
-                        help = SPREAD,
-                        "the nodes do not have the new secret yet, so no client can have a key of it"
-                    );
-                }
+            let keys = NodeKeys::load(&file.keys).map_err(Error::from)?;
+            // Otherwise it is not this step's turn.
+            if keys.secrets.len() > 2 {
+                await_new_keys(&file.layout, keys.own_client_key("key rotate").map_err(Error::from)?)?;
             }
         }
         let (file, next) = change_keys(cluster, |keys| rotate(&mut keys.secrets, self.step))?;
@@ -67,12 +59,19 @@ impl Rotate {
 }
 
 /// Fails unless the running clients have left the old secret, as a button that is shut out stops nothing.
-/// Gives false if no node answers.
-fn await_new_keys(watcher: &Watcher) -> miette::Result<bool> {
-    let began = Instant::now();
+fn await_new_keys(layout: &Layout, key: ClientKey) -> miette::Result<()> {
+    let unknown = |why| {
+        miette!(
+            help = format!("{SPREAD} If the whole cluster is down, give --force"),
+            "the nodes do not answer under the new secret, so running clients may still need the old one: {why}"
+        )
+    };
+    // Nodes turn away a cluster file with an edit that is not in force.
+    let running = block_on(layout.fetch_running(&key)).map_err(unknown)?;
+    let (watcher, began) = (Watcher::start(&running, key)?, Instant::now());
     loop {
         let is_last_look = began.elapsed() >= ENDED_CLIENTS_LINGER;
-        let Ok(overview) = watcher.overview() else { return Ok(false) };
+        let overview = watcher.overview().map_err(unknown)?;
         let in_use = overview.troubles.iter().filter(|it| it.name == OLD_SECRET_IN_USE.name());
         let in_use = BTreeSet::from_iter(in_use.map(|it| &*it.detail));
         if in_use.is_empty() {
@@ -82,7 +81,7 @@ fn await_new_keys(watcher: &Watcher) -> miette::Result<bool> {
                     node.name
                 );
             }
-            return Ok(true);
+            return Ok(());
         }
         if is_last_look {
             bail!(

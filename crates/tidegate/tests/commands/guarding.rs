@@ -200,12 +200,16 @@ pub(crate) fn a_secret_is_not_retired_while_a_running_client_has_a_key_of_it(sit
     site.run(issue).unwrap();
     let (nodes, button) = (site.nodes(), site.client("button-7").unwrap());
     ["add", "switch"].into_iter().for_each(|step| _ = site.run(&format!("key rotate {step}")).unwrap());
-    site.fails("key rotate retire", "do not have the new secret");
+    site.fails("key rotate retire", "do not answer under the new secret");
     nodes.iter().for_each(|node| node.signal(rustix::process::Signal::HUP));
     eventually(|| super::applying::status(site).contains("button-7"));
     fs::remove_file(site.path("keys/button-7.key")).unwrap();
     site.run(issue).unwrap();
     site.fails("key rotate retire", "button-7");
+    let edited = fs::read_to_string(site.path("cluster.toml")).unwrap()
+        + "[[actors]]\ntype = 'crane'\ncount = 1\nequipment = true\n";
+    fs::write(site.path("edited.toml"), edited).unwrap();
+    site.fails("key rotate retire -c edited.toml", "button-7");
     drop(button);
     let _button = site.client("button-7").unwrap();
     eventually(|| site.run("key rotate retire").is_ok());

@@ -81,7 +81,7 @@ pub(crate) fn a_node_that_waits_for_its_seeds_starts_with_the_newest_key_file(si
         .unwrap();
     let mut waiting = Running { output: std::io::BufReader::new(child.stdout.take().unwrap()), child };
     eventually(|| fs::read_to_string(site.path("log")).unwrap().contains("waiting for a seed"));
-    site.run("key rotate retire").unwrap();
+    site.run("key rotate retire --force").unwrap();
     waiting.signal(Signal::HUP);
     // A further warning shows that the node has taken the signal while it waited.
     let warnings = || fs::read_to_string(site.path("log")).unwrap().matches("waiting for a seed").count();
