@@ -42,8 +42,9 @@ Every stop's turn writes a row for its kind, scope and holder. Only a later resu
 ## What failed
 
 - A row's identity first had a digest of the rules that paired it. After an edit the set passed the same stop on as a second row. It now has only the fields' values.
-- A resume at first passed over only the rows of its own kind. An independent oracle then saw `go` release the brake under a `stop`.
-- It also saw a timer from before a stop end that stop, where a rule that did not bind the actor was trusted to date it. A row now checks the date itself, unless the resume opens that very place.
+- A resume at first touched only the rows of its own kind. An independent oracle then saw `go` release the brake under a `stop`. The next version barred the machine until every kind had its resume, and three seeds of the drills' swarm then never recovered: their machines have several trips, and work on under some. Now such a resume's own commands are refused, and the bar lasts only for a paired stop or another key's.
+- A listed stop that closed no rule at first ended only with `resume`, so it outlived its own listed resume. An outside test found that.
+- The oracle also saw a timer from before a stop end that stop, where a rule that did not bind the actor was trusted to date it. A row now checks the date itself, unless the resume opens that very place.
 
 ## Cost
 

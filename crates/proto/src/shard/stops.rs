@@ -29,23 +29,24 @@ impl Inspector {
 
     fn of_row(&self, slot: u32, row: &StopRow) -> Standing {
         let marks = self.holders().pairing(slot, row);
+        let is_open_to_keys = !self.holders().is_resume(slot, row.resume);
         let fields =
             if marks.is_empty() { Vec::new() } else { self.holders().paired_fields(slot, &row.stop) };
         self.standing(
             (Some(slot), row.scope.set()),
             &row.stop,
-            (fields, marks.iter().any(|it| it.names_holder)),
+            (fields, is_open_to_keys || marks.iter().any(|it| it.names_holder)),
         )
     }
 
-    /// `fields` are what rules pair the stop by, and with `names_holder` one of them is a `paired_by`.
+    /// `fields` are what rules pair the stop by. It `has_no_lock_outs` under a `paired_by`, or if no resume ends it.
     fn standing(
         &self,
         (slot, set): (Option<u32>, Option<SetId>),
         stop: &KeptStop,
-        (mut fields, names_holder): (Vec<(String, String)>, bool),
+        (mut fields, has_no_lock_outs): (Vec<(String, String)>, bool),
     ) -> Standing {
-        let is_lock_out = stop.from.locks_out() && !names_holder;
+        let is_lock_out = stop.from.locks_out() && !has_no_lock_outs;
         fields.retain(|it| it.0 != BY_SENDER || !matches!(stop.from, Stopper::Alarm(_)));
         let is_gone = match &stop.from {
             Stopper::Actor(actor) => {

@@ -63,6 +63,11 @@ impl<'a> Holders<'a> {
         self.rules.resumes_of(self.program, actor, stop)
     }
 
+    /// Otherwise it is an ordinary `until`, against which no key locks another out.
+    pub(crate) fn is_resume(self, slot: u32, kind: Kind) -> bool {
+        kind == crate::history::RESUME || self.rules.resumes(ActorId { shard: self.shard, slot }, kind)
+    }
+
     /// Whether this kind is the resume of something that the file calls a stop.
     pub(crate) fn ends_any_stop(self, slot: u32, kind: Kind) -> bool {
         let mut stops = self.rules.named_stops().filter(|&it| !self.rules.is_implied_stop(it));

@@ -41,7 +41,7 @@ pub(crate) enum Paired {
     Wholly,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Progress {
     /// The actor has had no turn for it. It is owed one, or has had a default stop or a hold in its place.
     Inherited,
@@ -127,7 +127,8 @@ impl StopTable {
                 old.stop = KeptStop { since, ..kept.clone() };
                 old.paired = old.paired.max(new.paired);
                 old.speaks_for_set |= new.speaks_for_set;
-                old.progress = old.progress.max(new.progress);
+                // A further turn sets the latch again.
+                old.progress = if new.progress == Progress::Inherited { old.progress } else { new.progress };
                 old.date = if old.date.ran.upper <= new.date.ran.upper { new.date } else { old.date };
             }
             None if fits => self.rows.push(new.clone()),
@@ -135,7 +136,7 @@ impl StopTable {
         }
     }
 
-    fn resume(&mut self, ResumeTurn { ended, passed_over, resume }: &ResumeTurn) {
+    fn resume(&mut self, ResumeTurn { ended, passed_over, resume, .. }: &ResumeTurn) {
         self.rows.retain(|row| !ended.contains(&(row.id, row.date)));
         for row in self.rows.iter_mut().filter(|row| passed_over.contains(&row.id)) {
             row.progress = Progress::PassedOver;
@@ -158,6 +159,8 @@ pub(crate) struct ResumeTurn {
     /// Each with the date that it had. A group's turn may count only after a later copy has come.
     pub ended: Vec<(u64, RowDate)>,
     pub passed_over: Vec<u64>,
+    /// It leaves a stop of the whole actor standing, so its own commands are refused.
+    pub moves_nothing: bool,
     /// To be remembered.
     pub resume: Option<KeptResume>,
 }
@@ -179,7 +182,7 @@ impl StopChange {
     pub(crate) fn bytes(&self) -> usize {
         16 + match self {
             Self::Add(_, row) | Self::Adopt(_, row) => 64 + row.stop.bytes(),
-            Self::Resume(_, ResumeTurn { ended, passed_over, resume }) => {
+            Self::Resume(_, ResumeTurn { ended, passed_over, resume, .. }) => {
                 let kept = resume.as_ref().map_or(0, |it| 32 + it.message.bytes() + 30 * it.ended.len());
                 52 * ended.len() + 10 * passed_over.len() + kept
             }

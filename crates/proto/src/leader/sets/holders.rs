@@ -3,8 +3,8 @@
 //! # Why it is safe
 //!
 //! A row ends only with a later resume that [may end it](Resume::may_end). Every resume runs its handler, which may clear
-//! the latch and command the machine. So a resume opens no rule that a standing row has closed, and once it has passed a
-//! row over, only a stop's commands leave the actor until that row ends.
+//! the latch and command the machine. So a resume that leaves a row moves nothing, and opens no rule that the row has
+//! closed. Once it has passed a row over, only a stop's commands leave the actor until that row ends.
 //!
 //! A resume shares its batch with no other safety turn of its actor, so the table that it reads has every stop that has
 //! run. One that was decided before a stop's turn mostly [has no turn](crate::leader::rules), and otherwise leaves its row.
@@ -158,7 +158,7 @@ impl Resume<'_> {
             return false;
         }
         let marks = holders(view).pairing(slot, row);
-        let is_resume = message.kind == RESUME || view.host.rules.resumes(view.actor(slot), message.kind);
+        let is_resume = holders(view).is_resume(slot, message.kind);
         if is_resume && is_lock_out(row, &marks) && !is_own && !sender.overrides_lock_outs() {
             return false;
         } else if marks.is_empty() {
@@ -193,13 +193,24 @@ impl Resume<'_> {
         let (mut ended, mut left): (Vec<_>, Vec<_>) = rows.partition(|it| self.may_end(it) && is_later(it));
         let is_last = left.iter().all(|it| !belongs(view, slot, it, kind));
         left.extend(ended.extract_if(.., |it| it.is_overflow && (!is_last || self.leaves_holder(it))));
+        // Another kind's resume is not meant to clear the latch, so only a holder's stop does not trust it there.
+        let has_holder = |row: &StopRow| {
+            let sender = &self.kept.message.from;
+            row.stop.from.locks_out()
+                && row.stop.from.key_name() != sender.key_name()
+                && !sender.overrides_lock_outs()
+                || !holders(view).pairing(slot, row).is_empty()
+        };
         // A message that only closes a rule holds no more than that rule does, until its own resume has run.
-        let is_stop =
-            |row: &StopRow| !view.host.rules.is_implied_stop(row.stop.kind) || belongs(view, slot, row, kind);
-        let is_passed_over = |row: &&&StopRow| row.progress != Progress::PassedOver && is_stop(row);
+        let is_stop = |row: &StopRow| !view.host.rules.is_implied_stop(row.stop.kind);
+        let is_passed_over = |row: &&&StopRow| {
+            row.progress != Progress::PassedOver
+                && (belongs(view, slot, row, kind) || is_stop(row) && has_holder(row))
+        };
         let turn = ResumeTurn {
             ended: ended.iter().map(|it| (it.id, it.date)).collect(),
             passed_over: left.iter().filter(is_passed_over).map(|it| it.id).collect(),
+            moves_nothing: left.iter().any(|it| is_stop(it) && !is_held_by_key(view, slot, it)),
             resume: None,
         };
         let has_overflow = left.iter().any(|it| it.is_overflow);
@@ -336,11 +347,12 @@ fn is_barred(view: View, slot: u32, ops: &[Op]) -> bool {
             _ => None,
         })
     };
-    view.state.stop_rows(slot).iter().any(|row| {
-        (row.progress == Progress::PassedOver || turns().any(|it| it.passed_over.contains(&row.id)))
-            && turns().all(|it| !it.ended.contains(&(row.id, row.date)))
-            && !is_held_by_key(view, slot, row)
-    })
+    turns().any(|it| it.moves_nothing)
+        || view.state.stop_rows(slot).iter().any(|row| {
+            (row.progress == Progress::PassedOver || turns().any(|it| it.passed_over.contains(&row.id)))
+                && turns().all(|it| !it.ended.contains(&(row.id, row.date)))
+                && !is_held_by_key(view, slot, row)
+        })
 }
 
 /// Whether a rule keeps back just the messages with this row's key, so that the machine may go on with the others.

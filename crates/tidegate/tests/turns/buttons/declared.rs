@@ -67,8 +67,11 @@ macro_rules! latching {
     ($($kind:ty => $latch:expr),*) => {$(
         impl HandleSafety<$kind> for Hoist {
             const BUDGET: Duration = micros(30);
-            fn handle(is_braked: &mut bool, _: $kind, _: &mut SafetyContext) -> Handled {
+            fn handle(is_braked: &mut bool, _: $kind, cx: &mut SafetyContext) -> Handled {
                 *is_braked = Option::unwrap_or($latch, *is_braked);
+                if $latch == Some(false) {
+                    cx.send(cx.own_endpoint("winch")?, &Release, urgent());
+                }
                 Ok(())
             }
         }
@@ -114,7 +117,14 @@ impl Crane {
         self.sim.run_for(millis(100));
     }
 
+    fn frees_brake(&mut self, button: usize, resume: &impl Message) -> bool {
+        self.sim.commands("winch/0");
+        self.press(button, resume);
+        !self.sim.commands("winch/0").is_empty()
+    }
+
     fn moves(&mut self, message: &impl Message) -> bool {
+        self.sim.commands("winch/0");
         self.sim.send(Address::from(self.hoist), message, Terms::control(millis(100)));
         self.sim.run_for(millis(200));
         !self.sim.commands("winch/0").is_empty()
@@ -165,8 +175,16 @@ fn the_resume_of_another_kind_moves_nothing() {
             { name = 'halted', message = 'lift', after = 'halt', until = 'go' }]",
     );
     crane.press(0, &Brake);
-    crane.press(0, &Go);
-    assert_eq!((crane.listed(), crane.moves(&Sway)), (1, false));
-    crane.press(0, &Release);
-    assert!(crane.moves(&Sway));
+    assert!(!crane.frees_brake(0, &Go));
+    crane.press(1, &Go);
+    assert_eq!((crane.listed(), crane.moves(&Sway)), (1, false), "another button has cleared the latch");
+    assert!(crane.frees_brake(0, &Release) && crane.moves(&Sway));
+}
+
+#[test]
+fn a_stop_that_closes_no_rule_ends_with_a_listed_resume() {
+    let mut crane = Crane::new("trips = [{ message = 'halt', resume = 'go' }]");
+    (0..2).for_each(|button| crane.press(button, &Brake));
+    assert!(!crane.frees_brake(0, &Release));
+    assert!(crane.frees_brake(1, &Release) && crane.listed() == 0);
 }

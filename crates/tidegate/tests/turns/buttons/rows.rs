@@ -86,6 +86,17 @@ fn a_new_member_takes_no_resume_while_it_may_lack_a_stop() {
 }
 
 #[test]
+fn a_stop_that_is_no_trip_keeps_its_set_too() {
+    let mut zone = Zone::without_trips(YARD, Pairing::Sender);
+    zone.join(3, "quay");
+    SETS.into_iter().for_each(|set| zone.stop(0, set));
+    zone.resume(0, "quay");
+    assert!(!zone.moves(3, 0));
+    zone.resume(0, "yard");
+    assert!(zone.moves(3, 0));
+}
+
+#[test]
 fn a_key_may_resume_a_leaver_that_it_holds_and_ends_only_its_own_stop_there() {
     let mut zone = Zone::new(YARD, Pairing::Sender);
     zone.issue_key(0, &["stop", "resume"], Some(&["yard"]));

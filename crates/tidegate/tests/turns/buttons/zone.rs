@@ -22,6 +22,7 @@ pub(super) const EMPTY_YARD: &str = "members = [], may_join = ['rig'], kept_by =
 pub(super) const FIXED_YARD: &str = "members = ['rig/2', 'rig/3', 'rig/4']";
 pub(super) const SETS: [&str; 2] = ["yard", "quay"];
 pub(super) const BUTTONS: usize = 3;
+const TRIP: &str = "trips = [{ message = 'stop', default = { by = 'default' }, resume = 'resume' }]";
 
 /// How the rules tell the buttons' stops apart.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -161,6 +162,10 @@ pub(super) fn node(number: u32) -> Peer {
 
 /// `yard` is its entry's other keys. Rig `n` is led from node `n`, and nodes 0 to 2 are one zone.
 fn deploy(yard: &str, pairing: Pairing, scope: &str, more_rules: &str) -> Deployment {
+    deploy_with(yard, pairing, (scope, TRIP), more_rules)
+}
+
+fn deploy_with(yard: &str, pairing: Pairing, (scope, trips): (&str, &str), more_rules: &str) -> Deployment {
     let each = |text: fn(usize) -> String| (0..6).map(text).collect::<String>();
     let nodes =
         each(|n| format!("{{ name = 'n{n}', address = '127.0.0.1:{}', zone = 'z{}' }},", 1 + 3 * n, n / 3));
@@ -177,7 +182,7 @@ fn deploy(yard: &str, pairing: Pairing, scope: &str, more_rules: &str) -> Deploy
     };
     let rules = format!(
         "[[synchronizer]]\nname = 'zone'\nscope = [{scope}]
-         trips = [{{ message = 'stop', default = {{ by = 'default' }}, resume = 'resume' }}]
+         {trips}
          interlock = [{{ message = 'drive', after = 'stop', until = 'resume', {pairing} }}]
 {more_rules}"
     );
@@ -206,6 +211,10 @@ impl Zone {
 
     pub(super) fn under(yard: &str, pairing: Pairing, scope: &str, seed: u64) -> Self {
         Self::of(&deploy(yard, pairing, scope, ""), pairing, seed)
+    }
+
+    pub(super) fn without_trips(yard: &str, pairing: Pairing) -> Self {
+        Self::of(&deploy_with(yard, pairing, ("'rig'", ""), ""), pairing, 0)
     }
 
     /// A rule stops the yard in the first button's name, soon after rig 0 has been told anything.
