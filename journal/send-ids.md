@@ -46,9 +46,11 @@ A feed that books a slot needs the booking's answer, and after a crash it could 
 |---|---|
 | The leader sends the answer again, as the actor | The payload names the first run's question by a counter. A number from the id's hash has 32 bits, and two open questions could then swap answers. The protocol cannot rewrite a payload. |
 | In the receipt | Every status would carry a payload, also through vouchers and the inbox. |
-| **The client asks for it, once it knows that the question was delivered** | Chosen. It needs no right to read, since the id is scoped by its key's name. It also recovers a first answer that missed its deadline. The price is a second exchange for a repeat, and one at a time for each shard. |
+| **The client asks for it, once it knows that the question was delivered** | Chosen. It needs no right to read, since the id is scoped by its key's name. It also recovers a first answer that missed its deadline. The price is a second exchange for a repeat. |
 
 Only a leader that has just committed gives it. A deposed one may hold the answer of a turn that never counted.
+
+In 0.8.0 each question fetched its own answer, one in each tick, and only while its future was polled. 1,000 repeats with 2 s each got 27 answers ([jobs-4](bugs/0.8.0/jobs-4.md), [clients-5](bugs/0.8.0/clients-5.md)). Ending each inquiry with its question, and not waiting for the tick, would still cost a commit for each answer. Having `send` poll all its questions would have mended only `send`. So the client's I/O thread fetches for all open questions, 128 in an inquiry.
 
 ## Settings
 

@@ -217,8 +217,8 @@ pub struct Settings {
     pub shard_memory: usize,
     /// A node that is away for this long is replaced in its shards.
     pub replace_after: Span,
-    /// A delivered message's id is kept for at least this long.
-    pub keep_ids_for: Span,
+    /// A delivered message's id is kept for this long. Without it, an id goes only when its room is needed.
+    pub keep_ids_for: Option<Span>,
     /// A shard drops published records at this age...
     pub keep_records_for: Span,
     /// ...and the oldest of each topic beyond this many bytes.
@@ -236,7 +236,7 @@ impl Default for Settings {
             planning_workers: 1,
             shard_memory: 256 << 20,
             replace_after: Span::secs(1),
-            keep_ids_for: Span::secs(3600),
+            keep_ids_for: None,
             keep_records_for: Span::secs(7 * 24 * 3600),
             topic_bytes: 1 << 30,
         }

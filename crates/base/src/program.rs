@@ -323,12 +323,13 @@ impl Kind {
     /// What people call a kind that the program does not list: one of the runtime's own, or else its number.
     #[doc(hidden)]
     pub fn unlisted_name(self) -> String {
-        const OWN: [&str; 8] = [
+        const OWN: [&str; 9] = [
             "alarm",
             "alarm-failed",
             "default-stop",
             "go-safe",
             "joined",
+            "repeat",
             "start",
             "unanswered",
             "withdrawn",

@@ -156,7 +156,7 @@ pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 11] {
         ("planning_workers", planning_workers.to_string()),
         ("shard_memory_mib", (shard_memory >> 20).to_string()),
         ("replace_after", time(replace_after)),
-        ("keep_ids_for", time(keep_ids_for)),
+        ("keep_ids_for", keep_ids_for.as_ref().map_or("unset".into(), time)),
         ("keep_records_for", time(keep_records_for)),
         ("topic_mib", (topic_bytes >> 20).to_string()),
     ]

@@ -25,7 +25,11 @@ pub(crate) fn rewrite(text: &Arc<str>, old: &Head, new: &Head, paths: Option<&st
     }
     for ((key, was), (_, is)) in values(&old.settings).into_iter().zip(values(&new.settings)) {
         if was.to_string() != is.to_string() {
-            file.entry("settings").or_insert_with(table).as_table_like_mut()?.insert(key, Item::Value(is));
+            let settings = file.entry("settings").or_insert_with(table).as_table_like_mut()?;
+            match is.as_str() {
+                Some(UNSET) => settings.remove(key),
+                _ => settings.insert(key, Item::Value(is)),
+            };
         }
     }
     for (at, (was, is)) in old.nodes.iter().zip(&new.nodes).enumerate() {
@@ -41,6 +45,9 @@ pub(crate) fn rewrite(text: &Arc<str>, old: &Head, new: &Head, paths: Option<&st
     }
     Some(file.to_string().into())
 }
+
+/// Stands for a setting that the file leaves out.
+const UNSET: &str = "unset";
 
 fn values(settings: &Settings) -> [(&'static str, Value); 11] {
     let Settings {
@@ -71,7 +78,7 @@ fn values(settings: &Settings) -> [(&'static str, Value); 11] {
         ("planning_workers", i64::from(planning_workers).into()),
         ("shard_memory_mib", ((shard_memory >> 20) as i64).into()),
         ("replace_after", time(replace_after)),
-        ("keep_ids_for", time(keep_ids_for)),
+        ("keep_ids_for", keep_ids_for.map_or(UNSET.into(), time)),
         ("keep_records_for", time(keep_records_for)),
         ("topic_mib", ((topic_bytes >> 20) as i64).into()),
     ]

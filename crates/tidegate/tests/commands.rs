@@ -208,6 +208,7 @@ fn main() -> ExitCode {
         a_trial_on_retired_hosts_stops_no_node_in_service,
         a_node_that_the_restored_layout_lacks_stops_too,
         a_client_that_runs_through_two_restores_gets_the_answers_of_each,
+        many_repeats_get_their_answers_although_nobody_polls_them_until_their_deadlines,
         a_node_that_ran_through_a_restore_stops_and_empty_disks_catch_up,
         one_of_a_pair_that_is_left_out_undoes_no_restore_though_the_third_starts_late,
         one_node_that_is_restored_alone_undoes_nothing,

@@ -18,12 +18,16 @@ const HAS_LATER: u64 = 1 << 32;
 impl Settings {
     /// Each one's tag is its place.
     fn later(&self) -> [i64; 3] {
-        [self.keep_ids_for.0, self.keep_records_for.0, i64::try_from(self.topic_bytes).unwrap_or(i64::MAX)]
+        [
+            self.keep_ids_for.map_or(0, |it| it.0),
+            self.keep_records_for.0,
+            i64::try_from(self.topic_bytes).unwrap_or(i64::MAX),
+        ]
     }
 
     fn set_later(&mut self, tag: u8, value: i64) -> Option<()> {
         match tag {
-            0 => self.keep_ids_for = Span(value),
+            0 => self.keep_ids_for = Some(Span(value)),
             1 => self.keep_records_for = Span(value),
             2 => self.topic_bytes = usize::try_from(value).ok()?,
             _ => return None,
@@ -103,6 +107,12 @@ mod tests {
         let old: Of0_7_0 = (1_000, ms(50), s(60), ms(10), ms(4), 1, 256 << 20, s(1));
         assert_eq!(codec::exactly(&Settings::default()), codec::exactly(&old));
         assert_eq!(postcard::from_bytes(&codec::exactly(&(old, 7u8))), Ok((Settings::default(), 7u8)));
+    }
+
+    #[test]
+    fn an_hour_for_ids_that_is_set_differs_from_none() {
+        let settings = Settings { keep_ids_for: Some(Span::secs(3600)), ..Settings::default() };
+        assert_eq!(postcard::from_bytes(&codec::exactly(&settings)), Ok(settings));
     }
 
     #[test]

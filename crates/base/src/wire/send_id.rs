@@ -26,6 +26,8 @@ pub enum BadId {
 
 impl SendId {
     pub const BYTES_MAX: usize = 256;
+    /// The contents that clients give for the JSON messages `{}` and `null`.
+    const NO_FIELDS: [&[u8]; 2] = [b"{},", b"null,"];
 
     /// Two messages are the same if their kinds and their `content` are.
     pub fn new(id: &str, kind: Kind, content: &[u8]) -> Result<Self, BadId> {
@@ -34,9 +36,15 @@ impl SendId {
         } else if id.len() > Self::BYTES_MAX {
             return Err(BadId::TooLong(id.len()));
         }
-        let mut content: [u8; 8] = hash([content, &kind.0.to_le_bytes()]);
-        content[0] &= !1;
-        Ok(Self { name: hash([id.as_bytes()]), content })
+        Ok(Self { name: hash([id.as_bytes()]), content: hash_content(kind, content, false) })
+    }
+
+    /// Whether this id, of a message of this kind, has the same content as `first`. JSON has two ways to give no fields.
+    pub fn repeats(&self, first: &Self, kind: Kind) -> bool {
+        let has_no_fields = |id: &Self| {
+            Self::NO_FIELDS.iter().any(|text| id.content == hash_content(kind, text, self.is_of_question()))
+        };
+        self.content == first.content || has_no_fields(self) && has_no_fields(first)
     }
 
     /// The shard then keeps the turn's answer with the id.
@@ -53,6 +61,12 @@ impl SendId {
     pub fn scope(&mut self, key: &str, slot: u32) {
         self.name = hash([&self.name, &slot.to_le_bytes(), key.as_bytes()]);
     }
+}
+
+fn hash_content(kind: Kind, content: &[u8], is_question: bool) -> [u8; 8] {
+    let mut content: [u8; 8] = hash([content, &kind.0.to_le_bytes()]);
+    content[0] = content[0] & !1 | u8::from(is_question);
+    content
 }
 
 /// All parts but one must have a fixed length.

@@ -1,4 +1,5 @@
-//! A client's open inquiries. Each shard is asked one at a time, and beside that by each reader of topics.
+//! A client's open inquiries. Each shard is asked one at a time, and beside that for kept answers and by each reader
+//! of topics.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,8 +24,16 @@ const WORKING_MAX: Span = Span::secs(20);
 /// A reader asks for one more part at once after each long page that came whole, up to this many.
 const PARTS_MAX: u8 = 16;
 
-/// A shard, and the reader of topics that asks it, if one does.
-type Line = (ShardId, Option<u64>);
+/// Its inquiries are made one at a time.
+type Line = (ShardId, Purpose);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Purpose {
+    State,
+    Answers,
+    /// Of this reader of topics.
+    Records(u64),
+}
 
 struct Open {
     id: u64,
@@ -57,7 +66,11 @@ pub(crate) struct Asker {
 impl Asker {
     pub(crate) fn open(&mut self, shard: ShardId, query: Query, freshness: Freshness) -> u64 {
         (self.numbered, self.has_news) = (self.numbered + 1, true);
-        let reader = if let Query::Records(request) = &query { Some(request.reader) } else { None };
+        let purpose = match &query {
+            Query::Records(request) => Purpose::Records(request.reader),
+            Query::Answers(_) => Purpose::Answers,
+            _ => Purpose::State,
+        };
         let (id, inquiry) = (self.numbered, Inquiry { attempt: 0, query, freshness, offset: 0, parts: 1 });
         let (attempts, from, bytes, early, asked_until, advanced, unanswered) = Default::default();
         let open = Open {
@@ -72,7 +85,7 @@ impl Asker {
             unanswered,
             due: Instant::LONG_AGO,
         };
-        self.queues.entry((shard, reader)).or_default().push_back(open);
+        self.queues.entry((shard, purpose)).or_default().push_back(open);
         id
     }
 
@@ -92,7 +105,7 @@ impl Asker {
         attempt: u64,
         response: Response,
     ) {
-        let mut lines = self.queues.range_mut((shard, None)..=(shard, Some(u64::MAX)));
+        let mut lines = self.queues.range_mut((shard, Purpose::State)..=(shard, Purpose::Records(u64::MAX)));
         let Some((&line, queue)) = lines.find(|(_, queue)| queue[0].inquiry.attempt == attempt) else {
             return;
         };
@@ -121,7 +134,7 @@ impl Asker {
                 (open.from, open.advanced, open.unanswered, open.due) =
                     (Some(from), Some((now, now)), 0, due);
                 if open.bytes.len() >= total {
-                    if total > PART_BYTES && line.1.is_some() {
+                    if total > PART_BYTES && matches!(line.1, Purpose::Records(_)) {
                         self.further_parts = (self.further_parts + 1).min(PARTS_MAX - 1);
                     }
                     let (freshness, finding) = (open.inquiry.freshness, postcard::from_bytes(&open.bytes));
@@ -165,7 +178,7 @@ impl Asker {
                 self.numbered += 1;
                 open.begin_attempt(now, self.numbered);
             }
-            open.inquiry.parts = 1 + line.1.map_or(0, |_| self.further_parts);
+            open.inquiry.parts = 1 + if let Purpose::Records(_) = line.1 { self.further_parts } else { 0 };
             open.ask(net, line.0);
         }
     }
@@ -185,7 +198,7 @@ impl Open {
         self.from.is_some()
             || match &self.inquiry.query {
                 Query::Records(request) => request.waits || self.inquiry.freshness != Freshness::Current,
-                query => matches!(query, Query::Actor(_) | Query::Rules(..)),
+                query => matches!(query, Query::Actor(_) | Query::Rules(..) | Query::Answers(_)),
             }
     }
 

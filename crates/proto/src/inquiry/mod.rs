@@ -5,15 +5,17 @@
 //! own code and can take long.
 
 mod desk;
+mod fetcher;
 mod inspection;
 
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::desk::{Case, Desk, Next};
+pub use self::fetcher::{Fetcher, Question};
 pub use self::inspection::{Inspection, Membership, Pending, TimerView};
 pub use crate::Shown;
 use crate::{
-    ActorId, Blob, Grant, KeptAnswer, NodeId, SendId, SetId, Span,
+    ActorId, Blob, Grant, KeptAnswer, NodeId, SetId, Span,
     history::{Filter, Page, RingMark, Told},
     rules::{RuleId, RuleView},
     topics::{PATTERNS_MAX, PageRequest, RecordPage, check_pattern},
@@ -40,8 +42,10 @@ pub enum Query {
     Records(Box<PageRequest>),
     /// Who holds each actor stopped, and each set that this shard keeps.
     Holders,
-    /// What this actor has answered to the question that a key of the asker's name put under this id.
-    Answer(u32, SendId),
+    /// What was answered to these questions, which a key of the asker's name has put.
+    Answers(Vec<Question>),
+    /// Whether this listed actor is parked.
+    Parking(u32),
     /// Every listed actor that lives.
     Fleet,
     /// The listed actors that have retired, or are [pinned](crate::Order::Pin) with this version or a later one.
@@ -49,9 +53,17 @@ pub enum Query {
 }
 
 impl Query {
+    /// Whether it needs the [lease](crate::READ_LEASE). The others only finish a question or an order, which need none.
+    pub(crate) fn is_read(&self) -> bool {
+        !matches!(self, Self::Answers(_) | Self::Parking(_))
+    }
+
     pub(crate) fn is_allowed_by(&self, grant: &Grant) -> bool {
-        let Self::Records(request) = self else {
-            return grant.may_read() || matches!(self, Self::Answer(..));
+        let request = match self {
+            Self::Records(request) => request,
+            Self::Answers(questions) => return questions.len() <= fetcher::QUESTIONS_MAX,
+            Self::Parking(_) => return grant.operator,
+            _ => return grant.may_read(),
         };
         let patterns = &request.wanted.patterns;
         (1..=PATTERNS_MAX).contains(&patterns.len())
@@ -89,8 +101,13 @@ pub enum Finding {
     },
     Records(RecordPage),
     Holders(Vec<Standing>),
-    /// Only a [current](Freshness::Current) reply has one.
-    Answer(Option<KeptAnswer>),
+    /// To the first of the questions, as many as suit one reply. Only a [current](Freshness::Current) reply has any.
+    Answers(Vec<Option<KeptAnswer>>),
+    Parking {
+        is_living: bool,
+        /// As in [`Whereabouts`].
+        mark: Option<u64>,
+    },
     Fleet(Vec<Whereabouts>),
     Pinned(Vec<u32>),
 }

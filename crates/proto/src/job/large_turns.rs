@@ -4,7 +4,7 @@
 //! can hear no report. A send that cannot outlast that is refused straight after the turn, and never logged.
 
 use super::{Batch, Cause, PlannedTurn};
-use crate::{Clock, Instant, Part, Reason, Span, program::Effect};
+use crate::{Clock, Instant, Letter, Part, Reason, Span, program::Effect};
 
 /// A turn that takes longer than this to log shares no job with its actor's messages that have less than that left.
 const LOGGED_IN_COMPANY: Span = Span::millis(2);
@@ -70,9 +70,10 @@ impl Batch {
         let mut refused = Vec::new();
         for (size, sent) in sends {
             let takes = self.piece_pace.takes(bytes);
-            if let Effect::Send { terms, .. } = &self.effects[sent]
+            if let Effect::Send { letter, terms, .. } = &self.effects[sent]
                 && terms.priority != crate::Priority::Safety
                 && terms.deadline - terms.backdate < takes
+                && !self.is_kept_answer(at, letter)
             {
                 refused.push((sent, (takes + terms.backdate).rounded_up()));
                 bytes -= size;
@@ -87,5 +88,13 @@ impl Batch {
             self.refuse_in_job(at, sent, Reason::DeadlineTooShort { shortest }, clock, now);
         }
         !refused.is_empty()
+    }
+
+    /// Whether this send answers a question with an id. The shard keeps it for repeats, however late it is.
+    fn is_kept_answer(&self, at: usize, letter: &Letter) -> bool {
+        let Cause::Message { from, ref inbound } = self.turns[at].cause else { return false };
+        inbound.message.send_id.as_ref().is_some_and(|id| id.is_of_question())
+            && letter.to == from
+            && self.program.is_answer(&letter.payload)
     }
 }

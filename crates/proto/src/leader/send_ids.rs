@@ -13,7 +13,7 @@
 
 use super::context::{Context, View};
 use crate::{
-    KeptAnswer, Letter, Reason, SendId, Span,
+    KeptAnswer, Letter, LowerTime, Reason, SendId, Span,
     program::Effect,
     state::{IdChange, KeptId, KeptIds, Op},
     stream::{Inbound, Message, MessageId, Party, Status},
@@ -21,9 +21,13 @@ use crate::{
 
 /// The most repeats that wait for one message.
 const REPEATS_MAX: usize = 16;
+/// Unless `keep_ids_for` is set, a younger id is not forgotten to make room.
+const KEEP_MIN: Span = Span::secs(3600);
+/// A full table is cleared by this much at a time, so that one change serves many arrivals.
+const CLEARED_BYTES: usize = 64 * KeptIds::BYTES_EACH;
 /// Ids are kept up to this much longer, so that one change forgets many.
 const FORGET_EVERY: Span = Span::secs(1);
-/// The most that one tick forgets.
+/// The most that one change forgets.
 const FORGET_SLICE: usize = 4096;
 
 /// What an arrival with an id is, unless it is refused.
@@ -51,7 +55,7 @@ pub(super) fn look_up<'a>(
     plain: usize,
 ) -> Result<Sighting, Reason> {
     let (added, settings) = (&view.state.added, &view.host.net.cluster.settings);
-    let same = |first: &SendId| if *first == id { Ok(()) } else { Err(Reason::IdReused) };
+    let same = |first: &SendId| if id.repeats(first, message.kind) { Ok(()) } else { Err(Reason::IdReused) };
     if let Some(KeptId { id: first, from, until }) = added.kept_ids.get(&id.name) {
         return same(&first).map(|()| Sighting::Delivered(Status::Delivered { from, until }));
     }
@@ -71,16 +75,19 @@ pub(super) fn look_up<'a>(
         }
         count += 1;
     }
-    if count
-        < (settings.shard_memory.saturating_sub(view.state.answer_bytes()) / KeptIds::BYTES_EACH)
-            .min(KeptIds::COUNT_MAX)
-    {
+    if excess(view, count + 1) == 0 {
         return Ok(Sighting::First);
     }
     let oldest = added.kept_ids.iter().next().map_or(view.now.lower, |row| row.until);
-    let wait = oldest + settings.keep_ids_for + FORGET_EVERY - view.now.lower;
+    let wait = oldest + settings.keep_ids_for.unwrap_or(KEEP_MIN) + FORGET_EVERY - view.now.lower;
     // Rounded up, so that neighbours share one refusal.
     Err(Reason::IdsFull { retry_after: (wait.max(Span::ZERO) + settings.retry_after()).rounded_up() })
+}
+
+/// The bytes by which this many ids, and the kept answers, would overfill their room.
+fn excess(view: View, count: usize) -> usize {
+    let room = view.host.net.cluster.settings.shard_memory.min(KeptIds::COUNT_MAX * KeptIds::BYTES_EACH);
+    (count * KeptIds::BYTES_EACH + view.state.answer_bytes()).saturating_sub(room)
 }
 
 /// The change by which a turn for this message keeps its id.
@@ -107,10 +114,40 @@ pub(super) fn keeping_answer(view: View, id: MessageId, message: &Message, effec
 
 /// Call it on each tick.
 pub(super) fn forget_old(cx: &mut Context) {
-    let (kept, before) =
-        (&cx.state().added.kept_ids, cx.now.lower - cx.host.net.cluster.settings.keep_ids_for);
-    if kept.iter().next().is_some_and(|oldest| oldest.until + FORGET_EVERY <= before) && cx.has_log_room() {
-        let count = kept.iter().take(FORGET_SLICE).take_while(|row| row.until <= before).count();
+    let kept = &cx.state().added.kept_ids;
+    let Some(oldest) = kept.iter().next() else { return };
+    match cx.host.net.cluster.settings.keep_ids_for {
+        Some(_) if oldest.until + FORGET_EVERY <= old_until(cx) => _ = forget(cx, usize::MAX),
+        // The room has been made smaller, or answers have overfilled it.
+        None if excess(cx.view(), kept.len()) > 0 => _ = make_room(cx),
+        _ => {}
+    }
+}
+
+/// For a table that is full. True if any id was old enough to go.
+pub(super) fn make_room(cx: &mut Context) -> bool {
+    let added = &cx.state().added;
+    forget(cx, excess(cx.view(), added.kept_ids.len() + added.waiting_ids.len()) + CLEARED_BYTES)
+}
+
+/// The ids of turns that had ended by then may be forgotten.
+fn old_until(cx: &Context) -> LowerTime {
+    cx.now.lower - cx.host.net.cluster.settings.keep_ids_for.unwrap_or(KEEP_MIN)
+}
+
+/// Forgets the oldest ids that have had their time, until they have freed this much. True if there were any.
+fn forget(cx: &mut Context, bytes: usize) -> bool {
+    let (added, mut freed) = (&cx.state().added, 0);
+    let before = old_until(cx);
+    let goes = |row: &KeptId| {
+        let is_needed = freed < bytes;
+        freed += KeptIds::BYTES_EACH + added.kept_answers.get(&row.id.name).map_or(0, KeptAnswer::bytes);
+        is_needed && row.until <= before
+    };
+    let count = added.kept_ids.iter().take(FORGET_SLICE).take_while(goes).count();
+    let forgets = count > 0 && cx.has_log_room();
+    if forgets {
         cx.log.record(Op::Id(IdChange::Forget(count as u32)));
     }
+    forgets
 }

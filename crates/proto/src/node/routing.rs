@@ -53,7 +53,7 @@ impl Node {
             }
             _ => {}
         }
-        if matches!(frame, Frame::Operation { what, .. } if matches!(**what, Operation::Inquiry(_)))
+        if matches!(frame, Frame::Operation { what, .. } if matches!(&**what, Operation::Inquiry(it) if it.query.is_read()))
             && !self.admits_read(from)
         {
             return;

@@ -5,15 +5,18 @@ use super::{
     inspector::{Inspector, Names},
 };
 use crate::{
-    ActorId, ClientId, Peer, Priority, Role, Span, codec,
+    ActorId, ClientId, KeptAnswer, Peer, Priority, Role, Span, codec,
     history::{Page, Ring, RingMark, STOP},
     host::Host,
-    inquiry::{Case, Finding, Inquiry, Next, Query, Response},
+    inquiry::{Case, Finding, Inquiry, Next, Query, Question, Response},
     job::{Task, guarded},
     net::frame::Frame,
     operations::Operation,
     state::{History, Op, State},
 };
+
+/// A reply has no more answers than take this much, unless the first does.
+const ANSWERS_BYTES: usize = 128 << 10;
 
 type Reading = Box<dyn FnOnce() -> Finding + Send>;
 
@@ -63,11 +66,11 @@ impl Shard {
                 let nothing = Finding::History(Page { end: from, ..Page::default() });
                 self.handle_reply(host, case, codec::exactly(&nothing));
             }
-            Query::Answer(slot, id) => {
-                // Its asker has been told that the turn counts, but a deposed leader may have run another.
+            Query::Answers(questions) => {
+                // Its asker has been told that the turns count, but a deposed leader may have run others.
                 let key = host.permit(case.0).filter(|_| is_current);
-                let answer = key.and_then(|key| self.state.kept_answer(id, &key.name, slot)).cloned();
-                self.handle_reply(host, case, codec::exactly(&Finding::Answer(answer)));
+                let answers = key.map_or(Vec::new(), |key| kept_answers(&self.state, &key.name, &questions));
+                self.handle_reply(host, case, codec::exactly(&Finding::Answers(answers)));
             }
             Query::Held => self.handle_reply(host, case, codec::exactly(&self.held(host))),
             query => {
@@ -127,7 +130,11 @@ impl Shard {
             Query::Holders => self.inspecting(host, |it| {
                 Finding::Holders([it.set_stops(), it.actor_stops(None), it.former_interlocks()].concat())
             }),
-            Query::Records(_) | Query::Answer(..) => unreachable!("those are served apart"),
+            Query::Records(_) | Query::Answers(_) => unreachable!("those are served apart"),
+            Query::Parking(slot) => self.inspecting(host, move |it| {
+                let is_living = slot < crate::FIRST_SPAWNED_SLOT && it.state.actors.contains_key(&slot);
+                Finding::Parking { is_living, mark: it.state.parking(slot) }
+            }),
             Query::Fleet => self.inspecting(host, |it| Finding::Fleet(it.fleet())),
             Query::Pinned(version) => {
                 self.inspecting(host, move |it| Finding::Pinned(it.state.pinned(version)))
@@ -174,6 +181,18 @@ impl Shard {
             read(&inspector)
         })
     }
+}
+
+/// To the first of these questions, until the reply is long enough.
+fn kept_answers(state: &State, key: &str, questions: &[Question]) -> Vec<Option<KeptAnswer>> {
+    let mut bytes = 0;
+    let answers = questions.iter().map(|it| state.kept_answer(key, it.actor.slot, it.kind, it.id).cloned());
+    let fits = |answer: &Option<KeptAnswer>| {
+        let before = bytes;
+        bytes += answer.as_ref().map_or(0, KeptAnswer::bytes);
+        before == 0 || bytes <= ANSWERS_BYTES
+    };
+    answers.take_while(fits).collect()
 }
 
 fn ends(state: &State, history: &History) -> [RingMark; 2] {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, KeptId, State, Unreadable};
 use crate::{
-    KeptAnswer, SendId,
+    KeptAnswer, Kind, SendId,
     stream::{Inbound, MessageId, Slot, Status, StreamKey},
     wire::IdHash,
 };
@@ -62,9 +62,15 @@ impl State {
     }
 
     /// To the question that this key has put to this actor under this id.
-    pub(crate) fn kept_answer(&self, mut id: SendId, key: &str, slot: u32) -> Option<&KeptAnswer> {
+    pub(crate) fn kept_answer(
+        &self,
+        key: &str,
+        slot: u32,
+        kind: Kind,
+        mut id: SendId,
+    ) -> Option<&KeptAnswer> {
         id.scope(key, slot);
-        self.added.kept_ids.get(&id.name).filter(|kept| kept.id == id)?;
+        self.added.kept_ids.get(&id.name).filter(|kept| id.repeats(&kept.id, kind))?;
         self.added.kept_answers.get(&id.name)
     }
 

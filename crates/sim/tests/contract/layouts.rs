@@ -474,11 +474,11 @@ fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
         let change = |world: &mut World, through: u32, seconds: i64| {
             let parent = running(world, through);
             let mut cluster = Cluster::clone(&parent.cluster().unwrap());
-            cluster.settings.keep_ids_for = Span::secs(seconds);
+            cluster.settings.keep_ids_for = Some(Span::secs(seconds));
             let (client, _) = propose(world, &parent, files_of(&cluster).applied_to(&parent));
             await_that(world, |world| running(world, through).id() > parent.id());
             world.kill(Peer::Client(client));
-            running(world, through).head().settings.keep_ids_for == Span::secs(seconds)
+            running(world, through).head().settings.keep_ids_for == Some(Span::secs(seconds))
         };
         let (backup, mut pasts) = (running(world, 0), vec![DiskImage::default()]);
         for seconds in 1..6 {
@@ -512,6 +512,6 @@ fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
         late.iter().for_each(|&it| world.restart(NodeId(it)));
         world.run_for(Span::secs(20));
         let kept = Vec::from_iter((0..nodes).map(|it| running(world, it).head().settings.keep_ids_for));
-        assert!(kept.iter().all(|&it| it == Span::secs(77)), "seed {seed}: {kept:?}");
+        assert!(kept.iter().all(|&it| it == Some(Span::secs(77))), "seed {seed}: {kept:?}");
     }
 }

@@ -1,10 +1,13 @@
 //! A message with an id runs once, and its repeats get its outcome.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use tidegate_proto::*;
+use tidegate_proto::{
+    inquiry::{Fetcher, Freshness, Question},
+    *,
+};
 
-use crate::{lab::*, puppet::*};
+use crate::{lab::*, layouts::restart_with, puppet::*};
 
 /// One run of a program whose key is named "feed".
 #[derive(Clone, Copy)]
@@ -57,6 +60,54 @@ impl Feed {
     }
 }
 
+impl Feed {
+    /// Gives the question, which is on its way.
+    fn ask(
+        self,
+        lab: &mut Lab,
+        id: &str,
+        actor: ActorId,
+        answer: &Letter,
+        answer_within: i64,
+    ) -> (Question, Ticket) {
+        let letter = lab.note(actor);
+        lab.relay(&letter, answer, control(answer_within));
+        let (kind, id) = (letter.kind, SendId::new(id, letter.kind, &[]).unwrap().of_question());
+        let ticket =
+            lab.with_client(self.0, |it, now| it.send_with_id(now, now, 0, (letter, id), control(5_000)));
+        (Question { actor, kind, id }, ticket)
+    }
+
+    fn answer(self, lab: &mut Lab, bytes: usize) -> Letter {
+        lab.letter(Address::Client { client: self.0, sender: 0 }, Kind(20), bytes)
+    }
+
+    /// The kept answers, which must all come within two seconds. As many questions have ended before these.
+    #[track_caller]
+    fn fetch(self, lab: &mut Lab, questions: &[Question]) -> Vec<Option<Blob>> {
+        let (mut fetcher, mut answers, count) = (Fetcher::default(), BTreeMap::new(), questions.len() as u32);
+        for (number, &question) in (0..).zip(questions.iter().chain(questions)) {
+            fetcher.open(number, question, Instant::LONG_AGO);
+        }
+        let (until, mut inquiries) = (lab.now() + Span::secs(2), 0);
+        while answers.len() < questions.len() {
+            assert!(lab.now() < until, "only {} answers came", answers.len());
+            lab.with_client(self.0, |client, now| {
+                while let Some((inquiry, result)) = client.poll_reply() {
+                    answers.extend(fetcher.handle(inquiry, result));
+                    inquiries += 1;
+                }
+                fetcher.advance(now, |shard, query| client.inquire(shard, query, Freshness::Current));
+            });
+            (0..count).for_each(|number| fetcher.close(number));
+            lab.run_for(ms(1));
+        }
+        assert!(inquiries <= 30 + count / 10, "each of {inquiries} inquiries costs a sync");
+        assert!(answers.keys().copied().eq(count..2 * count));
+        answers.into_values().map(|answer| answer.map(|it| it.payload)).collect()
+    }
+}
+
 pub(crate) fn turns_of(lab: &mut Lab, letter: &Letter) -> usize {
     let Address::Actor(actor) = letter.to else { unreachable!() };
     let cause = Cause::Message(note_of(&letter.payload));
@@ -67,6 +118,12 @@ pub(crate) fn black_out(lab: &mut Lab, lasts: Span) {
     lab.nodes().for_each(|node| lab.cut_power(node));
     lab.run_for(lasts);
     lab.nodes().for_each(|node| lab.restart(node));
+}
+
+/// The first two nodes serve on, and hear too few others to let a client key read.
+fn lose_the_lease(lab: &mut Lab) {
+    (2..NODES).for_each(|number| lab.kill(node(number)));
+    lab.run_for(READ_LEASE + Span::secs(1));
 }
 
 fn with_settings(adjust: impl FnOnce(&mut Settings)) -> Lab {
@@ -237,7 +294,7 @@ fn a_stop_cannot_have_an_id() {
 
 #[test]
 fn an_id_is_kept_for_its_time_of_which_a_full_outage_takes_nothing() {
-    with_settings(|it| it.keep_ids_for = Span::secs(6)).run(|lab| {
+    with_settings(|it| it.keep_ids_for = Some(Span::secs(6))).run(|lab| {
         let (feed, job) = (Feed::start(lab), lab.note(planner(0, 0)));
         feed.deliver(lab, "job", &job);
         black_out(lab, Span::secs(10));
@@ -251,9 +308,33 @@ fn an_id_is_kept_for_its_time_of_which_a_full_outage_takes_nothing() {
 }
 
 #[test]
+fn by_default_an_id_is_kept_for_an_hour_and_then_until_its_room_is_needed() {
+    const ROOM: usize = 4_096;
+    with_settings(|it| it.shard_memory = ROOM * 64).run(|lab| {
+        let (feed, filler) = (Feed::start(lab), lab.letter(Address::Actor(planner(0, 1)), TINY, 4));
+        let [oldest, newest, new] = [(); 3].map(|()| lab.note(planner(0, 0)));
+        feed.deliver(lab, "oldest", &oldest);
+        for number in 2..ROOM {
+            feed.send(lab, &number.to_string(), &filler, control(500));
+            lab.run_for(Span::micros(100));
+        }
+        feed.deliver(lab, "newest", &newest);
+        lab.run_for(Span::secs(3_590));
+        assert!(matches!(feed.try_once(lab, "new", &new), Outcome::Refused(Reason::IdsFull { .. })));
+        lab.run_for(Span::secs(60));
+        feed.deliver(lab, "oldest", &oldest);
+        assert_eq!(turns_of(lab, &oldest), 1);
+        for (id, job) in [("new", &new), ("newest", &newest), ("oldest", &oldest)] {
+            feed.deliver(lab, id, job);
+        }
+        assert_eq!([new, newest, oldest].map(|it| turns_of(lab, &it)), [1, 1, 2]);
+    });
+}
+
+#[test]
 fn a_full_table_refuses_new_ids_answers_old_ones_and_gives_its_memory_back() {
     const ROOM: usize = 16_384;
-    with_settings(|it| (it.shard_memory, it.keep_ids_for) = (ROOM * 64, Span::secs(8))).run(|lab| {
+    with_settings(|it| (it.shard_memory, it.keep_ids_for) = (ROOM * 64, Some(Span::secs(8)))).run(|lab| {
         let (before, feed) = (lab.footprint(), Feed::start(lab));
         let job = lab.letter(Address::Actor(planner(0, 0)), TINY, 4);
         let send_all = |lab: &mut Lab, count: usize| {
@@ -283,31 +364,58 @@ fn a_full_table_refuses_new_ids_answers_old_ones_and_gives_its_memory_back() {
 }
 
 #[test]
+fn an_answer_is_kept_although_its_turn_takes_longer_to_log_than_the_answer_has() {
+    in_lab(|lab| {
+        let feed = Feed::start(lab);
+        let answer = feed.answer(lab, 2 << 20);
+        let (question, ticket) = feed.ask(lab, "job", carrier(0, 0), &answer, 15);
+        assert!(matches!(feed.outcome(lab, ticket), Outcome::Delivered(_)));
+        assert!(feed.fetch(lab, &[question]) == [Some(answer.payload)]);
+    });
+}
+
+#[test]
+fn every_delivered_question_gets_its_first_answer_for_any_size_cut_or_number() {
+    for (count, is_cut_off) in [(1, true), (40, false), (1_000, false), (1_000, true)] {
+        in_lab(|lab| {
+            restart_with(lab, 0..NODES, &cluster(NODES));
+            lab.run_for(Span::secs(4));
+            let (feed, mut rng) = (Feed::start(lab), tidegate_sim::Rng::with_seed(count));
+            let (mut questions, mut answers) = (Vec::new(), Vec::new());
+            for number in 0..count {
+                let bytes = rng.usize(4..if number % 20 == 0 && number < 200 { 300_000 } else { 100 });
+                let (answer, actor) =
+                    (feed.answer(lab, bytes), [planner(0, 0), carrier(0, 0)][rng.usize(..2)]);
+                let (question, ticket) =
+                    feed.ask(lab, &number.to_string(), actor, &answer, [5, 300][rng.usize(..2)]);
+                assert!(matches!(feed.outcome(lab, ticket), Outcome::Delivered(_)));
+                questions.push(question);
+                answers.push(Some(answer.payload));
+            }
+            lab.kill(Peer::Client(feed.0));
+            let feed = Feed::start(lab);
+            if is_cut_off {
+                lose_the_lease(lab);
+                // A read that gets no answer is in nobody's way.
+                let (shard, query) = (carrier(0, 0).shard, inquiry::Query::Stops);
+                lab.with_client(feed.0, |it, _| it.inquire(shard, query, Freshness::Current));
+            }
+            assert!(feed.fetch(lab, &questions) == answers);
+        });
+    }
+}
+
+#[test]
 fn answers_count_towards_the_room_for_ids_and_are_forgotten_with_them() {
-    let lab = with_settings(|it| (it.shard_memory, it.keep_ids_for) = (1 << 20, Span::secs(5)));
+    let lab = with_settings(|it| (it.shard_memory, it.keep_ids_for) = (1 << 20, Some(Span::secs(5))));
     lab.run(|lab| {
         let (feed, before) = (Feed::start(lab), lab.footprint().without_clients());
         let ask = |lab: &mut Lab, name: &str| {
-            let (letter, to) = (lab.note(planner(0, 0)), Address::Client { client: feed.0, sender: 0 });
-            let answer = lab.letter(to, letter.kind, 100_000);
-            lab.relay(&letter, &answer, control(300));
-            let id = SendId::new(name, letter.kind, &[]).unwrap().of_question();
-            let ticket =
-                lab.with_client(feed.0, |it, now| it.send_with_id(now, now, 0, (letter, id), control(300)));
-            (feed.outcome(lab, ticket), id, answer.payload)
+            let answer = feed.answer(lab, 100_000);
+            let (question, ticket) = feed.ask(lab, name, planner(0, 0), &answer, 300);
+            (feed.outcome(lab, ticket), question, answer.payload)
         };
-        let kept = |lab: &mut Lab, id| {
-            let query = inquiry::Query::Answer(0, id);
-            lab.with_client(feed.0, |it, _| {
-                it.inquire(planner(0, 0).shard, query, inquiry::Freshness::Current)
-            });
-            lab.run_for(ms(500));
-            let (_, reply) = lab.with_client(feed.0, |it, _| it.poll_reply()).unwrap();
-            let inquiry::Finding::Answer(answer) = reply.unwrap().finding else {
-                panic!("that is no answer")
-            };
-            answer.map(|it| it.payload)
-        };
+        let kept = |lab: &mut Lab, question| feed.fetch(lab, &[question]).remove(0);
         let all = Vec::from_iter((0..12).map(|at| ask(lab, &at.to_string())));
         assert!(all[..11].iter().all(|it| matches!(it.0, Outcome::Delivered(_))));
         assert!(matches!(all[11].0, Outcome::Refused(Reason::IdsFull { .. })));
@@ -317,5 +425,31 @@ fn answers_count_towards_the_room_for_ids_and_are_forgotten_with_them() {
         lab.run_for(Span::secs(8));
         assert_eq!(kept(lab, all[3].1), None);
         assert!(!lab.footprint().growth_since(&before).keys().any(|it| it.contains("answer")));
+    });
+}
+
+#[test]
+fn a_zone_that_is_cut_off_tells_an_operator_of_a_parking_and_nothing_else() {
+    in_lab(|lab| {
+        restart_with(lab, 0..NODES, &cluster(NODES));
+        lab.run_for(Span::secs(4));
+        let reader = Grant { operator: false, reads: true, ..Grant::everything() };
+        let [operator, reader] = [Grant::everything(), reader].map(|it| lab.add_client_with_key("key", it));
+        lose_the_lease(lab);
+        let shard = carrier(0, 0).shard;
+        lab.with_client(operator, |it, now| it.order(now, shard, Order::Park(0)));
+        lab.run_for(ms(500));
+        let mut inquire = |client, query| {
+            lab.with_client(client, |it, _| it.inquire(shard, query, Freshness::Current));
+            lab.run_for(Span::secs(4));
+            lab.with_client(client, |it, _| it.poll_reply()).unwrap().1.map(|it| it.finding)
+        };
+        let parking = inquire(operator, inquiry::Query::Parking(0));
+        assert!(
+            matches!(parking, Ok(inquiry::Finding::Parking { is_living: true, mark: Some(_) })),
+            "{parking:?}"
+        );
+        assert_eq!(inquire(reader, inquiry::Query::Parking(0)).err(), Some(inquiry::NoReply::Forbidden));
+        assert_eq!(inquire(operator, inquiry::Query::Fleet).err(), Some(inquiry::NoReply::Silent));
     });
 }

@@ -15,10 +15,11 @@ use super::{
     attachment::Post,
     directories::Directories,
     inquiries::{Answered, ReadError, result_of},
+    questions::Questions,
     rereading::Rereading,
     sent::Progress,
 };
-use crate::{Command, Directory, Endpoint, Event, QuestionId, Session};
+use crate::{Command, Directory, Endpoint, Event, Session};
 
 pub(super) struct Hub {
     directories: Arc<Directories>,
@@ -29,10 +30,9 @@ pub(super) struct Hub {
     pub(super) endpoints: FxHashMap<Endpoint, Arc<Post>>,
     /// Each sender's queue of replies.
     pub(super) replies: FxHashMap<u32, async_channel::Sender<Command>>,
-    pub(super) questions: FxHashMap<QuestionId, async_channel::Sender<Command>>,
+    pub(super) questions: Questions,
     pub(super) inquiries: FxHashMap<u64, (ShardId, Answered)>,
     pub(super) next_sender: u32,
-    pub(super) next_question: u32,
     rereading: Rereading,
     /// Closed when the I/O thread has ended, so that nothing more will arrive.
     open: async_channel::Sender<Infallible>,
@@ -50,10 +50,9 @@ impl Hub {
             stops: VecDeque::new(),
             endpoints: FxHashMap::default(),
             replies: FxHashMap::default(),
-            questions: FxHashMap::default(),
+            questions: Questions::default(),
             inquiries: FxHashMap::default(),
             next_sender: 0,
-            next_question: 0,
             rereading,
             open,
         }
@@ -83,6 +82,7 @@ impl Hub {
             match event {
                 Event::Report(report) => {
                     let (ticket, now) = (report.ticket, session.now());
+                    self.questions.hear_report(now, &report);
                     if self.tickets.get(&ticket).is_some_and(|progress| progress.record(now, report)) {
                         self.tickets.remove(&ticket);
                     }
@@ -98,7 +98,7 @@ impl Hub {
     }
 
     /// A reply for which there is no room is left to expire, so that its sender hears of it.
-    fn take_replies(&self, session: &mut Session<'_>, sender: u32) {
+    fn take_replies(&mut self, session: &mut Session<'_>, sender: u32) {
         let Some(replies) = self.replies.get(&sender).filter(|queue| !queue.is_closed()) else { return };
         let session = session.sender(sender);
         while let Some(reply) = match replies.is_full() {
@@ -106,9 +106,11 @@ impl Hub {
             true if self.questions.is_empty() => None,
             true => session.take_answer(),
         } {
-            let queue = reply.answers().map_or(Some(replies), |question| self.questions.get(&question));
-            // Nobody may be waiting any more.
-            _ = queue.map(|queue| queue.try_send(reply));
+            match reply.answers() {
+                Some(question) => self.questions.answer(question, reply),
+                // Nobody may be waiting any more.
+                None => _ = replies.try_send(reply),
+            }
         }
     }
 }
@@ -119,6 +121,8 @@ impl ClientTask for Hub {
             if let Some((shard, answered)) = self.inquiries.remove(&number) {
                 // Nobody may be waiting any more.
                 _ = answered.try_send((shard, result_of(shard, result)));
+            } else {
+                self.questions.hear_reply(client, number, result);
             }
         }
         let directory = self.directories.latest().clone();
@@ -134,7 +138,7 @@ impl ClientTask for Hub {
                 Address::Actor(_) => {}
             }
         }
-        Instant::NEVER
+        self.questions.advance(client, now)
     }
 
     fn take_layout(

@@ -8,6 +8,7 @@ mod inquiries;
 mod layouts;
 mod orders;
 mod parking;
+mod questions;
 mod quiet;
 mod release;
 mod rereading;

@@ -72,12 +72,17 @@ impl Client {
         let (ActorId { shard, slot }, began) = (self.directory().actor(actor)?, Instant::now());
         let inquiries = Inquiries::new(self);
         while began.elapsed() < within {
-            inquiries.ask(shard, Query::Fleet, Freshness::Current);
+            inquiries.ask(shard, Query::Parking(slot), Freshness::Current);
             match block_on(inquiries.next()).1 {
-                Ok(Reply { freshness: Freshness::Current, finding: Finding::Fleet(all), .. }) => {
-                    let own = all.iter().find(|it| it.slot == slot);
-                    let own = own.ok_or_else(|| Unknown::new("living actor", actor))?;
-                    let Some(order) = next(slot, own.parking)? else { return Ok(()) };
+                Ok(Reply {
+                    freshness: Freshness::Current,
+                    finding: Finding::Parking { is_living, mark },
+                    ..
+                }) => {
+                    if !is_living {
+                        return Err(Unknown::new("living actor", actor).into());
+                    }
+                    let Some(order) = next(slot, mark)? else { return Ok(()) };
                     self.order(shard, &[order]);
                 }
                 Err(ReadError::Forbidden) => return Err(ParkError::Forbidden),

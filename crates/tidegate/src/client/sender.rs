@@ -3,16 +3,12 @@
 use std::sync::Arc;
 
 use futures_lite::{FutureExt, future::block_on};
-use tidegate_proto::{
-    self as proto, ActorId, Address, HORIZON, Instant, KeptAnswer, Lane, Letter, Outcome, Priority, SendId,
-    Ticket,
-    inquiry::{Finding, Freshness, Query, Reply},
-};
+use tidegate_proto::{Address, HORIZON, Instant, Lane, Letter, Priority, SendId, Ticket, inquiry::Question};
 
-use super::{Broadcast, Connection, Sent, sent::Progress};
+use super::{Broadcast, Connection, Sent, hub::Hub, questions::Repeatable, sent::Progress};
 use crate::{
-    CodecError, Command, Group, Json, Message, QuestionId, ReadError, Recipient, Report, Session, Set, Terms,
-    TrySendError, millis,
+    CodecError, Command, Group, Json, Message, QuestionId, Recipient, Report, Session, Set, Terms,
+    TrySendError,
     parcel::Parcel,
     payload::{Thread, json_letter, letter},
     send_id,
@@ -21,8 +17,6 @@ use crate::{
 
 /// Replies that a sender holds until they are read. Further ones miss their deadlines.
 const REPLIES_MAX: usize = 1024;
-/// How long after a question with an id was delivered its answer is awaited, before the shard is asked for it.
-const ANSWER_AWAITED: std::time::Duration = millis(100);
 
 /// Why a question has no answer.
 #[derive(Debug, thiserror::Error)]
@@ -132,7 +126,7 @@ impl Sender {
     }
 
     /// Sends one message under an id of up to 256 bytes, such as a job's number. It is safe to send again until it is
-    /// `Delivered`, even after a crash. For `keep_ids_for` after its turn, a repeat to the same actor under the same
+    /// `Delivered`, even after a crash. While its shard keeps the id, a repeat to the same actor under the same
     /// key's name is `Delivered` without another. One with other content is refused.
     ///
     /// A refusal or a miss concerns only this try. A safety message cannot have an id.
@@ -308,24 +302,27 @@ impl Sender {
         let open = OpenQuestion::new(self.connection());
         let (thread, outward) = Thread::question(open.id, terms);
         let (letter, id) = question(thread)?;
-        let (to, id) = (letter.to, id.map(SendId::of_question));
         let sent = kept.insert(match id {
-            Some(id) => self.post_with_id(called, (letter, id), outward),
+            Some(id) => Sent(self.open(called, outward, |hub, session| {
+                let (to, kind, id) = (letter.to, letter.kind, id.of_question());
+                let ticket = session.post_with_id((letter, id), outward);
+                if let Address::Actor(actor) = to {
+                    let (question, sender) = (Question { actor, kind, id }, self.identity.number);
+                    let (priority, expires) =
+                        (terms.0.priority, called + terms.0.deadline - terms.0.backdate);
+                    let repeatable = Repeatable { question, sender, priority, called, expires };
+                    hub.questions.note_sent(open.id, ticket, repeatable);
+                }
+                (Ledger::new(1), ticket)
+            })),
             None => Sent(self.post(called, Parcel::One(letter), outward)),
         });
         let answered = async { open.answer.recv().await.map_err(|_| AskError::Unanswered) };
         let failed = async {
             let report = sent.settled().await;
-            match (&report.outcome, to, id) {
-                _ if report.failure().is_some() => Err(AskError::NotDelivered(Box::new(report))),
-                (Outcome::Delivered(age), Address::Actor(actor), Some(id)) => {
-                    // The answer of a turn that may be this question's own is most likely on its way.
-                    if age.least <= self.connection().handle.now() - called {
-                        async_io::Timer::after(ANSWER_AWAITED.min(left.to_duration() / 4)).await;
-                    }
-                    self.fetch_answer(actor, id, (terms, called)).await
-                }
-                _ => std::future::pending().await,
+            match report.failure() {
+                Some(_) => Err(AskError::NotDelivered(Box::new(report))),
+                None => std::future::pending().await,
             }
         };
         let late = async {
@@ -335,43 +332,12 @@ impl Sender {
         answered.or(failed).or(late).await
     }
 
-    /// What the shard has kept for a question that is known to be delivered.
-    async fn fetch_answer(
-        &self,
-        from: ActorId,
-        id: SendId,
-        (Terms(terms), called): (Terms, Instant),
-    ) -> Result<Command, AskError> {
-        let (answered, replies) = async_channel::unbounded();
-        let KeptAnswer { kind, payload } = loop {
-            self.connection().inquire(
-                from.shard,
-                Query::Answer(from.slot, id),
-                Freshness::Current,
-                &answered,
-            );
-            match replies.recv().await.map(|(_, reply)| reply) {
-                Ok(Ok(Reply { finding: Finding::Answer(answer), freshness: Freshness::Current, .. })) => {
-                    break answer.ok_or(AskError::Unanswered)?;
-                }
-                Ok(Ok(_) | Err(ReadError::Silent(_))) => {}
-                _ => return Err(AskError::Unanswered),
-            }
-        };
-        let client = self.connection().handle.with(Lane::Lazy, |_, client, _| client.id());
-        let (to, expires) = (
-            Address::Client { client, sender: self.identity.number },
-            called + terms.deadline - terms.backdate,
-        );
-        Ok(proto::Command { from, to, kind, priority: terms.priority, payload, expires, trip: None }.into())
-    }
-
     fn post(&self, called: Instant, parcel: Parcel<'_>, terms: Terms) -> Broadcast {
-        self.open(called, terms, |session| (session.ledger(&parcel), session.post(parcel, terms)))
+        self.open(called, terms, |_, session| (session.ledger(&parcel), session.post(parcel, terms)))
     }
 
     fn post_with_id(&self, called: Instant, letter: (Letter, SendId), terms: Terms) -> Sent {
-        Sent(self.open(called, terms, |session| (Ledger::new(1), session.post_with_id(letter, terms))))
+        Sent(self.open(called, terms, |_, session| (Ledger::new(1), session.post_with_id(letter, terms))))
     }
 
     /// What `post` sends is already encoded, so a large message does not hold the lock against a stop.
@@ -379,7 +345,7 @@ impl Sender {
         &self,
         called: Instant,
         terms: Terms,
-        post: impl FnOnce(&mut Session<'_>) -> (Ledger, Ticket),
+        post: impl FnOnce(&mut Hub, &mut Session<'_>) -> (Ledger, Ticket),
     ) -> Broadcast {
         let connection = self.connection().clone();
         let can_wait = terms.0.deadline - terms.0.backdate > connection.layout.cluster().settings.tick * 10;
@@ -389,7 +355,7 @@ impl Sender {
             _ => Lane::Prompt,
         };
         let (ticket, progress, is_refused) = connection.with(Lane::Lazy, |hub, session| {
-            let (mut ledger, ticket) = post(session.sender(self.identity.number).called(called));
+            let (mut ledger, ticket) = post(hub, session.sender(self.identity.number).called(called));
             // In a flood the I/O thread would spend itself on passing these back.
             let refusal = (lane != Lane::Safety && ledger.is_for_one()).then(|| session.take_refusal(ticket));
             let is_refused = refusal.flatten().is_some_and(|report| ledger.record(session.now(), report));
@@ -424,18 +390,13 @@ struct OpenQuestion<'a> {
 
 impl<'a> OpenQuestion<'a> {
     fn new(connection: &'a Connection) -> Self {
-        let (place, answer) = async_channel::bounded(1);
-        let id = connection.with(Lane::Lazy, |hub, _| {
-            hub.next_question = hub.next_question.wrapping_add(1);
-            hub.questions.insert(QuestionId(hub.next_question), place);
-            QuestionId(hub.next_question)
-        });
+        let (id, answer) = connection.with(Lane::Lazy, |hub, _| hub.questions.open());
         Self { connection, id, answer }
     }
 }
 
 impl Drop for OpenQuestion<'_> {
     fn drop(&mut self) {
-        self.connection.release(Lane::Lazy, |hub, _| _ = hub.questions.remove(&self.id));
+        self.connection.release(Lane::Lazy, |hub, _| hub.questions.close(self.id));
     }
 }

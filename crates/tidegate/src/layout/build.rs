@@ -117,7 +117,9 @@ fn check_settings(plan: &Plan) -> Checked {
     within("tick", settings.tick, Span::micros(100), Span::millis(100))?;
     within("takeover_delay", settings.takeover_delay, Span::micros(100), Span::secs(10))?;
     within("replace_after", settings.replace_after, Span::secs(1), Span::secs(24 * 3600))?;
-    within("keep_ids_for", settings.keep_ids_for, Span::secs(1), Span::secs(366 * 24 * 3600))?;
+    if let Some(time) = settings.keep_ids_for {
+        within("keep_ids_for", time, Span::secs(1), Span::secs(366 * 24 * 3600))?;
+    }
     within("keep_records_for", settings.keep_records_for, Span::secs(1), Span::secs(366 * 24 * 3600))?;
     // The largest record must fit several times, and a snapshot's copy of the rest must not hold up a stop.
     within("topic_mib", settings.topic_bytes >> 20, 4, 1 << 20)?;

@@ -196,11 +196,11 @@ impl FileSettings {
             (self.tick, &mut settings.tick),
             (self.takeover_delay, &mut settings.takeover_delay),
             (self.replace_after, &mut settings.replace_after),
-            (self.keep_ids_for, &mut settings.keep_ids_for),
             (self.keep_records_for, &mut settings.keep_records_for),
         ] {
             *setting = time.map_or(*setting, |time| Span::from(*time));
         }
+        settings.keep_ids_for = self.keep_ids_for.map(|time| Span::from(*time));
         settings.drift_ppm = self.drift_ppm.unwrap_or(settings.drift_ppm);
         settings.planning_workers = self.planning_workers.unwrap_or(settings.planning_workers);
         for (mib, bytes) in

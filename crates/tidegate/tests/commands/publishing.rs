@@ -192,3 +192,23 @@ pub(crate) fn a_repeat_of_a_question_gets_the_first_answer_after_a_restart_of_ev
     assert!(ask("feed", "a", 2).unwrap_err().contains("IdReused"));
     eventually(|| on_the_command_line() == Some(4));
 }
+
+pub(crate) fn many_repeats_get_their_answers_although_nobody_polls_them_until_their_deadlines(_: &Site) {
+    use futures_lite::future::{block_on, poll_once};
+    const COUNT: usize = 600;
+    let site = &Site::of("publishing");
+    let (_nodes, within) = (site.nodes(), secs(10));
+    let client = site.client("operator").unwrap();
+    let (clerk, terms) = (client.directory().nth::<Clerk>(0).unwrap(), Terms::normal(within));
+    let ids = Vec::from_iter((0..COUNT).map(|number| number.to_string()));
+    let ask = |id| client.ask_with_id::<Booked, _, _>(id, clerk, &Book(3), terms);
+    let first = |id| std::iter::repeat_with(|| block_on(ask(id))).find_map(Result::ok).unwrap();
+    let first = Vec::from_iter(ids.iter().map(String::as_str).map(first));
+
+    let mut repeats = Vec::from_iter(ids.iter().map(|id| Box::pin(ask(id))));
+    let early = Vec::from_iter(repeats.iter_mut().map(|it| block_on(poll_once(it))));
+    std::thread::sleep(within);
+    let answers =
+        early.into_iter().zip(repeats).map(|(early, it)| early.unwrap_or_else(|| block_on(it)).unwrap());
+    assert_eq!(Vec::from_iter(answers), first);
+}

@@ -95,7 +95,15 @@ impl Router {
         {
             self.admit_plain(cx);
         }
-        let unlogged = self.staging.arriving().chain(self.lenders.iter().map(|it| it.message()));
-        send_ids::look_up(cx.view(), (send_id, message), unlogged, self.executor.plain.ids().len())
+        let look_up = |router: &Self, cx: &Context| {
+            let unlogged = router.staging.arriving().chain(router.lenders.iter().map(|it| it.message()));
+            send_ids::look_up(cx.view(), (send_id, message), unlogged, router.executor.plain.ids().len())
+        };
+        match look_up(self, cx) {
+            Err(Reason::IdsFull { .. }) if self.call(cx, |_, cx| send_ids::make_room(cx)) => {
+                look_up(self, cx)
+            }
+            sighting => sighting,
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! Decides whether a repeat has the same content. A program that restarts may write a map's entries in another order.
 
+mod sorted;
+
 use std::collections::BTreeMap;
 
 use serde_json::value::RawValue;
@@ -16,23 +18,32 @@ const DEPTH_MAX: usize = 8;
 
 pub(crate) fn typed<M: Message>(id: &str, to: Address, message: &M) -> Result<(Letter, SendId), CodecError> {
     let letter = letter(to, message, None)?;
-    // A map whose keys JSON cannot have is compared as it is written.
-    let text = Shape::cached::<M>().has_map.then(|| to_json(message).ok()).flatten();
-    with_id(id, letter, text.as_deref())
+    let content = match Shape::cached::<M>().has_map.then(|| to_json(message)) {
+        None => None,
+        Some(Ok(text)) => Some(sorted_json(&text)?),
+        // JSON has no keys that are tuples, and no infinite numbers.
+        Some(Err(_)) => {
+            let fields = sorted::postcard(message).map_err(CodecError::new)?;
+            Some([&letter.payload[..letter.payload.len().saturating_sub(fields.len())], &fields].concat())
+        }
+    };
+    with_id(id, letter, content)
 }
 
 pub(crate) fn json(id: &str, to: Address, message: Json<'_>) -> Result<(Letter, SendId), CodecError> {
-    with_id(id, json_letter(to, message, None)?, Some(message.text))
+    with_id(id, json_letter(to, message, None)?, Some(sorted_json(message.text)?))
 }
 
-fn with_id(id: &str, letter: Letter, json: Option<&str>) -> Result<(Letter, SendId), CodecError> {
-    let mut sorted = Vec::new();
-    if let Some(text) = json {
-        sorted.reserve(text.len() + 16);
-        write_sorted(text.trim(), 0, &mut sorted).map_err(CodecError::new)?;
-    }
-    let id = SendId::new(id, letter.kind, if json.is_some() { &sorted } else { &letter.payload });
+/// Without `content`, the payload is compared.
+fn with_id(id: &str, letter: Letter, content: Option<Vec<u8>>) -> Result<(Letter, SendId), CodecError> {
+    let id = SendId::new(id, letter.kind, content.as_deref().unwrap_or(&letter.payload));
     Ok((letter, id.map_err(CodecError::new)?))
+}
+
+fn sorted_json(text: &str) -> Result<Vec<u8>, CodecError> {
+    let mut sorted = Vec::with_capacity(text.len() + 16);
+    write_sorted(text.trim(), 0, &mut sorted).map_err(CodecError::new)?;
+    Ok(sorted)
 }
 
 /// Writes valid JSON without its spaces, with one spelling of each string, and with its fields in order.
@@ -94,5 +105,51 @@ mod tests {
         let id_of = |count| typed("job-1", TO, &Job((0..count).map(|it| (it, it)).collect())).unwrap().1;
         assert_eq!(id_of(50), id_of(50));
         assert_ne!(id_of(50), id_of(51));
+    }
+
+    #[test]
+    fn no_fields_are_the_same_as_null_and_as_nothing_else() {
+        let kind = json("job-1", TO, Json { kind: "job", text: "{}" }).unwrap().0.kind;
+        let [empty, null, list] = ["{ }", "null", "[]"].map(id_of);
+        assert!(empty.repeats(&null, kind) && null.of_question().repeats(&empty.of_question(), kind));
+        assert!(!empty.repeats(&list, kind) && !list.repeats(&null, kind));
+        assert!(!empty.of_question().repeats(&null, kind) && !empty.repeats(&null.of_question(), kind));
+    }
+
+    #[derive(serde::Serialize, serde::Deserialize, PartialEq, Eq, Hash, PartialOrd, Ord)]
+    enum Place {
+        Quay,
+        Stack { block: String, row: i32 },
+        Ship(Option<u16>, Vec<u8>),
+    }
+
+    fn places(count: i32) -> impl Iterator<Item = ((Place, u64), f64)> {
+        let place = |at: i32| match at % 5 {
+            0 => Place::Quay,
+            1 | 2 => {
+                Place::Stack { block: "b".repeat(at as usize % 3) + &(at % 4).to_string(), row: 150 - at }
+            }
+            _ => Place::Ship((at % 2 == 0).then_some(at as u16), vec![at as u8; at as usize % 4]),
+        };
+        (0..count).map(move |at| ((place(at), at as u64 * 77), f64::INFINITY))
+    }
+
+    #[test]
+    fn a_map_that_json_cannot_hold_is_the_same_whatever_its_order() {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        struct Job(Vec<HashMap<(Place, u64), f64>>);
+        crate::messages!(Job = "job");
+        let id_of = |count| typed("job-1", TO, &Job(vec![places(count).collect()])).unwrap().1;
+        assert_eq!(id_of(300), id_of(300));
+        assert_ne!(id_of(300), id_of(301));
+    }
+
+    #[test]
+    fn such_a_map_that_is_in_order_has_the_id_that_0_8_0_gave_it() {
+        #[derive(serde::Serialize, serde::Deserialize)]
+        struct Job(BTreeMap<(Place, u64), f64>, char, (), bool);
+        crate::messages!(Job = "job");
+        let (letter, id) = typed("job-1", TO, &Job(places(300).collect(), 'å', (), true)).unwrap();
+        assert_eq!(Ok(id), SendId::new("job-1", letter.kind, &letter.payload));
     }
 }
