@@ -30,18 +30,19 @@ fn from_now(lab: &mut Lab) -> Filter {
 fn a_reader_gets_exactly_the_records_after_its_time_from_the_ring_and_from_files() {
     for (bytes, wrong) in [0, 60_000].into_iter().flat_map(|bytes| [-1, 1].map(|sign| (bytes, HOUR * sign))) {
         in_lab(|lab| {
-            let publish = |lab: &mut Lab, clocks: &[Span]| {
+            let publish = |lab: &mut Lab, clocks: &[(Span, usize)]| {
                 let mut all = Vec::new();
-                for &ahead in clocks {
+                for &(ahead, count) in clocks {
                     set_clocks(lab, ahead);
-                    all.extend((0..5).map(|_| deliver(lab, planner(0, 0), "moves", bytes)));
+                    all.extend((0..count).map(|_| deliver(lab, planner(0, 0), "moves", bytes)));
                 }
                 all
             };
-            publish(lab, &[Span::ZERO, wrong, Span::ZERO]);
+            publish(lab, &[(Span::ZERO, 5), (wrong, 5), (Span::ZERO, 5)]);
             let wanted = Wanted { filter: from_now(lab), ..all_of("moves") };
             let live = Reader::start(lab, wanted.clone());
-            let all = publish(lab, &[Span::ZERO, wrong, wrong, Span::ZERO, wrong]);
+            // Its file would end in a record with a wrong time.
+            let all = publish(lab, &[(Span::ZERO, 1), (wrong, 15), (Span::ZERO, 5), (wrong, 5)]);
             let late = Reader::start(lab, wanted);
             lab.run_for(Span::secs(1));
             assert_eq!([live.found(SHARD), late.found(SHARD)], [&all[..]; 2], "{bytes} {wrong:?}");
