@@ -4,11 +4,18 @@ In 0.8.0 a restore renewed the data's identity and nothing else. Outside tests s
 
 ## Numbers
 
+**This part was built, and then undone.** [restore-numbers.patch](restore-numbers.patch) has it, and [vault-1](bugs/0.8.0/vault-1.md) is open. An outside test showed two worse bugs in it, both since a trial's numbers were above all that its original will ever have:
+
+- Hosts that had once tried a backup restored every newer backup under the trial's old layout, so an applied rule was gone (3 of 3 runs).
+- A spare that had taken part in a trial replaced a broken host, with an empty data directory. Within 0.1 s the running real cluster took the trial's layout from its `layouts/` (2 of 2).
+
+So a number cannot stand for a line of descent, and the first option below is the one to build. A smaller mend was thought through and not built: keep the number from before the jump, prefer a backup above it, and refuse an empty node whose `layouts/` is from a later restore than its cluster's. It leaves out nodes that joined a trial empty, and undone restores. The two scripts are `testing/bugs/run.py safe-1 safe-3`, and any new fix must pass them.
+
 | Option | Why not, or why |
 |---|---|
 | A version names its restore, which is compared first. | Pins, steps of growth and every envelope compare plain numbers. Heads would change their bytes. |
 | `restore` gives its version the id as a number. | Hosts that have kept different layouts would make rivals of one number, and a digest would choose among them. |
-| **The nodes agree on the next version, with the id as its number.** | The newest layout among the first majority wins, by the usual vote. |
+| The nodes agree on the next version, with the id as its number. | The newest layout among the first majority wins, by the usual vote. |
 
 Four things follow from the jump.
 
@@ -23,4 +30,4 @@ A cluster file that differs from the layout may name new hosts, or may be old. T
 
 ## What was run
 
-The outside scripts of all six passed once each, and so did their controls. With each fix switched off, its test on real processes failed. The swarm's first form passed without the fix, since its first majority nearly always had the newest past. It now bounds their pasts, and fails on its first seed without the fix.
+With the numbers in, the outside scripts of all six passed once each, and so did their controls. With each fix switched off, its test on real processes failed. The swarm's first form passed without the fix, since its first majority nearly always had the newest past. It now bounds their pasts, and fails on its first seed without the fix.

@@ -1,12 +1,4 @@
 //! The layout that goes with a backup, and what a restore makes of it.
-//!
-//! A restore founds the cluster again. Its nodes may all have lost the versions that followed the backup's, and a node
-//! that returns late may have any of them.
-//!
-//! # Why it is safe
-//!
-//! A restored node votes for no version whose number is below the restore's id, which is a time in seconds. So the first
-//! version after a restore is greater than all before it, and no late node undoes a change.
 
 use tidegate_proto::Blob;
 
@@ -30,12 +22,6 @@ impl Stored {
     #[must_use]
     pub fn restored_with(&self, backup: &Version) -> Self {
         self.copy().or_newer(Self { agreed: Some(backup.clone()), ..Self::default() })
-    }
-
-    /// The same, for the restore with this id.
-    #[must_use]
-    pub fn refounded(self, id: u64) -> Self {
-        Self { least_number: self.least_number.max(id.try_into().unwrap_or(0)), ..self }
     }
 
     /// The same, with the addresses of the cluster file that the restore is given, unless that is merely old.
@@ -71,10 +57,5 @@ impl Stored {
             true => Self { agreed: Some(next.saying(head, &next)), ..self },
             false => self,
         }
-    }
-
-    /// Whether the node has yet to learn of a version that was agreed after its restore.
-    pub(crate) fn awaits_refounding(&self) -> bool {
-        self.agreed.as_ref().is_some_and(|it| it.id().number < self.least_number)
     }
 }

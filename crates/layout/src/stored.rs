@@ -25,8 +25,6 @@ pub struct Stored {
     pub(crate) revoked: BTreeSet<String>,
     /// Of the text of the node's own rules, when every synchronizer in that was last in force.
     pub(crate) enforced_rules: Option<Digest>,
-    /// The id of the node's last restore, or zero. It votes for no version with a lower number.
-    pub(crate) least_number: u32,
     /// The greatest that each node is known to have taken.
     pub(crate) tickets: Tickets,
 }
@@ -75,7 +73,6 @@ impl Stored {
             files: self.files,
             revoked: self.revoked.clone(),
             enforced_rules: self.enforced_rules,
-            least_number: self.least_number,
             ..Self::default()
         }
     }
@@ -85,13 +82,8 @@ impl Stored {
     pub fn or_newer(self, copy: Self) -> Self {
         let revoked = self.all_revoked().chain(copy.all_revoked()).cloned().collect();
         let is_newer = copy.agreed.as_ref().map(Version::id) > self.agreed.as_ref().map(Version::id);
-        let least_number = self.least_number.max(copy.least_number);
-        let mut newest = Self {
-            revoked,
-            least_number,
-            tickets: self.tickets.clone(),
-            ..if is_newer { copy } else { self }
-        };
+        let mut newest =
+            Self { revoked, tickets: self.tickets.clone(), ..if is_newer { copy } else { self } };
         newest.drop_agreed_revocations();
         newest
     }
@@ -119,10 +111,6 @@ impl Stored {
             Some(text) => encode(&(fields, &self.revoked, text)),
             None => encode(&(fields, &self.revoked)),
         };
-        let bytes: Blob = match self.least_number {
-            0 => bytes,
-            least => [&bytes[..], &encode(&least)].concat().into(),
-        };
         let older = (Digest::of(&bytes), bytes);
         if self.tickets.is_empty() {
             encode(&older)
@@ -144,14 +132,11 @@ impl Stored {
         // Release 0.6.0 wrote only the fields, and 0.7.0 nothing after the revocations.
         let (revoked, rest) =
             if rest.is_empty() { (BTreeSet::new(), rest) } else { postcard::take_from_bytes(rest).ok()? };
-        // Either may be missing. A number is shorter than a digest.
-        let (enforced_rules, rest) =
-            postcard::take_from_bytes(rest).map_or((None, rest), |(text, rest)| (Some(text), rest));
-        let least_number = if rest.is_empty() { 0 } else { postcard::from_bytes(rest).ok()? };
+        let enforced_rules = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
         let whole =
             |parts: Parts| Version::from_parts(parts).filter(|it| it.parts().len() == Extent::Whole as usize);
         let agreed = agreed.map_or(Some(None), |parts| whole(parts).map(Some))?;
         let accepted = accepted.map_or(Some(None), |(ballot, parts)| Some(Some((ballot, whole(parts)?))))?;
-        Some(Self { agreed, files, promised, accepted, revoked, enforced_rules, least_number, tickets })
+        Some(Self { agreed, files, promised, accepted, revoked, enforced_rules, tickets })
     }
 }

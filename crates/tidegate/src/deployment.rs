@@ -368,10 +368,9 @@ impl Deployment {
             self.former_files(&version).into_iter().for_each(|it| starting.node().note_former_files(it));
             records.push(record);
         }
-        let restore = tidegate_node::restore_of(&directory)?;
         let node = starting.run(&records)?;
         let (view, thread) = (node.layout_view(), std::thread::Builder::new().name("tidegate-strays".into()));
-        thread.spawn(move || strays::keep_calling(&view, id, restore)).map_err(|cause| {
+        thread.spawn(move || strays::keep_calling(&view, id)).map_err(|cause| {
             tidegate_node::Error::System { action: "start a thread", cause: cause.into() }
         })?;
         Ok(node)

@@ -33,8 +33,6 @@ const FIXED_TURNS: u32 = 4;
 const PROPOSER_SILENCE: Span = Span::secs(1);
 /// A command has this long to take its second step, before the nodes take it.
 const SECOND_STEP_AFTER: Span = Span::secs(2);
-/// By then a voter has heard whether its vote has passed, unless it is cut off from all who know.
-const VOTE_KEPT_FOR: Span = Span::secs(10);
 const FEW_NODES: usize = 64;
 const NAMES_IN_A_WORD: usize = 100;
 const OBJECTION_CHARS_MAX: usize = 2000;
@@ -84,8 +82,6 @@ pub struct Registrar {
     /// Of a version that it is asked to accept under `offer_ballot`.
     offer: Option<Download>,
     offer_ballot: Ballot,
-    /// When it last accepted a version, or else started.
-    accepted_at: Instant,
     /// Of a version that it is asked to vet, and then that version, with who asked.
     trial: Option<Download>,
     unvetted: Option<(Peer, Version)>,
@@ -133,7 +129,6 @@ impl Registrar {
             news: None,
             offer: None,
             offer_ballot: Ballot::default(),
-            accepted_at: now,
             trial: None,
             unvetted: None,
             unanswered: BTreeMap::new(),
@@ -168,20 +163,13 @@ impl Registrar {
         self.stored.agreed.as_ref().map(Version::id)
     }
 
-    /// A vote for the first version after a restore may have passed, so no version from before the restore replaces it
-    /// at once. It must in the end, since the other voters may have taken that one, and then neither side has a majority.
-    fn is_news(&self, now: Instant, id: VersionId) -> bool {
-        let keeps_vote = self.stored.accepted.is_some() && now < self.accepted_at + VOTE_KEPT_FOR;
-        Some(id) > self.agreed() && (id.number >= self.stored.least_number || !keeps_vote)
-    }
-
     fn adopt(&mut self, now: Instant, version: Version) {
-        if !self.is_news(now, version.id()) {
+        if Some(version.id()) <= self.agreed() {
             return;
         }
         let was_held = self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
-        // The first version after a restore need not descend from this node's last.
+        // After a restore, a newer version need not descend from this node's last.
         self.stored.revoked.extend(before.iter().flat_map(|it| &it.head().revoked).cloned());
         self.stored.drop_agreed_revocations();
         self.is_version_wanted = false;
@@ -339,9 +327,7 @@ impl Registrar {
             self.tell_at = self.tell_at.min(now + TELL_GAP_MIN);
         }
         let (Request::Promise { ballot, .. } | Request::Accept { ballot, .. }) = request else { return };
-        // A command's number would be too low, and its tries would keep the nodes from proposing.
-        let is_too_early = self.stored.awaits_refounding() && matches!(from, Peer::Client(_));
-        if parent != self.agreed() || ballot < self.stored.promised || is_too_early {
+        if parent != self.agreed() || ballot < self.stored.promised {
             return;
         }
         self.promise(ballot);
@@ -364,7 +350,7 @@ impl Registrar {
     }
 
     fn learn(&mut self, now: Instant, from: Peer, agreed: Option<VersionId>) {
-        let Some(id) = agreed.filter(|&id| self.is_news(now, id)) else { return };
+        let Some(id) = agreed.filter(|_| agreed > self.agreed()) else { return };
         if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
             self.adopt(now, version);
         } else if self.news.is_none() {
@@ -470,11 +456,8 @@ impl Registrar {
                 || parent.is_some_and(|it| {
                     it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
                 });
-            let is_allowed =
-                is_allowed && (parent.is_none() || version.id().number >= self.stored.least_number);
             if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
                 (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
-                self.accepted_at = now;
             }
         }
     }
@@ -488,19 +471,11 @@ impl Registrar {
         let edit = self.edit.as_ref().map(|edit| (edit.version.clone(), Motion::Edit));
         let agreed = self.stored.agreed.as_ref();
         let step = agreed.and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
-        let same = agreed.filter(|_| self.wants_version()).map(|it| (it.after(it), Motion::Plain));
+        let same = agreed.filter(|_| self.is_version_wanted).map(|it| (it.after(it), Motion::Plain));
         // Any may be unable to pass, and must not shut the others out.
         let mut motions = Vec::from_iter([edit, step, same].into_iter().flatten());
         self.random.shuffle(&mut motions);
-        let least = if agreed.is_some() { self.stored.least_number } else { 0 };
-        let lift =
-            |it: Version| if it.id().number < least { it.edited(|head| head.number = least) } else { it };
-        motions.pop().map(|(version, motion)| (lift(version), motion))
-    }
-
-    /// Any version will do.
-    fn wants_version(&self) -> bool {
-        self.is_version_wanted || self.stored.awaits_refounding()
+        motions.pop()
     }
 
     fn propose(&mut self, now: Instant) {
@@ -525,7 +500,7 @@ impl Registrar {
         let has_motion = self.edit.is_some()
             || self.stored.accepted.is_some()
             || self.is_halfway()
-            || self.wants_version();
+            || self.is_version_wanted;
         let proposal = self.proposal.as_ref().map(|(it, _)| it.next_wake());
         let downloads = [&self.news, &self.offer, &self.trial].into_iter().flatten().map(Download::next_wake);
         downloads

@@ -464,8 +464,8 @@ fn a_node_serves_only_with_those_that_have_one_of_its_rules_files() {
 
 /// Each host is restored from a past of its own, and a minority of them returns only after further changes.
 #[test]
+#[should_panic(expected = "vault-1")]
 fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
-    const RESTORE: u64 = 1_800_000_000;
     for seed in 0..40 {
         let mut rng = Rng::with_seed(seed);
         let (nodes, loss) = (rng.u32(3..8), [0.0, 0.1][rng.usize(..2)]);
@@ -498,7 +498,7 @@ fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
             // A late node may start empty instead, with only its own copy of the layout.
             let stored = match late.contains(&number) && rng.bool() {
                 true => past.copy(),
-                false => past.restored_with(&backup).refounded(RESTORE),
+                false => past.restored_with(&backup),
             };
             world.cut_power(NodeId(number));
             world.replace_disk(NodeId(number), DiskImage { layout: stored.encode(), ..DiskImage::default() });
@@ -512,6 +512,6 @@ fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
         late.iter().for_each(|&it| world.restart(NodeId(it)));
         world.run_for(Span::secs(20));
         let kept = Vec::from_iter((0..nodes).map(|it| running(world, it).head().settings.keep_ids_for));
-        assert!(kept.iter().all(|&it| it == Some(Span::secs(77))), "seed {seed}: {kept:?}");
+        assert!(kept.iter().all(|&it| it == Some(Span::secs(77))), "vault-1, seed {seed}: {kept:?}");
     }
 }

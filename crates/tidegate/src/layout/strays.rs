@@ -13,7 +13,7 @@ use futures_lite::future::block_on;
 use tidegate_node::{
     LayoutView, host_now,
     layout::{Amendment, Extent, Lookup, Progress, Version, Wanted},
-    link::{ClientKey, NodeKeys, RestoreId},
+    link::{ClientKey, NodeKeys},
 };
 use tidegate_proto::NodeId;
 
@@ -28,15 +28,15 @@ const CALL_EVERY: Duration = millis(400);
 const ANSWER_WITHIN: Duration = millis(250);
 const TELL_FOR: Duration = secs(2);
 
-/// Runs until the node has stopped. `restore` is the one that its data is from.
-pub(crate) fn keep_calling(view: &LayoutView, me: NodeId, restore: RestoreId) {
+/// Runs until the node has stopped.
+pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
     while let Some((agreed, keys)) = view.read() {
         let callers = Vec::from_iter(agreed.iter().flat_map(|it| it.head().in_service()));
         let (is_steady, began) = (callers.iter().take(STEADY_CALLERS).any(|&it| it == me), Instant::now());
         let lasts = if is_steady { STEADY_CALL_LASTS } else { ANSWER_WITHIN };
         if let Some(agreed) =
             agreed.filter(|it| callers.contains(&me) && callers.len() < it.head().nodes.len())
-            && let Err(why) = call(&agreed, &keys, restore, lasts)
+            && let Err(why) = call(&agreed, &keys, lasts)
         {
             tracing::debug!(%why, "cannot call the retired nodes");
         }
@@ -47,7 +47,7 @@ pub(crate) fn keep_calling(view: &LayoutView, me: NodeId, restore: RestoreId) {
     }
 }
 
-fn call(agreed: &Version, keys: &NodeKeys, restore: RestoreId, lasts: Duration) -> Result<(), Error> {
+fn call(agreed: &Version, keys: &NodeKeys, lasts: Duration) -> Result<(), Error> {
     let key = &keys.own_client_key("a node in service")?;
     let retired = agreed.head().entries().filter(|(_, entry)| entry.is_retired);
     let (nodes, places): (Vec<_>, Vec<_>) = retired.map(|(node, entry)| (node, entry.place())).unzip();
@@ -59,27 +59,16 @@ fn call(agreed: &Version, keys: &NodeKeys, restore: RestoreId, lasts: Duration) 
     }));
     drop(visitor);
     let behind = lookup.stances().iter().filter(|(_, stance)| stance.agreed < Some(agreed.id()));
-    let told = behind.map(|(at, _)| tell(agreed, restore, nodes[at.0 as usize], &places[at.0 as usize], key));
+    let told = behind.map(|(at, _)| tell(agreed, nodes[at.0 as usize], &places[at.0 as usize], key));
     // One that fails must not keep the others from being told.
     Vec::from_iter(told).into_iter().collect()
 }
 
-fn tell(
-    agreed: &Version,
-    restore: RestoreId,
-    node: NodeId,
-    place: &str,
-    key: &ClientKey,
-) -> Result<(), Error> {
+fn tell(agreed: &Version, node: NodeId, place: &str, key: &ClientKey) -> Result<(), Error> {
     // Only a client that has a node's own actors may tell it anything.
-    let (layout, theirs) = block_on(Layout::fetch_version(&[place], key, ANSWER_WITHIN))?;
+    let (layout, _) = block_on(Layout::fetch_version(&[place], key, ANSWER_WITHIN))?;
     let Some(entry) = agreed.head().nodes.get(node.0 as usize) else { return Ok(()) };
-    // This may be a trial of a backup, whose cluster has since taken that node back.
-    let serves_here =
-        |place: String| agreed.head().nodes.iter().any(|it| !it.is_retired && it.place() == place);
-    let may_be_of_original = (2..restore.number).contains(&theirs.id().number.into())
-        && !theirs.head().nodes.iter().any(|it| serves_here(it.place()));
-    if !may_be_of_original && layout.name() == agreed.head().name && layout.node(&entry.spec.name)? == node {
+    if layout.name() == agreed.head().name && layout.node(&entry.spec.name)? == node {
         let (mut telling, began) = (Amendment::telling(host_now(), agreed.clone(), node), Instant::now());
         Client::start(&layout, key.clone())?.run_errand(&mut telling, |it| {
             it.progress() == Progress::Agreed(Vec::new()) || began.elapsed() > TELL_FOR

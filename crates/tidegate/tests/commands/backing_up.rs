@@ -577,31 +577,6 @@ pub(crate) fn a_backup_is_restored_at_addresses_that_its_cluster_has_left(site: 
     assert_eq!(notes_with(site, 2), [1, 2]);
 }
 
-pub(crate) fn a_node_that_returns_late_undoes_no_change_since_the_restore(site: &Site) {
-    site.append_fourth_node();
-    let nodes = four_nodes(site);
-    site.run("backup backup").unwrap();
-    let apply = |time: &str| {
-        site.run("layout").unwrap();
-        site.run("layout --rules").unwrap();
-        fs::write(site.path("rules.toml"), terminal::RULES.replace("150ms", time)).unwrap();
-        eventually(|| site.run("apply").is_ok());
-    };
-    ["151ms", "152ms", "153ms"].into_iter().for_each(apply);
-    drop(nodes);
-    forget(site, "012");
-    fs::write(site.path("rules.toml"), terminal::RULES).unwrap();
-    let restore = restore_with_id();
-    site.run(&format!("{restore} --node node-0 --node node-1 --node node-2")).unwrap();
-    let _nodes = start(site, 0..3);
-    apply("154ms");
-    site.run(&format!("{restore} --node node-3")).unwrap();
-    let mut late = site.node(3);
-    late.says("is ready");
-    eventually(|| status(site).contains("4 of 4 nodes") && !status(site).contains("has only version"));
-    assert!(site.run("layout --rules").unwrap().contains("154ms"));
-}
-
 pub(crate) fn a_trial_on_retired_hosts_stops_no_node_in_service(site: &Site) {
     let (old, trial) = (back_up(site), trial_site(site));
     fs::copy(site.path("cluster.toml"), trial.path("cluster.toml")).unwrap();

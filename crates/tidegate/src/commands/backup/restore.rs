@@ -145,9 +145,7 @@ impl Restore {
             for record in records.iter().chain([&restore_record(restore)]) {
                 directory.add_record(record).into_diagnostic()?;
             }
-            LayoutFile::inside(directory.draft())
-                .write(&stored.clone().refounded(restore.number).encode())
-                .into_diagnostic()?;
+            LayoutFile::inside(directory.draft()).write(&stored.encode()).into_diagnostic()?;
         }
         backup.read_shards(
             &self.file,

@@ -1,0 +1,11 @@
+# safe-3: a spare that had tried a backup gave the running cluster the trial's layout
+
+Status: fixed
+
+Found by an outside test (a model) of the fix of [vault-1](vault-1.md), in 2 of 2 runs. A rule that had been applied was gone, and a message that it forbids was delivered. 0.8.0 passes the script.
+
+Cause: that fix gave a trial's layout a number above any of its original's.
+
+Fix: it was [undone](../../refounding.md#numbers). What remains is part of vault-1: versions are ordered by number alone, so a trial that has made more versions than its original can still win.
+
+Test: `testing/bugs/run.py safe-3`.
