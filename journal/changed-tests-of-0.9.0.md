@@ -1,0 +1,73 @@
+# The tests that changed on the way to 0.9.0
+
+A model that wrote none of the changes read every difference in tests, checkers, models, mutants, budgets and scripts from 7da2bb0e to 4f5b3491. It built and ran nothing. New tests were read only where they replace an old one, and later commits were not read.
+
+*Decided* means that a test asks for something else, because the plan for 0.9.0 changes that behaviour. *Weaker* means that it would now pass a fault that it used to catch, and no decision demands that.
+
+## Weaker
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| The audit's and Keelhaven's actors | Any replay is recorded as a default stop. | weaker | Senders now repeat every safety message, so a replayed resume is a possible fault, and it would escape the checks of deliveries. Relabel only stops. Neither checks a replay's fields or sender. |
+| `dead_zones::the_trip_stays_open_…` | The last turn may be any replay. | weaker | That includes a replay of the resume that it plants. Exclude that note. |
+| `catch_up::writes_that_outrun_a_replica_…` | The writes have 300 ms, and had 5 s. The refusal must be `Overloaded`. | weaker | The fix of connectors-3 makes patient writes wait. Nothing shows that the replica then catches up under them. Run the old load too, and demand that. |
+| The model's 11 exhaustive checks with restarts | `--instant-tickets` | weaker | They skip a step that every real restart takes. The one exhaustive check that takes it has no bad disk and no takeover, and the rest is left to walks. Keep the four quick ones in the deep suite without the flag. |
+| `restoring::go_on_without_takes_each_node_…`, `old_layouts::an_upgrade_after_going_back_…` | `release shards` comes before `status`, once in a loop. | weaker | That also clears a false `shards_disagree`. First assert that only `shards_copied` stands. |
+| `send_ids::answers_count_towards_…` | A fetch has 2 s for 500 ms, and a question 5 s for 300 ms. | weaker | The limits came with shared helpers. Pass the old ones. |
+| The oracle's judge, in 42133974 | A set's stop binds a member that `apply` has added or moved only under rule 3 if it is a trip, and else under rule 4. | weaker than its first form | The excuse is meant for an unborn machine, but never ends, and rule 4's test is expected to fail. Always bind trips, and excuse the others only for seconds. |
+| The audit's `is_barred`, for undone turns that are no stops | An undone resume that sent a command excuses a supersession. | weaker | The decision on record-7 and the manual cover only a stop or a closing. Count only stops, or document it and plant a case. |
+
+## Decided
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| The audit's `is_barred`, for stops | A stop that sent nothing, or was undone, excuses a supersession. | decided | The manual of 0.8.0 has the first, and record-7 is the second. Seven planted cases must still fail. |
+| The audit's `is_revoked` | An undone unlock excuses one too. | decided | It is record-7 for a rule that closes. It has no planted case. |
+| record-7's script | A command must be either handed over or superseded, and never superseded in the control. | decided | The faults and times are the same. CI does not run it. |
+| admitted-19's script | `send_ids::by_default_an_id_is_kept_…` stands for it. | decided | The script sets `keep_ids_for`, which keeps its meaning. The test pins the hour, the keeping beyond it and the order of forgetting, but restarts no feed or node. |
+| `guarding`: two tests of buttons' keys | They declare the stop, and the default grant is only that. | decided, stricter | A key with no known stop is refused even for a program with one candidate. A key as 0.8.0 issued it is still tried. |
+| `buttons::a_fixed_sets_stop_awaits_…` | Renamed. The machine that an edit takes out stays stopped. | decided, stricter | A stop stands until its own resume, which must then free it. |
+| `buttons::a_stop_from_before_the_rules_paired_any_…` | Replaced by `stops_from_before_the_rules_paired_any_are_paired_too`. | decided, stricter | Another button's resume ends nothing. `opens-0.7.0.py` opens that release's data. |
+| `stopped_sets::a_member_that_joins_again_…` | The member has the stop before it joins, and is resumed alone. | decided | A trip's stop takes effect however late. The old assertions follow. |
+| `growing::moving::a_button_that_has_missed_a_move_…` | One sender has an operator's key. | decided | Otherwise the lock-out alone would pass the check of the old set's resume. |
+| `default_stops::a_default_stop_closes_every_key_…` | A displaced gateway causes the default stop. | decided | The old cause now gives a replay. The assertions are the same. |
+| `unknown_sets::an_alarm_stops_the_machine` | The machine stands during the cut. | decided, stricter | An alarm trips. |
+| `default_stops()` in the contract tests, the puppet, `gateway_swarm`, the synchronizers' cast | Replays count with default stops. | decided | Demands for none are as strict, and a new check forbids two turns of one stop. `a_trip_brakes_with_two_nodes_down_…` wants exactly one. |
+| `standing_stops::ordinary::a_safety_turn_ends_a_group_only_…` | Replaced: a mixed group is always refused. | decided | The cases of two stops remain. |
+| Groups in `standing_stops::uncounted`, `swarm_of_stops` and `holds` | A stop's partner is a stop, and a held machine's member commands through a job. | decided | The old groups now fail whole. |
+| `backing_up`, `year.py`, both `faults.py` | Backups get new names, and the too-new format is 3. | decided | `backup` replaces no file. |
+| `neighbouring::a_node_that_waits_for_its_seeds_…` | `key rotate retire --force` | decided | No node answers there. |
+
+## As strict
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| `resting::the_first_stop_after_a_rest_…` | Hops and syncs take their mean time. The margin is 150 µs, and was 500. | stricter | The seeds and faults are the same, and it now sees one more hop of 375 µs. It no longer has jitter, which its neighbours keep. |
+| The model's case `old-runs-are-silenced` | A late envelope counts as from the run in session. | as strict | Under the assumption the two runs are always equal. The test is unchanged, and never asked which violation is found. By [its author's account](tickets.md) that is one of liveness. |
+| Mutants | Five follow the code, and ten are new. | as strict | Each of the five still breaks its own rule. |
+| The judge of `swarm_of_stops` | An earlier stop's safety command may not follow a stop. | stricter | An excuse is gone. |
+| The command of `Park` in `standing_stops::uncounted` | It has a kind of its own. | as strict | It stays an ordinary command. `hoists::stops` has commands that are stops. |
+| The synchronizers' `check_trips` | It judges alarms' trips. | as strict | They are new. Any earlier stop satisfies one that has no age. |
+| `Site::spawn` for `watch`, and `quay.test.mjs` | The output is read at once. | as strict | An unread line now means a hung gateway, which `nor_one_that_lies_unread` tests. |
+| Tests of the live page | They use its secret path, and wait through a stale picture. | as strict | Each still waits for the same values. |
+| The simulator's disk, `is_settled` and `footprint.rs` | A damaged file may be replaced, and tables have new names. | as strict | A whole file still may not change. `stop_tables` is exempt from the check for leaks, as `actor_stops` was. |
+| `since::a_reader_gets_exactly_…` (new) | Other counts of records | as strict | The assertions are the same. |
+| The oracle's tests of rules 1 to 3 | No longer expected to fail | stricter | No test in CI draws the rules together. |
+| `a_node_that_returns_late_…` and `layouts::no_change_after_a_restore_…` (both new) | The first is deleted, and the second is expected to fail. | the fix was undone | vault-1 is open again, and in the known issues. |
+| The Python scripts in `testing/bugs/finds`, and `edited-in-the-upgrade.py` | Imports, building and unpacking | as strict | No change of a limit or verdict was seen. |
+| `bench/budgets.toml` | none | | |
+
+No test of 7da2bb0e was deleted. The three that were renamed or replaced are above.
+
+## Where the manual promises less, with no decision
+
+| Page | Now |
+|---|---|
+| [Topics](../docs/topics.md) | `--no-follow --latest` may give a record from after the call. That is a part of jobs-10, which is called fixed. |
+| [Stopping machines](../docs/brakes.md), [Gateways](../docs/gateways.md) | A stop's safety command becomes `GoSafe` after a later stop, or if it is old and unconfirmed. It used to be handed over. This errs on the safe side. |
+| [Stopping machines](../docs/brakes.md#default-stops) | It no longer says that a default stop needs no grant, and that no `deadline` rule shortens its time. |
+| [Ids](../docs/ids.md) | A repeat is also refused while a new leader takes up a long backlog. |
+| [Disks](../docs/internals/disks.md) | More refusals for want of room come only after a wait of up to 15 s. |
+| [Recovery](../docs/internals/recovery.md#two-processes-of-one-node) | Two processes of one node can leave a shard waiting for an operator. |
+
+One page promises more than is true. [Stopping machines](../docs/brakes.md#trips) has lost its limit for a trip that reaches only a replaced gateway, while admitted-7 is open and not in the known issues.
