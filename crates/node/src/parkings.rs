@@ -54,12 +54,12 @@ pub(crate) struct ParkingNote {
 impl ParkingNote {
     /// The data directory must be locked.
     pub(crate) fn start(data_dir: &Path, outside: &OutsideFiles, node: &mut Node) -> Result<Self, Error> {
-        let noted = noted_parkings(data_dir, outside).unwrap_or_default();
-        node.recall_parkings(noted.clone());
+        let noted = noted_parkings(data_dir, outside);
+        node.recall_parkings(noted.clone().unwrap_or_default());
         let (notes, received) = mpsc::channel();
         let (data_dir, outside) = (data_dir.to_owned(), outside.clone());
         let write = move || {
-            for noted in [noted].into_iter().chain(received) {
+            for noted in noted.into_iter().chain(received) {
                 outside.keep(&outside.parkings(), text_of(&noted).as_bytes());
                 if let Err(why) = note_parkings(&data_dir, &noted) {
                     tracing::warn!(%why, "cannot note the parked machines beside the data");

@@ -17,6 +17,8 @@ const TELL_EVERY: Span = Span::millis(100);
 pub(super) struct Parkings {
     noted: BTreeSet<ActorId>,
     is_unsaved: bool,
+    /// Whether a replica here has had a commit in this run. Until then an empty note would say more than the node knows.
+    is_informed: bool,
     /// Each replica's [`Shard::last_hold`] when its parkings were last read.
     read_at: BTreeMap<ShardId, Moment>,
     /// `None` while the replicas have all that is noted.
@@ -31,6 +33,9 @@ impl Parkings {
     /// Call it on each tick.
     pub(super) fn tend(&mut self, host: &mut Host, shards: &[Shard]) {
         for shard in shards.iter().filter(|it| it.is_seated()) {
+            if !self.is_informed && shard.has_commit() {
+                (self.is_informed, self.is_unsaved) = (true, true);
+            }
             if let Some(last) = shard.last_hold()
                 && self.read_at.insert(shard.id, last) != Some(last)
             {
@@ -71,7 +76,7 @@ impl Node {
         self.parkings.noted = noted;
     }
 
-    /// The parked machines, if they have changed. Keep them where no restore replaces them.
+    /// The parked machines, once it first knows them and whenever they have changed. Keep them where no restore replaces them.
     #[inline]
     pub fn poll_parkings(&mut self) -> Option<BTreeSet<ActorId>> {
         std::mem::take(&mut self.parkings.is_unsaved).then(|| self.parkings.noted.clone())

@@ -122,7 +122,7 @@ impl<'a> Copier<'a> {
             None => {
                 io::stdout().write_all(&self.unwritten).map_err(write_error)?;
                 // Lines that lie in a pipe are lost with its reader, so the cursor must not pass them.
-                let has_read = || Reader::of_stdout().and_then(Reader::await_reading).map_err(write_error);
+                let has_read = || Reader::of_stdout().and_then(Reader::await_keeping).map_err(write_error);
                 ensure!(self.cursor_file.is_none() || has_read()?, ReaderGone);
             }
         }

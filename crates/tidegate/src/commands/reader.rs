@@ -67,6 +67,15 @@ impl Reader {
         self.state()
     }
 
+    /// Waits until all that was written has been read, or is on disk if the output is a plain file.
+    /// Gives false if the reader has gone before that.
+    pub(super) fn await_keeping(self) -> io::Result<bool> {
+        if self.output.is_file() {
+            File::from(io::stdout().as_fd().try_clone_to_owned()?).sync_data()?;
+        }
+        self.await_reading()
+    }
+
     /// Waits until it has read all that was written. Gives false if it has gone before that.
     pub(super) fn await_reading(self) -> io::Result<bool> {
         let mut pause = Duration::from_micros(50);
