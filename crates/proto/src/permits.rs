@@ -15,6 +15,8 @@ use crate::{
 
 /// Far longer than an arrival waits to be admitted.
 const INTRODUCTION_LASTS: Span = Span::secs(60);
+/// A button that has yet to hear of a move sends its set's stop to the leaver too, and that must not fail the stop.
+const STOPS_LEAVERS_FOR: Span = Span::secs(10);
 /// Each may take a look at every actor.
 const RENEWED_PER_TICK: usize = 4;
 
@@ -52,20 +54,25 @@ impl Permits {
         !self.outdated.is_empty()
     }
 
-    pub(crate) fn renew_some(&mut self, cluster: &Cluster) {
+    pub(crate) fn renew_some(&mut self, now: Instant, cluster: &Cluster) {
         for client in Vec::from_iter(self.outdated.iter().take(RENEWED_PER_TICK).copied()) {
-            self.renew(client, cluster);
+            self.renew(now, client, cluster);
         }
     }
 
     /// Call it before a client's word is judged. An outdated permit lacks what the cluster has gained, and would turn a
     /// new machine's gateway away, or pass it no stop.
     #[inline]
-    pub(crate) fn renew(&mut self, client: ClientId, cluster: &Cluster) {
+    pub(crate) fn renew(&mut self, now: Instant, client: ClientId, cluster: &Cluster) {
         if self.outdated.remove(&client) {
             let introduced = self.introduced.get_mut(&client).map(|(permit, _)| permit);
             for permit in self.sessions.get_mut(&client).into_iter().chain(introduced) {
-                *permit = Permit::new(permit.name.clone(), permit.grant.clone(), cluster);
+                let new = Permit::new(permit.name.clone(), permit.grant.clone(), cluster);
+                let mut leavers = std::mem::take(&mut permit.leavers);
+                leavers.retain(|_, until| now < *until);
+                leavers
+                    .extend(permit.actors.difference(&new.actors).map(|&it| (it, now + STOPS_LEAVERS_FOR)));
+                *permit = Permit { leavers, ..new };
             }
         }
     }
@@ -100,7 +107,7 @@ impl Permits {
         grant: Grant,
         cluster: &Cluster,
     ) {
-        self.renew(client, cluster);
+        self.renew(now, client, cluster);
         if let Some((_, at)) = self.introduced.get_mut(&client).filter(|(permit, _)| permit.grant == grant) {
             *at = now;
         } else if !self.sessions.contains_key(&client) && !self.revoked.contains_key(&*name) {
@@ -142,6 +149,8 @@ pub(crate) struct Permit {
     /// `None` allows all.
     pub endpoints: Option<Vec<EndpointId>>,
     actors: FxHashSet<ActorId>,
+    /// Those that have left the fixed sets that it names, and until when it may still stop each.
+    leavers: FxHashMap<ActorId, Instant>,
     types: Vec<ActorType>,
     /// It may also send to whoever is in one of these at the time.
     dynamic_sets: Vec<SetId>,
@@ -175,7 +184,17 @@ impl Permit {
         let whole_sets = whole.map(|(&set, _)| set).collect();
         let touched = cluster.dynamic_sets.iter().filter(|(_, spec)| spec.candidates.iter().any(is_named));
         let (touched_sets, endpoints) = (touched.map(|(&set, _)| set).collect(), grant.endpoints_in(cluster));
-        Self { name, endpoints, grant, actors, types, dynamic_sets, whole_sets, touched_sets }
+        Self {
+            name,
+            endpoints,
+            grant,
+            actors,
+            leavers: FxHashMap::default(),
+            types,
+            dynamic_sets,
+            whole_sets,
+            touched_sets,
+        }
     }
 
     pub(crate) fn may_send(
@@ -203,6 +222,10 @@ impl Permit {
             || self.actors.contains(&to)
             || self.types.contains(&actor_type)
             || self.dynamic_sets.iter().copied().any(is_member)
+    }
+
+    pub(crate) fn may_stop_leaver(&self, now: Instant, to: ActorId) -> bool {
+        self.leavers.get(&to).is_some_and(|&until| now < until)
     }
 
     /// Whether its broadcast of a declared stop or resume counts for the set itself, whichever actor that reaches.

@@ -8,6 +8,8 @@ Cause: a node resolves the names in each client's grant once. After the cluster 
 
 Fix: a client's permit is renewed as soon as the node hears from or of that client, before anything is judged. The four a tick remain for clients that are silent.
 
+That showed a race that the slow renewal had hidden. A button that had yet to hear of a move sent its set's stop to the leaver too, which was then `forbidden`, and `no_stop_of_either_set_fails_during_a_move_and_a_retirement` failed. So a renewed permit may still stop such a leaver for 10 s.
+
 Cost: after an addition, the renewals of clients that talk all the time fall within a few ticks. That was not timed.
 
 Test: `testing/bugs/run.py hands-6`.

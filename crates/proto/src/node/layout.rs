@@ -111,8 +111,8 @@ impl Node {
 
     pub(super) fn tend_rules(&mut self) {
         if self.host.permits().are_outdated() {
-            let cluster = self.host.net.cluster.clone();
-            self.host.permits_mut().renew_some(&cluster);
+            let (now, cluster) = (self.host.net.now(), self.host.net.cluster.clone());
+            self.host.permits_mut().renew_some(now, &cluster);
         }
         let (now, files) = (self.host.net.now(), self.host.rules().files());
         if self.host.net.announced_rules() == files && self.old_groups.is_none()

@@ -61,8 +61,10 @@ pub(in crate::leader) fn vet(
         if !permit.is_some_and(|it| {
             let to = view.actor(message.target);
             let holds_it = || holds_stopped(view, &it.name, to.slot, message.kind);
+            let stops_leaver =
+                || it.may_stop_leaver(view.host.net.now(), to) && view.host.rules.stops(to, message.kind);
             it.may_use(claimed, message.kind)
-                && (it.reaches(to, actor_type, is_in_set) || holds_it())
+                && (it.reaches(to, actor_type, is_in_set) || holds_it() || stops_leaver())
                 && !(it.grant.kinds.bar_every_resume() && view.host.rules.resumes(to, message.kind))
         }) {
             return Err(Reason::Forbidden);
