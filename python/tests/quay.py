@@ -5,7 +5,7 @@ A crane gives its commands 20 to 100 ms, so a test repeats the cause of a comman
 
 import threading
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 import tidegate
 from tidegate import Terms
@@ -37,3 +37,19 @@ def repeating(action: Callable[[], object]) -> Iterator[None]:
     finally:
         done.set()
         thread.join()
+
+
+@contextmanager
+def driven(client: tidegate.Client, carriers: int) -> Iterator[None]:
+    """Gives the first carriers gateways, without which a group that moves them fails."""
+    drives = [client.attach(f"drive/{n}") for n in range(carriers)]
+    for drive in drives:
+        drive.next()
+
+    def take_signals() -> None:
+        for drive in drives:
+            with suppress(TimeoutError):
+                drive.next(timeout_ms=1)
+
+    with repeating(take_signals):
+        yield

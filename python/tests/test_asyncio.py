@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from local_cluster import Site
-from quay import PATIENT, SAFETY, bring, repeating
+from quay import PATIENT, SAFETY, bring, driven, repeating
 
 import tidegate
 from tidegate import Command, Silence, aio
@@ -18,7 +18,8 @@ def test_sends_broadcasts_groups_and_questions(site: Site) -> None:
             assert all(report.delivered for report in await asyncio.gather(*(s.outcome() for s in sends)))
 
             members = [(f"carrier/{n}", "bring", bring("both")) for n in range(2)]
-            assert (await client.new_sender().send_ordered(members, PATIENT).settled()).delivered
+            with tidegate.connect(site.cluster, site.key()) as gateways, driven(gateways, 2):
+                assert (await client.new_sender().send_ordered(members, PATIENT).settled()).delivered
             stops = await client.broadcast("quay", "stop", None, SAFETY).outcomes()
             assert [report.delivered for report in stops] == [True] * 8
             answer = await client.ask("carrier/1", "where", None, PATIENT)

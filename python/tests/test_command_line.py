@@ -4,7 +4,7 @@ import json
 from typing import Any
 
 from local_cluster import Site, read_line, write_line
-from quay import PATIENT, bring, container_of, repeating
+from quay import PATIENT, bring, container_of, driven, repeating
 
 from tidegate import Client
 
@@ -58,7 +58,7 @@ def test_mistakes_in_arguments_print_no_json(site: Site) -> None:
         assert saying in result.stderr
 
 
-def test_lines_are_sent_in_order_and_a_bad_one_spoils_no_other(site: Site) -> None:
+def test_lines_are_sent_in_order_and_a_bad_one_spoils_no_other(client: Client, site: Site) -> None:
     members = [{"to": f"carrier/{n}", "kind": "bring", "message": bring("pair")} for n in range(2)]
     lines = [
         "\ufeff" + json.dumps({"atomic": members}),
@@ -71,7 +71,8 @@ def test_lines_are_sent_in_order_and_a_bad_one_spoils_no_other(site: Site) -> No
         json.dumps({"to": "carrier/0", "kind": "bring", "message": bring("last")}),
         json.dumps({"ordered": members, "within_ms": 1e9}),
     ]
-    code, output = send(site, stdin="\r\n".join(lines))
+    with driven(client, 2):
+        code, output = send(site, stdin="\r\n".join(lines))
     by_line = {entry["line"]: entry for entry in output}
     assert (code, list(by_line)) == (1, [1, 3, 4, 5, 6, 7, 8, 9])
     assert by_line[1]["outcome"] == by_line[8]["outcome"] == "delivered"

@@ -182,11 +182,12 @@ def test_ctrl_c_on_a_pipeline_costs_no_resume(site: Site) -> None:
     assert not is_successor_stopped(site, 0.5)
 
 
-def test_watch_counts_as_crashed_if_its_reader_was_never_there(site: Site) -> None:
+def test_watch_takes_no_endpoint_if_its_reader_was_never_there(site: Site) -> None:
     options = ["--as", "hoist/0", "--key", str(site.key())]
     reader, writer = os.pipe()
     os.close(reader)
     ended = subprocess.run([site.binary, "watch", *options], cwd=site.directory, stdout=writer, check=False)
     os.close(writer)
     assert ended.returncode == 1
-    assert is_successor_stopped(site, 20)
+    assert "hoist/0" not in site.run("history").stdout
+    assert not is_successor_stopped(site, 2)

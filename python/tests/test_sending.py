@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from local_cluster import Site
-from quay import PATIENT, SAFETY, bring, container_of
+from quay import PATIENT, SAFETY, bring, container_of, driven
 
 import tidegate
 from tidegate import Client, Terms
@@ -91,9 +91,10 @@ def test_a_group_is_delivered_whole_or_not_at_all(client: Client, form: str) -> 
         sent: tidegate.Sent = getattr(client, form)(members, PATIENT)
         return sent.settled()
 
-    assert send("first").delivered
-    assert client.send("carrier/2", "stop", None, SAFETY).settled().delivered
-    failed = send("second")
+    with driven(client, 3):
+        assert send("first").delivered
+        assert client.send("carrier/2", "stop", None, SAFETY).settled().delivered
+        failed = send("second")
     assert (failed.outcome, failed.to) == ("missed", "carrier/2")
     assert "it is stopped" in str(failed.detail)
     assert [container_of(client, f"carrier/{n}") for n in range(3)] == ["first"] * 3

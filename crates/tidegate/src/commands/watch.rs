@@ -89,7 +89,7 @@ impl Watch {
         let endpoint = client.directory().endpoint(&self.endpoint).map_err(Error::from)?;
         // An attachment would displace the successor that was started for the reader that has gone.
         if reader.state() == State::Gone {
-            return Err(reader_gone());
+            return Err(miette!("the program that reads the output has gone, so the endpoint is left alone"));
         }
         let mut attachment = client.attach(endpoint);
         if let Some(quiet) = self.silence_after {
