@@ -17,6 +17,21 @@ A model that wrote none of the changes read every difference in tests, checkers,
 | The oracle's judge, in 42133974 | A set's stop binds a member that `apply` has added or moved only under rule 3 if it is a trip, and else under rule 4. | weaker than its first form | The excuse is meant for an unborn machine, but never ends, and rule 4's test is expected to fail. Always bind trips, and excuse the others only for seconds. |
 | The audit's `is_barred`, for undone turns that are no stops | An undone resume that sent a command excuses a supersession. | weaker | The decision on record-7 and the manual cover only a stop or a closing. Count only stops, or document it and plant a case. |
 
+### What was done about them
+
+No test failed for being strict again, and the product is unchanged.
+
+| Test | Now |
+|---|---|
+| The audit's and Keelhaven's actors | Only a replayed stop is relabelled. A replayed resume is judged as its sender's message. A replay's fields and sender are still not checked. |
+| `dead_zones::the_trip_stays_open_…` | The last turn may not be a replay of the planted resume. |
+| `catch_up` | `patient_writes_that_outrun_a_replica_…` runs the 200 writes with 5 s each. All must be delivered, and the replica must have recovered by the 100th. It does not draw level under them: the writes go at its pace, and it stays about 1,400 entries, or 67 writes of 1 MB, behind. So the test demands that this lag stops growing, and is gone after the writes. |
+| The model | The deep suite has the four quick checks without `--instant-tickets`. **They have not been run,** so their time and memory are unknown. |
+| `restoring::go_on_without_…`, `old_layouts::an_upgrade_after_going_back_…` | Before `release shards`, every shard must serve with `shards_copied` as the only trouble, and `shards_disagree` fails at once. The release in the loop was not needed, and is gone: 8 of 8 runs passed. |
+| `send_ids::answers_count_towards_…` | It has 500 ms and 300 ms again. |
+| The oracle's judge | A set's trip binds every member. Any other stop binds one from 2 s after its `apply`, and under rule 4 at once. Seeds 0..200 pass for each of `RULES=0`, `1` and `2`. With `RULES=123`, seeds 35, 132 and 177 fail, on grounds that this change does not touch. |
+| The audit's `is_barred` and `is_revoked` | The excuse stays, since the outside test of record-7 saw an undone resume's safety command withdraw an older command in a real record. [Gateways](../docs/gateways.md#commands-that-wait) now says so. Each excuse has a true case, and nine false ones are planted between them. |
+
 ## Decided
 
 | Test | Change | Verdict | Why |

@@ -11,7 +11,7 @@ The assumed faults allow a node's old process to outlive its replacement. An out
 | Number the probes, and take only the present round's answers | It ends the case that was found. The model `twins` then found a second: a replaced process votes, the vote is delayed, the process recovers and is trusted again, and its old vote elects a leader that lacks committed entries. |
 | A ticket in every frame | It ends both, since it dates all that a process says. Chosen. |
 
-Without tickets the first form of `twins` split in 0.1 s. With them the exhaustive checks have up to 3.4 times the states, and each step after a restart has more envelopes to lose. The quick suite had not ended after 37 minutes of processor time. So the exhaustive checks with restarts have `--instant-tickets`, which outbids a restarted replica before it speaks. They cover the faults that they covered before. The round trip for the ticket is left to the walks, and to one small exhaustive check. The four in the quick suite then have 259,068, 280,800, 847,789 and 1,510,878 states. The last two took ten minutes of processor time, in the profile `quick` on a busy host. The deep suite has not been run with tickets.
+Without tickets the first form of `twins` split in 0.1 s. With them the exhaustive checks have up to 3.4 times the states, and each step after a restart has more envelopes to lose. The quick suite had not ended after 37 minutes of processor time. So the exhaustive checks with restarts have `--instant-tickets`, which outbids a restarted replica before it speaks. They cover the faults that they covered before. The round trip for the ticket is left to the walks, and to one small exhaustive check. The four in the quick suite then have 259,068, 280,800, 847,789 and 1,510,878 states. The last two took ten minutes of processor time, in the profile `quick` on a busy host. The deep suite also has those four without the flag, and has not been run with tickets.
 
 `twins` now has a spare, and leaders that give seats to other nodes or to nobody. The two processes are of a first member, or of the spare. It found nothing further. The quick suite has 12,000 of its walks, and the deep one 600,000.
 

@@ -265,7 +265,8 @@ impl HandleSafety<Letter> for Winch {
     fn handle(latch: &mut Link, letter: Letter, cx: &mut SafetyContext) -> Handled {
         let (mut order, seen) = (letter.open(), *latch);
         // A replay is no delivery of its message. The judge holds it to all that it asks of a default stop.
-        if cx.is_replay() {
+        // Only a stop may be given again, so anything else is still judged as its sender's message.
+        if cx.is_replay() && order.verb == Verb::Halt {
             order = Order { id: DEFAULT_STOP, key: 0, amount: 0, size: 0, ..order };
         }
         let mut run = Run { safety: true, ..begin(cx, latch, seen, Cause::Order(order)) };

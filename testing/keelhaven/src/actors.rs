@@ -273,7 +273,8 @@ impl<const ROLE: usize> HandleSafety<Order> for Worker<ROLE> {
 
     fn handle(latch: &mut Trail, order: Order, cx: &mut SafetyContext<'_>) -> Handled {
         // A replay is no delivery of its message. The checker holds it to all that it asks of a default stop.
-        let order = if cx.is_replay() {
+        // Only a stop may be given again, so a resume is still judged as its sender's message.
+        let order = if cx.is_replay() && !order.id().is_resume() {
             Order::new(MessageId::default_stop(order.id().traffic()), 0, 0)
         } else {
             order

@@ -13,7 +13,7 @@ use tidegate_model::{
 enum Command {
     /// The checks that the tests run
     Quick,
-    /// Larger checks, which take about a quarter of an hour on six cores
+    /// Larger checks, which take over a quarter of an hour on six cores
     Deep,
     #[command(flatten)]
     One(Check),

@@ -147,18 +147,43 @@ fn a_transfer_goes_on_after_either_end_restarts() {
     }
 }
 
+/// Node 2 comes back empty, over links that are slower than the writes.
+fn restart_far_behind(lab: &mut Lab) {
+    wipe(lab);
+    let slow = tidegate_sim::Conditions { delay: ms(40), ..tidegate_sim::Conditions::PERFECT };
+    lab.impair_each(
+        move |from, to| if [from, to].contains(&node(2)) { slow } else { tidegate_sim::Conditions::PERFECT },
+    );
+    lab.restart(NodeId(2));
+    lab.run_for(Span::secs(1));
+}
+
+#[test]
+fn patient_writes_that_outrun_a_replica_go_at_its_pace_and_let_it_recover() {
+    Lab::new(1, |_| {}).run(|lab| {
+        restart_far_behind(lab);
+        let write = |lab: &mut Lab, count| {
+            for _ in 0..count {
+                let outcome = rewrite(lab, 0, MB, Priority::Bulk);
+                assert!(matches!(outcome, Outcome::Delivered(_)), "{outcome:?}");
+            }
+            committed(lab, 0) - committed(lab, 2)
+        };
+        write(lab, 50);
+        assert!(!has_caught_up(lab));
+        let lag = write(lab, 50);
+        assert!(has_caught_up(lab));
+        // The writes now go at the replica's pace, so it falls no further behind.
+        assert!(write(lab, 100) < lag + 100 && has_caught_up(lab));
+        lab.run_for(Span::secs(30));
+        assert!(has_caught_up(lab) && committed(lab, 2) + 100 > committed(lab, 0));
+    });
+}
+
 #[test]
 fn writes_that_outrun_a_replica_are_refused_until_it_has_caught_up() {
     Lab::new(1, |_| {}).run(|lab| {
-        wipe(lab);
-        let slow = tidegate_sim::Conditions { delay: ms(40), ..tidegate_sim::Conditions::PERFECT };
-        lab.impair_each(
-            move |from, to| {
-                if [from, to].contains(&node(2)) { slow } else { tidegate_sim::Conditions::PERFECT }
-            },
-        );
-        lab.restart(NodeId(2));
-        lab.run_for(Span::secs(1));
+        restart_far_behind(lab);
         // Each waits for half of its time first, and with seconds of that the replica would catch up meanwhile.
         let hasty = terms(Priority::Bulk, 300);
         let is_refused = |outcome| matches!(outcome, Outcome::Refused(Reason::Overloaded { .. }));

@@ -110,7 +110,7 @@ fn the_trip_stays_open_until_the_machine_s_own_shard_has_run_a_stop() {
             let (before, apart) = (quay.late_stops(), quay.lab.partition((0..3).map(node)));
             // It reaches the shard after the stop has braked the machine, and before any stop has run there.
             let resume = quay.lab.letter(Address::Actor(MACHINE), RESUME, 4);
-            let other = quay.lab.add_client(Grant::everything());
+            let (other, resumed) = (quay.lab.add_client(Grant::everything()), note_of(&resume.payload));
             quay.lab.with_client(other, |it, now| {
                 it.send(now, 0, [resume], Together::Independent, terms(Priority::Safety, 5_000))
             });
@@ -128,6 +128,7 @@ fn the_trip_stays_open_until_the_machine_s_own_shard_has_run_a_stop() {
             assert!(quay.late_stops() > before);
             let last = quay.lab.history(MACHINE).latch.last().map(|turn| turn.cause.clone());
             assert!(matches!(last, Some(Cause::Replay(_) | Cause::Message(DEFAULT_NOTE))), "{last:?}");
+            assert_ne!(last, Some(Cause::Replay(resumed)));
             assert!(quay.drives());
         });
     }

@@ -68,13 +68,13 @@ impl Feed {
         id: &str,
         actor: ActorId,
         answer: &Letter,
-        answer_within: i64,
+        [ask_within, answer_within]: [i64; 2],
     ) -> (Question, Ticket) {
         let letter = lab.note(actor);
         lab.relay(&letter, answer, control(answer_within));
         let (kind, id) = (letter.kind, SendId::new(id, letter.kind, &[]).unwrap().of_question());
-        let ticket =
-            lab.with_client(self.0, |it, now| it.send_with_id(now, now, 0, (letter, id), control(5_000)));
+        let ticket = lab
+            .with_client(self.0, |it, now| it.send_with_id(now, now, 0, (letter, id), control(ask_within)));
         (Question { actor, kind, id }, ticket)
     }
 
@@ -82,14 +82,14 @@ impl Feed {
         lab.letter(Address::Client { client: self.0, sender: 0 }, Kind(20), bytes)
     }
 
-    /// The kept answers, which must all come within two seconds. As many questions have ended before these.
+    /// The kept answers, which must all come within this time. As many questions have ended before these.
     #[track_caller]
-    fn fetch(self, lab: &mut Lab, questions: &[Question]) -> Vec<Option<Blob>> {
+    fn fetch(self, lab: &mut Lab, questions: &[Question], within: Span) -> Vec<Option<Blob>> {
         let (mut fetcher, mut answers, count) = (Fetcher::default(), BTreeMap::new(), questions.len() as u32);
         for (number, &question) in (0..).zip(questions.iter().chain(questions)) {
             fetcher.open(number, question, Instant::LONG_AGO);
         }
-        let (until, mut inquiries) = (lab.now() + Span::secs(2), 0);
+        let (until, mut inquiries) = (lab.now() + within, 0);
         while answers.len() < questions.len() {
             assert!(lab.now() < until, "only {} answers came", answers.len());
             lab.with_client(self.0, |client, now| {
@@ -368,9 +368,9 @@ fn an_answer_is_kept_although_its_turn_takes_longer_to_log_than_the_answer_has()
     in_lab(|lab| {
         let feed = Feed::start(lab);
         let answer = feed.answer(lab, 2 << 20);
-        let (question, ticket) = feed.ask(lab, "job", carrier(0, 0), &answer, 15);
+        let (question, ticket) = feed.ask(lab, "job", carrier(0, 0), &answer, [5_000, 15]);
         assert!(matches!(feed.outcome(lab, ticket), Outcome::Delivered(_)));
-        assert!(feed.fetch(lab, &[question]) == [Some(answer.payload)]);
+        assert!(feed.fetch(lab, &[question], Span::secs(2)) == [Some(answer.payload)]);
     });
 }
 
@@ -387,7 +387,7 @@ fn every_delivered_question_gets_its_first_answer_for_any_size_cut_or_number() {
                 let (answer, actor) =
                     (feed.answer(lab, bytes), [planner(0, 0), carrier(0, 0)][rng.usize(..2)]);
                 let (question, ticket) =
-                    feed.ask(lab, &number.to_string(), actor, &answer, [5, 300][rng.usize(..2)]);
+                    feed.ask(lab, &number.to_string(), actor, &answer, [5_000, [5, 300][rng.usize(..2)]]);
                 assert!(matches!(feed.outcome(lab, ticket), Outcome::Delivered(_)));
                 questions.push(question);
                 answers.push(Some(answer.payload));
@@ -400,7 +400,7 @@ fn every_delivered_question_gets_its_first_answer_for_any_size_cut_or_number() {
                 let (shard, query) = (carrier(0, 0).shard, inquiry::Query::Stops);
                 lab.with_client(feed.0, |it, _| it.inquire(shard, query, Freshness::Current));
             }
-            assert!(feed.fetch(lab, &questions) == answers);
+            assert!(feed.fetch(lab, &questions, Span::secs(2)) == answers);
         });
     }
 }
@@ -412,10 +412,10 @@ fn answers_count_towards_the_room_for_ids_and_are_forgotten_with_them() {
         let (feed, before) = (Feed::start(lab), lab.footprint().without_clients());
         let ask = |lab: &mut Lab, name: &str| {
             let answer = feed.answer(lab, 100_000);
-            let (question, ticket) = feed.ask(lab, name, planner(0, 0), &answer, 300);
+            let (question, ticket) = feed.ask(lab, name, planner(0, 0), &answer, [300, 300]);
             (feed.outcome(lab, ticket), question, answer.payload)
         };
-        let kept = |lab: &mut Lab, question| feed.fetch(lab, &[question]).remove(0);
+        let kept = |lab: &mut Lab, question| feed.fetch(lab, &[question], ms(500)).remove(0);
         let all = Vec::from_iter((0..12).map(|at| ask(lab, &at.to_string())));
         assert!(all[..11].iter().all(|it| matches!(it.0, Outcome::Delivered(_))));
         assert!(matches!(all[11].0, Outcome::Refused(Reason::IdsFull { .. })));

@@ -11,6 +11,7 @@ use super::{
     applying::{apply, await_version, read, retiring, with_fourth_node},
     eventually, four_nodes, note,
     proposing::{NO_RULES, OTHER_RULE, copy, lifts_unlocked, restart, write},
+    restoring::doubts_only_copies,
     terminal,
 };
 
@@ -156,6 +157,7 @@ pub(crate) fn an_upgrade_after_going_back_is_refused_until_layouts_is_deleted(si
 
     ["data/node-3", "keys/layouts"].iter().for_each(|it| fs::remove_dir_all(site.path(it)).unwrap());
     let _nodes = site.nodes();
+    eventually(|| doubts_only_copies(site));
     site.run("release shards").unwrap();
     await_version(site, 1);
     assert_eq!(note(&site.client("operator").unwrap(), 3), [1, 3]);

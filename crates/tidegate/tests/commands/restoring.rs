@@ -11,6 +11,21 @@ pub(crate) fn copy(site: &Site, from: &str, to: &str) {
     );
 }
 
+/// Whether every shard serves, and the only trouble is that of copied directories.
+///
+/// `release shards` also clears a false `shards_disagree`, so this must come before it.
+pub(crate) fn doubts_only_copies(site: &Site) -> bool {
+    let status = site.command("status --json").output().unwrap().stdout;
+    let status: serde_json::Value = serde_json::from_slice(&status).unwrap_or_default();
+    let (Some(shards), Some(troubles)) = (status["shards"].as_array(), status["troubles"].as_array()) else {
+        return false;
+    };
+    assert!(troubles.iter().all(|it| it["name"] != "shards_disagree"), "{troubles:?}");
+    shards.iter().all(|it| it["trouble"].is_null())
+        && !troubles.is_empty()
+        && troubles.iter().all(|it| it["name"] == "shards_copied")
+}
+
 pub(crate) fn go_on_without_takes_each_node_whose_history_status_doubts(site: &Site) {
     site.append_fourth_node();
     drop(four_nodes(site));
@@ -22,6 +37,7 @@ pub(crate) fn go_on_without_takes_each_node_whose_history_status_doubts(site: &S
     copy(site, "backup", "data");
     let nodes = four_nodes(site);
     note(&site.client("operator").unwrap(), 1);
+    eventually(|| doubts_only_copies(site));
     site.run("release shards").unwrap();
     eventually(|| site.run("status").is_ok());
     drop(nodes);
@@ -47,7 +63,6 @@ pub(crate) fn go_on_without_takes_each_node_whose_history_status_doubts(site: &S
     }
     eventually(|| {
         _ = site.run("go-on-without node-3 --accept-loss --timeout 5");
-        _ = site.run("release shards --timeout 1");
         site.run("status").is_ok()
     });
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);

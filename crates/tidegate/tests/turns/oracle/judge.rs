@@ -15,6 +15,8 @@ use super::{
 const GATEWAY_GRACE: Span = Span::millis(100);
 /// A trip's stop has arrived once the network has been calm for this long.
 const CALM: Span = Span::secs(5);
+/// A machine may be unborn for this long after `apply` has put it into a set.
+const BIRTH: Span = Span::secs(2);
 
 /// Why a stop binds a machine.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -142,9 +144,9 @@ impl<'a> Judge<'a> {
             false => stop.told_of_all(|cart, _| in_time.iter().any(|it| *it.0 == cart)),
         };
         let is_had = self.is_trip(stop) && self.reached_set(stop, stay).is_some_and(|at| at <= stay.asked);
-        // Rule 3 keeps a trip's stop for a member that is not yet born. Any other stop must fail, by rule 4.
-        let is_meant =
-            was_member && (!stay.is_applied || self.rules.has(if self.is_trip(stop) { 3 } else { 4 }));
+        // A trip's stop is kept for a member that is not yet born. Any other stop must fail, by rule 4.
+        let may_be_unborn = stay.is_applied && stop.given < stay.confirmed + BIRTH;
+        let is_meant = was_member && (!may_be_unborn || self.is_trip(stop) || self.rules.has(4));
         let calm = self.arrived(stop, stay.confirmed).filter(|_| was_member || stay.is_dynamic());
         [
             (Ground::SetDelivered, delivered.filter(|_| is_meant)),

@@ -41,6 +41,16 @@ impl Story {
         self.turn(ms + 20, A, Cause::Report { ticket: 7, to: Hoist(0), word, given_back: None });
     }
 
+    /// A message whose turn runs, and may send a command, but is undone by a change of leader.
+    fn undone(&mut self, ms: i64, message: &Dispatch, command: Option<Dispatch>) {
+        let to = message.members[0].0;
+        let before = *self.state(to);
+        self.call(ms, message);
+        self.run(ms, message, 0).sends.extend(command.map(|it| (8, it)));
+        self.tell(ms + 1, message, missed());
+        *self.state(to) = before;
+    }
+
     fn timer(&mut self, ms: i64, to: Party, verb: Verb) -> Dispatch {
         let timer = Dispatch { release: 50, ..Dispatch::new(Shape::Timer, &[to], verb, Priority::Normal, 0) };
         self.deliver(ms, to, Verb::Arm).sends.push((u64::MAX, timer.clone()));
@@ -196,6 +206,48 @@ fn a_stop_that_sends_nothing_supersedes_only_its_own_machines_older_commands_eve
             s.turn(30, B, Cause::Report { ticket: 7, to: Hoist(1), word, given_back: None });
         });
         assert_eq!(found.contains(&Check::FalseSupersession), !right, "{to:?} {verb:?} {ms} {counts}");
+    }
+}
+
+#[test]
+fn an_undone_resume_supersedes_only_by_a_safety_command_to_its_own_machine() {
+    // The command's turn is at 10 ms, and its report at 30. Its machine has no trip.
+    for (to, ms, commands, right) in [
+        (B, 15, true, true),
+        (B, 15, false, false),
+        (B, 5, true, false),
+        (B, 35, true, false),
+        (A, 15, true, false),
+    ] {
+        let found = broken(|s| {
+            s.deliver(10, B, Verb::Note).sends.push((7, one(Hoist(1), Verb::Note)));
+            let command = Dispatch::one(Hoist(u32::from(to == B)), Verb::Resume, Priority::Safety, 100);
+            s.undone(ms, &one(to, Verb::Resume), commands.then_some(command));
+            let word = Word::Missed("Superseded".into());
+            s.turn(30, B, Cause::Report { ticket: 7, to: Hoist(1), word, given_back: None });
+        });
+        assert_eq!(found.contains(&Check::FalseSupersession), !right, "{to:?} {ms} {commands}");
+    }
+}
+
+#[test]
+fn an_undone_unlock_supersedes_only_an_older_command_of_its_own_actor_and_key() {
+    // The lift's turn is at 10 ms, and the report of its command at 30.
+    for (to, verb, key, ms, right) in [
+        (A, Verb::Unlock, 0, 15, true),
+        (A, Verb::Unlock, 1, 15, false),
+        (A, Verb::Unlock, 0, 5, false),
+        (A, Verb::Unlock, 0, 35, false),
+        (A, Verb::Note, 0, 15, false),
+        (B, Verb::Unlock, 0, 15, false),
+    ] {
+        let found = broken(|s| {
+            s.deliver(1, A, Verb::Locked);
+            s.superseded(10, Verb::Lift, |s| {
+                s.undone(ms, &one(to, verb).with(|order| order.key = key), None)
+            });
+        });
+        assert_eq!(found, [Check::FalseSupersession][..usize::from(!right)], "{to:?} {verb:?} {key} {ms}");
     }
 }
 
