@@ -2,6 +2,7 @@
 
 mod encoding;
 mod growth;
+mod recipients;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -402,11 +403,6 @@ impl DynamicSet {
     /// The owner that knows whether it is stopped.
     pub fn primary_owner(&self) -> ShardId {
         self.owners[0]
-    }
-
-    /// Where a client sends while the set is empty, since some shard must hear of a stop. The primary owner's own is best.
-    pub fn witness(&self) -> Option<ActorId> {
-        self.candidates.iter().copied().min_by_key(|actor| actor.shard != self.primary_owner())
     }
 
     pub fn candidates_in(&self, shard: ShardId) -> &[ActorId] {

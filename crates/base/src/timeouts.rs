@@ -29,6 +29,13 @@ pub const TRIP_AGE_MAX: Span = Span::secs(10);
 /// A gateway calls every second. After this long without a call it is said to be silent, and without an answer, deaf.
 pub const GATEWAY_SILENT_AFTER: Span = Span::secs(3);
 
+/// A gateway confirms trips only this soon after it asked a question that a quorum has answered.
+pub const GATEWAY_LEASE: Span = Span::secs(10);
+
+/// So long after a change has counted, no gateway that has missed it confirms a trip. The margin is for a replica that
+/// takes itself to be in a quorum for a little too long.
+pub const GATEWAY_LEASE_OVER: Span = Span(GATEWAY_LEASE.0 + Span::secs(2).0);
+
 /// Of the stop that a gateway asks for when a trip has had no command.
 pub const DEFAULT_STOP_DEADLINE: Span = Span::secs(1);
 

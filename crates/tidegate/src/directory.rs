@@ -30,6 +30,8 @@ pub struct Directory {
     actors: FxHashMap<Box<str>, ActorId>,
     by_type: FxHashMap<ActorType, Vec<ActorId>>,
     sets: FxHashMap<Set, Vec<ActorId>>,
+    /// Of the fixed sets that have no members now.
+    witnesses: FxHashMap<Set, ActorId>,
     endpoints: FxHashMap<Box<str>, Endpoint>,
 }
 
@@ -46,15 +48,14 @@ impl Directory {
         for (_, actor_type, id) in numbered {
             by_type.entry(actor_type).or_default().push(id);
         }
-        let joined = |(name, members): (&String, &Vec<_>)| {
-            let set = SetId(name_hash(name));
-            (Set(set), members.iter().copied().filter(|&actor| !cluster.passes_by(set, actor)).collect())
-        };
-        let sets = cluster.sets.iter().map(joined).collect();
+        let fixed = || cluster.sets.keys().map(|name| SetId(name_hash(name)));
+        let sets = fixed().map(|set| (Set(set), cluster.recipients(set).collect())).collect();
+        let empty = fixed().filter(|&set| !cluster.has_recipients(set));
+        let witnesses = empty.filter_map(|set| Some((Set(set), cluster.witness(set)?))).collect();
         let endpoints = (0..).zip(&cluster.endpoints);
         let endpoints =
             endpoints.map(|(id, spec)| (spec.name.as_str().into(), Endpoint(EndpointId(id)))).collect();
-        Self { cluster, actors, by_type, sets, endpoints }
+        Self { cluster, actors, by_type, sets, witnesses, endpoints }
     }
 
     /// The layout that these names come from.
@@ -111,6 +112,12 @@ impl Directory {
     pub fn members(&self, set: Set) -> &[ActorId] {
         let candidates = || self.cluster.dynamic_sets.get(&set.0).map(|spec| &spec.candidates);
         self.sets.get(&set).or_else(candidates).map_or(&[], Vec::as_slice)
+    }
+
+    /// Where a broadcast to this fixed set goes. With no members that is its witness, which refuses it.
+    #[doc(hidden)]
+    pub fn addressees(&self, set: Set) -> &[ActorId] {
+        self.witnesses.get(&set).map_or_else(|| self.members(set), std::slice::from_ref)
     }
 
     /// The endpoint of this name.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use tidegate_proto::{ActorId, Address, Blob, Cluster, Kind, Letter, SetId, Ticket, Together, name_hash};
+use tidegate_proto::{
+    ActorId, Address, Blob, Cluster, Kind, Letter, Priority, SetId, Ticket, Together, name_hash,
+};
 
 use crate::{
     CodecError, Directory, Group, Json, Message, Set, Terms,
@@ -80,7 +82,22 @@ impl<'a> Parcel<'a> {
             // With no recipient, it would pass for a success.
             Err(CodecError::new("this set has been taken out of the layout"))
         } else {
-            Ok(Self::Copies { of: (directory.cluster(), set.0), to: directory.members(set), kind, payload })
+            Ok(Self::Copies {
+                of: (directory.cluster(), set.0),
+                to: directory.addressees(set),
+                kind,
+                payload,
+            })
+        }
+    }
+
+    /// For a client. A stop that no shard can answer would pass for a success.
+    pub(crate) fn answerable(self, terms: Terms) -> Result<Self, CodecError> {
+        match self {
+            Self::Copies { to: [], .. } if terms.0.priority == Priority::Safety => {
+                Err(CodecError::new("this set has no members, so a safety message would reach nobody"))
+            }
+            parcel => Ok(parcel),
         }
     }
 

@@ -189,7 +189,7 @@ impl<'a> Session<'a> {
         message: &M,
         terms: Terms,
     ) -> Result<Ticket, CodecError> {
-        Ok(self.post(Parcel::broadcast(self.directory, set, message)?, terms))
+        Ok(self.post(Parcel::broadcast(self.directory, set, message)?.answerable(terms)?, terms))
     }
 
     /// Sends a group. Each member is reported on its own, under the one ticket.

@@ -31,7 +31,8 @@ pub struct Growth {
     movers: BTreeMap<ActorId, u32>,
     /// Fixed sets that have been taken out.
     removed: BTreeSet<SetId>,
-    /// Twice the members and sets that have been taken out, so that each raises the [reach](Cluster::reach) by one.
+    /// Twice the members and sets that have been taken out, and once the own endpoints that present actors have gained.
+    /// So each raises the [reach](Cluster::reach) by one.
     taken: u32,
 }
 
@@ -186,6 +187,8 @@ impl Cluster {
             growth.removed.insert(SetId(name_hash(name)));
             growth.taken += 2;
         }
+        let owners = self.endpoints[old.endpoints.len()..].iter().filter_map(|it| it.actor);
+        growth.taken += owners.filter(|&it| before.has(it)).count() as u32;
         Ok(Growth { building: Some(before), ..growth })
     }
 
@@ -273,15 +276,9 @@ impl Cluster {
         cut
     }
 
-    /// Whether the set's broadcasts pass this actor by, though it is on the set's list.
-    #[inline]
-    pub fn passes_by(&self, set: SetId, actor: ActorId) -> bool {
-        self.is_yet_to_join(set, actor) || self.retirements.actors.contains(&actor)
-    }
-
     /// Its shard may not run yet.
     #[inline]
-    fn is_yet_to_join(&self, set: SetId, actor: ActorId) -> bool {
+    pub(super) fn is_yet_to_join(&self, set: SetId, actor: ActorId) -> bool {
         self.growth.building.as_ref().is_some_and(|before| !before.has(actor) && before.sets.contains(&set))
     }
 
@@ -307,8 +304,8 @@ impl Cluster {
         Some(ShardSpec { pool, members, actors: actors[..self.founded_actors(shard) as usize].into() })
     }
 
-    /// How many actors its broadcasts can reach, summed over the sets. Each change of their members raises that, so a
-    /// sender with the same sum as another leaves out nobody that the other knows of. Retired actors stay in the sum.
+    /// How many actors its broadcasts can reach, summed over the sets. Each change of their members raises that, as
+    /// does a further endpoint that a trip may have to reach. So a sender with the same sum as another leaves out nobody that the other knows of. Retired actors stay in the sum.
     pub fn reach(&self) -> u32 {
         let count = |(set, actors): (_, &Vec<_>)| match self.growth.is_building() {
             true => actors.iter().filter(|&&actor| !self.is_yet_to_join(set, actor)).count(),

@@ -7,7 +7,8 @@
 //! The [gate](super::gate) keeps the trip open until a turn of that shard has closed it, whoever passed it on.
 //!
 //! Only gateways that their shard has welcomed call a fallback node, so the shard knows of each that may owe it a default
-//! stop. They name their epochs, and only the word of the latest counts as braked.
+//! stop. They name their epochs, and only the word of the latest counts as braked. A gateway that
+//! [succeeds](crate::client) another calls the replicas in the same way, so that they too know of it at once.
 //!
 //! A stop must outlast the gateways that it tripped, and reach the actors whose gateways it did not. So a fallback node is
 //! a [witness](super::untold) of it, as a replica is.
@@ -31,11 +32,12 @@ use crate::{
     rules::Rules,
     sets::Listing,
     stream::{MessageId, Party},
-    timeouts::FALLBACKS_CALLED_EVERY,
+    timeouts::{FALLBACKS_CALLED_EVERY, GATEWAY_LEASE_OVER},
 };
 
 /// A shard that has lost turns counts its epochs again, so the latest is forgotten once its gateway stops calling.
 const EPOCH_KEPT_FOR: Span = Span(FALLBACKS_CALLED_EVERY.0 * 3);
+const _: () = assert!(EPOCH_KEPT_FOR.0 > GATEWAY_LEASE_OVER.0);
 /// Replicas that leave a ping unanswered for so long count as down.
 const PING_ANSWERED_WITHIN: Span = Span::millis(4);
 /// An older ping says nothing of the replicas now. Late stops are repeated so seldom that for them it counts for longer.
@@ -90,6 +92,13 @@ impl Fallback {
         self.wake
     }
 
+    /// Whether this is a gateway's answer to trips, and its successor has called here.
+    pub(crate) fn is_from_replaced(&self, now: Instant, said: &Addressed<FromGateway>) -> bool {
+        let FromGateway::Tripped { epoch: Some(epoch), .. } = said.word else { return false };
+        let latest = self.shards.get(&said.shard).and_then(|it| it.epochs.get(&said.endpoint));
+        latest.is_some_and(|&(latest, at)| latest > epoch && now - at <= EPOCH_KEPT_FOR)
+    }
+
     /// Whether this word is for a fallback node.
     pub(crate) fn serves(&self, said: &Addressed<FromGateway>) -> bool {
         match said.word {
@@ -99,11 +108,22 @@ impl Fallback {
         }
     }
 
-    /// For a word that has come straight from a gateway whose key allows its endpoint.
-    pub(crate) fn handle_gateway(&mut self, net: &mut Net, said: &Addressed<FromGateway>) {
+    /// For a word that has come straight from a gateway whose key allows its endpoint. `of_replica` are the untold stops
+    /// of this node's replica of that shard.
+    pub(crate) fn handle_gateway(
+        &mut self,
+        net: &mut Net,
+        said: &Addressed<FromGateway>,
+        of_replica: Option<&Untold>,
+    ) {
         let (now, &Addressed { shard, client, endpoint, .. }) = (net.now(), said);
         match said.word {
-            FromGateway::StandBy { epoch } => {
+            // Its answer says that this node has the endpoint's trips.
+            FromGateway::StandBy { epoch }
+                if let Some(spec) = net.cluster.endpoints.get(endpoint.0 as usize) =>
+            {
+                let mut untold = self.untold.get(&shard).into_iter().chain(of_replica);
+                let has_untold = spec.actor.is_some_and(|actor| untold.any(|it| it.has_any_for(actor.slot)));
                 let served = self.shards.entry(shard).or_insert_with(|| Served::new(shard, now));
                 let latest = served.epochs.entry(endpoint).or_insert((epoch, now));
                 if latest.0 <= epoch || now - latest.1 > EPOCH_KEPT_FOR {
@@ -111,11 +131,11 @@ impl Fallback {
                 }
                 served.answers.note_link(endpoint, said.is_repeat);
                 served.relay.listen(endpoint, client);
-                said.answer(net, ToGateway::StandingBy).send_on(net, Lane::Safety);
+                said.answer(net, ToGateway::StandingBy { epoch, has_untold }).send_on(net, Lane::Safety);
             }
-            FromGateway::Tripped { ref handed, ref spent, epoch: Some(epoch) }
+            FromGateway::Tripped { ref handed, ref spent, epoch: Some(_) }
                 if let Some(served) = self.shards.get_mut(&shard)
-                    && served.epochs.get(&endpoint).is_some_and(|latest| latest.0 <= epoch) =>
+                    && served.epochs.contains_key(&endpoint) =>
             {
                 served.relay.handle_tripped(net, (client, endpoint), [handed, spent], false);
                 self.wake = now;

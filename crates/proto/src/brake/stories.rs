@@ -113,7 +113,7 @@ impl World {
             clear_at: LowerTime(0),
             latest: None,
             ended: Vec::new(),
-            owed: Vec::new(),
+            predecessor: None,
             latched: Vec::new(),
             is_held: false,
         };

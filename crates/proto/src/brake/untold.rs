@@ -80,6 +80,13 @@ impl Untold {
         self.recalled = Some((stamp, stops));
     }
 
+    /// Whether the log may lack a stop that has come here for this actor.
+    pub(crate) fn has_any_for(&self, slot: u32) -> bool {
+        let recalled = self.recalled.iter().flat_map(|it| &it.1);
+        let fresh = self.fresh.iter().map(|it| &it.1);
+        fresh.chain(recalled).chain(self.stops.values().map(|it| &it.owed)).any(|it| it.slot == slot)
+    }
+
     /// When it next has something to write or to tell.
     pub(crate) fn due_at(&self) -> Instant {
         let is_idle = self.fresh.is_empty() && self.stops.is_empty() && self.recalled.is_none();

@@ -212,12 +212,11 @@ impl Attachment {
     }
 
     /// What a shard's replicas may not have heard yet. They would repeat those trips to its successor.
-    pub(super) fn last_words(&mut self, shard: ShardId, epoch: AttachmentEpoch) -> Vec<FromGateway> {
+    pub(super) fn last_words(&mut self, shard: ShardId, epoch: Option<AttachmentEpoch>) -> Vec<FromGateway> {
         if self.is_passing_on {
             return Vec::new();
         }
-        let handed: Vec<_> = self.gate.handed(shard).take(OUTCOMES_SENT_MAX).collect();
-        let (spent, epoch) = (Vec::new(), Some(epoch));
+        let (handed, spent) = (Vec::from_iter(self.gate.handed(shard).take(OUTCOMES_SENT_MAX)), Vec::new());
         let tripped = (!handed.is_empty()).then_some(FromGateway::Tripped { handed, spent, epoch });
         let receipts = self.receipts.iter_mut().filter(|(from, _)| from.shard == shard);
         let receipts = receipts.filter_map(|(&from, receipt)| receipt.answer(&self.gate, from));

@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{fallbacks::FallbackCalls, touch::Touch};
+use super::{fallbacks::FallbackCalls, succession::Succession, touch::Touch};
 use crate::{
     Instant, NodeId, ShardId, Span,
     brake::{AttachmentEpoch, Departure, FromGateway},
@@ -47,6 +47,7 @@ pub(super) struct GatewayConnection {
     pub silent: SmallVec<[NodeId; 3]>,
     pub touch: Touch,
     pub fallbacks: FallbackCalls,
+    pub succession: Option<Succession>,
     round_at: Instant,
     pub again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -66,6 +67,7 @@ impl GatewayConnection {
             silent: SmallVec::new(),
             touch: Touch::new(now),
             fallbacks: FallbackCalls::NONE,
+            succession: None,
             round_at: now,
             again_at: Instant::NEVER,
             last_words,
@@ -90,7 +92,7 @@ impl GatewayConnection {
         }
         (self.stage, self.round_at, self.again_at) = (stage, at, Instant::NEVER);
         (self.silent, self.refused) = Default::default();
-        self.fallbacks = FallbackCalls::NONE;
+        (self.fallbacks, self.succession) = (FallbackCalls::NONE, None);
     }
 
     pub(super) fn hear(&mut self, node: NodeId) {
@@ -114,6 +116,10 @@ impl GatewayConnection {
         }
         let is_news = refusers.iter().any(|&it| Some(it) != self.dissenter);
         refusers.len() == members.len() || is_news && now - *since > ROUND_EVERY
+    }
+
+    pub(super) fn begin_round(&mut self, now: Instant) {
+        self.round_at = self.round_at.min(now);
     }
 
     pub(super) fn has_given_up(&self) -> bool {

@@ -92,7 +92,7 @@ impl Broadcasts {
     #[inline]
     pub(super) fn review(&mut self, report: &mut Report) -> bool {
         if matches!(report.outcome, Outcome::Refused(Reason::NoSuchTarget))
-            && self.find(report.ticket).is_some()
+            && self.find(report.ticket).is_some_and(|it| it.cluster.has_recipients(it.set))
         {
             // It has yet to come to life, and will start stopped.
             report.outcome = Outcome::Refused(Reason::NotAMember);
@@ -104,13 +104,6 @@ impl Broadcasts {
         }
         report.ticket != UNREPORTED
     }
-}
-
-/// A set's members, or all who may join it, as far as its broadcasts go to them.
-fn reached(cluster: &Cluster, set: SetId) -> Vec<ActorId> {
-    let fixed = || cluster.fixed_set(set).map(|(_, members)| members);
-    let all = cluster.dynamic_sets.get(&set).map(|spec| &spec.candidates).or_else(fixed);
-    all.into_iter().flatten().copied().filter(|&actor| !cluster.passes_by(set, actor)).collect()
 }
 
 impl Client {
@@ -196,9 +189,9 @@ impl Client {
         for (Stop { sender, called, kind, payload, terms }, set, then) in stops {
             // With a turn, a late resume could undo a later stop.
             let terms = Terms { deadline: terms.backdate.max(Span::ZERO) + Span(1), ..terms };
-            let (had_it, at) = (reached(&then, set), self.timeline.at(called));
+            let (had_it, at) = (Vec::from_iter(then.recipients(set)), self.timeline.at(called));
             let wrapped = cluster.dynamic_sets.contains_key(&set).then(|| sets::wrap(set, kind, &payload));
-            for to in reached(&cluster, set).into_iter().filter(|it| had_it.binary_search(it).is_err()) {
+            for to in cluster.recipients(set).filter(|it| had_it.binary_search(it).is_err()) {
                 let letter = match &wrapped {
                     Some(wrapped) => sets::letter(to, Listing::Unknown, wrapped),
                     None => Letter { to: Address::Actor(to), kind, payload: payload.clone() },

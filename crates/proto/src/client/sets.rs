@@ -17,7 +17,7 @@ const PATIENCE: Span = Span::millis(60);
 
 #[derive(Debug)]
 pub(super) struct Roll {
-    /// Every candidate. Those on the last roll come first, so that the others never hold them up.
+    /// Every candidate. Those on the last roll come first, or else the set's witness, so that the others never hold them up.
     candidates: Vec<ActorId>,
     listed: usize,
     good_until: Instant,
@@ -53,12 +53,12 @@ impl Roll {
 
 fn listed_first(cluster: &Cluster, set: SetId, is_listed: impl Fn(usize) -> bool) -> (Vec<ActorId>, usize) {
     let spec = &cluster.dynamic_sets[&set];
-    let joined = (0..spec.candidates.len()).filter(|&at| !cluster.passes_by(set, spec.candidates[at]));
+    let joined = (0..spec.candidates.len()).filter(|&at| cluster.is_recipient(set, spec.candidates[at]));
     let (listed, others): (Vec<_>, Vec<_>) = joined.partition(|&at| is_listed(at));
     let mut candidates: Vec<_> = listed.iter().chain(&others).map(|&at| spec.candidates[at]).collect();
-    if listed.is_empty() {
-        let witness = spec.witness();
-        candidates.sort_by_key(|&actor| Some(actor) != witness);
+    if let Some(witness) = cluster.witness(set).filter(|_| listed.is_empty()) {
+        candidates.retain(|&actor| actor != witness);
+        candidates.insert(0, witness);
     }
     (candidates, listed.len())
 }

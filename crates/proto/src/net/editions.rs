@@ -61,6 +61,8 @@ pub(super) struct Editions {
     news: VecDeque<LayoutNews>,
     /// A client has had a fence to announce.
     has_spoken: bool,
+    /// That of the cluster, once it has been replaced.
+    reach: Option<u32>,
 }
 
 /// Nodes take nothing from each other's edits until those are agreed. A client must reach whichever node a shard is on.
@@ -77,6 +79,7 @@ impl Net {
     pub(crate) fn set_cluster(&mut self, cluster: Arc<Cluster>) -> Arc<Cluster> {
         let known = self.routes.len();
         self.routes.extend(cluster.shards.iter().skip(known).map(|shard| Route::first(shard.members)));
+        self.editions.reach = Some(cluster.reach());
         std::mem::replace(&mut self.cluster, cluster)
     }
 
@@ -98,6 +101,13 @@ impl Net {
     #[inline]
     pub(crate) fn fence_of(&self, peer: Peer) -> u32 {
         self.links.get(&peer).and_then(|link| link.announced.as_ref()).map_or(0, |it| it.fence)
+    }
+
+    /// Whether this node lacks a fence that the gateway has announced, or the layout that a fence is for.
+    #[inline]
+    pub(crate) fn is_behind(&self, gateway: Peer) -> bool {
+        let reach = || self.editions.reach.unwrap_or_else(|| self.cluster.reach());
+        self.fence_of(gateway) > self.fence() || self.fence() > 0 && self.fence() > reach()
     }
 
     /// Whether that node has this fence, and the version from which it would have it again after a restart.

@@ -3,7 +3,7 @@
 //! Senders and gateways each work them out from the layout. A node serves whoever asks, so it needs no list.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
 };
 
@@ -13,7 +13,7 @@ use super::{
     Net,
     frame::{Frame, Submit},
 };
-use crate::{Cluster, Lane, NodeId, Peer, ShardId, Span};
+use crate::{Cluster, Instant, Lane, NodeId, Peer, ShardId, Span, timeouts::GATEWAY_LEASE_OVER};
 
 /// So many nodes of a zone share their fallback nodes. A larger zone's trips would queue at one pair.
 const NODES_MAX: usize = 16;
@@ -23,6 +23,8 @@ pub(super) struct Fallbacks {
     made_from: Weak<Cluster>,
     /// By shard. Only one whose actors have endpoints of their own can have trips.
     of_shards: Vec<Option<[NodeId; 2]>>,
+    /// Those that a change of the layout has relieved, each with its shard and the time.
+    former: Vec<(ShardId, NodeId, Instant)>,
 }
 
 impl Fallbacks {
@@ -45,7 +47,11 @@ impl Fallbacks {
             of_shards[shard.0 as usize] =
                 others().next().zip(others().next_back()).map(|(next, last)| [pick(next, 0), pick(last, 1)]);
         }
-        Self { made_from: Arc::downgrade(cluster), of_shards }
+        Self { made_from: Arc::downgrade(cluster), of_shards, former: Vec::new() }
+    }
+
+    fn of(&self, shard: ShardId) -> impl Iterator<Item = NodeId> + use<> {
+        self.of_shards.get(shard.0 as usize).copied().flatten().into_iter().flatten()
     }
 }
 
@@ -55,11 +61,37 @@ impl Net {
         if self.fallbacks.made_from.as_ptr() != Arc::as_ptr(&self.cluster) {
             self.fallbacks = Fallbacks::new(&self.cluster);
         }
-        let pair = self.fallbacks.of_shards.get(shard.0 as usize).copied().flatten();
-        let mut nodes = SmallVec::from_iter(pair.into_iter().flatten());
+        let mut nodes = SmallVec::from_iter(self.fallbacks.of(shard));
         nodes.dedup();
         // A shard may borrow its replicas from other zones.
         nodes.retain(|node| !self.replicas(shard).contains(node));
+        nodes
+    }
+
+    /// For a node whose cluster was `old` until now.
+    pub(crate) fn note_former_fallbacks(&mut self, old: &Arc<Cluster>) {
+        let (now, was, mut new) = (self.now(), Fallbacks::new(old), Fallbacks::new(&self.cluster));
+        new.former = std::mem::take(&mut self.fallbacks.former);
+        new.former.retain(|it| now - it.2 < GATEWAY_LEASE_OVER);
+        for shard in (0..old.shards.len() as u32).map(ShardId) {
+            let relieved = Vec::from_iter(was.of(shard).filter(|&node| new.of(shard).all(|it| it != node)));
+            new.former.extend(relieved.into_iter().map(|node| (shard, node, now)));
+        }
+        self.fallbacks = new;
+    }
+
+    /// The nodes to which a gateway of this shard may still confirm a trip, and which may then say that it has braked.
+    pub(crate) fn relays(&mut self, shard: ShardId) -> BTreeSet<NodeId> {
+        let now = self.now();
+        let is_recent = |at| now - at < GATEWAY_LEASE_OVER;
+        let mut nodes = BTreeSet::from_iter(self.replicas(shard).into_iter().chain(self.fallbacks(shard)));
+        nodes.extend(
+            self.fallbacks.former.iter().filter(|it| it.0 == shard && is_recent(it.2)).map(|it| it.1),
+        );
+        if self.route(shard).is_some_and(|it| is_recent(it.reseated_at)) {
+            nodes.extend(self.cluster.nodes_near(shard));
+        }
+        nodes.retain(|node| !self.cluster.retired.contains(node));
         nodes
     }
 

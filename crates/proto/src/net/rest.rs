@@ -88,7 +88,9 @@ impl Frame {
             Self::FromGateway(said) => {
                 matches!(said.word, FromGateway::Here { .. } | FromGateway::StandBy { .. })
             }
-            Self::ToGateway(said) => matches!(said.word, ToGateway::Heard { .. } | ToGateway::StandingBy),
+            Self::ToGateway(said) => {
+                matches!(said.word, ToGateway::Heard { .. } | ToGateway::StandingBy { .. })
+            }
             _ => false,
         }
     }

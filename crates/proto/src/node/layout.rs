@@ -31,6 +31,9 @@ impl Node {
             self.host.net.raise_fence(cluster.fence_at_start());
         }
         let old = self.host.net.set_cluster(cluster.clone());
+        if !is_start {
+            self.host.net.note_former_fallbacks(&old);
+        }
         let now = self.host.net.now();
         self.host.permits_mut().set_retired(now, &cluster.retirements.actors);
         let has_grown = old.growth != cluster.growth;

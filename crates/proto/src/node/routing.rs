@@ -44,10 +44,12 @@ impl Node {
             },
             Frame::Submit(submit) => self.host.net.note_unfanned(from, submit.stream),
             Frame::ForFallback(submit) => return self.host.pass_stops_to(&mut self.fallback, submit),
+            Frame::FromGateway(said) if self.fallback.is_from_replaced(now, said) => return,
             Frame::FromGateway(said) if self.fallback.serves(said) => {
-                self.host.pass_gateway_to(&mut self.fallback, from, said);
+                let replica = self.shards.iter().find(|shard| shard.id == said.shard);
+                self.host.pass_gateway_to(&mut self.fallback, from, said, replica.map(|it| it.untold()));
                 // A node that has become a replica since may be both.
-                if !self.shards.iter().any(|shard| shard.id == said.shard) {
+                if replica.is_none() {
                     return;
                 }
             }

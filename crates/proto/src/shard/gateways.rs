@@ -53,7 +53,9 @@ impl Shard {
                 if is_direct {
                     self.presence.note_call(now, (endpoint, epoch), is_deaf, intake);
                     self.relay.listen(endpoint, client);
-                    let word = ToGateway::Heard { asked, is_in_quorum: host.net.serves(self.id) };
+                    let is_current = self.leader.is_some() || self.has_followed_lately(now);
+                    let quorum = (is_current && host.net.serves(self.id)).then(|| self.replica.members());
+                    let word = ToGateway::Heard { asked, quorum };
                     said.answer(&host.net, word).send(&mut host.net);
                 }
                 wants_proof || !is_attached(epoch)

@@ -8,8 +8,8 @@ use super::{
     stop::{OwedStop, Stop},
 };
 use crate::{
-    Address, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Moment, SetId, ShardId, Span, Term,
-    Ticket, UpperTime,
+    Address, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Moment, NodeId, SetId, ShardId, Span,
+    Term, Ticket, UpperTime,
 };
 
 /// A word between one shard and one gateway. Its times are on the timeline of its stamp.
@@ -43,6 +43,7 @@ pub(crate) enum FromGateway {
     /// It hands over nothing more of these attachments.
     Leave { departure: Departure, is_tripped: bool },
     /// The trips in `handed` have been handed over. Those in `spent` never will be, and need no further copy.
+    /// It names its epoch only while it has its lease, and without that the word confirms nothing.
     Tripped { handed: Vec<MessageId>, spent: Vec<MessageId>, epoch: Option<AttachmentEpoch> },
     /// It has a line's commands up to the `last`, and these are their outcomes so far.
     Received { slot: u32, epoch: AttachmentEpoch, last: CommandId, outcomes: Vec<HandOver> },
@@ -50,7 +51,7 @@ pub(crate) enum FromGateway {
     Waiting,
     /// It keeps other shards' commands back until this one says that it holds no machine for an operator.
     IsHeld { asked: Instant },
-    /// To a fallback node: this attachment wants the trips that come there.
+    /// This attachment wants the trips that come to that node, and no earlier one speaks for the machine.
     StandBy { epoch: AttachmentEpoch },
 }
 
@@ -101,8 +102,9 @@ pub(crate) enum ToGateway {
     /// The answer to [`FromGateway::Here`]. It takes the lane that stops take.
     Heard {
         asked: Instant,
-        /// This replica is in a quorum, so no stop can count that it does not hear of.
-        is_in_quorum: bool,
+        /// The shard's replicas, if this one is in step with a quorum. Then it hears of every stop that counts, and of a
+        /// successor.
+        quorum: Option<[NodeId; 3]>,
     },
     /// This epoch is over. With none, the key does not allow it.
     Detached {
@@ -130,7 +132,11 @@ pub(crate) enum ToGateway {
         asked: Instant,
     },
     /// The answer to [`FromGateway::StandBy`].
-    StandingBy,
+    StandingBy {
+        epoch: AttachmentEpoch,
+        /// It is a witness of a stop for this machine that the log may lack.
+        has_untold: bool,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -144,13 +150,24 @@ pub(crate) struct Welcome {
     pub latest: Option<(u32, Kind, Blob)>,
     /// When the turns of the latest two actors' last ones ended. Others may yet send it older commands.
     pub ended: Vec<(u32, Moment)>,
-    /// The stops that its predecessor may have been handed, and owed. Each with its actor's slot, and with a set if
-    /// the actor has a default stop for each set.
-    pub owed: Vec<(u32, Kind, Option<SetId>)>,
+    /// `None` if no other gateway's word can stand for its own.
+    pub predecessor: Option<Box<Predecessor>>,
     /// The latest stops whose turns have counted, and sent their commands to no gateway or to an earlier one.
     pub latched: Vec<(MessageId, Epoch)>,
     /// The shard holds the machine for an operator, so other shards' commands must wait.
     pub is_held: bool,
+}
+
+/// A gateway on whose word a node may still say that the machine has braked.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Predecessor {
+    /// The nodes that may take that word.
+    pub relays: Vec<NodeId>,
+    /// The stops that it may be handed. Each with its actor's slot, and with a set if the actor has a default stop for
+    /// each set.
+    pub stops: Vec<(u32, Kind, Option<SetId>)>,
+    /// It had this endpoint, and may have taken a stop with it. Otherwise it serves another of the actor's.
+    pub is_replaced: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -65,9 +65,10 @@ fn key_for(target: &str) -> Grant {
 fn a_stop_brakes_in_time_however_long_the_zone_has_been_down() {
     at_quay(false, |quay| {
         kill_zone(quay.lab);
-        for wait in [0, 30, 1_000, 7_000, 70_000] {
+        for (wait, has_lease) in [(0, true), (30, true), (1_000, true), (7_000, true), (70_000, false)] {
             quay.lab.run_for(ms(wait));
-            assert!(stop_brakes(quay), "after {wait} ms more");
+            let before = trips(quay);
+            assert_eq!((stop_brakes(quay), trips(quay)), (has_lease, before + 1), "after {wait} ms more");
         }
     });
 }
@@ -82,7 +83,9 @@ fn either_fallback_is_enough_and_one_that_restarts_serves_again() {
             quay.lab.restart(NodeId(first));
             quay.lab.run_for(Span::secs(9));
             quay.lab.kill(node(second));
-            assert!(stop_brakes(quay));
+            // That node may have forgotten a later gateway, so it gets no word that the machine has braked.
+            let before = trips(quay);
+            assert_eq!((stop_brakes(quay), trips(quay)), (false, before + 1));
         });
     }
 }

@@ -160,7 +160,7 @@ impl Sender {
     ) -> Result<Broadcast, CodecError> {
         Ok(self.post(
             self.called(),
-            Parcel::broadcast(self.connection().directories.latest(), set, message)?,
+            Parcel::broadcast(self.connection().directories.latest(), set, message)?.answerable(terms)?,
             terms,
         ))
     }
@@ -169,7 +169,8 @@ impl Sender {
     pub fn broadcast_json(&self, set: Set, message: Json<'_>, terms: Terms) -> Result<Broadcast, CodecError> {
         Ok(self.post(
             self.called(),
-            Parcel::broadcast_json(self.connection().directories.latest(), set, message)?,
+            Parcel::broadcast_json(self.connection().directories.latest(), set, message)?
+                .answerable(terms)?,
             terms,
         ))
     }

@@ -208,7 +208,7 @@ impl Additions {
 }
 
 /// One that `apply` has added or moved counts as new once its shard has [finished](super::growth) that.
-pub(super) fn born(view: View, set: SetId, actors: &[ActorId]) -> Vec<u32> {
+fn born(view: View, set: SetId, actors: &[ActorId]) -> Vec<u32> {
     let is_joining = moves::joiners(view, set);
     let is_in = |&slot: &u32| !view.state.is_unborn(slot) && !is_joining(slot);
     slots(actors, view.shard).filter(is_in).collect()

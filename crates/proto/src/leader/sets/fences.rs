@@ -7,23 +7,24 @@
 //! no success of a broadcast for one. A set is *fenced* once no word of success can come without that announcement:
 //!
 //! - An outcome needs a commit, so it is enough that every shard of the set has logged the fence.
-//! - Word that the set has braked needs only one node, which may have been cut off since long before. But it needs the
-//!   gateways of every old member, and no node passes on the word of a gateway whose fence it lacks. So it is enough that
-//!   one member's gateways have the fence, or else that all nodes have.
+//! - Word that the set has braked needs only one node, which may have been cut off since long before. But no node passes
+//!   on the word of a gateway whose fence it lacks. So a shard answers once its gateways in the set have the fence, or
+//!   all nodes that pass on its trips have, or every lease from before the fence is over.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use super::{REPEAT, additions, growth::grown, lists, say};
+use super::{REPEAT, growth::grown, lists, say};
 use crate::{
-    Cluster, Instant, Lane, NodeId, Peer, Reason, SetId, ShardId,
+    Cluster, Instant, Lane, Peer, Reason, SetId, ShardId,
     leader::{
         context::{Context, View},
         group::wide_sends::Settled,
     },
     net::frame::Frame,
     sets::SetWord,
-    state::{Outgoing, Reports},
+    state::{Gateway, Outgoing, Reports},
     stream::{MessageId, Party, Status},
+    timeouts::GATEWAY_LEASE_OVER,
 };
 
 /// Finds out when some sets are fenced.
@@ -31,11 +32,8 @@ use crate::{
 pub(super) struct Fencing {
     fence: u32,
     sets: Box<[SetId]>,
-    /// The shards that may lack the fence.
+    /// The shards that have yet to answer.
     unheard: BTreeSet<ShardId>,
-    /// The sets of which a node that lacks the fence could still say that they have braked, with the shards to ask again.
-    unguarded: BTreeMap<SetId, BTreeSet<ShardId>>,
-    guarded: BTreeSet<SetId>,
     ask_at: Instant,
 }
 
@@ -43,70 +41,68 @@ impl Fencing {
     /// It waits for the `others` as for the sets' own shards.
     pub(super) fn new(cluster: &Cluster, fence: u32, sets: Box<[SetId]>, others: BTreeSet<ShardId>) -> Self {
         let unheard = sets.iter().flat_map(|&set| cluster.shards_of(set)).chain(others).collect();
-        Self { fence, sets, unheard, ask_at: Instant::LONG_AGO, ..Self::default() }
+        Self { fence, sets, unheard, ask_at: Instant::LONG_AGO }
     }
 
     pub(super) fn is_done(&self) -> bool {
-        self.unheard.is_empty() && self.unguarded.is_empty()
+        self.unheard.is_empty()
     }
 
     /// Call it while this shard has the fence.
     pub(super) fn ask(&mut self, cx: &mut Context) {
-        let net = &mut *cx.host.net;
-        if net.now() < self.ask_at {
-            return;
-        }
-        self.ask_at = net.now() + REPEAT;
-        if self.unheard.is_empty() {
-            let nodes = (0..net.cluster.nodes.len() as u32).map(NodeId);
-            let others = nodes.filter(|it| !net.cluster.retired.contains(it)).map(Peer::Node);
-            let lacking =
-                Vec::from_iter(others.filter(|&it| it != net.me && !net.keeps_fence(it, self.fence)));
-            if lacking.is_empty() {
-                self.unguarded.clear();
+        if self.ask_at <= cx.host.net.now() {
+            self.ask_at = cx.host.net.now() + REPEAT;
+            for &to in &self.unheard {
+                say(cx, to, SetWord::HasFence { fence: self.fence, from: cx.shard, sets: self.sets.clone() });
             }
-            lacking.into_iter().for_each(|node| net.send(node, net.step.at_once(Lane::Prompt), Frame::Ping));
-        }
-        for &to in BTreeSet::from_iter(self.unguarded.values().flatten().chain(&self.unheard)) {
-            say(cx, to, SetWord::HasFence { fence: self.fence, from: cx.shard, sets: self.sets.clone() });
         }
     }
 
-    pub(super) fn hear(&mut self, fence: u32, from: ShardId, guards: &[(SetId, bool)]) {
-        let is_asked =
-            |it: &Self| it.unheard.contains(&from) || it.unguarded.values().any(|it| it.contains(&from));
-        if fence != self.fence || !is_asked(self) {
-            return;
-        }
-        self.unheard.remove(&from);
-        for &(set, is_guarded) in guards {
-            if is_guarded {
-                self.guarded.insert(set);
-                self.unguarded.remove(&set);
-            } else if !self.guarded.contains(&set) {
-                self.unguarded.entry(set).or_default().insert(from);
-            }
+    pub(super) fn hear(&mut self, fence: u32, from: ShardId) {
+        if fence == self.fence {
+            self.unheard.remove(&from);
         }
     }
 }
 
-pub(super) fn answer(cx: &mut Context, fence: u32, sets: &[SetId], to: ShardId) {
-    let view = cx.view();
-    if grown(view).is_none_or(|it| it.fence < fence) {
+/// `since` is from when this leader has announced the shard's fence.
+pub(super) fn answer(cx: &mut Context, since: Instant, fence: u32, sets: &[SetId], to: ShardId) {
+    if grown(cx.view()).is_none_or(|it| it.fence < fence) {
         return;
     }
-    // A later gateway hears of the fence before it is welcomed.
-    let has_fence = |endpoint| {
-        view.state.attached(endpoint).is_none_or(|(it, _)| view.host.net.fence_of(Peer::Client(it)) >= fence)
+    let mut lacking = BTreeSet::new();
+    if cx.host.net.now() - since < GATEWAY_LEASE_OVER
+        && sets.iter().any(|&set| may_confirm_unfenced(cx.view(), set, fence))
+    {
+        lacking = cx.host.net.relays(cx.shard);
+    }
+    let net = &mut *cx.host.net;
+    lacking.retain(|&it| Peer::Node(it) != net.me && !net.keeps_fence(Peer::Node(it), fence));
+    lacking.iter().for_each(|&it| net.send(Peer::Node(it), net.step.at_once(Lane::Prompt), Frame::Ping));
+    if lacking.is_empty() {
+        say(cx, to, SetWord::Fenced { fence, from: cx.shard });
+    }
+}
+
+/// Whether a gateway of this shard may lack the fence, and confirm a trip of this set under some sender's layout.
+fn may_confirm_unfenced(view: View, set: SetId, fence: u32) -> bool {
+    let cluster = &view.host.net.cluster;
+    // A later gateway hears of the fence before it is welcomed. One that has been replaced may not.
+    let may_lack = |it: Gateway| {
+        it.may_owe || it.client.is_some_and(|it| view.host.net.fence_of(Peer::Client(it)) < fence)
     };
-    let guard = |&set: &SetId| {
-        let (cluster, trips) = (&view.host.net.cluster, view.host.rules.trips());
-        let old = additions::born(view, set, lists::members(cluster, set).1);
-        let is_guard = |&slot: &u32| trips.of(view.actor(slot)).all(|trip| has_fence(trip.endpoint));
-        (!old.is_empty() || cluster.growth.has_left(view.shard, set)).then(|| (set, old.iter().any(is_guard)))
-    };
-    let guards = sets.iter().filter_map(guard).collect();
-    say(cx, to, SetWord::Fenced { fence, from: cx.shard, guards });
+    let (listed, has_left) = (lists::members(cluster, set).1, cluster.growth.has_left(view.shard, set));
+    let gateways = view.state.added.gateways.iter().filter(|(_, (_, gateway))| may_lack(*gateway));
+    let mut owners = gateways.filter_map(|(endpoint, _)| cluster.endpoints.get(endpoint.0 as usize)?.actor);
+    owners.any(|actor| {
+        (has_left || listed.binary_search(&actor).is_ok())
+            && view.host.rules.trips().of(actor).next().is_some()
+    })
+}
+
+/// Whether the shard has logged the fence for its leader's layout.
+pub(in crate::leader) fn has_fence(view: View) -> bool {
+    grown(view).is_none_or(|it| it.fence >= it.reach)
 }
 
 /// Takes the successes out of what actors are to be told of sends that may have passed a member by. Those are broadcasts,

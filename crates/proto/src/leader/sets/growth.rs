@@ -9,9 +9,13 @@
 //!
 //! A term logs its step before all that follows from that, and a node with a smaller layout does not lead.
 
-use super::{Sets, fences::Fencing, parking};
+use super::{
+    Sets,
+    fences::{self, Fencing},
+    parking,
+};
 use crate::{
-    ActorId, SetId, ShardId, Span,
+    ActorId, Instant, SetId, ShardId, Span,
     leader::context::{Context, View},
     state::{Grown, Life, Op, SetChange},
     timeouts::LEASE,
@@ -35,6 +39,8 @@ pub(super) struct Births {
     /// These may be there without their stops, since a leader can fall between the two.
     unstopped: std::ops::Range<u32>,
     fencing: Fencing,
+    /// When this term began, or last raised the fence.
+    fenced_at: Instant,
 }
 
 impl Births {
@@ -43,8 +49,12 @@ impl Births {
         self.unstopped.contains(&slot)
     }
 
-    pub(super) fn hear(&mut self, fence: u32, from: ShardId, guards: &[(SetId, bool)]) {
-        self.fencing.hear(fence, from, guards);
+    pub(super) fn hear(&mut self, fence: u32, from: ShardId) {
+        self.fencing.hear(fence, from);
+    }
+
+    pub(super) fn answer(&self, cx: &mut Context, fence: u32, sets: &[SetId], to: ShardId) {
+        fences::answer(cx, self.fenced_at, fence, sets, to);
     }
 }
 
@@ -91,7 +101,7 @@ impl Sets {
         let fencing = Fencing::new(&cluster, new.reach, sets, alarming);
         let listed = cluster.shard(cx.shard).map_or(0, |spec| spec.actors.len() as u32);
         let (is_open, unstopped) = (cluster.growth.includes(step), new.born..listed);
-        self.births = Births { is_open, due, due_move, unstopped, fencing };
+        self.births = Births { is_open, due, due_move, unstopped, fencing, fenced_at: cx.host.net.now() };
     }
 
     #[inline]
@@ -104,8 +114,8 @@ impl Sets {
     #[cold]
     fn take_next_step(&mut self, cx: &mut Context) {
         let Some(mut new) = grown(cx.view()).filter(|_| cx.has_log_room()) else { return };
-        if cx.now.since(new.reach_since).least >= FENCE_AFTER {
-            new.fence = new.fence.max(new.reach);
+        if cx.now.since(new.reach_since).least >= FENCE_AFTER && new.fence < new.reach {
+            (new.fence, self.births.fenced_at) = (new.reach, cx.host.net.now());
             cx.host.net.raise_fence(new.fence);
         }
         let Births { due, due_move, ref mut fencing, .. } = self.births;

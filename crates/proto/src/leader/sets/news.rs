@@ -228,19 +228,20 @@ fn sender_to_set(view: View, (set, kind): (SetId, Kind), id: MessageId, message:
 /// success while the set is empty. One letter of each broadcast is enough for that.
 fn check_takers(view: View, id: MessageId, message: &Message) -> Result<(), Reason> {
     let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload) else { return Ok(()) };
-    let (Party::Client(_), Some(spec)) = (id.stream.party, spec(view, set)) else { return Ok(()) };
-    let is_first = spec.candidates.first() == Some(&view.actor(message.target));
+    let (Party::Client(_), Some(_)) = (id.stream.party, spec(view, set)) else { return Ok(()) };
+    let cluster = &view.host.net.cluster;
+    let Some(first) = cluster.recipients(set).next() else { return Ok(()) };
+    let is_first = first == view.actor(message.target);
     if !is_first && Listing::of(message.kind) != Some(Listing::Witness) || is_member(view, set, message) {
         return Ok(());
     }
     let kind = view.host.program.true_kind(kind, payload);
     let part = if id.stream.track.is_safety() { Part::Latch } else { Part::Body };
-    let takes = |actor: &ActorId| {
-        let handler =
-            view.host.net.cluster.actor(*actor).and_then(|it| view.host.program.handler(it.actor_type, kind));
+    let takes = |actor| {
+        let handler = cluster.actor(actor).and_then(|it| view.host.program.handler(it.actor_type, kind));
         handler.is_some_and(|it| it.part == part || view.host.rules.raises(kind))
     };
-    if spec.candidates.iter().any(takes) { Ok(()) } else { Err(Reason::NoHandler) }
+    if cluster.recipients(set).any(takes) { Ok(()) } else { Err(Reason::NoHandler) }
 }
 
 /// The changes that count with a safety turn. Unless it `frees_sets`, a resume leaves its actor under their stops.

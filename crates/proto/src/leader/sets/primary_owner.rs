@@ -128,7 +128,12 @@ pub(super) fn had_takers(view: View, set: SetId, resume: Kind, sent: Moment) -> 
         listed.is_some_and(|it| view.host.program.handler(it.actor_type, resume).is_some())
     };
     fact(view, Fact::Offered(set, resume)).is_some_and(|offered| sent_before(sent, offered, view.now))
-        || candidates(view, set).iter().any(|&actor| was_member(view, set, actor, sent) && takes_it(actor))
+        || view
+            .host
+            .net
+            .cluster
+            .recipients(set)
+            .any(|actor| was_member(view, set, actor, sent) && takes_it(actor))
 }
 
 /// The stops that a joiner must get. Members are still `held` by those, whatever the set has had.

@@ -90,7 +90,7 @@ impl<'a> Request<'a> {
             (Some(actor), _) => Purpose::Stop(vec![actor], None),
             (None, Some(set)) => {
                 let is_changing = directory.cluster().dynamic_sets.contains_key(&set.0);
-                Purpose::Stop(directory.members(set).into(), is_changing.then_some(set.0))
+                Purpose::Stop(directory.addressees(set).into(), is_changing.then_some(set.0))
             }
             (None, None) => Purpose::Unknown,
         }

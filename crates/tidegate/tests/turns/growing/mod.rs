@@ -1,11 +1,13 @@
 //! `apply` adds, moves and retires machines, sets, endpoints and zones while the cluster serves.
 
 mod holders;
+mod leases;
 mod listing;
 mod moving;
 mod parking;
 mod port;
 mod restoring;
+mod retired;
 mod swarm;
 mod unknown_sets;
 

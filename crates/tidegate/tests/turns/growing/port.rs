@@ -28,6 +28,11 @@ pub(super) struct Cart;
 pub(super) struct Drive(pub u32);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Join(pub String);
+#[derive(Serialize, Deserialize)]
+pub(super) struct Leave(pub String);
+/// Has the cart send a `Drive` to this endpoint, unless it is stopped.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Command(pub String);
 /// Has the cart stop this set. It sends the belt a `Drive` for each report: 1 if that is of a success, and else 0.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Alarm(pub String);
@@ -58,6 +63,8 @@ pub(super) struct Resume {}
 messages!(
     Drive = "drive",
     Join = "join",
+    Leave = "leave",
+    Command = "command",
     Alarm = "alarm",
     Call = "call",
     Rouse = "rouse",
@@ -103,6 +110,10 @@ handle!(Drive, |drive, cx| if !cx.latch()? {
     cx.send(cx.own_endpoint("motor")?, &drive, Terms::control(millis(300)));
 });
 handle!(Join, |Join(set), cx| cx.join(cx.directory().set(&set)?)?);
+handle!(Leave, |Leave(set), cx| cx.leave(cx.directory().set(&set)?)?);
+handle!(Command, |Command(endpoint), cx| if !cx.latch()? {
+    cx.send(cx.directory().endpoint(&endpoint)?, &Drive(0), Terms::control(millis(300)));
+});
 handle!(Alarm, |Alarm(set), cx| cx.broadcast(
     cx.directory().set(&set)?,
     &Stop {},
@@ -157,6 +168,8 @@ pub(super) fn demand(cue: &str, send: &str, set: &str) -> String {
 /// The nodes of each zone. The last is added later.
 pub(super) const ZONES: [(&str, Range<u32>); 3] = [("w", 0..4), ("e", 4..7), ("n", 7..10)];
 pub(super) const MOTORS: &str = "[[endpoint]]\nname = 'motor'\neach = 'cart'\n";
+/// A second endpoint of cart 0's own.
+pub(super) const WINCH: &str = "[[endpoint]]\nname = 'winch'\nfrom = ['cart/0']\n";
 
 pub(super) fn nodes_of(zone: usize) -> String {
     let (zone, numbers) = ZONES[zone].clone();
@@ -201,6 +214,8 @@ pub(super) fn deploy(file: &str, rules: &str) -> Deployment {
     let cart = ActorDef::<Cart>::default().handles::<Drive>().handles::<Join>().handles::<Alarm>();
     let cart = cart
         .handles::<Quit>()
+        .handles::<Leave>()
+        .handles::<Command>()
         .handles::<Call>()
         .handles::<Rouse>()
         .handles::<Wake>()
@@ -242,6 +257,16 @@ pub(super) struct Port {
 impl Port {
     /// Every cart runs.
     pub(super) fn new(seed: u64, rules: &str, edit: impl FnOnce(String) -> String) -> Self {
+        Self::with_carts(seed, rules, edit, 4)
+    }
+
+    /// For an edit that leaves the file with so many carts.
+    pub(super) fn with_carts(
+        seed: u64,
+        rules: &str,
+        edit: impl FnOnce(String) -> String,
+        count: u32,
+    ) -> Self {
         let file = edit(first_file());
         let (first, with_all_nodes) = (deploy(&file, rules), deploy(&(file.clone() + &nodes_of(2)), rules));
         let mut world =
@@ -274,12 +299,20 @@ impl Port {
             gateway,
         };
         port.operator = port.add_sender(Grant::everything());
-        port.gateway = port.add_gateways();
+        port.gateway = port.add_gateways(None);
         port.run(secs(4));
         port.resume_all();
-        assert_eq!(port.probe(0), (0..4).collect::<Vec<_>>());
+        assert_eq!(port.probe(0), Vec::from_iter(0..count));
         port.handed.take();
         port
+    }
+
+    /// Has the first gateway leave this endpoint.
+    pub(super) fn detach(&mut self, endpoint: &str) {
+        self.world.with_client(self.gateway, |it, now| {
+            let number = it.cluster().endpoints.iter().position(|it| it.name == endpoint).unwrap();
+            it.detach(now, EndpointId(number as u32));
+        });
     }
 
     pub(super) fn run(&mut self, time: Duration) {
@@ -306,15 +339,21 @@ impl Port {
         })
     }
 
-    /// One client, which attaches as each endpoint as soon as it knows of that.
-    fn add_gateways(&mut self) -> ClientId {
+    pub(super) fn add_gateway(&mut self, endpoint: &'static str) -> ClientId {
+        self.add_gateways(Some(endpoint))
+    }
+
+    /// One client, which attaches as each endpoint, or `only` as one, as soon as it knows of that.
+    fn add_gateways(&mut self, only: Option<&'static str>) -> ClientId {
         let (handed, names) =
             (self.handed.clone(), self.deployments.borrow()[&0].layout().directory().clone());
         let mut attached = 0;
         self.world.add_driven_client(Grant::everything(), move |client: &mut Client, now: Instant| {
             let cluster = client.cluster().clone();
             for new in std::mem::replace(&mut attached, cluster.endpoints.len())..attached {
-                client.attach(now, EndpointId(new as u32));
+                if only.is_none_or(|it| it == cluster.endpoints[new].name) {
+                    client.attach(now, EndpointId(new as u32));
+                }
             }
             let mut session = Session::new(client, &names, now);
             while let Some(event) = session.next_event() {
@@ -344,7 +383,7 @@ impl Port {
         self.isolate_but_for(ZONES[1].1.clone().map(node).collect(), vec![self.operator, self.gateway])
     }
 
-    fn isolate_but_for(&mut self, side: Vec<Peer>, bridges: Vec<ClientId>) -> Impairment {
+    pub(super) fn isolate_but_for(&mut self, side: Vec<Peer>, bridges: Vec<ClientId>) -> Impairment {
         self.world.impair_each(move |from, to| {
             let crosses = side.contains(&from) != side.contains(&to);
             if crosses && bridges.iter().all(|&it| ![from, to].contains(&Peer::Client(it))) {
@@ -502,7 +541,7 @@ impl Port {
         let (id, set) = (SetId(name_hash(set)), names.set(set).unwrap());
         self.world.with_client(client, |it, now| {
             let is_fixed = !it.cluster().dynamic_sets.contains_key(&id);
-            let count = if is_fixed { names.members(set).len() } else { it.recipients(now, id).len() };
+            let count = if is_fixed { names.addressees(set).len() } else { it.recipients(now, id).len() };
             let ticket =
                 Session::new(it, &names, now).broadcast(set, message, Terms::safety(within)).unwrap();
             Open { client, ticket, count }

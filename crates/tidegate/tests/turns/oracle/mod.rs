@@ -48,7 +48,6 @@ fn a_trips_stop_is_owed_until_a_leader_has_logged_it() {
 }
 
 #[test]
-#[should_panic(expected = "Braked")]
 fn success_needs_a_word_and_a_word_lapses() {
     hold_to("4");
 }
