@@ -15,7 +15,7 @@ use std::collections::BTreeSet;
 
 use super::{REPEAT, growth::grown, lists, say};
 use crate::{
-    Cluster, Instant, Lane, Peer, Reason, SetId, ShardId,
+    ActorId, Cluster, Instant, Lane, Peer, Reason, SetId, ShardId,
     leader::{
         context::{Context, View},
         group::wide_sends::Settled,
@@ -98,6 +98,17 @@ fn may_confirm_unfenced(view: View, set: SetId, fence: u32) -> bool {
         (has_left || listed.binary_search(&actor).is_ok())
             && view.host.rules.trips().of(actor).next().is_some()
     })
+}
+
+/// Whether any sender's broadcast reaches one whom it is for, or else is doubted.
+///
+/// An old sender may know no present member of a fixed set, unless one has always been in it, and only a fence tells it so.
+/// A dynamic set's owners hear of the stop in any case.
+pub(super) fn reaches_some(view: View, set: SetId) -> bool {
+    let (cluster, is_sure) = (&view.host.net.cluster, !lists::is_fixed(view, set) || has_fence(view));
+    let is_old =
+        |it: ActorId| cluster.is_founded(it) && cluster.growth.joined_after(it.shard, 0).all(|of| of != set);
+    cluster.recipients(set).any(|it| is_sure || is_old(it))
 }
 
 /// Whether the shard has logged the fence for its leader's layout.

@@ -13,11 +13,13 @@
 //! A sender that has missed the move still reaches it by the old set. A stop does no harm, but a resume could undo the new
 //! set's stop. A broadcast or an alarm names its set, so the leaver's shard refuses that resume.
 
-use super::{growth::grown, lists, parking};
+use super::{fences, growth::grown, is_in, lists, parking};
 use crate::{
     Kind, LayoutNews, Order, Reason, SetId,
     leader::context::{Context, View},
+    sets,
     state::{Op, SetChange},
+    stream::{Message, MessageId, Party},
 };
 
 /// True if that has changed anything.
@@ -68,6 +70,25 @@ pub(super) fn joiners(view: View<'_>, set: SetId) -> impl Fn(u32) -> bool {
     let is_joined = view.host.net.cluster.growth.joined_after(view.shard, finished(view)).any(|it| it == set);
     let list = view.state.added.set_lists.get(&set);
     move |slot| is_joined && list.is_none_or(|list| !list.has(slot))
+}
+
+/// Turns away a stop for a fixed set that its target has left, if the sender's key reached it only as a member. `Forbidden`
+/// would fail a stop that has reached the whole set.
+pub(super) fn check_stop(view: View, id: MessageId, message: &Message) -> Result<(), Reason> {
+    let (cluster, slot) = (&view.host.net.cluster, message.target);
+    if let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload)
+        && cluster.growth.has_left(view.shard, set)
+        && !lists::is_in_fixed(view, slot, set)
+        && let Party::Client(client) = id.stream.party
+        && let Some((permit, (name, _))) = view.host.permit(client).zip(cluster.fixed_set(set))
+        && permit.grant.targets.as_ref().is_some_and(|it| it.contains(name))
+        && !permit.reaches(view.actor(slot), view.state.actor_type(slot), |of| is_in(view, slot, of))
+        && !view.host.rules.resumes(view.actor(slot), view.host.program.true_kind(kind, payload))
+        && fences::reaches_some(view, set)
+    {
+        return Err(Reason::NotAMember);
+    }
+    Ok(())
 }
 
 /// Refuses a resume that was broadcast to a fixed set which its target has left.

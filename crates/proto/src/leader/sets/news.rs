@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     holders::{self, unknown_stop},
-    is_granted, is_in, is_member,
+    is_granted, is_in, is_member, moves,
     primary_owner::{fact, note_fact},
     spec, standing,
 };
@@ -147,6 +147,7 @@ pub(super) fn end_entering(cx: &mut Context, slot: u32, set: SetId) {
 #[inline]
 pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Message) -> Result<(), Reason> {
     if Listing::of(message.kind) == Some(Listing::Fixed) {
+        moves::check_stop(cx.view(), id, message)?;
         note_set(cx, id, message);
         return Ok(());
     }

@@ -9,11 +9,11 @@
 use std::collections::BTreeSet;
 
 use super::{
-    fences, holds, leavers, lists, moves,
+    fences, holds, leavers, moves,
     primary_owner::{fact, note_fact},
 };
 use crate::{
-    ActorId, Reason, SetId,
+    Reason, SetId,
     leader::context::{Context, View},
     state::{Fact, Life, Op},
     stream::{MessageId, Slot},
@@ -26,17 +26,10 @@ const RETIRED_MAX: usize = 256;
 /// only if the broadcast has gone to all whom it is for, and there are some.
 #[inline]
 pub(super) fn check_broadcast(view: View, set: SetId, slot: u32) -> Result<(), Reason> {
-    let cluster = &view.host.net.cluster;
-    if !cluster.retirements.actors.contains(&view.actor(slot)) {
+    if !view.host.net.cluster.retirements.actors.contains(&view.actor(slot)) {
         return Ok(());
     }
-    // An old sender may know no other member of a fixed set, unless one has always been in it, and only a fence tells it
-    // so. A dynamic set's owners hear of the stop in any case.
-    let is_sure = !lists::is_fixed(view, set) || fences::has_fence(view);
-    let is_old =
-        |it: ActorId| cluster.is_founded(it) && cluster.growth.joined_after(it.shard, 0).all(|of| of != set);
-    let reaches_some = cluster.recipients(set).any(|it| is_sure || is_old(it));
-    Err(if reaches_some { Reason::NotAMember } else { Reason::Retired })
+    Err(if fences::reaches_some(view, set) { Reason::NotAMember } else { Reason::Retired })
 }
 
 #[derive(Debug, Default)]
