@@ -129,6 +129,15 @@ impl Trips {
         })
     }
 
+    /// Whether each of two sets has its own default for this stop, so that the actor's latch has a flag for each.
+    pub fn tell_apart(&self, actor: ActorId, stop: Kind, sets: (SetId, SetId)) -> bool {
+        let default = |set| {
+            let is_its_own = |it: &&TripSpec| it.sets.contains(&set) || it.fixed_sets.contains(&set);
+            self.in_set((actor, None), stop, |it| it == set).filter(is_its_own).map(|it| &it.default)
+        };
+        default(sets.0).zip(default(sets.1)).is_some_and(|(one, other)| one != other)
+    }
+
     /// An actor's stops, each with the resume that ends it in this set.
     pub fn pairs_in(&self, set: SetId, actor: ActorId) -> impl Iterator<Item = (Kind, Kind)> {
         let holds = move |spec: &&TripSpec| {

@@ -411,6 +411,88 @@ fn own(zone: &str) -> String {
     synchronizer(&format!("'{zone}'"), &trip)
 }
 
+/// Rig 1 is in the quay and in the yard, and each has its own default.
+fn in_two_zones(more_rules: &str) -> Port {
+    let mut port = Port::new(YARD, &(own("quay") + &own("yard") + more_rules));
+    port.enter(1);
+    for zone in ["quay", "yard"] {
+        port.broadcast(zone, &resume_of(zone), urgent());
+    }
+    port
+}
+
+fn resume_of(zone: &str) -> Resume {
+    Resume { zone: zone.into(), ..Resume::default() }
+}
+
+#[test]
+fn one_zones_resume_ends_no_stop_of_a_zone_that_has_its_own_flag() {
+    let mut port = in_two_zones("");
+    port.broadcast("yard", &Stop { zone: "yard".into() }, urgent());
+    port.broadcast("quay", &resume_of("quay"), urgent());
+    assert!(port.is_shown_stopped(1));
+    port.broadcast("yard", &resume_of("yard"), urgent());
+    assert!(!port.is_shown_stopped(1));
+}
+
+fn by_zone() -> String {
+    synchronizer(
+        "'rig'",
+        "interlock = [{ message = 'load', after = 'stop', until = 'resume', paired_by = 'zone' }]",
+    )
+}
+
+#[test]
+fn one_zones_default_stop_is_not_taken_for_anothers() {
+    let mut port = in_two_zones(&by_zone());
+    port.broadcast("yard", &Stop { zone: "yard".into() }, urgent());
+    let motor = port.directory.endpoint("motor/1").unwrap();
+    port.as_client(Grant::everything(), |it| it.attach(motor));
+    port.sim.run_for(secs(2));
+    assert_eq!(port.flags(1), ["quay", "yard"]);
+    for zone in ["quay", "yard"] {
+        port.broadcast(zone, &resume_of(zone), urgent());
+    }
+    assert!(!port.is_shown_stopped(1));
+}
+
+#[test]
+fn a_stop_at_which_the_handler_fails_stands_under_its_own_fields() {
+    let mut port = in_two_zones(&by_zone());
+    port.broadcast("yard", &Stop { zone: "bad".into() }, urgent());
+    port.sim.run_for(secs(1));
+    assert!(port.sim.deliver(port.rig(1), &resume_of("yard"), urgent()).is_delivered());
+    assert!(port.flags(1).is_empty() && port.is_shown_stopped(1));
+    assert!(port.sim.deliver(port.rig(1), &resume_of("bad"), urgent()).is_delivered());
+    assert!(!port.is_shown_stopped(1));
+}
+
+#[test]
+fn a_late_stop_has_its_turn_beside_another_zones_stop_or_resume() {
+    for is_broadcast in [false, true] {
+        let mut port = in_two_zones("");
+        let [late, prompt] =
+            [(); 2].map(|()| port.sim.world().add_client_with_key("watchdog", Grant::everything()));
+        port.sim.run_for(secs(2));
+        let (cut, rig, yard) =
+            (port.sim.world().partition([Peer::Client(late)]), port.rig(1), port.sim.set("yard"));
+        let [of_yard, of_quay] = ["yard", "quay"].map(|zone| Stop { zone: zone.into() });
+        port.act_as(Peer::Client(late), |it| match is_broadcast {
+            true => _ = it.broadcast(yard, &of_yard, urgent()),
+            false => _ = it.send(rig, &of_yard, urgent()),
+        });
+        port.sim.run_for(millis(100));
+        match is_broadcast {
+            true => _ = port.broadcast("quay", &resume_of("quay"), urgent()),
+            false => port.act_as(Peer::Client(prompt), |it| _ = it.send(rig, &of_quay, urgent())),
+        }
+        port.sim.run_for(secs(11));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(4));
+        assert!(port.flags(1).contains(&"yard".into()), "{is_broadcast}");
+    }
+}
+
 #[test]
 fn a_crashed_gateway_costs_the_stop_of_each_zone_that_its_actor_is_in() {
     let mut port = Port::new(YARD, &(own("quay") + &own("chargers") + &own("yard")));

@@ -56,10 +56,10 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
     if let Some(resumes) = holders(view).resumes_of(slot, kind) {
         let Some((stop, set)) = message_of(view, item, &resumes) else { return true };
         let is_replay = alarm_of(view, item).is_some_and(Alarm::is_replay);
-        // A default stop stands for the stop of each set that the actor is noted to be under.
-        let mut sets =
-            if stop.from == Stopper::Nobody { news::stopped_in(view, slot, kind) } else { Vec::new() };
-        sets.extend(set.filter(|it| !sets.contains(it)));
+        let sets = match set {
+            None if stop.from == Stopper::Nobody => sets_of_default_stop(view, slot, &stop),
+            set => Vec::from_iter(set),
+        };
         let own = sets.is_empty().then_some(None);
         for set in sets.into_iter().map(Some).chain(own) {
             let mut row = new_row(view, (slot, set), &stop, resumes[0]);
@@ -99,6 +99,20 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
     ops.push(change(StopChange::Resume(slot, turn)));
     item.reopening = reopening.map(Box::new);
     !is_for_own_stops && !has_overflow
+}
+
+/// It stands for the stop of each set that the actor is noted to be under, unless it has another set's fields.
+fn sets_of_default_stop(view: View, slot: u32, stop: &KeptStop) -> Vec<SetId> {
+    let (trips, actor) = (view.host.rules.trips(), view.actor(slot));
+    let is_declared =
+        trips.of(actor).any(|it| it.stop == stop.kind && it.has_default && it.default == stop.payload);
+    let is_its_own = |&set: &SetId| {
+        trips.in_set((actor, None), stop.kind, |it| it == set).is_some_and(|it| it.default == stop.payload)
+    };
+    news::stopped_in(view, slot, stop.kind)
+        .into_iter()
+        .filter(|set| !is_declared || is_its_own(set))
+        .collect()
 }
 
 /// The row of a stop that has yet to have its turn.
@@ -162,7 +176,10 @@ impl Resume<'_> {
         if is_resume && is_lock_out(row, &marks) && !is_own && !sender.overrides_lock_outs() {
             return false;
         } else if marks.is_empty() {
-            return true;
+            let sets = row.scope.set().zip(*set).filter(|_| *holder != Stopper::Nobody);
+            return sets.is_none_or(|sets| {
+                !view.host.rules.trips().tell_apart(view.actor(slot), row.stop.kind, sets)
+            });
         }
         let is_alarm = matches!(holder, Stopper::Alarm(_));
         let fits_scope = match row.scope {
@@ -435,11 +452,14 @@ pub(super) enum LateStop {
     Ended,
     /// Its row stands, and is as recent.
     Covered,
-    /// It has written its row, or raised that one's date.
-    News,
+    /// So it is, but by a stop with other fields, which may have set another flag of the latch.
+    CoveredOtherwise,
+    /// It has raised its row's date.
+    Later,
+    New,
 }
 
-/// Takes a trip's stop that has had no turn at this actor.
+/// Writes the row of a trip's stop that has had no turn at this actor. The caller owes it that turn.
 pub(super) fn take_late_stop(
     cx: &mut Context,
     slot: u32,
@@ -450,7 +470,9 @@ pub(super) fn take_late_stop(
     let Some(resumes) = holders(view).resumes_of(slot, stop.kind) else { return LateStop::Ended };
     let row = new_row(view, to, &kept, resumes[0]);
     let has_ended_it = |kept: &KeptResume| {
-        let is_later = is_after(view, kept.decided, stop.given)
+        // Another set's resume says nothing of a stop that the latch never had.
+        let is_of_its_set = stop.scope.zip(kept.set).is_none_or(|(own, its)| own == its);
+        let is_later = is_of_its_set && is_after(view, kept.decided, stop.given)
             || kept.ended.iter().any(|&(id, ran)| id == row.id && has_run(stop.given, ran));
         let knew_of_set = stop.scope.is_none_or(|set| kept.set == Some(set) || !kept.joined.contains(&set));
         let opened = || holders(view).opening_marks(slot, &kept.message);
@@ -464,18 +486,18 @@ pub(super) fn take_late_stop(
             if has_run(stop.given, old.date.ran)
                 || old.date.late.is_some_and(|it| has_run(stop.given, it)) =>
         {
-            return LateStop::Covered;
+            if old.stop.payload == stop.payload { LateStop::Covered } else { LateStop::CoveredOtherwise }
         }
         Some(old) => {
             let date = RowDate { late: Some(stop.given), ..old.date };
             cx.log.record(change(StopChange::Add(slot, StopRow { date, ..row })));
+            LateStop::Later
         }
         None => {
-            replay(cx, to, &kept);
             cx.log.record(change(StopChange::Add(slot, row)));
+            LateStop::New
         }
     }
-    LateStop::News
 }
 
 /// Gives a new member of a set one of that set's stops. With `is_braked`, a default stop or a hold comes with it, which

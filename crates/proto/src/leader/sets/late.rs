@@ -11,7 +11,7 @@ use super::{
     lists, news, spec,
 };
 use crate::{
-    Address, COMMAND_LIFE_MAX, Lane,
+    Address, Blob, COMMAND_LIFE_MAX, Lane,
     leader::context::{Context, View},
     sets::{Stop, Stopper},
     state::{Alarm, AlarmChange, Op, Trace},
@@ -49,7 +49,7 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
         };
     }
     news::hear_of_late_stop(cx, owed);
-    let Some(stop) = for_actor(cx.view(), owed, trace) else { return Taken::Void };
+    let Some((stop, default)) = for_actor(cx.view(), owed) else { return Taken::Void };
     // A message that is still on its way would get a second turn. No gateway waits longer than this for its first.
     let may_arrive = cx.now.upper < owed.expires && cx.now.since(stop.given).least < COMMAND_LIFE_MAX;
     if trace == Trace::Pending || trace == Trace::Nothing && may_arrive {
@@ -58,10 +58,13 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
     let (slot, since) = (owed.slot, holders::wall_time(cx.view()));
     // An actor that is yet to be born has no table. Its turn writes the row.
     let late = match cx.state().is_unborn(slot) {
-        true => LateStop::News,
+        true => LateStop::New,
         false => holders::take_late_stop(cx, slot, &stop, since),
     };
-    let needs_turn = late == LateStop::News || late == LateStop::Covered && has_open_trip;
+    let needs_turn = late != LateStop::Ended && (late != LateStop::Covered || has_open_trip);
+    // Its own fields may be why its handler has failed, or has ended a node. Its row keeps them.
+    let stop =
+        if trace == Trace::Failed { Stop { from: Stopper::Nobody, payload: default, ..stop } } else { stop };
     if needs_turn && owed_turn(cx.view(), slot, &stop).is_none() {
         holders::replay(cx, (slot, stop.scope), &stop.kept(since));
     }
@@ -73,25 +76,20 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
     Taken::Owed
 }
 
-/// The stop as its actor is to have it. `None` if it is not for this actor.
-fn for_actor(view: View, owed: &OwedStop, trace: Trace) -> Option<Stop> {
+/// The stop as its actor is to have it, and the fields of its default stop. `None` if it is not for this actor.
+fn for_actor(view: View, owed: &OwedStop) -> Option<(Stop, Blob)> {
     let (actor, stop) = (view.actor(owed.slot), &owed.stop);
     let trip = view.host.rules.trips().in_set((actor, None), stop.kind, |set| Some(set) == stop.scope)?;
     let is_member = |set| {
         lists::is_fixed(view, set)
             || view.state.is_member(actor, set, spec(view, set), Some((stop.given, view.now)))
     };
-    // Its own fields may be why its handler has failed, or has ended a node.
-    let has_fields = stop.from != Stopper::Nobody && trace != Trace::Failed;
-    let payload = if has_fields { &stop.payload } else { &trip.default }.clone();
+    let payload = if stop.from == Stopper::Nobody { &trip.default } else { &stop.payload }.clone();
     let scope = stop.scope.filter(|&set| owed.holds_set || lists::is_fixed(view, set));
     let is_there = view.state.actors.contains_key(&actor.slot)
         || view.state.is_unborn(actor.slot) && stop.scope.is_none_or(|set| lists::is_fixed(view, set));
-    (owed.is_for_actor && is_there && stop.scope.is_none_or(is_member)).then(|| Stop {
-        payload,
-        scope,
-        ..stop.clone()
-    })
+    (owed.is_for_actor && is_there && stop.scope.is_none_or(is_member))
+        .then(|| (Stop { payload, scope, ..stop.clone() }, trip.default.clone()))
 }
 
 /// The alarm that is to give the actor this stop's turn.
