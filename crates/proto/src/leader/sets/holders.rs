@@ -442,7 +442,8 @@ pub(super) fn member_stops(view: View, set: SetId) -> MemberStops {
 
 /// Whether a copy that was `given` then is of the stop whose turn ended at `ran`, or of an earlier one.
 fn has_run(given: Moment, ran: Moment) -> bool {
-    given.lower <= ran.lower || given.upper <= ran.upper && given.lower <= ran.lower + BLUR
+    // Neither clock can tell alone: a full outage sets the lower one back, and the upper one is as early as can be.
+    given.upper <= ran.upper && given.lower <= ran.lower + BLUR
 }
 
 /// What a stop that comes late means to its actor's table.

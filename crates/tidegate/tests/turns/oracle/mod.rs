@@ -52,6 +52,14 @@ fn success_needs_a_word_and_a_word_lapses() {
     hold_to("4");
 }
 
+/// A timer's resume follows its own actor's later stop, and a late stop follows a full outage.
+#[test]
+fn the_seeds_that_once_failed_pass() {
+    for seed in [35, 177] {
+        search(Rules("123"), seed..seed + 1, 1, Stories::Whole);
+    }
+}
+
 #[test]
 #[ignore = "runs the rules and seeds that the environment names"]
 fn chosen_rules_and_seeds() {
