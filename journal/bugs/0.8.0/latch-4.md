@@ -6,7 +6,7 @@ An outside test of [the table of stops](../../stop-tables.md) found it. It took 
 
 **Cause.** An unpaired row does not tell fields or sets apart, though a latch may have a flag for each zone.
 
-**Fix.** A late stop has its turn if the row that stands has other fields. Another set's resume does not void it.
+**Fix.** A late stop that can trip no gateway any more has its turn if the row that stands has other fields. One that trips has it at the gateway's request. Another set's resume does not void it.
 
 **Cost.** A further turn for such a stop.
 

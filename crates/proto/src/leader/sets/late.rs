@@ -61,7 +61,18 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
         true => LateStop::New,
         false => holders::take_late_stop(cx, slot, &stop, since),
     };
-    let needs_turn = late != LateStop::Ended && (late != LateStop::Covered || has_open_trip);
+    // A gateway that is handed the trip asks for its turn.
+    let may_trip = || {
+        let mut trips = cx.host.rules.trips().tripped_by(cx.view().actor(slot), stop.kind);
+        cx.now.since(stop.given).most < COMMAND_LIFE_MAX
+            && trips.any(|it| cx.state().attached(it.endpoint).is_some())
+    };
+    let needs_turn = match late {
+        LateStop::Ended => false,
+        LateStop::Covered => has_open_trip,
+        LateStop::CoveredOtherwise => has_open_trip || !may_trip(),
+        LateStop::Later | LateStop::New => true,
+    };
     // Its own fields may be why its handler has failed, or has ended a node. Its row keeps them.
     let stop =
         if trace == Trace::Failed { Stop { from: Stopper::Nobody, payload: default, ..stop } } else { stop };
