@@ -23,3 +23,5 @@ It stays open for the time before that write ends, and no fix exists that keeps 
 The argument was checked again for 0.8.0, and holds. The hold after a restart does not apply, since the other two replicas ran on. The manual now says to repeat a stop until it is `Delivered`.
 
 Deputies at first wrote nothing, which widened the gap to a zone's whole outage. They are now [witnesses too](../../dead-zones.md#a-sets-stop-outlasts-its-gateways).
+
+The proof needs the sender to be gone, but up to 0.8.0 a living client dropped its stop too ([admitted-9](../0.8.0/admitted-9.md)). A sender now [repeats it until it is logged](../../carried-stops.md). What is left is the death of the sender, every witness and every tripped gateway within that time.

@@ -247,3 +247,29 @@ pub(crate) struct CommandWord {
     /// Those before it were for earlier gateways.
     pub opens_epoch: bool,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{super::stop::Stopper, *};
+    use crate::codec::exactly;
+
+    /// A trip crosses the radio, where each byte delays the brake.
+    #[test]
+    fn a_trip_takes_few_bytes_beyond_its_senders_name_and_its_fields() {
+        let (client, day) = (ClientId(u64::MAX), Span::millis(86_400_000).0);
+        let given = Moment { upper: UpperTime(day), lower: LowerTime(day) };
+        let (from, payload) = (Stopper::Key("button-1".into()), Blob::from(vec![0; 32]));
+        let trip = TripWord {
+            id: postcard::from_bytes(&exactly(&(1u8, client, 0u8, 100u64))).unwrap(),
+            epoch: Epoch(1),
+            slot: 100,
+            stop: Stop { kind: Kind(u32::MAX), from, payload, scope: Some(SetId(u32::MAX)), given },
+            holds_set: true,
+            from: Address::Client { client, sender: 0 },
+            ticket: Ticket(100),
+            backdate: Span::ZERO,
+            expires: given.upper,
+        };
+        assert_eq!(exactly(&trip).len() - "button-1".len() - 32, 68);
+    }
+}

@@ -39,3 +39,23 @@ impl From<FormerWritten> for Written {
         (stamp, stops.into_iter().map(owed).collect())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Instant, LowerTime, UpperTime};
+
+    #[test]
+    fn a_note_of_an_earlier_release_gives_its_stops_with_no_sender() {
+        // A stamp, and then each stop's stream, number, slot, set, kind, time and `needs_latch`.
+        let note =
+            [&[2, 4, 6, 2][..], &[1, 9, 0, 5, 3, 1, 7, 8, 40, 20, 0], &[1, 9, 0, 6, 4, 0, 8, 40, 20, 1]];
+        let (stamp, stops): Written = postcard::from_bytes::<FormerWritten>(&note.concat()).unwrap().into();
+        assert_eq!(stamp.at, Instant(1));
+        let given = Moment { upper: UpperTime(20), lower: LowerTime(10) };
+        let stop =
+            |scope| Stop { kind: Kind(8), from: Stopper::Nobody, payload: [][..].into(), scope, given };
+        let read = Vec::from_iter(stops.into_iter().map(|it| (it.id.seq, it.slot, it.stop, it.is_for_actor)));
+        assert_eq!(read, [(5, 3, stop(Some(SetId(7))), false), (6, 4, stop(None), true)]);
+    }
+}
