@@ -67,6 +67,12 @@ The last row is `plain.toml` with planners as its senders, at 20,000 messages a 
 - **A trip grows by 5 bytes, its key's name and its fields.** A fixed set's stop also names its set now, in up to 5 more. A button's stop of a dynamic set took 63 bytes. With the name `button-1` it takes 76, and with 32 bytes of fields 108.
 - **A timer** takes about 1% more instructions, and 4 or 5 more bytes in the log for a wait between 2 ms and 17 s.
 
+## What went wrong
+
+- **A gateway at first asked for each different stop by itself.** While two nodes were paused for 10 s, 12 gateways sent 801 datagrams a second, where 0.8.0's sent 360. A drill's test caught it. Asking for all together gave 429, and a guess that repeats tripped the gateway again changed nothing in that test. A gateway now asks for one until the shard answers, and 50 ms later for all that are left.
+- **`send` lost the first lines of its input** for some commits. The code that looks at one line while connecting took a new one on each round.
+- **A handler that failed at a stop** had its replay with the default's fields but the sender's name, which closed the wrong key ([latch-3](bugs/0.8.0/latch-3.md)). **A late stop had no turn** if another zone's stop or resume covered its row ([latch-4](bugs/0.8.0/latch-4.md)). An outside test found both.
+
 ## What is left
 
 - A stop is lost if its sender and all its witnesses die before one has written it ([history-5](bugs/0.6.0/history-5.md)).
