@@ -472,7 +472,8 @@ fn nothing_moves_between_a_trip_whose_turn_fails_and_the_default_stop() {
         let stop = quay.lab.stop(MACHINE);
         quay.lab.script(&stop, |_, _| panic!("this stop cannot be read"));
         let stop = quay.lab.send(&stop, terms(Priority::Safety, 20));
-        quay.lab.run_for(ms(5));
+        // The default stop follows as soon as the sender has heard of the failure, and has repeated its stop.
+        quay.lab.run_for(ms(1));
         quay.drive(1_000);
         let (_, resume) = quay.press(RESUME);
         quay.lab.run_for(ms(500));
