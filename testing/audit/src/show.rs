@@ -35,14 +35,20 @@ impl Show {
                         lines.push((*at, process, format!("gateway: {sign:?}")));
                     }
                     Event::Calling { at, dispatch, .. }
-                        if dispatch.members[0].0 == Party::Winch(self.winch) =>
+                        if dispatch.members.iter().any(|it| it.0 == Party::Winch(self.winch)) =>
                     {
+                        let own = dispatch.members.iter().find(|it| it.0 == Party::Winch(self.winch));
+                        let Some((_, order)) = own else { continue };
                         sent.insert(dispatch.id());
-                        let line =
-                            format!("sends {:?}, due in {} ms", dispatch.members[0].1, dispatch.deadline);
+                        let line = format!(
+                            "sends {order:?} as {:?}, due in {} ms",
+                            dispatch.shape, dispatch.deadline
+                        );
                         lines.push((*at, process, line));
                     }
-                    Event::Reported { at, id, word, .. } if sent.contains(id) => {
+                    Event::Reported { at, id, to, word, .. }
+                        if sent.contains(id) && to.is_none_or(|it| it == Party::Winch(self.winch)) =>
+                    {
                         lines.push((*at, process, format!("is told of {id}: {word:?}")));
                     }
                     _ => {}
