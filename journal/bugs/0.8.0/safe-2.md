@@ -8,4 +8,6 @@ Cause: any failure to get an answer counted as "no node runs".
 
 Fix: `retire` asks under the layout that is in force, as `key revoke` does. With no answer it refuses, unless it is given `--force`.
 
+The same test also cut a button off during `retire`, which then passed. No node can know of a client that it does not hear, so the manual says to check those.
+
 Test: `a_secret_is_not_retired_while_a_running_client_has_a_key_of_it` in `crates/tidegate/tests/commands/guarding.rs`.

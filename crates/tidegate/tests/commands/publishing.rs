@@ -122,7 +122,12 @@ pub(crate) fn a_file_that_no_disk_has_keeps_status_failing_until_it_is_given_up(
     let site = &Site::of("publishing");
     let (nodes, client) = (site.nodes(), site.client("operator").unwrap());
     (0..30).for_each(|number| publish(&client, &job("moves", number, 60_000)));
-    eventually(|| (0..3).all(|node| files(site, node).len() >= 2));
+    // The log has a file's records until its leader has heard that two disks do, and a start would write it anew from
+    // there. Each of these rounds of files needs several commits after the last.
+    for round in 1..=3 {
+        eventually(|| (0..3).all(|node| files(site, node).len() > round));
+        (0..30).for_each(|number| publish(&client, &job("other", number, 60_000)));
+    }
     drop(nodes);
     let oldest = |node| {
         files(site, node).into_iter().find(|it| it.to_string_lossy().split('.').rev().nth(4) == Some("0"))
