@@ -245,6 +245,23 @@ fn a_repeat_holds_back_its_senders_later_messages_and_no_others() {
 }
 
 #[test]
+fn no_message_behind_a_repeat_is_accepted_for_a_deadline_before_the_firsts() {
+    in_lab(|lab| {
+        let job = lab.note(planner(0, 0));
+        let (feed, _) = restart_feed(lab, &job);
+        let later = ["a", "b", "c"].map(|id| {
+            let letter = lab.note(planner(0, 0));
+            lab.run_for(ms(20));
+            feed.send(lab, id, &letter, control(500))
+        });
+        for ticket in later {
+            assert!(!matches!(feed.outcome(lab, ticket), Outcome::Delivered(_)));
+            assert!(!feed.told(lab, ticket).contains(&Outcome::Accepted));
+        }
+    });
+}
+
+#[test]
 fn repeats_in_one_frame_share_one_turn_or_one_failure_and_a_failure_frees_the_id() {
     in_lab(|lab| {
         let (feed, job) = (Feed::start(lab), lab.note(planner(0, 0)));

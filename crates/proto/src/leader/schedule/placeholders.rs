@@ -9,9 +9,9 @@
 //! A safety message treats a placeholder as the first itself. So it supersedes that one, whoever sent it, and a fence
 //! that covers the placeholder keeps the first from starting.
 
-use super::{Item, Schedule};
+use super::{Ends, Item, Queue, Schedule};
 use crate::{
-    Kind, Span, codec, name_hash,
+    Kind, Span, UpperTime, codec, name_hash,
     state::State,
     stream::{Message, MessageId, Slot},
 };
@@ -29,6 +29,21 @@ impl Item {
     #[inline]
     pub(in crate::leader) fn is_placeholder(&self) -> bool {
         self.message().is_some_and(|(_, it)| it.message.kind == PLACEHOLDER)
+    }
+}
+
+impl Ends {
+    #[cold]
+    pub(super) fn note_placeholder(&mut self, item: &Item) {
+        let expires = item.message().map(|(_, it)| it.message.expires());
+        self.repeats_due = expires.into_iter().fold(self.repeats_due, UpperTime::max);
+    }
+}
+
+impl Schedule {
+    /// Whether a placeholder may hold this queue up beyond that time.
+    pub(in crate::leader) fn has_repeat_after(&self, queue: Queue, time: UpperTime) -> bool {
+        self.queues.get(&queue).is_some_and(|ends| ends.repeats_due > time)
     }
 }
 
