@@ -49,7 +49,8 @@ impl Filter {
     pub(crate) fn resolve(&self, client: &Client) -> Result<(Option<ShardId>, stored::Filter), ReadError> {
         let actor = self.actor.as_deref().map(|name| client.directory().any_actor(name)).transpose()?;
         let [since, until] = [self.since, self.until].map(|time| time.map(wall_time));
-        let since = since.map(|time| stored::Since { time, asked_at: wall_time(SystemTime::now()) });
+        let since =
+            since.map(|time| stored::Since { time, asked_at: wall_time(SystemTime::now()).max(time) });
         Ok((actor.map(|it| it.shard), stored::Filter { slot: actor.map(|it| it.slot), since, until }))
     }
 }

@@ -3,19 +3,19 @@
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
     ops::Range,
-    time::{Duration, Instant},
+    time::{Duration, Instant, SystemTime},
 };
 
 use futures_lite::FutureExt;
 use tidegate_proto::{
     ShardId,
-    history::WallTime,
+    history::{Since, WallTime},
     inquiry::{Finding, Freshness, Query, Reply},
     name_hash,
     topics::Bookmark,
 };
 
-use super::Cursor;
+use super::{Cursor, wall_time};
 use crate::{Client, Directory, ReadError, client::Inquiries, millis};
 
 const POLL_EVERY: Duration = millis(250);
@@ -34,6 +34,7 @@ pub(crate) trait Source {
 
     /// Once a shard has given the reader its place, no time of a record counts any more.
     fn query(&self, from: Marks, is_placed: bool, waits: bool) -> Query;
+    fn since(&self) -> Option<Since>;
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Self::Item>>;
     /// Whether a reader that does not follow gets this even if it came after its call.
     fn outlasts_call(&self, item: &Self::Item) -> bool;
@@ -53,6 +54,8 @@ struct Feed<T> {
     /// What is left of the last.
     page: Page<T>,
     is_asking: bool,
+    /// It last asked before the time at which the reader begins.
+    was_early: bool,
     freshness: Freshness,
     /// What the shard had committed when a leader first answered.
     at_call: Option<[u64; 2]>,
@@ -160,7 +163,13 @@ impl<S: Source> Pages<S> {
             self.feeds.entry(shard).or_insert_with(|| {
                 let (found, end) = (VecDeque::new(), self.cursor.marks(shard, S::RINGS.start));
                 let page = Page { found, end, committed: [0; 2], has_more: true, is_behind: false };
-                Feed { page, is_asking: false, freshness: Freshness::Current, at_call: None }
+                Feed {
+                    page,
+                    is_asking: false,
+                    was_early: false,
+                    freshness: Freshness::Current,
+                    at_call: None,
+                }
             });
         }
         Vec::from_iter(self.feeds.keys().copied()).into_iter().for_each(|shard| self.ask(shard));
@@ -168,8 +177,15 @@ impl<S: Source> Pages<S> {
 
     fn ask(&mut self, shard: ShardId) {
         let is_live = self.is_live();
-        let Feed { page, is_asking, freshness, at_call } = self.feeds.get_mut(&shard).expect("it has a feed");
+        let is_early = self.source.since().is_some_and(|it| wall_time(SystemTime::now()) < it.time);
+        // Until then a shard can only place the reader at its end, which is too soon.
+        if is_early && self.follows() {
+            return;
+        }
+        let Feed { page, is_asking, was_early, freshness, at_call } =
+            self.feeds.get_mut(&shard).expect("it has a feed");
         if page.found.is_empty() && !std::mem::replace(is_asking, true) {
+            *was_early = is_early;
             self.inquiries.ask(
                 shard,
                 self.source.query(page.end, at_call.is_some(), is_live && !page.has_more),
@@ -184,6 +200,10 @@ impl<S: Source> Pages<S> {
         self.awaited.remove(&shard);
         self.unreached.insert(shard.0);
         match answer {
+            Ok(_) if feed.was_early && self.poll_at.is_some() => {
+                self.unreached.remove(&shard.0);
+                feed.page.has_more = true;
+            }
             Ok(Reply { freshness, finding, .. }) => {
                 let Some(mut page) = S::read(self.inquiries.client().directory(), shard, finding) else {
                     return;

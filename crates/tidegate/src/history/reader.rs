@@ -27,6 +27,10 @@ impl Source for stored::Filter {
         }
     }
 
+    fn since(&self) -> Option<stored::Since> {
+        self.since
+    }
+
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Event>> {
         let Finding::History(stored::Page { found, end, committed, has_more, is_behind }) = finding else {
             return None;

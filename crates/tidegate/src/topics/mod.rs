@@ -112,6 +112,10 @@ impl Source for Reader {
         Query::Records(Box::new(PageRequest { reader: self.0, wanted, from, waits }))
     }
 
+    fn since(&self) -> Option<tidegate_proto::history::Since> {
+        self.1.filter.since
+    }
+
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Item>> {
         let Finding::Records(page) = finding else { return None };
         let found = Item::all_of(names, shard, &page).map(|(mark, item)| (RING, mark, item)).collect();

@@ -153,14 +153,21 @@ pub(crate) fn a_reader_begins_and_ends_at_places_and_not_at_times(_: &Site) {
     (0..40).for_each(|number| publish(&client, &job("moves", number, 60_000)));
     let mut until_now = client.subscribe(&Selection::of(["moves"]).follow(false), Cursor::default()).unwrap();
     let first = until_now.blocking_next().unwrap();
-    // This reader's clock is an hour ahead of the nodes'.
-    let from_now = Selection::of(["moves"]).since(std::time::SystemTime::now() + secs(3600));
-    let mut from_now = client.subscribe(&from_now, Cursor::default()).unwrap();
-    let mut later = 40..;
+    // This reader begins before its time has come.
+    let time = std::time::SystemTime::now() + secs(3);
+    let mut from_then = client.subscribe(&Selection::of(["moves"]).since(time), Cursor::default()).unwrap();
+    // The first that it gets is neither one that was delivered before its time, nor later than one sent after it.
+    let (mut later, mut least, mut most) = (40.., 40, None);
     eventually(|| {
-        publish(&client, &job("moves", later.next().unwrap(), 0));
-        let item = futures_lite::future::block_on(futures_lite::future::poll_once(from_now.next()));
-        item.is_some_and(|it| number(it.unwrap().unwrap()) >= 40)
+        let next = later.next().unwrap();
+        most = most.or((std::time::SystemTime::now() > time + secs(1)).then_some(next));
+        publish(&client, &job("moves", next, 0));
+        if std::time::SystemTime::now() < time - secs(1) {
+            least = next + 1;
+        }
+        let item = futures_lite::future::block_on(futures_lite::future::poll_once(from_then.next()));
+        let first = item.map(|it| number(it.unwrap().unwrap()));
+        first.inspect(|first| assert!((least..=most.unwrap_or(next)).contains(first), "{first}")).is_some()
     });
     let rest = std::iter::from_fn(|| until_now.blocking_next().unwrap());
     assert_eq!(Vec::from_iter(first.into_iter().chain(rest).map(number)), Vec::from_iter(0..40));
