@@ -1,6 +1,6 @@
 # The tests that changed on the way to 0.9.0
 
-A model that wrote none of the changes read every difference in tests, checkers, models, mutants, budgets and scripts from 7da2bb0e to 4f5b3491. It built and ran nothing. New tests were read only where they replace an old one, and later commits were not read.
+A model that wrote none of the changes read every difference in tests, checkers, models, mutants, budgets and scripts from 7da2bb0e to 4f5b3491, and then [to d7735a87](#later-changes). It built and ran nothing. New tests were read only where they replace an old one, and later commits were not read.
 
 *Decided* means that a test asks for something else, because the plan for 0.9.0 changes that behaviour. *Weaker* means that it would now pass a fault that it used to catch, and no decision demands that.
 
@@ -70,7 +70,6 @@ No test failed for being strict again, and the product is unchanged.
 | The oracle's tests of rules 1 to 3 | No longer expected to fail | stricter | No test in CI draws the rules together. |
 | `a_node_that_returns_late_…` and `layouts::no_change_after_a_restore_…` (both new) | The first is deleted, and the second is expected to fail. | the fix was undone | vault-1 is open again, and in the known issues. |
 | The Python scripts in `testing/bugs/finds`, and `edited-in-the-upgrade.py` | Imports, building and unpacking | as strict | No change of a limit or verdict was seen. |
-| `bench/budgets.toml` | none | | |
 
 No test of 7da2bb0e was deleted. The three that were renamed or replaced are above.
 
@@ -85,4 +84,19 @@ No test of 7da2bb0e was deleted. The three that were renamed or replaced are abo
 | [Disks](../docs/internals/disks.md) | More refusals for want of room come only after a wait of up to 15 s. |
 | [Recovery](../docs/internals/recovery.md#two-processes-of-one-node) | Two processes of one node can leave a shard waiting for an operator. |
 
-One page promises more than is true. [Stopping machines](../docs/brakes.md#trips) has lost its limit for a trip that reaches only a replaced gateway, while admitted-7 is open and not in the known issues.
+The changelog now has the second of these. ledger-6 is an open bug of `--no-follow --latest`.
+
+## Later changes
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| The eight weaker ones | [Mended](#what-was-done-about-them) in c883da60. | as strict, by reading | The model's four checks count only once they have run. |
+| `bench/budgets.toml` | A stop may take 260,000 instructions, 128 allocations and 7.4 datagrams. It had 225,000, 96 and 7.2. | weaker | It is the [recorded cost](carried-stops.md) of fixes, which no decision names. The old headroom would give 256,000 instructions. |
+| `oracle::the_seeds_that_once_failed_pass` (new) | It has seeds 35 and 177. | incomplete | Seed 132 failed too. |
+| The oracle's test of rule 4 | No longer expected to fail | stricter | |
+| `dead_zones`: a zone that has long been down, and a fallback node that restarts | The machine must trip, but not be called braked. | decided | `braked` rests on a lease. The trip still has 20 ms. |
+| `brakes::nothing_moves_between_a_trip_whose_turn_fails_…` | It drives and resumes after 1 ms, and did after 5. | as strict | The default stop comes sooner. The same assertions still place the resume between the two. |
+| Python's `test_watch_counts_as_crashed_if_its_reader_was_never_there` | Replaced: such a `watch` takes no endpoint. | as strict | It still must fail. It now also may leave no trace in the history. |
+| Python's three tests of groups | Their machines have gateways. | decided | A group fails without one. |
+| `publishing`: a lost file, and a reader's start (both new) | The first publishes more. The second begins 3 s ahead, and not an hour. | as strict | A time to come is now waited for, and the first record has two bounds. `since` tests wrong clocks. |
+| The mutant `trips-end-with-their-attachment` | It follows the code. | as strict | |
