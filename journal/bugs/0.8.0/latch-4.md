@@ -11,3 +11,5 @@ An outside test of [the table of stops](../../stop-tables.md) found it. It took 
 **Cost.** A further turn for such a stop.
 
 **Test.** `a_late_stop_has_its_turn_beside_another_zones_stop_or_resume`, in `turns/stopped_sets.rs`.
+
+**Left.** [The resume of a fixed set](../../fixed-sets-resumes.md) is not covered yet.

@@ -11,3 +11,5 @@ An outside test of [the table of stops](../../stop-tables.md) found it. It took 
 **Cost.** None.
 
 **Test.** `one_zones_resume_ends_no_stop_of_a_zone_that_has_its_own_flag`, in `turns/stopped_sets.rs`.
+
+**Left.** [The resume of a fixed set](../../fixed-sets-resumes.md) is not covered yet.
