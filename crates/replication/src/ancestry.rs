@@ -12,7 +12,9 @@
 //!
 //! *A log knows what it descends from.* It keeps the last position of each stem that it has left behind. It *covers*
 //! a position of such a stem that is no greater, since the election that ended the stem weighed a log as good. If a
-//! takeover ended the stem, it covers all of it, since the shard did not go back there. Two logs *agree* if one covers the other's end, and only then does the greater position make the better log.
+//! takeover ended the stem, it covers all of it, since the shard did not go back there. A pair's election counts as a
+//! takeover if its survivor has the best log, since the survivor was in every quorum. Two logs *agree* if one covers the
+//! other's end, and only then does the greater position make the better log.
 //!
 //! What is committed in one history always agrees. So [seats](super::claims) that do not are from another one. Whole
 //! logs can also disagree by entries that never counted, so an [election](super::forks) is careful either way.
