@@ -122,7 +122,9 @@ fn broadcasts_report_each_recipient_and_groups_the_whole() {
         let stop = Json { kind: "stop", text: "{}" };
         let reports = client.broadcast_json(quay, stop, Terms::safety(secs(10))).unwrap().outcomes().await;
         assert_eq!(reports.iter().filter(|report| report.is_delivered()).count(), 3, "{reports:?}");
-        assert_eq!(client.broadcast(nobody, &Stop, Terms::safety(secs(10))).unwrap().outcomes().await, []);
+        let refusal = client.broadcast(nobody, &Stop, Terms::safety(secs(10))).err().unwrap();
+        assert!(refusal.to_string().contains("would reach nobody"), "{refusal}");
+        assert_eq!(client.broadcast(nobody, &Note(1), patient()).unwrap().outcomes().await, []);
     });
     assert!(client.send_group(Group::atomic(), patient()).is_err());
 }
