@@ -161,6 +161,8 @@ fn main() -> ExitCode {
         an_archive_that_an_editor_or_a_power_cut_has_left_keeps_every_event,
         watch_calls_no_stop_braked_that_it_could_not_print,
         nor_one_that_lies_unread,
+        watch_prints_a_command_while_the_last_is_unread,
+        watch_is_hung_while_any_line_stays_unread,
         watch_leaves_after_its_count_and_at_a_signal,
         watch_does_not_leave_while_its_reader_is_behind,
         json_may_take_the_whole_limit_and_no_more,

@@ -13,7 +13,7 @@ use tidegate_node::host_now;
 use tidegate_proto::Lane;
 
 use super::{Connection, hub::Hub, quiet::Quiet};
-use crate::{Endpoint, Priority, Signal};
+use crate::{Endpoint, Signal};
 
 /// The endpoint's commands no longer come here.
 #[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
@@ -139,12 +139,18 @@ impl Attachment {
         self.take(false).await
     }
 
-    /// Like [`next`](Self::next), but no replica hears that a signal which brakes was taken until [`passed_on`](Self::passed_on).
+    /// Like [`next`](Self::next), but it [begins to pass the signal on](Self::begin_passing_on) as it takes it.
     pub(crate) async fn next_to_pass_on(&mut self) -> Result<Signal, Detached> {
         self.take(true).await
     }
 
-    /// The last signal has reached the program that drives the machine.
+    /// Until [`passed_on`](Self::passed_on), no replica hears that a signal which brakes was taken. If that lasts, the
+    /// gateway is hung.
+    pub(crate) fn begin_passing_on(&self) {
+        self.connection.with(Lane::Lazy, |_, session| session.set_passing_on(self.endpoint, true));
+    }
+
+    /// The last signal has reached the program that drives the machine, or its input if it does not brake.
     pub(crate) async fn passed_on(&self) {
         self.connection.with(Lane::Prompt, |_, session| session.set_passing_on(self.endpoint, false));
         // The next signal would hold this one's receipt back again.
@@ -161,7 +167,7 @@ impl Attachment {
                 let is_replaced =
                     hub.endpoints.get(&self.endpoint).is_some_and(|it| !Arc::ptr_eq(it, &self.post));
                 let signal = if is_replaced { None } else { session.take_signal(self.endpoint) }?;
-                if passes_on && !matches!(&signal, Signal::Command(it) if it.priority != Priority::Safety) {
+                if passes_on {
                     session.set_passing_on(self.endpoint, true);
                 }
                 Some(signal)
@@ -177,6 +183,9 @@ impl Attachment {
             }
             let has_ended = self.post.ended.load(SeqCst);
             if self.quiet.take_silence(has_ended) {
+                if passes_on {
+                    self.begin_passing_on();
+                }
                 return Ok(Signal::Silence);
             } else if has_ended {
                 return Err(Detached);

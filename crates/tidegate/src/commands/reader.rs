@@ -55,10 +55,14 @@ impl Reader {
         }
     }
 
+    pub(super) fn has_read_all(self) -> bool {
+        matches!(self.unread_bytes(), Ok(0))
+    }
+
     /// Gives it so long to read all that was written. It is behind if it does not.
     pub(super) fn state_within(self, time: Duration) -> State {
         let began = Instant::now();
-        while self.state() != State::Gone && !matches!(self.unread_bytes(), Ok(0)) {
+        while self.state() != State::Gone && !self.has_read_all() {
             if began.elapsed() >= time {
                 return State::Behind;
             }

@@ -7,9 +7,10 @@ use std::{
     path::PathBuf,
     sync::{Arc, Once, OnceLock},
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
+use async_io::Timer;
 use futures_lite::{FutureExt, future::block_on};
 use humantime_serde::re::humantime::parse_duration;
 use miette::{IntoDiagnostic, WrapErr, miette};
@@ -21,10 +22,11 @@ use super::{
     reader::{Reader, State},
 };
 use crate::{
-    Attachment, Client, Error, Leaver, Signal, client::when_up, observe::printable_json, plain::PlainCommand,
+    Attachment, Client, Error, Leaver, Priority, Signal, client::when_up, observe::printable_json,
+    plain::PlainCommand,
 };
 
-/// A reader that leaves a line unread for this long is stuck, and its gateway has crashed.
+/// A reader that leaves a line unread for this long is stuck. It gets no further line, and a signal ends its gateway as a crash.
 const READS_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Debug, clap::Args)]
@@ -131,27 +133,59 @@ fn beside_reader(
 
 /// Prints signals until `count` commands have come.
 ///
-/// It takes each only once the reader has read the last. So no move lies in the pipe ahead of a stop but the one that was
-/// taken before it, and a reader that is stuck makes `status` call the gateway hung.
+/// It waits for the reader after a trip, a safety command or a `GoSafe`, which is confirmed only once it is read. After
+/// any other line it goes on, since a control loop reads many lines in each cycle. But the output must be empty once in
+/// every [`READS_WITHIN`]. That bounds the moves ahead of a stop, and makes `status` call a stuck reader's gateway hung.
 async fn relay(
     client: &Client,
     attachment: &mut Attachment,
     reader: Reader,
     count: Option<u64>,
 ) -> miette::Result<()> {
-    let await_reading = || reader.await_reading().into_diagnostic()?.then_some(()).ok_or_else(reader_gone);
     attachment.attached().await.into_diagnostic()?;
+    attachment.begin_passing_on();
     print(&Event::Attached)?;
-    await_reading()?;
-    let mut commands = 0;
+    block_on(attachment.passed_on());
+    let (mut commands, mut read_by) = (0, Some(Instant::now() + READS_WITHIN));
     while count != Some(commands) {
-        let signal = attachment.next_to_pass_on().await.into_diagnostic()?;
-        print_signal(client, reader, &signal)?;
-        await_reading()?;
-        attachment.passed_on().await;
-        commands += u64::from(matches!(signal, Signal::Command(_)));
+        let overdue = async {
+            read_by.map_or_else(Timer::never, Timer::at).await;
+            None
+        };
+        let next = overdue.or(async { Some(attachment.next_to_pass_on().await) }).await;
+        if reader.has_read_all() {
+            read_by = None;
+        }
+        let must_be_read = match next.transpose().into_diagnostic()? {
+            Some(signal) => {
+                print_signal(client, reader, &signal)?;
+                commands += u64::from(matches!(signal, Signal::Command(_)));
+                is_confirmed_by_reading(&signal) || count == Some(commands)
+            }
+            None if read_by.is_none() => continue,
+            None => {
+                attachment.begin_passing_on();
+                true
+            }
+        };
+        if must_be_read {
+            reader.await_reading().into_diagnostic()?.then_some(()).ok_or_else(reader_gone)?;
+            read_by = None;
+        } else {
+            read_by.get_or_insert(Instant::now() + READS_WITHIN);
+        }
+        // An `await` would let a reader that ends with the last line count as a crash.
+        block_on(attachment.passed_on());
     }
     Ok(())
+}
+
+fn is_confirmed_by_reading(signal: &Signal) -> bool {
+    match signal {
+        Signal::Command(command) => command.priority == Priority::Safety,
+        Signal::Trip(_) | Signal::GoSafe(_) => true,
+        Signal::Silence => false,
+    }
 }
 
 fn print_signal(client: &Client, reader: Reader, signal: &Signal) -> miette::Result<()> {

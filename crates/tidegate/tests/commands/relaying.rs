@@ -1,7 +1,7 @@
 //! `watch` stands for the program that reads its output, and is no sounder than that.
 
 use std::{
-    io::{BufRead, BufReader, PipeWriter, Read, Write, pipe},
+    io::{BufRead, BufReader, PipeReader, PipeWriter, Read, Write, pipe},
     net::{Shutdown, TcpListener, TcpStream},
     os::{
         fd::OwnedFd,
@@ -14,9 +14,9 @@ use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     process::{Pid, Signal, kill_process},
 };
-use tidegate::prelude::*;
+use tidegate::{Client, prelude::*};
 
-use super::{Site, crashing::is_successor_stopped, eventually};
+use super::{Crane, Site, crashing::is_successor_stopped, eventually, lift, locked};
 
 struct Watch(Child);
 
@@ -137,9 +137,51 @@ fn assert_not_braked(site: &Site) {
     let sent = site.command("send crane/0 stop --priority safety --within 2s --braked").output().unwrap();
     let said = String::from_utf8(sent.stdout).unwrap();
     assert!(said.contains(r#""not_braked":["crane/0"]"#), "{said}");
+    eventually(|| is_hung(site));
+}
+
+fn is_hung(site: &Site) -> bool {
+    String::from_utf8(site.command("status").output().unwrap().stdout).unwrap().contains("hung")
+}
+
+/// Has `crane/0` send so many commands. A slow machine may lose some.
+fn order_lifts(client: &Client, count: usize) {
+    let crane: Addr<Crane> = client.directory().find("crane/0").unwrap();
+    for _ in 0..count {
+        client.send(crane, &locked("A"), Terms::control(secs(1))).unwrap();
+        client.send(crane, &lift("A"), Terms::control(secs(1))).unwrap().blocking_outcome();
+    }
+}
+
+fn has_line(reader: &PipeReader) -> bool {
+    poll(&mut [PollFd::new(reader, PollFlags::IN)], Some(&Timespec { tv_sec: 1, tv_nsec: 0 })) == Ok(1)
+}
+
+pub(crate) fn watch_prints_a_command_while_the_last_is_unread(site: &Site) {
+    let (_up, (mut reader, writer)) = (site.up(), pipe().unwrap());
+    let (_watch, client) = (Watch::start(site, "", &mut reader, writer), site.client("operator").unwrap());
     eventually(|| {
-        String::from_utf8(site.command("status").output().unwrap().stdout).unwrap().contains("hung")
+        order_lifts(&client, 4);
+        let mut cycle = [0; 1 << 16];
+        let length = if has_line(&reader) { reader.read(&mut cycle).unwrap() } else { 0 };
+        String::from_utf8_lossy(&cycle[..length]).matches(r#""kind":"lift""#).count() >= 3
     });
+}
+
+pub(crate) fn watch_is_hung_while_any_line_stays_unread(site: &Site) {
+    let (_up, client) = (site.up(), site.client("operator").unwrap());
+    for (options, lifts) in [("", 1), (" --silence-after 3s", 0)] {
+        let (mut reader, writer) = pipe().unwrap();
+        let watch = Watch::start(site, options, &mut reader, writer);
+        eventually(|| {
+            order_lifts(&client, lifts);
+            has_line(&reader)
+        });
+        eventually(|| is_hung(site));
+        std::thread::spawn(move || std::io::copy(&mut reader, &mut std::io::sink()));
+        eventually(|| !is_hung(site));
+        watch.end_by(Signal::TERM);
+    }
 }
 
 pub(crate) fn watch_leaves_after_its_count_and_at_a_signal(_: &Site) {

@@ -1,9 +1,13 @@
 //! A member votes for no turn whose command its shard knows that the machine will not get. Its partners would move alone.
 
 use crate::{
-    Address, Letter, Reason,
+    Address, Letter, Priority, Reason,
     brake::Line,
-    leader::{braking::commands_stop, context::Context, gateways, sets},
+    leader::{
+        braking::commands_stop,
+        context::{Context, View},
+        gateways, sets,
+    },
     program::Effect,
     state::Op,
 };
@@ -19,7 +23,8 @@ pub(in crate::leader) fn check(
 ) -> Result<(), Reason> {
     let view = cx.view();
     for effect in effects {
-        if let Effect::Send { letter: Letter { to: Address::Endpoint(endpoint), .. }, .. } = *effect
+        if let Effect::Send { letter: Letter { to: Address::Endpoint(endpoint), .. }, terms, .. } = *effect
+            && !is_note(view, Line { endpoint, slot }, terms.priority)
             && sets::moves_machine(view, Line { endpoint, slot })
             && !commands_stop(view, effect)
         {
@@ -34,4 +39,11 @@ pub(in crate::leader) fn check(
         }
     }
     Ok(())
+}
+
+/// An endpoint that is no actor's own may be a display or a shared machine. Only the priority tells which.
+fn is_note(view: View, Line { endpoint, slot }: Line, priority: Priority) -> bool {
+    matches!(priority, Priority::Normal | Priority::Bulk)
+        && view.host.net.cluster.endpoints.get(endpoint.0 as usize).is_some_and(|it| it.actor.is_none())
+        && view.host.rules.trips().of(view.actor(slot)).all(|trip| trip.endpoint != endpoint)
 }

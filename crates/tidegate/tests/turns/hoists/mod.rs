@@ -6,7 +6,7 @@ mod tandems;
 use std::{cell::RefCell, rc::Rc};
 
 use serde::{Deserialize, Serialize};
-use tidegate::{ClusterFile, Deployment, Grant, prelude::*, testing::Simulation};
+use tidegate::{ClusterFile, Deployment, Grant, Priority, prelude::*, testing::Simulation};
 use tidegate_proto::{ActorId, Address, Client, ClientId, EndpointId, Instant, Kind, Order, name_hash};
 
 const ENDPOINTS: [&str; 4] = ["hoist/0", "hoist/1", "hoist/2", "belt"];
@@ -45,6 +45,8 @@ enum Command {
     /// With a release time in milliseconds.
     Lift(String, u64),
     Lower(String),
+    /// A `Beat`, at this priority.
+    Note(String, Priority),
     /// With a release time, and a text of this length.
     Stop(String, u64, usize),
 }
@@ -60,6 +62,9 @@ macro_rules! send_all {
             match command {
                 Command::Lift(to, at) => $cx.send($cx.directory().endpoint(&to)?, &Lift {}, terms(at)),
                 Command::Lower(to) => $cx.send($cx.directory().endpoint(&to)?, &Lower {}, terms(0)),
+                Command::Note(to, priority) => {
+                    $cx.send($cx.directory().endpoint(&to)?, &Beat {}, Terms::new(priority, secs(5)))
+                }
                 Command::Stop(to, at, length) => {
                     $cx.send($cx.directory().endpoint(&to)?, &Stop { why: "x".repeat(length) }, terms(at))
                 }

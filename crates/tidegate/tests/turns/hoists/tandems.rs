@@ -1,6 +1,6 @@
 //! No crane lifts alone because its shard had a reason to keep its partner's command back.
 
-use tidegate::prelude::*;
+use tidegate::{Priority, prelude::*};
 use tidegate_proto::Peer;
 
 use super::{Command, Go, Halt, Quay, Work, endpoint, lift};
@@ -46,6 +46,28 @@ fn a_lift_fails_whole_while_one_crane_cannot_be_commanded() {
         trouble(&mut quay);
         quay.sim.run_for(secs(4));
         assert!(!lifts(&mut quay, Group::atomic()) && !lifts(&mut quay, Group::ordered()), "{name}");
+    }
+}
+
+#[test]
+fn a_note_to_an_endpoint_that_is_no_machines_own_needs_no_gateway() {
+    let mut quay = Quay::new("");
+    for name in ["belt", "hoist/2"] {
+        let (client, id) = (quay.gateway(name).0, endpoint(&quay.sim, name));
+        quay.sim.world().with_client(client, |client, now| client.detach(now, id));
+    }
+    quay.sim.run_for(secs(4));
+    for (to, priority, is_note) in [
+        ("belt", Priority::Bulk, true),
+        ("belt", Priority::Normal, true),
+        ("belt", Priority::Control, false),
+        ("hoist/2", Priority::Bulk, false),
+    ] {
+        let group = Group::atomic().with(quay.cranes[2], &Work(vec![Command::Note(to.into(), priority)]));
+        let group = group.with(quay.cranes[1], &Work(lift("hoist/1")));
+        assert_eq!(quay.sim.deliver_group(group, terms()).is_delivered(), is_note, "{to} {priority:?}");
+        quay.sim.run_for(secs(1));
+        assert_eq!(quay.taken("hoist/1").contains(&"lift"), is_note, "{to} {priority:?}");
     }
 }
 
