@@ -19,7 +19,7 @@
 - A gateway names its epoch in an answer to a trip only within 10 s of asking a question that a quorum has answered. It already asked that every second, to go safe.
 - A successor's welcome lists the *relays*: the replicas and fallback nodes, and those that may have been either in the last 12 s. It calls each but the leader with the word that it already sent to fallback nodes. A node that has answered drops the old gateway's confirmations.
 - It takes no move until all have answered or 12 s have passed, and only then asks for its default stop.
-- The first gateway of a machine's further endpoint does the same, but owes a default stop only if a relay stayed silent.
+- The first gateway of a machine's further endpoint does the same, but owes a default stop only if a relay was silent for over a second, or had a stop that the log lacked.
 - For a new member, each shard of the set answers once its gateways or its relays have the fence, or after 12 s.
 
 Nothing new is logged, and no stored type has changed.
@@ -41,7 +41,7 @@ Before, it took 30 ms with a silent replica. A gateway that leaves with no open 
 
 - **That holding back moves for 12 s is enough.** A resume at 1 s, a braked stop on the island at 9 s, and the machine moves at 12 s. So the default stop comes after the wait.
 - **That a node remembers the successor.** A restart forgets it. So a gateway confirms nothing to a node that has started since its last proof.
-- **That a node's answer clears it.** The oracle found a node that answered a new endpoint's gateway as its cut healed, before it had told the leader of a stop that it had called braked (2 of 150 seeds). That gateway now counts an answer only if the node has no such stop.
+- **That a node's answer clears it.** The oracle found a node that answered a new endpoint's gateway as its cut healed, before it had told the leader of a stop that it had called braked (2 of 150 seeds). That gateway now counts an answer only if the node has no such stop. One seed still failed, where the node had tripped a machine that was no member, so the shard gave that stop no turn. Such a wait now ends in a default stop.
 - **That the gateways' own fences could go.** With only the relays and the time-out, eight tests failed in which a machine is added or moved while the neighbouring zone is cut off. Only the choice of one member as a guard has gone.
 
 ## Changed tests

@@ -8,6 +8,6 @@ Cause: the lone node waited only for the trips of its old layout. A new endpoint
 
 Fix: it raises the reach, and so the fence. A node whose layout is short of a fence calls nothing braked. The endpoint's first gateway waits as a [successor](../../gateway-lease.md) does.
 
-Cost: that gateway attaches 1.5 s after the change at the earliest. If a relay is silent for 12 s, the machine gets a default stop.
+Cost: that gateway attaches 1.5 s after the change at the earliest. If a relay is silent for over a second, the machine gets a default stop.
 
 Test: `growing::leases::a_new_endpoint_moves_only_once_no_node_can_call_its_machine_braked_without_it`.
