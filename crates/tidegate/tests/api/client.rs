@@ -269,6 +269,8 @@ fn a_brake_after_the_deadline_does_not_count_however_late_one_asks() {
     let stop = |within| client.send(cluster.crane(0), &Stop, Terms::safety(within)).unwrap();
     let late = stop(millis(200));
     assert!(!late.blocking_braked());
+    // A new gateway's lease takes a commit, and so does this.
+    late.blocking_settled();
     // Replicas tell of trips in order, so word of the first has come with that of this one.
     let patient = stop(secs(10));
     let mut hoist = hoist.silence_after(secs(60));
@@ -278,7 +280,8 @@ fn a_brake_after_the_deadline_does_not_count_however_late_one_asks() {
             other => assert!(!matches!(other, Signal::Silence), "the trip never came"),
         }
     }
-    assert!(patient.blocking_braked() && !late.blocking_braked());
+    assert!(patient.blocking_braked(), "{:?}", patient.blocking_outcome());
+    assert!(!late.blocking_braked());
 }
 
 #[test]
