@@ -70,6 +70,7 @@ The last row is `plain.toml` with planners as its senders, at 20,000 messages a 
 ## What went wrong
 
 - **A gateway at first asked for each different stop by itself.** While two nodes were paused for 10 s, 12 gateways sent 801 datagrams a second, where 0.8.0's sent 360. A drill's test caught it. Asking for all together gave 429, and a guess that repeats tripped the gateway again changed nothing in that test. A gateway now asks for one until the shard answers, and 50 ms later for all that are left.
+- **A gateway merged two like stops into one debt, which the turn of either could pay.** The exhaustive stories of the fence missed it, because this change had given each of their stops other fields. With like stops they failed at once. Now only a surely later stop's turn pays for another, and one whose order is in doubt gets a default stop. The short stories run with like, different and nameless stops. The long ones have nameless stops, since with different ones they had not ended after 155 minutes of CPU.
 - **`send` lost the first lines of its input** for some commits. The code that looks at one line while connecting took a new one on each round.
 - **A handler that failed at a stop** had its replay with the default's fields but the sender's name, which closed the wrong key ([latch-3](bugs/0.8.0/latch-3.md)). **A late stop had no turn** if another zone's stop or resume covered its row ([latch-4](bugs/0.8.0/latch-4.md)). An outside test found both.
 

@@ -38,6 +38,18 @@ struct Bounds {
     /// Each outlasts every deadline.
     waits: u8,
     takeovers: u8,
+    sort: Sort,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
+enum Sort {
+    /// The stops have one sender, and the same fields.
+    #[default]
+    Alike,
+    /// Each has other fields, and so is a debt of its own.
+    Different,
+    /// The trips name no sender, so all are one debt. That gives the fewest states.
+    Nameless,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Hash)]
@@ -159,14 +171,19 @@ impl World {
                 self.presses[stop].arrived.get_or_insert(self.asked.len());
                 let (id, sent) = (id(Turn::Stop(stop)).unwrap(), moment(self.presses[stop].at));
                 let (from, ticket) = (Address::Client { client: ClientId(0), sender: 0 }, Ticket(id.seq));
-                let payload = vec![stop as u8].into();
+                let payload =
+                    Vec::from_iter((self.left.sort == Sort::Different).then_some(stop as u8)).into();
                 let trip = TripWord {
                     epoch: Default::default(),
                     id,
                     slot: 0,
                     stop: Stop {
                         kind: STOP,
-                        from: Stopper::Key("button".into()),
+                        from: if self.left.sort == Sort::Nameless {
+                            Stopper::Nobody
+                        } else {
+                            Stopper::Key("button".into())
+                        },
                         payload,
                         scope: None,
                         given: sent,
@@ -261,7 +278,11 @@ impl World {
         for (stop, press) in self.presses.iter().enumerate().filter(|(_, press)| press.is_handed) {
             let latches = |&(turn, _): &(Turn, u8)| match turn {
                 Turn::Default(asked) => press.arrived <= Some(asked),
-                _ => turn == Turn::Stop(stop),
+                // A surely later copy sets all that this one would, and needs a later resume.
+                Turn::Stop(other) => {
+                    other == stop || self.left.sort == Sort::Alike && self.presses[other].at > press.at
+                }
+                Turn::Resume | Turn::LostResume => false,
             };
             ensure(self.line[..seen].iter().any(latches), "it moved on a turn that had not latched a trip")?;
         }
@@ -289,13 +310,23 @@ impl World {
         self.catch_up()?;
         let is_latched = self.line.last().is_some_and(|(turn, _)| *turn != Turn::Resume);
         ensure(self.is_braked || !is_latched, "the actor is latched, and the machine is not braked")?;
+        if self.left.sort != Sort::Nameless {
+            // The gate asks for one, and for the others once that has been paid.
+            self.grant_requests()?;
+            self.catch_up()?;
+        }
+        self.grant_requests()?;
+        self.line.push((Turn::Resume, self.now));
+        self.catch_up()?;
+        ensure(!self.is_braked && self.passes(self.line.len()), "the machine is fenced for ever")
+    }
+
+    fn grant_requests(&mut self) -> Result<(), &'static str> {
         let asked = self.asked.len();
         self.step(Step::Wait)?;
         self.step(Step::Ask)?;
         self.line.extend((asked..self.asked.len()).map(|asked| (Turn::Default(asked), self.now)));
-        self.line.push((Turn::Resume, self.now));
-        self.catch_up()?;
-        ensure(!self.is_braked && self.passes(self.line.len()), "the machine is fenced for ever")
+        Ok(())
     }
 
     fn catch_up(&mut self) -> Result<(), &'static str> {
@@ -335,8 +366,11 @@ fn explore(world: &World, seen: &Seen, story: &[Step]) {
 }
 
 fn check_all(stops: u8, resumes: u8, waits: u8, takeovers: u8) {
-    let (bounds, seen) =
-        (Bounds { stops, resumes, waits, takeovers }, Seen(std::array::from_fn(|_| Mutex::default())));
+    check_within(Bounds { stops, resumes, waits, takeovers, sort: Sort::Alike });
+}
+
+fn check_within(bounds: Bounds) {
+    let seen = Seen(std::array::from_fn(|_| Mutex::default()));
     // A thread that waits for a branch explores others on the same stack.
     let threads = rayon::ThreadPoolBuilder::new().stack_size(256 << 20).build().unwrap();
     threads.install(|| explore(&World::new(bounds), &seen, &[]));
@@ -346,6 +380,13 @@ fn check_all(stops: u8, resumes: u8, waits: u8, takeovers: u8) {
 #[test]
 fn the_fence_holds_when_a_resume_crosses_two_stops() {
     check_all(2, 1, 1, 0);
+}
+
+#[test]
+fn the_fence_holds_when_those_stops_differ_in_their_fields_or_have_no_sender() {
+    for sort in [Sort::Different, Sort::Nameless] {
+        check_within(Bounds { stops: 2, resumes: 1, waits: 1, takeovers: 0, sort });
+    }
 }
 
 #[test]
@@ -361,6 +402,6 @@ fn the_fence_holds_through_a_takeover() {
 #[test]
 #[ignore = "takes minutes, so .ci/run asks for it by name"]
 fn the_fence_holds_in_longer_stories() {
-    check_all(2, 1, 2, 0);
-    check_all(2, 1, 1, 1);
+    check_within(Bounds { stops: 2, resumes: 1, waits: 2, takeovers: 0, sort: Sort::Nameless });
+    check_within(Bounds { stops: 2, resumes: 1, waits: 1, takeovers: 1, sort: Sort::Nameless });
 }
