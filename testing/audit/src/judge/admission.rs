@@ -105,6 +105,7 @@ fn supersession(history: &History, verdict: &mut Verdict) {
                         .is_some_and(|stops| stops.iter().any(is_later))
                 });
             let right = displaced
+                || is_resumed_again(history, message, told.at)
                 || is_crossed(history, message, told.at)
                 || is_barred(history, message, told.at)
                 || is_between_gateways(history, message, told.at)
@@ -112,6 +113,19 @@ fn supersession(history: &History, verdict: &mut Verdict) {
             verdict.check(Check::FalseSupersession, right, || format!("{message:?}"));
         }
     }
+}
+
+/// Whether it is a resume behind which its sender has sent the same actor another. One that must wait holds up none.
+fn is_resumed_again(history: &History, message: &Message, told: Stamp) -> bool {
+    let name = |it: &Message| (it.order.verb, it.origin.sender(), it.to);
+    message.order.verb == Verb::Resume
+        && !message.to.is_endpoint()
+        && history.messages.iter().any(|later| {
+            name(later) == name(message)
+                && later.order.id != message.order.id
+                && !history.clocks.before(later.sent.1, message.sent.0)
+                && !history.clocks.before(told, later.sent.0)
+        })
 }
 
 fn safety_turns<'a>(history: &'a History, winch: Party) -> impl Iterator<Item = &'a Run> {

@@ -165,6 +165,28 @@ fn only_a_later_unlock_of_its_own_key_supersedes_a_lifts_command() {
 }
 
 #[test]
+fn a_resume_gives_way_only_to_its_senders_next_one_for_the_same_actor() {
+    for (to, ms, is_own, right) in [
+        (A, 11, true, true),
+        (B, 11, true, false),
+        (A, 11, false, false),
+        (A, 5, true, false),
+        (A, 20, true, false),
+    ] {
+        let found = broken(|s| {
+            let (first, next) = (one(A, Verb::Resume), one(to, Verb::Resume));
+            s.call(10, &first);
+            match is_own {
+                true => s.call(ms, &next),
+                false => _ = s.call_as_other(ms, to, Verb::Resume),
+            }
+            s.tell(15, &first, Word::Missed("Superseded".into()));
+        });
+        assert_eq!(found.contains(&Check::FalseSupersession), !right, "{to:?} {ms} {is_own}");
+    }
+}
+
+#[test]
 fn a_command_gives_way_while_gateways_change() {
     for changes in [true, false] {
         let found = broken(|s| {
