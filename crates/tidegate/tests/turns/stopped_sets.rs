@@ -493,6 +493,38 @@ fn a_late_stop_has_its_turn_beside_another_zones_stop_or_resume() {
     }
 }
 
+/// Rig 2 is in the fixed sets `yard` and `berth`, and each has its own default.
+fn in_two_fixed_zones() -> Port {
+    Port::new("members = ['rig/2'] }, { name = 'berth', members = ['rig/2']", &(own("yard") + &own("berth")))
+}
+
+#[test]
+fn a_fixed_sets_resume_ends_no_stop_of_a_zone_that_has_its_own_flag() {
+    let mut port = in_two_fixed_zones();
+    assert_eq!(port.broadcast("yard", &Stop { zone: "yard".into() }, urgent()), 1);
+    assert_eq!(port.broadcast("berth", &resume_of("berth"), urgent()), 1);
+    assert!(port.is_shown_stopped(2));
+    port.broadcast("yard", &resume_of("yard"), urgent());
+    assert!(!port.is_shown_stopped(2));
+}
+
+#[test]
+fn a_fixed_sets_resume_voids_only_its_own_late_stop() {
+    for resumed in ["berth", "yard"] {
+        let mut port = in_two_fixed_zones();
+        let (late, yard) = (port.as_client(Grant::everything(), |_| {}), port.sim.set("yard"));
+        port.sim.run_for(secs(2));
+        let cut = port.sim.world().partition([late]);
+        port.act_as(late, |it| _ = it.broadcast(yard, &Stop { zone: "yard".into() }, urgent()));
+        port.sim.run_for(secs(1));
+        assert_eq!(port.broadcast(resumed, &resume_of(resumed), urgent()), 1);
+        port.sim.run_for(secs(11));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(4));
+        assert_eq!(port.flags(2).contains(&"yard".into()), resumed == "berth", "{resumed}");
+    }
+}
+
 #[test]
 fn a_crashed_gateway_costs_the_stop_of_each_zone_that_its_actor_is_in() {
     let mut port = Port::new(YARD, &(own("quay") + &own("chargers") + &own("yard")));

@@ -204,7 +204,9 @@ pub(in crate::leader) fn overhear(cx: &mut Context, id: MessageId, message: &Mes
 fn note_set(cx: &mut Context, id: MessageId, message: &Message) {
     if let Some((set, kind, payload)) = sets::unwrap(message.kind, &message.payload)
         && let kind = cx.host.program.true_kind(kind, payload)
-        && (cx.host.rules.is_stop(kind) || cx.host.rules.has_holders(kind))
+        && (cx.host.rules.is_stop(kind)
+            || cx.host.rules.has_holders(kind)
+            || cx.host.rules.trips().is_stop(kind).is_some() && spec(cx.view(), set).is_none())
     {
         cx.log.record(Op::Set(SetChange::Broadcast { id, set: Some(set) }));
     }
@@ -286,6 +288,8 @@ pub(in crate::leader) fn turn_news(view: View, item: &Item, frees_sets: bool, op
         }
         _ => {}
     }
+    // An unpaired resume of a fixed set counts as one to the actor alone here.
+    let set = set.filter(|&it| spec(view, it).is_some() || view.host.rules.has_holders(kind));
     // One that is sent to the actor alone frees it in all its sets, but resumes none.
     let (sent, trips) = (no_later_than_now(view, sent), view.host.rules.trips());
     for spec in trips.of(view.actor(slot)).filter(|spec| spec.resume == kind) {
