@@ -220,9 +220,12 @@ impl Resume<'_> {
         };
         // A message that only closes a rule holds no more than that rule does, until its own resume has run.
         let is_stop = |row: &StopRow| !view.host.rules.is_implied_stop(row.stop.kind);
+        // A new member gets no turn for a stop that is no trip, so its latch cannot hold it.
+        let is_unlatched =
+            |row: &StopRow| row.progress == Progress::Inherited && !is_trip(view, slot, row.stop.kind);
         let is_passed_over = |row: &&&StopRow| {
             row.progress != Progress::PassedOver
-                && (belongs(view, slot, row, kind) || is_stop(row) && has_holder(row))
+                && (belongs(view, slot, row, kind) || is_stop(row) && (has_holder(row) || is_unlatched(row)))
         };
         let turn = ResumeTurn {
             ended: ended.iter().map(|it| (it.id, it.date)).collect(),
@@ -418,7 +421,8 @@ pub(super) fn has_holder(view: View, slot: u32, row: &StopRow) -> bool {
 pub(super) fn holder_of(view: View, slot: u32, row: &StopRow) -> u64 {
     let fields = holders(view).paired_fields(slot, &row.stop);
     let lock = is_lock_out(row, &holders(view).pairing(slot, row)).then(|| row.stop.from.address());
-    digest(&(row.stop.kind, fields, lock))
+    // Any resume ends an alarm's stop, so it cannot stand for its actor's own.
+    digest(&(row.stop.kind, fields, lock, matches!(row.stop.from, Stopper::Alarm(_))))
 }
 
 /// The stops of a dynamic set that this shard's members are still under.

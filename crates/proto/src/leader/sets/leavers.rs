@@ -163,10 +163,13 @@ pub(super) fn kept_stops(view: View, set: SetId) -> Option<(Vec<KeptStop>, bool)
 /// A member's rows that the set's new members must have too, each with its holder.
 fn passed_on(view: View<'_>, set: SetId, slot: u32) -> impl Iterator<Item = (u64, &StopRow)> {
     let rows = view.state.stop_rows(slot).iter().filter(move |row| {
+        let is_trip = holders::is_trip(view, slot, row.stop.kind);
+        // A trip's resume ends a default stop and a hold, so neither can stand for another kind of stop beside it.
+        let is_beside_trip = !is_trip && view.host.rules.trips().of(view.actor(slot)).next().is_some();
         // An edit that takes a member out of the set also takes it out of the rules that paired its stop.
         [Scope::Set(set), Scope::Unknown].contains(&row.scope)
-            && (row.paired != crate::state::Paired::No || has_holder(view, slot, row))
-            && (lists::is_fixed(view, set) || !holders::is_trip(view, slot, row.stop.kind))
+            && (row.paired != crate::state::Paired::No || has_holder(view, slot, row) || is_beside_trip)
+            && (lists::is_fixed(view, set) || !is_trip)
     });
     rows.map(move |row| (holder_of(view, slot, row), row))
 }

@@ -16,6 +16,7 @@ mod listing;
 mod record;
 mod search;
 mod steps;
+mod stories;
 mod terminal;
 
 use self::{
@@ -52,10 +53,11 @@ fn success_needs_a_word_and_a_word_lapses() {
     hold_to("4");
 }
 
-/// A timer's resume follows its own actor's later stop, and a late stop follows a full outage.
+/// A timer's resume follows its own actor's later stop, and a late stop follows a full outage. A machine that is being
+/// added inherits an unpaired `halt`, and an actor's paired stop beside that actor's alarm.
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    for seed in [35, 177] {
+    for seed in [35, 177, 419, 2306] {
         search(Rules("123"), seed..seed + 1, 1, Stories::Whole);
     }
 }

@@ -1,0 +1,103 @@
+//! Failures that seeds have found and that are still open, and their controls.
+
+use fastrand::Rng;
+use tidegate::{NodeId, prelude::*};
+
+use super::{
+    cast::Scope,
+    draw::{Change, Draw, Pairing, Route, Rules, ZONES},
+    record::{Call, Sender},
+    search::{Stories, search},
+    steps::Trial,
+    terminal::Terminal,
+};
+
+const RULES: Rules = Rules("1234");
+
+fn begin(has_trip: bool, pairing: Pairing) -> Trial {
+    let draw = Draw {
+        has_trip,
+        pairing,
+        pairs_only_in_yard: false,
+        second_family: None,
+        is_one_zone: true,
+        has_narrow_keys: false,
+        routes: vec![Route::Key(1)],
+        changes: vec![Change::Edit],
+        ..Draw::new(&mut Rng::with_seed(0), RULES)
+    };
+    Trial::new(Terminal::new(0, draw))
+}
+
+fn judge(mut trial: Trial) {
+    if let Some(it) = trial.end(RULES) {
+        panic!("{}:\n{}{}", it.kind, trial.terminal.record.story(it.cart, it.at), it.text);
+    }
+}
+
+/// Cart 3 stops cart 0, whose nodes have no power until after the stop's deadline.
+fn stop_in_outages(is_applying: bool) {
+    for (pairing, outage) in
+        [Pairing::None, Pairing::Permit].into_iter().flat_map(|it| [2, 3, 5, 15].map(|s| (it, s)))
+    {
+        let mut trial = begin(true, pairing);
+        if is_applying {
+            trial.make(Change::Add, 0);
+            trial.terminal.run(millis(1300));
+        }
+        let (began, terminal) = (trial.terminal.now(), &mut trial.terminal);
+        ZONES[0].clone().for_each(|it| terminal.world.cut_power(NodeId(it)));
+        let stop = Call::new(true, Sender::Cart(3, Route::SafetyTurn), Scope::Cart(0), began);
+        terminal.raise(stop, Duration::ZERO, millis(20));
+        terminal.run(secs(outage));
+        ZONES[0].clone().for_each(|it| terminal.world.restart(NodeId(it)));
+        terminal.record.unrest.push(began..terminal.now());
+        judge(trial);
+    }
+}
+
+#[test]
+fn an_actors_stop_outlasts_an_outage() {
+    stop_in_outages(false);
+}
+
+/// See journal/bugs/0.8.0/oracle-1.md.
+#[test]
+#[should_panic(expected = "Moved/NoResume/Calm")]
+fn an_actors_stop_outlasts_an_outage_during_an_addition() {
+    stop_in_outages(true);
+}
+
+/// A button's stop is paired by its sender, and its key is revoked.
+fn stop_of_a_revoked_key(is_edited: bool) {
+    let mut trial = begin(false, Pairing::Sender);
+    for key in 1..4 {
+        let stop = Call::new(true, Sender::Key(key), Scope::Cart(2), trial.terminal.now());
+        trial.terminal.send(stop, Terms::safety(millis(200)));
+    }
+    trial.terminal.run(millis(300));
+    trial.make(Change::Revoke, 2);
+    while is_edited && trial.terminal.pairing == Pairing::Sender {
+        trial.make(Change::Edit, 2);
+    }
+    judge(trial);
+}
+
+#[test]
+fn an_operator_ends_a_revoked_keys_stop() {
+    stop_of_a_revoked_key(false);
+}
+
+/// See journal/bugs/0.8.0/oracle-2.md.
+#[test]
+#[should_panic(expected = "Unending/Machine")]
+fn an_operator_ends_a_revoked_keys_stop_under_a_former_rule() {
+    stop_of_a_revoked_key(true);
+}
+
+/// See journal/bugs/0.8.0/oracle-5.md.
+#[test]
+#[should_panic(expected = "Mislisted/Delivered")]
+fn an_edit_pairs_each_stop_that_stands() {
+    search(RULES, 1026..1027, 1, Stories::Whole);
+}
