@@ -126,9 +126,32 @@ The story of one failure of each kind was read. Three were the oracle's own faul
 - An isolated replica trips machines that have not joined the set. The oracle wanted the stop's holder there too.
 - An ordinary stop skipped a machine that was not yet born. That is a violation, but rule 2 alone does not mend it.
 
-Drafts of the rules were a second test of the judge. With rules 1 and 3, all of seeds 0..1000 of `RULES=13` passed. With rule 2, 44 of seeds 0..1100 of `RULES=2` failed, all with the kinds of seeds 75 and 7 above. No product has passed `RULES=4` or `RULES=123` yet, so those may still hold false alarms.
+Drafts of the rules were a second test of the judge. With rules 1 and 3, all of seeds 0..1000 of `RULES=13` passed. With rule 2, 44 of seeds 0..1100 of `RULES=2` failed, all with the kinds of seeds 75 and 7 above.
 
 At first only 4% of the seeds failed rule 3 or rule 4, because a later resume ended most lost stops before a calm could show them. So two seeds in three now have what one rule is about. For those two rules that is a stop in a fault as the last step.
+
+## The rules together
+
+| Product | `RULES` | Seeds | Failed | Kinds, with their seeds |
+|---|---|---|---|---|
+| a1ca9a05 | 123 | 0..200 | 3 | `Moved/OlderResume/Delivered` 35 and 132, `Mislisted/Braked` 177 |
+| 27fdb0e8 | 123 | 0..4000 | 7 | `Moved/OtherKind/SetDelivered` 419, `Mislisted/Calm` 2306, `Moved/NoResume/Calm` 1248 and 2276, `Unending/Machine` 1656, 2577 and 2620 |
+| 27fdb0e8 | 1234 | 0..2000 | 1 | `Mislisted/Delivered` 1026 |
+| 576d0035, with oracle-3 and oracle-4 fixed | 123 | 0..3000 | 5 | `Moved/NoResume/Calm` 1248 and 2276, `Unending/Machine` 1656, 2577 and 2620 |
+
+Seeds 35 and 177 were bugs that 4e2a8aaf mends. A resume from a timer's turn counted as knowing of its own actor's later stop, and a stop from within a full outage passed for one that a resume had ended. Seed 132 has passed since, but its story was not read.
+
+The stories of the other eight were read, and none was taken for a false alarm. The judge is unchanged.
+
+| Seeds | Bug | Status |
+|---|---|---|
+| 1248, 2276 | [oracle-1](bugs/0.8.0/oracle-1.md) | open |
+| 1656, 2577, 2620 | [oracle-2](bugs/0.8.0/oracle-2.md) | open |
+| 419 | [oracle-3](bugs/0.8.0/oracle-3.md) | fixed |
+| 2306 | [oracle-4](bugs/0.8.0/oracle-4.md) | fixed |
+| 1026 | [oracle-5](bugs/0.8.0/oracle-5.md) | open |
+
+The first guess at oracle-1 was that any takeover loses the stop. A story that killed the sender's leader during the outage passed.
 
 ## Cost
 
