@@ -39,3 +39,40 @@ So the testers have not run dry: each found about seven bugs in under an hour, i
 - An actor that forwards a button's resume ends every lock-out at its target.
 - With paired buttons, the default stop after a crashed gateway's 12 s has no sender. Another button's resume then moves the machine until the cut-off stop arrives.
 - After a takeover, a shard repeats only the stops that have no final report.
+
+## Checked again after the fixes
+
+A model that had written none of the code ran the earlier testers' checks, unchanged, on 46e2b30f. That is before the release's last commits, among them several on stops. The host was crowded, with a load of 35 to 65 on 32 cores, so nothing here judges timing.
+
+### The record under load and faults
+
+The check records what clients, buttons, gateways and readers send and get back, while they and the nodes are killed, paused and cut off. It then judges the record against the promises. Each round has 40 s of load, and ends with a restore.
+
+18 rounds ran (seeds 1 to 7, 11 to 15, 21 to 25, and 21 again), with 1.5 million counted turns, 418 faults of nodes and links, and 585 of other programs. **Seven rounds held, and eleven broke a check.** Three of the seven have no faults by design. No check of lost data, repeats or order broke.
+
+| Check | Rounds | Cases | Verdict |
+|---|---|---|---|
+| `no_move_between_resumes` | 7 | 23 | New since 0.8.0. See below. |
+| `reason_is_possible` | 7 | 32 | Decided by the changelog. Each is a group that failed as `NotAttached`, which the checker does not know. That the gateway was out each time was not checked. |
+| `no_program_ends_by_itself` | 1 | 1 | Not explained. In seed 21 a button ended by SIGHUP, and its log stops where it was paused. No sender of that signal was found in the product or the checker. It did not recur with the same seed. |
+
+In seed 15, which has no faults, 2 of 4,734 accepted messages also missed. The check counts that without failing the round.
+
+**A repeated stop lifts the bar on commands.** Two buttons stop a machine, and one resumes. [The manual](../docs/buttons.md#the-latch-and-the-gateway) says that the actor's commands are refused from then until the last resume. But once the other button repeats its stop, they reach the gateway again. In all 23 cases, each remaining holder had stopped again since the last resume. A script of just those steps showed it in 3 of 3 runs, and in 0 of 3 both without the repeat and on 0.8.0.
+
+`StopTable::add` does this on purpose, since the repeat sets the latch again. It takes a message that the interlock does not list, and a handler that does not read the latch. Such a handler also moves the machine before the first resume, in both releases. At that commit, neither the changelog nor the known issues had the change.
+
+### The scripts of fixed bugs
+
+102 scripts ran, and 100 passed. They are the 100 that the 96 fixed finds from before this release's work list, and two of the ledger's: on messages behind a waiting repeat, and on `--since`. Both failures failed again when rerun without the other scripts, and each bug's file says why:
+
+| Bug | Why its script still fails |
+|---|---|
+| [admitted-19](bugs/0.8.0/admitted-19.md) | It sets `keep_ids_for = "2s"`. The fix changed only the default, which the script does not test. |
+| [record-7](bugs/0.8.0/record-7.md) | The product is unchanged. The manual now allows what the script shows. |
+
+### Not run
+
+- The scripts' controls, the scripts of open bugs, and those of hands, wrench, mill, latch, safe and the rest of the ledger's.
+- The record check's own test on corrupted records, and its checks of lateness as grounds to fail.
+- Anything on more than one host.
