@@ -127,8 +127,10 @@ impl StopTable {
                 old.stop = KeptStop { since, ..kept.clone() };
                 old.paired = old.paired.max(new.paired);
                 old.speaks_for_set |= new.speaks_for_set;
-                // A further turn sets the latch again.
-                old.progress = if new.progress == Progress::Inherited { old.progress } else { new.progress };
+                // A further turn sets the latch again, but only the row's end lifts its bar.
+                if old.progress == Progress::Inherited || new.progress == Progress::PassedOver {
+                    old.progress = new.progress;
+                }
                 old.date = if old.date.ran.upper <= new.date.ran.upper { new.date } else { old.date };
             }
             None if fits => self.rows.push(new.clone()),
