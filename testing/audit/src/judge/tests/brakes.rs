@@ -174,7 +174,8 @@ fn a_resume_gives_way_only_to_its_senders_next_one_for_the_same_actor() {
         (A, 20, true, false),
     ] {
         let found = broken(|s| {
-            let (first, next) = (one(A, Verb::Resume), one(to, Verb::Resume));
+            let [first, next] = [A, to].map(|to| Dispatch::one(to, Verb::Resume, Priority::Safety, 200));
+            s.deliver(0, A, Verb::Note);
             s.call(10, &first);
             match is_own {
                 true => s.call(ms, &next),
