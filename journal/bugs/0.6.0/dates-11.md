@@ -6,4 +6,10 @@ Found by the rules' swarm. From seed 9500000, 5 of 1,000 seeds failed `every_rul
 
 A join has no `joined` turn by the trial's end, or an actor takes no message, or its timers run seconds late and open a demand too late for its alarm to be seen.
 
-It was not traced. A guess: a join waits for far longer than the faults last, and holds its actor meanwhile. It has no test, since the seeds move with any change of packets.
+It was not traced. A guess: a join waits for far longer than the faults last, and holds its actor meanwhile.
+
+Seed 27 of the second test now shows one such case, and has on three different commits. 0.8.0 passed that seed, and whether the cause is the same, or is new, is not known. Shard 0 ran safety turns under three leaders, but no ordinary turn, and not its actors' first, until 3.85 s. That was 2.3 s after the last fault. Ordinary messages were `Refused(Delayed)`, and reports to its actors waited. The other five shards had started by 0.15 s. No handler had crashed. The next thing to print is which of `Sets::holds` is true there.
+
+Of seeds 40 to 439, one failed: 385, by a join with no hook.
+
+Test: `a_shards_ordinary_turns_run_once_the_faults_have_ended` runs that seed, and is expected to fail. The swarm leaves it out meanwhile. Any change of packets may move it.
