@@ -100,3 +100,9 @@ The changelog now has the second of these. ledger-6 is an open bug of `--no-foll
 | Python's three tests of groups | Their machines have gateways. | decided | A group fails without one. |
 | `publishing`: a lost file, and a reader's start (both new) | The first publishes more. The second begins 3 s ahead, and not an hour. | as strict | A time to come is now waited for, and the first record has two bounds. `since` tests wrong clocks. |
 | The mutant `trips-end-with-their-attachment` | It follows the code. | as strict | |
+
+## A slow disk's false charge
+
+`what_a_lossy_network_fails_is_charged_to_no_fault` demanded that one seed charge nothing to a disk that is 10 µs slower. But the drill allows such a charge by chance in one run of 10, so the test needed a lucky seed. The gateway's lease moved its packets, and seed 0 then charged 1 of 93 failed stops. That case now runs ten seeds, of which only seed 0 charges anything. The two faults that take no time must still charge nothing.
+
+Dividing the chance among a fault's three phases made seed 0 pass too. It was dropped, since a lone failure at a real strike then went uncharged.
