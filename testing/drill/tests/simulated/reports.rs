@@ -29,6 +29,13 @@ fn failed(report: &Report) -> u64 {
     report.verdict.traffic["stop"].offered - report.verdict.traffic["stop"].on_time
 }
 
+/// The failed stops in the table's row `no fault`.
+fn of_no_fault(report: &Report) -> u64 {
+    let text = report.to_string();
+    let row = text.lines().find_map(|line| line.strip_prefix("no fault")).unwrap();
+    row.split_whitespace().next().unwrap().parse().unwrap()
+}
+
 #[test]
 fn a_stop_that_has_no_gateway_left_is_not_braked() {
     let report = drill("{ at = '0s', do = 'kill-gateway', nodes = 'all' }");
@@ -61,17 +68,18 @@ fn what_a_lossy_network_fails_is_charged_to_no_fault() {
     ] {
         let report = run(&lossy, fault);
         assert!(failed(&report) > 60 && charged(&report) == [0], "{report}");
-        let text = report.to_string();
-        let row = text.lines().find_map(|line| line.strip_prefix("no fault")).unwrap();
-        assert_eq!(row.split_whitespace().next(), Some(&*failed(&report).to_string()));
+        assert_eq!(of_no_fault(&report), failed(&report));
     }
     // A fault that takes time is charged by chance in some runs, so one seed says little.
     let slow = "{ at = '1s', do = 'slow-disk', nodes = [5], delay = '10us', lasts = '2s' }";
     let reports = Vec::from_iter((0..10).map(|seed| run(&format!("seed = {seed}\n{lossy}"), slow)));
     let charges = Vec::from_iter(reports.iter().map(|report| charged(report)[0]));
-    assert!(reports.iter().all(|report| failed(report) > 60));
-    assert!(charges.iter().filter(|&&it| it > 0).count() <= 3, "{charges:?}");
-    assert!(charges.iter().sum::<u64>() * 50 < reports.iter().map(failed).sum(), "{charges:?}");
+    for report in &reports {
+        assert!(failed(report) > 60, "{report}");
+        assert_eq!(of_no_fault(report), failed(report) - charged(report)[0], "{report}");
+    }
+    assert!(charges.iter().filter(|&&it| it > 0).count() <= 2, "{charges:?}");
+    assert!(charges.iter().sum::<u64>() <= 4, "{charges:?}");
     let report = run(&lossy, "{ at = '1s', do = 'kill', nodes = 'zone:0', lasts = '2s' }");
     assert!((10..failed(&report) - 60).contains(&charged(&report)[0]), "{report}");
 }
