@@ -106,3 +106,25 @@ The changelog now has the second of these. ledger-6 is an open bug of `--no-foll
 `what_a_lossy_network_fails_is_charged_to_no_fault` demanded that one seed charge nothing to a disk that is 10 µs slower. But the drill allows such a charge by chance in one run of 10, so the test needed a lucky seed. The gateway's lease moved its packets, and seed 0 then charged 1 of 93 failed stops. That case now runs ten seeds, of which only seed 0 charges anything. The two faults that take no time must still charge nothing.
 
 Dividing the chance among a fault's three phases made seed 0 pass too. It was dropped, since a lone failure at a real strike then went uncharged.
+
+## Read after the last fixes
+
+A model that wrote none of the changes read every change to an existing test, checker or budget from d7735a87 to a44ad95d, and the two of face6798 and f1b74d42 again. It built and ran nothing.
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| The drill's `what_a_lossy_network_…` | The slow disk has ten seeds. Three may charge it, with under 2% of all failed stops. It had one seed and no charge. | weaker | About 18 false charges now pass, even all in one run, where one was seen. The row `no fault` is no longer checked for this fault. Allow one stop in one seed, and check the row. |
+| Seed 27 of `every_rule_holds_while_running_nodes_…` | It is left out, and a test of its own expects `no report`. | weaker | It panics before any rule is judged, so a broken rule in that trial passes, and so does any other lost report or a stall without end. 0.8.0 passed the seed, so dates-11 may hide a new fault. Judge the trial after a longer wait too. |
+| The audit's `is_resumed_again` | A resume may be superseded if its sender sent that actor another before the report. | weaker | The manual allows that only for a resume that waits. The judge asks for no wait, so a resume that was dropped for no reason passes if another follows. The wait in the failing records was not traced. Four false cases are planted, but the true one has no wait. Demand a cause. |
+| `api::a_brake_after_the_deadline_…` | It waits for a commit before its second stop. | weaker | The assertions are the same, but the wait avoids the real fault that it found: a stop just after attaching is not called braked. [lease-1](bugs/0.8.0/lease-1.md) is open and has no test. Keep the old order in one. |
+| The fence's short stories | Stops are alike, and a surely later one's turn may latch an earlier trip. Different and nameless ones run too. | stricter | Different stops keep the old check of motion. Like stops found a bug. |
+| The fence's `check_end` | Named stops get two rounds of default stops, and had one. | weaker | A gate that asks a round late passes, even with a single stop. One that never asks still fails. Grant the second round only for two stops. |
+| The fence's long stories | Their stops are nameless, as in 0.8.0. | weaker than at d7735a87 | Two named stops never meet a takeover or a second wait in these stories. With different stops they had not ended in 155 minutes of CPU. |
+| `bench/budgets.toml` | `peak` may take 43,000 instructions, and had 41,700. | weaker | It took 41,777, so a further 2.9% passes. The [reason](carried-stops.md) is recorded. |
+| `dead_zones`: the two tests of face6798 | After 78 s, or through a restarted fallback node, `braked` must not be said. | decided | It follows the [lease](gateway-lease.md). Exactly one trip must come within 20 ms, which is stricter. Neither shows any more that a restarted fallback node can pass on `braked`. |
+| `publishing::a_reader_begins_and_ends_…` | It begins 3 s ahead, and not an hour. | decided, stricter | The old form demanded ledger-5, and skipped an early record. The first record now has two bounds, each with a second's slack. Wrong clocks are left to the simulated `since` tests. |
+| `api::broadcasts_report_each_…` | A stop of a set that lists nobody is an error. | decided | A note must still give no outcomes. |
+| `oracle::the_seeds_that_once_failed_pass` | It adds seeds 419 and 2306. | stricter | |
+| `relaying`, `hoists`, `tandems`, `stopped_sets`, `bugs.toml` | Helpers, tests and entries are added. | as strict | No assertion has changed. |
+
+The drill's test has since been tightened: at most two seeds may charge, four stops in all, and the row is checked. The other weaker ones stand.

@@ -76,3 +76,15 @@ In seed 15, which has no faults, 2 of 4,734 accepted messages also missed. The c
 - The scripts' controls, the scripts of open bugs, and those of hands, wrench, mill, latch, safe and the rest of the ledger's.
 - The record check's own test on corrupted records, and its checks of lateness as grounds to fail.
 - Anything on more than one host.
+
+## Timed against the release
+
+Release builds of 7da2bb0e and 576d0035 ran in turn, three times each, on a virtual machine of 32 cores that ran nothing else.
+
+| | 7da2bb0e | 576d0035 |
+|---|---|---|
+| `bare rate=3000000 clients=2 secs=8`: million on time a second | 2.947, 2.998, 2.989 | 2.998, 3.001, 2.994 |
+| 2,000 awaited sends: median, ms | 0.756, 0.866, 0.746 | 0.859, 0.874, 0.802 |
+| Their 99th percentile | 1.005, 1.154, 1.057 | 1.224, 1.218, 1.129 |
+
+The drill in the same runs found [late-1](bugs/0.8.0/late-1.md), which no test, script or count of instructions had shown. It should have run after each change to stops, and not once at the end.

@@ -201,3 +201,20 @@ fn gateways_whose_default_stops_go_unanswered_ask_ever_less_often() {
     let gateways = report.gateways.as_ref().unwrap();
     assert!((10.0..27.0).contains(&(gateways.sent_per_s / f64::from(gateways.count))), "{report}");
 }
+
+/// The open bug late-1. On a host with no cores to spare, that work makes further stops late.
+#[test]
+#[should_panic(expected = "late stops cost")]
+fn stops_that_a_pause_has_made_late_cost_their_gateways_little_more_than_others() {
+    let sent = |faults: &str| {
+        let report = on_three_nodes(&format!(
+            "terminal = {{ zones = 1, carriers = 12, planners = 3, gateways = true }}
+            traffic = [{{ name = 'stop', kind = 'stop', from = 'client', to = 'equipment', rate = 50, bytes = 32, \
+                         priority = 'safety', deadline = '20ms' }}]
+            fault = [{faults}]"
+        ));
+        report.gateways.unwrap().sent_per_s
+    };
+    let (calm, paused) = (sent(""), sent("{ at = '500ms', lasts = '400ms', do = 'pause', nodes = 'all' }"));
+    assert!(paused < calm * 1.3, "late stops cost {paused} datagrams a second, and others {calm}");
+}
