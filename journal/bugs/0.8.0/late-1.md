@@ -30,7 +30,7 @@ So it is a state that the cluster falls into, and not a steady cost. In the bad 
 
 ## Cause (inferred)
 
-A stop that is late or refused used to cost each machine one default stop, however many there were. It now has a replay of its own wherever its fields differ, as the drill's always do. Its sender, its witnesses and each gateway repeat it until then. That work makes the next stops late.
+A stop that is late or refused used to cost each machine one default stop, however many there were. It now has a replay of its own wherever its fields differ, as the drill's always do. Its sender, its witnesses and each gateway repeat it until then. That work makes the next stops late. Also, `owed_turn` in `leader/sets/late.rs` walks all of a shard's alarms twice for each repeat, so a backlog costs its square.
 
 The simulator shows the extra work, but has cores to spare. All 20 nodes paused for 400 ms in a run of 6 s:
 
@@ -43,6 +43,6 @@ With the scenario's own faults, gateways send 19% more datagrams there, and 14% 
 
 ## What to try
 
-Give one replay to all late stops of one sender, kind and scope whose fields no rule pairs by. [latch-4](latch-4.md) needs a turn for each value of a field that only the handler reads, so bound those per machine and not per stop. Let a gateway ask only if no witness has. Then run the scenario on seven cores, ten times for each build.
+Index the owed turns by actor. Give one replay to all late stops of one sender, kind and scope whose fields no rule pairs by. [latch-4](latch-4.md) needs a turn for each value of a field that only the handler reads, so bound those per machine and not per stop. Let a gateway ask only if no witness has. Then run the scenario on seven cores, ten times for each build.
 
 Test: `stops_that_a_pause_has_made_late_cost_their_gateways_little_more_than_others` in `testing/drill/tests/simulated/processors.rs` is expected to fail.
