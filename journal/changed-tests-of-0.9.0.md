@@ -128,3 +128,7 @@ A model that wrote none of the changes read every change to an existing test, ch
 | `relaying`, `hoists`, `tandems`, `stopped_sets`, `bugs.toml` | Helpers, tests and entries are added. | as strict | No assertion has changed. |
 
 The drill's test has since been tightened: at most two seeds may charge, four stops in all, and the row is checked. The other weaker ones stand.
+
+## An overdue stop's first report
+
+`try_send_fails_at_once_where_send_gives_the_message_back` failed once in CI. It demanded that an overdue stop's first report be a failure. Such a stop is now sent, and its report is due at once, so a slow host says `Unconfirmed` first. That happened in 1 of 232 runs on crowded cores, and `Refused(Expired)` followed. The test now demands that the settled report be a failure. No second reader has checked this change.

@@ -103,7 +103,9 @@ fn try_send_fails_at_once_where_send_gives_the_message_back() {
     assert_eq!(report.expect("it needs no other thread").message::<Note>().map(|note| note.0), Some(2));
     delivered(client.try_send(crane, &Note(3), patient()).unwrap().blocking_outcome());
     let stop = client.try_send(crane, &Stop, Terms::safety(secs(10)).backdate(secs(11))).unwrap();
-    assert!(stop.blocking_outcome().failure().is_some());
+    // Its report is due at once, so on a slow host the first says that it is unconfirmed.
+    let (first, last) = (stop.blocking_outcome(), stop.blocking_settled());
+    assert!(!first.is_delivered() && last.failure().is_some(), "{first:?}, then {last:?}");
     assert_eq!(client.blocking_ask::<Notes, _, _>(crane, &Query, patient()).unwrap().0, [3]);
 }
 
