@@ -1,28 +1,25 @@
 # A restore founds the cluster again
 
-In 0.8.0 a restore renewed the data's identity and nothing else. Outside tests showed six faults of that: [vault-1](bugs/0.8.0/vault-1.md), [2](bugs/0.8.0/vault-2.md), [3](bugs/0.8.0/vault-3.md), [6](bugs/0.8.0/vault-6.md), [8](bugs/0.8.0/vault-8.md) and [9](bugs/0.8.0/vault-9.md). The options below were weighed by reading. Only the chosen ones were built.
+In 0.8.0 a restore renewed the data's identity and nothing else. Outside tests showed six faults of that: [vault-1](bugs/0.8.0/vault-1.md), [2](bugs/0.8.0/vault-2.md), [3](bugs/0.8.0/vault-3.md), [6](bugs/0.8.0/vault-6.md), [8](bugs/0.8.0/vault-8.md) and [9](bugs/0.8.0/vault-9.md).
 
 ## Numbers
 
-**This part was built, and then undone.** [restore-numbers.patch](restore-numbers.patch) has it, and [vault-1](bugs/0.8.0/vault-1.md) is open. An outside test showed two worse bugs in it, both since a trial's numbers were above all that its original will ever have:
+A restored cluster uses its version numbers again, so a late node's old version could pass for a newer one.
 
-- Hosts that had once tried a backup restored every newer backup under the trial's old layout, so an applied rule was gone (3 of 3 runs).
-- A spare that had taken part in a trial replaced a broken host, with an empty data directory. Within 0.1 s the running real cluster took the trial's layout from its `layouts/` (2 of 2).
-
-So a number cannot stand for a line of descent, and the first option below is the one to build. A smaller mend was thought through and not built: keep the number from before the jump, prefer a backup above it, and refuse an empty node whose `layouts/` is from a later restore than its cluster's. It leaves out nodes that joined a trial empty, and undone restores. The two scripts are `testing/bugs/run.py safe-1 safe-3`, and any new fix must pass them.
-
-| Option | Why not, or why |
+| Option | Result |
 |---|---|
-| A version names its restore, which is compared first. | Pins, steps of growth and every envelope compare plain numbers. Heads would change their bytes. |
-| `restore` gives its version the id as a number. | Hosts that have kept different layouts would make rivals of one number, and a digest would choose among them. |
-| The nodes agree on the next version, with the id as its number. | The newest layout among the first majority wins, by the usual vote. |
+| The nodes agree on a version with the restore's id as its number. | Built, and undone. A trial's numbers were then above all that its original will ever have. Hosts that had tried a backup restored a newer one under the trial's layout ([safe-1](bugs/0.8.0/safe-1.md), 3 of 3 runs). A spare from a trial gave its layout to the real cluster within 0.1 s ([safe-3](bugs/0.8.0/safe-3.md), 2 of 2). It also needed a vote before any `apply`, and a time-out of 10 s in that vote. |
+| `restore` gives its version the id as a number. | Hosts that have kept different layouts would make rivals of one number. |
+| A version names its restore, which is compared first. | Chosen. Pins and steps of growth still compare plain numbers, which is right within one line of descent. A head gains a tail, and an edition one number. |
 
-Four things follow from the jump.
+The order of versions is: the restore, then whether nodes have agreed on it or `restore` wrote it, then the number. Four rules complete it.
 
-- Until that version is agreed, restored nodes promise a command nothing. At first they only refused its version. The new swarm then hung, since each of the command's tries made the nodes put off their own proposal.
-- A node that has voted for that version takes no version from before the restore for 10 s. That would wipe out a vote which may have passed. At first it refused for good, and the swarm hung: the other voters had taken such a version, and neither side had a majority. By reading, two versions can now get the restore's number if a voter is cut off for those 10 s. The nodes then settle on the greater, and an `apply` on the other could be lost.
-- A trial's numbers are now above its original's. Nodes tell retired addresses of their layout, and the original may have taken such a node back. So a restored node does not tell one whose layout is from before the restore and shares no address with its nodes in service. This was found by reading, and has no test.
-- The id is a time in seconds. A second restore is above the first one's versions only if those were made at less than one a second, on average.
+- **No node takes or keeps a version from a later restore than its own.** A trial is always later than its original. That also covers a restore that is undone, and a trial that calls an address which it knows as retired.
+- **`restore` keeps a host's layout only if that descends from the backup's.** So a head lists its restores, each with the number at which it forked. A restore after which nothing was agreed leaves no fork.
+- **Votes outlast a change of the inherited version.** A late host may bring a newer one while the first `apply` is being voted on. All those votes are on one thing, the restore's first version, so they are kept, and no extra vote or time-out is needed.
+- **A node in doubt asks before it starts.** A process keeps its actors for life, so it is too late once it runs. If nobody answers and its layout turns out to be a trial's, it stops, and its next start leaves that out.
+
+One case cannot be told apart. If a trial has applied changes, and its hosts later restore a backup whose layout is still the one that the trial began with, they keep the trial's. To those hosts that is a second restore of their own cluster.
 
 ## Addresses
 
@@ -30,4 +27,4 @@ A cluster file that differs from the layout may name new hosts, or may be old. T
 
 ## What was run
 
-With the numbers in, the outside scripts of all six passed once each, and so did their controls. With each fix switched off, its test on real processes failed. The swarm's first form passed without the fix, since its first majority nearly always had the newest past. It now bounds their pasts, and fails on its first seed without the fix.
+With the first option in, the outside scripts of all six passed once each, and so did their controls. With each fix switched off, its test on real processes failed. The swarm's first form passed without the fix, since its first majority nearly always had the newest past. It now bounds their pasts, and fails on its first seed without the fix.

@@ -271,6 +271,8 @@ impl Settings {
 /// Which layout a process has, in brief.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Edition {
+    /// Grows with each restore from a backup, after which numbers repeat. So it is compared first.
+    pub line: u64,
     /// Of the newest version that it knows the nodes to have agreed on. The first is 1.
     pub number: u32,
     /// How many nodes it knows. An edit of its own file may have added some.

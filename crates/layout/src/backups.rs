@@ -1,5 +1,6 @@
 //! The layout that goes with a backup, and what a restore makes of it.
 
+use tidegate_link::RestoreId;
 use tidegate_proto::Blob;
 
 use crate::{Extent, Head, NodeEntry, Stored, Version, version::encode};
@@ -17,33 +18,57 @@ impl Version {
 }
 
 impl Stored {
-    /// What a node that had this keeps after it is restored from a backup with that version. No layout goes back, and no
-    /// revoked key returns.
-    #[must_use]
-    pub fn restored_with(&self, backup: &Version) -> Self {
-        self.copy().or_newer(Self { agreed: Some(backup.clone()), ..Self::default() })
+    /// What a node that had these keeps when it is restored from a backup with that version. No layout goes back, and no
+    /// revoked key returns. But a version that does not descend from the backup's is another cluster's, such as a trial's.
+    pub fn restored_with(had: impl IntoIterator<Item = Self>, backup: &Version) -> Self {
+        let backup = backup.disinherited();
+        let sift = |stored: Self| match stored.agreed.as_ref().map(Version::disinherited) {
+            Some(own) if own.head().descends_from(backup.head()) => {
+                Self { agreed: Some(own), ..stored.copy() }
+            }
+            _ => stored.without_version(),
+        };
+        let mut kept = had.into_iter().map(sift).fold(Self::default(), Self::or_newer);
+        kept.revoked.extend(backup.head().revoked.iter().cloned());
+        kept.agreed.get_or_insert(backup);
+        kept.drop_agreed_revocations();
+        kept
     }
 
-    /// The same, with the addresses of the cluster file that the restore is given, unless that is merely old.
-    ///
-    /// A file is old if the node has run with it, or where it has a node's former address while another node stays.
+    /// What is [kept](Self::restored_with), as this restore gives it to the node. It has the addresses of the cluster file
+    /// that the restore is given, unless that is merely old.
     #[must_use]
-    pub fn at_addresses_of(self, files: &Version) -> Self {
-        let Some(agreed) = self.agreed.as_ref().filter(|_| !self.has_seen(files.head())) else { return self };
-        let other_place = |entry: &NodeEntry| {
-            files
-                .head()
-                .nodes
-                .iter()
-                .find(|it| it.spec.name == entry.spec.name)
-                .filter(|it| it.place() != entry.place())
+    pub fn inherited_by(self, restore: RestoreId, files: Option<&Version>) -> Self {
+        let inherit = |kept: &Version| {
+            let moved =
+                files.filter(|it| !self.has_seen(it.head())).and_then(|it| kept.at_addresses_of(it.head()));
+            moved.as_ref().unwrap_or(kept).inherited_by(restore, moved.is_some())
         };
-        let is_listed =
-            |entry: &&NodeEntry| files.head().nodes.iter().any(|it| it.spec.name == entry.spec.name);
-        let mut serving = agreed.head().nodes.iter().filter(|it| !it.is_retired).filter(is_listed);
+        Self { agreed: self.agreed.as_ref().map(inherit), ..self }
+    }
+
+    /// Without a version from a later restore than this, which a trial or a restore that was undone has left behind.
+    #[must_use]
+    pub fn up_to(self, restore: RestoreId) -> Self {
+        if self.agreed.as_ref().is_none_or(|it| it.id().line.restore <= restore) {
+            return self;
+        }
+        Self { tickets: self.tickets.clone(), ..self.without_version() }
+    }
+
+    fn without_version(&self) -> Self {
+        Self { revoked: self.all_revoked().cloned().collect(), ..Self::default() }
+    }
+}
+
+impl Version {
+    /// `None` if no node moves. A file is old where it has a node's former address while another node stays.
+    fn at_addresses_of(&self, files: &Head) -> Option<Self> {
+        let listed = |entry: &NodeEntry| files.nodes.iter().find(|it| it.spec.name == entry.spec.name);
+        let other_place = |entry: &NodeEntry| listed(entry).filter(|it| it.place() != entry.place());
+        let mut head = Head::clone(self.head());
+        let mut serving = head.nodes.iter().filter(|it| !it.is_retired && listed(it).is_some());
         let is_other_site = serving.all(|it| other_place(it).is_some());
-        let next = agreed.after(agreed);
-        let mut head = Head::clone(next.head());
         for entry in &mut head.nodes {
             if let Some(new) =
                 other_place(entry).filter(|it| is_other_site || !entry.former.contains(&it.place()))
@@ -53,9 +78,6 @@ impl Stored {
                     (new.address, new.host.clone(), Default::default());
             }
         }
-        match head != **next.head() && head.is_sound() {
-            true => Self { agreed: Some(next.saying(head, &next)), ..self },
-            false => self,
-        }
+        (head != **self.head() && head.is_sound()).then(|| self.saying(head, self))
     }
 }

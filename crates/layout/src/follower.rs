@@ -9,7 +9,7 @@ use tidegate_link::{Digest, Network};
 use tidegate_proto::{Client, Cluster, Edition, Instant, LayoutNews, NodeId, NodeSpec, Peer, Span};
 
 use crate::{
-    Extent, Head, Mail, Version, Word,
+    Extent, Head, Line, Mail, Version, Word,
     download::{self, Download},
 };
 
@@ -139,8 +139,15 @@ impl Follower {
         &self.heads
     }
 
-    fn number(&self) -> u32 {
-        self.heads.agreed.as_ref().filter(|_| !self.is_in_doubt).map_or(0, |head| head.number)
+    /// Of the agreed version that it goes by.
+    fn rank(&self) -> Option<(Line, u32)> {
+        self.heads.agreed.as_ref().filter(|_| !self.is_in_doubt).map(|head| (head.line(), head.number))
+    }
+
+    /// The client has turned to the nodes of another restore. That may be an earlier one, if a restore was undone.
+    pub fn meet_other_restore(&mut self, client: &mut Client) {
+        self.is_in_doubt = true;
+        self.set_layout(client, client.cluster().clone());
     }
 
     fn is_idle(&self) -> bool {
@@ -153,7 +160,7 @@ impl Follower {
         if let Word::Answer { stance, .. } = word
             && self.asked_at.take().is_some()
         {
-            let newer = stance.agreed.filter(|agreed| agreed.number > self.number());
+            let newer = stance.agreed.filter(|agreed| Some((agreed.line, agreed.number)) > self.rank());
             self.agreed = newer.map(|newer| Download::new(now, from, newer.digest, Extent::Head, None));
         }
     }
@@ -173,9 +180,15 @@ impl Follower {
     }
 
     fn install(&self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
-        let (known, nodes) = (client.cluster().nodes.clone(), cluster.nodes.len() as u32);
-        client.set_layout(cluster, Edition { number: self.number(), nodes, step: 0 });
+        let known = client.cluster().nodes.clone();
+        self.set_layout(client, cluster);
         Update { head: head.clone(), known, lineage: head.lineage() }
+    }
+
+    fn set_layout(&self, client: &mut Client, cluster: Arc<Cluster>) {
+        let (line, number) = self.rank().map_or((0, 0), |(line, number)| (line.brief(), number));
+        let nodes = cluster.nodes.len() as u32;
+        client.set_layout(cluster, Edition { line, number, nodes, step: 0 });
     }
 
     pub fn next_wake(&self) -> Instant {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tidegate_link::{Digest, Network};
 use tidegate_proto::{Cluster, NodeId, NodeSpec, Settings};
 
-use crate::growing::Grown;
+use crate::{growing::Grown, line::Forks};
 
 /// The formats that a cluster speaks and writes. A process takes no version of another level.
 pub const LEVEL: u16 = 1;
@@ -30,9 +30,11 @@ pub struct Head {
     pub(crate) past: BTreeSet<Digest>,
     /// Of the version's other parts: the actors, the cluster file and the rules files.
     pub(crate) parts: [Digest; 3],
-    /// It follows the rest, unless it is empty.
+    /// These follow the rest, but for those at the end that are empty.
     #[serde(skip)]
     pub(crate) grown: Grown,
+    #[serde(skip)]
+    pub(crate) forks: Forks,
 }
 
 /// The rules of a version, and its step of growth. A shard takes either up only with a new term.

@@ -19,7 +19,7 @@ pub enum Wanted {
     Agreed,
     /// What the first node to answer runs, which may be an edit of its own files. No client may go by that.
     Running,
-    /// This one, from a node that runs it.
+    /// This one, from a node that has it.
     Exactly(VersionId),
     /// The newest agreed version that any of them has.
     Newest,
@@ -81,7 +81,7 @@ impl Lookup {
     fn choose(&self, now: Instant) -> Option<(NodeId, Download)> {
         let fits = |it: &Stance| match self.wanted {
             Wanted::Agreed => !it.awaits_full_stop_edit,
-            Wanted::Exactly(id) => id.digest == it.running,
+            Wanted::Exactly(id) => id.digest == it.running || it.agreed == Some(id),
             Wanted::Running | Wanted::Newest | Wanted::Nothing => true,
         };
         let (&node, stance) =
@@ -89,7 +89,8 @@ impl Lookup {
         let is_complete = self.stances.len() == self.nodes.len() || now - self.first_answer? >= STRAGGLERS;
         let version = match self.wanted {
             Wanted::Agreed => stance.agreed?.digest,
-            Wanted::Running | Wanted::Exactly(_) => stance.running,
+            Wanted::Running => stance.running,
+            Wanted::Exactly(id) => id.digest,
             Wanted::Newest => stance.agreed.filter(|_| is_complete)?.digest,
             Wanted::Nothing => return None,
         };

@@ -2,13 +2,14 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidegate_link::{Digest, Network};
 use tidegate_proto::{Blob, Cluster, NodeId};
 
 use crate::{
-    Head, LEVEL, NodeEntry,
+    Head, LEVEL, Line, NodeEntry,
     growing::Grown,
+    line::Forks,
     past::{Facts, Past, Subject, differences, facts_of_rules},
 };
 
@@ -35,6 +36,7 @@ pub enum Extent {
 /// The newer of two is the greater.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct VersionId {
+    pub line: Line,
     pub number: u32,
     /// Of its head.
     pub digest: Digest,
@@ -53,6 +55,15 @@ pub struct Version {
 
 pub(crate) fn encode(value: &impl Serialize) -> Blob {
     postcard::to_stdvec(value).expect("a layout is plain data").into()
+}
+
+/// A value that is left out while it has its default.
+fn take_if_any<T: Default + DeserializeOwned>(bytes: &mut &[u8]) -> Option<T> {
+    let mut value = T::default();
+    if !bytes.is_empty() {
+        (value, *bytes) = postcard::take_from_bytes(bytes).ok()?;
+    }
+    Some(value)
 }
 
 fn encode_actors(Cluster { shards, endpoints, sets, dynamic_sets, retirements, .. }: &Cluster) -> Blob {
@@ -87,6 +98,7 @@ impl Version {
             rules: texts.meanings.clone(),
             parts: parts.each_ref().map(Digest::of),
             grown: Grown::of(growth),
+            forks: Forks::default(),
         };
         Self::of(head, &parts)
     }
@@ -98,8 +110,13 @@ impl Version {
     }
 
     fn of(head: Head, parts: &[Blob]) -> Self {
-        let bytes =
-            if head.grown == Grown::default() { encode(&head) } else { encode(&(&head, &head.grown)) };
+        let bytes = if head.forks != Forks::default() {
+            encode(&(&head, &head.grown, &head.forks))
+        } else if head.grown != Grown::default() {
+            encode(&(&head, &head.grown))
+        } else {
+            encode(&head)
+        };
         let parts: Arc<[_]> = [bytes].into_iter().chain(parts.iter().cloned()).collect();
         Self { head: head.into(), digest: Digest::of(&parts[0]), parts, meaning_of: None }
     }
@@ -107,10 +124,9 @@ impl Version {
     /// `None` unless the first is a sound head, and the others are what it names.
     pub(crate) fn from_parts(parts: Arc<[Blob]>) -> Option<Self> {
         let (first, rest) = parts.split_first()?;
-        let (mut head, grown) = postcard::take_from_bytes::<Head>(first).ok().filter(|it| it.0.is_sound())?;
-        if !grown.is_empty() {
-            head.grown = postcard::from_bytes(grown).ok()?;
-        }
+        let (mut head, mut tail) =
+            postcard::take_from_bytes::<Head>(first).ok().filter(|it| it.0.is_sound())?;
+        (head.grown, head.forks) = (take_if_any(&mut tail)?, take_if_any(&mut tail)?);
         let is_whole = rest.iter().map(Digest::of).eq(head.parts.into_iter().take(rest.len()));
         is_whole.then(|| Self {
             head: head.into(),
@@ -144,6 +160,7 @@ impl Version {
             (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
             head.inherit_past(&parent.head);
             head.inherit_growth(&parent.head);
+            head.inherit_forks(&parent.head);
             if head.intent() != parent.head.intent() {
                 head.remember(&Past::Intent(parent.head.intent()));
             }
@@ -224,7 +241,7 @@ impl Version {
     }
 
     pub fn id(&self) -> VersionId {
-        VersionId { number: self.head.number, digest: self.digest }
+        VersionId { line: self.head.line(), number: self.head.number, digest: self.digest }
     }
 
     pub(crate) fn parts(&self) -> &Arc<[Blob]> {

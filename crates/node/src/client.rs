@@ -265,7 +265,11 @@ impl Driver {
         }
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
-        locked.restore = (wire.link.sessions_opened() > 0).then(|| wire.link.descent().restore);
+        let restore = (wire.link.sessions_opened() > 0).then(|| wire.link.descent().restore);
+        if std::mem::replace(&mut locked.restore, restore).is_some_and(|last| Some(last) != restore) {
+            let State { follower, client, .. } = &mut *locked;
+            follower.meet_other_restore(client);
+        }
         wire.is_resting = locked.client.is_resting();
         wire.may_oversleep = until == Until::Stopped
             && locked.task_wake == Instant::NEVER

@@ -36,6 +36,11 @@ pub enum Error {
         directory = directory.display(), number = restore.number, record = tidegate_store::Replacement::LEFT_OUT_RECORD
     )]
     LeftOut { directory: PathBuf, restore: tidegate_link::RestoreId },
+    #[error(
+        "stopped, since its layout was left by restore {0}, which the other nodes are not from. That may have been the \
+         trial of a backup. Start the node again, and it takes their layout"
+    )]
+    LayoutOfOtherRestore(tidegate_link::RestoreId),
     #[error("cannot {action}: {cause}")]
     System { action: &'static str, cause: Arc<io::Error> },
     #[error("stopped, since a handler {0}; that turn has failed, and the node can be started again")]

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version, in_brief};
-use tidegate_link::{Digest, NodeKeys};
+use tidegate_link::{Digest, NodeKeys, RestoreId};
 use tidegate_proto::{
     Cluster, Edition, Instant, Lane, LayoutNews, Node, Program, Span, observe::Trouble, rules::Rules,
 };
@@ -82,6 +82,8 @@ pub(crate) enum Input {
     /// The I/O thread has carried out the renewal with this number, rules and all.
     Renewed(u64),
     News(LayoutNews),
+    /// The one that the node is from.
+    Restore(RestoreId),
     /// `None` if they cannot be read.
     Files(Option<Version>),
     Reload(Version, mpsc::Sender<bool>),
@@ -101,6 +103,8 @@ pub(crate) struct Renewal {
     pub(crate) before: Arc<Cluster>,
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) edition: Edition,
+    /// The one that the agreed version is from.
+    pub(crate) restore: RestoreId,
     /// If they differ.
     pub(crate) rules: Option<Arc<Rules>>,
     /// If the cluster has grown.
@@ -148,6 +152,8 @@ pub(crate) struct Layouts {
     thread: Option<JoinHandle<()>>,
     /// The renewal whose rules the node is taking up.
     pub(crate) renewing: Option<u64>,
+    /// As the thread was last told.
+    restore: Option<RestoreId>,
 }
 
 impl Layouts {
@@ -156,7 +162,10 @@ impl Layouts {
         _ = self.inputs.try_send(Input::News(news));
     }
 
-    pub(crate) fn tend(&mut self, node: &mut Node) {
+    pub(crate) fn tend(&mut self, node: &mut Node, restore: RestoreId) {
+        if self.restore != Some(restore) && self.inputs.try_send(Input::Restore(restore)).is_ok() {
+            self.restore = Some(restore);
+        }
         std::iter::from_fn(|| node.poll_layout_news()).for_each(|news| self.pass_on(news));
         self.renewing.take_if(|&mut number| {
             node.has_taken_rules() && self.inputs.try_send(Input::Renewed(number)).is_ok()
@@ -193,7 +202,10 @@ impl LayoutKeeping {
             LayoutSource::Files(_) => (&version, Origin::Files(version.clone())),
             LayoutSource::Merged { files, .. } => (files, Origin::Files(files.clone())),
         };
-        let stored = setup.outside.read_layout(&setup.data_dir, given.head())?;
+        let mut stored = setup.outside.read_layout(&setup.data_dir, given.head())?;
+        if let Origin::Agreed = origin {
+            stored = stored.up_to(version.id().line.restore);
+        }
         let is_vote_noted = setup.outside.has_noted_vote(&stored);
         let mut registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, version, origin);
         registrar.revoke(host_now(), &setup.keys.revoked);
@@ -250,6 +262,10 @@ impl LayoutKeeping {
         self.registrar.running().head().lineage()
     }
 
+    pub(crate) fn restore_of_layout(&self) -> RestoreId {
+        self.registrar.stored().agreed.as_ref().map(|it| it.id().line.restore).unwrap_or_default()
+    }
+
     pub(crate) fn edition(&self) -> Edition {
         self.registrar.edition()
     }
@@ -264,7 +280,7 @@ impl LayoutKeeping {
             }
             _ = self.saver.take().map(JoinHandle::join);
         })?;
-        Ok((Layouts { inputs: inputs.clone(), thread: Some(thread), renewing: None }, inputs))
+        Ok((Layouts { inputs: inputs.clone(), thread: Some(thread), renewing: None, restore: None }, inputs))
     }
 
     fn run(&mut self, inbox: &Inbox, own: &mpsc::SyncSender<Input>, inputs: mpsc::Receiver<Input>) {
@@ -312,6 +328,7 @@ impl LayoutKeeping {
     fn take(&mut self, inbox: &Inbox, input: Input) -> bool {
         match input {
             Input::News(news) => self.registrar.take_news(host_now(), news),
+            Input::Restore(restore) => self.registrar.set_restore(restore),
             Input::Renewed(number) if number == self.renewals => {
                 self.registrar.handle_rules_taken((self.rules.clone(), self.clusters[0].growth.step))
             }
@@ -374,11 +391,11 @@ impl LayoutKeeping {
         }
         self.is_held = is_held;
         self.note_ignored_rules();
-        let is_held = self.is_held();
+        let (is_held, restore) = (self.is_held(), self.restore_of_layout());
         inbox.post(
             Lane::Prompt,
             Notice::Layout(
-                Renewal { head, before, cluster, edition, rules, program, is_held, number }.into(),
+                Renewal { head, before, cluster, edition, restore, rules, program, is_held, number }.into(),
             ),
         );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));

@@ -54,7 +54,7 @@ pub use logging::{LogGuard, is_steering, log_to_stderr, printable};
 pub use node::{NodeHandle, NodeSetup, Starting, Status, marks_of, run_node};
 pub use outside::{OutsideFiles, read_stored_layout};
 pub use parkings::{note_parkings, noted_parkings};
-pub use restores::{restore_of, restore_record};
+pub use restores::{fit_for, restore_of, restore_record, settled_restore_of};
 pub use sys::refuse_unasked_huge_pages;
 pub use tidegate_layout as layout;
 pub use tidegate_link as link;

@@ -165,7 +165,7 @@ impl Starting {
         }
         node.set_revoked(wire.clock.now(), revoked);
         node.set_notary(keys);
-        let restores = RestoreWatch::start(&data_dir, &mut wire.link, &node)?;
+        let restores = RestoreWatch::start(&data_dir, &mut wire.link, &node, keeping.restore_of_layout())?;
         host::tell_boot(&mut node, &wire.clock)?;
         Ok((
             Self {
@@ -218,7 +218,8 @@ impl Starting {
         // Before the store opens, since that makes sure that this is the directory which it has read.
         let known = host::identify(&data_dir).ok().flatten();
         keeping.outside.free_reserve();
-        let mut store = opening.open(records, report).map_err(|error| Error::Open(error.into()))?;
+        let records = Vec::from_iter(restores.record(&wire.link).into_iter().chain(records.iter().cloned()));
+        let mut store = opening.open(&records, report).map_err(|error| Error::Open(error.into()))?;
         node.set_topic_disk(store.topic_disk());
         damaged.into_iter().for_each(|shard| store.forget(shard));
         readings.into_iter().try_for_each(|reading| reading.start(inbox.clone()))?;

@@ -15,7 +15,7 @@ use tidegate_link::Digest;
 use tidegate_proto::observe::Trouble;
 use tidegate_store::{Anchor, DiskError, LayoutFile, LayoutsOwner, Writing};
 
-use crate::{Error, device::is_in_memory, host::read_boot};
+use crate::{Error, device::is_in_memory, fit_for, host::read_boot};
 
 pub(crate) const COPY: &str = "version";
 pub(crate) const TOKEN: &str = "token";
@@ -73,14 +73,14 @@ impl OutsideFiles {
     /// The newer of the layouts that the data directory and the copy have. Their node may be running. `given` is what
     /// its files or its seeds say.
     pub fn read_layout(&self, data_dir: &Path, given: &Head) -> Result<Stored, Error> {
-        let inside = read_stored_layout(data_dir)?;
+        let inside = fit_for(data_dir, read_stored_layout(data_dir)?);
         let is_ours = |copy: &Version| {
             let mut own = inside.agreed.iter().map(|it| &**it.head()).chain([given]);
             own.any(|head| head.name == copy.head().name && head.shares_a_place_with(copy.head()))
         };
         let port =
             |head: &Head| head.nodes.iter().find(|it| it.spec.name == self.node).map(|it| it.address.port());
-        let copy = self.read_copy()?;
+        let copy = fit_for(data_dir, self.read_copy()?);
         // A machine's own files may have other addresses for all nodes than the agreed version has.
         let fits = |it: &Version| is_ours(it) || copy.has_seen(given) || port(it.head()) == port(given);
         // A restore has read the copy, and may have given every node another address.

@@ -2,12 +2,16 @@
 //!
 //! A node with no data follows the others. One with data never changes its restore: if the cluster has had a later one,
 //! the node stops, and does not start on that data again. Its data may be newer than the backup, so it is kept.
+//!
+//! No node runs with a layout from a later restore than its own. One that has followed the others back to an earlier
+//! restore stops, and its next start leaves that layout out.
 
 use std::{
     path::{Path, PathBuf},
     sync::Arc,
 };
 
+use tidegate_layout::Stored;
 use tidegate_link::{Descent, Link, RestoreId};
 use tidegate_proto::{Node, observe::Trouble};
 use tidegate_store::{OpenError, Record, Replacement};
@@ -23,6 +27,18 @@ const RESTORES_DIFFER: Trouble = Trouble::condition(
 /// The restore that this directory is from. Its node may be running.
 pub fn restore_of(data_dir: &Path) -> Result<RestoreId, Error> {
     Ok(read(data_dir, Replacement::RESTORE_RECORD)?.unwrap_or_default())
+}
+
+/// The same, but `None` for a directory that no node has started on, and which may come to be of any restore.
+pub fn settled_restore_of(data_dir: &Path) -> Option<RestoreId> {
+    restore_of(data_dir)
+        .ok()
+        .filter(|&it| it != RestoreId::default() || data_dir.join("identity.toml").exists())
+}
+
+/// Without any layout that a node on this directory must not run.
+pub fn fit_for(data_dir: &Path, stored: Stored) -> Stored {
+    settled_restore_of(data_dir).into_iter().fold(stored, Stored::up_to)
 }
 
 /// Says in a directory that it is from this restore.
@@ -43,17 +59,33 @@ fn read(data_dir: &Path, name: &'static str) -> Result<Option<RestoreId>, Error>
 pub(crate) struct RestoreWatch {
     data_dir: PathBuf,
     has_data: bool,
+    /// The one that the node's agreed layout is from.
+    pub(crate) of_layout: RestoreId,
 }
 
 impl RestoreWatch {
     /// Fails if the node has once heard that it was left out. Call it before the link is used.
-    pub(crate) fn start(data_dir: &Path, link: &mut Link, node: &Node) -> Result<Self, Error> {
+    pub(crate) fn start(
+        data_dir: &Path,
+        link: &mut Link,
+        node: &Node,
+        of_layout: RestoreId,
+    ) -> Result<Self, Error> {
         if let Some(restore) = read(data_dir, Replacement::LEFT_OUT_RECORD)? {
             return Err(Error::LeftOut { directory: data_dir.into(), restore });
         }
-        let has_data = node.has_data();
-        link.set_descent(Descent { restore: restore_of(data_dir)?, has_data });
-        Ok(Self { data_dir: data_dir.into(), has_data })
+        let (has_data, recorded) = (node.has_data(), restore_of(data_dir)?);
+        link.set_descent(Descent {
+            restore: if has_data { recorded } else { recorded.max(of_layout) },
+            has_data,
+        });
+        Ok(Self { data_dir: data_dir.into(), has_data, of_layout })
+    }
+
+    /// For the start to write, if the node has no data and takes its restore from its layout.
+    pub(crate) fn record(&self, link: &Link) -> Option<Record> {
+        let restore = link.descent().restore;
+        (!self.has_data && restore != RestoreId::default()).then(|| restore_record(restore))
     }
 
     /// Call it in each cycle. After an error the node must not go on.
@@ -63,10 +95,13 @@ impl RestoreWatch {
             self.has_data = true;
             link.set_descent(Descent { has_data: true, ..link.descent() });
         }
-        match link.poll_other_restore() {
-            Some((other, theirs)) => self.hear(link, node, other, theirs),
-            None => Ok(()),
+        if let Some((other, theirs)) = link.poll_other_restore() {
+            self.hear(link, node, other, theirs)?;
         }
+        if !self.has_data && self.of_layout > link.descent().restore {
+            return Err(Error::LayoutOfOtherRestore(self.of_layout));
+        }
+        Ok(())
     }
 
     #[cold]
@@ -81,7 +116,10 @@ impl RestoreWatch {
         let is_in_service = |it| !node.cluster().retired.contains(&it);
         let (own, heard) = (link.descent().restore, link.heard_restores().among(is_in_service));
         if !self.has_data {
-            if let Some(restore) = heard.prevailing().filter(|&it| it != own) {
+            // Another empty node's word is no reason to give a layout up.
+            let is_credible =
+                |restore| restore >= self.of_layout || theirs == Descent { restore, has_data: true };
+            if let Some(restore) = heard.prevailing().filter(|&it| it != own && is_credible(it)) {
                 // First, so that no data of that restore is ever on a disk which names another.
                 restore_record(restore).rewrite(&self.data_dir).map_err(|why| Error::Disk(Arc::new(why)))?;
                 let ended = link.set_descent(Descent { restore, has_data: false });

@@ -255,7 +255,11 @@ impl Deployment {
     pub(crate) fn stored(&self, data_dir: &Path, outside: &OutsideFiles) -> Result<Stored, Error> {
         let given =
             if let LayoutSource::Merged { files, .. } = &self.source { files } else { &self.version() };
-        Ok(outside.read_layout(data_dir, given.head())?)
+        let stored = outside.read_layout(data_dir, given.head())?;
+        Ok(match &self.source {
+            LayoutSource::Agreed(version) => stored.up_to(version.id().line.restore),
+            _ => stored,
+        })
     }
 
     /// The same app under another version of the layout.

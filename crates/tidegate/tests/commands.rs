@@ -206,6 +206,8 @@ fn main() -> ExitCode {
         a_restore_changes_nothing_if_a_part_of_the_data_is_elsewhere,
         a_trial_with_too_few_nodes_to_vote_has_none_of_its_originals_addresses,
         a_backup_is_restored_at_addresses_that_its_cluster_has_left,
+        a_node_that_returns_late_undoes_no_change_since_the_restore,
+        a_spare_from_a_trial_takes_the_layout_of_the_cluster_that_it_joins,
         a_trial_on_retired_hosts_stops_no_node_in_service,
         a_node_that_the_restored_layout_lacks_stops_too,
         a_client_that_runs_through_two_restores_gets_the_answers_of_each,

@@ -6,6 +6,6 @@ Found by an outside test (a model) of the fix of [vault-1](vault-1.md), in 3 of 
 
 Cause: that fix gave a trial's layout a number above any of its original's.
 
-Fix: it was [undone](../../refounding.md#numbers). What remains is part of vault-1: versions are ordered by number alone, so a trial that has made more versions than its original can still win.
+Fix: it was undone, and a version now [names its restore](../../refounding.md#numbers). So a trial loses even if it has made more versions than its original.
 
 Test: `testing/bugs/run.py safe-1`.

@@ -8,7 +8,7 @@ mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidegate_link::Digest;
+use tidegate_link::{Digest, RestoreId};
 use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
 
 use self::{editing::Edit, lease::Lease, tickets::Ticket};
@@ -53,6 +53,8 @@ pub struct Registrar {
     run: u64,
     random: fastrand::Rng,
     stored: Stored,
+    /// The one that the node is from. It takes no version from a later one.
+    restore: RestoreId,
     /// How often that has changed, how many of those changes are being saved, and how many are on the disk.
     changes: u64,
     saving: Option<u64>,
@@ -109,6 +111,7 @@ impl Registrar {
             me,
             run,
             random: fastrand::Rng::with_seed(run),
+            restore: stored.agreed.as_ref().unwrap_or(&started).id().line.restore,
             stored,
             changes: 0,
             saving: None,
@@ -159,6 +162,11 @@ impl Registrar {
         }
     }
 
+    /// The node's data is from this restore, or the node has none and follows that one.
+    pub fn set_restore(&mut self, restore: RestoreId) {
+        self.restore = restore;
+    }
+
     fn agreed(&self) -> Option<VersionId> {
         self.stored.agreed.as_ref().map(Version::id)
     }
@@ -175,7 +183,12 @@ impl Registrar {
         self.is_version_wanted = false;
         self.stop_awaiting_founding();
         self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
-        (self.stored.promised, self.stored.accepted, self.offer) = (Ballot::default(), None, None);
+        // Whichever version their nodes have inherited, all votes in a restored cluster are on its first version.
+        let line = version.id().line;
+        if !(line.is_inherited() && before.is_some_and(|it| it.id().line.restore == line.restore)) {
+            (self.stored.promised, self.stored.accepted) = (Ballot::default(), None);
+        }
+        self.offer = None;
         self.changes += 1;
         if was_held {
             self.held_until = self.changes;
@@ -350,7 +363,9 @@ impl Registrar {
     }
 
     fn learn(&mut self, now: Instant, from: Peer, agreed: Option<VersionId>) {
-        let Some(id) = agreed.filter(|_| agreed > self.agreed()) else { return };
+        let Some(id) = agreed.filter(|id| agreed > self.agreed() && id.line.restore <= self.restore) else {
+            return;
+        };
         if let Some((_, version)) = self.stored.accepted.clone().filter(|(_, version)| version.id() == id) {
             self.adopt(now, version);
         } else if self.news.is_none() {
@@ -456,7 +471,12 @@ impl Registrar {
                 || parent.is_some_and(|it| {
                     it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
                 });
-            if is_allowed && version.head().parent == parent.map(|parent| parent.id().digest) {
+            let is_first_since_restore = |it: &Version| {
+                it.id().line.is_inherited() && it.id().line.restore == version.id().line.restore
+            };
+            let is_next = version.head().parent == parent.map(|parent| parent.id().digest)
+                || parent.is_some_and(is_first_since_restore);
+            if is_allowed && is_next {
                 (self.stored.accepted, self.changes) = (Some((self.offer_ballot, version)), self.changes + 1);
             }
         }
@@ -524,6 +544,7 @@ impl Registrar {
 
     pub fn edition(&self) -> Edition {
         Edition {
+            line: self.agreed().map_or(0, |id| id.line.brief()),
             number: self.agreed().map_or(0, |id| id.number),
             nodes: self.running.head().nodes.len() as u32,
             step: self.stored.agreed.as_ref().map_or(0, |it| it.head().growth().step),

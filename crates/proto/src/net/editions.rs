@@ -148,7 +148,8 @@ impl Net {
     fn compare_editions(&mut self, peer: Peer) {
         let (Some(link), own) = (self.links.get_mut(&peer), self.editions.own) else { return };
         let (Some(theirs), Peer::Node(_)) = (&link.announced, peer) else { return };
-        link.has_newer_layout = theirs.edition.number > own.edition.number;
+        link.has_newer_layout =
+            (theirs.edition.line, theirs.edition.number) > (own.edition.line, own.edition.number);
         if matches!(self.me, Peer::Node(_)) && theirs.rules.shared_with(own.rules).is_none() {
             self.editions.dissenters.insert(peer);
         } else {

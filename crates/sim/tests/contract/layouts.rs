@@ -5,6 +5,7 @@ use std::{cell::RefCell, collections::BTreeMap, rc::Rc, sync::Arc};
 use tidegate_layout::{
     Amendment, Errand, Extent, Lookup, Mail, Progress, Stored, Version, VersionId, Wanted, Word,
 };
+use tidegate_link::RestoreId;
 use tidegate_proto::*;
 use tidegate_sim::{Conditions, DiskImage, Rng, Setup, World, files_of};
 
@@ -462,9 +463,15 @@ fn a_node_serves_only_with_those_that_have_one_of_its_rules_files() {
     }
 }
 
+const RESTORE: RestoreId = RestoreId { number: 1_800_000_000, backup: 1 };
+
+fn start_in_restore(world: &mut World, number: u32) {
+    world.restart(NodeId(number));
+    world.with_registrar(NodeId(number), |registrar, _| registrar.set_restore(RESTORE));
+}
+
 /// Each host is restored from a past of its own, and a minority of them returns only after further changes.
 #[test]
-#[should_panic(expected = "vault-1")]
 fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
     for seed in 0..40 {
         let mut rng = Rng::with_seed(seed);
@@ -498,20 +505,94 @@ fn no_change_after_a_restore_is_undone_whatever_past_each_host_has() {
             // A late node may start empty instead, with only its own copy of the layout.
             let stored = match late.contains(&number) && rng.bool() {
                 true => past.copy(),
-                false => past.restored_with(&backup),
+                false => Stored::restored_with([past], &backup).inherited_by(RESTORE, None),
             };
             world.cut_power(NodeId(number));
             world.replace_disk(NodeId(number), DiskImage { layout: stored.encode(), ..DiskImage::default() });
         }
         for &number in first {
-            world.restart(NodeId(number));
+            start_in_restore(world, number);
             world.run_for(ms(rng.i64(0..500)));
         }
         world.run_for(Span::secs(rng.i64(0..4)));
         while !change(world, first[0], 77) {}
-        late.iter().for_each(|&it| world.restart(NodeId(it)));
+        late.iter().for_each(|&it| start_in_restore(world, it));
         world.run_for(Span::secs(20));
         let kept = Vec::from_iter((0..nodes).map(|it| running(world, it).head().settings.keep_ids_for));
-        assert!(kept.iter().all(|&it| it == Some(Span::secs(77))), "vault-1, seed {seed}: {kept:?}");
+        assert!(kept.iter().all(|&it| it == Some(Span::secs(77))), "seed {seed}: {kept:?}");
+    }
+}
+
+/// What a node has stored that has only this version.
+fn storing(version: &Version) -> Stored {
+    Stored::restored_with([], version)
+}
+
+/// A trial of this backup, after so many changes of its own.
+fn trial_of(backup: &Version, changes: usize) -> Stored {
+    let mut trial = storing(backup).inherited_by(RESTORE, None);
+    trial.agreed = trial.agreed.map(|first| (0..changes).fold(first, |it, _| it.revoking("tried")));
+    trial
+}
+
+#[test]
+fn no_node_takes_the_layout_of_a_trial_from_a_node_or_from_a_command() {
+    let world = &mut bare_world(1, 5, |_| {});
+    let (first, trial) = (running(world, 0), trial_of(&running(world, 0), 5));
+    world.cut_power(NodeId(4));
+    world.replace_disk(NodeId(4), DiskImage { layout: trial.encode(), ..DiskImage::default() });
+    world.restart(NodeId(4));
+    let (client, tried) = (world.add_client(Grant::everything()), trial.agreed.unwrap());
+    world.send_on_errand(client, Amendment::telling(world.local_now(Peer::Client(client)), tried, NodeId(0)));
+    world.run_for(Span::secs(10));
+    assert!((0..4).all(|it| agreed(world, it) == Some(first.id())));
+}
+
+#[test]
+fn a_restore_keeps_a_hosts_layout_only_if_that_descends_from_the_backups() {
+    let monday = files_of(&cluster(3));
+    let friday = monday.revoking("lost");
+    let kept = |had: Stored, backup| Stored::restored_with([had], backup).agreed.unwrap().id();
+    assert_eq!(kept(storing(&friday), &monday), friday.id());
+    for changes in [0, 5] {
+        assert_eq!(kept(trial_of(&monday, changes), &friday), friday.id());
+    }
+    // A second restore of one backup keeps what was applied after the first, and none takes a backup's layout back.
+    let applied = trial_of(&monday, 1).agreed.unwrap();
+    assert_eq!(kept(storing(&applied), &monday), applied.id());
+    assert_eq!(kept(storing(&friday.revoking("more")), &applied), applied.id());
+}
+
+/// A late node's layout reaches the voters while they vote.
+#[test]
+fn the_first_version_after_a_restore_has_no_rival_though_the_inherited_one_changes() {
+    for lives in 0..30 {
+        let world = &mut bare_world(lives, 5, |_| {});
+        let backup = running(world, 0);
+        let inherit = |version: &Version| storing(version).inherited_by(RESTORE, None);
+        let late = inherit(&backup.revoking("late")).agreed.unwrap();
+        for number in 0..5 {
+            world.cut_power(NodeId(number));
+            world.replace_disk(
+                NodeId(number),
+                DiskImage { layout: inherit(&backup).encode(), ..DiskImage::default() },
+            );
+            start_in_restore(world, number);
+        }
+        world.run_for(Span::secs(3));
+        let parent = running(world, 0);
+        let (client, _) = propose(world, &parent, parent.revoking("first"));
+        world.run_for(Span::micros(500) * lives as i64);
+        world.kill(Peer::Client(client));
+        let teller = world.add_client(Grant::everything());
+        world.run_for(ms(20));
+        let votes = (0..5).filter(|&it| world.registrar(NodeId(it)).unwrap().stance().is_undecided()).count();
+        world.send_on_errand(
+            teller,
+            Amendment::telling(world.local_now(Peer::Client(teller)), late, NodeId(0)),
+        );
+        world.run_for(Span::secs(10));
+        assert!((0..5).all(|it| agreed(world, it) == agreed(world, 0)));
+        assert!(votes < 3 || running(world, 0).head().revoked.contains("first"), "{lives}");
     }
 }

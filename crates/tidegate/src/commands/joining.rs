@@ -1,4 +1,4 @@
-//! A node with no cluster file has its layout from other nodes, or else from its own last run.
+//! A starting node asks others for the layout, if it has no cluster file or may have missed a version.
 
 use std::{
     path::Path,
@@ -9,24 +9,49 @@ use std::{
 use futures_lite::future::block_on;
 use tidegate_node::{
     OutsideFiles,
-    layout::{Extent, Lookup, Version, Wanted},
-    link::{ClientKey, KeyError, NodeKeys},
-    read_stored_layout,
+    layout::{Extent, Lookup, Version, VersionId, Wanted},
+    link::{ClientKey, KeyError, NodeKeys, RestoreId},
+    read_stored_layout, settled_restore_of,
 };
 
-use crate::{App, Client, Deployment, Error, Layout, layout::seeds, millis, secs};
+use crate::{App, Client, ClusterFile, Deployment, Error, Layout, layout::seeds, millis, secs};
 
 /// After a full outage the seeds may be down too, and a node that has a layout must not keep its shards waiting.
 const PATIENCE_WITH_LAYOUT: Duration = millis(300);
 const PATIENCE: Duration = secs(2);
 /// A node with an empty directory is in no such hurry, but its seeds may be gone for good.
 const TRIES_WITH_COPY: u32 = 4;
+/// Of the addresses in a cluster file.
+const SEEDS_MAX: usize = 8;
 
 /// What a node has from its last run.
 pub(super) struct LastLayout {
     version: Version,
     /// Its data directory has no layout.
     is_only_copy: bool,
+    /// The one that its data directory is from, unless that is new.
+    restore: Option<RestoreId>,
+}
+
+impl LastLayout {
+    /// `given` is what its files or its seeds say.
+    fn read(data: &Path, outside: &OutsideFiles, given: &Version) -> Result<Option<Self>, Error> {
+        let (is_only_copy, restore) = (read_stored_layout(data)?.agreed.is_none(), settled_restore_of(data));
+        Ok(outside.read_layout(data, given.head())?.agreed.map(|version| Self {
+            version,
+            is_only_copy,
+            restore,
+        }))
+    }
+
+    /// A new directory joins the cluster that answers, whichever cluster has left a copy on its host.
+    fn gives_way_to(&self, other: VersionId) -> bool {
+        let own = self.version.id();
+        match self.restore {
+            Some(restore) => other > own && other.line.restore <= restore,
+            None => other > own || other.line.restore < own.line.restore,
+        }
+    }
 }
 
 /// The layout of the node's last run. If its data has none, only the seeds say which cluster's copy is its own.
@@ -39,12 +64,27 @@ pub(super) fn last_layout(
 ) -> Result<Option<LastLayout>, Error> {
     let has_seed = |copy: &Version| seeds::split(seeds).into_iter().any(|seed| copy.head().has_place(seed));
     let copied = || OutsideFiles::copies_of(layouts, mark, node).into_iter().find(has_seed);
-    let inside = read_stored_layout(data)?.agreed;
-    let is_only_copy = inside.is_none();
-    let Some(known) = inside.or_else(copied) else { return Ok(None) };
-    let stored =
-        OutsideFiles::new(layouts, &known.head().name, mark, node).read_layout(data, known.head())?;
-    Ok(stored.agreed.map(|version| LastLayout { version, is_only_copy }))
+    let Some(known) = read_stored_layout(data)?.agreed.or_else(copied) else { return Ok(None) };
+    LastLayout::read(data, &OutsideFiles::new(layouts, &known.head().name, mark, node), &known)
+}
+
+/// The version of the nodes at this file's addresses, if the node should start on that and not on its own.
+pub(super) fn catch_up(
+    file: &ClusterFile,
+    node: &str,
+    data: &Path,
+    outside: &OutsideFiles,
+    keys: &NodeKeys,
+) -> Result<Option<Version>, Error> {
+    let files = file.layout.draft(&file.parsed_texts()?);
+    let is_doubtful = |last: &LastLayout| last.is_only_copy || last.version.id().line.is_inherited();
+    let Some(last) = LastLayout::read(data, outside, &files)?.filter(is_doubtful) else { return Ok(None) };
+    let others = files.head().nodes.iter().filter(|it| !it.is_retired && it.spec.name != node);
+    let places = fastrand::choose_multiple(others.map(|it| it.place()), SEEDS_MAX);
+    let (seeds, key) =
+        (Vec::from_iter(places.iter().map(String::as_str)), keys.own_client_key("a starting node")?);
+    let found = (!seeds.is_empty()).then(|| ask(&seeds, &key, PATIENCE_WITH_LAYOUT, Some(&last)));
+    Ok(found.and_then(Result::ok).flatten().and_then(|(version, is_agreed)| is_agreed.then_some(version)))
 }
 
 /// With no layout on its disk it waits for a seed, and gives `None` once it `is_stopped`. It reads the keys for each
@@ -57,17 +97,17 @@ pub(super) fn fetch(
     mut is_stopped: impl FnMut() -> bool,
 ) -> Result<Option<Deployment>, Error> {
     let is_in_hurry = last.as_ref().is_some_and(|last| !last.is_only_copy);
-    let (stored, mut tries) = (last.map(|last| last.version), 0);
     let (seeds, patience) = (seeds::split(seeds), if is_in_hurry { PATIENCE_WITH_LAYOUT } else { PATIENCE });
     seeds::parse(&seeds)?;
-    let mut try_seeds = || ask(&seeds, &read_keys()?.own_client_key("a starting node")?, patience);
+    let mut try_seeds =
+        || ask(&seeds, &read_keys()?.own_client_key("a starting node")?, patience, last.as_ref());
+    let mut tries = 0;
     let (version, is_agreed) = loop {
         tries += 1;
-        match (try_seeds(), &stored) {
-            (Ok(found), None) => break found,
-            (Ok(found), Some(own)) if found.0.id().number > own.id().number => break found,
+        match (try_seeds(), &last) {
+            (Ok(Some(found)), _) => break found,
             (found, Some(own)) if found.is_ok() || is_in_hurry || tries >= TRIES_WITH_COPY => {
-                break (own.clone(), true);
+                break (own.version.clone(), true);
             }
             _ if is_stopped() => return Ok(None),
             (found, _) => {
@@ -80,14 +120,23 @@ pub(super) fn fetch(
     Deployment::of_version(Layout::of(&version)?, app, &version, is_agreed).map(Some)
 }
 
-/// What a seed runs, and whether that is agreed. Only a client that has the actors may read the files.
-fn ask(seeds: &[&str], key: &ClientKey, patience: Duration) -> Result<(Version, bool), Error> {
+/// What a seed runs, and whether that is agreed. `None` if the node's `last` layout stands. Only a client that has the
+/// actors may read the files.
+fn ask(
+    seeds: &[&str],
+    key: &ClientKey,
+    patience: Duration,
+    last: Option<&LastLayout>,
+) -> Result<Option<(Version, bool)>, Error> {
     let (layout, version) = block_on(Layout::fetch_version(seeds, key, patience))?;
+    if last.is_some_and(|last| !last.gives_way_to(version.id())) {
+        return Ok(None);
+    }
     let (client, began) = (Client::start(&layout, key.clone())?, Instant::now());
     let (nodes, wanted) = (version.head().in_service().collect(), Wanted::Exactly(version.id()));
     let mut lookup = Lookup::new(nodes, wanted, Extent::Whole, Some(version));
     client.run_errand(&mut lookup, |it| {
         it.found().is_some() || !it.is_fetching() && began.elapsed() > PATIENCE
     });
-    lookup.found().cloned().ok_or_else(|| Error::unreachable(client.refusal()))
+    lookup.found().cloned().map(Some).ok_or_else(|| Error::unreachable(client.refusal()))
 }

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use futures_lite::future::block_on;
 use miette::{ensure, miette};
-use tidegate_node::read_stored_layout;
+use tidegate_node::{fit_for, read_stored_layout};
 
 use super::{Access, amending::Amender, kept::LayoutsOption, remark, say, seen::SeenFile};
 use crate::{Client, Error, secs};
@@ -39,7 +39,7 @@ impl Print {
                          `--layouts` says where it is."
                     ));
                 }
-                let stored = read_stored_layout(data).map_err(Error::from)?.or_newer(copy);
+                let stored = read_stored_layout(data).map_err(Error::from)?.or_newer(fit_for(data, copy));
                 stored
                     .agreed
                     .ok_or_else(|| miette!("{} has no layout that nodes have agreed on", data.display()))?

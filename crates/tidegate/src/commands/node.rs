@@ -83,11 +83,29 @@ impl Node {
         let mut revocations = Revocations::read(&data, &layouts, &self.name, &key_file)?;
         let mark = revocations.load_keys(&key_file)?.current()?.mark();
         let deployment = match &file {
-            Some(file) => Deployment::from_own_file(file, app, |files| {
-                OutsideFiles::new(&layouts, file.layout.name(), &mark, &self.name)
-                    .read_layout(&data, files.head())
-                    .ok()
-            })?,
+            Some(file) => {
+                let outside = OutsideFiles::new(&layouts, file.layout.name(), &mark, &self.name);
+                match joining::catch_up(
+                    file,
+                    &self.name,
+                    &data,
+                    &outside,
+                    &revocations.load_keys(&key_file)?,
+                )? {
+                    Some(version) => {
+                        let cluster = version.cluster().ok_or_else(Error::unreadable_layout)?;
+                        Deployment::of_version(
+                            file.layout.following(version.head(), cluster),
+                            app,
+                            &version,
+                            true,
+                        )?
+                    }
+                    None => Deployment::from_own_file(file, app, |files| {
+                        outside.read_layout(&data, files.head()).ok()
+                    })?,
+                }
+            }
             None => {
                 let is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
                 let seeds = seeds.unwrap_or_default();

@@ -577,6 +577,63 @@ pub(crate) fn a_backup_is_restored_at_addresses_that_its_cluster_has_left(site: 
     assert_eq!(notes_with(site, 2), [1, 2]);
 }
 
+fn apply_limit(site: &Site, time: &str) {
+    site.run("layout --rules").unwrap();
+    fs::write(site.path("rules.toml"), terminal::RULES.replace("150ms", time)).unwrap();
+    eventually(|| site.run("apply").is_ok());
+}
+
+pub(crate) fn a_node_that_returns_late_undoes_no_change_since_the_restore(site: &Site) {
+    site.append_fourth_node();
+    let nodes = four_nodes(site);
+    site.run("backup backup").unwrap();
+    ["151ms", "152ms", "153ms"].into_iter().for_each(|time| apply_limit(site, time));
+    drop(nodes);
+    forget(site, "012");
+    fs::write(site.path("rules.toml"), terminal::RULES).unwrap();
+    let restore = restore_with_id();
+    site.run(&format!("{restore} --node node-0 --node node-1 --node node-2")).unwrap();
+    let _nodes = start(site, 0..3);
+    apply_limit(site, "154ms");
+    site.run(&format!("{restore} --node node-3")).unwrap();
+    let mut late = site.node(3);
+    late.says("is ready");
+    eventually(|| status(site).contains("4 of 4 nodes") && !status(site).contains("has only version"));
+    assert!(site.run("layout --rules").unwrap().contains("154ms"));
+}
+
+pub(crate) fn a_spare_from_a_trial_takes_the_layout_of_the_cluster_that_it_joins(site: &Site) {
+    let (mut nodes, trial) = (Vec::from(back_up(site)), trial_site(site));
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(trial.path("cluster.toml"), file.replace("127.0.0.1:", "127.0.0.2:")).unwrap();
+    trial.run(&format!("restore {}", site.path("backup").display())).unwrap();
+    let tried = start(&trial, 0..3);
+    ["151ms", "152ms"].into_iter().for_each(|time| apply_limit(&trial, time));
+    drop(tried);
+    fs::remove_dir_all(trial.path("data")).unwrap();
+    fs::write(trial.path("cluster.toml"), file).unwrap();
+    let has_own_layout = |at: &Site, node: usize| {
+        at.run(&format!("layout --rules --data data/node-{node}")).is_ok_and(|it| it.contains("150ms"))
+    };
+
+    nodes.pop();
+    nodes.push(trial.node(2));
+    eventually(|| has_own_layout(&trial, 2) && status(site).contains("3 of 3 nodes"));
+    nodes[2].says("is ready");
+
+    // This one hears nobody until it runs.
+    nodes.remove(1);
+    nodes.iter().for_each(Running::pause);
+    let mut spare = trial.node(1);
+    eventually(|| trial.path("data/node-1/restore.txt").exists());
+    nodes.iter().for_each(|node| node.signal(Signal::CONT));
+    eventually(|| spare.child.try_wait().unwrap().is_some());
+    spare = trial.node(1);
+    spare.says("is ready");
+    eventually(|| has_own_layout(&trial, 1));
+    assert!(has_own_layout(site, 0));
+}
+
 pub(crate) fn a_trial_on_retired_hosts_stops_no_node_in_service(site: &Site) {
     let (old, trial) = (back_up(site), trial_site(site));
     fs::copy(site.path("cluster.toml"), trial.path("cluster.toml")).unwrap();

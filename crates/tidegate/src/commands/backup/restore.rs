@@ -13,7 +13,7 @@ use std::{
 use miette::{IntoDiagnostic, WrapErr, bail, ensure};
 use tidegate_node::{
     Identity, LayoutFile, OutsideFiles, Replacement,
-    layout::Stored,
+    layout::{Stored, Version},
     link::{NodeKeys, RestoreId},
     marks_of, note_parkings, noted_parkings, read_stored_layout, restore_of, restore_record,
 };
@@ -64,6 +64,12 @@ struct Site {
     file: Option<ClusterFile>,
     key_file: PathBuf,
     keys: NodeKeys,
+}
+
+impl Site {
+    fn files(&self) -> Result<Option<Version>, Error> {
+        self.file.as_ref().map(|file| Ok(file.layout.draft(&file.parsed_texts()?))).transpose()
+    }
 }
 
 /// A node that is being restored.
@@ -145,6 +151,7 @@ impl Restore {
             for record in records.iter().chain([&restore_record(restore)]) {
                 directory.add_record(record).into_diagnostic()?;
             }
+            let stored = stored.clone().inherited_by(restore, site.files()?.as_ref());
             LayoutFile::inside(directory.draft()).write(&stored.encode()).into_diagnostic()?;
         }
         backup.read_shards(
@@ -195,6 +202,7 @@ impl Restore {
             check_plain_name("name", name).map_err(Error::from)?;
             newest = newest.or_newer(self.stored(site, backup, name)?);
         }
+        let newest = newest.inherited_by(RestoreId::default(), site.files()?.as_ref());
         let version = newest.agreed.as_ref().unwrap_or(&backup.version);
         Ok(match &site.file {
             Some(file) => {
@@ -209,15 +217,9 @@ impl Restore {
         let mut inside = read_stored_layout(&self.directory_of(site, name))?;
         // Another cluster's directory is refused once it is locked.
         inside.agreed.take_if(|it| it.head().name != backup.version.head().name);
-        let mut stored = inside;
-        for outside in self.outside(site, backup, name)? {
-            stored = stored.or_newer(outside.read_copy()?);
-        }
-        let stored = stored.restored_with(&backup.version);
-        Ok(match &site.file {
-            Some(file) => stored.at_addresses_of(&file.layout.draft(&file.parsed_texts()?)),
-            None => stored,
-        })
+        let copies = self.outside(site, backup, name)?.into_iter().map(|it| it.read_copy());
+        let copies = copies.collect::<Result<Vec<_>, _>>()?;
+        Ok(Stored::restored_with([inside].into_iter().chain(copies), &backup.version))
     }
 
     /// What the node has in `layouts/`. A key that is made anew gets another place there.
