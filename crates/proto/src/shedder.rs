@@ -8,12 +8,18 @@
 //! priority is refused in a growing share of ticks, and its heaviest kinds first. Whole ticks are refused, since that
 //! saves whole packets and entries.
 //!
+//! Leaders add what they see. A refusal for want of a worker's time or of credit *bars* the lower priorities from all
+//! of the node's shards, and messages that the node has made late are a pressure on them ([`lateness`]).
+//!
 //! # Why it is safe
 //!
 //! It only chooses what is refused, which any message may be before it is accepted. It never reaches a safety message.
 
+mod lateness;
+
 use smallvec::SmallVec;
 
+use self::lateness::Lateness;
 use crate::{Address, Instant, Kind, Letter, Priority, Span, Terms};
 
 /// Of each priority's part of the level.
@@ -105,6 +111,9 @@ pub(crate) struct Shedder {
     reached: [Instant; 2],
     embargo: Embargo,
     acceptable: Priority,
+    /// By priority, until when it is barred.
+    barred_until: [Instant; 4],
+    pub lateness: Lateness,
     /// In how many it has refused, by [`Resource`].
     pub shedding_ticks: [u64; 2],
 }
@@ -121,6 +130,8 @@ impl Default for Shedder {
             reached: [Instant::LONG_AGO; 2],
             embargo: Embargo::NONE,
             acceptable: Priority::Bulk,
+            barred_until: [Instant::LONG_AGO; 4],
+            lateness: Lateness::default(),
             shedding_ticks: [0; 2],
         }
     }
@@ -140,6 +151,7 @@ impl Shedder {
         processor: impl IntoIterator<Item = Pressure>,
         link: impl IntoIterator<Item = Pressure>,
     ) {
+        let late = self.lateness.end_tick(elapsed);
         let moved = |excess: i32| {
             let calm = (now - self.pressed_at).min(Span::secs(2)).0 / 1_000_000;
             let excess = match self.sum > start_of(Priority::Control) {
@@ -154,7 +166,8 @@ impl Shedder {
         };
         let (mut sum, mut level, mut pressed_at) = (0, 0, self.pressed_at);
         let mut strongest = (0, self.short_of);
-        let processor = processor.into_iter().chain([Pressure::NONE]).map(|it| (Resource::Processor, it));
+        let processor =
+            processor.into_iter().chain(late).chain([Pressure::NONE]).map(|it| (Resource::Processor, it));
         let link = link.into_iter().map(|it| (Resource::Link, it));
         for (resource, Pressure { excess, reaches }) in processor.chain(link) {
             let (excess, top) = (excess.clamp(-100, EXCESS_MAX), start_of(reaches) + RANGE);
@@ -258,6 +271,17 @@ impl Shedder {
 
     pub(crate) fn embargo(&self) -> &Embargo {
         &self.embargo
+    }
+
+    /// A leader has refused this priority for want of a worker's time, or held it back for want of credit.
+    pub(crate) fn note_refusal(&mut self, now: Instant, priority: Priority) {
+        self.barred_until[priority as usize + 1..].fill(now + BARS_FOR);
+    }
+
+    /// Whether a higher priority has lately been refused, so that no leader may accept this one.
+    #[inline]
+    pub(crate) fn bars(&self, now: Instant, priority: Priority) -> bool {
+        now < self.barred_until[priority as usize]
     }
 
     /// The least urgent priority that is taken from other processes in this tick. Control always is.

@@ -1,14 +1,13 @@
-# limits-8: on an idle cluster, a stop that a stall has delayed is refused as `overloaded`
+# limits-8: on an idle cluster, a stop that a stall had delayed was refused as `overloaded`
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+An outside test (a model) found it in 0.8.0. Three nodes stalled for 14 to 19.5 ms while a stop of 20 ms was sent to 120 machines. About half of 110 such stops had `overloaded` for some machines.
 
-- **Kind:** wrong answer.
-- **Takes:** a stop to several machines of one shard that arrives with a few milliseconds left. The script stalls the nodes for 14 to 19.5 ms.
-- **Seen:** about half of the stops had `overloaded; try again in 20ms` for some machines. The cluster had no other work. A little later, the same stop is `deadline_too_short`. It also showed in 20 drills here, and probably explains the 85 on 200 machines.
-- **Cause:** read. `admission/claims.rs` makes every safety claim `is_promised`. A recipient that would fit alone, but not behind the stop's other recipients, is then `Unfit::Overloaded` (`schedule/placing.rs:261`). It is refused on its budget, without being tried.
-- **Likely fix:** run such a stop as best-effort, or give `delayed`.
-- **Runs:** 2 of 2, with 52 and 49 of 110 stops. Control 0 of 1.
+A recipient that would have fitted alone, but not behind the budgets of the stop's other recipients, was refused like any message that finds a full worker.
 
-Test: `testing/bugs/run.py limits-8` is expected to fail.
+It is now tried as best-effort, since handlers seldom take their whole budgets. It is booked a second behind its deadline, so it runs after every accepted stop and keeps none from being accepted. Once more stops are booked than its whole deadline could hold, it is refused as `deadline_too_short`. So no stop is `overloaded` for want of time. One still is when stops themselves have filled the shard's memory or their sender's window.
+
+Cost: a sender that floods a shard with stops is no longer throttled by its refusals.
+
+Tests: `schedule::a_stop_that_comes_too_late_to_fit_behind_its_other_recipients_is_tried_and_never_overloaded`, and `testing/bugs/run.py limits-8`, in which 0 of 110 stops were `overloaded`.

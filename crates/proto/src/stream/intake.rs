@@ -390,6 +390,12 @@ impl Intake {
         Some(Wait { arrived: batch.arrived.max(flow.blocked_at), unread: batch.unread, deadline })
     }
 
+    /// Likewise, since when the frame has waited from which a message was last pulled, or one that came later.
+    pub(crate) fn front_arrived(&self, stream: StreamKey) -> Option<Instant> {
+        let flow = self.flows.get(&stream)?;
+        Some(flow.batches.front()?.arrived.max(flow.blocked_at))
+    }
+
     /// Whether a message of another stream waits for this one.
     pub(crate) fn is_awaited(&self, stream: StreamKey) -> bool {
         self.awaiting(stream).next().is_some()

@@ -86,3 +86,20 @@ fn a_run_of_quick_saves_does_not_hide_that_the_next_burst_begins_with_slow_ones(
         assert!(delivered > 60 && refused > 0 && missed == 0, "{delivered}, {refused}, {missed}");
     });
 }
+
+#[test]
+fn a_few_slow_saves_among_many_get_nothing_refused() {
+    in_lab(|lab| {
+        let client = with_states(lab, 128 << 10, Span::micros(2));
+        for at in 0..400 {
+            lab.slow_states(Span::micros(if at % 100 >= 95 { 40 } else { 2 }));
+            send_quiet(lab, client, at % SLOTS, control(1_000));
+            lab.run_for(ms(15));
+        }
+        lab.run_for(ms(500));
+        lab.slow_states(Span::micros(2));
+        (0..SLOTS).for_each(|slot| send_quiet(lab, client, slot, control(20)));
+        lab.run_for(ms(500));
+        assert_eq!(tally(lab, client), (400 + SLOTS as usize, 0, 0));
+    });
+}

@@ -101,6 +101,50 @@ fn for_100_ms_after_control_is_refused_no_bulk_is_accepted() {
     });
 }
 
+#[test]
+fn a_refusal_bars_lower_priorities_from_every_worker_of_its_node_and_of_no_other() {
+    in_lab(|lab| {
+        let flooder = second_client(lab);
+        for _ in 0..25 {
+            let letter = lab.work(planner(0, 1), ms(1), ms(1));
+            send_as(lab, flooder, &letter, control(20));
+        }
+        lab.run_for(ms(40));
+        assert!(matches!(tally(lab, flooder), (_, 1.., 0)));
+        let long = lab.work(planner(0, 0), ms(5), ms(5));
+        let long = lab.send(&long, terms(Priority::Bulk, 60));
+        let [beside, elsewhere] =
+            [0, 1].map(|home| lab.send_note(carrier(home, 0), terms(Priority::Normal, 60)));
+        let equal = lab.send_note(carrier(0, 0), control(60));
+        for barred in [long, beside] {
+            assert!(matches!(lab.failure(&barred), Reason::Overloaded { .. }));
+        }
+        [elsewhere, equal].iter().for_each(|sent| lab.expect_delivered(sent));
+    });
+}
+
+#[test]
+fn a_stop_that_comes_too_late_to_fit_behind_its_other_recipients_is_tried_and_never_overloaded() {
+    in_lab(|lab| {
+        let (client, mut torn) = (second_client(lab), 0);
+        for left in 0..60 {
+            let letters = Vec::from_iter((0..40).map(|at| lab.stop(carrier(0, at % SLOTS))));
+            let terms = Terms { backdate: ms(20) - Span::micros(100 * left), ..terms(Priority::Safety, 20) };
+            World::send(lab, client, letters, Together::Independent, terms);
+            lab.run_for(ms(200));
+            let reports = std::mem::take(&mut lab.journal(client).reports);
+            let count =
+                |wanted: fn(&Outcome) -> bool| reports.iter().filter(|it| wanted(&it.1.outcome)).count();
+            assert_eq!(
+                count(|it| matches!(it, Outcome::Refused(Reason::Overloaded { .. }) | Outcome::Missed(_))),
+                0
+            );
+            torn += usize::from((1..40).contains(&count(|it| matches!(it, Outcome::Delivered(_)))));
+        }
+        assert!(torn <= 3, "{torn} stops reached only some of their recipients");
+    });
+}
+
 /// Offers three times what a worker can do for that long, as control with these terms.
 fn flood(lab: &mut Lab, client: ClientId, to: ActorId, lasts_ms: i64, deadline_ms: i64) {
     for _ in 0..lasts_ms * 3 {

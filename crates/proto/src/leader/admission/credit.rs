@@ -254,9 +254,9 @@ impl Credits {
                     intake.grant(net, stream, Credit::UNLIMITED);
                 }
                 return false;
-            } else if account.window.is_some() {
-                let pressed_at = &mut self.pressed_at[stream.track.priority() as usize];
-                *pressed_at = if account.is_pressed() { now } else { *pressed_at };
+            } else if account.window.is_some() && account.is_pressed() {
+                self.pressed_at[stream.track.priority() as usize] = now;
+                net.shedder.note_refusal(now, stream.track.priority());
             }
             if let Some(credit) = account.credit(now, tick, next(stream)) {
                 intake.grant(net, stream, Credit { spares_modest, ..credit });

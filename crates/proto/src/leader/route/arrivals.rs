@@ -15,7 +15,7 @@ use crate::{
         backlog,
         context::Context,
         forgetting, link_share,
-        schedule::{Cost, Schedule, TimeClaim, WorkerPlace},
+        schedule::{Cost, Schedule, TimeClaim, Unfit, WorkerPlace},
         staged::{Arrived, Whole},
     },
     net::frame::Stamp,
@@ -255,6 +255,9 @@ impl Router {
             self.intake.put_back(id.stream);
         }
         let count = visit.pass_expired(late.unwrap_or(rest));
+        if late.is_some() && self.was_kept_waiting(cx, id, &first, Span::ZERO) {
+            note_late(cx, id.stream.track.priority(), count);
+        }
         // The sender of many would otherwise repeat them, which is the last thing that this node needs.
         let needed =
             if count < PACKED_MIN as u32 { admission::refusal_needed(cx, &first) } else { cx.now.upper };
@@ -339,16 +342,22 @@ impl Router {
         };
         let arrival = (cx.now.lower, self.rules.has_terms(message.kind));
         let mut inbound = Inbound::new((party, message), priority, best_effort, arrival);
-        if claims::is_at_risk(cx.view(), &inbound, |slot| self.participant.is_held(slot), &self.sets) {
+        if place.is_best_effort
+            || claims::is_at_risk(cx.view(), &inbound, |slot| self.participant.is_held(slot), &self.sets)
+        {
             inbound.withhold_acceptance();
         }
-        let inbound = Arc::new(inbound);
+        let was_kept_waiting = best_effort && self.was_kept_waiting(cx, id, &inbound.message, cost.time);
+        let (inbound, number) = (Arc::new(inbound), cx.state().next_arrival());
         let large = self.call(cx, |it, cx| {
             if !is_in_order {
                 stops::fence_earlier(cx, party, &inbound.message, u64::MAX);
             }
             admission::accept(cx, &mut it.schedule, (id, inbound), (cost, place), overtaken)
         });
+        if was_kept_waiting && let Some(item) = self.schedule.get_mut(number) {
+            item.was_kept_waiting = true;
+        }
         large.map(|large| self.staging.add_arrival(id, large)).is_some()
     }
 
@@ -380,9 +389,37 @@ impl Router {
             return Err(Reason::Overloaded { retry_after });
         }
         let claim = claims::claim(cx.view(), id, message, vetted, hindrances);
-        let place = claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)?;
+        let place = claims::reserve(cx.view(), &mut self.schedule, (id, message), &claim, hindrances)
+            .map_err(|unfit| self.handle_unfit(cx, (id, message), &claim, unfit))?;
         let is_promised = claims::is_promised(cx.view(), &self.schedule, message, &claim);
         Ok((TimeClaim { is_promised, ..claim }, place))
+    }
+
+    /// Gives the reason for which a message is refused, and has lower priorities give way if that would help the next.
+    #[cold]
+    pub(super) fn handle_unfit(
+        &self,
+        cx: &mut Context,
+        (id, message): (MessageId, &Message),
+        claim: &TimeClaim,
+        unfit: Unfit,
+    ) -> Reason {
+        match unfit {
+            Unfit::Full => cx.host.net.shedder.note_refusal(cx.host.net.step.now, claim.priority),
+            Unfit::TooShort(_) | Unfit::Hurried
+                if self.was_kept_waiting(cx, id, message, claim.cost.time) =>
+            {
+                note_late(cx, claim.priority, 1)
+            }
+            Unfit::TooShort(_) | Unfit::Hurried | Unfit::Overloaded => {}
+        }
+        claims::reason(cx.view(), message, unfit)
+    }
+
+    /// For the message that was last pulled from its stream.
+    fn was_kept_waiting(&self, cx: &Context, id: MessageId, message: &Message, cost: Span) -> bool {
+        let arrived = self.intake.front_arrived(id.stream);
+        arrived.is_some_and(|at| claims::was_kept_waiting(cx.view(), message, cost, cx.host.net.now() - at))
     }
 
     fn spent_share(&self, cx: &Context, from: Party, message: &Message, priority: Priority) -> Hold {
@@ -647,6 +684,15 @@ impl Router {
             self.refuse(cx, id, message, reason);
         }
         true
+    }
+}
+
+/// Messages have failed for the time that they waited here. That presses on lower priorities if the node has too much to
+/// do. After a stall of an idle node, refusing them would not help.
+pub(super) fn note_late(cx: &mut Context, priority: Priority, count: u32) {
+    let net = &mut *cx.host.net;
+    if net.step.strained || net.load.is_short() {
+        net.shedder.lateness.note_late(priority, count);
     }
 }
 

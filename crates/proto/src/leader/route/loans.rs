@@ -97,7 +97,7 @@ impl Router {
         let reason = match made {
             _ if !cx.state().actors.contains_key(&message.target) => cx.state().absence(message.target),
             _ if stops::is_superseded(cx.view(), id, &message) => Reason::Superseded,
-            Err(unfit) => claims::reason(cx.view(), &message, unfit),
+            Err(unfit) => self.handle_unfit(cx, (id, &message), &claim, unfit),
             Ok(()) => {
                 self.judge(cx, id, message, vetted, &[]);
                 return;

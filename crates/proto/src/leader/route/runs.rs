@@ -62,7 +62,7 @@ impl Router {
         let is_short = priority > cx.host.net.shedder.acceptable()
             || !cx.host.room.admits(cx.shard, priority)
             || link_share::is_lost_on(cx, priority, 1)
-            || !self.schedule.is_open_to(cx.now.upper, priority);
+            || cx.host.net.shedder.bars(cx.host.net.now(), priority);
         // A rule may give a message another priority.
         is_short && self.raised(cx, stream).is_none()
     }

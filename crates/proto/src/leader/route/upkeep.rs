@@ -28,6 +28,7 @@ impl Router {
     pub(super) fn upkeep(&mut self, cx: &mut Context) {
         let now = cx.host.net.now();
         self.tend_schedule(cx);
+        cx.host.net.shedder.lateness.note_delivered(cx.host.counters.delivered);
         send_ids::forget_old(cx);
         topics::tend(cx);
         self.route(cx);

@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     ActorType, BYTE_BUDGET_DEFAULT, Kind, Part, Program, Span,
-    job::{BatchActor, LARGE_STATE_BYTES, PlannedTurn},
+    job::{BatchActor, LARGE_STATE_BYTES, PlannedTurn, SaveTime},
     leader::context::View,
     state::shrink,
 };
@@ -20,6 +20,8 @@ const OVERHEAD_IN_RUN: Span = Span(50);
 const DEFAULT_BUDGET: Span = Span::micros(2);
 /// Saving a kibibyte of a type's state takes this long until it has been timed.
 const KIB_SAVED_GUESS: Span = Span::micros(3);
+/// The mean time of a save is taken over about this much saving.
+const SAVES_AVERAGED: Span = Span::millis(16);
 /// The worst recent estimate of a save is forgotten in about this many fades.
 const WORST_SAVE_FADES: i64 = 32;
 /// A safety handler is slow if it has been over its budget by more than this, which cold caches do not explain.
@@ -75,12 +77,44 @@ impl Handler {
 }
 
 /// What saving a kibibyte of one type's state takes.
-#[derive(Clone, Copy, Debug)]
+///
+/// A plan must hold for all the saves up to a deadline together. So it goes by the mean over about that much saving, and
+/// not by the worst of a few saves, which grows with how many there are.
+#[derive(Clone, Copy, Debug, Default)]
 struct KibSaved {
     /// It does not fade, since an idle worker takes a turn whatever this is.
-    lately: Span,
-    /// Turns are planned with this. A burst ends with warm caches, and the next begins with cold ones.
+    mean: Span,
+    /// How much saving the mean rests on, up to [`SAVES_AVERAGED`], and how many saves that took.
+    timed: (Span, i64),
+    /// Turns are planned with this recent worst of the mean, since a burst may begin with colder caches than the last
+    /// one ended with.
     worst: Span,
+}
+
+impl KibSaved {
+    fn is_settled(&self) -> bool {
+        self.timed.0 >= SAVES_AVERAGED
+    }
+
+    fn planned(&self) -> Span {
+        if self.is_settled() { self.worst } else { self.mean.max(KIB_SAVED_GUESS * 2) }
+    }
+
+    /// A thread that was preempted looks like a slow save, so one counts for at most three times the mean.
+    fn observe(&mut self, SaveTime { took, bytes }: SaveTime) {
+        let most = if self.timed.1 == 0 { KIB_SAVED_GUESS * 4 } else { self.mean * 3 };
+        let each = (took * 1024 / bytes as i64).min(most).max(least_saving(1024));
+        let weight = (self.mean * bytes as i64 / 1024).min(SAVES_AVERAGED / 2);
+        let mut change = (each - self.mean) * weight.0 / SAVES_AVERAGED.0;
+        if !self.is_settled() {
+            self.timed = (self.timed.0 + weight, self.timed.1 + 1);
+            change = (each - self.mean) / self.timed.1;
+        }
+        self.mean += change;
+        if self.is_settled() {
+            self.worst = self.worst.max(self.mean);
+        }
+    }
 }
 
 #[derive(Debug, Default)]
@@ -127,19 +161,14 @@ impl Costs {
         if bytes <= LARGE_STATE_BYTES {
             return Span::ZERO;
         }
-        self.kib_saved.get(&actor_type).map_or(KIB_SAVED_GUESS, |it| it.worst) * bytes as i64 / 1024
+        self.kib_saved.get(&actor_type).map_or(KIB_SAVED_GUESS, KibSaved::planned) * bytes as i64 / 1024
     }
 
-    /// The estimate lies above most saves, and no one of them moves it far.
     #[inline]
     pub(in crate::leader) fn observe_save(&mut self, batch_actor: &BatchActor) {
-        let Some(took) = batch_actor.kib_saved.map(|took| took.max(least_saving(1024))) else { return };
-        // The first is mostly of a state that has just been written, and so is in the cache.
-        let lately = took.min(KIB_SAVED_GUESS * 4);
-        let first = KibSaved { lately, worst: KIB_SAVED_GUESS * 2 };
-        let KibSaved { lately, worst } = self.kib_saved.entry(batch_actor.actor_type).or_insert(first);
-        *lately += (took.min(*lately * 3) - *lately) / if took > *lately { 2 } else { 16 };
-        *worst = (*lately).max(*worst);
+        if let Some(time) = batch_actor.save_time {
+            self.kib_saved.entry(batch_actor.actor_type).or_default().observe(time);
+        }
     }
 
     #[cold]
@@ -226,6 +255,6 @@ impl Costs {
         shrink(&mut self.slow_stops);
         let mut all = self.handlers.values().chain(self.slow_stops.values());
         self.watches_bytes = all.any(|it| it.measured.bytes / 4 > it.budget.bytes);
-        self.kib_saved.values_mut().for_each(|it| it.worst += (it.lately - it.worst) / WORST_SAVE_FADES);
+        self.kib_saved.values_mut().for_each(|it| it.worst += (it.mean - it.worst) / WORST_SAVE_FADES);
     }
 }

@@ -20,6 +20,8 @@ const GREED_ONE_IN: i64 = 16;
 /// Safety handlers may reserve this part of their worker beyond their budgets, which is saved up for this long.
 const EXCESS_ONE_IN: i64 = 4;
 const EXCESS_SAVED_FOR: Span = Span::millis(20);
+/// A stop that does not fit is booked for at least this long after its deadline.
+const TRIED_BEHIND: Span = Span::secs(1);
 /// A rigid turn tries this many times to be due by.
 const GAPS_TRIED: i64 = 8;
 /// With more work ready than this, the next batch has little room, and deadlines must decide who gets it.
@@ -42,6 +44,8 @@ pub(in crate::leader) struct TimeClaim {
     pub cost: Cost,
     /// False if it has so little time that it will be promised nothing.
     pub is_promised: bool,
+    /// The node has lately refused a higher priority.
+    pub is_barred: bool,
     /// For how long a member of a group that is ahead of it may keep it waiting.
     pub group_wait: Span,
 }
@@ -50,8 +54,11 @@ pub(in crate::leader) struct TimeClaim {
 pub(in crate::leader) enum Unfit {
     /// It would miss by this much on an idle worker.
     TooShort(Span),
-    /// It was promised nothing, and other work is in the way. That puts no pressure on lower priorities.
+    /// Other work is in the way, and it is a stop or was promised nothing.
     Hurried,
+    /// Its priority has no more of the worker's time, so no lower one may have any.
+    Full,
+    /// It lacks something that lower priorities do not take from it.
     Overloaded,
 }
 
@@ -211,8 +218,7 @@ impl Schedule {
             rigid: rigidity.map(|_| (opens, behind.rigid_ahead)),
         };
         let admits = |worker: &Worker, need: &Need| {
-            worker.plan.shares.is_open_to(now, rank)
-                && !(is_long && is_barred(&worker.narrowest, now, rank, takes))
+            !(claim.is_barred || is_long && is_barred(&worker.narrowest, now, rank, takes))
                 && worker.fits(now, need)
         };
         let mut early = if is_long { self.earlier_gap(claim, opens, &need, admits) } else { Span::ZERO };
@@ -236,6 +242,9 @@ impl Schedule {
             let found = gaps.find_map(|early| Some((early, choose(Need { due: due - early, ..need })?)));
             (early, chosen) = found.map_or((early, None), |(early, choice)| (early, Some(choice)));
         }
+        if chosen.is_none() && is_safety {
+            return self.place_behind_stops(now, claim, need);
+        }
         // It lacks no resource if it only waits too long for its own sender's held message.
         let is_held_up = chosen.is_none() && behind.rigidity.is_some_and(|it| it.opens > claim.opens);
         if is_held_up
@@ -254,11 +263,11 @@ impl Schedule {
             match chosen {
                 Some(_) => worker.plan.shares.ask(rank, behind.ahead),
                 None if id != choices[choices.len() - 1].0 && choices[0].1.is_some() => {}
-                None => worker.plan.shares.refuse(now, rank, takes / asked.len() as i64),
+                None => worker.plan.shares.ask(rank, takes / asked.len() as i64),
             }
         }
         let (worker, guest_until) =
-            chosen.ok_or(if claim.is_promised { Unfit::Overloaded } else { Unfit::Hurried })?;
+            chosen.ok_or(if claim.is_promised { Unfit::Full } else { Unfit::Hurried })?;
         Ok(WorkerPlace {
             worker,
             takes,
@@ -267,6 +276,29 @@ impl Schedule {
             rigidity: rigidity.map(Box::new),
             early,
             rides,
+            is_best_effort: false,
+        })
+    }
+
+    /// A stop that does not fit behind the others is tried all the same, since handlers seldom take their whole budgets.
+    /// It is booked so late that it is in no accepted one's way.
+    #[cold]
+    fn place_behind_stops(
+        &self,
+        now: UpperTime,
+        claim: &TimeClaim,
+        need: Need,
+    ) -> Result<WorkerPlace, Unfit> {
+        let (worker, takes) = (WorkerId::SAFETY, need.takes);
+        let stops = &self.workers[worker.at()];
+        let due = first_fit(stops, now, Need { due: need.due + TRIED_BEHIND, ..need });
+        let due = due.filter(|_| stops.plan.total() <= claim.window).ok_or(Unfit::Hurried)?;
+        Ok(WorkerPlace {
+            worker,
+            takes,
+            early: need.due - due,
+            is_best_effort: true,
+            ..WorkerPlace::default()
         })
     }
 
@@ -342,7 +374,7 @@ impl Schedule {
         let (is_long, behind) = (takes > LONG_TURN, self.behind_last(now, claim.queue));
         let rigidity = rigidity(now, step, claim, is_long, &behind).map(Box::new);
         let worker = self.choices(now, claim.queue.slot(), (is_long, false), |_| true)[0].0;
-        WorkerPlace { worker, takes, is_long, guest_until: None, rigidity, early, rides }
+        WorkerPlace { worker, takes, is_long, rigidity, early, rides, ..WorkerPlace::default() }
     }
 
     /// Lends a queue this deadline, if that breaks no promise.
@@ -404,8 +436,8 @@ impl Schedule {
                     is_long,
                     guest_until: until,
                     rigidity: rigidity.map(Box::new),
-                    early: Span::ZERO,
                     rides,
+                    ..WorkerPlace::default()
                 };
                 return self.workers[id.at()].plan.shares.ask(OWED, takes);
             }
@@ -417,7 +449,7 @@ impl Schedule {
 #[inline(always)]
 fn fits_behind_all(worker: &Worker, now: UpperTime, claim: &TimeClaim, takes: Span) -> bool {
     let (plan, rank) = (&worker.plan, claim.priority);
-    plan.shares.is_open_to(now, rank)
+    !claim.is_barred
         && plan.ends_by(worker.free_at(now), rank, takes + plan.total() / GREED_ONE_IN) + claim.group_wait
             <= claim.due
 }

@@ -142,11 +142,6 @@ impl Schedule {
         }
     }
 
-    /// False while a higher priority is being refused for want of the first worker's time.
-    pub(in crate::leader) fn is_open_to(&self, now: UpperTime, priority: Priority) -> bool {
-        self.workers[WorkerId::FIRST.at()].plan.shares.is_open_to(now, priority)
-    }
-
     /// A turn that has no item counts towards its priority's reserve all the same.
     #[inline]
     pub(in crate::leader) fn start_at_once(&mut self, priority: Priority, takes: Span) {

@@ -1,10 +1,10 @@
-//! What one worker keeps free for higher priorities, and whom it shuts out.
+//! What one worker keeps free for higher priorities.
 //!
 //! A priority may fill only its share of the time up to each deadline, of what higher ones have lately left. Its
 //! backlog therefore still ends in time while they go on at that rate, or rise by the rest of the share. If they rise
-//! further they are refused, and then so is all below, until there is room.
+//! further they are refused, and then the [shedder](crate::shedder) bars all below on the whole node.
 
-use crate::{Priority, Span, UpperTime};
+use crate::{Priority, Span};
 
 /// Whose view of a worker's time a sum is. The first keeps nothing free: it is the view of dispatch, of safety
 /// messages on their own worker, and of what the runtime owes. The others are the ordinary priorities.
@@ -19,8 +19,6 @@ const SHARE: [i64; 4] = [WHOLE, WHOLE, WHOLE * 80 / 100, WHOLE * 64 / 100];
 const LEFT_MIN: [i64; 4] = [WHOLE, WHOLE * 2 / 3, WHOLE / 20, WHOLE / 20];
 /// For about this long, demand and speed are remembered.
 pub(super) const MEMORY: Span = Span::millis(250);
-/// For this long after a priority is refused for want of the worker's time, all below are.
-const PRESSURE_LASTS: Span = Span::millis(100);
 
 /// The time that a piece of work takes up in one rank's view, for each unit of its cost.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -40,13 +38,11 @@ pub(super) struct Shares {
     asked: [Span; 4],
     shares: [i64; 4],
     pads: [Pad; 4],
-    shut_until: [UpperTime; 4],
 }
 
 impl Shares {
     pub(super) fn new(stretch: Pad) -> Self {
-        let (asked, shut_until) = (Default::default(), [UpperTime::LONG_AGO; 4]);
-        let mut shares = Self { asked, shares: SHARE, pads: [stretch; 4], shut_until };
+        let mut shares = Self { asked: Default::default(), shares: SHARE, pads: [stretch; 4] };
         shares.fade(Span::ZERO, stretch);
         shares
     }
@@ -61,20 +57,10 @@ impl Shares {
         self.shares[rank as usize] * 1000 / WHOLE
     }
 
-    #[inline(always)]
-    pub(super) fn is_open_to(&self, now: UpperTime, rank: Rank) -> bool {
-        now >= self.shut_until[rank as usize]
-    }
-
     /// Accepted work counts when it runs, so that a burst is not taken for a rate.
     #[inline(always)]
     pub(super) fn ask(&mut self, rank: Rank, work: Span) {
         self.asked[rank as usize] += work;
-    }
-
-    pub(super) fn refuse(&mut self, now: UpperTime, rank: Rank, work: Span) {
-        self.ask(rank, work);
-        self.shut_until[rank as usize + 1..].fill(now + PRESSURE_LASTS);
     }
 
     /// `stretch` is what the worker takes for each unit of cost.
