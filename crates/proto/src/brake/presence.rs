@@ -14,7 +14,7 @@ use crate::{
     timeouts::GATEWAY_SILENT_AFTER,
     wire::{
         Party, Status,
-        gateway::{HandOver, Intake},
+        gateway::{Bars, HandOver, Intake},
     },
 };
 
@@ -81,6 +81,7 @@ impl Presence {
     /// Whether the gateway is attached, and nothing is known to keep a command from its program.
     pub(crate) fn takes_commands(&self, net: &Net, endpoint: EndpointId, gateway: Gateway) -> bool {
         gateway.client.is_some_and(|client| match self.last_call(endpoint, gateway) {
+            Some(call) if call.intake.bars != Bars::default() => false,
             Some(call) => match call.contact(net.now()) {
                 Contact::Heard => !call.is_tripped(),
                 // It stays hung until it takes a command, and only groups may send it any.
@@ -88,7 +89,7 @@ impl Presence {
                 _ => false,
             },
             // It has only just attached, or this replica has only just started.
-            None => net.has_heard(Party::Client(client), GATEWAY_SILENT_AFTER),
+            None => !gateway.may_owe && net.has_heard(Party::Client(client), GATEWAY_SILENT_AFTER),
         })
     }
 }

@@ -83,7 +83,7 @@ impl Attachment {
     }
 
     /// For a call to this shard.
-    pub(super) fn intake(&mut self, now: Instant, shard: ShardId) -> Intake {
+    pub(super) fn intake(&mut self, (now, moment): (Instant, Moment), shard: ShardId) -> Intake {
         let has_signal = self.gate.has_signal() || self.is_passing_on;
         if self.gate.has_begun() && !has_signal {
             self.taken_until.insert(shard, self.gate.received_until(shard));
@@ -96,6 +96,7 @@ impl Attachment {
             is_tripped: self.gate.has_taken_trip() && !self.is_passing_on,
             is_hung: self.attention.is_hung(now, has_signal),
             is_waiting_again: !has_signal && self.attention.is_waiting_again(),
+            bars: self.gate.bars_for(shard, moment),
         }
     }
 

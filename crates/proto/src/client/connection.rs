@@ -8,7 +8,7 @@ use crate::{
     brake::{AttachmentEpoch, Departure, FromGateway},
     net::Net,
     timeouts::GATEWAY_SILENT_AFTER,
-    wire::gateway::Intake,
+    wire::gateway::{Bars, Intake},
 };
 
 /// In a round a gateway asks each replica, on the safety lane, whether it still counts. That keeps firewalls open and
@@ -48,6 +48,7 @@ pub(super) struct GatewayConnection {
     pub touch: Touch,
     pub fallbacks: FallbackCalls,
     pub succession: Option<Succession>,
+    bars: Bars,
     round_at: Instant,
     pub again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -68,6 +69,7 @@ impl GatewayConnection {
             touch: Touch::new(now),
             fallbacks: FallbackCalls::NONE,
             succession: None,
+            bars: Bars::default(),
             round_at: now,
             again_at: Instant::NEVER,
             last_words,
@@ -120,6 +122,12 @@ impl GatewayConnection {
 
     pub(super) fn begin_round(&mut self, now: Instant) {
         self.round_at = self.round_at.min(now);
+    }
+
+    pub(super) fn note_bars(&mut self, now: Instant, bars: Bars) {
+        if std::mem::replace(&mut self.bars, bars) != bars && matches!(self.stage, Stage::Attached(_)) {
+            self.begin_round(now);
+        }
     }
 
     pub(super) fn has_given_up(&self) -> bool {

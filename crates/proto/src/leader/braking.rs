@@ -14,7 +14,7 @@ use super::{
     gateways::{self, is_safety_command},
 };
 use crate::{
-    Address, EndpointId, FIRST_SPAWNED_SLOT, Letter, Moment, Span, UpperTime,
+    Address, EndpointId, FIRST_SPAWNED_SLOT, Letter, Moment, Reason, Span, UpperTime,
     brake::{GO_SAFE, Line, StopMark},
     program::Effect,
     state::{Author, LineChange, Op, SafetyCommand, State},
@@ -56,8 +56,11 @@ pub(super) fn brake_first(cx: &mut Context, turn: &BrakingTurn<'_>, ops: &mut Ve
     for alike in all.chunk_by(|a, b| a.0 == b.0) {
         let [has_safety, has_ordinary] = [true, false].map(|sort| alike.iter().any(|it| it.1 == Some(sort)));
         let has_large_stop = alike.iter().any(|&(_, is_safety, is_stop)| is_stop && is_safety == Some(false));
+        // An edit of the rules can forbid a line on which commands have gone, or still wait.
+        let (line, is_open) = (Line { endpoint: alike[0].0, slot }, alike[0].1.is_none());
         if (is_stop && (!has_safety || has_ordinary) || is_permitted && has_safety || has_large_stop)
-            && let Ok(line) = gateways::line(cx.view(), slot, alike[0].0)
+            && gateways::line(cx.view(), slot, line.endpoint)
+                .map_or_else(|reason| is_open && reason == Reason::Forbidden, |_| true)
         {
             let command = Arc::new(SafetyCommand::go_safe(line, turn.ended).leaving_by(turn.counts_by));
             ops.push(Op::Line(Box::new(LineChange::Issue { line, author, command })));

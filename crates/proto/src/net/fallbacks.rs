@@ -89,9 +89,11 @@ impl Net {
             self.fallbacks.former.iter().filter(|it| it.0 == shard && is_recent(it.2)).map(|it| it.1),
         );
         if self.route(shard).is_some_and(|it| is_recent(it.reseated_at)) {
-            nodes.extend(self.cluster.nodes_near(shard));
+            // One that has retired may run on, and not know it.
+            let cluster = &self.cluster;
+            let retired = cluster.retired.iter().filter(|&&it| cluster.shards_near(it).any(|it| it == shard));
+            nodes.extend(cluster.nodes_near(shard).iter().chain(retired));
         }
-        nodes.retain(|node| !self.cluster.retired.contains(node));
         nodes
     }
 

@@ -107,7 +107,7 @@ impl Shard {
         let following = &mut self.following;
         (following.asked, following.heard_at) = (true, now);
         if self.replica.committed() >= committed {
-            following.in_step_at = Some(now);
+            following.in_step_at = following.in_step_at.max(Some(host.net.spoke_after(from)));
         }
         if effect == Effect::Gap {
             let at = now + if answer == Lane::Lazy { host.net.step.tick / 4 } else { URGENT_GAP };

@@ -53,12 +53,13 @@ impl Shard {
                 if is_direct {
                     self.presence.note_call(now, (endpoint, epoch), is_deaf, intake);
                     self.relay.listen(endpoint, client);
-                    let is_current = self.leader.is_some() || self.has_followed_lately(now);
+                    let is_current = self.has_followed_lately(now) || self.has_led_lately(host);
                     let quorum = (is_current && host.net.serves(self.id)).then(|| self.replica.members());
                     let word = ToGateway::Heard { asked, quorum };
                     said.answer(&host.net, word).send(&mut host.net);
                 }
-                wants_proof || !is_attached(epoch)
+                let has_succeeded = known.is_some_and(|(_, it)| it.may_owe) && !intake.bars.by_predecessor;
+                wants_proof || has_succeeded || !is_attached(epoch)
             }
             FromGateway::Tripped { ref handed, ref spent, epoch } => {
                 if !handed.is_empty() {

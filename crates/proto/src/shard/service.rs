@@ -76,7 +76,7 @@ impl Shard {
         }
     }
 
-    fn is_in_quorum(&self, now: Instant, node: NodeId) -> bool {
+    pub(super) fn is_in_quorum(&self, now: Instant, node: NodeId) -> bool {
         let is_healthy = self.replica.progress(node).is_some_and(|it| it.synced.is_some());
         is_healthy && self.replica.rank(node).is_some_and(|rank| self.feed.is_listening(now, rank))
     }

@@ -67,6 +67,16 @@ pub(crate) struct Intake {
     pub is_hung: bool,
     /// It is hung only by a command that has expired, and has asked for the next signal since.
     pub is_waiting_again: bool,
+    pub bars: Bars,
+}
+
+/// What keeps one shard's commands from a gateway's program, and can outlast any stop. It calls at once when these change.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Bars {
+    /// It waits out another gateway's word, or for the default stop that follows.
+    pub by_predecessor: bool,
+    /// Another shard may hold the machine, is out of touch, or has sent an earlier gateway what has yet to expire.
+    pub by_other_shard: bool,
 }
 
 /// The end of a client's attachments to one endpoint at one shard, and of its requests for them.

@@ -266,10 +266,10 @@ fn resumed(view: View, set: SetId, resume: Kind) -> Option<Moment> {
     fact(view, Fact::Resumed(set, resume)).filter(|at| at.upper <= view.now.upper)
 }
 
-pub(super) fn fact(view: View, fact: Fact) -> Option<Moment> {
+pub(in crate::leader) fn fact(view: View, fact: Fact) -> Option<Moment> {
     view.state.added.set_facts.get(&fact).copied()
 }
 
-pub(super) fn note_fact(cx: &mut Context, fact: Fact, at: Option<Moment>) {
+pub(in crate::leader) fn note_fact(cx: &mut Context, fact: Fact, at: Option<Moment>) {
     cx.log.record(Op::Set(SetChange::Fact { fact, at }));
 }

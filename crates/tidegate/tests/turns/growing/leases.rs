@@ -2,6 +2,7 @@
 
 use tidegate::{NodeId, Span, prelude::*};
 use tidegate_proto::{ClientId, Peer};
+use tidegate_sim::Conditions;
 
 use super::{RELAYS, apart, button_key, port::*};
 
@@ -155,6 +156,22 @@ fn a_new_endpoint_moves_only_once_no_node_can_call_its_machine_braked_without_it
 }
 
 #[test]
+fn a_new_endpoints_gateway_that_has_given_up_once_still_waits() {
+    let mut port = Port::new(1, TRIPS, apart);
+    let button = maroon(&mut port, 2);
+    assert!(port.propose(WINCH));
+    let hasty = port.add_gateway("winch");
+    port.run(millis(700));
+    port.detach_as(hasty, "winch");
+    port.run(millis(100));
+    assert!(port.join());
+    port.add_gateway("winch");
+    port.run(millis(300));
+    assert!(is_told_braked(&mut port, button), "the lease has run out, so this shows nothing");
+    moves_only_once_the_word_has_lapsed(&mut port, button, 0, "winch");
+}
+
+#[test]
 fn a_new_endpoint_stops_no_machine_while_all_nodes_answer() {
     let mut port = Port::new(1, TRIPS, apart);
     port.apply(WINCH);
@@ -174,4 +191,79 @@ fn a_retired_member_lets_no_new_one_move_under_an_old_word() {
         port.add_gateway("motor/4");
         moves_only_once_the_word_has_lapsed(&mut port, button, 4, "motor/4");
     }
+}
+
+#[test]
+fn no_other_endpoint_moves_while_a_crashed_gateways_successor_waits() {
+    let mut port = Port::new(1, TRIPS, |file| apart(file) + WINCH);
+    port.world.kill(node(2));
+    port.run(secs(1));
+    assert!(moves(&mut port, 0, "winch"));
+    port.detach("motor/0");
+    port.run(millis(100));
+    let motor = port.add_gateway("motor/0");
+    port.run(secs(1));
+
+    port.world.kill(Peer::Client(motor));
+    port.add_gateway("motor/0");
+    port.run(millis(100));
+    assert!(port.handed.take().brakes.contains(&"winch".into()));
+    for _ in 0..10 {
+        resume(&mut port, 0);
+        assert!(!moves(&mut port, 0, "winch"));
+        port.run(millis(800));
+    }
+    port.run(secs(3));
+    assert!(!moves(&mut port, 0, "winch"), "no resume has followed the default stop");
+    resume(&mut port, 0);
+    assert!(moves(&mut port, 0, "winch"));
+}
+
+#[test]
+fn a_successor_waits_for_a_node_that_has_only_just_retired() {
+    let mut port = Port::new(1, TRIPS, apart);
+    let button = maroon(&mut port, 2);
+    port.retire_nodes(&[NodeId(2)]);
+    port.add_gateway("motor/0");
+    port.run(millis(300));
+    assert!(is_told_braked(&mut port, button), "the lease has run out, so this shows nothing");
+    moves_only_once_the_word_has_lapsed(&mut port, button, 0, "motor/0");
+}
+
+#[test]
+fn what_has_queued_on_a_link_prolongs_no_lease() {
+    for (relay, queue) in [(0, 5), (1, 4), (2, 6)] {
+        let mut port = Port::new(1, TRIPS, apart);
+        let button = port.add_sender(button_key("west"));
+        let side = [node(relay), Peer::Client(button), Peer::Client(port.gateway)];
+        // The queue grows too slowly to make a gap in what arrives.
+        for _ in 0..queue * 20 {
+            port.world.impair_each(move |from, to| match (from, to) {
+                (Peer::Node(_), to) if to == node(relay) => {
+                    Conditions { delay: Span::millis(50), ..Conditions::PERFECT }
+                }
+                _ => Conditions::PERFECT,
+            });
+            port.run(millis(100));
+        }
+        port.isolate(side.into(), port.operator);
+        port.add_gateway("motor/0");
+        port.run(secs(1));
+        moves_only_once_the_word_has_lapsed(&mut port, button, 0, "motor/0");
+    }
+}
+
+#[test]
+fn a_stop_brakes_an_endpoint_that_its_actor_commanded_before_a_trip_forbade_that() {
+    let narrow = TRIPS.replace("resume' }", "resume', endpoint = 'motor' }");
+    let together = |file: String| apart(file).replace("zone = 'w'\nsets", "node = 'n0'\nsets") + WINCH;
+    let mut port = Port::new(1, &narrow, together);
+    assert!(moves(&mut port, 1, "winch"));
+    port.rules = TRIPS.into();
+    port.apply("");
+    port.run(secs(1));
+    assert!(!moves(&mut port, 1, "winch"));
+    assert!(port.tell(1, &Stop {}, Terms::safety(millis(100))));
+    port.run(millis(100));
+    assert!(port.handed.take().brakes.contains(&"winch".into()));
 }

@@ -309,7 +309,11 @@ impl Port {
 
     /// Has the first gateway leave this endpoint.
     pub(super) fn detach(&mut self, endpoint: &str) {
-        self.world.with_client(self.gateway, |it, now| {
+        self.detach_as(self.gateway, endpoint);
+    }
+
+    pub(super) fn detach_as(&mut self, gateway: ClientId, endpoint: &str) {
+        self.world.with_client(gateway, |it, now| {
             let number = it.cluster().endpoints.iter().position(|it| it.name == endpoint).unwrap();
             it.detach(now, EndpointId(number as u32));
         });
@@ -470,14 +474,24 @@ impl Port {
 
     /// Drains the east's nodes as the command does, retires them, and switches them off.
     pub(super) fn retire_east_nodes(&mut self) {
-        let (nodes, began) = (Vec::from_iter(ZONES[1].1.clone().map(NodeId)), self.world.now());
+        let nodes = Vec::from_iter(ZONES[1].1.clone().map(NodeId));
+        self.retire_nodes(&nodes);
+        self.run(secs(1));
+        nodes.into_iter().for_each(|it| self.world.kill(Peer::Node(it)));
+        self.finish();
+    }
+
+    /// Drains and retires them. They run on, and one that is cut off does not know.
+    pub(super) fn retire_nodes(&mut self, nodes: &[NodeId]) {
+        let began = self.world.now();
         let shards = self.agreed().cluster().unwrap().shards.len() as u32;
         let has_seat = |world: &World| {
-            let mut all = world.nodes().filter_map(|it| world.status(it)).flat_map(|it| it.shards);
+            let others = world.nodes().filter(|it| !nodes.contains(it));
+            let mut all = others.filter_map(|it| world.status(it)).flat_map(|it| it.shards);
             all.any(|it| it.members.iter().any(|member| nodes.contains(member)))
         };
         while has_seat(&self.world) {
-            assert!(self.world.now() - began < Span::secs(60), "the east is never drained");
+            assert!(self.world.now() - began < Span::secs(60), "they are never drained");
             for (shard, &node) in
                 (0..shards).map(ShardId).flat_map(|it| nodes.iter().map(move |node| (it, node)))
             {
@@ -485,14 +499,11 @@ impl Port {
             }
             self.run(millis(300));
         }
-        for node in &nodes {
+        for node in nodes {
             let name = format!("name = 'n{}'\n", node.0);
             self.file = self.file.replace(&name, &format!("{name}retired = true\n"));
         }
         assert!(self.propose(""));
-        self.run(secs(1));
-        nodes.into_iter().for_each(|it| self.world.kill(Peer::Node(it)));
-        self.finish();
     }
 
     /// Whether every running node has finished the latest addition.

@@ -3,7 +3,7 @@
 use tidegate::{Priority, prelude::*};
 use tidegate_proto::Peer;
 
-use super::{Command, Go, Halt, Quay, Work, endpoint, lift};
+use super::{Command, Go, Halt, Quay, Work, attach, endpoint, lift};
 
 fn terms() -> Terms {
     Terms::control(secs(1))
@@ -47,6 +47,43 @@ fn a_lift_fails_whole_while_one_crane_cannot_be_commanded() {
         quay.sim.run_for(secs(4));
         assert!(!lifts(&mut quay, Group::atomic()) && !lifts(&mut quay, Group::ordered()), "{name}");
     }
+}
+
+#[test]
+fn a_lift_fails_whole_from_the_moment_that_a_crashed_gateways_successor_waits() {
+    let mut quay = Quay::new("trips = [{ message = 'stop' }]");
+    quay.sim.world().kill(Peer::Node(tidegate::NodeId(5)));
+    quay.sim.run_for(secs(1));
+    assert!(lifts(&mut quay, Group::atomic()));
+    let crashed = quay.gateway("hoist/1").0;
+    quay.sim.world().kill(Peer::Client(crashed));
+    quay.gateways[1] = attach(&mut quay.sim, "hoist/1");
+    quay.sim.run_for(millis(100));
+    for _ in 0..10 {
+        assert!(!lifts(&mut quay, Group::atomic()));
+    }
+}
+
+#[test]
+fn a_group_fails_whole_while_another_zone_bars_its_shared_machine() {
+    let mut quay = Quay::new("");
+    let moves = |quay: &mut Quay| {
+        let group = Group::atomic().with(quay.cranes[0], &Work(lift("hoist/0")));
+        let group = group.with(quay.cranes[2], &Work(lift("belt")));
+        let is_delivered = quay.sim.deliver_group(group, terms()).is_delivered();
+        quay.sim.run_for(secs(1));
+        assert_eq!(["hoist/0", "belt"].map(|it| quay.taken(it).contains(&"lift")), [is_delivered; 2]);
+        is_delivered
+    };
+    assert!(moves(&mut quay));
+    quay.restart_zone(1);
+    assert!(!moves(&mut quay));
+    quay.sim.release_restart();
+    quay.sim.run_for(secs(2));
+    assert!(moves(&mut quay));
+    (3..6).for_each(|it| quay.sim.world().kill(Peer::Node(tidegate::NodeId(it))));
+    quay.sim.run_for(secs(12));
+    assert!(!moves(&mut quay));
 }
 
 #[test]
