@@ -274,10 +274,22 @@ fn the_end_of_a_pause_that_somebody_has_sent_ends_no_hold() {
 fn a_resume_in_a_group_ends_a_hold() {
     let (mut sim, crane, clerk) = start(ActorDef::default().handles::<Stop>().handles::<Resume>());
     restore(&mut sim);
-    let group = Group::atomic().with(clerk, &Resume).with(crane, &Delegate("motor/0".into()));
-    assert!(sim.deliver_group(group, terms()).is_delivered());
+    let group = || Group::atomic().with(clerk, &Resume).with(crane, &Delegate("motor/0".into()));
+    // The clerk's resume commands the belt, which the crane's shard holds too.
+    assert!(!sim.deliver_group(group(), terms()).is_delivered());
+    assert!(sim.deliver(crane, &Delegate("motor/0".into()), terms()).is_delivered());
+    assert!(!is_commanded(&mut sim, "motor/0"));
+    free_belt(&mut sim, crane);
     assert!(sim.deliver(clerk, &Drive("screen".into()), terms()).is_delivered());
-    assert!(is_commanded(&mut sim, "screen") && !is_commanded(&mut sim, "motor/0"));
+    assert!(!is_commanded(&mut sim, "screen"));
+    assert!(sim.deliver_group(group(), terms()).is_delivered());
+    assert!(sim.deliver(clerk, &Drive("screen".into()), terms()).is_delivered());
+    assert!(is_commanded(&mut sim, "screen"));
+}
+
+fn free_belt(sim: &mut Simulation, crane: Addr<Crane>) {
+    assert!(sim.deliver(crane, &Resume, Terms::safety(secs(1))).is_delivered());
+    sim.run_for(secs(1));
 }
 
 #[test]
@@ -285,6 +297,7 @@ fn but_not_that_of_a_restore_which_comes_before_its_verdict() {
     for after in (0..16_000).step_by(500) {
         let (mut sim, crane, clerk) = start(ActorDef::default().handles::<Stop>().handles::<Resume>());
         restore(&mut sim);
+        free_belt(&mut sim, crane);
         let group = Group::atomic().with(clerk, &Resume).with(crane, &Delegate("motor/0".into()));
         sim.session(|it| it.send_group(group, terms().unbatched())).unwrap();
         sim.run_for(micros(after));

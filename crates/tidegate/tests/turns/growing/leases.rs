@@ -223,7 +223,7 @@ fn no_other_endpoint_moves_while_a_crashed_gateways_successor_waits() {
 fn a_successor_waits_for_a_node_that_has_only_just_retired() {
     let mut port = Port::new(1, TRIPS, apart);
     let button = maroon(&mut port, 2);
-    port.retire_nodes(&[NodeId(2)]);
+    port.retire_nodes(&[NodeId(2)], Some(NodeId(2)));
     port.add_gateway("motor/0");
     port.run(millis(300));
     assert!(is_told_braked(&mut port, button), "the lease has run out, so this shows nothing");

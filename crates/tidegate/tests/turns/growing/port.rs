@@ -475,18 +475,18 @@ impl Port {
     /// Drains the east's nodes as the command does, retires them, and switches them off.
     pub(super) fn retire_east_nodes(&mut self) {
         let nodes = Vec::from_iter(ZONES[1].1.clone().map(NodeId));
-        self.retire_nodes(&nodes);
+        self.retire_nodes(&nodes, None);
         self.run(secs(1));
         nodes.into_iter().for_each(|it| self.world.kill(Peer::Node(it)));
         self.finish();
     }
 
     /// Drains and retires them. They run on, and one that is cut off does not know.
-    pub(super) fn retire_nodes(&mut self, nodes: &[NodeId]) {
+    pub(super) fn retire_nodes(&mut self, nodes: &[NodeId], cut_off: Option<NodeId>) {
         let began = self.world.now();
         let shards = self.agreed().cluster().unwrap().shards.len() as u32;
         let has_seat = |world: &World| {
-            let others = world.nodes().filter(|it| !nodes.contains(it));
+            let others = world.nodes().filter(|&it| Some(it) != cut_off);
             let mut all = others.filter_map(|it| world.status(it)).flat_map(|it| it.shards);
             all.any(|it| it.members.iter().any(|member| nodes.contains(member)))
         };

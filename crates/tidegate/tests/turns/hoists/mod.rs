@@ -113,6 +113,13 @@ impl HandleSafety<Stop> for Crane {
     }
 }
 
+impl HandleSafety<Lower> for Crane {
+    const BUDGET: Duration = micros(30);
+    fn handle(_: &mut (), _: Lower, _: &mut SafetyContext) -> Handled {
+        Ok(())
+    }
+}
+
 #[derive(Default)]
 struct Program {
     is_hung: bool,
@@ -139,8 +146,8 @@ impl Quay {
             [0, 3, 0].map(crane).concat()
         );
         let crane = ActorDef::<Crane>::default().handles::<Work>().handles::<Halt>().handles::<Go>();
-        let app =
-            App::new().actor(crane.handles::<Beat>().handles_safety::<Alert>().handles_safety::<Stop>());
+        let crane = crane.handles::<Beat>().handles_safety::<Alert>().handles_safety::<Stop>();
+        let app = App::new().actor(crane.handles_safety::<Lower>());
         let mut file_of_rules = "stops = ['halt', 'alert']\nresumes = ['go']\n".to_owned();
         if !rules.is_empty() {
             file_of_rules += &crate::site::synchronizer("quay", "crane", rules);

@@ -51,7 +51,7 @@ fn a_lift_fails_whole_while_one_crane_cannot_be_commanded() {
 
 #[test]
 fn a_lift_fails_whole_from_the_moment_that_a_crashed_gateways_successor_waits() {
-    let mut quay = Quay::new("trips = [{ message = 'stop' }]");
+    let mut quay = Quay::new("trips = [{ message = 'stop', resume = 'lower' }]");
     quay.sim.world().kill(Peer::Node(tidegate::NodeId(5)));
     quay.sim.run_for(secs(1));
     assert!(lifts(&mut quay, Group::atomic()));
