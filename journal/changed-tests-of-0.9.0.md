@@ -134,3 +134,10 @@ The drill's test has since been tightened: at most two seeds may charge, four st
 `try_send_fails_at_once_where_send_gives_the_message_back` failed once in CI. It demanded that an overdue stop's first report be a failure. Such a stop is now sent, and its report is due at once, so a slow host says `Unconfirmed` first. That happened in 1 of 232 runs on crowded cores, and `Refused(Expired)` followed. The test now demands that the settled report be a failure. A second reader found the old assertion wrong by the manual, and the new one weaker: it sets no time for the settling, and should name `Unconfirmed` as the only other first outcome.
 
 `holds::a_resume_in_a_group_ends_a_hold` had a group delivered whose command to a shared belt another shard's hold kept back, which is [quay-4](bugs/0.8.0/quay-4.md). It now demands that this group fails, ends the other hold, and goes on as before. The test after it ends that hold first too, so that its group can commit.
+
+## Faster ticks for short deadlines
+
+| test | change | why |
+|---|---|---|
+| `processors::a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts` | The shares that were expected at three times the load are now expected at 3.5 times. At three times, 80% or more of bulk and 99% of normal traffic must now pass. | A node that is short now batches, so 95% of bulk passes at three times, where the test allowed at most 80%. |
+| `swarm::a_shards_ordinary_turns_run_once_the_faults_have_ended` | Gone. Its seed, 27, is in the swarm again. | It expected [dates-11](bugs/0.6.0/dates-11.md), and the seed now passes. Seeds 159 and 576 failed in its place. |

@@ -12,4 +12,4 @@ Seed 27 of the second test now shows one such case, and has on three different c
 
 Of seeds 40 to 439, one failed: 385, by a join with no hook.
 
-Test: `a_shards_ordinary_turns_run_once_the_faults_have_ended` runs that seed, and is expected to fail. The swarm leaves it out meanwhile. Any change of packets may move it.
+No test pins it, since any change of packets moves it to other seeds. Once short deadlines shortened the ticks, seed 27 passed. Of seeds 40 to 639 of `every_rule_holds_while_running_nodes_take_up_others`, 159 and 576 then failed with "no report".

@@ -76,15 +76,15 @@ impl GroupMembership {
 
 impl Message {
     /// The deadline to batch it by. A group needs most of its window to find a time that suits all its members.
-    pub fn wanted_by(&self, tick: Span) -> UpperTime {
+    pub fn wanted_by(&self, period: Span) -> UpperTime {
         let Some(group) = &self.group else {
-            return crate::wire::wanted_alone_by(self.sent, self.deadline, tick);
+            return crate::wire::wanted_alone_by(self.sent, self.deadline, period);
         };
         let steps = if group.ordered { i64::from(group.size) } else { 0 };
-        if self.deadline < tick * UNBATCHED_TICKS + tick / 2 * steps {
+        if self.deadline < period * UNBATCHED_TICKS + period / 2 * steps {
             self.sent.upper
         } else {
-            self.sent.upper + (self.deadline / 4).max(tick * BATCHED_TICKS)
+            self.sent.upper + (self.deadline / 4).max(period * BATCHED_TICKS)
         }
     }
 }

@@ -275,10 +275,6 @@ impl Message {
         self.sent.lower + self.deadline
     }
 
-    pub fn is_tight(&self, tick: Span) -> bool {
-        is_tight(self.deadline, tick)
-    }
-
     /// The release has surely come. With none, having arrived is proof enough.
     pub fn opens(&self) -> LowerTime {
         if self.release > Span::ZERO { self.sent.lower + self.release } else { LowerTime::LONG_AGO }
@@ -299,16 +295,16 @@ impl Message {
     }
 }
 
-/// Whether batching, or one lost packet and its timeout, could take all of this time.
+/// Whether batching by ticks of this period, or one lost packet and its timeout, could take all of this time.
 #[inline]
-fn is_tight(deadline: Span, tick: Span) -> bool {
-    deadline < tick * 9 / 2
+pub fn is_tight(deadline: Span, period: Span) -> bool {
+    deadline < period * 9 / 2
 }
 
 /// The deadline to batch a message by that is in no group.
 #[inline]
-pub fn wanted_alone_by(sent: Moment, deadline: Span, tick: Span) -> UpperTime {
-    sent.upper + if is_tight(deadline, tick) { deadline.min(tick) } else { deadline }
+pub fn wanted_alone_by(sent: Moment, deadline: Span, period: Span) -> UpperTime {
+    sent.upper + if is_tight(deadline, period) { deadline.min(period) } else { deadline }
 }
 
 /// An [`Outcome`], with its times on a timeline.

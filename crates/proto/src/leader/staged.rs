@@ -20,7 +20,7 @@ use super::{
     schedule::{Awaited, Schedule},
 };
 use crate::{
-    Instant, Lane, Part, Peer, Priority, Span, UpperTime, codec,
+    Instant, Lane, Part, Peer, Pool, Priority, Span, UpperTime, codec,
     net::download::widened,
     state::{FragmentQueue, Op, pack_alike},
     stream::{Inbound, MessageId, StreamKey},
@@ -30,7 +30,7 @@ pub(super) const PIECE_BYTES: usize = 24 << 10;
 const PIECES_PER_STEP: usize = 8;
 /// Pieces share a socket with all that is urgent at each follower, and this much may queue there.
 const IN_FLIGHT_BYTES: usize = 768 << 10;
-/// By [`Pool`](crate::Pool), this many may be uncommitted beside any other work. Large turns are planned at that pace.
+/// By [`Pool`], this many may be uncommitted beside any other work. Large turns are planned at that pace.
 const RESERVED_PIECES: [usize; 2] = [3, 11];
 /// Most large turns are whole within a step or two. To undo one sooner would free nothing, and cost its time again.
 const SMALL_TURNS_LOGGED_IN: Span = Span::millis(1);
@@ -188,9 +188,14 @@ impl Staging {
     pub(super) fn feed(&mut self, cx: &mut Context<'_>, schedule: &Schedule) -> Option<Whole> {
         self.put_off.retain(|&(_, item)| schedule.get(item).is_some());
         let (queue, net) = (self.next_queue()?, &*cx.host.net);
-        cx.log.seal_by(net.step.at_once(Lane::Prompt));
         let widths = cx.log.replica().others().filter_map(|node| net.width(Peer::Node(node)));
         let window = widened(IN_FLIGHT_BYTES, widths.min());
+        // What fits the window whole waits for no commit, and asks for a quick one itself if it needs that. Only an
+        // equipment shard's log must be kept short, for a stop.
+        let size = if queue == FragmentQueue::Arrival { self.arrivals[0].size } else { self.turns[0].size };
+        let fits = cx.pool == Pool::Planning && cx.log.uncommitted_bytes() + size < window * 2 / 3;
+        let send_by = net.step.at_once(if fits { Lane::Lazy } else { Lane::Prompt });
+        cx.log.seal_by(send_by);
         self.in_flight.retain(|&index| index > cx.log.replica().committed());
         for _ in 0..PIECES_PER_STEP {
             let has_room = cx.log.uncommitted_share() < 50 && cx.log.uncommitted_bytes() < window;
@@ -209,7 +214,7 @@ impl Staging {
             };
             cx.log.record(piece);
             self.in_flight.push(cx.log.last_change());
-            cx.log.seal_by(net.step.at_once(Lane::Prompt));
+            cx.log.seal_by(send_by);
         }
         cx.urgency.again();
         None

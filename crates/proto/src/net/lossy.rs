@@ -119,7 +119,7 @@ mod tests {
 
     #[test]
     fn a_suspected_link_has_a_trial_and_then_only_what_parity_has_earned() {
-        let step = Step { now: Instant(0), tick: Span::millis(10), on_tick: false, strained: false };
+        let step = Step::first(Instant(0), Span::millis(10));
         let (mut lossy, to, size) = (Lossy::default(), Peer::Node(NodeId(1)), TRIAL_BYTES / 8);
         let calm = Halts::default();
         let sliced = |lossy: &mut Lossy| (0..99).filter(|_| lossy.may_slice(step, &calm, to, size)).count();

@@ -81,8 +81,10 @@ impl Shard {
     }
 
     fn try_append(&mut self, host: &mut Host, from: NodeId, message: &Message, note: Note) {
-        let (&Message::Append { term, committed, tip, ref entries, .. }, Note::Log { answer, pace, .. }) =
-            (message, note)
+        let (
+            &Message::Append { term, committed, tip, ref entries, .. },
+            Note::Log { answer, pace, period, .. },
+        ) = (message, note)
         else {
             return;
         };
@@ -101,6 +103,7 @@ impl Shard {
             self.learning.hear_leader(now);
         }
         host.net.learn_leader(Party::Shard(self.id), self.leadership());
+        host.net.rhythm.follow(period);
         self.failover.heard_leader(now, committed, tip, pace);
         let has_synced_all =
             answer != Lane::Lazy && tip <= self.replica.synced() && self.has_little_uncommitted();

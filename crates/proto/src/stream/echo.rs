@@ -1,6 +1,7 @@
 //! On a network that loses packets, sends a message twice if a timeout would come too late for it.
 //!
-//! So is a message whose deadline is too short for any timeout, on any network.
+//! So is a message whose deadline is too short for any timeout, on any network. If it went by ticks, its echo shares the
+//! next tick's packet.
 //!
 //! A control command to a gateway is always sent twice, unless it is answered first. It may have little of its rule's
 //! limit left, the next stop would supersede it, and a radio's round trip is too long to wait for.

@@ -81,7 +81,7 @@ impl Gathering {
     /// Which priorities cannot wait for another tick. They begin to gather afresh.
     pub(crate) fn take_due(&mut self, step: Step, is_hurried: bool) -> [bool; 4] {
         self.0.each_mut().map(|round| {
-            let is_due = round.ends < if is_hurried { Instant::NEVER } else { step.now + step.tick };
+            let is_due = round.ends < if is_hurried { Instant::NEVER } else { step.now + step.period };
             if is_due {
                 let was_busy = step.tick * round.messages >= (step.now - round.began) * BUSY_PER_TICK;
                 *round =
@@ -104,7 +104,7 @@ mod tests {
         let (mut gathering, mut oldest, mut longest) = (Gathering::default(), None, 0);
         for count in 0..100 {
             let tick = Span::millis(10);
-            let step = Step { now: Instant(0) + tick * count, tick, on_tick: true, strained: false };
+            let step = Step { on_tick: true, ..Step::first(Instant(0) + tick * count, tick) };
             gathering.count(stream, per_tick, bytes * per_tick as usize);
             gathering.limit(step, stream, step.within(linger));
             let since = *oldest.get_or_insert(count);

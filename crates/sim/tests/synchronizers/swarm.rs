@@ -250,23 +250,10 @@ fn every_rule_holds_for_every_source_of_turns() {
     }
 }
 
-/// In this trial a shard runs no ordinary turn for seconds after the last fault, which is the open bug dates-11.
-const STANDS_STILL: u64 = 27;
-
 #[test]
 fn every_rule_holds_while_running_nodes_take_up_others() {
-    let tally = trials(|seed, tally| {
-        if seed != STANDS_STILL {
-            trial_with(seed, true, tally);
-        }
-    });
+    let tally = trials(|seed, tally| trial_with(seed, true, tally));
     assert!(tally.contains_key("edits"));
-}
-
-#[test]
-#[should_panic(expected = "no report")]
-fn a_shards_ordinary_turns_run_once_the_faults_have_ended() {
-    trial_with(STANDS_STILL, true, &mut Tally::new());
 }
 
 /// A new shared interlock is closed after every leader has it, and before its owner has all their promises.

@@ -66,7 +66,7 @@ impl Outbound {
             return false;
         }
         let after = self.predecessors(stream, (message.sender, message.target));
-        let wanted_by = wanted_alone_by(message.sent, message.deadline, step.tick);
+        let wanted_by = wanted_alone_by(message.sent, message.deadline, step.period);
         let flow = self.flows.get_mut(&stream).expect("it is flowing");
         if flow.tail.is_none() {
             self.tailed.push(stream);
