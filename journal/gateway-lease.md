@@ -50,6 +50,5 @@ Two tests in `contract/dead_zones.rs` expected `braked` after the lease: 78 s in
 
 ## What remains
 
-- An edit of the rules that widens a trip to a further endpoint raises no fence. A node that has missed it waits only for the endpoints that it knows.
 - The default stop after the 12 s has no sender. So if buttons are paired, another button's resume moves the machine until the island's stop arrives.
 - A fallback node could answer the successor, restart and meet the old gateway, all within the second in which a lagging follower may still renew that gateway's lease. No test reaches that.

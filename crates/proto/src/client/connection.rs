@@ -177,6 +177,8 @@ impl GatewayConnection {
             net.doubt_replicas(shard);
         }
         if !matches!(self.stage, Stage::Attached(_)) || self.round_at <= now {
+            let relays = SmallVec::<[_; 5]>::from_iter(members.iter().copied().chain(net.fallbacks(shard)));
+            self.touch.note_laggards(now, net.laggards(&relays));
             (self.silent, self.round_at) = (members, now + ROUND_EVERY);
         }
         // It asks again after 100 and 400 ms, and once all have been silent for a round, about once in each.

@@ -7,7 +7,8 @@
 //!
 //! Proof is also a *lease*: for so long the gateway confirms trips, and its [successor](super::succession) waits for that
 //! or for the nodes. So the lease holds only toward the nodes that the successor calls, and only in the runs that they were
-//! in at the proof, since a restart forgets that call.
+//! in at the proof, since a restart forgets that call. Nor does it hold toward a node that has missed an edit, which may
+//! have given the trip a further endpoint.
 
 use smallvec::SmallVec;
 
@@ -20,6 +21,9 @@ use crate::{
 /// question, so this allows for the way of its answer.
 const UNPROVEN_MAX: Span = Span(GATEWAY_LEASE.0 + Span::millis(100).0);
 
+/// A node that is in touch has taken a new layout by then, so an `apply` costs no stop its confirmation.
+const LAGS_MAX: Span = Span::millis(1500);
+
 #[derive(Debug)]
 pub(super) struct Touch {
     /// When it asked the latest question that has had proof, or else when it began to ask.
@@ -31,6 +35,8 @@ pub(super) struct Touch {
     replicas: Option<[NodeId; 3]>,
     /// The nodes that have started, or been reached for the first time, since that question.
     newcomers: SmallVec<[(NodeId, Instant); 2]>,
+    /// The nodes that had an older layout than others at its last round, and since when.
+    laggards: Vec<(NodeId, Instant)>,
 }
 
 impl Touch {
@@ -41,12 +47,18 @@ impl Touch {
             unanswered: Span::ZERO,
             replicas: None,
             newcomers: SmallVec::new(),
+            laggards: Vec::new(),
         }
     }
 
     pub(super) fn note_newcomer(&mut self, now: Instant, node: NodeId) {
         self.newcomers.retain(|it| it.0 != node);
         self.newcomers.push((node, now));
+    }
+
+    pub(super) fn note_laggards(&mut self, now: Instant, nodes: impl Iterator<Item = NodeId>) {
+        let since = |node| self.laggards.iter().find(|it| it.0 == node).map_or(now, |it| it.1);
+        self.laggards = nodes.map(|node| (node, since(node))).collect();
     }
 
     /// The gateway asks to attach, and will wait this long before it asks again.
@@ -92,6 +104,7 @@ impl Touch {
         self.has_lease(now)
             && (is_fallback || self.replicas.is_some_and(|it| it.contains(&node)))
             && self.newcomers.iter().all(|it| it.0 != node)
+            && self.laggards.iter().all(|&(laggard, since)| laggard != node || now - since < LAGS_MAX)
     }
 
     /// A gateway that wakes from a long pause first gives the shard a few rounds to answer.

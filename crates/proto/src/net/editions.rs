@@ -191,6 +191,16 @@ impl Net {
         }
     }
 
+    /// Those of these nodes that have announced an older layout than another of them.
+    pub(crate) fn laggards(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
+        let version = |node| {
+            let edition = self.links.get(&Peer::Node(node))?.announced.as_ref()?.edition;
+            Some((edition.line, edition.number))
+        };
+        let newest = nodes.iter().filter_map(|&node| version(node)).max();
+        nodes.iter().copied().filter(move |&node| version(node) < newest)
+    }
+
     pub(crate) fn has_newer_layout(&self, peer: Peer) -> bool {
         self.links.get(&peer).is_some_and(|link| link.has_newer_layout)
     }

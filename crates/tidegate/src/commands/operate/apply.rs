@@ -232,6 +232,12 @@ fn carry_out(
             in_brief(&Vec::from_iter(shards.iter().map(|&shard| operator.describe(shard))))
         );
     }
+    if !lacking.is_empty() && version.changes_trips_of(&first) {
+        // Such a node calls a machine braked by the old trips, for as long as a gateway may confirm one to it.
+        let wait = tidegate_proto::GATEWAY_LEASE_OVER.to_duration();
+        say!("Waiting {wait:?}, until the old trips count no longer on {}.", names(version.head(), &lacking));
+        std::thread::sleep(wait);
+    }
     say!("Version {} of the layout is in force.", version.id().number);
     if !lacking.is_empty() {
         say!(

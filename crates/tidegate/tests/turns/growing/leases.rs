@@ -267,3 +267,20 @@ fn a_stop_brakes_an_endpoint_that_its_actor_commanded_before_a_trip_forbade_that
     port.run(millis(100));
     assert!(port.handed.take().brakes.contains(&"winch".into()));
 }
+
+#[test]
+fn a_node_that_has_missed_a_wider_trip_calls_no_machine_braked() {
+    for relay in RELAYS {
+        let narrow = TRIPS.replace("resume' }", "resume', endpoint = 'motor' }");
+        let mut port = Port::new(1, &narrow, |file| apart(file) + WINCH);
+        port.detach("winch");
+        let button = port.add_sender(button_key("west"));
+        port.run(secs(2));
+        port.isolate(vec![node(relay), Peer::Client(button)], port.gateway);
+        assert!(is_told_braked(&mut port, button));
+        port.rules = TRIPS.into();
+        assert!(port.propose(""));
+        port.run(secs(4));
+        assert!(!is_told_braked(&mut port, button), "node {relay} does not wait for the winch");
+    }
+}
