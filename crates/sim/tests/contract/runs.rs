@@ -421,6 +421,47 @@ fn states_that_outgrow_a_run_s_entry_are_logged_the_usual_way() {
 }
 
 #[test]
+fn runs_come_back_after_a_large_turn_a_crash_or_a_long_turn() {
+    let large = Deed { ballast: Some(100_000), ..quick() };
+    let (crash, long) = (Deed { crashes: true, ..quick() }, Deed { takes: ms(5), ..quick() });
+    for (case, (deed, kind)) in
+        [(large, KINDS[0]), (crash, KINDS[0]), (long, kind_with_budget(ms(5)))].into_iter().enumerate()
+    {
+        let mut yard = Yard::new(1);
+        for at in 0..100 {
+            let (deed, kind) = if at == 50 { (deed.clone(), kind) } else { (quick(), KINDS[0]) };
+            let letter = yard.letter(carrier(0, 40), kind, 20, deed);
+            yard.send((yard.clients[0], 0), letter, control(500));
+        }
+        yard.lab.run_for(ms(600));
+        let before = yard.count_runs();
+        yard.burst(1_000, control(500), |_, _| quick());
+        yard.lab.run_for(ms(600));
+        assert_eq!(yard.count_runs() - before, 1_000, "case {case}");
+        yard.audit();
+    }
+}
+
+#[test]
+fn a_busy_stream_goes_on_in_runs_ahead_of_a_backlog_that_is_due_later_and_behind_one_that_is_not() {
+    for (bulk_ms, control_ms) in [(5_000, 500), (300, 500)] {
+        let mut yard = Yard::new(1);
+        for round in 0..150 {
+            for at in (0..300).filter(|_| round == 20) {
+                let dear = Deed { takes: Span::micros(200), ..quick() };
+                let letter = yard.letter(carrier(0, at % 40), kind_with_budget(Span::micros(200)), 20, dear);
+                yard.send((yard.clients[1], 0), letter, terms(Priority::Bulk, bulk_ms));
+            }
+            yard.burst(100, control(control_ms), |_, _| quick());
+            yard.lab.run_for(ms(1));
+        }
+        let record = yard.audit();
+        assert_eq!(record.delivered(), 15_300);
+        assert!(record.in_runs >= 14_500, "{} in runs beside bulk of {bulk_ms} ms", record.in_runs);
+    }
+}
+
+#[test]
 fn a_stop_that_comes_during_a_run_is_on_time_and_follows_its_own_sender_s_messages() {
     for client in [0, 1] {
         let mut yard = Yard::new(1);

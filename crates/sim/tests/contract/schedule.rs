@@ -1,7 +1,7 @@
 //! With no fault, nothing that was accepted misses, whatever else the shard's workers and its log have to do.
 
 use tidegate_proto::*;
-use tidegate_sim::{Processors, World};
+use tidegate_sim::{Processors, Spells, World};
 
 use crate::{lab::*, puppet::*};
 
@@ -121,6 +121,38 @@ fn a_refusal_bars_lower_priorities_from_every_worker_of_its_node_and_of_no_other
         }
         [elsewhere, equal].iter().for_each(|sent| lab.expect_delivered(sent));
     });
+}
+
+/// Sends control with these terms beside normal messages, on a host whose threads wake late and that is busy, but not so
+/// full that it refuses for that. Gives how many of each were refused, of 3,000 and 600.
+fn refused_on_a_busy_host(control: Terms) -> (usize, usize) {
+    let spells = Spells { every: Span::secs(1), lasts: Span::secs(1), late_by: ms(3) };
+    let busy = Processors { busy_loops: 12, spells: Some(spells), ..Processors::shared(16) };
+    let mut refused = (0, 0);
+    Lab::new(1, |setup| setup.hardware.processors = Some(Processors::shared(16))).run(|lab| {
+        let clients = [(); 2].map(|()| second_client(lab));
+        lab.set_processors(busy);
+        for at in 0..3_000 {
+            let letter = lab.note(carrier(0, at % SLOTS));
+            send_as(lab, clients[0], &letter, control);
+            if at % 5 == 0 {
+                let letter = lab.note(planner(0, at % SLOTS));
+                send_as(lab, clients[1], &letter, terms(Priority::Normal, 300));
+            }
+            lab.run_for(ms(1));
+        }
+        lab.run_for(ms(500));
+        refused = (tally(lab, clients[0]).1, tally(lab, clients[1]).1);
+    });
+    refused
+}
+
+#[test]
+fn control_that_a_node_makes_late_has_lower_priorities_refused_but_hopeless_deadlines_do_not() {
+    assert_eq!(refused_on_a_busy_host(control(100)), (0, 0));
+    assert!(matches!(refused_on_a_busy_host(control(16)), (150.., 100..)));
+    assert!(matches!(refused_on_a_busy_host(control(1)), (2_000.., 0)));
+    assert!(matches!(refused_on_a_busy_host(Terms { backdate: ms(99), ..control(100) }), (2_000.., 0)));
 }
 
 #[test]

@@ -79,31 +79,41 @@ struct Record {
 }
 
 #[derive(Default)]
-pub(super) struct Crashes(FxHashMap<Source, Record>);
+pub(super) struct Crashes {
+    records: FxHashMap<Source, Record>,
+    /// By handler, when the last pause of any source ends.
+    pauses: FxHashMap<Handler, Instant>,
+}
+
+type Handler = (ActorType, Option<Kind>);
 
 impl Crashes {
-    pub(super) fn is_empty(&self) -> bool {
-        self.0.is_empty()
+    /// Whether some turns of this handler are paused now.
+    #[inline]
+    pub(super) fn may_pause(&self, now: Instant, handler: impl FnOnce() -> Handler) -> bool {
+        !self.pauses.is_empty() && self.pauses.get(&handler()).is_some_and(|&until| now < until)
     }
 
     fn note(&mut self, now: Instant, source: Source, kin: Option<Source>) {
-        self.0.retain(|_, record| now - record.paused_until < FORGOTTEN_AFTER);
-        if let Some(kin) = kin.filter(|_| !self.0.contains_key(&source)) {
+        self.records.retain(|_, record| now - record.paused_until < FORGOTTEN_AFTER);
+        if let Some(kin) = kin.filter(|_| !self.records.contains_key(&source)) {
             self.count(now, kin, ACTORS_TOLERATED);
         }
         self.count(now, source, TOLERATED);
     }
 
     fn count(&mut self, now: Instant, source: Source, tolerated: u32) {
-        let record = self.0.entry(source).or_insert(Record { crashes: 0, paused_until: now });
+        let record = self.records.entry(source).or_insert(Record { crashes: 0, paused_until: now });
         record.crashes += 1;
         let pause =
             record.crashes.checked_sub(tolerated + 1).map_or(Span::ZERO, |n| PAUSE * (1 << n.min(16)));
         record.paused_until = now + pause.min(PAUSE_MAX[source.part as usize]);
+        let last = self.pauses.entry((source.actor_type, source.kind)).or_insert(now);
+        *last = record.paused_until.max(*last);
     }
 
     fn paused_until(&self, now: Instant, source: Source, kin: Option<Source>) -> Option<Instant> {
-        let records = kin.into_iter().chain([source]).filter_map(|it| self.0.get(&it));
+        let records = kin.into_iter().chain([source]).filter_map(|it| self.records.get(&it));
         records.map(|record| record.paused_until).max().filter(|&until| now < until)
     }
 }
@@ -211,13 +221,13 @@ impl Executor {
         schedule: &mut Schedule,
         number: u64,
     ) -> bool {
-        if self.crashes.is_empty() {
+        if self.crashes.pauses.values().all(|&until| until <= cx.host.net.now()) {
             return false;
         }
         let Some((slot, source)) = source_of(cx.view(), schedule, number) else { return false };
         let Some(until) = self.paused_for_crashes(cx.host.net.now(), slot, source) else { return false };
         if source.sender.is_some() {
-            let is_own = self.crashes.0.get(&source).is_some_and(|record| record.paused_until == until);
+            let is_own = self.crashes.records.get(&source).is_some_and(|record| record.paused_until == until);
             let whose = if is_own { "this sender's" } else { "many other senders'" };
             let why = format!("it was not run, since {whose} last ones of its kind crashed their handler");
             cx.miss(schedule, number, Reason::HandlerFailed(why.into()));

@@ -173,6 +173,13 @@ impl Returned {
         Some(first..self.next)
     }
 
+    /// The item of this turn, if its job passed it over as expired.
+    #[inline]
+    pub(in crate::leader) fn expired(&self, at: usize) -> Option<u64> {
+        let turn = &self.batch.turns[at];
+        matches!(turn.end, TurnEnd::Expired).then_some(turn.item)
+    }
+
     /// The actor of a long turn, and when that began.
     pub(in crate::leader) fn long_turn(&self) -> Option<(u32, Instant)> {
         (self.job.class == Class::Long).then(|| (self.job.slots[0], self.job.started))
@@ -325,6 +332,7 @@ impl Executor {
         if job.class == Class::Short && batch.turns.iter().all(|turn| turn.end.took() <= LONG_TURN) {
             let waited = cx.host.net.now() - job.started - job.cost * 2;
             cx.host.net.load.observe_job(waited);
+            schedule.note_wait(cx.now.upper, job.number, cx.host.net.now() - job.started - job.likely);
         }
         prefetch_batch(cx.view(), schedule, outbound, &batch);
         let redos = batch.turns.split_off(batch.turns.len() - batch.redone.len());
@@ -413,7 +421,7 @@ pub(in crate::leader) fn review_turn(
         cx.host.handlers.observe(cx.host.net.now(), budget, turn.end.took());
     }
     match &turn.end {
-        TurnEnd::NotRun | TurnEnd::Ran { .. } | TurnEnd::FailedAfterOthers(_) => None,
+        TurnEnd::NotRun | TurnEnd::Expired | TurnEnd::Ran { .. } | TurnEnd::FailedAfterOthers(_) => None,
         TurnEnd::Overran { took } => {
             let item = schedule.get(turn.item)?;
             let is_to_blame = *took > jobs::time_allowed(item.cost) && returned.job.overrun.is_proven();

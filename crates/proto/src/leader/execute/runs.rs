@@ -9,8 +9,8 @@
 //! before then has only lost frames, which their senders repeat.
 //!
 //! A run takes each stream in order, and only messages that are sound and that have nothing to wait for. It begins
-//! only on a free worker with nothing ready, and occupies that like any batch. While it is out, its streams are not
-//! looked at, and its actors are in its job.
+//! on a free worker, and occupies that like any batch. It goes ahead of what is ready only if that is due later, and the
+//! plan has time for both. While it is out, its streams are not looked at, and its actors are in its job.
 //!
 //! If a turn fails, the job is slow, or a stop or a rule comes between, no turn of it counts. The messages are then
 //! unpacked and admitted one by one, as if there had been no run. So a run decides no failure, and promises nothing.
@@ -46,7 +46,7 @@ const TURNS_MAX: usize = 4096;
 /// What an actor's state is expected to log, and to take to save, until a run has shown that.
 const ACTOR_BYTES_GUESS: usize = 256;
 const SAVING_GUESS: Span = Span::micros(1);
-/// Packed messages wait this long for a run to begin. Then other work is keeping the worker, and they must compete.
+/// Packed messages wait this long for a run to begin. Then those that are short of time must compete for the worker.
 const WAIT_MAX: Span = Span::millis(2);
 /// So many runs in a row may come to nothing. After each further one there is none for twice as long, up to a limit.
 const LOST_TOLERATED: u32 = 2;
@@ -58,6 +58,7 @@ pub(in crate::leader) struct Runner {
     offers: Vec<(StreamKey, u64)>,
     /// Since when there have been some, and no run.
     waiting_since: Instant,
+    gives_way_until: Instant,
     paused_until: Instant,
     /// How many in a row have not counted.
     lost: u32,
@@ -129,6 +130,7 @@ impl Default for Runner {
             offers: Vec::new(),
             waiting_since: Instant::NEVER,
             paused_until: Instant::LONG_AGO,
+            gives_way_until: Instant::LONG_AGO,
             lost: 0,
             out: None,
             written_off: Vec::new(),
@@ -142,6 +144,23 @@ impl Default for Runner {
 }
 
 impl Runner {
+    /// Whether a turn of this cost is cheap enough for a run.
+    #[inline]
+    pub(in crate::leader) fn may_take(cost: Cost) -> bool {
+        cost.saving == Span::ZERO && cost.in_run() <= TURN_MAX && cost.bytes <= TURN_BYTES_MAX
+    }
+
+    /// Whether offers have just waited too long for the worker.
+    pub(in crate::leader) fn has_given_way(&self, now: Instant) -> bool {
+        now < self.gives_way_until
+    }
+
+    /// The streams that this step has offered so far.
+    #[inline]
+    pub(in crate::leader) fn offered(&self) -> impl ExactSizeIterator<Item = StreamKey> {
+        self.offers.iter().map(|it| it.0)
+    }
+
     pub(in crate::leader) fn is_paused(&self, now: Instant) -> bool {
         now < self.paused_until
     }
@@ -170,7 +189,7 @@ impl Runner {
     pub(in crate::leader) fn gives_way(&mut self, now: Instant, tick: Span) -> bool {
         let has_waited = now - self.waiting_since >= WAIT_MAX;
         if has_waited {
-            (self.waiting_since, self.paused_until) = (Instant::NEVER, now + tick);
+            (self.waiting_since, self.gives_way_until) = (Instant::NEVER, now + tick);
         }
         has_waited
     }
@@ -244,7 +263,8 @@ impl Runner {
 
     /// `bytes_max` is what one entry should have of it.
     pub(in crate::leader) fn draft(&mut self, view: View, schedule: &Schedule, bytes_max: usize) -> RunDraft {
-        let is_awaited = schedule.must_make_way(view.now.upper, WorkerId::FIRST, TAKES_MAX);
+        let now = view.now.upper;
+        let is_awaited = schedule.must_make_way(now, &schedule.pace(now, WorkerId::FIRST), TAKES_MAX);
         self.seats.clear();
         RunDraft {
             plan: RunPlan {
@@ -261,7 +281,8 @@ impl Runner {
             takes_max: if is_awaited { TAKES_BESIDE_RIGID } else { TAKES_MAX },
             saving: self.saving,
             turns_max: self.turns_max,
-            actors_max: bytes_max / self.actor_bytes.max(Op::OVERHEAD),
+            // Only a run can lower the estimate again.
+            actors_max: (bytes_max / self.actor_bytes.max(Op::OVERHEAD)).max(1),
             bytes_max,
             expires: UpperTime::NEVER,
             is_full: false,
@@ -328,7 +349,7 @@ impl RunDraft {
         kind: Kind,
         (actor_type, state_bytes, cost): (ActorType, usize, Cost),
     ) -> Option<u16> {
-        if cost.saving > Span::ZERO || cost.in_run() > TURN_MAX || cost.bytes > TURN_BYTES_MAX {
+        if !Runner::may_take(cost) {
             return None;
         }
         if known.is_none() {

@@ -206,7 +206,7 @@ impl Router {
                 }
                 Arrival::Late(count) => self.refuse_packed(cx, visit, id, Some(count)),
                 Arrival::Packed if self.is_shut_to(cx, stream) => self.refuse_packed(cx, visit, id, None),
-                Arrival::Packed if self.may_run(cx, stream) => {
+                Arrival::Packed if self.may_run(cx, id) => {
                     visit.note_offered();
                     return self.executor.runner.offer(stream, visit.end());
                 }

@@ -45,6 +45,7 @@ impl Router {
                 && claims::has_room(cx.view(), &self.schedule, (id, &message), priority, hindrances)
         });
         let Some(takes) = takes else { return Some(message) };
+        self.schedule.note_window(cx.now.upper, message.target, priority, claim.window);
         let best_effort = !claims::is_promised(cx.view(), &self.schedule, &message, &claim);
         let inbound =
             Arc::new(Inbound::new((id.stream.party, message), priority, best_effort, (cx.now.lower, false)));

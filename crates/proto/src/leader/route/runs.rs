@@ -2,7 +2,7 @@
 
 use super::Router;
 use crate::{
-    ActorType, Blob, Part, Span,
+    ActorType, Blob, Job, Part, Span,
     cache::Prefetch,
     job::{
         Batch, Crashed,
@@ -11,7 +11,7 @@ use crate::{
     leader::{
         admission::{self, stops},
         context::Context,
-        execute::{Lent, Returned, RunDraft, Running, Stretch, stretches},
+        execute::{Lent, Returned, RunDraft, Runner, Running, Stretch, stretches},
         forgetting, link_share,
         schedule::{Cost, Queue, WorkerId},
     },
@@ -24,6 +24,8 @@ use crate::{
 
 /// A run may pass the bytes that it was planned with by this part of them, and still fits one entry.
 const EXCESS_ONE_IN: usize = 3;
+/// With less time left, a message is admitted at once, while it can still be accepted.
+const WAITS_FROM: Span = Span::millis(40);
 const RECORDS_AHEAD: usize = 12;
 
 /// A stream, while a run is planned.
@@ -48,12 +50,48 @@ struct OpenFrame {
 
 impl Router {
     /// Whether a stream's packed messages should wait for a run.
-    pub(super) fn may_run(&self, cx: &Context, stream: StreamKey) -> bool {
-        !self.executor.runner.is_paused(cx.host.net.now())
-            && self.schedule.is_nearly_idle()
+    pub(super) fn may_run(&mut self, cx: &Context, id @ MessageId { stream, .. }: MessageId) -> bool {
+        let (runner, now) = (&self.executor.runner, cx.host.net.now());
+        let is_run_near = self.schedule.is_nearly_idle() && !runner.has_given_way(now);
+        !runner.is_paused(now)
             && self.backlog.is_empty()
             && !self.intake.has_deferred(stream.party)
             && self.raised(cx, stream).is_none()
+            && (is_run_near || self.may_outwait_backlog(cx, id))
+    }
+
+    /// Whether they are cheap enough for a run, and have the time to wait for one. Admitted one by one they would cost
+    /// several times as much, and so could keep up the very backlog that kept them from a run.
+    #[cold]
+    fn may_outwait_backlog(&mut self, cx: &Context, id: MessageId) -> bool {
+        let Some((first, ..)) = self.intake.peek(id, cx.host.net.now(), cx.now) else { return false };
+        let may_wait = first.expires() - cx.now.upper > (first.deadline / 2).max(WAITS_FROM)
+            && self.schedule.has_one_short_worker()
+            && cx.state().actors.contains_key(&first.target)
+            && !cx.host.rules.records(first.kind)
+            && self.is_clear_for(cx, first.target, first.kind)
+            && self.schedule.is_at_first_worker(first.target)
+            && Runner::may_take(self.costs.plan(cx.view(), first.target, first.kind).1);
+        if may_wait {
+            self.executor.expect_pressing(cx.host.net.now());
+        }
+        may_wait
+    }
+
+    /// Whether the streams on offer should run before the items that are ready, which are due later and can wait.
+    #[inline]
+    pub(super) fn is_run_next(&self, cx: &Context) -> bool {
+        let first = |stream: StreamKey| {
+            let id = MessageId { stream, seq: cx.state().inbox.end(stream) };
+            Some((self.intake.peek(id, cx.host.net.now(), cx.now)?.0.expires(), stream.track.priority()))
+        };
+        self.executor.runner.offered().len() > 0
+            && self.executor.plain.is_empty()
+            && self.schedule.is_free(WorkerId::FIRST)
+            && !self.schedule.is_nearly_idle()
+            && (self.executor.runner.offered().filter_map(first).min()).is_some_and(|(due, priority)| {
+                self.schedule.lets_pass(cx.now.upper, due, priority, Job::BRIEF)
+            })
     }
 
     /// Whether every message of this stream would be refused as overloaded now.
@@ -93,19 +131,20 @@ impl Router {
         }
     }
 
-    /// Call it after all else that could start.
+    /// Call it after all else that could start, unless the run [`is_next`](Self::is_run_next).
     #[inline]
-    pub(super) fn dispatch_run(&mut self, cx: &mut Context) {
+    pub(super) fn dispatch_run(&mut self, cx: &mut Context, is_next: bool) {
         if let Some(offers) = self.executor.runner.take_offers(cx.host.net.now()) {
-            self.take_offers(cx, offers);
+            self.take_offers(cx, offers, is_next);
         }
     }
 
     #[inline(never)]
-    fn take_offers(&mut self, cx: &mut Context, offers: Vec<(StreamKey, u64)>) {
+    fn take_offers(&mut self, cx: &mut Context, offers: Vec<(StreamKey, u64)>, is_next: bool) {
         let (step, is_free) = (cx.host.net.step, self.schedule.is_free(WorkerId::FIRST));
-        let is_idle = self.executor.plain.is_empty() && !self.has_ready();
-        if !is_free || !is_idle || !self.schedule.is_free(WorkerId::SAFETY) {
+        let is_idle =
+            self.executor.plain.is_empty() && !self.has_plain() && self.schedule.ready(WorkerId::FIRST) == 0;
+        if !is_free || !(is_idle || is_next) || !self.schedule.is_free(WorkerId::SAFETY) {
             // What is ahead of them must not wait for the tick.
             let was_lazy = self.has_ready() && !std::mem::replace(&mut cx.urgency.eager, true);
             cx.urgency.again_if(self.executor.runner.gives_way(step.now, step.tick) || was_lazy);
@@ -266,11 +305,13 @@ impl Router {
         if is_special
             || !self.is_clear_for(cx, target, kind)
             || !self.executor.may_seat(cx.view(), target, kind)
+            || !self.schedule.is_at_first_worker(target)
         {
             return None;
         }
         let vetted = admission::vet(cx, &mut self.rules, &mut self.costs, id, &mut message);
         self.route(cx);
+        self.schedule.note_window(cx.now.upper, target, id.stream.track.priority(), deadline);
         let actor = cx.state().actors.get(&target)?;
         actor.saved[Part::Body as usize].prefetch();
         Some((actor.actor_type, actor.saved[Part::Body as usize].len(), vetted.ok()?.cost))

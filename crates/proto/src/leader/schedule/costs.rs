@@ -31,6 +31,8 @@ const SLOW_FROM: Span = Span::micros(100);
 #[derive(Clone, Copy, Debug, Default)]
 pub(in crate::leader) struct Cost {
     pub time: Span,
+    /// The part of that which its handler has lately left unused, in nanoseconds.
+    pub spare_nanos: u32,
     /// That it writes and sends.
     pub bytes: u32,
     /// To serialize its actor's state, if that is large, compare it with the last and keep it.
@@ -42,6 +44,11 @@ pub(in crate::leader) struct Cost {
 impl Cost {
     pub(super) fn excess(self) -> Span {
         Span::micros(self.excess_micros.into())
+    }
+
+    #[inline]
+    pub(in crate::leader) fn spare(self) -> Span {
+        Span(self.spare_nanos.into())
     }
 
     /// Its time, for a turn of a run.
@@ -153,7 +160,10 @@ impl Costs {
         let body = view.state.actors.get(&slot).filter(|_| part != Some(Part::Latch));
         let saving = self.saving(actor_type, body.map_or(0, |it| it.saved[Part::Body as usize].len()));
         let (time, bytes) = (budget.time.max(measured.time) + OVERHEAD, budget.bytes.max(measured.bytes));
-        (part, Cost { time, bytes, saving, excess_micros })
+        // A stop's batch goes by budgets alone.
+        let spare = if part == Some(Part::Latch) { Span::ZERO } else { budget.time - measured.time };
+        let spare_nanos = spare.0.clamp(0, u32::MAX.into()) as u32;
+        (part, Cost { time, spare_nanos, bytes, saving, excess_micros })
     }
 
     #[inline]

@@ -44,6 +44,18 @@ impl Schedule {
         self.workers[worker.at()].is_for_long_turns
     }
 
+    #[inline]
+    pub(in crate::leader) fn has_one_short_worker(&self) -> bool {
+        self.workers.len() == 3
+    }
+
+    /// Whether all that waits for this actor is with the first worker.
+    #[inline]
+    pub(in crate::leader) fn is_at_first_worker(&self, slot: u32) -> bool {
+        !self.uses_homes
+            || self.home_of(slot).is_none_or(|home| home.worker == WorkerId::FIRST && home.guests == 0)
+    }
+
     pub(super) fn home_of(&self, slot: u32) -> Option<&Home> {
         self.homes.get(&slot)
     }
@@ -229,7 +241,7 @@ impl Schedule {
     pub(super) fn tidy_homes(&mut self, now: UpperTime) {
         /// Homes are used for this long after a long turn, so that other shards do not pay for them.
         const KEPT_FOR: Span = Span::secs(60);
-        let is_needless = self.workers.len() == 3 && now - self.long_turn_at > KEPT_FOR;
+        let is_needless = self.has_one_short_worker() && now - self.long_turn_at > KEPT_FOR;
         let is_plain = |home: &Home| home.worker == WorkerId::FIRST && home.long_turns == 0;
         self.uses_homes = self.uses_homes && !(is_needless && self.homes.values().all(is_plain));
         shrink(&mut self.homes);

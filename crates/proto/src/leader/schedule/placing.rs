@@ -6,7 +6,7 @@ use super::{
     costs::Cost,
     item::{Item, Queue, Rigidity, Work, WorkerPlace},
     lending::LENT_MAX,
-    plan::Need,
+    plan::{AT_ONCE_MAX, Need},
     shares::OWED,
     speed::STRETCH_MIN,
     worker::{UNDONE_MAX, Worker, WorkerId},
@@ -129,6 +129,7 @@ impl Schedule {
     ) -> Option<Span> {
         let (takes, worker) = (self.speed.takes(claim.cost), &self.workers[WorkerId::FIRST.at()]);
         let fits = self.is_nearly_idle()
+            && self.is_at_first_worker(claim.queue.slot())
             && ahead + takes <= LONG_TURN.min(step.tick / 2)
             && claim.cost.saving == Span::ZERO
             && self.last_of(claim.queue).is_none_or(|last| {
@@ -146,11 +147,41 @@ impl Schedule {
         fits.then_some(takes)
     }
 
-    /// Whether one worker has all ordinary turns, and its next batch can take all that are ready.
+    /// Whether one worker has all short turns, and its next batch can take all that are ready.
     #[inline]
     pub(in crate::leader) fn is_nearly_idle(&self) -> bool {
         let plan = &self.workers[WorkerId::FIRST.at()].plan;
-        !self.uses_homes && (plan.total() <= BOOKED_BESIDE_MAX || plan.loose() <= BOOKED_BESIDE_MAX)
+        self.has_one_short_worker()
+            && (plan.total() <= BOOKED_BESIDE_MAX || plan.loose() <= BOOKED_BESIDE_MAX)
+    }
+
+    /// Whether unbooked work that is due then may start now, ahead of what is ready, if it takes this long.
+    pub(in crate::leader) fn lets_pass(
+        &self,
+        now: UpperTime,
+        due: UpperTime,
+        rank: Priority,
+        takes: Span,
+    ) -> bool {
+        let worker = &self.workers[WorkerId::FIRST.at()];
+        let ends = worker.free_at(now) + worker.plan.shares.pad(rank).of(takes + AT_ONCE_MAX);
+        self.next_up(WorkerId::FIRST).is_some_and(|next| due < next.due)
+            && worker.fits(now, &Need { rank, due: ends, takes, ahead: Span::ZERO, rigid: None })
+    }
+
+    /// For a message that takes no place: keeps long turns from making its like late.
+    #[inline]
+    pub(in crate::leader) fn note_window(
+        &mut self,
+        now: UpperTime,
+        slot: u32,
+        priority: Priority,
+        window: Span,
+    ) {
+        if self.uses_homes {
+            self.bars.note(now, slot, priority, window);
+            self.workers[WorkerId::FIRST.at()].narrowest[priority as usize].note(now, window);
+        }
     }
 
     /// How many a message would lend to, how early it is booked, whether it shares a save, and its claim then.

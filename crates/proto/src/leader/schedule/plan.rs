@@ -11,7 +11,8 @@
 //! Whatever arrives after such a span has begun is tested from then, against all that is still due. Turns are not
 //! interrupted, so the first span begins when the running batch ends, a held booking opens one short batch late, and
 //! a long turn passes no rigid booking that it would make late ([`Plan::would_delay`]). A turn's cost includes its
-//! share of the node's own thread and of the log ([`super::speed`]), which are therefore never the limit.
+//! share of the node's own thread and of the log ([`super::speed`]). That thread has other work too, so a batch makes up
+//! for the time that its worker has waited for it ([`super::pacing`]).
 //!
 //! Each rank sees every cost padded by what it must leave to those above ([`super::shares`]). That only makes the test
 //! stricter, so the argument needs nothing from it.
@@ -182,6 +183,17 @@ impl Plan {
     #[inline(always)]
     pub(super) fn rigid_must_start(&self) -> UpperTime {
         self.rigid.all(OWED).latest_start
+    }
+
+    /// When the rigid bookings must begin, for those from this one on to end in time.
+    pub(super) fn rigid_must_start_for(&self, key: Key) -> UpperTime {
+        let [before, after] = self.rigid.around(key, OWED);
+        after.latest_start - before.cost
+    }
+
+    /// Asks `test` about each rigid booking that opens by then, the most urgent first, until it says yes.
+    pub(super) fn any_rigid(&self, by: UpperTime, test: &mut impl FnMut(u64) -> bool) -> bool {
+        self.rigid.any_opening((UpperTime::NEVER, u64::MAX), by, test)
     }
 
     pub(super) fn due_by(&self, due: UpperTime) -> Span {

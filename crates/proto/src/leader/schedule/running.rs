@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 
 use super::{
-    BATCH_MIN, LONG_TURN, START_UP, Schedule, WAKE_UP,
+    START_UP, Schedule, WAKE_UP,
     item::{Item, Stage, Work},
     lines::Awaited,
     placing::first_fit,
@@ -248,13 +248,6 @@ impl Schedule {
         self.workers[item.place.worker.at()].plan.stretched(item.place.takes)
     }
 
-    /// Whether one more turn in a batch that takes this long could keep a rigid booking from its worker for too long.
-    #[inline]
-    pub(in crate::leader) fn must_make_way(&self, now: UpperTime, id: WorkerId, takes: Span) -> bool {
-        let plan = &self.workers[id.at()].plan;
-        takes >= BATCH_MIN && now + plan.stretched(takes + LONG_TURN) > plan.rigid_must_start()
-    }
-
     /// Leaves a long turn that was just taken waiting, if it would make a guest of its actor's late, or a booking
     /// that is due sooner. That one may be stuck, so the wait ends when the long turn must start.
     pub(in crate::leader) fn yields(&mut self, now: UpperTime, timeline: &Timeline, number: u64) -> bool {
@@ -318,17 +311,6 @@ impl Schedule {
             self.wake(number);
         }
         has_moved
-    }
-
-    /// Whether it is a best-effort message with no time left behind the turns of a batch that take `ahead`. The job would
-    /// then run none of its actor's later turns, of which some are accepted.
-    #[inline]
-    pub(in crate::leader) fn would_spoil_batch(&self, now: UpperTime, ahead: Span, number: u64) -> bool {
-        let Some(item) = self.get(number) else { return false };
-        let ends = now + super::START_UP + ahead + item.cost;
-        item.is_best_effort()
-            && item.message().is_some_and(|(_, it)| it.message.expires() < ends)
-            && self.promised(item.slot).next().is_some()
     }
 
     /// Whether it is a best-effort message that would, if it started then, make an accepted one of its sender's miss.

@@ -66,6 +66,8 @@ pub(super) struct Worker {
     pub guests_until: UpperTime,
     /// When its last batch began and what that was, if more work was waiting behind it.
     pub backlog: Option<(UpperTime, Shift)>,
+    /// When its last batch came back, and for how much of its time away that was not running.
+    pub last_wait: (UpperTime, Span),
     /// When the time that it keeps for reports will be whole again.
     reports_until: UpperTime,
     /// By priority.
@@ -90,6 +92,7 @@ impl Worker {
             guests,
             guests_until,
             backlog,
+            last_wait: (UpperTime::LONG_AGO, Span::ZERO),
             narrowest,
         }
     }
