@@ -1,5 +1,7 @@
 # A file is a proposal
 
+This was the design of 0.7.0 and 0.8.0. Since then [only `apply` changes a layout](only-apply.md).
+
 ## The problem
 
 In 0.6.0 a node ran an edit of its own files at once, and guessed in another way for each field what was merely old. Outside tests found eight bugs of that kind. In the worst, three nodes of seven restarted without a rule and delivered an unlocked lift.

@@ -1,5 +1,7 @@
 # What `apply` may undo
 
+This was the design of 0.7.0 and 0.8.0. `apply` now [compares whole files](bugs/0.8.0/fleet-18.md) with those that its user has seen.
+
 ## The problem
 
 `apply` compared whole files with the newest version. So a directory with an older rules file dropped whatever someone else had added, and exited 0. The manual's first example did it.

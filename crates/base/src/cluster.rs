@@ -275,7 +275,7 @@ pub struct Edition {
     pub line: u64,
     /// Of the newest version that it knows the nodes to have agreed on. The first is 1.
     pub number: u32,
-    /// How many nodes it knows. An edit of its own file may have added some.
+    /// How many nodes it knows. Its own files may have more than that version.
     pub nodes: u32,
     /// In a node, that version's [step](Growth::step). Its own cluster has an earlier one if it cannot run those actors.
     pub step: u32,

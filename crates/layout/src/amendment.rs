@@ -66,6 +66,15 @@ impl Amendment {
         Self { awaits_rules, ..self }
     }
 
+    /// It then also passes with the votes of all nodes that it leaves in service, if none that it retires answers.
+    #[must_use]
+    pub fn accepting_loss(mut self, accepts_loss: bool) -> Self {
+        if let (Stage::Proposing(proposal), true) = (&mut self.stage, accepts_loss) {
+            proposal.accept_loss();
+        }
+        self
+    }
+
     pub fn progress(&self) -> Progress {
         match &self.stage {
             Stage::Proposing(proposal) if proposal.offered().is_none() => {

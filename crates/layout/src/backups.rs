@@ -1,7 +1,10 @@
 //! The layout that goes with a backup, and what a restore makes of it.
 
+use std::sync::Arc;
+
 use tidegate_link::RestoreId;
 use tidegate_proto::Blob;
+use toml_edit::{DocumentMut, value};
 
 use crate::{Extent, Head, NodeEntry, Stored, Version, version::encode};
 
@@ -78,6 +81,20 @@ impl Version {
                     (new.address, new.host.clone(), Default::default());
             }
         }
-        (head != **self.head() && head.is_sound()).then(|| self.saying(head, self))
+        let mut texts = self.texts().filter(|_| head != **self.head() && head.is_sound())?;
+        texts.cluster = texts.cluster.and_then(|text| with_addresses(&text, &head));
+        Some(self.with_texts(head, &texts))
     }
+}
+
+/// So that what `layout` prints is what its version's head says. `None` if the text is not that head's cluster file.
+fn with_addresses(text: &str, head: &Head) -> Option<Arc<str>> {
+    let mut file: DocumentMut = text.parse().ok()?;
+    for (at, node) in head.nodes.iter().enumerate() {
+        let entry = file.get_mut("node")?.get_mut(at)?.as_table_like_mut()?;
+        if entry.get("address")?.as_str()? != node.place() {
+            entry.insert("address", value(node.place()));
+        }
+    }
+    Some(file.to_string().into())
 }

@@ -72,7 +72,9 @@ impl Version {
         let (old, new) = (self.head(), next.head());
         let (mut changes, mut rest) = (old.changes_to(new), Vec::new());
         rest.extend((old.name != new.name).then(|| format!("rename the cluster to {}", new.name)));
-        rest.extend((old.mtu != new.mtu).then(|| format!("change mtu from {} to {}", old.mtu, new.mtu)));
+        let mtu =
+            || format!("change mtu from {} to {}, for processes that start from seeds", old.mtu, new.mtu);
+        changes.extend((old.mtu != new.mtu).then(mtu).map(Change::live));
         let clusters = (old.parts[0] != new.parts[0]).then(|| self.cluster().zip(next.cluster()));
         let displaces = clusters.iter().flatten().any(|(old, new)| displaces(old, new));
         if let Some(clusters) = clusters {
@@ -89,6 +91,39 @@ impl Version {
         }
         changes.extend(rest.into_iter().map(|words| Change { displaces, ..Change::at_restart(words) }));
         changes
+    }
+
+    /// Those of its synchronizers that no rules file of `other` has in the same form, in words.
+    pub fn synchronizers_missing_from(&self, other: &Self) -> Vec<String> {
+        let (mut own, theirs) = (self.synchronizers(), other.synchronizers());
+        own.retain(|name, forms| {
+            !theirs.get(name).is_some_and(|all| forms.iter().all(|it| all.contains(it)))
+        });
+        own.into_keys().map(|name| format!("synchronizer {name}")).collect()
+    }
+
+    /// Whether these files say anything else of trips than `agreed` does.
+    pub fn changes_trips_of(&self, agreed: &Self) -> bool {
+        let [old, new] = [agreed, self].map(|version| {
+            Vec::from_iter(
+                version.synchronizers().into_values().flatten().filter(|it| it.get("trips").is_some()),
+            )
+        });
+        old != new
+    }
+
+    /// The forms that each name has in its rules files.
+    fn synchronizers(&self) -> BTreeMap<String, Vec<toml::Value>> {
+        let texts = self.texts().unwrap_or_default().rules;
+        let files = texts.iter().filter_map(|text| text.parse::<toml::Table>().ok());
+        let mut by_name = BTreeMap::<_, Vec<_>>::new();
+        for entry in files.filter_map(|file| file.get("synchronizer")?.as_array().cloned()).flatten() {
+            let name = entry.get("name").and_then(toml::Value::as_str).unwrap_or_default().to_owned();
+            let forms = by_name.entry(name).or_default();
+            forms.push(entry);
+            forms.dedup();
+        }
+        by_name
     }
 }
 
@@ -132,7 +167,7 @@ fn of_nodes(old: &Head, new: &Head) -> Vec<Change> {
 }
 
 /// By their keys in the cluster file.
-pub(crate) fn settings(settings: &Settings) -> [(&'static str, String); 11] {
+fn settings(settings: &Settings) -> [(&'static str, String); 11] {
     let Settings {
         drift_ppm,
         report_bound,
@@ -220,18 +255,7 @@ fn of_actors(old: &Cluster, new: &Cluster) -> Vec<String> {
 }
 
 fn of_rules(old: &Version, new: &Version) -> Vec<String> {
-    let [old, new] = [old, new].map(|version| {
-        let texts = version.texts().unwrap_or_default().rules;
-        let files = texts.iter().filter_map(|text| text.parse::<toml::Table>().ok());
-        let mut by_name = BTreeMap::<_, Vec<_>>::new();
-        for entry in files.filter_map(|file| file.get("synchronizer")?.as_array().cloned()).flatten() {
-            let name = entry.get("name").and_then(toml::Value::as_str).unwrap_or_default().to_owned();
-            let forms = by_name.entry(name).or_default();
-            forms.push(entry);
-            forms.dedup();
-        }
-        by_name
-    });
+    let [old, new] = [old, new].map(Version::synchronizers);
     let named = by_name("synchronizer", "change", [&old, &new].map(|all| all.iter().collect()));
     if named.is_empty() { vec!["change the rules".into()] } else { named }
 }

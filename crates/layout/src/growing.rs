@@ -64,7 +64,7 @@ impl Head {
     }
 
     /// Whether it has the same actors, or has grown from those.
-    pub(crate) fn has_actors_of(&self, earlier: &Self) -> bool {
+    pub fn has_actors_of(&self, earlier: &Self) -> bool {
         self.parts[0] == earlier.parts[0] || self.grown.lineage.iter().any(|it| it.actors == earlier.parts[0])
     }
 
@@ -73,7 +73,7 @@ impl Head {
         self.name == other.name && self.settings.with_live(&other.settings) == other.settings
     }
 
-    /// Any edit that needs a full stop ends the lineage.
+    /// Any change that no running process could follow ends the lineage.
     pub(crate) fn inherit_growth(&mut self, parent: &Self) {
         self.grown = match self.fixed() == parent.fixed() && self.has_nodes_of(parent) {
             true => parent.grown.clone(),

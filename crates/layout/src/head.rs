@@ -26,7 +26,7 @@ pub struct Head {
     pub revoked: BTreeSet<String>,
     /// Of what each rules file says, however it is laid out. A second is replacing the first.
     pub rules: Vec<Digest>,
-    /// Of each thing that it [remembers](crate::past::Past), and of all rules files that a command has replaced.
+    /// Of each thing that it [remembers](crate::past::Past).
     pub(crate) past: BTreeSet<Digest>,
     /// Of the version's other parts: the actors, the cluster file and the rules files.
     pub(crate) parts: [Digest; 3],
@@ -35,6 +35,9 @@ pub struct Head {
     pub(crate) grown: Grown,
     #[serde(skip)]
     pub(crate) forks: Forks,
+    /// The number of the last version for which every node had to restart, or zero.
+    #[serde(skip)]
+    pub(crate) full_stop: u32,
 }
 
 /// The rules of a version, and its step of growth. A shard takes either up only with a new term.
@@ -49,8 +52,8 @@ pub struct NodeEntry {
     /// The places that it has been moved from.
     pub former: BTreeSet<String>,
     pub is_retired: bool,
-    /// A command has retired it, so only a command takes it back.
-    pub(crate) stays_retired: bool,
+    /// Stored heads have a flag here that nothing reads.
+    pub(crate) unused: bool,
 }
 
 impl NodeEntry {
@@ -90,7 +93,7 @@ impl Head {
     }
 
     /// Likewise, but for the addresses and the MTU, in which machines may see one network differently.
-    pub(crate) fn intent(&self) -> Digest {
+    pub fn intent(&self) -> Digest {
         let nodes = Vec::from_iter(self.nodes.iter().map(|entry| (&entry.spec, entry.is_retired)));
         Digest::of(&(self.fixed(), &self.settings, nodes, &self.rules))
     }
@@ -112,7 +115,7 @@ impl Head {
 
     /// Whether a node that runs this can take all of `next` with no restart.
     pub fn can_become(&self, next: &Self) -> bool {
-        next.extends(self) && next.has_nodes_of(self)
+        next.extends(self) && next.has_nodes_of(self) && next.full_stop == self.full_stop
     }
 
     /// Whether it has the rules and the actors of the agreed version.

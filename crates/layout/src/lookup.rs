@@ -1,6 +1,6 @@
 //! Asks some nodes how they stand, and fetches a version from one of them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidegate_proto::{Instant, NodeId, Peer, Span};
 
@@ -15,9 +15,11 @@ const STRAGGLERS: Span = Span::secs(1);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Wanted {
-    /// The first agreed version that a node has, unless that node is starting with an edit which would shut its clients out.
+    /// The first agreed version that a node has.
     Agreed,
-    /// What the first node to answer runs, which may be an edit of its own files. No client may go by that.
+    /// What the first node with an agreed version runs. That is an earlier one while the node needs a restart.
+    Serving,
+    /// What the first node to answer runs, which may be only its own files. No client may go by that.
     Running,
     /// This one, from a node that has it.
     Exactly(VersionId),
@@ -33,6 +35,8 @@ pub struct Lookup {
     extent: Extent,
     known: Option<Version>,
     stances: BTreeMap<NodeId, Stance>,
+    /// Those that have not supplied a version since they last answered, as one without a lease does not.
+    failed: BTreeSet<NodeId>,
     first_answer: Option<Instant>,
     has_heard_of_agreed: bool,
     ask_at: Instant,
@@ -43,13 +47,14 @@ pub struct Lookup {
 impl Lookup {
     /// Parts that are in `known` are not fetched.
     pub fn new(nodes: Vec<NodeId>, wanted: Wanted, extent: Extent, known: Option<Version>) -> Self {
-        let (stances, first_answer, download, found) = Default::default();
+        let (stances, failed, first_answer, download, found) = Default::default();
         Self {
             nodes,
             wanted,
             extent,
             known,
             stances,
+            failed,
             first_answer,
             has_heard_of_agreed: false,
             ask_at: Instant::LONG_AGO,
@@ -80,16 +85,19 @@ impl Lookup {
 
     fn choose(&self, now: Instant) -> Option<(NodeId, Download)> {
         let fits = |it: &Stance| match self.wanted {
-            Wanted::Agreed => !it.awaits_full_stop_edit,
+            Wanted::Agreed | Wanted::Serving => it.agreed.is_some(),
             Wanted::Exactly(id) => id.digest == it.running || it.agreed == Some(id),
             Wanted::Running | Wanted::Newest | Wanted::Nothing => true,
         };
-        let (&node, stance) =
-            self.stances.iter().filter(|(_, it)| fits(it)).max_by_key(|(_, stance)| stance.agreed)?;
+        let (&node, stance) = self
+            .stances
+            .iter()
+            .filter(|(node, it)| fits(it) && !self.failed.contains(node))
+            .max_by_key(|(_, stance)| stance.agreed)?;
         let is_complete = self.stances.len() == self.nodes.len() || now - self.first_answer? >= STRAGGLERS;
         let version = match self.wanted {
             Wanted::Agreed => stance.agreed?.digest,
-            Wanted::Running => stance.running,
+            Wanted::Serving | Wanted::Running => stance.running,
             Wanted::Exactly(id) => id.digest,
             Wanted::Newest => stance.agreed.filter(|_| is_complete)?.digest,
             Wanted::Nothing => return None,
@@ -103,6 +111,7 @@ impl Errand for Lookup {
         self.download.iter_mut().for_each(|(_, download)| download.hear(now, Peer::Node(from), word));
         if let (&Word::Answer { stance, .. }, true) = (word, self.nodes.contains(&from)) {
             self.stances.insert(from, stance);
+            self.failed.remove(&from);
             self.first_answer.get_or_insert(now);
             self.has_heard_of_agreed |= stance.agreed.is_some();
         }
@@ -116,7 +125,7 @@ impl Errand for Lookup {
         if let Some((node, download)) = &mut self.download {
             match download.advance(now, mail) {
                 Fetched::NotYet => return,
-                Fetched::Never => _ = self.stances.remove(node),
+                Fetched::Never => _ = self.failed.insert(*node),
                 Fetched::Whole(version) => {
                     let is_agreed = self.stances.values().any(|it| it.agreed == Some(version.id()));
                     self.found =

@@ -14,9 +14,8 @@
 //! The run before may also live on. So nodes count as sure together only if they know the same *tickets*, by which the
 //! [registrar](crate::Registrar) tells a node's latest run from the others.
 //!
-//! Nodes that are lost for good can leave too few voters. So an edit of the nodes' own files also passes once every node
-//! that it leaves in service has it, unless a majority answers and is divided. That rests on the operator's word that
-//! the others are gone.
+//! Nodes that are lost for good can leave too few voters. So an operator can have a version that retires them pass with
+//! the votes of all the others, if none of those nodes answers. That rests on the operator's word that they are gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -67,8 +66,10 @@ pub fn can_agree(parent: &Head, stances: &BTreeMap<NodeId, Stance>) -> bool {
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Motion {
     Plain,
-    /// Enough nodes' files say the same.
-    Edit,
+    /// Enough nodes have files with this [intent](Head::intent).
+    Founding(Digest),
+    /// The voters that it retires are silent, and all the others answer.
+    Loss,
     /// The nodes have taken up both rules files, but for at most one in each zone that is silent.
     SecondStep,
 }
@@ -102,8 +103,6 @@ pub(crate) struct Proposal {
     own: Version,
     motion: Motion,
     voters: BTreeSet<NodeId>,
-    /// Of an edit, with the nodes that it leaves in service.
-    intent: Option<(Digest, BTreeSet<NodeId>)>,
     ballot: Ballot,
     phase: Phase,
     round: u64,
@@ -130,8 +129,6 @@ impl Proposal {
         Self {
             voters: parent.as_ref().unwrap_or(&own).head().in_service().collect(),
             motion,
-            intent: (motion == Motion::Edit)
-                .then(|| (own.head().intent(), own.head().in_service().collect())),
             parent,
             own,
             ballot: Ballot { count: 1, nonce },
@@ -143,6 +140,11 @@ impl Proposal {
             is_overtaken: false,
             ask_at: now,
         }
+    }
+
+    /// Call it before any input.
+    pub(crate) fn accept_loss(&mut self) {
+        self.motion = Motion::Loss;
     }
 
     /// What nodes are being asked to accept. Until there is one, the attempt can be dropped with no effect.
@@ -192,18 +194,21 @@ impl Proposal {
 
     fn is_quorum(&self, counts: impl Fn(&Reply) -> bool) -> bool {
         let stance = |node| self.replies.get(node).filter(|reply| counts(reply)).map(|reply| reply.stance);
-        let is_edited = |it: &Stance| self.intent.as_ref().is_none_or(|(intent, _)| it.edit == Some(*intent));
-        let votes = self.voters.iter().filter_map(stance).filter(|it| !self.is_polling() || is_edited(it));
-        let is_unanimous = |(_, nodes): &(_, BTreeSet<_>)| {
-            let has_edit =
-                |node| self.replies.get(node).is_some_and(|it| counts(it) && is_edited(&it.stance));
-            nodes.len() > 1 && nodes.iter().all(has_edit)
+        let is_willing = |it: &Stance| match self.motion {
+            Motion::Founding(intent) if self.is_polling() => it.founding == Some(intent),
+            _ => true,
         };
-        let are_most_gone =
-            || self.has_heard_all() && self.voters.iter().filter_map(stance).count() <= self.voters.len() / 2;
-        let is_any_against = || self.replies.values().any(|it| !is_edited(&it.stance));
-        let may_pass = || !self.is_polling() || are_most_gone() || self.has_heard_all() && !is_any_against();
-        is_majority(votes, self.voters.len()) || self.intent.as_ref().is_some_and(is_unanimous) && may_pass()
+        let is_unanimous = || {
+            let stays =
+                |node: &&NodeId| self.own.head().nodes.get(node.0 as usize).is_some_and(|it| !it.is_retired);
+            let (left, lost): (Vec<&NodeId>, Vec<&NodeId>) = self.voters.iter().partition(stays);
+            let are_gone = || self.has_heard_all() && !lost.iter().any(|it| self.replies.contains_key(it));
+            !left.is_empty()
+                && left.into_iter().all(|it| stance(it).is_some())
+                && (!self.is_polling() || are_gone())
+        };
+        is_majority(self.voters.iter().filter_map(stance).filter(is_willing), self.voters.len())
+            || self.motion == Motion::Loss && is_unanimous()
     }
 
     /// Whether every voter that runs has had the time to answer in this phase.
@@ -275,9 +280,8 @@ impl Proposal {
             Phase::Accepting(version) => Request::Accept { parent, ballot, version: version.id().digest },
             _ => Request::Promise { parent, ballot },
         };
-        let further = self.intent.iter().flat_map(|(_, nodes)| nodes.difference(&self.voters));
         let ask = |&node| (Peer::Node(node), Word::Ask { round: self.round, request });
-        mail.extend(self.voters.iter().chain(further).map(ask));
+        mail.extend(self.voters.iter().map(ask));
     }
 
     pub(crate) fn next_wake(&self) -> Instant {

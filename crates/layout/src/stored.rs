@@ -8,7 +8,6 @@ use tidegate_proto::Blob;
 
 use crate::{
     Extent, Head, Version,
-    merge::Matched,
     version::encode,
     words::{Ballot, Tickets},
 };
@@ -17,14 +16,12 @@ use crate::{
 pub struct Stored {
     /// The newest version that it knows to be agreed.
     pub agreed: Option<Version>,
-    /// The node's own files, as they were when a version last matched or overruled them.
+    /// The last of the node's own files that were in force, or were known to be merely old.
     pub(crate) files: Option<Files>,
     pub(crate) promised: Ballot,
     pub(crate) accepted: Option<(Ballot, Version)>,
     /// Names of revoked keys that the agreed version lacks.
     pub(crate) revoked: BTreeSet<String>,
-    /// Of the text of the node's own rules, when every synchronizer in that was last in force.
-    pub(crate) enforced_rules: Option<Digest>,
     /// The greatest that each node is known to have taken.
     pub(crate) tickets: Tickets,
 }
@@ -32,7 +29,7 @@ pub struct Stored {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Files {
     content: Digest,
-    intent: Digest,
+    pub intent: Digest,
 }
 
 impl Files {
@@ -45,21 +42,6 @@ type Parts = Arc<[Blob]>;
 type Fields = (Option<Parts>, Option<Files>, Ballot, Option<(Ballot, Parts)>);
 
 impl Stored {
-    /// The next version, as these files of the node's own would have it. `None` if they are merely old.
-    pub fn edit(&self, files: &Version) -> Option<Version> {
-        let Some(agreed) = &self.agreed else { return Some(files.clone()) };
-        let in_force = Files::of(agreed.head());
-        if self.has_seen(files.head()) || Files::of(files.head()) == in_force {
-            return None;
-        }
-        let matched = match self.files {
-            Some(last) if last == in_force => Matched::Wholly,
-            Some(last) if last.intent == in_force.intent => Matched::ButForAddresses,
-            _ => Matched::Not,
-        };
-        Some(files.as_edit_of(agreed, matched)).filter(|edit| edit.head().content() != in_force.content)
-    }
-
     /// Whether these are the files that the node last had.
     pub fn has_seen(&self, files: &Head) -> bool {
         self.files == Some(Files::of(files))
@@ -72,7 +54,6 @@ impl Stored {
             agreed: self.agreed.clone(),
             files: self.files,
             revoked: self.revoked.clone(),
-            enforced_rules: self.enforced_rules,
             ..Self::default()
         }
     }
@@ -107,10 +88,7 @@ impl Stored {
         let accepted = self.accepted.as_ref().map(|(ballot, version)| (*ballot, version.parts().clone()));
         let agreed = self.agreed.as_ref().map(|version| version.parts().clone());
         let fields: Fields = (agreed, self.files, self.promised, accepted);
-        let bytes = match self.enforced_rules {
-            Some(text) => encode(&(fields, &self.revoked, text)),
-            None => encode(&(fields, &self.revoked)),
-        };
+        let bytes = encode(&(fields, &self.revoked));
         let older = (Digest::of(&bytes), bytes);
         if self.tickets.is_empty() {
             encode(&older)
@@ -129,14 +107,12 @@ impl Stored {
         };
         let ((agreed, files, promised, accepted), rest): (Fields, _) =
             postcard::take_from_bytes(Some(&bytes).filter(|bytes| Digest::of(bytes) == digest)?).ok()?;
-        // Release 0.6.0 wrote only the fields, and 0.7.0 nothing after the revocations.
-        let (revoked, rest) =
-            if rest.is_empty() { (BTreeSet::new(), rest) } else { postcard::take_from_bytes(rest).ok()? };
-        let enforced_rules = if rest.is_empty() { None } else { Some(postcard::from_bytes(rest).ok()?) };
+        // Release 0.6.0 wrote only the fields, and 0.8.0 a digest after the revocations that nothing reads.
+        let revoked = if rest.is_empty() { BTreeSet::new() } else { postcard::take_from_bytes(rest).ok()?.0 };
         let whole =
             |parts: Parts| Version::from_parts(parts).filter(|it| it.parts().len() == Extent::Whole as usize);
         let agreed = agreed.map_or(Some(None), |parts| whole(parts).map(Some))?;
         let accepted = accepted.map_or(Some(None), |(ballot, parts)| Some(Some((ballot, whole(parts)?))))?;
-        Some(Self { agreed, files, promised, accepted, revoked, enforced_rules, tickets })
+        Some(Self { agreed, files, promised, accepted, revoked, tickets })
     }
 }

@@ -6,12 +6,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidegate_link::{Digest, Network};
 use tidegate_proto::{Blob, Cluster, NodeId};
 
-use crate::{
-    Head, LEVEL, Line, NodeEntry,
-    growing::Grown,
-    line::Forks,
-    past::{Facts, Past, Subject, differences, facts_of_rules},
-};
+use crate::{Head, LEVEL, Line, NodeEntry, growing::Grown, line::Forks, past::Past};
 
 /// What a version keeps of the files that it was made from.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -49,8 +44,6 @@ pub struct Version {
     digest: Digest,
     /// The head's bytes, and as many of its parts as were wanted.
     parts: Arc<[Blob]>,
-    /// For a node's own files: what gave their [meanings](Texts::meanings), and can give that of a merged rules file.
-    pub(crate) meaning_of: Option<fn(&str) -> Digest>,
 }
 
 pub(crate) fn encode(value: &impl Serialize) -> Blob {
@@ -83,7 +76,7 @@ impl Version {
                 host: network.host_names.get(&node).cloned(),
                 former: Default::default(),
                 is_retired: retired.contains(&node),
-                stays_retired: false,
+                unused: false,
             });
         let head = Head {
             level: LEVEL,
@@ -99,26 +92,21 @@ impl Version {
             parts: parts.each_ref().map(Digest::of),
             grown: Grown::of(growth),
             forks: Forks::default(),
+            full_stop: 0,
         };
         Self::of(head, &parts)
     }
 
-    /// With this, the parts of its rules that a command has replaced can give way one by one.
-    #[must_use]
-    pub fn with_meanings_by(self, meaning_of: fn(&str) -> Digest) -> Self {
-        Self { meaning_of: Some(meaning_of), ..self }
-    }
-
     fn of(head: Head, parts: &[Blob]) -> Self {
-        let bytes = if head.forks != Forks::default() {
-            encode(&(&head, &head.grown, &head.forks))
+        let bytes = if head.forks != Forks::default() || head.full_stop > 0 {
+            encode(&(&head, &head.grown, &head.forks, head.full_stop))
         } else if head.grown != Grown::default() {
             encode(&(&head, &head.grown))
         } else {
             encode(&head)
         };
         let parts: Arc<[_]> = [bytes].into_iter().chain(parts.iter().cloned()).collect();
-        Self { head: head.into(), digest: Digest::of(&parts[0]), parts, meaning_of: None }
+        Self { head: head.into(), digest: Digest::of(&parts[0]), parts }
     }
 
     /// `None` unless the first is a sound head, and the others are what it names.
@@ -127,13 +115,9 @@ impl Version {
         let (mut head, mut tail) =
             postcard::take_from_bytes::<Head>(first).ok().filter(|it| it.0.is_sound())?;
         (head.grown, head.forks) = (take_if_any(&mut tail)?, take_if_any(&mut tail)?);
+        head.full_stop = take_if_any(&mut tail)?;
         let is_whole = rest.iter().map(Digest::of).eq(head.parts.into_iter().take(rest.len()));
-        is_whole.then(|| Self {
-            head: head.into(),
-            digest: Digest::of(first),
-            parts: parts.clone(),
-            meaning_of: None,
-        })
+        is_whole.then(|| Self { head: head.into(), digest: Digest::of(first), parts: parts.clone() })
     }
 
     /// Its head with this cluster's actors, if those are the ones that it names.
@@ -154,55 +138,31 @@ impl Version {
         Self::of(Head { rules: texts.meanings.clone(), parts: digests, ..head }, &parts)
     }
 
-    /// These files as the version that follows `parent`.
+    /// These files as the version that follows `parent`. Every process is to follow the nodes whose addresses differ.
     pub(crate) fn after(&self, parent: &Self) -> Self {
         self.edited(|head| {
             (head.number, head.parent) = (parent.head.number.saturating_add(1), Some(parent.digest));
             head.inherit_past(&parent.head);
             head.inherit_growth(&parent.head);
             head.inherit_forks(&parent.head);
-            if head.intent() != parent.head.intent() {
-                head.remember(&Past::Intent(parent.head.intent()));
-            }
-            if head.rules != parent.head.rules {
-                head.past.remove(&Digest::of(&Past::Halfway(&parent.head.rules)));
-                for subject in differences(&parent.facts_of_rules(), &self.facts_of_rules()) {
-                    head.remember(&Past::Changed(subject));
-                }
-            }
+            head.full_stop = parent.head.full_stop;
             head.revoked.extend(parent.head.revoked.iter().cloned());
             for (new, old) in head.nodes.iter_mut().zip(&parent.head.nodes) {
-                new.former.extend(old.former.iter().cloned());
-                new.stays_retired = new.is_retired && (new.stays_retired || old.stays_retired);
+                new.former.extend(old.former.iter().cloned().chain([old.place()]));
                 new.former.remove(&new.place());
             }
         })
     }
 
-    /// Likewise for a command's files, and every process is to follow the nodes whose addresses differ.
+    /// Likewise for a command's files, which running nodes are to take.
     pub fn applied_to(&self, parent: &Self) -> Self {
-        let note_past = |head: &mut Head| {
-            let mut replace = |old: &Facts, new: &Facts| {
-                let is_of_new_node =
-                    |subject| matches!(subject, &Subject::Place(_)) && !old.contains_key(subject);
-                for subject in differences(old, new).into_iter().filter(|subject| !is_of_new_node(subject)) {
-                    head.remember(&Past::Replaced(subject, old.get(subject)));
-                }
-            };
-            replace(&parent.head.facts(), &self.head.facts());
-            for (text, meaning) in parent.rules_texts().iter().zip(&parent.head.rules) {
-                if !self.head.rules.contains(meaning) {
-                    replace(&facts_of_rules(text), &self.facts_of_rules());
-                }
-            }
-            head.past.extend((head.rules != parent.head.rules).then(|| Digest::of(&parent.head.rules)));
-            let pairs = head.nodes.iter_mut().zip(&parent.head.nodes);
-            for (new, old) in pairs {
-                new.former.insert(old.place());
-                new.stays_retired = !old.is_retired;
-            }
-        };
-        self.edited(note_past).after(parent).growing_from(parent)
+        self.after(parent).growing_from(parent)
+    }
+
+    /// Likewise, but no node that runs `parent` serves under it before a restart.
+    pub fn at_full_stop_after(&self, parent: &Self) -> Self {
+        let next = self.after(parent).edited(|head| head.full_stop = head.number);
+        if next.head.rules == parent.head.rules { next } else { next.joined() }
     }
 
     /// The files by which the nodes get from `parent` to these, in order. Other rules first hold beside the old ones.
@@ -263,14 +223,6 @@ impl Version {
         let listed = Arc::unwrap_or_clone(self.head.renew(&bare));
         let growth = self.head.growth().clone();
         Some(Arc::new(Cluster { shards, endpoints, sets, dynamic_sets, retirements, growth, ..listed }))
-    }
-
-    pub(crate) fn digest_of_rules_texts(&self) -> Digest {
-        self.head.parts[2]
-    }
-
-    pub(crate) fn rules_texts(&self) -> Vec<Arc<str>> {
-        self.texts().unwrap_or_default().rules
     }
 
     /// `None` unless it was fetched whole.

@@ -1,4 +1,4 @@
-//! Asks nodes whether they could keep a version and run under its rules, before any is asked to vote for it.
+//! Asks nodes whether they could keep a version and start on it, before any is asked to vote for it.
 
 use std::collections::BTreeSet;
 

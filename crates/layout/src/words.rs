@@ -79,7 +79,7 @@ pub enum Word {
     },
     /// That piece will come in its turn.
     Queued,
-    /// Could the node keep this version, and run under its rules? The sender can supply it.
+    /// Could the node keep this version, and start on it? The sender can supply it.
     Vet(Digest),
     Vetted {
         version: Digest,
@@ -145,16 +145,12 @@ pub(crate) type Tickets = BTreeMap<NodeId, Ballot>;
 pub struct Stance {
     /// The newest version that it knows to be agreed.
     pub agreed: Option<VersionId>,
-    /// The version that a node which starts from it is to have. After an edit of its files, that is not agreed yet.
+    /// The version that it runs: its own files before any is agreed, and an earlier one while it needs a restart.
     pub running: Digest,
     /// No turn can run there under other rules than those of the agreed version.
     pub has_taken_rules: bool,
-    /// The [intent](crate::Head::intent) of its edit, if it has one.
-    pub(crate) edit: Option<Digest>,
-    /// It has started with that edit, and has yet to hear how the others stand.
-    pub(crate) is_waiting: bool,
-    /// It is waiting so, and the edit is of what no running client can follow.
-    pub(crate) awaits_full_stop_edit: bool,
+    /// The [intent](crate::Head::intent) of the files with which it would found its cluster.
+    pub(crate) founding: Option<Digest>,
     /// Of the revocations that it has beyond the agreed version.
     pub(crate) revoked: u64,
     /// Of the [`Tickets`] that it knows.

@@ -6,7 +6,7 @@ use std::{
     thread::JoinHandle,
 };
 
-use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version, in_brief};
+use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version};
 use tidegate_link::{Digest, NodeKeys, RestoreId};
 use tidegate_proto::{
     Cluster, Edition, Instant, Lane, LayoutNews, Node, Program, Span, observe::Trouble, rules::Rules,
@@ -27,9 +27,9 @@ const LAYOUT_UNSAVED: Trouble = Trouble::condition(
     "mend its disk; until then it votes on no change, and a restart makes it fetch the layout again",
 );
 
-const RULES_IGNORED: Trouble = Trouble::condition(
-    "rules_ignored",
-    "run `apply` to bring them back, or give the node the file that `layout --rules` prints",
+const FILES_NOT_IN_FORCE: Trouble = Trouble::condition(
+    "files_not_in_force",
+    "only `apply` changes the layout; run that, or give the node the files that `layout` and `layout --rules` print",
 );
 const REPORT_EVERY: Span = Span::millis(500);
 
@@ -38,12 +38,8 @@ const REPORT_EVERY: Span = Span::millis(500);
 pub enum LayoutSource {
     /// Its own files, or code that stands for them.
     Files(Texts),
-    /// Its own `files`, brought up to the agreed version. That made these `texts` of them.
-    Merged {
-        files: Version,
-        texts: Texts,
-    },
-    Agreed(Version),
+    /// An agreed version. The node may have `files` that say something else.
+    Agreed { version: Version, files: Option<Version> },
 }
 
 /// Lets another thread read what a node knows of the layout.
@@ -67,8 +63,8 @@ pub struct Compiled {
 
 /// Makes those. An error is for an operator to read.
 pub trait RulesCompiler: Send + Sync {
-    /// Also refuses rules that would make the node's data forget something.
-    fn vet(&self, version: &Version) -> Result<(), String>;
+    /// Refuses a version on which the node would not start, if it came after the one `in_force`.
+    fn vet(&self, version: &Version, in_force: &Version) -> Result<(), String>;
 
     /// For a version that is agreed.
     fn take_up(&self, version: &Version) -> Result<Compiled, String>;
@@ -84,9 +80,8 @@ pub(crate) enum Input {
     News(LayoutNews),
     /// The one that the node is from.
     Restore(RestoreId),
-    /// `None` if they cannot be read.
-    Files(Option<Version>),
-    Reload(Version, mpsc::Sender<bool>),
+    /// `None` if they cannot be read. With whether somebody relies on them.
+    Files(Option<Version>, bool),
     Running(mpsc::Sender<Version>),
     Cluster(mpsc::Sender<Arc<Cluster>>),
     Agreed(mpsc::Sender<(Option<Version>, NodeKeys)>),
@@ -142,8 +137,8 @@ pub(crate) struct LayoutKeeping {
     recording: Option<Compiled>,
     /// `None` while the saver is at work.
     save_at: Option<Instant>,
-    /// The detail of [`RULES_IGNORED`] while that stands, and when it is next reported.
-    ignored_rules: Option<(String, Instant)>,
+    /// The detail of [`FILES_NOT_IN_FORCE`] while that stands, and when it is next reported.
+    ignored_files: Option<(String, Instant)>,
 }
 
 /// The thread, which ends when this is dropped.
@@ -184,8 +179,8 @@ impl NodeSetup {
     /// Its layout as a version.
     pub fn version(&self) -> Version {
         match &self.layout {
-            LayoutSource::Agreed(version) => version.clone(),
-            LayoutSource::Files(texts) | LayoutSource::Merged { texts, .. } => {
+            LayoutSource::Agreed { version, .. } => version.clone(),
+            LayoutSource::Files(texts) => {
                 Version::draft(&self.cluster_name, &self.cluster, &self.network, texts)
             }
         }
@@ -193,21 +188,24 @@ impl NodeSetup {
 }
 
 impl LayoutKeeping {
-    /// Also brings the setup up to the version on the node's disk, unless its files have been edited since.
+    /// Also brings the setup up to the nodes and live settings of the version on the node's disk.
     pub(crate) fn new(setup: &mut NodeSetup) -> Result<Self, Error> {
         let version = setup.version();
         let rules = version.head().rules.clone();
-        let (given, origin) = match &setup.layout {
-            LayoutSource::Agreed(_) => (&version, Origin::Agreed),
-            LayoutSource::Files(_) => (&version, Origin::Files(version.clone())),
-            LayoutSource::Merged { files, .. } => (files, Origin::Files(files.clone())),
+        let (files, origin) = match &setup.layout {
+            LayoutSource::Agreed { files, .. } => (files.clone(), Origin::Agreed),
+            LayoutSource::Files(_) => (None, Origin::Files),
         };
-        let mut stored = setup.outside.read_layout(&setup.data_dir, given.head())?;
+        let mut stored =
+            setup.outside.read_layout(&setup.data_dir, files.as_ref().unwrap_or(&version).head())?;
         if let Origin::Agreed = origin {
             stored = stored.up_to(version.id().line.restore);
         }
         let is_vote_noted = setup.outside.has_noted_vote(&stored);
         let mut registrar = Registrar::new(host_now(), setup.id, fastrand::u64(..), stored, version, origin);
+        if files.is_some() {
+            registrar.note_files(files, true);
+        }
         registrar.revoke(host_now(), &setup.keys.revoked);
         if setup.awaits_call {
             registrar.await_call(host_now());
@@ -237,7 +235,7 @@ impl LayoutKeeping {
             unrecorded: None,
             recording: None,
             save_at: Some(host_now()),
-            ignored_rules: None,
+            ignored_files: None,
         })
     }
 
@@ -294,14 +292,14 @@ impl LayoutKeeping {
             if std::mem::replace(&mut self.readable_until, until) != until {
                 inbox.post(Lane::Prompt, Notice::ReadableUntil(until));
             }
-            self.registrar.vet(|version| {
+            self.registrar.vet(|version, in_force| {
                 let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
-                let has_same_rules =
-                    version.head().rules == self.rules && *version.head().growth() == self.clusters[0].growth;
-                self.outside
-                    .probe()
-                    .and_then(|()| if has_same_rules { Ok(()) } else { compiler?.vet(version) })
-                    .err()
+                let (new, old) = (version.head(), in_force.head());
+                let has_same_nodes = new.has_nodes_of(old)
+                    && new.nodes.iter().zip(&old.nodes).all(|(a, b)| a.address == b.address);
+                let is_alike = new.rules == self.rules && new.may_serve_for(old) && has_same_nodes;
+                let vet = |()| if is_alike { Ok(()) } else { compiler?.vet(version, in_force) };
+                self.outside.probe().and_then(vet).err()
             });
             self.save(own);
             let words =
@@ -309,11 +307,11 @@ impl LayoutKeeping {
             if !words.is_empty() {
                 inbox.post(Lane::Prompt, Notice::LayoutWords(words));
             }
-            if let Some((detail, at)) = self.ignored_rules.as_mut().filter(|(_, at)| *at <= host_now()) {
+            if let Some((detail, at)) = self.ignored_files.as_mut().filter(|(_, at)| *at <= host_now()) {
                 *at = host_now() + REPORT_EVERY;
-                inbox.post(Lane::Lazy, Notice::Trouble(RULES_IGNORED, detail.clone()));
+                inbox.post(Lane::Lazy, Notice::Trouble(FILES_NOT_IN_FORCE, detail.clone()));
             }
-            let due = self.save_at.into_iter().chain(self.ignored_rules.as_ref().map(|(_, at)| *at));
+            let due = self.save_at.into_iter().chain(self.ignored_files.as_ref().map(|(_, at)| *at));
             let wake = due.fold(self.registrar.next_wake(), Instant::min);
             let first = inputs.recv_timeout((wake - host_now()).max(Span::ZERO).to_duration()).ok();
             for input in first.into_iter().chain(inputs.try_iter().take(INPUTS_MAX)) {
@@ -333,8 +331,7 @@ impl LayoutKeeping {
                 self.registrar.handle_rules_taken((self.rules.clone(), self.clusters[0].growth.step))
             }
             Input::Renewed(_) => {}
-            Input::Files(files) => self.registrar.note_files(files),
-            Input::Reload(files, asker) => _ = asker.send(self.registrar.reload(host_now(), files)),
+            Input::Files(files, are_relied_on) => self.registrar.note_files(files, are_relied_on),
             Input::Running(asker) => _ = asker.send(self.registrar.running().clone()),
             Input::Cluster(asker) => _ = asker.send(self.clusters[0].clone()),
             Input::Agreed(asker) => {
@@ -383,14 +380,11 @@ impl LayoutKeeping {
         }
         self.renewals += 1;
         let (rules, number) = (compiled.map(|it| it.rules), self.renewals);
-        // A node that cannot compile the agreed rules must not serve under those of its edit.
-        let is_held = self.registrar.is_held() || self.is_held && self.rules != head.rules;
-        if is_held && number == 1 {
-            let why = self.registrar.remark();
-            tracing::warn!(event = "not_ready", why, "waiting for the other nodes to agree on its files");
+        let is_held = self.registrar.is_held();
+        if !std::mem::replace(&mut self.is_held, is_held) && is_held {
+            tracing::warn!(event = "not_ready", why = self.registrar.remark(), "taking no part in any shard");
         }
-        self.is_held = is_held;
-        self.note_ignored_rules();
+        self.note_ignored_files();
         let (is_held, restore) = (self.is_held(), self.restore_of_layout());
         inbox.post(
             Lane::Prompt,
@@ -401,29 +395,23 @@ impl LayoutKeeping {
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
     }
 
-    fn note_ignored_rules(&mut self) {
-        let ignored = self.registrar.ignored_rules();
-        let detail = (!ignored.is_empty()).then(|| {
-            format!("its rules file has {}, which a later version has replaced", in_brief(&ignored))
-        });
-        if let Some(why) = detail.as_ref().filter(|_| self.renewals == 1) {
+    fn note_ignored_files(&mut self) {
+        let detail = self.registrar.ignored_files();
+        if let Some(why) = detail.as_ref().filter(|_| self.ignored_files.is_none()) {
             tracing::warn!(
-                event = "rules_ignored",
+                event = "files_not_in_force",
                 why,
-                "not enforcing these; only `apply` brings them back"
+                "running the agreed layout, which only `apply` changes"
             );
         }
-        let standing = detail.filter(|_| self.registrar.has_started_with_rewritten_rules());
-        self.ignored_rules = standing.map(|detail| (detail, host_now()));
+        self.ignored_files = detail.map(|detail| (detail, host_now()));
     }
 
-    /// The running version's rules and actors, if the node lacks them. Rules that it started with are recorded only once they are
-    /// agreed.
+    /// The running version's rules and actors, if the node lacks them.
     fn compile(&mut self) -> Option<Compiled> {
-        let (version, is_held) = (self.registrar.running(), self.registrar.is_held());
+        let version = self.registrar.running();
         let has_grown = *version.head().growth() != self.clusters[0].growth;
-        let are_new = version.head().rules != self.rules || has_grown;
-        if is_held || !(are_new || self.is_held && self.compiler.is_some()) {
+        if self.registrar.is_held() || version.head().rules == self.rules && !has_grown {
             return None;
         }
         let compiled =
@@ -432,7 +420,7 @@ impl LayoutKeeping {
             .inspect_err(|why| tracing::error!(why, "cannot take up the agreed rules or actors"))
             .ok()?;
         (self.rules, self.unrecorded) = (version.head().rules.clone(), Some(compiled.clone()));
-        are_new.then_some(compiled)
+        Some(compiled)
     }
 
     fn post_keys(&self, inbox: &Inbox) {

@@ -275,17 +275,10 @@ impl NodeHandle {
         self.inbox.post(Lane::Lazy, Notice::Trouble(trouble, detail));
     }
 
-    /// The node's own files now say this. If that is an edit, the node proposes it to the others. False if that needs a
-    /// restart.
-    #[must_use]
-    pub fn reload(&self, files: Version) -> bool {
-        let (asker, answer) = mpsc::channel();
-        self.layouts.send(Input::Reload(files, asker)).is_ok() && answer.recv() == Ok(true)
-    }
-
-    /// Likewise, but the node only tells its operators how they differ from the agreed layout, or that they cannot be read.
-    pub fn note_files(&self, files: Option<Version>) {
-        _ = self.layouts.send(Input::Files(files));
+    /// The node's own files now say this, or cannot be read. It only tells its operators how they differ from the agreed
+    /// layout. That is a trouble if they `are_relied_on`, as after a reload.
+    pub fn note_files(&self, files: Option<Version>, are_relied_on: bool) {
+        _ = self.layouts.send(Input::Files(files, are_relied_on));
     }
 
     /// The version whose nodes it works with. `None` once the node has stopped.

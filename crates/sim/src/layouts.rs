@@ -35,7 +35,7 @@ impl World {
         self.machines[node.0 as usize].files = Some(files);
     }
 
-    /// Nodes that have files take their rules and programs from this, and so can follow additions and edits of the rules.
+    /// Nodes that have files take their rules and programs from this, and so can follow additions and other rules.
     pub fn compile_with(&mut self, compiler: impl Fn(&Version) -> (Arc<Rules>, Arc<dyn Program>) + 'static) {
         self.compiler = Some(Rc::new(compiler));
     }
@@ -50,7 +50,7 @@ impl World {
         Some(&self.machines[node.0 as usize].process.as_ref()?.layouts.registrar.as_ref()?.0)
     }
 
-    /// The same, for what a node does on a SIGHUP.
+    /// The same, for what a node's other threads tell it.
     pub fn with_registrar<T>(
         &mut self,
         node: NodeId,
@@ -89,11 +89,12 @@ impl World {
         let (now, machine) = (self.local_now(Peer::Node(node)), &self.machines[node.0 as usize]);
         let (files, stored) = (machine.files.clone()?, Stored::decode(&machine.disk.synced.layout));
         let stored = stored.unwrap_or_default();
-        let started = stored.edit(&files).or(stored.agreed.clone()).expect("first files are an edit");
+        let (started, origin) =
+            stored.agreed.clone().map_or((files.clone(), Origin::Files), |it| (it, Origin::Agreed));
         let cluster = started.cluster().expect("files are whole");
         let is_vote_noted = machine.vote_note == Some((machine.boots, stored.encode()));
-        let mut registrar =
-            Registrar::new(now, node, self.rng.u64(..), stored, started, Origin::Files(files));
+        let mut registrar = Registrar::new(now, node, self.rng.u64(..), stored, started, origin);
+        registrar.note_files(Some(files), true);
         if is_vote_noted {
             registrar.trust_disk();
         }
@@ -119,6 +120,7 @@ impl World {
                         .handle_rules_taken((registrar.running().head().rules.clone(), cluster.growth.step));
                 }
                 registrar.advance(now);
+                registrar.vet(|_, _| None);
                 if registrar.take_change() {
                     let version = registrar.running();
                     let is_edit = std::mem::replace(head, version.head().clone()).rules != head.rules;

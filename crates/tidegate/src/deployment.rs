@@ -1,5 +1,6 @@
 //! An app, a layout and rules that have been checked against each other.
 
+mod adding_nodes;
 #[cfg(feature = "cli")]
 mod backups;
 
@@ -11,7 +12,7 @@ use std::{
 };
 
 use tidegate_node::{
-    Compiled, LayoutSource, NodeHandle, NodeSetup, OutsideFiles, RulesCompiler, Starting,
+    Compiled, LayoutSource, NodeHandle, NodeSetup, OutsideFiles, Record, RulesCompiler, Starting,
     layout::{Stored, Texts, Version},
     link::{Digest, KeyError, NodeKeys, Refusal},
 };
@@ -23,7 +24,7 @@ use crate::{
     file_error::Source,
     layout::{
         PlanError, RecordError, meaning_of,
-        record::{self, Records},
+        record::{self, Basis, Records},
         strays, texts_of, upgrade,
     },
 };
@@ -59,14 +60,17 @@ pub enum Error {
     /// A socket, the disk or a thread failed.
     #[error(transparent)]
     Node(#[from] tidegate_node::Error),
-    /// A running node was given a layout that it cannot take.
-    #[error(
-        "a running node takes new nodes, `retired` and some settings, and addresses and additions by `apply`; anything else needs a restart"
-    )]
-    NeedsRestart,
-    /// A running node was given other rules.
-    #[error("the rules have been edited, and a running node keeps its old ones; run `apply`")]
-    RulesEdited,
+    /// The program cannot run the layout that the nodes have agreed on.
+    #[error("version {number} of the layout does not fit this program: {why}")]
+    #[diagnostic(help(
+        "only `apply` changes the layout. Run the program that ran before, `apply` files that fit both, and then upgrade"
+    ))]
+    Unfit {
+        /// The version.
+        number: u32,
+        /// What does not fit.
+        why: String,
+    },
     /// The node is marked as gone for good.
     #[error("this node is marked `retired` in the layout, so no other would hear it")]
     #[diagnostic(help(
@@ -151,7 +155,8 @@ impl Deployment {
         is_agreed: bool,
     ) -> Result<Self, Error> {
         let own = Self::of_texts(layout, app, version.texts().ok_or_else(Error::unreadable_layout)?, &[])?;
-        Ok(if is_agreed { Self { source: LayoutSource::Agreed(version.clone()), ..own } } else { own })
+        let source = LayoutSource::Agreed { version: version.clone(), files: None };
+        Ok(if is_agreed { Self { source, ..own } } else { own })
     }
 
     fn of_texts(layout: Layout, app: &App, texts: Texts, paths: &[Option<&PathBuf>]) -> Result<Self, Error> {
@@ -229,7 +234,8 @@ impl Deployment {
     /// Starts a node in this process, unless the layout or the app contradicts the data in `data_dir`.
     /// A start that is refused changes no file.
     ///
-    /// If the nodes have agreed on a later layout since this node first had this one, it runs the later one.
+    /// This layout and these rules only found a cluster. A node that has an agreed version runs that, which only `apply`
+    /// changes, and takes just its addresses and MTU from here.
     /// A new cluster that is not on loopback serves nothing until `tidegate found`.
     /// It keeps a copy of the layout in a directory `layouts` beside `data_dir`, or in [another](Self::with_layouts).
     pub fn start_node(
@@ -239,7 +245,8 @@ impl Deployment {
         data_dir: impl Into<PathBuf>,
     ) -> Result<NodeHandle, Error> {
         let data_dir = data_dir.into();
-        let own = self.brought_up_to(&self.stored(&data_dir, &self.beside(&data_dir, id, &keys))?)?;
+        let stored = self.beside(&data_dir, id, &keys).read_layout(&data_dir, self.version().head())?;
+        let own = self.brought_up_to(&stored)?;
         own.start(NodeSetup { awaits_founding: true, ..own.node_setup(id, keys, data_dir) })
     }
 
@@ -249,17 +256,6 @@ impl Deployment {
         let mark = keys.current().map(|secret| secret.mark()).unwrap_or_default();
         let layouts = self.layouts.clone().unwrap_or_else(|| OutsideFiles::layouts_beside(data_dir));
         OutsideFiles::new(&layouts, self.layout.name(), &mark, node)
-    }
-
-    /// What a node has kept of the layout, in its data or outside.
-    pub(crate) fn stored(&self, data_dir: &Path, outside: &OutsideFiles) -> Result<Stored, Error> {
-        let given =
-            if let LayoutSource::Merged { files, .. } = &self.source { files } else { &self.version() };
-        let stored = outside.read_layout(data_dir, given.head())?;
-        Ok(match &self.source {
-            LayoutSource::Agreed(version) => stored.up_to(version.id().line.restore),
-            _ => stored,
-        })
     }
 
     /// The same app under another version of the layout.
@@ -277,46 +273,74 @@ impl Deployment {
     #[doc(hidden)]
     pub fn version(&self) -> Version {
         match &self.source {
-            LayoutSource::Files(texts) | LayoutSource::Merged { texts, .. } => self.layout.draft(texts),
-            LayoutSource::Agreed(version) => version.clone(),
+            LayoutSource::Files(texts) => self.layout.draft(texts),
+            LayoutSource::Agreed { version, .. } => version.clone(),
         }
     }
 
-    /// What a node that has kept this is to start with: the agreed version, and any edit that these files make of it.
+    /// What a node that has kept this is to start with.
     pub(crate) fn brought_up_to(&self, stored: &Stored) -> Result<Self, Error> {
-        let LayoutSource::Files(_) = self.source else { return Ok(self.clone()) };
-        let merged = Self::merged(&self.layout, &self.app, self.version(), stored)?;
-        Ok(merged.map_or_else(|| self.clone(), |own| Self { layouts: self.layouts.clone(), ..own }))
+        let (LayoutSource::Files(_), Some(agreed)) = (&self.source, &stored.agreed) else {
+            return Ok(self.clone());
+        };
+        let own = Self::of_agreed(&self.layout, &self.app, agreed, Some(self.version()))?;
+        Ok(Self { layouts: self.layouts.clone(), ..own })
     }
 
-    /// `None` if the files say all that the node is to run.
-    fn merged(layout: &Layout, app: &App, files: Version, stored: &Stored) -> Result<Option<Self>, Error> {
-        let Some(agreed) = &stored.agreed else { return Ok(None) };
-        let version = stored.edit(&files).unwrap_or_else(|| agreed.clone());
-        if version.head().content() == files.head().content()
-            && version.head().growth() == files.head().growth()
-        {
-            return Ok(None);
-        }
-        let (cluster, texts) = version.cluster().zip(version.texts()).ok_or_else(Error::unreadable_layout)?;
-        let own = Self::of_texts(layout.following(version.head(), cluster), app, texts.clone(), &[])?;
-        let told_retired = layout.cluster().retired.clone();
-        Ok(Some(Self { source: LayoutSource::Merged { files, texts }, told_retired, ..own }))
+    /// An agreed version, on a machine that has this layout from its `files` or its seeds.
+    pub(crate) fn of_agreed(
+        layout: &Layout,
+        app: &App,
+        version: &Version,
+        files: Option<Version>,
+    ) -> Result<Self, Error> {
+        let unfit = |why| Error::Unfit { number: version.id().number, why: with_help(why) };
+        let own = Self::following(layout, app, version).map_err(unfit)?;
+        let source = LayoutSource::Agreed { version: version.clone(), files };
+        Ok(Self { source, told_retired: layout.cluster().retired.clone(), ..own })
     }
 
-    /// Like [`from_file`](Self::from_file), but rules that the node's `stored` layout has replaced need not fit the app.
+    /// What a node with this file is to start with. If there is an agreed version, the file need not fit the app.
     #[cfg(feature = "cli")]
     pub(crate) fn from_own_file(
         file: &ClusterFile,
         app: &App,
-        stored: impl FnOnce(&Version) -> Option<Stored>,
+        agreed: Option<&Version>,
     ) -> Result<Self, Error> {
-        let merge = || {
-            let files = file.layout.draft(&file.parsed_texts().ok()?);
-            let stored = stored(&files)?;
-            Self::merged(&file.layout, app, files, &stored).ok()?
+        match agreed {
+            Some(agreed) => Self::of_agreed(&file.layout, app, agreed, Some(file.draft()?)),
+            None => Self::from_file(file, app),
+        }
+    }
+
+    /// Whether a node could start on this deployment, by the records beside its data. A start, the vetting of a version
+    /// and `check` all ask here. `next_after` is the agreed version, if this one is only proposed.
+    fn admit(
+        &self,
+        read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
+        directory: &Path,
+        id: NodeId,
+        next_after: Option<&Version>,
+    ) -> Result<(Records, Option<usize>), Error> {
+        let agreed = next_after.map(|it| it.cluster().ok_or_else(Error::unreadable_layout)).transpose()?;
+        let basis = match (&agreed, &self.source) {
+            (Some(agreed), _) => Basis::After(agreed),
+            (None, LayoutSource::Agreed { .. }) => {
+                Basis::Agreed { program: self.program.manifest().digest() }
+            }
+            (None, LayoutSource::Files(_)) => Basis::Files,
         };
-        Self::from_file(file, app).or_else(|why| merge().ok_or(why))
+        let read =
+            |name, since| Ok(upgrade::with_present_digest(read(name, since)?, self.program.manifest()));
+        Records::check(read, directory, id, self.layout.cluster(), self.app.catalogue(), &self.rules, basis)
+    }
+
+    /// The same, of a node that may be running.
+    pub(crate) fn check_data(&self, data_dir: &Path, next_after: Option<&Version>) -> Result<(), Error> {
+        let read =
+            |name, _| Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()));
+        // Which node it is changes only what would be written.
+        self.admit(read, data_dir, NodeId(0), next_after).map(drop)
     }
 
     pub(crate) fn start(&self, setup: NodeSetup) -> Result<NodeHandle, Error> {
@@ -330,32 +354,16 @@ impl Deployment {
             let all: Vec<_> = in_service.map(|(_, address)| address.ip()).collect();
             check_own_host(name, setup.network.nodes[setup.id.0 as usize].ip(), &all)?;
         }
-        let (directory, cluster, rules) =
-            (setup.data_dir.clone(), setup.cluster.clone(), setup.rules.clone());
+        let (directory, cluster) = (setup.data_dir.clone(), setup.cluster.clone());
         let (id, program) = (setup.id, setup.program.manifest().digest());
-        let (agreed, own) = (self.stored(&directory, &setup.outside)?.agreed, self.version());
         // Data from before 0.6.0 has no agreed version to say which zones have run.
-        if agreed.is_some() || !directory.join(record::LAYOUT).exists() {
-            self.layout.check_zone_spelling(agreed.as_ref().map(|it| &**it.head()))?;
+        if matches!(self.source, LayoutSource::Files(_)) && !directory.join(record::LAYOUT).exists() {
+            self.layout.check_zone_spelling(None)?;
         }
-        let is_vetted = matches!(self.source, LayoutSource::Agreed(_))
-            || record::check_owners(&directory, &cluster, &rules).is_err()
-                && agreed.as_ref().is_some_and(|known| self.has_agreed_owners(known, &setup.keys));
         let (mut starting, records) = Starting::new(setup, |disk| {
-            let read = |name, since| {
-                disk.record(name, since)
-                    .map(|it| upgrade::with_present_digest(it, self.program.manifest()))
-                    .map_err(|why| tidegate_node::Error::Open(why.into()))
-            };
-            Records::check(
-                read,
-                &directory,
-                id,
-                &cluster,
-                self.app.catalogue(),
-                &rules,
-                (agreed.as_ref(), &own, is_vetted.then_some(program)),
-            )
+            let read =
+                |name, since| disk.record(name, since).map_err(|why| tidegate_node::Error::Open(why.into()));
+            self.admit(read, &directory, id, None)
         })?;
         starting.node().note_appended(records.appended());
         if !records.know(program) {
@@ -387,49 +395,6 @@ impl Deployment {
         Some(FormerFiles { cluster, rules })
     }
 
-    /// Whether the cluster keeps its shared rules where these rules would. A node that has missed the steps to that
-    /// cannot tell it from an edit that moves keys, so it asks the others unless the version that it knows says so.
-    fn has_agreed_owners(&self, known: &Version, keys: &NodeKeys) -> bool {
-        let matches_newest = || {
-            let newest = self.layout.fetch_agreed(keys).ok().filter(|newest| newest.id() > known.id())?;
-            let agreed = Self::of_version(Layout::of(&newest).ok()?, &self.app, &newest, true).ok()?.rules;
-            let moves = |(rule, own)| agreed.owners().any(|(name, owners)| name == rule && owners != own);
-            Some(!self.rules.owners().any(moves))
-        };
-        self.version().head().may_serve_for(known.head()) || matches_newest() == Some(true)
-    }
-
-    /// What a node would start with, unless that contradicts its data. The node may be running.
-    #[cfg(feature = "cli")]
-    pub(crate) fn check_data(&self, data_dir: &Path, stored: &Stored) -> Result<Self, Error> {
-        let read = |name, _| {
-            tidegate_node::Record::peek(data_dir, name).map_err(|why| tidegate_node::Error::Open(why.into()))
-        };
-        let own = self.brought_up_to(stored)?;
-        let versions = (stored.agreed.as_ref(), &own.version(), None);
-        // Which node it is changes only what would be written.
-        Records::check(
-            read,
-            data_dir,
-            NodeId(0),
-            own.layout.cluster(),
-            own.app.catalogue(),
-            &own.rules,
-            versions,
-        )?;
-        Ok(own)
-    }
-
-    /// Tells a running node of the nodes that `layout` has at its end. Once most nodes have been told, that is the
-    /// cluster's next version, which the node keeps in its own data directory. Gives how many are new.
-    pub fn add_nodes(&mut self, node: &NodeHandle, _data_dir: &Path, layout: Layout) -> Result<usize, Error> {
-        let LayoutSource::Files(texts) = &mut self.source else { return Err(Error::NeedsRestart) };
-        texts.cluster = None;
-        reload(node, &layout, texts)?;
-        let known = std::mem::replace(&mut self.layout, layout).addresses().len();
-        Ok(self.layout.addresses().len().saturating_sub(known))
-    }
-
     /// What [`start_node`](Self::start_node) would run, for drills that inject faults.
     pub fn node_setup(&self, id: NodeId, keys: NodeKeys, data_dir: impl Into<PathBuf>) -> NodeSetup {
         let data_dir = data_dir.into();
@@ -438,6 +403,7 @@ impl Deployment {
             cluster: self.layout.cluster().clone(),
             network: self.layout.network(),
             compiler: Some(Arc::new(Compiler {
+                id,
                 layout: self.layout.clone(),
                 app: self.app.clone(),
                 data_dir: data_dir.clone(),
@@ -458,15 +424,27 @@ impl Deployment {
 }
 
 struct Compiler {
+    id: NodeId,
     layout: Layout,
     app: App,
     data_dir: PathBuf,
 }
 
 impl RulesCompiler for Compiler {
-    fn vet(&self, version: &Version) -> Result<(), String> {
-        let check = |it: Deployment| record::check_owners(&self.data_dir, it.layout.cluster(), &it.rules);
-        Deployment::following(&self.layout, &self.app, version).and_then(check).map_err(with_help)
+    fn vet(&self, version: &Version, in_force: &Version) -> Result<(), String> {
+        // A command may reach the node by a route that no other host has.
+        let (at, own) = (self.id.0 as usize, self.layout.addresses()[self.id.0 as usize]);
+        if let [Some(was), Some(is)] = [in_force, version].map(|it| it.head().nodes.get(at))
+            && ![was.address, own].contains(&is.address)
+            && was.place() != is.place()
+        {
+            return Err(format!(
+                "it is running at {own}, and not at {}; keep the address that `layout` prints",
+                is.place()
+            ));
+        }
+        let next = Deployment::following(&self.layout, &self.app, version);
+        next.and_then(|it| it.check_data(&self.data_dir, Some(in_force))).map_err(with_help)
     }
 
     fn take_up(&self, version: &Version) -> Result<Compiled, String> {
@@ -490,15 +468,6 @@ impl RulesCompiler for Compiler {
 
 fn with_help(why: Error) -> String {
     miette::Diagnostic::help(&why).map_or_else(|| why.to_string(), |help| format!("{why}; {help}"))
-}
-
-/// Has a running node propose newly read files, if they have been edited. It takes all of the edit, or nothing.
-pub(crate) fn reload(node: &NodeHandle, layout: &Layout, texts: &Texts) -> Result<(), Error> {
-    match (node.reload(layout.draft(texts)), node.layout()) {
-        (true, _) => Ok(()),
-        (false, Some(running)) if running.head().rules != texts.meanings => Err(Error::RulesEdited),
-        (false, _) => Err(Error::NeedsRestart),
-    }
 }
 
 /// A machine whose name server is down may find its own name at loopback, and no other name at all. A node never

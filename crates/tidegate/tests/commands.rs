@@ -245,7 +245,11 @@ fn main() -> ExitCode {
         watch_waits_for_its_cluster_and_send_takes_an_address,
         a_button_with_seeds_follows_an_addition_at_a_full_stop,
         additions_outlast_old_files_and_the_restore_of_an_earlier_backup,
-        an_edit_and_a_restart_make_the_next_version,
+        a_full_stop_holds_every_node_until_it_restarts_with_any_files_or_none,
+        a_node_that_has_lost_a_full_stops_version_fetches_it_before_it_starts,
+        no_full_stop_is_agreed_or_advised_after_which_no_node_would_start,
+        the_nodes_that_are_left_retire_a_lost_majority_only_on_an_operators_word,
+        nodes_that_all_start_at_new_addresses_serve_and_apply_records_those,
         a_revocation_says_which_nodes_lack_it_and_outlasts_an_empty_disk,
         commands_that_are_killed_or_race_leave_one_layout,
         the_page_on_failures_runs_as_written,
@@ -264,10 +268,10 @@ fn main() -> ExitCode {
         a_key_in_a_directory_that_cannot_be_written_hinders_no_change,
         a_node_that_waits_for_its_seeds_starts_with_the_newest_key_file,
         what_apply_has_replaced_does_not_come_back_with_an_edit_of_something_else,
-        files_that_were_in_force_bring_back_replaced_rules_by_an_edit,
-        three_nodes_of_seven_that_restart_without_a_rule_deliver_nothing_that_it_forbids,
+        files_that_were_in_force_bring_back_replaced_rules_only_by_apply,
+        nodes_that_restart_without_a_rule_deliver_nothing_that_it_forbids,
         apply_undoes_nothing_that_came_from_another_directory_until_that_is_seen,
-        an_edit_of_old_files_keeps_all_that_was_applied_and_layout_prints_the_result,
+        an_edit_of_old_files_changes_nothing_that_was_applied,
         every_file_that_was_in_force_or_is_put_back_starts_a_node,
         older_files_undo_nothing_that_was_applied_before_the_upgrade,
         an_upgrade_after_going_back_is_refused_until_layouts_is_deleted,
@@ -277,13 +281,14 @@ fn main() -> ExitCode {
         layouts_that_are_given_a_new_place_bring_their_files_along,
         a_zone_that_differs_from_another_only_in_case_is_refused,
         a_node_that_has_only_restarted_votes_though_another_is_dead,
+        status_says_what_became_of_an_edit_of_the_actors_and_a_restart,
         check_and_layout_know_what_a_restored_node_knows,
         a_rule_that_is_put_back_in_every_file_is_a_trouble_until_it_is_applied,
         apply_fails_while_a_silent_zone_may_serve_under_the_old_rules,
         apply_refuses_rules_whose_second_step_could_not_be_agreed,
         a_dry_run_says_that_a_new_trip_can_stop_a_dynamic_set,
         a_key_that_one_node_has_shut_out_works_through_no_other,
-        one_nodes_edit_reaches_no_client_or_command_that_starts_from_it,
+        one_nodes_edit_reaches_no_client_command_or_node_that_starts_from_it,
         a_client_takes_no_layout_from_nodes_that_have_not_agreed_on_it,
         a_node_that_only_one_other_has_been_told_of_gets_no_seat_and_reaches_no_client,
         a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_newest_layout,
@@ -296,7 +301,7 @@ fn main() -> ExitCode {
         actors_that_are_appended_on_three_retired_nodes_start_though_a_node_restarts,
         actors_that_are_appended_on_a_drained_node_leave_it,
         a_zone_that_is_not_on_record_cannot_lose_a_node_that_holds_a_shard,
-        no_node_starts_if_one_that_holds_a_shard_changes_its_zone,
+        no_node_that_holds_a_shard_changes_its_zone,
         a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_file,
         inspect_shows_all_that_a_shard_has_of_an_actor,
         reading_needs_the_right_and_bad_input_changes_nothing,
@@ -581,6 +586,7 @@ fn rules_are_replaced_while_running(site: &Site) {
         [("rules = \"rules.toml\"\nnext_rules = \"new.toml\"", true), ("rules = \"new.toml\"", false)];
     for (lines, old_holds) in steps {
         fs::write(site.path("cluster.toml"), cluster.replace("rules = \"rules.toml\"", lines)).unwrap();
+        site.run("apply").unwrap();
         for (n, node) in nodes.iter_mut().enumerate() {
             node.ends_well_on(Signal::TERM);
             assert!(!old_holds || !lifts(&format!("early-{n}"), far, millis(200)));
@@ -602,13 +608,15 @@ fn a_shared_rule_does_not_forget_when_actors_are_added(site: &Site) {
     let cranes: Vec<_> = client.directory().all::<Crane>().collect();
     let names: Vec<_> = (0..cranes.len()).map(|n| format!("crane/{n}")).collect();
     assert!(client.send(cranes[1], &locked("A"), terms).unwrap().blocking_outcome().is_delivered());
-    drop((nodes, client));
+    drop(client);
 
     let cluster = fs::read_to_string(site.path("cluster.toml")).unwrap();
     let more = "\n[[actors]]\ntype = 'crane'\ncount = 5\nequipment = true\n";
     fs::write(site.path("cluster.toml"), cluster + more).unwrap();
-    site.fails("node node-0", "would forget");
+    site.run("layout --rules").unwrap();
+    site.fails("apply --full-stop", "would forget");
     fs::write(site.path("rules.toml"), format!("{rules}kept_by = {names:?}\n")).unwrap();
+    stop_with_change(site, nodes);
     let (_nodes, client) = (site.nodes(), site.client("operator").unwrap());
     assert!(client.send(cranes[0], &lift("A"), terms).unwrap().blocking_outcome().is_delivered());
 }
@@ -618,6 +626,7 @@ fn a_node_is_added_while_running_and_shards_move_on_command(site: &Site) {
     site.fails("drain node-0", "no running node can take node-0's place");
     let old_client = site.client("operator").unwrap();
     site.append_fourth_node();
+    site.run("apply").unwrap();
     for (number, node) in nodes.iter_mut().enumerate() {
         node.ends_well_on(Signal::TERM);
         note(&old_client, number as u32);
@@ -654,7 +663,7 @@ fn a_node_is_added_with_no_restart_of_any_node_or_client(site: &Site) {
     );
     fs::copy(site.path("cluster.toml"), site.path("old.toml")).unwrap();
     site.append_fourth_node();
-    nodes.iter().for_each(|node| node.signal(Signal::HUP));
+    site.run("apply").unwrap();
     let mut added = site.node(3);
     added.says("is ready");
     eventually(|| old_client.nodes_connected() == 4 && gateway.nodes_connected() == 4);

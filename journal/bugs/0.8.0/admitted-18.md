@@ -1,15 +1,11 @@
-# admitted-18: a rule that every node's file has is not in force, and `status` exits with 0
+# admitted-18: a rule that every node's file had was not in force, and `status` exited with 0
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model), in 4 of 4 runs. An `apply` from other files had removed an interlock, and all nodes had restarted. A move that their files forbid was handed over.
 
-- **Kind:** wrong answer
-- **Takes:** An `apply` from other files that removes an interlock, and a full restart.
-- **Seen:** A move that the files forbid is handed over. `check` fails, and `status` has a remark. It is the mildest of these, since an operator did remove the rule.
-- **Cause:** `crates/node/src/layouts.rs:389` raises `rules_ignored` only for a rewritten file.
-- **Same mistake elsewhere:** None seen.
-- **Likely fix:** Raise `rules_ignored` whenever a node's file has a synchronizer that is not in force. That is one filter less.
-- **Runs:** 4 of 4. Control 0 of 1.
+**Cause.** A node raised `rules_ignored` only if its rules file had been rewritten.
 
-Test: `testing/bugs/run.py admitted-18` is expected to fail.
+**Fix.** A node that is started or reloaded with a synchronizer that is not in force raises `files_not_in_force`, which replaces `rules_ignored`. So after an `apply` of the rules, the hosts need the new file before their next restart, or `status` fails until they have it.
+
+**Tests.** `testing/bugs/run.py admitted-18`. In `commands`, `a_rule_that_is_put_back_in_every_file_is_a_trouble_until_it_is_applied`.

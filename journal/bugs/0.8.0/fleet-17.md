@@ -1,15 +1,11 @@
-# fleet-17: one node's edit becomes the agreed layout when a node with no files restarts, and every shard halts
+# fleet-17: one node's edit became the agreed layout when a node with no files restarted, and every shard halted
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model), in 3 of 3 runs. One of three nodes had an edit of its sets, and another restarted from seeds. The two agreed on the edit, and no shard served.
 
-- **Kind:** crash or hang. It also changes the layout against the operator's will.
-- **Takes:** Three nodes, of which one starts from seeds. Another restarts with an edit of its sets, and serves nothing. The seeded node then restarts, for any reason. The third never stops.
-- **Seen:** 0 of 3 shards serve, and stops are `unconfirmed`. The two nodes agree on the edit as version 2. In a run by hand, that took a machine that was not parked out of its set. Putting the one file back did not undo it.
-- **Cause (read, and the control agrees):** A seeded node takes any version with a higher number, agreed or not (`crates/tidegate/src/commands/joining.rs:70`), and then votes for it as its own edit. That is meant for a full stop. But a node with edited actors offers its edit for good, even while others are known to serve without it. With edited rules it stops after 2 s, and that held.
-- **Same mistake elsewhere:** fleet-15 and fleet-16.
-- **Likely fix:** Take an edit from a seed only if no seed serves the agreed version.
-- **Runs:** 3 of 3. The control passed 3 of 3.
+**Cause.** A node that started from seeds took any version with a higher number, agreed or not, and voted for it as its own edit. That was how an edit reached it at a full stop.
 
-Test: `testing/bugs/run.py fleet-17` is expected to fail.
+**Fix.** [Only `apply` changes a layout](../../only-apply.md), which also says what that costs. A node runs and hands out only agreed versions.
+
+**Tests.** `testing/bugs/run.py fleet-17`. In `commands`, `one_nodes_edit_reaches_no_client_command_or_node_that_starts_from_it`.

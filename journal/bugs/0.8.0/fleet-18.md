@@ -1,15 +1,11 @@
-# fleet-18: after an edit at a full stop, `apply` of a stale file takes out a set that its user never saw
+# fleet-18: after an edit at a full stop, `apply` of a stale file took out a set that its user never saw
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model), in 4 of 4 runs. `apply` listed "leave out set terminal", did it, and exited with 0. The set's buttons then stopped nothing.
 
-- **Kind:** other. The set's buttons then stop nothing.
-- **Takes:** No fault. One operator adds a set by `apply`, and later edits the sets at a full stop. Another applies a new setting from an older file.
-- **Seen:** `apply` lists "leave out set terminal", does it, and exits with 0. A running cluster cannot get that name back.
-- **Cause (read, and the control agrees):** `unseen_sets` (`crates/layout/src/past.rs`) checks only while `has_grown`. An edit of the actors or sets at a full stop resets that.
-- **Same mistake elsewhere:** A cluster whose sets only edits have ever changed has no such check either.
-- **Likely fix:** Check the sets whenever they differ from those of the first version.
-- **Runs:** 4 of 4. The control passed 4 of 4.
+**Cause.** `apply` guessed part by part what its user might not have seen. It checked sets only while the cluster had grown by `apply`, which a full stop reset.
 
-Test: `testing/bugs/run.py fleet-18` is expected to fail.
+**Fix.** `apply` replaces a file only if its user has seen the whole of the one in force. So a user whose directory lacks the last change must run `layout` first, even for a change that has nothing to do with it.
+
+**Tests.** `testing/bugs/run.py fleet-18`, which now makes its change by `apply --full-stop`. In `commands`, `apply_undoes_nothing_that_came_from_another_directory_until_that_is_seen`.

@@ -1,15 +1,11 @@
-# fleet-4: a restart with an edit of an old file undoes a move, and brings a retired endpoint back
+# fleet-4: a restart with an edit of an old file undid a move, and brought a retired endpoint back
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model), in 4 of 4 runs. `apply` had moved a machine. At a later full stop someone added an unrelated set to the nodes' old files. `status` was healthy, the yard's stop succeeded, and the machine that had been moved there drove on.
 
-- **Kind:** machine moves.
-- **Takes:** No fault. `apply` moves a machine, and the nodes keep their old files. At a later full stop someone adds an unrelated set to those files. The manual says to start from `layout`, but gives as its reason that nothing is undone.
-- **Seen:** `check` passes, and the nodes agree on the old sets. `status` is healthy. The yard's stop is a success, and the machine that was moved there drives on. The retired endpoint is back.
-- **Cause (read):** `as_edit_of` (`crates/layout/src/merge.rs:31` and `:57`) knows old actors only if that whole part is unchanged. With any other edit of it, the file's sets and `[[retired]]` entries replace the agreed ones. Rules and settings are merged one by one, but these are not. Only added actors are caught, by `layout.txt`.
-- **Same mistake elsewhere:** Such a file also splits a retired zone again, while its shards are on the other zone's nodes. That was run, and no node refused: `facts` in `layout/record.rs` reads each node's own zone, and not its heir. Sets that `apply` has added or taken out go the same way.
-- **Likely fix:** Remember each set's replaced members and each retirement, as for synchronizers. Refuse or merge a file that lacks them.
-- **Runs:** 4 of 4. The control passed 4 of 4.
+**Cause.** The merge of a node's files knew old actors only if that whole part was unchanged. With any other edit, the file's sets and `[[retired]]` entries replaced the agreed ones.
 
-Test: `testing/bugs/run.py fleet-4` is expected to fail.
+**Fix.** [Only `apply` changes a layout](../../only-apply.md), which also says what that costs. `apply --full-stop` refuses a file that takes a retirement back.
+
+**Tests.** `testing/bugs/run.py fleet-4`, whose control now uses `apply --full-stop`. In `commands`, `an_edit_of_old_files_changes_nothing_that_was_applied`. The swarm `every_process_runs_only_what_a_command_has_applied_and_every_node_starts`.

@@ -1,15 +1,11 @@
-# user-6: `apply` advises a full stop for a new carrier, and no node starts afterwards
+# user-6: `apply` advised a full stop for a new carrier, and no node started afterwards
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model), in 3 of 3 runs. The carrier would have given a dynamic set another owner shard. After the advised full stop every node refused to start.
 
-- **Kind:** crash or hang (by wrong advice)
-- **Takes:** The dynamic set that sets.md prints, which has no `kept_by`. One more carrier, which falls on a node that had none.
-- **Seen:** `apply` marks each change "(needs a restart)". Its help says: "run `check`, copy the files to every node and client, stop them all, and start them again". `check` passes on the operator's computer, which has no node's data. After the full stop every node refuses to start, since owners can never change. The line above the help has the right cure, `kept_by`, which `apply` takes with no stop.
-- **Cause:** `crates/tidegate/src/commands/operate/apply.rs:331` gives one help for every obstacle (confirmed).
-- **Same mistake elsewhere:** Do the four steps of "Adding machines", which leave out the copy over `cluster.toml`, and then the three commands of changing-rules.md. `apply` then says to stop the terminal in order to "leave out actor carrier/6". The file is only old.
-- **Likely fix:** Give each obstacle its own help. Say "start from what `layout` prints" for an old file.
-- **Runs:** 3 of 3. Control 0 of 2.
+**Cause.** `apply` gave one help for every obstacle, and nothing checked an edit against the nodes' data before they were all down.
 
-Test: `testing/bugs/run.py user-6` is expected to fail.
+**Fix.** Each obstacle has its own help, and an old file is called old. `apply` advises `--full-stop` only after the nodes have vetted the version with the checks of a start.
+
+**Tests.** `testing/bugs/run.py user-6`. In `commands`, `no_full_stop_is_agreed_or_advised_after_which_no_node_would_start`.

@@ -3,7 +3,6 @@
 use crate::clock::{HOST, MS, Stamp, now};
 use crate::record::{DIRECTORY, record_crash};
 use crate::stalls::WATCHED;
-use anyhow::Context;
 use rustix::process::{Pid, Signal, kill_process};
 use std::fs::File;
 use std::net::SocketAddr;
@@ -104,16 +103,6 @@ impl Process {
 
     pub(crate) fn signal(&self, signal: Signal) -> anyhow::Result<()> {
         Ok(self.child.iter().try_for_each(|child| kill_process(Pid::from_child(child), signal))?)
-    }
-
-    /// Has a node read its files again. One that has only just started would die of the signal, so it is
-    /// killed, and reads them when it next starts.
-    pub(crate) fn reload(&mut self) -> anyhow::Result<()> {
-        let Some(child) = &self.child else { return Ok(()) };
-        let status = std::fs::read_to_string(format!("/proc/{}/status", child.id()))?;
-        let caught = status.lines().find_map(|line| line.strip_prefix("SigCgt:")).context("no SigCgt")?;
-        let is_ready = u64::from_str_radix(caught.trim(), 16)? >> (Signal::HUP.as_raw() - 1) & 1 == 1;
-        if is_ready { self.signal(Signal::HUP) } else { self.kill() }
     }
 
     pub(crate) fn kill(&mut self) -> anyhow::Result<()> {

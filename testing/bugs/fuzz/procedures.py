@@ -79,6 +79,13 @@ class Run(Terminal):
             say("  failed:", out)
         return proc.returncode == 0
 
+    def apply(self, *flags):
+        for _ in range(3):
+            if self.order("apply", *flags):
+                return
+            sleep(2)
+        raise Bug("`apply` keeps failing")
+
     def roll(self):
         for n in R.sample(self.live, len(self.live)):
             (self.c.kill if R.random() < 0.3 else self.c.term)(n)
@@ -126,7 +133,7 @@ class Run(Terminal):
         old, new = R.choice(self.live), self.total
         self.total += 1
         self.c.append_node(new)
-        self.hup()
+        self.apply()
         self.c.start(new)
         self.live.append(new)
         self.healthy()
@@ -135,19 +142,20 @@ class Run(Terminal):
             self.c.term(old)
             self.live.remove(old)
             self.c.edit("cluster.toml", f'name = "n{old}"\n', f'name = "n{old}"\nretired = true\n')
-            self.hup()
+            self.apply()
 
     def append(self):
         if self.rigs >= 10 or self.lane != "lane":
             return
         self.no_clients()
-        self.stop_all()
         zone, more = (
             R.choice(ZONES),
             f'[[endpoint]]\nname = "motor/{self.rigs}"\nfrom = ["rig/{self.rigs}"]\n',
         )
         self.c.write("cluster.toml", rigs(1, f'sets = ["{zone}"]') + more, "a")
         say("  rig", self.rigs, "into", zone)
+        self.apply("--full-stop")
+        self.stop_all()
         self.rigs += 1
         self.endpoints += 1
         self.start_all()
@@ -188,15 +196,18 @@ class Run(Terminal):
         text = rules(self.lane, R.choice([1, -1]), R.choice(["", "at_most = 1", 'paired_by = "@anyone"']))
         say("  rule", self.lane)
         if R.random() < 0.4:
-            self.stop_all()
             self.c.write("rules.toml", text)
+            self.apply("--full-stop")
+            self.stop_all()
             return self.start_all()
         self.c.write("new.toml", text)
         both = 'rules = "rules.toml"\nnext_rules = "new.toml"'
         self.c.edit("cluster.toml", 'rules = "rules.toml"', both)
+        self.apply()
         self.roll()
         self.c.write("rules.toml", text)
         self.c.edit("cluster.toml", both, 'rules = "rules.toml"')
+        self.apply()
         self.roll()
 
     def pause(self):

@@ -27,8 +27,7 @@ def test():
         wait_for("a third spare", lambda: "n2" not in cluster.members(), 60)
         for old in range(3):
             cluster.edit("cluster.toml", f'name = "n{old}"\n', f'name = "n{old}"\nretired = true\n')
-        for new in range(3, 6):
-            cluster.nodes[new].send_signal(1)
+        cluster.run("apply", "--accept-loss", check=True)
         cluster.healthy()
     seeds = "tidegate://" + ",".join(f"{cluster.ip(n)}:7400" for n in range(3, 6))
     for _ in range(3):

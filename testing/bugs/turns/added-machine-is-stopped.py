@@ -17,11 +17,10 @@ def test():
     button.proc.kill()
     winch = '[[endpoint]]\nname = "winch"\nfrom = ["rig/1"]\n'
     for edit in [members, winch] if "--two-edits" in sys.argv else [members + winch]:
-        cluster.down()
         if "--replace" in sys.argv and edit != winch:
             cluster.edit("cluster.toml", 'sets = ["yard"]', "")
         cluster.write("cluster.toml", edit, "a")
-        cluster.up()
+        cluster.change_at_full_stop()
         cluster.release()
     button, gateway = Button(cluster), Gateway(cluster, "winch")
 

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""The files are edited in the same stop as the upgrade from 0.6.0. That must mean what it means at any other time.
+"""The files are edited in the same stop as the upgrade from 0.6.0. That changes nothing until `apply --full-stop`,
+which must then mean what it means at any other time.
 
 Each case starts from a cluster that 0.6.0 has left in from-0.6.0/. Arguments choose cases by name.
 With --control no file is edited, and nothing may stop. With --write, and 0.6.0's lab in TURNS_LAB, it makes those clusters.
@@ -97,6 +98,13 @@ def upgrade(name, file=None, *edits):
     for old, new in () if CONTROL else edits:
         cluster.edit(file, old, new)
     cluster.start(0, 1, 2)
+    cluster.healthy()
+    if not CONTROL:
+        in_force = cluster.run("layout", *["--rules"] * (file == "rules.toml"), check=True).stdout
+        need(edits[0][1] not in in_force, "the edit is in force with no `apply`")
+        cluster.run("apply", "--full-stop", check=True)
+        cluster.down()
+        cluster.start(0, 1, 2)
     wait_for("leaders", lambda: (said := cluster.status()) and all(it["leader"] for it in said["shards"]), 40)
     cluster.release()
     return cluster, Button(cluster)
@@ -147,7 +155,7 @@ def unmoved():
 
 
 def shared():
-    """Zone b stays down. An edit that splits no rule must not make zone a wait for it."""
+    """Zone b stays down. An edit of the files must not make zone a wait for it."""
     cluster = unpack("lane", 8)
     if not CONTROL:
         cluster.write("rules.toml", 'requires = { message = "slow", after = "beat" }\n', "a")

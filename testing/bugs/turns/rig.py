@@ -211,6 +211,13 @@ class Cluster:
             self.start(n)
         self.healthy()
 
+    def change_at_full_stop(self):
+        """Makes the nodes' own files the layout, by the manual's steps for what running nodes cannot take."""
+        done = self.run("apply", "--full-stop")
+        need(done.returncode == 0, done.stdout + done.stderr)
+        self.down()
+        self.up()
+
     def release(self):
         """The operator's order after a restart."""
         wait_for("release", lambda: self.run("release", "restart").returncode == 0, 40)

@@ -1,19 +1,19 @@
 //! One node's part: it keeps the newest version, votes on the next, and passes both on.
 
 mod awaiting;
-mod editing;
+mod files;
 mod lease;
 mod revoking;
 mod tickets;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidegate_link::{Digest, RestoreId};
+use tidegate_link::RestoreId;
 use tidegate_proto::{Edition, Instant, LayoutNews, NodeId, Peer, Rights, Span};
 
-use self::{editing::Edit, lease::Lease, tickets::Ticket};
+use self::{files::OwnFiles, lease::Lease, tickets::Ticket};
 use crate::{
-    Enforced, Extent, Mail, Stance, Stored, Version, VersionId, Word,
+    Enforced, Extent, Head, Mail, Stance, Stored, Version, VersionId, Word,
     download::{self, Download},
     handout::Handout,
     proposal::{Motion, Proposal, Verdict, blocking, slowness},
@@ -41,8 +41,8 @@ const PROPOSE_FOR: Span = Span::secs(20);
 
 /// Where a starting node has its layout from.
 pub enum Origin {
-    /// Its own files, as they are written.
-    Files(Version),
+    /// Its own files, with which it would found its cluster.
+    Files,
     /// It was given an agreed version.
     Agreed,
 }
@@ -59,19 +59,14 @@ pub struct Registrar {
     changes: u64,
     saving: Option<u64>,
     saved: u64,
-    /// This process has its actors for life, and takes only additions to them.
-    started: Version,
-    /// Its nodes, live settings and rules are in force, or about to be.
+    /// Its nodes, live settings and rules are in force, or about to be. A process takes only additions to its actors.
     running: Version,
+    /// That is not an agreed version.
+    runs_files: bool,
     /// What every turn here runs under, unless something else is being taken up.
     taken_rules: Option<Enforced>,
-    edit: Option<Edit>,
-    /// It [is held](Self::is_held) until this many changes are on the disk.
-    held_until: u64,
     is_uninstalled: bool,
-    /// The node's own files, as they were last read.
-    files: Option<Version>,
-    are_files_unreadable: bool,
+    files: OwnFiles,
     /// Those who have had no vote to tell of since they saved this run's ticket. `None` once they are enough.
     witnesses: Option<BTreeSet<NodeId>>,
     ticket: Ticket,
@@ -87,6 +82,8 @@ pub struct Registrar {
     /// Of a version that it is asked to vet, and then that version, with who asked.
     trial: Option<Download>,
     unvetted: Option<(Peer, Version)>,
+    /// The last to which it had no objection.
+    vetted: Option<Version>,
     /// Each peer's last round that had to wait for the disk or a download.
     unanswered: BTreeMap<Peer, u64>,
     proposal: Option<(Proposal, Instant)>,
@@ -97,8 +94,6 @@ pub struct Registrar {
     call_due: Option<Instant>,
     /// It has no layout, and no operator has said that its cluster is new.
     awaits_founding: bool,
-    /// The rules text that it started with, if that has changed since the node last enforced all of its own.
-    rewritten_rules: Option<Digest>,
     lease: Lease,
     handout: Handout,
     mail: Mail,
@@ -116,14 +111,11 @@ impl Registrar {
             changes: 0,
             saving: None,
             saved: 0,
-            started: started.clone(),
             running: started.clone(),
+            runs_files: matches!(origin, Origin::Files),
             taken_rules: None,
-            edit: None,
-            held_until: 0,
             is_uninstalled: true,
-            files: None,
-            are_files_unreadable: false,
+            files: OwnFiles::default(),
             witnesses: Some(BTreeSet::new()),
             ticket: Ticket::NONE,
             untold: BTreeSet::new(),
@@ -134,19 +126,19 @@ impl Registrar {
             offer_ballot: Ballot::default(),
             trial: None,
             unvetted: None,
+            vetted: None,
             unanswered: BTreeMap::new(),
             proposal: None,
             propose_at: now,
             is_version_wanted: false,
             call_due: None,
             awaits_founding: false,
-            rewritten_rules: None,
             lease: Lease::NONE,
             handout: Handout::new(now),
             mail: Mail::new(),
         };
         match origin {
-            Origin::Files(files) => registrar.start_with(now, files),
+            Origin::Files => registrar.note_files(Some(started), true),
             Origin::Agreed => registrar.adopt(now, started),
         }
         registrar.follow(now);
@@ -175,32 +167,58 @@ impl Registrar {
         if Some(version.id()) <= self.agreed() {
             return;
         }
-        let was_held = self.is_waiting() && self.is_held();
         let before = self.stored.agreed.replace(version.clone());
         // After a restore, a newer version need not descend from this node's last.
         self.stored.revoked.extend(before.iter().flat_map(|it| &it.head().revoked).cloned());
         self.stored.drop_agreed_revocations();
         self.is_version_wanted = false;
         self.stop_awaiting_founding();
-        self.renew_edit(before.as_ref().map(|before| &**before.head()), version.head());
+        self.match_files();
         // Whichever version their nodes have inherited, all votes in a restored cluster are on its first version.
         let line = version.id().line;
         if !(line.is_inherited() && before.is_some_and(|it| it.id().line.restore == line.restore)) {
             (self.stored.promised, self.stored.accepted) = (Ballot::default(), None);
         }
-        self.offer = None;
+        (self.offer, self.vetted) = (None, None);
         self.changes += 1;
-        if was_held {
-            self.held_until = self.changes;
-        }
         self.follow(now);
     }
 
-    /// Call it when the agreed version or the edit has changed.
+    /// Call it when the agreed version has changed.
     fn follow(&mut self, now: Instant) {
         self.choose_running();
         self.tell_neighbours(now);
         self.stand_back(if self.is_halfway() { now + SECOND_STEP_AFTER } else { now });
+    }
+
+    /// It goes on to the agreed version, unless that takes a restart.
+    fn choose_running(&mut self) {
+        let own = self.running.head();
+        // Its files may have further nodes, and do not say which full stop they are from.
+        let fits_files = |next: &Head| {
+            next.extends(own) && next.nodes.iter().zip(&own.nodes).all(|(new, old)| new.spec == old.spec)
+        };
+        let can_run = |next: &Head| if self.runs_files { fits_files(next) } else { own.can_become(next) };
+        if let Some(agreed) = self.stored.agreed.as_ref().filter(|it| can_run(it.head())) {
+            (self.running, self.runs_files) = (agreed.clone(), false);
+        }
+        self.taken_rules.take_if(|taken| *taken != self.running.head().enforced());
+        self.is_uninstalled = true;
+    }
+
+    /// Whether the node must take no part in any shard. It needs a restart, or only its own files list it, so that no
+    /// client knows its address.
+    pub fn is_held(&self) -> bool {
+        let lacks_node = |agreed: &Version| agreed.head().nodes.len() <= self.me.0 as usize;
+        self.stored
+            .agreed
+            .as_ref()
+            .is_some_and(|agreed| agreed.id() != self.running.id() || lacks_node(agreed))
+    }
+
+    /// Whether its files are what it proposes.
+    fn is_founding(&self) -> bool {
+        self.stored.agreed.is_none()
     }
 
     fn is_halfway(&self) -> bool {
@@ -320,10 +338,9 @@ impl Registrar {
                 let Stored { agreed, accepted, .. } = &self.stored;
                 let offered = self.proposal.as_ref().and_then(|(proposal, _)| proposal.offered());
                 let versions = agreed.iter().chain(accepted.iter().map(|it| &it.1)).chain(offered);
-                let edit = self.edit.as_ref().map(|edit| &edit.version);
                 let may_read = rights == Rights::All || rights >= Rights::Read && now < self.readable_until();
                 let allowed = if may_read { Extent::Whole } else { Extent::Actors };
-                self.handout.hear(from, word, allowed, versions.chain([&self.running]).chain(edit));
+                self.handout.hear(from, word, allowed, versions.chain([&self.running]));
             }
             _ => {}
         }
@@ -351,7 +368,8 @@ impl Registrar {
             && self.stored.accepted.as_ref().is_none_or(|(accepted, _)| *accepted != ballot)
             && (self.offer.is_none() || self.offer_ballot != ballot)
         {
-            self.offer = Some(Download::new(now, from, version, Extent::Whole, Some(&self.running)));
+            let known = self.vetted.as_ref().unwrap_or(&self.running);
+            self.offer = Some(Download::new(now, from, version, Extent::Whole, Some(known)));
             self.offer_ballot = ballot;
         }
     }
@@ -377,9 +395,6 @@ impl Registrar {
         self.tend_call(now, true);
         self.learn(now, Peer::Node(node), stance.agreed);
         let is_level = stance.agreed == self.agreed();
-        if is_level && self.is_waiting() && self.voters().contains(&node) {
-            self.hear_of_edit(now, node, stance);
-        }
         let has_same_tickets = self.compare_tickets(now, node, stance);
         let Some(vote) = stance.vote.filter(|_| has_same_tickets) else { return };
         if let Some(mut witnesses) = self.witnesses.take() {
@@ -411,15 +426,13 @@ impl Registrar {
         let accepted = self.stored.accepted.as_ref().map(|(ballot, version)| (*ballot, version.id().digest));
         Stance {
             agreed: self.agreed(),
-            running: self.shown().id().digest,
+            running: self.running.id().digest,
             has_taken_rules: self
                 .stored
                 .agreed
                 .as_ref()
                 .is_some_and(|it| self.taken_rules == Some(it.head().enforced())),
-            edit: self.edit.as_ref().map(|edit| edit.intent),
-            is_waiting: self.is_waiting(),
-            awaits_full_stop_edit: self.awaits_full_stop_edit(),
+            founding: self.is_founding().then(|| self.running.head().intent()),
             tickets: self.digest_of_tickets(),
             revoked: self.digest_of_revoked(),
             vote: (self.saved == self.changes).then_some(Vote { promised: self.stored.promised, accepted }),
@@ -466,8 +479,10 @@ impl Registrar {
         let is_from_node = self.offer.as_ref().is_some_and(|offer| matches!(offer.from, Peer::Node(_)));
         if let Some(version) = download::finish(&mut self.offer, now, &mut self.mail) {
             let parent = self.stored.agreed.as_ref();
-            // Nodes vouch for what needs a restart by running it. A command cannot.
+            // A version on which the nodes do not start could not be undone, so each must have vetted a full stop.
+            let is_vetted = self.vetted.as_ref().is_some_and(|it| it.id() == version.id());
             let is_allowed = is_from_node
+                || is_vetted && version.head().full_stop == version.id().number
                 || parent.is_some_and(|it| {
                     it.head().can_become(version.head()) && it.head().shares_rules_with(version.head())
                 });
@@ -484,16 +499,17 @@ impl Registrar {
 
     /// What it would propose. A version that it has accepted may be agreed already.
     fn motion(&mut self) -> Option<(Version, Motion)> {
+        let founding = self.is_founding().then(|| Motion::Founding(self.running.head().intent()));
         if let Some((_, version)) = &self.stored.accepted {
-            let is_edit = self.edit.as_ref().is_some_and(|edit| edit.intent == version.head().intent());
-            return Some((version.clone(), if is_edit { Motion::Edit } else { Motion::Plain }));
+            let is_own = |it: &Motion| *it == Motion::Founding(version.head().intent());
+            return Some((version.clone(), founding.filter(is_own).unwrap_or(Motion::Plain)));
         }
-        let edit = self.edit.as_ref().map(|edit| (edit.version.clone(), Motion::Edit));
+        let first = founding.map(|motion| (self.running.clone(), motion));
         let agreed = self.stored.agreed.as_ref();
         let step = agreed.and_then(Version::second_step).map(|it| (it, Motion::SecondStep));
         let same = agreed.filter(|_| self.is_version_wanted).map(|it| (it.after(it), Motion::Plain));
         // Any may be unable to pass, and must not shut the others out.
-        let mut motions = Vec::from_iter([edit, step, same].into_iter().flatten());
+        let mut motions = Vec::from_iter([first, step, same].into_iter().flatten());
         self.random.shuffle(&mut motions);
         motions.pop()
     }
@@ -517,7 +533,7 @@ impl Registrar {
     }
 
     pub fn next_wake(&self) -> Instant {
-        let has_motion = self.edit.is_some()
+        let has_motion = self.is_founding()
             || self.stored.accepted.is_some()
             || self.is_halfway()
             || self.is_version_wanted;
@@ -558,10 +574,12 @@ impl Registrar {
         }
     }
 
-    /// If it has been asked whether the node could run a version, `vet` says why not.
-    pub fn vet(&mut self, vet: impl FnOnce(&Version) -> Option<String>) {
+    /// If it has been asked whether the node could start on a version, `vet` says why not. That is also given the one in force.
+    pub fn vet(&mut self, vet: impl FnOnce(&Version, &Version) -> Option<String>) {
         if let Some((asker, version)) = self.unvetted.take() {
-            let objection = vet(&version).map(|why| why.chars().take(OBJECTION_CHARS_MAX).collect());
+            let objection = vet(&version, self.stored.agreed.as_ref().unwrap_or(&self.running));
+            let objection = objection.map(|why| why.chars().take(OBJECTION_CHARS_MAX).collect());
+            self.vetted = objection.is_none().then(|| version.clone());
             self.mail.push((asker, Word::Vetted { version: version.id().digest, objection }));
         }
     }
@@ -580,7 +598,6 @@ impl Registrar {
     }
 
     pub fn handle_saved(&mut self) {
-        self.is_uninstalled |= self.saved < self.held_until;
         self.saved = self.saving.take().unwrap_or(self.saved);
     }
 

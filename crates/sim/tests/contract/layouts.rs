@@ -66,6 +66,12 @@ pub(crate) fn propose(
     propose_as(world, Grant::everything(), parent, version)
 }
 
+pub(crate) fn accept_loss(world: &mut World, parent: &Version, version: Version) {
+    let client = world.add_client(Grant::everything());
+    let amendment = Amendment::new(world.local_now(Peer::Client(client)), client.0, parent.clone(), version);
+    world.send_on_errand(client, amendment.accepting_loss(true));
+}
+
 fn propose_as(
     world: &mut World,
     grant: Grant,
@@ -267,15 +273,25 @@ fn a_node_with_an_old_or_empty_disk_makes_no_majority_with_one_that_missed_a_ver
 }
 
 #[test]
-fn an_edit_of_the_nodes_own_files_is_a_version_once_most_have_it_and_old_files_undo_nothing() {
+fn no_edit_of_the_nodes_own_files_is_a_version_and_old_files_undo_nothing() {
     let world = &mut bare_world(1, 5, |_| {});
     let (old, mut new) = (world.cluster().clone(), world.cluster().clone());
     new.settings.replace_after = Span::secs(7);
-    restart_with(world, 0..2, &new);
+    restart_with(world, 0..5, &new);
     world.run_for(Span::secs(10));
-    assert_eq!([0, 4].map(|it| running(world, it).head().settings == new.settings), [false, false]);
-    assert!(world.observation(NodeId(0)).unwrap().layout_remark.unwrap().contains("which most nodes lack"));
-    restart_with(world, [2], &new);
+    for number in 0..5 {
+        assert_eq!(running(world, number).head().settings, old.settings);
+        assert!(
+            world
+                .registrar(NodeId(number))
+                .unwrap()
+                .ignored_files()
+                .unwrap()
+                .contains("only `apply` would change")
+        );
+    }
+    let parent = running(world, 0);
+    propose(world, &parent, files_of(&new).applied_to(&parent));
     await_version(world, 0..5, 2);
     world.kill(node(4));
     world.replace_disk(NodeId(4), DiskImage::default());
@@ -299,20 +315,24 @@ fn an_edit_of_old_files_takes_back_no_retirement_or_revocation() {
     await_version(world, 0..4, 3);
     files.settings.takeover_delay = ms(9);
     restart_with(world, 0..4, &files);
-    await_version(world, 0..4, 4);
-    let head = running(world, 0).head().clone();
-    assert_eq!((head.in_service().count(), head.revoked.len(), &head.settings), (4, 1, &files.settings));
+    world.run_for(Span::secs(10));
+    assert!((0..4).all(|it| running(world, it).id() == second.revoking("lost").id()));
 }
 
 #[test]
-fn the_nodes_that_are_left_retire_a_lost_majority_by_their_own_files() {
+fn the_nodes_that_are_left_retire_a_lost_majority_only_if_all_of_them_answer() {
     let world = &mut bare_world(1, 7, |_| {});
     (0..4).for_each(|it| world.kill(node(it)));
     let files = Cluster { retired: (0..4).map(NodeId).collect(), ..world.cluster().clone() };
-    restart_with(world, 4..6, &files);
+    restart_with(world, 4..7, &files);
+    let parent = running(world, 4);
+    let (client, _) = propose(world, &parent, files_of(&files).applied_to(&parent));
+    world.run_for(Span::secs(10));
+    [Peer::Client(client), node(6)].into_iter().for_each(|it| world.kill(it));
+    accept_loss(world, &parent, files_of(&files).applied_to(&parent));
     world.run_for(Span::secs(10));
     assert_eq!(agreed(world, 4).unwrap().number, 1);
-    restart_with(world, [6], &files);
+    world.restart(NodeId(6));
     await_version(world, 4..7, 2);
     let parent = running(world, 4);
     propose(world, &parent, parent.revoking("next"));
@@ -327,6 +347,9 @@ fn only_an_operator_changes_the_layout_and_only_in_what_needs_no_restart() {
     let mut other = cluster(3);
     other.settings.tick = ms(5);
     propose(world, &parent, files_of(&other).applied_to(&parent));
+    world.run_for(Span::secs(3));
+    // No node has vetted this.
+    propose(world, &parent, files_of(&other).at_full_stop_after(&parent));
     let lookups = [Extent::Actors, Extent::Whole].map(|extent| {
         let client = world.add_client(plain.clone());
         world.send_on_errand(client, Lookup::new(vec![NodeId(0)], Wanted::Running, extent, None))

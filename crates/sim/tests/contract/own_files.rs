@@ -1,15 +1,15 @@
-//! A node's own files are only a proposal, and whatever is old in them changes nothing.
+//! A node's own files found its cluster, and after that change nothing.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tidegate_layout::{Progress, Texts, Version, Word};
+use tidegate_layout::{Extent, Lookup, Progress, Texts, Version, VersionId, Vetting, Wanted, Word};
 use tidegate_link::Digest;
 use tidegate_proto::*;
 use tidegate_sim::{DiskImage, Rng, Setup, World, files_of};
 
 use crate::{
     lab::*,
-    layouts::{await_that, await_version, bare_world, propose, running, seeds},
+    layouts::{accept_loss, await_that, await_version, bare_world, propose, running, seeds},
     puppet::Puppets,
 };
 
@@ -40,7 +40,7 @@ impl Files {
         let text = String::from_iter(self.rules.iter().enumerate().filter_map(rule));
         let texts = Texts { cluster: None, meanings: vec![meaning_of(&text)], rules: vec![text.into()] };
         let network = files_of(&self.cluster).head().network();
-        Version::draft("simulated", &self.cluster, &network, &texts).with_meanings_by(meaning_of)
+        Version::draft("simulated", &self.cluster, &network, &texts)
     }
 
     fn content(&self) -> Digest {
@@ -65,7 +65,7 @@ impl Files {
     /// As on a SIGHUP.
     fn reload(&self, world: &mut World, number: u32) {
         world.give_files(NodeId(number), self.version());
-        world.with_registrar(NodeId(number), |registrar, now| registrar.reload(now, self.version()));
+        world.with_registrar(NodeId(number), |registrar, _| registrar.note_files(Some(self.version()), true));
     }
 }
 
@@ -84,95 +84,162 @@ fn amend(world: &mut World, parent: &Version, files: &Version) -> Version {
 /// Six nodes stay in service, and the seventh is retired and taken back.
 const SERVING: u32 = 6;
 
-/// No node may serve under other rules than those of its agreed version.
-fn watch(world: &mut World, span: Span) {
-    let end = world.now() + span;
-    while world.now() < end {
-        for number in 0..SERVING {
-            let is_held = world.registrar(NodeId(number)).unwrap().is_held();
-            let is_agreed = running(world, number).head().rules == agreed(world, number).head().rules;
-            assert!(is_held || is_agreed, "node {number} serves under rules that are not agreed");
+/// Commands, full stops, and restarts with any files or from seeds come in any order, while power is cut between writes.
+struct Storm {
+    world: World,
+    rng: Rng,
+    in_force: Files,
+    /// The first version, and each that a command has proposed.
+    proposed: Vec<Version>,
+    /// A client that runs throughout.
+    client: ClientId,
+}
+
+impl Storm {
+    /// Each node must run a version that a command has made, and must be held unless that is the newest that it knows.
+    fn watch(&mut self, span: Span) {
+        let (end, world) = (self.world.now() + span, &mut self.world);
+        let known = BTreeSet::from_iter(self.proposed.iter().map(Version::id));
+        while world.now() < end {
+            for number in 0..SERVING {
+                let (own, is_held) =
+                    (running(world, number), world.registrar(NodeId(number)).unwrap().is_held());
+                assert!(known.contains(&own.id()), "node {number} runs what no command has proposed");
+                assert_eq!(is_held, own.id() != agreed(world, number).id());
+            }
+            let followed = world.with_client(self.client, |client, _| client.cluster().settings.shard_memory);
+            assert!(self.proposed.iter().any(|it| it.head().settings.shard_memory == followed));
+            world.run_for(span.min(ms(50)));
         }
-        world.run_for(ms(50));
+    }
+
+    /// What a process that starts from this seed is given.
+    fn fetch(&mut self, seed: u32) -> Version {
+        let client = self.world.add_client(Grant::everything());
+        let lookup = Lookup::new(vec![NodeId(seed)], Wanted::Agreed, Extent::Whole, None);
+        let lookup = self.world.send_on_errand(client, lookup);
+        await_that(&mut self.world, |_| lookup.borrow().found().is_some());
+        self.world.kill(Peer::Client(client));
+        let version = lookup.borrow().found().unwrap().0.clone();
+        assert!(
+            self.proposed.iter().any(|it| it.id() == version.id()),
+            "a seed gives out what is not agreed"
+        );
+        version
+    }
+
+    /// One node loses its power at some point of the vote, or of the writes that follow.
+    fn amend(&mut self, version: Version) {
+        let (parent, began) = (self.proposed.last().unwrap().clone(), self.world.now());
+        self.proposed.push(version.clone());
+        let (mut client, mut amendment) = propose(&mut self.world, &parent, version.clone());
+        let (lives, victim) = (Span::micros(self.rng.i64(0..12_000)), NodeId(self.rng.u32(..SERVING)));
+        self.watch(lives);
+        self.world.cut_power(victim);
+        self.world.restart(victim);
+        let has_it = |world: &World, number| agreed(world, number).id() == version.id();
+        while !(0..SERVING).all(|number| has_it(&self.world, number)) {
+            if amendment.borrow().progress() == Progress::Overtaken {
+                self.world.kill(Peer::Client(client));
+                (client, amendment) = propose(&mut self.world, &parent, version.clone());
+            }
+            self.watch(ms(50));
+            assert!(self.world.now() - began < Span::secs(60), "it is never agreed");
+        }
+        self.world.kill(Peer::Client(client));
+    }
+
+    fn apply(&mut self) {
+        let Files { cluster, rules } = &mut self.in_force;
+        match self.rng.u32(..5) {
+            0 => cluster.settings.takeover_delay = ms(self.rng.i64(4..7)),
+            1 => cluster.settings.shard_memory = self.rng.usize(100..200) << 20,
+            2 => cluster.retired = &cluster.retired ^ &[NodeId(SERVING)].into(),
+            _ => rules[self.rng.usize(..3)] = self.rng.u32(..3).checked_sub(1),
+        }
+        for step in self.in_force.version().steps_from(self.proposed.last().unwrap()).unwrap() {
+            self.amend(step.applied_to(self.proposed.last().unwrap()));
+        }
+    }
+
+    fn stop_fully(&mut self, past: &[Files]) {
+        self.in_force.cluster.settings.drift_ppm += self.rng.u32(..2);
+        self.in_force.rules[0] = Some(self.rng.u32(..3));
+        let version = self.in_force.version().at_full_stop_after(self.proposed.last().unwrap());
+        let client = self.world.add_client(Grant::everything());
+        let vetting = Vetting::new(
+            self.world.local_now(Peer::Client(client)),
+            version.clone(),
+            (0..SERVING).map(NodeId).collect(),
+        );
+        let vetting = self.world.send_on_errand(client, vetting);
+        await_that(&mut self.world, |_| vetting.borrow().unheard().is_empty());
+        self.world.kill(Peer::Client(client));
+        self.amend(version);
+        self.watch(Span::secs(1));
+        let held = (0..SERVING).filter(|&it| self.world.registrar(NodeId(it)).unwrap().is_held());
+        assert!(held.count() >= SERVING as usize - 1, "only the one that has lost its power may serve");
+        (0..=SERVING).for_each(|number| past[self.rng.usize(..past.len())].restart(&mut self.world, number));
+    }
+
+    /// Every node must come to serve exactly what is in force, and go on doing so.
+    fn settle(&mut self) {
+        self.watch(Span::secs(4));
+        let newest: VersionId = self.proposed.last().unwrap().id();
+        assert_eq!(self.proposed.last().unwrap().head().content(), self.in_force.content());
+        assert!((0..SERVING).all(|number| running(&self.world, number).id() == newest));
+        let seed = self.rng.u32(..SERVING);
+        assert_eq!(self.fetch(seed).id(), newest);
     }
 }
 
-/// Commands, old files, edits of old files and mistakes on a few nodes come in any order.
 fn storm(seed: u64) {
-    let (mut rng, mut in_force) = (Rng::with_seed(seed), Files::new(SERVING + 1));
-    let world = &mut in_force.start_world(seed, [0.0, 0.05][rng.usize(..2)]);
-    let (mut past, mut own) = (vec![in_force.clone()], vec![in_force.clone(); SERVING as usize]);
+    let (mut rng, in_force) = (Rng::with_seed(seed), Files::new(SERVING + 1));
+    let mut world = in_force.start_world(seed, [0.0, 0.05][rng.usize(..2)]);
+    world.run_for(Span::secs(1));
+    let (proposed, client) = (vec![agreed(&world, 0)], world.add_client(Grant::everything()));
+    let (mut past, mut storm) =
+        (vec![in_force.clone()], Storm { world, rng: rng.fork(), in_force, proposed, client });
     for step in 1..=14 {
-        match rng.u32(..6) {
-            0..3 => {
-                let Files { cluster, rules } = &mut in_force;
-                match rng.u32(..5) {
-                    0 => cluster.settings.takeover_delay = ms(rng.i64(4..7)),
-                    1 => cluster.settings.replace_after = Span::secs(rng.i64(1..4)),
-                    2 => cluster.retired = &cluster.retired ^ &[NodeId(SERVING)].into(),
-                    _ => rules[rng.usize(..3)] = rng.u32(..3).checked_sub(1),
-                }
-                let parent = agreed(world, 0);
-                let steps = in_force.version().steps_from(&parent).unwrap();
-                steps.iter().fold(parent, |parent, step| amend(world, &parent, step));
+        let first = rng.u32(..SERVING - 2);
+        let some = [first..first + rng.u32(1..=3), 0..SERVING][rng.usize(..2)].clone();
+        match rng.u32(..8) {
+            0..3 => storm.apply(),
+            3 => storm.stop_fully(&past),
+            4 => {
+                let version = storm.fetch((first + 1) % SERVING);
+                storm.world.kill(node(first));
+                storm.world.give_files(NodeId(first), version);
+                storm.world.restart(NodeId(first));
             }
-            kind @ (3 | 4) => {
-                let is_edit = kind == 4;
-                if is_edit {
-                    in_force.cluster.settings.shard_memory = (300 + step) << 20;
+            kind => {
+                let mut files = past[rng.usize(..past.len())].clone();
+                if kind > 5 {
+                    files.rules[2] = Some(100 + step as u32);
+                    files.cluster.settings.shard_memory = (300 + step) << 20;
+                    files.cluster.settings.drift_ppm += rng.u32(..2);
                 }
-                let before = agreed(world, 0).head().content();
-                for (number, files) in (0..).zip(&mut own) {
-                    // Older files that follow those in force are a deliberate return to them.
-                    if files.content() != before {
-                        *files = past[rng.usize(..past.len())].clone();
+                let cut = storm.world.partition(some.clone().map(node));
+                for number in some.clone() {
+                    if rng.bool() {
+                        files.reload(&mut storm.world, number)
+                    } else {
+                        files.restart(&mut storm.world, number)
                     }
-                    if is_edit {
-                        files.cluster.settings.shard_memory = in_force.cluster.settings.shard_memory;
-                    }
-                    if rng.bool() { files.reload(world, number) } else { files.restart(world, number) }
+                    let ignored = storm.world.registrar(NodeId(number)).unwrap().ignored_files();
+                    assert!(kind == 5 || ignored.is_some(), "an edit passes for being in force");
                 }
-            }
-            _ => {
-                let (mut mistaken, first) = (in_force.clone(), rng.u32(..SERVING - 2));
-                mistaken.rules = [None, None, Some(100 + step as u32)];
-                mistaken.cluster.settings.replace_after = Span::secs(100);
-                let few = first..first + rng.u32(1..=3);
-                let cut = world.partition(few.clone().map(node));
-                few.clone().for_each(|number| mistaken.restart(world, number));
-                watch(world, ms([0, 3000][rng.usize(..2)]));
-                world.heal(cut);
-                settle(world, &in_force);
-                few.for_each(|number| own[number as usize].restart(world, number));
+                storm.watch(ms([0, 3000][rng.usize(..2)]));
+                storm.world.heal(cut);
             }
         }
-        settle(world, &in_force);
-        past.push(in_force.clone());
+        storm.settle();
+        past.push(storm.in_force.clone());
     }
-}
-
-/// Every node must come to serve exactly what these files say, and go on doing so.
-fn settle(world: &mut World, files: &Files) {
-    let content = files.content();
-    let is_settled = |world: &World| {
-        (0..SERVING).all(|number| {
-            !world.registrar(NodeId(number)).unwrap().is_held()
-                && agreed(world, number).id() == agreed(world, 0).id()
-                && [agreed(world, number), running(world, number)]
-                    .iter()
-                    .all(|it| it.head().content() == content)
-        })
-    };
-    await_that(world, |world| {
-        watch(world, ms(50));
-        is_settled(world)
-    });
-    watch(world, Span::secs(3));
-    assert!(is_settled(world), "old files have changed the layout");
 }
 
 #[test]
-fn nodes_serve_only_agreed_rules_and_no_edit_changes_what_it_does_not_touch() {
+fn every_process_runs_only_what_a_command_has_applied_and_every_node_starts() {
     for seed in seeds(30) {
         eprintln!("seed {seed}");
         storm(seed);
@@ -183,23 +250,29 @@ fn nodes_serve_only_agreed_rules_and_no_edit_changes_what_it_does_not_touch() {
 fn a_node_with_edited_rules_serves_the_agreed_ones_beside_the_only_other_that_runs() {
     let mut files = Files::new(3);
     let (world, agreed) = (&mut files.start_world(1, 0.0), files.content());
+    world.run_for(Span::secs(1));
     world.kill(node(2));
     files.rules[0] = None;
     for number in 0..2 {
         files.restart(world, number);
-        await_that(world, |world| !world.registrar(NodeId(number)).unwrap().is_held());
-        assert!(number > 0 || running(world, number).head().content() == agreed);
+        assert!(!world.registrar(NodeId(number)).unwrap().is_held());
+        world.run_for(Span::secs(5));
+        assert_eq!(running(world, number).head().content(), agreed);
     }
 }
 
 #[test]
-fn a_few_nodes_cannot_retire_a_majority_that_answers() {
+fn a_few_nodes_cannot_retire_a_majority_of_which_any_answers() {
     let mut files = Files::new(7);
     let world = &mut files.start_world(1, 0.0);
-    files.cluster.retired = (3..7).map(NodeId).collect();
-    (0..3).for_each(|number| files.restart(world, number));
+    files.cluster.retired = (2..7).map(NodeId).collect();
+    (0..2).for_each(|number| files.restart(world, number));
+    (3..7).for_each(|number| world.kill(node(number)));
+    world.run_for(Span::secs(5));
+    let parent = agreed(world, 0);
+    accept_loss(world, &parent, files.version().applied_to(&parent));
     world.run_for(Span::secs(10));
-    assert!((0..7).all(|number| running(world, number).head().in_service().count() == 7));
+    assert!((0..3).all(|number| running(world, number).head().in_service().count() == 7));
 }
 
 #[test]

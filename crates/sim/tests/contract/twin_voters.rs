@@ -75,7 +75,7 @@ impl Site {
 
     fn start(&mut self, node: NodeId, disk: Stored, side: usize) -> Process {
         let started = disk.agreed.clone().unwrap_or_else(|| self.files.clone());
-        let (run, origin) = (self.rng.u64(..), Origin::Files(self.files.clone()));
+        let (run, origin) = (self.rng.u64(..), Origin::Files);
         let registrar = Registrar::new(self.now, node, run, disk.clone(), started, origin);
         Process { node, registrar, disk, was_sure: false, saving: None, side }
     }

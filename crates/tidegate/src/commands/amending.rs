@@ -28,6 +28,8 @@ pub(super) struct Amender<'a> {
     patience: Duration,
     /// Whether a node has a version only once it has taken up its rules.
     pub awaits_rules: bool,
+    /// Whether the nodes that a version retires are gone, so that it needs the votes of all the others instead of a majority.
+    pub accepts_loss: bool,
     /// When it first knew that a version which it proposed was agreed.
     pub agreed_at: Cell<Option<Instant>>,
 }
@@ -40,7 +42,14 @@ pub(super) fn names(head: &Head, nodes: &[NodeId]) -> String {
 
 impl<'a> Amender<'a> {
     pub(super) fn new(client: &'a Client, patience: Duration) -> Self {
-        Self { client, began: Instant::now(), patience, awaits_rules: false, agreed_at: Cell::new(None) }
+        Self {
+            client,
+            began: Instant::now(),
+            patience,
+            awaits_rules: false,
+            accepts_loss: false,
+            agreed_at: Cell::new(None),
+        }
     }
 
     pub(super) fn extend_patience(&mut self, by: Duration) {
@@ -98,7 +107,7 @@ impl<'a> Amender<'a> {
                 Some((version, _)) => return Ok((version.clone(), lookup.stances().clone())),
                 None if !self.is_late() => {}
                 None if lookup.has_heard_of_agreed() => bail!(
-                    help = "start half of the nodes. To read meanwhile, give `--key` the cluster's key file",
+                    help = "start half of the nodes. To read meanwhile, or for `apply --accept-loss`, give `--key` the cluster's key file",
                     "nothing was changed, since too few nodes answer, and those that do give a client key no files"
                 ),
                 None if lookup.stances().is_empty() => {
@@ -112,7 +121,7 @@ impl<'a> Amender<'a> {
         }
     }
 
-    /// Fails unless all these nodes can keep it, and run under its rules.
+    /// Fails unless all these nodes can keep it, and would start on it.
     pub(super) fn vet(&self, version: &Version, nodes: BTreeSet<NodeId>) -> miette::Result<()> {
         let mut vetting = Vetting::new(host_now(), version.clone(), nodes);
         self.client.run_errand(&mut vetting, |it| {
@@ -139,7 +148,8 @@ impl<'a> Amender<'a> {
         is_awaited: impl Fn(&NodeId) -> bool,
     ) -> miette::Result<Option<Vec<NodeId>>> {
         let mut amendment = Amendment::new(host_now(), fastrand::u64(..), parent.clone(), version.clone())
-            .awaiting_rules(self.awaits_rules);
+            .awaiting_rules(self.awaits_rules)
+            .accepting_loss(self.accepts_loss);
         let (number, mut said, mut said_at) = (version.id().number, None, Instant::now());
         self.client.run_errand(&mut amendment, |it| {
             let progress = it.progress();
@@ -184,7 +194,8 @@ impl<'a> Amender<'a> {
 
 pub(super) fn too_few(head: &Head, silent: &[NodeId]) -> miette::Report {
     miette::miette!(
-        help = "a change needs over half of the nodes, and one more while any whose machine has booted has not heard enough others",
+        help = "a change needs over half of the nodes, and one more while any whose machine has booted has not heard enough others. \
+                If they are gone for good, mark them `retired`, and run `apply --accept-loss`",
         "nothing was changed, since too few nodes answer. No vote came from {}",
         names(head, silent)
     )

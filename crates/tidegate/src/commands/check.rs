@@ -8,7 +8,10 @@ use std::{
 };
 
 use miette::{IntoDiagnostic, WrapErr, ensure};
-use tidegate_node::{layout::in_brief, read_stored_layout};
+use tidegate_node::{
+    layout::{Version, in_brief},
+    read_stored_layout,
+};
 use tidegate_proto::{Cluster, NodeId, ShardSpec};
 
 use super::{ClusterOption, kept::LayoutsOption, say};
@@ -111,7 +114,8 @@ impl Check {
         Ok(())
     }
 
-    /// Fails unless the node with this data would start, and enforce each of these rules. Gives a note on what is old.
+    /// Fails unless the node with this data would start, and would also start on these files once they are applied. Old files
+    /// fail only for a rule that is no longer enforced. Gives a note on what is not in force.
     fn compare(&self, file: &ClusterFile, files: &Deployment, data: &Path) -> miette::Result<Option<String>> {
         // Only the node's own user may be able to read its copy.
         let stored = match self
@@ -119,25 +123,30 @@ impl Check {
             .outside_of(data, &self.cluster.path, Some(file))
             .filter(|it| it.read_copy().is_ok())
         {
-            Some(outside) => files.stored(data, &outside)?,
-            None => read_stored_layout(data).map_err(Error::from)?,
+            Some(outside) => outside.read_layout(data, files.version().head()),
+            None => read_stored_layout(data),
         };
+        let stored = stored.map_err(Error::from)?;
         if stored.agreed.is_none() && !data.exists() {
             return Ok(None);
         }
-        let own = files.check_data(data, &stored)?;
-        let (own, files) = (own.version(), files.version());
-        let ignored = files.synchronizers_missing_from(&own);
+        files.brought_up_to(&stored)?.check_data(data, None)?;
+        let (Some(agreed), version) = (stored.agreed, files.version()) else { return Ok(None) };
+        if agreed.head().intent() == version.head().intent() {
+            return Ok(None);
+        } else if !agreed.head().has_replaced(version.head()) {
+            files.check_data(data, Some(&agreed))?;
+            return Ok(not_in_force(&agreed, &version));
+        }
+        let ignored = version.synchronizers_missing_from(&agreed);
         ensure!(
             ignored.is_empty(),
             help = "`layout --rules` prints the rules that are in force. To bring these back, run `apply`",
             "a node would start, but would not enforce {} as these files have it: a later version has replaced that",
             in_brief(&ignored)
         );
-        let changes = own.changes_to(&files);
-        let note =
-            || format!("these files are old, and a node that starts on them does not {}", in_brief(&changes));
-        Ok((!changes.is_empty()).then(note))
+        let changes = in_brief(&agreed.changes_to(&version));
+        Ok(Some(format!("these files are old, and a node that starts on them does not {changes}")))
     }
 
     fn lost_nodes(&self, layout: &Layout) -> miette::Result<BTreeSet<NodeId>> {
@@ -158,6 +167,12 @@ impl Check {
         }
         Ok(lost)
     }
+}
+
+/// For files that a node with the `agreed` version would be started with.
+pub(super) fn not_in_force(agreed: &Version, files: &Version) -> Option<String> {
+    let changes = (agreed.head().intent() != files.head().intent()).then(|| agreed.changes_to(files))?;
+    Some(format!("these files are not in force, and only `apply` would {}", in_brief(&changes)))
 }
 
 fn tell_of_loss(cluster: &Cluster, lost: &BTreeSet<NodeId>) {

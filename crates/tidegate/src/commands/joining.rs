@@ -14,7 +14,11 @@ use tidegate_node::{
     read_stored_layout, settled_restore_of,
 };
 
-use crate::{App, Client, ClusterFile, Deployment, Error, Layout, layout::seeds, millis, secs};
+use crate::{
+    App, Client, ClusterFile, Deployment, Error, Layout,
+    layout::seeds::{self, Fetched},
+    millis, secs,
+};
 
 /// After a full outage the seeds may be down too, and a node that has a layout must not keep its shards waiting.
 const PATIENCE_WITH_LAYOUT: Duration = millis(300);
@@ -68,23 +72,30 @@ pub(super) fn last_layout(
     LastLayout::read(data, &OutsideFiles::new(layouts, &known.head().name, mark, node), &known)
 }
 
-/// The version of the nodes at this file's addresses, if the node should start on that and not on its own.
-pub(super) fn catch_up(
+/// What a node with this file is to start with. Once it has an agreed version, the file only says whom to ask for a newer.
+pub(super) fn with_file(
     file: &ClusterFile,
     node: &str,
     data: &Path,
     outside: &OutsideFiles,
     keys: &NodeKeys,
-) -> Result<Option<Version>, Error> {
-    let files = file.layout.draft(&file.parsed_texts()?);
-    let is_doubtful = |last: &LastLayout| last.is_only_copy || last.version.id().line.is_inherited();
-    let Some(last) = LastLayout::read(data, outside, &files)?.filter(is_doubtful) else { return Ok(None) };
+    app: &App,
+) -> Result<Deployment, Error> {
+    let files = file.draft()?;
+    let Some(last) = LastLayout::read(data, outside, &files)? else {
+        return Deployment::from_file(file, app);
+    };
     let others = files.head().nodes.iter().filter(|it| !it.is_retired && it.spec.name != node);
     let places = fastrand::choose_multiple(others.map(|it| it.place()), SEEDS_MAX);
-    let (seeds, key) =
-        (Vec::from_iter(places.iter().map(String::as_str)), keys.own_client_key("a starting node")?);
-    let found = (!seeds.is_empty()).then(|| ask(&seeds, &key, PATIENCE_WITH_LAYOUT, Some(&last)));
-    Ok(found.and_then(Result::ok).flatten().and_then(|(version, is_agreed)| is_agreed.then_some(version)))
+    let seeds = Vec::from_iter(places.iter().map(String::as_str));
+    // A running node takes most versions from the others, so it spares the wait unless there is a sign that it has missed one.
+    let may_lag = last.is_only_copy
+        || last.version.id().line.is_inherited()
+        || last.version.head().intent() != files.head().intent();
+    let key = keys.own_client_key("a starting node")?;
+    let found = (may_lag && !seeds.is_empty()).then(|| ask(&seeds, &key, PATIENCE_WITH_LAYOUT, Some(&last)));
+    let version = found.and_then(Result::ok).flatten().map_or(last.version, |(version, _)| version);
+    Deployment::of_agreed(&file.layout, app, &version, Some(files))
 }
 
 /// With no layout on its disk it waits for a seed, and gives `None` once it `is_stopped`. It reads the keys for each
@@ -117,26 +128,35 @@ pub(super) fn fetch(
             }
         }
     };
-    Deployment::of_version(Layout::of(&version)?, app, &version, is_agreed).map(Some)
+    let layout = Layout::of(&version)?;
+    Ok(Some(match is_agreed {
+        true => Deployment::of_agreed(&layout, app, &version, None)?,
+        false => Deployment::of_version(layout, app, &version, false)?,
+    }))
 }
 
-/// What a seed runs, and whether that is agreed. `None` if the node's `last` layout stands. Only a client that has the
-/// actors may read the files.
+/// A seed's agreed version, or `None` if the node's `last` stands. A node that has none takes part in a founding, with the
+/// files of a seed, which are not agreed. Only a client that has the actors may read the files.
 fn ask(
     seeds: &[&str],
     key: &ClientKey,
     patience: Duration,
     last: Option<&LastLayout>,
 ) -> Result<Option<(Version, bool)>, Error> {
-    let (layout, version) = block_on(Layout::fetch_version(seeds, key, patience))?;
-    if last.is_some_and(|last| !last.gives_way_to(version.id())) {
+    let Fetched { layout, version, agreed } = match last {
+        Some(_) => block_on(Layout::ask_seeds(seeds, key, Wanted::Serving, patience))?,
+        None => block_on(Layout::fetch_even_unagreed(seeds, key, patience))?,
+    };
+    let id = agreed.unwrap_or(version.id());
+    if last.is_some_and(|last| !last.gives_way_to(id)) {
         return Ok(None);
     }
     let (client, began) = (Client::start(&layout, key.clone())?, Instant::now());
-    let (nodes, wanted) = (version.head().in_service().collect(), Wanted::Exactly(version.id()));
+    let (nodes, wanted) = (version.head().in_service().collect(), Wanted::Exactly(id));
     let mut lookup = Lookup::new(nodes, wanted, Extent::Whole, Some(version));
     client.run_errand(&mut lookup, |it| {
         it.found().is_some() || !it.is_fetching() && began.elapsed() > PATIENCE
     });
-    lookup.found().cloned().map(Some).ok_or_else(|| Error::unreachable(client.refusal()))
+    let (version, is_agreed) = lookup.found().cloned().ok_or_else(|| Error::unreachable(client.refusal()))?;
+    Ok(Some((version, is_agreed || agreed.is_some())))
 }

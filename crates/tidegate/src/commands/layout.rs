@@ -61,11 +61,12 @@ impl Print {
             (_, true) => texts.rules.get(1).ok_or("no rules are being replaced"),
             _ => texts.cluster.as_ref().ok_or("this layout was made in code, and has no file"),
         };
-        let text = text.map_err(|why| miette!("{why}"))?;
+        // Whoever learns that there is no such file has seen all that there is.
         SeenFile::beside(&self.access.cluster.path).add(|seen| match self.rules || self.next_rules {
             true => seen.note_rules(&version, usize::from(self.next_rules)),
             false => seen.note_cluster_file(&version),
         });
+        let text = text.map_err(|why| miette!("{why}"))?;
         remark(format_args!("This is version {} of the layout.", version.id().number));
         if texts.rules.len() > 1 {
             remark(format_args!("It has two rules files, and both hold. `--next-rules` prints the second."));

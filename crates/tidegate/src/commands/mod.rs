@@ -186,7 +186,8 @@ impl Access {
         let Some(places) = seeds::seeds_in(&self.cluster.path).map(seeds::split) else { return self.load() };
         let key = self.key_for_seeds()?;
         Ok((
-            futures_lite::future::block_on(Layout::fetch_even_unagreed(&places, &key, seeds::PATIENCE))?,
+            futures_lite::future::block_on(Layout::fetch_even_unagreed(&places, &key, seeds::PATIENCE))?
+                .layout,
             key,
         ))
     }

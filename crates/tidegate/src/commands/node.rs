@@ -20,7 +20,7 @@ use tidegate_proto::{Cluster, observe::Trouble};
 
 use super::{ClusterOption, joining, own_files, revocations::Revocations, say};
 use crate::{
-    App, Deployment, Error,
+    App, Error,
     layout::{DATA, KEYS, check_plain_name, seeds_in},
     millis,
     observe::{hindrances, serve_metrics},
@@ -85,26 +85,14 @@ impl Node {
         let deployment = match &file {
             Some(file) => {
                 let outside = OutsideFiles::new(&layouts, file.layout.name(), &mark, &self.name);
-                match joining::catch_up(
+                joining::with_file(
                     file,
                     &self.name,
                     &data,
                     &outside,
                     &revocations.load_keys(&key_file)?,
-                )? {
-                    Some(version) => {
-                        let cluster = version.cluster().ok_or_else(Error::unreadable_layout)?;
-                        Deployment::of_version(
-                            file.layout.following(version.head(), cluster),
-                            app,
-                            &version,
-                            true,
-                        )?
-                    }
-                    None => Deployment::from_own_file(file, app, |files| {
-                        outside.read_layout(&data, files.head()).ok()
-                    })?,
-                }
+                    app,
+                )?
             }
             None => {
                 let is_stopped = || signals.pending().any(|signal| signal != SIGHUP);
@@ -120,7 +108,6 @@ impl Node {
         let keys = revocations.load_keys(&key_file)?;
         let outside =
             OutsideFiles::new(&layouts, deployment.layout().name(), &keys.current()?.mark(), &self.name);
-        let deployment = deployment.brought_up_to(&deployment.stored(&data, &outside)?)?;
         let (layout, id) = (deployment.layout(), deployment.layout().node(&self.name)?);
         let setup = deployment.node_setup(id, keys, &data);
         if let Some(address) = self.metrics {
@@ -147,9 +134,9 @@ impl Node {
         let ((ask_for_keys, asked), keyed) = (mpsc::channel(), node.clone());
         thread::spawn(move || reload_keys(&keyed, &key_file, revocations, &outside, &asked));
         // Looking names up can take many seconds, for which no revocation or stop may wait.
-        let ((ask_for_files, asked), growing) = (mpsc::sync_channel(1), node.clone());
+        let ((ask_for_files, asked), watched) = (mpsc::sync_channel(1), node.clone());
         if let Some(file) = file {
-            thread::spawn(move || own_files::watch(&growing, &self.cluster.path, file, &asked));
+            thread::spawn(move || own_files::watch(&watched, &self.cluster.path, file, &asked));
         }
         let signalled = node.clone();
         thread::spawn(move || {

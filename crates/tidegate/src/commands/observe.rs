@@ -2,7 +2,9 @@
 
 use std::thread;
 
+use futures_lite::future::block_on;
 use miette::{IntoDiagnostic, ensure, miette};
+use tidegate_node::link::Refusal;
 use tidegate_proto::{Address, Kind, Priority, Reason, name_hash};
 
 use super::{Access, say};
@@ -30,12 +32,26 @@ pub struct Status {
 
 impl Status {
     pub(super) fn run(self) -> miette::Result<()> {
-        let overview = watch(&self.access)?.overview()?;
+        let watcher = watch(&self.access)?;
+        // Somebody who has edited the file needs to see what the nodes make of that.
+        let (overview, is_refused) = match watcher.overview() {
+            Err(_) if watcher.client.refusal() == Some(Refusal::Cluster) => {
+                let (own, key) = self.access.load()?;
+                (Watcher::start(&block_on(own.fetch_running(&key))?, key)?.overview()?, true)
+            }
+            overview => (overview?, false),
+        };
         if self.json {
             say!("{}", serde_json::to_string_pretty(&overview).into_diagnostic()?);
         } else {
             say!("{}", overview.to_string().trim_end());
         }
+        ensure!(
+            !is_refused,
+            help = "only `apply` changes the layout, and `layout` prints the file that is in force. After `--full-stop`, \
+                    restart the nodes",
+            "the nodes run a different cluster file, and refuse clients that have this one"
+        );
         ensure!(overview.healthy, "the cluster is not healthy");
         Ok(())
     }

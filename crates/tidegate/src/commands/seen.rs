@@ -1,4 +1,4 @@
-//! What `layout` has shown and `apply` has sent from one directory. Its user may undo that, and nothing newer.
+//! What `layout` has shown and `apply` has sent from one directory. Its user may replace that, and nothing newer.
 
 use std::{
     fs,

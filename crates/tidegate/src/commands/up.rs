@@ -15,10 +15,10 @@ use signal_hook::{
     consts::{SIGHUP, SIGINT, SIGTERM},
     iterator::Signals,
 };
-use tidegate_node::link::NodeKeys;
+use tidegate_node::{layout::Version, link::NodeKeys, read_stored_layout};
 use tidegate_proto::NodeId;
 
-use super::{ClusterOption, say};
+use super::{ClusterOption, check::not_in_force, remark, say};
 use crate::{App, Deployment, Error, millis, secs};
 
 /// How long nodes have to stop before they are killed.
@@ -43,12 +43,13 @@ impl Up {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
         // Whatever would stop every node is better said once.
         let file = self.cluster.load()?;
-        Deployment::from_own_file(&file, app, |_| {
-            let directories = file.layout.cluster().nodes.iter().map(|node| file.data.join(&node.name));
-            directories
-                .filter_map(|data| tidegate_node::read_stored_layout(&data).ok())
-                .reduce(|one, other| one.or_newer(other))
-        })?;
+        let directories = file.layout.cluster().nodes.iter().map(|node| file.data.join(&node.name));
+        let versions = directories.filter_map(|data| read_stored_layout(&data).ok()?.agreed);
+        let agreed = versions.max_by_key(Version::id);
+        Deployment::from_own_file(&file, app, agreed.as_ref())?;
+        if let Some(note) = agreed.and_then(|agreed| not_in_force(&agreed, &file.draft().ok()?)) {
+            remark(format_args!("note: {note}"));
+        }
         NodeKeys::load(&file.keys).map_err(Error::from)?;
 
         let (report, events) = mpsc::channel();

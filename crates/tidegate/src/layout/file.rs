@@ -116,6 +116,12 @@ impl ClusterFile {
         Ok(texts)
     }
 
+    /// What it and its rules would be as a cluster's first version.
+    #[cfg(feature = "cli")]
+    pub(crate) fn draft(&self) -> Result<tidegate_node::layout::Version, FileError> {
+        Ok(self.layout.draft(&self.parsed_texts()?))
+    }
+
     /// Reads the rules files too. With none, the rules are empty.
     pub(crate) fn texts(&self) -> Result<Texts, FileError> {
         let read = |path: &PathBuf| {
@@ -137,7 +143,7 @@ pub(crate) fn texts_of(cluster: Option<Arc<str>>, rules: Vec<Arc<str>>) -> Texts
     Texts { cluster, meanings: rules.iter().map(|text| digest_of_meaning(text)).collect(), rules }
 }
 
-pub(super) fn digest_of_meaning(text: &str) -> Digest {
+fn digest_of_meaning(text: &str) -> Digest {
     Digest::of(&meaning_of(text, None).unwrap_or_else(|| text.into()))
 }
 

@@ -104,7 +104,6 @@ impl Layout {
     /// What it would be as a cluster's first version.
     pub(crate) fn draft(&self, texts: &Texts) -> Version {
         Version::draft(&self.name, self.cluster(), &self.places(), texts)
-            .with_meanings_by(file::digest_of_meaning)
     }
 
     /// Its network, without the digest.

@@ -9,7 +9,7 @@ use std::{
 };
 
 use rustc_hash::FxHashSet;
-use tidegate_node::{Record, layout::Version};
+use tidegate_node::Record;
 use tidegate_proto::{ActorId, Cluster, Misfit, NodeId, ShardId, ShardStatus, rules::Rules};
 
 use super::upgrade::{keep_shapes, old_shapes};
@@ -20,7 +20,7 @@ const OWNERS: &str = "keepers.txt";
 pub(super) const PROGRAM: &str = "last program: ";
 const ZONE: &str = "one zone: nodes ";
 const HEADER: &str = "layout format: 1";
-/// Marks a fact that no agreed version had when it was written. It binds only once one has.
+/// Releases before 0.9.0 put this before the facts of an edit that the nodes had yet to agree on.
 const PROPOSED: &str = "proposed: ";
 
 /// A node's data does not go with the cluster file or the program.
@@ -30,7 +30,7 @@ pub enum RecordError {
     #[error("the cluster file contradicts the data in {}: it was written with `{stored}`, but the file now gives {now}", directory.display())]
     #[diagnostic(help(
         "put the earlier entries back as they were, and add new nodes, actors and endpoints at the end of the \
-         file; `layout --data DIR` prints the newest. Or, to start a new cluster with no state, give `data` in the \
+         file; `layout` prints the newest. Or, to start a new cluster with no state, give `data` in the \
          file another directory, and delete any `layouts` beside the keys"
     ))]
     Contradicted {
@@ -79,8 +79,8 @@ pub enum RecordError {
     /// A shared rule would lose what it remembers.
     #[error("the shared rule {rule} now has other actors, so it would forget all that it remembers")]
     #[diagnostic(help(
-        "give it a `kept_by` with the actors that {} lists for it; or rename it, to let it start empty; or, if \
-         the cluster took these rules while this node was down, start it while the others run", path.display()
+        "give it a `kept_by` with the actors that {} lists for it; or rename it, to let it start empty. Make \
+         that change with `apply`, under the program that ran before", path.display()
     ))]
     KeysMoved {
         /// The rule's name.
@@ -103,6 +103,17 @@ pub enum RecordError {
     },
 }
 
+/// What a layout that is being checked is to the node.
+#[derive(Clone, Copy)]
+pub(crate) enum Basis<'a> {
+    /// Its own files, while it has no agreed version.
+    Files,
+    /// An agreed version, which it is to run with the program of this digest.
+    Agreed { program: u64 },
+    /// One that may come to follow the agreed version with this cluster.
+    After(&'a Cluster),
+}
+
 /// What a node's records are to say once it has started.
 pub(crate) struct Records {
     layout: Record,
@@ -117,8 +128,7 @@ pub(crate) struct Records {
 impl Records {
     /// Checks that the directory's data can be read under this layout and these rules by this app. Also gives
     /// the number of shards that it was written under. `read` takes a record's name, and the state version that
-    /// first had it. `agreed` is the newest version that the node knows of, and `own` the one that it would start with.
-    /// With `vetted_for`, the cluster has agreed on the owners of `own`, and this is the digest of the node's program.
+    /// first had it.
     pub(crate) fn check(
         read: impl Fn(&'static str, u32) -> Result<Record, tidegate_node::Error>,
         directory: &Path,
@@ -126,17 +136,16 @@ impl Records {
         cluster: &Cluster,
         app: &Catalogue,
         rules: &Rules,
-        (agreed, own, vetted_for): (Option<&Version>, &Version, Option<u64>),
+        basis: Basis<'_>,
     ) -> Result<(Self, Option<usize>), Error> {
         let (mut layout, shapes, mut owners) = (read(LAYOUT, 1)?, read("shapes.txt", 1)?, read(OWNERS, 4)?);
         // The nodes that agreed have checked each step that this one missed. Only another program can still move keys.
-        if vetted_for.is_some_and(|program| has_last_run(&shapes, program)) {
+        if matches!(basis, Basis::Agreed { program } if has_last_run(&shapes, program)) {
             owners.text.clear();
         }
         let current = facts(cluster);
-        let before_edit = agreed.filter(|agreed| agreed.head().content() != own.head().content());
-        let binding = before_edit.and_then(Version::cluster).map_or_else(|| current.clone(), |it| facts(&it));
-        layout.text = without_withdrawn(&layout.text, &[&current, &binding]);
+        let had_zones = layout.text.contains(ZONE);
+        layout.text = binding(&layout.text, &current, basis);
         let renew = |old: &Record, text: Result<String, RecordError>| match text {
             Ok(text) => Ok(Record::new(old.name, text)),
             Err(why) if old.is_verified => Err(why),
@@ -152,21 +161,18 @@ impl Records {
         for shard in cluster.shards_near(me).filter(is_new).filter(|&it| cluster.has_only_retired(it)) {
             appended.text += &format!("{}\n", shard.0);
         }
-        let mut records = Self {
-            had_zones: layout.text.contains(ZONE),
+        let records = Self {
+            had_zones,
             appended: Record::new(appended.name, appended.text),
             layout: renew(
                 &layout,
-                check_facts(&layout.text, &current, directory, cluster).map(|()| marked(&current, &binding)),
+                check_facts(&layout.text, &current, directory, cluster).map(|()| current.clone()),
             )?,
             shapes: renew(&shapes, keep_shapes(&shapes, directory, app))?,
             owners: renew(&owners, extend_owners(&owners, directory, cluster, rules))?,
         };
-        // The record lacks the nodes that an agreed version has added while this node ran.
-        check_facts(&binding, &current, directory, cluster)?;
-        if vetted_for.is_none() && agreed.is_some_and(|agreed| !own.head().may_serve_for(agreed.head())) {
-            // The node records its owners once it knows which rules it is to run.
-            records.owners = Record::new(OWNERS, owners.text);
+        if let Basis::After(agreed) = basis {
+            check_facts(&facts(agreed), &current, directory, cluster)?;
         }
         Ok((records, old_shards))
     }
@@ -236,12 +242,6 @@ pub(crate) fn of_backup(
     Ok(vec![layout, owners, Record::new("shapes.txt", format!("{PROGRAM}{program:016x}\n"))])
 }
 
-/// Whether a running node could take up these rules.
-pub(crate) fn check_owners(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
-    let record = Record::peek(directory, OWNERS).map_err(|why| tidegate_node::Error::Open(why.into()))?;
-    Ok(extend_owners(&record, directory, cluster, rules).map(drop)?)
-}
-
 /// Records the rules that it takes up.
 pub(crate) fn note_owners(directory: &Path, cluster: &Cluster, rules: &Rules) -> Result<(), Error> {
     let text = extend_owners(&Record::new(OWNERS, String::new()), directory, cluster, rules)?;
@@ -259,19 +259,19 @@ fn rewrite(directory: &Path, record: Record) -> Result<(), Error> {
         .map_err(|why| tidegate_node::Error::Open(std::sync::Arc::new(why.into())))?)
 }
 
-/// A record's facts, without their marks, and without those proposals that none of these lists has.
-fn without_withdrawn(record: &str, lists: &[&str]) -> String {
-    let standing: FxHashSet<_> = lists.iter().flat_map(|list| list.lines()).collect();
+/// The facts of a record that the `current` ones must not contradict.
+///
+/// The files that a node first started with may have had spares that were never agreed. So once there is an agreed version,
+/// that says which nodes there are, and the record only which are in shards.
+fn binding(record: &str, current: &str, basis: Basis<'_>) -> String {
+    let current: FxHashSet<_> = current.lines().collect();
     let kept = record.lines().filter_map(|line| match line.strip_prefix(PROPOSED) {
-        Some(fact) => standing.contains(fact).then_some(fact),
+        Some(fact) => current.contains(fact).then_some(fact),
         None => Some(line),
     });
-    kept.flat_map(|fact| [fact, "\n"]).collect()
-}
-
-fn marked(current: &str, agreed: &str) -> String {
-    let agreed: FxHashSet<_> = agreed.lines().collect();
-    current.lines().flat_map(|fact| [if agreed.contains(fact) { "" } else { PROPOSED }, fact, "\n"]).collect()
+    let binds =
+        |fact: &&str| matches!(basis, Basis::Files) || !fact.starts_with("node ") && !fact.starts_with(ZONE);
+    kept.filter(binds).flat_map(|fact| [fact, "\n"]).collect()
 }
 
 /// `current` has the facts of `cluster`.

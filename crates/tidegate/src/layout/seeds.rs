@@ -8,7 +8,7 @@ use std::{
 
 use tidegate_node::{
     ClientHandle, ClientSetup,
-    layout::{Extent, Lookup, Version, Wanted},
+    layout::{Extent, Lookup, Version, VersionId, Wanted},
     link::{ClientKey, Digest, MTU_DEFAULT, Network},
 };
 use tidegate_proto::{self as proto, Cluster, NodeId, NodeSpec};
@@ -26,6 +26,15 @@ const PATIENCE_WHEN_REFUSED: Duration = secs(1);
 
 type Visitor = ClientHandle<fn(&mut proto::Client, proto::Instant) -> proto::Instant>;
 
+/// What a seed has answered.
+pub(crate) struct Fetched {
+    pub layout: Layout,
+    pub version: Version,
+    /// The newest version that any seed has been heard to know as agreed.
+    #[cfg_attr(not(feature = "cli"), expect(dead_code))]
+    pub agreed: Option<VersionId>,
+}
+
 impl Layout {
     /// Reads a cluster file, or given `tidegate://HOST:PORT,HOST:PORT` [fetches](Self::fetch) the layout from there.
     pub async fn open(cluster: impl AsRef<Path>, key: &ClientKey) -> Result<Self, Error> {
@@ -39,39 +48,31 @@ impl Layout {
     /// It fails if none has answered with a layout that the nodes have agreed on within five seconds. Looking host names
     /// up blocks.
     pub async fn fetch(seeds: &[&str], key: &ClientKey) -> Result<Self, Error> {
-        Ok(Self::ask_seeds(seeds, key, Wanted::Agreed, PATIENCE).await?.0)
+        Ok(Self::ask_seeds(seeds, key, Wanted::Agreed, PATIENCE).await?.layout)
     }
 
-    /// What one of these nodes runs, and its version. That need not be agreed, so it serves only to talk to that node, or
-    /// to start another like it.
-    pub(crate) async fn fetch_version(
-        seeds: &[&str],
-        key: &ClientKey,
-        patience: Duration,
-    ) -> Result<(Self, Version), Error> {
-        Self::ask_seeds(seeds, key, Wanted::Running, patience).await
-    }
-
-    /// For a command that also has work to do among nodes which have not agreed on a layout.
+    /// What one of these nodes runs. One that has no agreed layout is taken only if no other answers.
     #[cfg(feature = "cli")]
     pub(crate) async fn fetch_even_unagreed(
         seeds: &[&str],
         key: &ClientKey,
         patience: Duration,
-    ) -> Result<Self, Error> {
-        let found = match Self::ask_seeds(seeds, key, Wanted::Agreed, patience).await {
-            Err(why) if why.is_lack_of_agreement() => Self::fetch_version(seeds, key, patience).await,
+    ) -> Result<Fetched, Error> {
+        match Self::ask_seeds(seeds, key, Wanted::Serving, patience).await {
+            Err(why) if why.is_lack_of_agreement() => {
+                Self::ask_seeds(seeds, key, Wanted::Running, patience).await
+            }
             found => found,
-        };
-        Ok(found?.0)
+        }
     }
 
-    async fn ask_seeds(
+    /// Only [`Wanted::Agreed`] gives what a client may go by. Anything else serves to talk to the node that runs it.
+    pub(crate) async fn ask_seeds(
         seeds: &[&str],
         key: &ClientKey,
         wanted: Wanted,
         patience: Duration,
-    ) -> Result<(Self, Version), Error> {
+    ) -> Result<Fetched, Error> {
         let places = parse(seeds)?;
         let visitor = visit(&places, key)?;
         let nodes = (0..places.len() as u32).map(NodeId).collect();
@@ -85,15 +86,16 @@ impl Layout {
         })
         .await;
         let (version, _) = lookup.found().ok_or_else(|| match visitor.refusal() {
-            None if wanted == Wanted::Agreed && !lookup.stances().is_empty() => Error::lack_of_agreement(),
+            None if wanted != Wanted::Running && !lookup.stances().is_empty() => Error::lack_of_agreement(),
             refusal => Error::unreachable(refusal),
         })?;
         let source = Some(format!("{SCHEME}{}", seeds.join(",")).into());
-        Ok((Self { source, ..Self::of(version)? }, version.clone()))
+        let agreed = lookup.stances().values().filter_map(|stance| stance.agreed).max();
+        Ok(Fetched { layout: Self { source, ..Self::of(version)? }, version: version.clone(), agreed })
     }
 
-    /// What the nodes at this layout's addresses have agreed on, however that differs from it. If they have agreed on
-    /// nothing, what one of them runs.
+    /// What the nodes at this layout's addresses run, however that differs from it. Those that answer at an address
+    /// which only this layout has are given that.
     #[cfg(feature = "cli")]
     pub(crate) async fn fetch_running(&self, key: &ClientKey) -> Result<Self, Error> {
         self.fetch_running_within(key, PATIENCE).await
@@ -107,14 +109,46 @@ impl Layout {
         patience: Duration,
     ) -> Result<Self, Error> {
         let places = self.places_in_service();
-        Self::fetch_even_unagreed(&Vec::from_iter(places.iter().map(String::as_str)), key, patience).await
+        let seeds = Vec::from_iter(places.iter().map(String::as_str));
+        let Fetched { layout: mut running, version, .. } =
+            Self::fetch_even_unagreed(&seeds, key, patience).await?;
+        let own = self.following(version.head(), running.cluster().clone());
+        let differs = |&node: &NodeId| {
+            let [own, agreed] = [&own, &running].map(|it| it.addresses[node.0 as usize]);
+            own != agreed && !own.ip().is_unspecified()
+        };
+        let others = Vec::from_iter(version.head().in_service().filter(differs));
+        let mut addresses = running.addresses.to_vec();
+        for node in own.answering(&others, key).await? {
+            addresses[node.0 as usize] = own.addresses[node.0 as usize];
+            running.host_names.remove(&node);
+            running.host_names.extend(own.host_names.get(&node).map(|name| (node, name.clone())));
+        }
+        Ok(Self { addresses: addresses.into(), mtu: running.mtu.min(self.mtu), ..running })
+    }
+
+    /// Those of these nodes at whose addresses some node answers.
+    #[cfg(feature = "cli")]
+    async fn answering(&self, nodes: &[NodeId], key: &ClientKey) -> Result<Vec<NodeId>, Error> {
+        if nodes.is_empty() {
+            return Ok(Vec::new());
+        }
+        let places = Vec::from_iter(nodes.iter().map(|node| Location::Ip(self.addresses[node.0 as usize])));
+        let (visitor, began) = (visit(&places, key)?, Instant::now());
+        let mut lookup =
+            Lookup::new((0..nodes.len() as u32).map(NodeId).collect(), Wanted::Nothing, Extent::Head, None);
+        run_errand(&visitor, &mut lookup, |it| {
+            it.stances().len() == nodes.len() || began.elapsed() > secs(1)
+        })
+        .await;
+        Ok(lookup.stances().keys().map(|at| nodes[at.0 as usize]).collect())
     }
 
     /// What they have agreed on, and its version.
     pub(crate) async fn fetch_standing(&self, key: &ClientKey) -> Result<(Self, Version), Error> {
         let places = self.places_in_service();
-        Self::ask_seeds(&Vec::from_iter(places.iter().map(String::as_str)), key, Wanted::Agreed, PATIENCE)
-            .await
+        let seeds = Vec::from_iter(places.iter().map(String::as_str));
+        Self::ask_seeds(&seeds, key, Wanted::Agreed, PATIENCE).await.map(|it| (it.layout, it.version))
     }
 
     fn places_in_service(&self) -> Vec<String> {
@@ -143,24 +177,6 @@ impl Layout {
         let is_over = |_: &Lookup| visitor.restore() == Some(restore) || began.elapsed() > secs(1);
         futures_lite::future::block_on(run_errand(&visitor, &mut lookup, is_over));
         Ok(visitor.restore().is_some_and(|theirs| theirs != restore))
-    }
-
-    /// The newest version that the nodes at this layout's addresses have agreed on, for one that is starting.
-    pub(crate) fn fetch_agreed(&self, keys: &tidegate_node::link::NodeKeys) -> Result<Version, Error> {
-        const PATIENCE: Duration = crate::secs(2);
-        let key = keys.own_client_key("a starting node")?;
-        let found = self.addresses().iter().filter(|address| !address.ip().is_unspecified());
-        let places = Vec::from_iter(found.map(ToString::to_string));
-        let seeds = Vec::from_iter(places.iter().map(String::as_str));
-        let (layout, running) =
-            futures_lite::future::block_on(Self::ask_seeds(&seeds, &key, Wanted::Agreed, PATIENCE))?;
-        let (client, began) = (crate::Client::start(&layout, key)?, Instant::now());
-        let mut lookup =
-            Lookup::new(running.head().in_service().collect(), Wanted::Newest, Extent::Whole, Some(running));
-        client.run_errand(&mut lookup, |it| {
-            it.found().is_some() || !it.is_fetching() && began.elapsed() > PATIENCE * 2
-        });
-        lookup.found().map(|(version, _)| version.clone()).ok_or_else(|| Error::unreachable(client.refusal()))
     }
 
     /// Looking host names up blocks.

@@ -66,7 +66,7 @@ fn call(agreed: &Version, keys: &NodeKeys, lasts: Duration) -> Result<(), Error>
 
 fn tell(agreed: &Version, node: NodeId, place: &str, key: &ClientKey) -> Result<(), Error> {
     // Only a client that has a node's own actors may tell it anything.
-    let (layout, _) = block_on(Layout::fetch_version(&[place], key, ANSWER_WITHIN))?;
+    let layout = block_on(Layout::ask_seeds(&[place], key, Wanted::Running, ANSWER_WITHIN))?.layout;
     let Some(entry) = agreed.head().nodes.get(node.0 as usize) else { return Ok(()) };
     if layout.name() == agreed.head().name && layout.node(&entry.spec.name)? == node {
         let (mut telling, began) = (Amendment::telling(host_now(), agreed.clone(), node), Instant::now());

@@ -181,6 +181,12 @@ fn shards_that_are_appended_start_although_one_node_has_lost_its_register() {
     };
     let before = run_until_led(ENTRIES);
     std::fs::remove_file(data.path().join("n0/planning/shard-4294967295.checkpoint")).unwrap();
+    // Files count only for nodes that have no agreed layout, as those of 0.5.0 have none.
+    let copies = std::fs::read_dir(data.path().join("layouts")).unwrap().next().unwrap().unwrap().path();
+    for n in 0..3 {
+        _ = std::fs::remove_file(copies.join(format!("n{n}.version")));
+        _ = std::fs::remove_file(data.path().join(format!("n{n}/layout.version")));
+    }
     assert!(run_until_led(&format!("{ENTRIES}\n[[actors]]\ntype = 'planner'\ncount = 5\n")) > before);
 }
 
@@ -196,4 +202,27 @@ fn a_node_that_was_away_while_shards_were_appended_and_their_node_retired_starts
     start(&first);
     let appended = "retired = true\n[[actors]]\ntype = 'planner'\ncount = 1\nnode = 'n3'\n";
     start(&(first + &nodes(3..4, "main") + appended));
+}
+
+#[test]
+fn a_layout_made_in_code_gets_further_nodes_by_a_vote_and_by_no_restart() {
+    let (data, keys) = (tempfile::tempdir().unwrap(), NodeKeys::generate());
+    let (text, _ports) = crate::client::nodes_on_free_ports();
+    let [first, second, third] =
+        [3, 4, 5].map(|end| parse(&(text.clone() + ENTRIES + &nodes(3..end, "main"))).layout);
+    let start = |deployment: &Deployment| {
+        [0, 1, 2].map(|n| {
+            deployment.start_node(NodeId(n), keys.clone(), data.path().join(format!("n{n}"))).unwrap()
+        })
+    };
+    let mut deployment = Deployment::new(first, &app(), "").unwrap();
+    let running = start(&deployment);
+    assert_eq!(deployment.add_nodes(&running[0], data.path(), second.clone()).unwrap(), 1);
+    for node in &running {
+        assert_eq!(deployment.add_nodes(node, data.path(), second.clone()).unwrap(), 0);
+    }
+    drop(running);
+    let running = start(&Deployment::new(third, &app(), "").unwrap());
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    assert!(running.iter().all(|node| node.cluster().unwrap().nodes.len() == 4));
 }

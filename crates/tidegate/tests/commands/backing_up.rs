@@ -371,10 +371,11 @@ pub(crate) fn a_backup_that_lacks_a_shard_leaves_the_last_one_as_it_was(site: &S
 }
 
 pub(crate) fn a_backup_is_restored_after_a_node_and_actors_were_added(site: &Site) {
-    drop(back_up(site));
+    let nodes = back_up(site);
     site.append_fourth_node();
     let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
     fs::write(site.path("cluster.toml"), file + "[[actors]]\ntype = 'planner'\ncount = 4\n").unwrap();
+    stop_with_change(site, nodes);
     let nodes = four_nodes(site);
     assert_eq!(notes_with(site, 3), [1, 2, 3]);
     drop(nodes);

@@ -78,16 +78,10 @@ pub(crate) fn a_node_that_missed_a_shared_rules_removal_and_return_starts_from_s
             site.run("apply").unwrap();
         }
         fs::write(site.path("rules.toml"), kept_by("crane")).unwrap();
-        site.fails("node node-2", "would forget");
+        site.fails("apply", "would forget");
         fs::write(site.path("rules.toml"), kept_by(owner)).unwrap();
-        // As a service manager would, since a crowded host may keep the others from answering in time.
-        eventually(|| {
-            nodes[2] = site.spawn(&format!("node node-2 --log error{options}"));
-            let is_ready =
-                std::io::BufRead::lines(&mut nodes[2].output).any(|line| line.unwrap().contains("is ready"));
-            assert!(is_ready || options.is_empty(), "a start from seeds was refused");
-            is_ready
-        });
+        nodes[2] = site.spawn(&format!("node node-2 --log error{options}"));
+        nodes[2].says("is ready");
         eventually(|| {
             site.run("status").is_ok_and(|it| !it.contains("has only") && !it.contains("has yet to"))
         });

@@ -6,7 +6,7 @@ use tidegate::{Client, prelude::*};
 
 use super::{
     Crane, Note, Site,
-    applying::{apply, await_version, read, status},
+    applying::{apply, await_version, read, status, stop_with_change},
     eventually, lift, locked, ports,
     proposing::write,
     terminal::Stop,
@@ -144,7 +144,7 @@ pub(crate) fn parked_machines_move_and_retire_and_so_does_their_zone(site: &Site
     apply(site, |file| file + "\n[[set]]\nname = 'pier'\nmembers = ['crane/1']\n").unwrap();
     fs::remove_file(site.path(".tidegate-seen")).unwrap();
     write(site, "new.toml", &before);
-    assert!(site.run("apply new.toml").unwrap_err().contains("older than the layout in force, in set pier"));
+    assert!(site.run("apply new.toml").unwrap_err().contains("whose cluster file you have not seen"));
     assert!(apply(site, |_| before).unwrap().contains("leave out set pier"));
 }
 
@@ -159,7 +159,7 @@ pub(crate) fn additions_outlast_old_files_and_the_restore_of_an_earlier_backup(s
     // An edit of the first file takes no addition back.
     write(site, "cluster.toml", read(site, "cluster.toml") + "\n[settings]\nreplace_after = '7s'\n");
     let nodes = site.nodes();
-    eventually(|| site.run("layout").is_ok_and(|it| it.contains("7s") && it.matches("hoist").count() == 2));
+    eventually(|| site.run("layout").is_ok_and(|it| !it.contains("7s") && it.matches("hoist").count() == 2));
     assert!(site.run("inspect crane/4 --json").unwrap().contains("\"notes\":[1]"));
     assert_eq!(stop_quay(&client), Some(5));
     drop(nodes);
@@ -178,8 +178,8 @@ pub(crate) fn a_button_with_seeds_follows_an_addition_at_a_full_stop(site: &Site
     let button =
         Client::open(format!("tidegate://127.0.0.1:{}", site.port), site.path("keys/operator.key")).unwrap();
     assert_eq!(stop_quay(&button), Some(3));
-    drop(nodes);
     write(site, "cluster.toml", read(site, "cluster.toml") + &cranes(1, "main"));
+    stop_with_change(site, nodes);
     let _nodes = site.nodes();
     // It is pressed while the nodes refuse the button, and lands after the button has read the layout again.
     assert_ne!(stop_quay(&button), Some(3));

@@ -8,7 +8,7 @@ use tidegate_node::{Record, layout::Head, link::Digest, read_stored_layout};
 
 use super::{
     Running, Site,
-    applying::{apply, await_version, read, retiring, with_fourth_node},
+    applying::{apply, await_version, await_version_despite_files, read, retiring, with_fourth_node},
     eventually, four_nodes, note,
     proposing::{NO_RULES, OTHER_RULE, copy, lifts_unlocked, restart, write},
     restoring::doubts_only_copies,
@@ -67,19 +67,18 @@ pub(crate) fn older_files_undo_nothing_that_was_applied_before_the_upgrade(site:
 
     write(site, "rules.toml", OTHER_RULE);
     write(site, "new.toml", first.clone() + SETTING);
-    site.fails("apply new.toml", "in synchronizer twistlock");
+    site.fails("apply new.toml", "whose rules you have not seen");
     write(site, "third/cluster.toml", &first);
     write(site, "third/rules.toml", terminal::RULES);
-    site.fails("apply third/cluster.toml --key keys/operator.key", "in `takeover_delay`");
+    site.fails("apply third/cluster.toml --key keys/operator.key", "whose cluster file you have not seen");
 
-    // The mark may be from before the node was taken back.
     write(site, "cluster.toml", retiring(3)(first));
     restart(site, &mut nodes[..3]);
-    await_version(site, 5);
+    await_version_despite_files(site, 4);
     assert!(!lifts_unlocked(site, millis(300)));
     let (file, rules) = (site.run("layout").unwrap(), site.run("layout --rules").unwrap());
     assert!(file.contains("9ms") && !file.contains("retired = true"), "{file}");
-    assert!(rules.contains("twistlock") && rules.contains("other"), "{rules}");
+    assert!(rules.contains("twistlock") && !rules.contains("other"), "{rules}");
 
     apply(site, |file| file).unwrap();
     assert!(!site.run("layout --rules").unwrap().contains("twistlock"));

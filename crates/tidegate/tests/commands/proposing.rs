@@ -1,4 +1,4 @@
-//! Files that are old, or edited on too few nodes, change nothing and keep no node from starting.
+//! Files that are old or edited change nothing, and keep no node from starting.
 
 use std::{fs, process::Command};
 
@@ -7,7 +7,10 @@ use tidegate::{Client, ClientKey, Layout, prelude::*};
 
 use super::{
     Crane, Running, Site, append_node,
-    applying::{apply, await_version, read, retiring, status, with_fourth_node},
+    applying::{
+        apply, await_version, await_version_despite_files, from_seed, read, retiring, status,
+        stop_with_change, with_fourth_node,
+    },
     eventually, four_nodes, lift, note, ports, terminal,
 };
 
@@ -44,7 +47,7 @@ fn fetch(site: &Site, port: u16, key: &str) -> Result<Layout, tidegate::Error> {
     futures_lite::future::block_on(Layout::fetch(&[&format!("127.0.0.1:{port}")], &key))
 }
 
-pub(crate) fn three_nodes_of_seven_that_restart_without_a_rule_deliver_nothing_that_it_forbids(site: &Site) {
+pub(crate) fn nodes_that_restart_without_a_rule_deliver_nothing_that_it_forbids(site: &Site) {
     let (port, _ports) = ports::reserve(12);
     (0..4).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "zone = 'far'\n"));
     let mut nodes = Vec::from_iter((0..7).map(|number| site.node(number)));
@@ -56,11 +59,13 @@ pub(crate) fn three_nodes_of_seven_that_restart_without_a_rule_deliver_nothing_t
     nodes[3..].iter().for_each(|node| node.signal(Signal::CONT));
     assert_eq!(note(&site.client("operator").unwrap(), 1), [1]);
     assert!(!lifts_unlocked(site, secs(1)));
-    eventually(|| status(site).contains("proposes an edit of its own files"));
+    eventually(|| status(site).contains("only `apply` would leave out synchronizer twistlock"));
 
-    nodes[3].ends_well_on(Signal::TERM);
-    nodes[3] = site.node(3);
-    await_version(site, 2);
+    restart(site, &mut nodes);
+    await_version_despite_files(site, 1);
+    assert!(!lifts_unlocked(site, secs(1)));
+    site.run("apply").unwrap();
+    await_version(site, 3);
     assert!(lifts_unlocked(site, secs(20)));
 }
 
@@ -73,15 +78,15 @@ pub(crate) fn apply_undoes_nothing_that_came_from_another_directory_until_that_i
     site.run("apply other/cluster.toml --key keys/operator.key").unwrap();
 
     write(site, "rules.toml", terminal::RULES);
-    site.fails("apply", "in `replace_after`");
+    site.fails("apply", "whose cluster file you have not seen");
     let file = site.run("layout").unwrap();
     for (cluster, rules) in
         [(with_fourth_node(site)(file.clone()), NO_RULES), (file.clone(), OTHER_RULE), (file, NO_RULES)]
     {
         write(site, "new.toml", cluster);
         write(site, "rules.toml", rules);
-        site.fails("apply new.toml --dry-run", "in synchronizer twistlock");
-        site.fails("apply new.toml", "in synchronizer twistlock");
+        site.fails("apply new.toml --dry-run", "whose rules you have not seen");
+        site.fails("apply new.toml", "whose rules you have not seen");
     }
     site.fails("apply new.toml --base 1", "version 3 is in force");
     site.run("apply new.toml --base 3 --dry-run").unwrap();
@@ -91,7 +96,7 @@ pub(crate) fn apply_undoes_nothing_that_came_from_another_directory_until_that_i
     assert!(lifts_unlocked(site, secs(20)));
 }
 
-pub(crate) fn an_edit_of_old_files_keeps_all_that_was_applied_and_layout_prints_the_result(site: &Site) {
+pub(crate) fn an_edit_of_old_files_changes_nothing_that_was_applied(site: &Site) {
     site.append_fourth_node();
     write(site, "rules.toml", NO_RULES);
     let (first, mut nodes) = (read(site, "cluster.toml"), four_nodes(site));
@@ -101,15 +106,17 @@ pub(crate) fn an_edit_of_old_files_keeps_all_that_was_applied_and_layout_prints_
 
     write(site, "rules.toml", OTHER_RULE);
     write(site, "cluster.toml", format!("mtu = 1400\n{first}\n[settings]\nshard_memory_mib = 300\n"));
-    assert!(site.run("check").unwrap().contains("these files are old"));
+    assert!(site.run("check").unwrap().contains("these files are not in force"));
     restart(site, &mut nodes[..3]);
-    await_version(site, 4);
+    await_version_despite_files(site, 3);
     assert!(!lifts_unlocked(site, millis(300)));
     let (file, rules) = (site.run("layout").unwrap(), site.run("layout --rules").unwrap());
-    assert!(["retired = true", "9ms", "300", "1400"].iter().all(|it| file.contains(it)), "{file}");
-    assert!(rules.contains("twistlock") && rules.contains("other"), "{rules}");
+    assert_eq!(
+        [&file, &rules].map(|it| it.trim_end()),
+        [&read(site, "new.toml"), terminal::RULES].map(str::trim_end)
+    );
     write(site, "printed/cluster.toml", file);
-    write(site, "printed/rules.toml", rules);
+    write(site, "printed/applied.toml", rules);
     assert!(
         site.run("apply printed/cluster.toml --key keys/operator.key").unwrap().contains("Nothing to change")
     );
@@ -122,7 +129,7 @@ pub(crate) fn every_file_that_was_in_force_or_is_put_back_starts_a_node(site: &S
     write(site, "mistake.toml", with_fourth_node(site)(first.clone()).replace("node-3", "oops") + PLANNER);
     nodes[0].ends_well_on(Signal::TERM);
     nodes[0] = site.spawn("node node-0 --log error -c mistake.toml");
-    eventually(|| read(site, "data/node-0/layout.txt").contains("oops"));
+    await_version_despite_files(site, 1);
     site.run("check").unwrap();
     restart(site, &mut nodes[..1]);
     await_version(site, 1);
@@ -130,6 +137,8 @@ pub(crate) fn every_file_that_was_in_force_or_is_put_back_starts_a_node(site: &S
     let second = with_fourth_node(site)(first.clone()) + "retired = true\n";
     apply(site, |_| second.clone()).unwrap();
     let third = format!("{second}{PLANNER}node = 'node-1'\n");
+    write(site, "cluster.toml", &third);
+    site.run("apply --full-stop").unwrap();
     for file in [third.clone(), second, first] {
         write(site, "cluster.toml", file);
         site.run("check").unwrap();
@@ -139,6 +148,19 @@ pub(crate) fn every_file_that_was_in_force_or_is_put_back_starts_a_node(site: &S
     }
     write(site, "cluster.toml", third);
     assert_eq!(note(&site.client("operator").unwrap(), 2), [1, 2]);
+}
+
+pub(crate) fn status_says_what_became_of_an_edit_of_the_actors_and_a_restart(site: &Site) {
+    let mut nodes = site.nodes();
+    await_version(site, 1);
+    write(site, "cluster.toml", read(site, "cluster.toml") + PLANNER);
+    assert!(site.run("check").unwrap().contains("only `apply` would add actor planner/2"));
+    restart(site, &mut nodes);
+    await_version_despite_files(site, 1);
+    assert!(status(site).contains("only `apply` would add actor planner/2"));
+    site.fails("status", "refuse clients that have this one");
+    site.run("apply").unwrap();
+    await_version(site, 3);
 }
 
 pub(crate) fn check_and_layout_know_what_a_restored_node_knows(site: &Site) {
@@ -157,7 +179,6 @@ pub(crate) fn check_and_layout_know_what_a_restored_node_knows(site: &Site) {
     site.fails("check --data data/node-0", "would not enforce synchronizer twistlock");
     write(site, "cluster.toml", first + PLANNER);
     site.fails("check --data data/node-0", "node 3: node-3");
-    site.fails("node node-0", "node 3: node-3");
     fs::remove_dir_all(site.path("data")).unwrap();
     site.fails("check", "node 3: node-3");
 }
@@ -170,16 +191,15 @@ pub(crate) fn a_rule_that_is_put_back_in_every_file_is_a_trouble_until_it_is_app
     write(site, "none.toml", NO_RULES);
     apply(site, |file| file.replace("rules.toml", "none.toml")).unwrap();
     drop(nodes);
-    let nodes = site.nodes();
-    eventually(|| {
-        site.run("status").is_ok_and(|it| it.contains("add synchronizer twistlock if given to `apply`"))
-    });
-    drop(nodes);
-
-    write(site, "rules.toml", format!("# Put back.\n{}", terminal::RULES));
-    let _nodes = site.nodes();
-    eventually(|| status(site).contains("its rules file has synchronizer twistlock"));
-    site.run("status").unwrap_err();
+    let mut nodes = site.nodes();
+    for _ in 0..2 {
+        await_version_despite_files(site, 3);
+        assert!(status(site).contains("its rules file has synchronizer twistlock"));
+        site.run("status").unwrap_err();
+        write(site, "rules.toml", format!("# Put back.\n{}", terminal::RULES));
+        restart(site, &mut nodes);
+    }
+    nodes.iter_mut().for_each(|node| node.says("is ready"));
     site.run("apply --base 3").unwrap();
     eventually(|| site.run("status").is_ok());
 }
@@ -257,7 +277,7 @@ pub(crate) fn a_retired_node_that_returns_with_an_old_or_empty_disk_is_told_the_
     site.run("apply new.toml").unwrap();
     added.ends_well_on(Signal::TERM);
     let _added = site.node(3);
-    await_version(site, 2);
+    await_version_despite_files(site, 2);
     nodes[0].ends_well_on(Signal::TERM);
     apply(site, retiring(0)).unwrap();
     site.run("key issue lost --read").unwrap();
@@ -310,16 +330,20 @@ pub(crate) fn wiped_nodes_on_loopback_start_no_second_cluster_beside_one_that_is
     eventually(|| status(site).contains("at version 1") && !status(site).contains("tidegate found"));
 }
 
-pub(crate) fn one_nodes_edit_reaches_no_client_or_command_that_starts_from_it(site: &Site) {
+pub(crate) fn one_nodes_edit_reaches_no_client_command_or_node_that_starts_from_it(site: &Site) {
     let mut nodes = site.nodes();
     await_version(site, 1);
     write(site, "edited.toml", read(site, "cluster.toml") + PLANNER);
     nodes[2].ends_well_on(Signal::TERM);
     nodes[2] = site.spawn("node node-2 --log error -c edited.toml");
-    eventually(|| read(site, "data/node-2/layout.txt").contains("proposed: "));
-    eventually(|| {
-        fetch(site, site.port + 6, "operator").is_err_and(|why| why.to_string().contains("not agreed"))
-    });
+    await_version_despite_files(site, 1);
+    assert!(
+        fetch(site, site.port + 6, "operator").unwrap().cluster()
+            == fetch(site, site.port, "operator").unwrap().cluster()
+    );
+    nodes[1].ends_well_on(Signal::TERM);
+    nodes[1] = from_seed(site, 1, 2);
+    await_version_despite_files(site, 1);
 
     // The edited node answers first.
     let seed = format!("tidegate://127.0.0.1:{},127.0.0.1:{}", site.port, site.port + 6);
@@ -333,8 +357,7 @@ pub(crate) fn one_nodes_edit_reaches_no_client_or_command_that_starts_from_it(si
     assert_eq!(note(&client, 1), [1]);
     assert_eq!(site.run(&format!("layout -c {seed}")).unwrap(), site.run("layout").unwrap());
     site.run("key issue lost --target crane").unwrap();
-    // It reports that the edited node has not confirmed, since that one admits no client of the agreed layout.
-    _ = site.run(&format!("key revoke lost --key keys/operator.key --timeout 4 -c {seed}"));
+    site.run(&format!("key revoke lost --key keys/operator.key --timeout 30 -c {seed}")).unwrap();
     eventually(|| fetch(site, site.port, "lost").is_err_and(|why| why.to_string().contains("revoked")));
 }
 
@@ -348,15 +371,16 @@ pub(crate) fn a_client_takes_no_layout_from_nodes_that_have_not_agreed_on_it(sit
     nodes.extend([1, 2].map(|number| site.node(number)));
     await_version(site, 1);
 
-    // After a full stop, the first node to start has an edit that is about to replace the agreed version.
+    // Before a full stop's restarts, a client is already given the layout that comes after them.
     let before = fetch(site, site.port, "operator").unwrap();
-    nodes.clear();
     write(site, "cluster.toml", read(site, "cluster.toml") + PLANNER);
-    nodes.push(site.node(0));
-    eventually(|| refusal(site.port).contains("have not agreed"));
-    nodes.extend([1, 2].map(|number| site.node(number)));
+    site.run("apply --full-stop").unwrap();
+    let after = fetch(site, site.port, "operator").unwrap();
+    assert!(after.cluster() != before.cluster());
+    stop_with_change(site, nodes);
+    let _first = site.node(0);
     eventually(|| {
-        fetch(site, site.port, "operator").inspect(|it| assert!(it.cluster() != before.cluster())).is_ok()
+        fetch(site, site.port, "operator").inspect(|it| assert!(it.cluster() == after.cluster())).is_ok()
     });
 }
 
@@ -370,10 +394,8 @@ pub(crate) fn a_node_that_only_one_other_has_been_told_of_gets_no_seat_and_reach
     told.signal(Signal::HUP);
     let unagreed =
         site.spawn("node node-3 --log error -c own.toml --data unagreed --layouts unagreed-layouts");
-    eventually(|| {
-        let said = String::from_utf8(site.command("status -c own.toml").output().unwrap().stdout).unwrap();
-        said.contains("node-3 serves nothing until most nodes have its edit")
-    });
+    eventually(|| status(site).contains("only `apply` would add node node-3"));
+    assert!(site.run("move crane/0 --to node-3 -c own.toml --timeout 2").is_err());
     assert_eq!(note(&client, 1), [1]);
     assert_eq!(client.layout().addresses().len(), 3);
 

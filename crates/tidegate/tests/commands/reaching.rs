@@ -23,7 +23,7 @@ fn gateway_misses_the_replacement(site: &Site, file: &str, mut nodes: Vec<Runnin
     for old in 0..3 {
         let new = nodes.len();
         append_node(site, new, port + 3 * old as u16, "");
-        nodes[old..].iter().for_each(|node| node.signal(Signal::HUP));
+        site.run("apply").unwrap();
         nodes.push(site.node(new));
         nodes[new].says("is ready");
         site.run(&format!("replace node-{old} --with node-{new}")).unwrap();

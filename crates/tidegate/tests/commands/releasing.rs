@@ -4,7 +4,7 @@ use rustix::process::Signal;
 
 use super::{
     Running, Site, append_node,
-    applying::{apply, await_version, read},
+    applying::{apply, await_version, await_version_despite_files, read},
     eventually, ports,
     proposing::{NO_RULES, write},
 };
@@ -53,12 +53,20 @@ pub(crate) fn a_replaced_rules_file_need_not_fit_the_next_release(_: &Site) {
         "[[synchronizer]]\nname = 'old'\nscope = ['gate']\ndeadline = [{ message = 'resume', within = '1s' }]\n",
     );
     let nodes = site.nodes();
-    site.run("layout --rules").unwrap();
+    await_version(&site, 1);
+    drop(nodes);
+    // Not even files that fit start a program which the agreed rules do not fit.
+    site.program = "releasing";
     write(&site, "none.toml", NO_RULES);
+    write(&site, "new.toml", read(&site, "cluster.toml").replace("rules.toml", "none.toml"));
+    site.fails("node node-0 -c new.toml", "Run the program that ran before");
+    site.program = "resuming";
+    let nodes = site.nodes();
+    site.run("layout --rules").unwrap();
     apply(&site, |file| file.replace("rules.toml", "none.toml")).unwrap();
     drop(nodes);
     site.program = "releasing";
     site.fails("check", "no message called");
     let _up = site.up();
-    await_version(&site, 3);
+    await_version_despite_files(&site, 3);
 }

@@ -4,11 +4,16 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::{Site, eventually, terminal};
+use crate::{
+    Site,
+    applying::{await_version, status},
+    eventually, terminal,
+};
 
 pub(crate) fn check_refuses_files_that_the_data_here_contradicts(site: &Site) {
     fs::write(site.path("rules.toml"), format!("{}shared = true\n", terminal::RULES)).unwrap();
     let _nodes = site.nodes();
+    await_version(site, 1);
     site.run("check").unwrap();
     let cluster = fs::read_to_string(site.path("cluster.toml")).unwrap();
     let more = format!("{cluster}\n[[actors]]\ntype = 'crane'\ncount = 5\nequipment = true\n");
@@ -33,9 +38,9 @@ pub(crate) fn a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone(
     let cluster = fs::read_to_string(site.path("cluster.toml")).unwrap();
     let more = format!("{cluster}\n[[actors]]\ntype = 'crane'\ncount = 5\nequipment = true\n");
     let edits = [
-        ("rules.toml", terminal::RULES.replace("150ms", "50ms"), "the rules have been edited"),
-        ("rules.toml", "no rules at all".into(), "its last reload failed"),
-        ("cluster.toml", more, "needs a restart"),
+        ("rules.toml", terminal::RULES.replace("150ms", "50ms"), "its rules file has synchronizer twistlock"),
+        ("rules.toml", "no rules at all".into(), "its files cannot be read"),
+        ("cluster.toml", more, "only `apply` would add actor crane/3"),
     ];
     fs::write(site.path("first.toml"), &cluster).unwrap();
     for (name, edited, why) in edits {
@@ -53,16 +58,17 @@ pub(crate) fn a_reload_that_cannot_take_an_edit_is_a_trouble_until_it_is_undone(
 }
 
 pub(crate) fn status_names_the_rules_for_which_a_node_is_refused(site: &Site) {
-    let [first, _second, _third] = site.nodes();
-    drop(first);
+    // With too few nodes to agree on either file, each runs its own.
+    let mut second = site.node(1);
+    eventually(|| status(site).contains("runs its own files"));
     fs::write(site.path("rules.toml"), terminal::RULES.replace("150ms", "50ms")).unwrap();
     let first = site.node(0);
     eventually(|| {
-        let said = String::from_utf8(site.command("status").output().unwrap().stdout).unwrap();
-        said.contains("different synchronizers") && !said.contains("check the network")
+        let said = status(site);
+        said.contains("different synchronizers") && second.child.try_wait().unwrap().is_none()
     });
     drop(first);
     fs::write(site.path("rules.toml"), terminal::RULES).unwrap();
-    let _first = site.node(0);
+    let _others = [0, 2].map(|number| site.node(number));
     eventually(|| site.run("status").is_ok());
 }

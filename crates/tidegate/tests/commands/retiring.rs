@@ -4,7 +4,11 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use super::{Running, Site, append_node, eventually, note, ports};
+use super::{
+    Running, Site, append_node,
+    applying::{await_version, stop_with_change},
+    eventually, note, ports,
+};
 
 const MORE_ACTORS: &str = "\n[[actors]]\ntype = \"planner\"\ncount = 1\nnode = \"node-3\"\n";
 
@@ -29,12 +33,12 @@ pub(crate) fn actors_that_are_appended_on_a_retired_node_start_without_it(site: 
     site.append_fourth_node();
     let nodes = four_nodes(site);
     site.run("drain node-3").unwrap();
-    drop(nodes);
     let hoists = "\n[[endpoint]]\nname = \"hoist\"\neach = \"crane\"\n";
     let cranes =
         "\n[[actors]]\ntype = \"crane\"\ncount = 1\nequipment = true\nnode = \"node-3\"\nsets = [\"new\"]\n";
     edit(site, |file| file + "retired = true\n" + cranes + MORE_ACTORS + hoists);
     assert!(site.run("check --shards").unwrap().contains("(Equipment) on node-3"));
+    stop_with_change(site, nodes);
     let _nodes = [0, 1, 2].map(|number| site.node(number));
     eventually(|| site.run("status").is_ok());
     site.run("send new stop --broadcast --priority safety --within 20s").unwrap();
@@ -43,8 +47,9 @@ pub(crate) fn actors_that_are_appended_on_a_retired_node_start_without_it(site: 
 pub(crate) fn actors_that_are_appended_on_three_retired_nodes_start_though_a_node_restarts(site: &Site) {
     let (port, _ports) = ports::reserve(9);
     (0..3).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "retired = true\n"));
-    drop(site.nodes());
+    let nodes = site.nodes();
     edit(site, |file| file + MORE_ACTORS);
+    stop_with_change(site, nodes);
     assert!(site.run("check --shards").unwrap().contains("on node-3, node-4, node-5"));
     let alone = site.node(0);
     eventually(|| fs::read_to_string(site.path("data/node-0/layout.txt")).unwrap().contains("on node-3"));
@@ -57,8 +62,8 @@ pub(crate) fn actors_that_are_appended_on_a_drained_node_leave_it(site: &Site) {
     site.append_fourth_node();
     let nodes = four_nodes(site);
     site.run("drain node-3").unwrap();
-    drop(nodes);
     edit(site, |file| file + MORE_ACTORS);
+    stop_with_change(site, nodes);
     fs::remove_dir_all(site.path("data/node-3")).unwrap();
     let _nodes = four_nodes(site);
     eventually(|| {
@@ -67,13 +72,15 @@ pub(crate) fn actors_that_are_appended_on_a_drained_node_leave_it(site: &Site) {
     });
 }
 
-pub(crate) fn no_node_starts_if_one_that_holds_a_shard_changes_its_zone(site: &Site) {
+pub(crate) fn no_node_that_holds_a_shard_changes_its_zone(site: &Site) {
     site.append_fourth_node();
     let nodes = four_nodes(site);
     site.run("move crane/0 --to node-3").unwrap();
-    drop(nodes);
     edit(site, |file| file + "zone = \"south\"\n");
-    (0..4).for_each(|node| site.fails(&format!("node node-{node}"), "split a zone"));
+    site.fails("apply --full-stop", "split a zone");
+    drop(nodes);
+    let _nodes = four_nodes(site);
+    assert!(!site.run("layout").unwrap().contains("south"));
 }
 
 pub(crate) fn a_name_that_leads_to_another_nodes_address_is_no_mistake_in_the_file(site: &Site) {
@@ -92,7 +99,7 @@ pub(crate) fn a_backup_from_before_two_nodes_were_retired_goes_on_without_both(s
     nodes[0].ends_well_on(Signal::TERM);
     note(&site.client("operator").unwrap(), 2);
     nodes[0] = site.node(0);
-    eventually(|| site.run("status").is_ok());
+    await_version(site, 1);
     drop(nodes);
 
     // The directories stand for the backup, and the file is of a later day.
@@ -103,6 +110,7 @@ pub(crate) fn a_backup_from_before_two_nodes_were_retired_goes_on_without_both(s
         edit(site, |file| file.replace(&name, &format!("{name}retired = true\n")));
     }
     let _nodes = [2, 3, 4].map(|number| site.node(number));
+    eventually(|| site.run("apply --accept-loss --key keys/cluster.key").is_ok());
     let status = || String::from_utf8(site.command("status").output().unwrap().stdout).unwrap();
     eventually(|| status().contains("take `retired` off"));
     eventually(|| site.run("go-on-without node-0").unwrap_err().contains("nothing was changed"));

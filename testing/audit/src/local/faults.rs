@@ -119,8 +119,8 @@ impl Cluster {
                     .try_for_each(Process::kill)?;
             }
             Fault::AddNode => match &mut self.operator.added {
-                Some(added) => added.kill()?,
-                None => self.operator.add_node(&self.relay, &mut self.processes[..self.nodes])?,
+                Some(added) => added.kill().and_then(|()| self.operator.apply())?,
+                None => self.operator.add_node(&self.relay)?,
             },
             Fault::FullStop => {
                 let mut nodes = self.processes[..self.nodes].iter().chain(&self.operator.added);

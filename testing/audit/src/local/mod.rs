@@ -71,8 +71,8 @@ impl Local {
         let seed = self.seed.unwrap_or_else(|| fastrand::u64(..1_000_000));
         println!("seed {seed}");
         let work = tempfile::tempdir_in(&self.data)?;
-        let began = now();
         let mut cluster = self.start(work.path(), records, seed)?;
+        let began = now();
         let mut log = std::fs::File::create(records.join("faults.log"))?;
         let usual: Vec<Fault> =
             Fault::value_variants().iter().copied().filter(|&fault| fault != Fault::Exile).collect();
@@ -132,6 +132,10 @@ impl Local {
         let (site, nodes) = (Site { nodes: self.nodes }, self.nodes as usize);
         NodeKeys::generate().save(&work.join("cluster.key"))?;
         let relay = Relay::start(nodes, self.loads as usize + 1)?;
+        let operator = Operator::new(site, &relay, work, records, self.replace_after)?;
+        if !self.orderly {
+            operator.found()?;
+        }
         let mut beacons = if self.separate_clocks { relay.view(0) } else { Vec::new() };
         beacons.iter_mut().for_each(|address| address.set_port(address.port() - 1));
         let Local { seconds, flood, orderly, loads, .. } = *self;
@@ -158,7 +162,6 @@ impl Local {
             processes.push(process);
         }
         let mut rng = fastrand::Rng::with_seed(seed);
-        let operator = Operator::new(site, &relay, work, records, self.replace_after)?;
         let mut cluster = Cluster {
             processes,
             nodes,

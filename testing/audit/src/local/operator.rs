@@ -38,6 +38,25 @@ impl Operator {
         Ok(operator)
     }
 
+    /// Gives the nodes a first layout with their real addresses, and no data. It would otherwise have one node's view of
+    /// the relay, which that node would give up at the first `apply`.
+    pub(super) fn found(&self) -> anyhow::Result<()> {
+        let records = tempfile::tempdir_in(&self.work)?;
+        let node = |index| Process::new(Role::Node(index), self.file.clone(), records.path(), 0);
+        let mut nodes = Vec::from_iter((0..self.site.nodes).map(node));
+        nodes.iter_mut().try_for_each(Process::run)?;
+        anyhow::ensure!(self.start("apply")?.wait()?.success(), "no cluster was founded; see operator.log");
+        drop(nodes);
+        std::fs::remove_dir_all(self.work.join("data"))?;
+        for entry in walkdir::WalkDir::new(self.work.join("layouts")) {
+            let path = entry?.into_path();
+            if path.is_file() && path.extension().is_none_or(|it| it != "version") {
+                std::fs::remove_file(path)?;
+            }
+        }
+        Ok(())
+    }
+
     fn command(&self, arguments: &str) -> anyhow::Result<Command> {
         let mut command = Command::new(std::env::current_exe()?);
         command.args(arguments.split(' ')).arg("--cluster").arg(&self.file);
@@ -68,17 +87,20 @@ impl Operator {
         Ok(self.start(&format!("{arguments} --timeout 10"))?.wait()?.success())
     }
 
-    /// The loads keep their old files.
-    pub(super) fn add_node(&mut self, relay: &Relay, nodes: &mut [Process]) -> anyhow::Result<()> {
-        let (site, direct) = (self.site, relay.direct());
-        for (index, node) in nodes.iter_mut().enumerate() {
-            let view = [&relay.view(index), &direct[site.nodes as usize..]].concat();
-            site.write(&self.work, &format!("view-{index}"), &view, self.replace_after)?;
-            node.reload()?;
-        }
-        site.write(&self.work, "direct", &direct, self.replace_after)?;
+    /// The other nodes and the loads keep their old files.
+    pub(super) fn add_node(&mut self, relay: &Relay) -> anyhow::Result<()> {
+        let site = self.site;
+        site.write(&self.work, "direct", &relay.direct(), self.replace_after)?;
+        self.apply()?;
         self.added.insert(Process::new(Role::Node(site.nodes), self.file.clone(), &self.records, 0)).run()?;
         self.order(&format!("move winch/0 --to n{}", site.nodes))
+    }
+
+    /// Faults may keep it from its votes, so it is repeated.
+    pub(super) fn apply(&mut self) -> anyhow::Result<()> {
+        let command = self.start("apply --timeout 20")?;
+        self.commands.push(command);
+        Ok(())
     }
 
     pub(super) fn move_shard(&mut self, rng: &mut Rng) -> anyhow::Result<()> {

@@ -110,7 +110,13 @@ impl Relay {
         let mut buffer = vec![0; 65_536];
         loop {
             let Ok((length, source)) = from.socket.recv_from(&mut buffer) else { continue };
-            *from.owner.lock().expect("no holder panics") = Some(source);
+            // A starting node asks for the layout from another socket, which must not take its wire over.
+            let mut owner = from.owner.lock().expect("no holder panics");
+            if from.process < self.nodes && *owner != Some(source) {
+                continue;
+            }
+            *owner = Some(source);
+            drop(owner);
             let weather =
                 self.weather.read().expect("no holder panics").get(&(from.process, to.process)).copied();
             let Some(weather) = weather else {

@@ -24,9 +24,12 @@ def start(cluster, n, **more):
 
 
 def is_well(cluster, seconds):
+    """A node whose files have a rule that is not in force makes `status` fail, and nothing else may."""
     end = now() + seconds
     while now() < end:
-        if cluster.run("status").returncode == 0:
+        if cluster.is_healthy() and {it["name"] for it in cluster.status()["troubles"]} <= {
+            "files_not_in_force"
+        }:
             return True
         sleep(0.3)
     return False
@@ -57,7 +60,7 @@ def test():
             return False
         if not is_well(cluster, 15):
             break
-        say(f"n{n} is upgraded, and status succeeds")
+        say(f"n{n} is upgraded, and serves")
     else:
         applied = cluster.run("apply")
         need(applied.returncode == 0, applied.stderr)

@@ -228,14 +228,15 @@ class Faults(World):
         self.start(n)
 
     def edit(self, *_):
-        """Two rolling restarts bring in the first rules with some limits tightened, and maybe more rules."""
+        """Two steps, each with a rolling restart, bring in the first rules with some limits tightened, and maybe more rules."""
         text = tightened_rules()
         file = open(f"{self.dir}/cluster.toml").read()
         old, new = file.split('rules = "')[1].split('"')[0], f"rules-{now()}.toml"
         open(f"{self.dir}/{new}", "w").write(text)
         for line in (f'"{old}"\nnext_rules = "{new}"', f'"{new}"'):
             open(f"{self.dir}/cluster.toml", "w").write(file.replace(f'"{old}"', line))
-            self.command("check")
+            self.ready()
+            self.command("apply")
             for n in random.sample(range(self.args.nodes), self.args.nodes):
                 self.stop(n, random.choice([9, 15]))
                 self.start(n)
@@ -260,7 +261,7 @@ class Faults(World):
         return again.returncode == 0
 
     def apply(self, n, span):
-        """As `edit`, but the nodes' own files stay as they were. Do not mix the two."""
+        """As `edit`, but under a fault, and the nodes' own files stay as they were. Do not mix the two."""
         Path(self.dir, "applied-rules.toml").write_text(tightened_rules())
         file = Path(self.dir, "cluster.toml").read_text()
         Path(self.dir, "applied.toml").write_text(file.replace('"rules.toml"', '"applied-rules.toml"'))

@@ -234,7 +234,7 @@ class Faults:
         self._frozen(rng.choice([node, "client-0"]), 11)
 
     def new_rules(self, rng, _):
-        """Two rolling restarts bring in a file with one more rule, which holds nothing back."""
+        """Two steps, each with a rolling restart, bring in a file with one more rule, which holds nothing back."""
         file, number = self.c.dir / "cluster.toml", next(self.c.numbers)
         first, rest = file.read_text().split('rules = "', 1)
         old, rest = rest.split('"', 1)
@@ -242,6 +242,9 @@ class Faults:
         (self.c.dir / f"{number}.toml").write_text((self.c.dir / "rules.toml").read_text() + rule)
         for line in [f'rules = "{old}"\nnext_rules = "{number}.toml"', f'rules = "{number}.toml"']:
             file.write_text(first + line + rest)
+            self.c.healthy()
+            code, said = self.c.command("apply")
+            self.c.expect(code == 0, "recovery", said)
             for node in rng.sample(NODES, len(NODES)):
                 self._down(node, 0, 15)
                 self.c.healthy()

@@ -17,13 +17,14 @@ use tidegate_node::{
     link::{NodeKeys, RestoreId},
     marks_of, note_parkings, noted_parkings, read_stored_layout, restore_of, restore_record,
 };
-use tidegate_proto::{ActorId, Grant, NodeId, Notary, Rope, backup::ShardCut};
+use tidegate_proto::{ActorId, Grant, NodeId, Notary, Obstacle, Rope, backup::ShardCut};
 
 use super::file::Summary;
 use crate::{
     App, ClusterFile, Deployment, Error, Layout,
     commands::{
-        ClusterOption, amending::names, node::default_layouts, remark, revocations::Revocations, say,
+        ClusterOption, amending::names, check::not_in_force, node::default_layouts, remark,
+        revocations::Revocations, say,
     },
     layout::{DATA, KEYS, check_plain_name, seeds_in},
 };
@@ -68,7 +69,7 @@ struct Site {
 
 impl Site {
     fn files(&self) -> Result<Option<Version>, Error> {
-        self.file.as_ref().map(|file| Ok(file.layout.draft(&file.parsed_texts()?))).transpose()
+        self.file.as_ref().map(|file| Ok(file.draft()?)).transpose()
     }
 }
 
@@ -119,6 +120,9 @@ impl Restore {
         }
         say!("Restore {} has {backup}. It took {:.1} s.", restore.number, began.elapsed().as_secs_f64());
         tell_of_parkings(deployment.layout(), &targets);
+        if let Some(note) = site.files()?.and_then(|files| not_in_force(&deployment.version(), &files)) {
+            remark(format_args!("note: {note}"));
+        }
         advise(&deployment, &backup);
         Ok(())
     }
@@ -141,6 +145,16 @@ impl Restore {
     ) -> miette::Result<(Deployment, Vec<Target>, RestoreId)> {
         self.check_origin(site, backup)?;
         let deployment = self.deployment(site, backup, app)?;
+        let kept = deployment.version();
+        let contradicts = |files: Version| {
+            let is_old = kept.head().has_actors_of(files.head()) || kept.head().has_replaced(files.head());
+            !is_old && files.obstacle_after(&kept) == Some(Obstacle::Renumbers)
+        };
+        ensure!(
+            !site.files()?.is_some_and(contradicts),
+            help = "give it the file that the cluster had, with at most other addresses and further entries at its end",
+            "the cluster file places the actors otherwise than the backup does"
+        );
         let targets = self.lock(site, backup, deployment.layout())?;
         let restore = self.identify(&targets, backup)?;
         check_stopped(site, deployment.layout(), restore)?;
@@ -191,7 +205,7 @@ impl Restore {
         Ok(())
     }
 
-    /// What the nodes will run: the newest layout that this machine or the backup has, with any edit in the files.
+    /// What the nodes will run: the newest layout that this machine or the backup has.
     fn deployment(&self, site: &Site, backup: &Summary, app: &App) -> miette::Result<Deployment> {
         let listed = site.file.iter().flat_map(|it| &it.layout.cluster().nodes).map(|it| &it.name);
         let listed = listed.chain(backup.version.head().nodes.iter().map(|it| &it.spec.name));
@@ -205,10 +219,8 @@ impl Restore {
         let newest = newest.inherited_by(RestoreId::default(), site.files()?.as_ref());
         let version = newest.agreed.as_ref().unwrap_or(&backup.version);
         Ok(match &site.file {
-            Some(file) => {
-                Deployment::from_own_file(file, app, |_| Some(newest.clone()))?.brought_up_to(&newest)?
-            }
-            None => Deployment::of_version(Layout::of(version)?, app, version, true)?,
+            Some(file) => Deployment::from_own_file(file, app, Some(version))?,
+            None => Deployment::of_agreed(&Layout::of(version)?, app, version, None)?,
         })
     }
 

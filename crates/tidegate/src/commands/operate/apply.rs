@@ -3,16 +3,16 @@
 use std::{collections::BTreeMap, path::PathBuf, time::Instant};
 
 use futures_lite::future::block_on;
-use miette::{bail, ensure};
-use tidegate_node::layout::{Change, Seen, Stance, Version, can_agree, in_brief};
+use miette::ensure;
+use tidegate_node::layout::{Stance, Version, can_agree, in_brief};
 use tidegate_proto::{NodeId, Order, Seating, ShardId};
 
 use super::{
-    adding,
+    adding, disruptive, obstacles,
     operator::{Operator, OperatorOptions},
 };
 use crate::commands::{
-    amending::{Amender, names, reason_of, too_few},
+    amending::{Amender, names, reason_of},
     say,
     seen::SeenFile,
 };
@@ -22,7 +22,7 @@ use crate::{ClusterFile, Error};
 #[command(
     after_help = "It adds and retires actors, sets, endpoints, nodes and zones, moves actors between fixed sets, and changes the rules, addresses, replace_after, takeover_delay, \
                         shard_memory_mib, keep_ids_for, keep_records_for and topic_mib. \
-                        It refuses a file with any other change, and says how that one is made."
+                        Most other changes need --full-stop."
 )]
 pub struct Apply {
     /// The cluster file, in place of --cluster
@@ -36,15 +36,21 @@ pub struct Apply {
     /// The version that these files were made from. They may then undo any of it, and are refused if another is in force
     #[arg(long, value_name = "VERSION")]
     base: Option<u32>,
+    /// Make a change that running nodes cannot take. Every node then serves nothing until it is restarted
+    #[arg(long)]
+    full_stop: bool,
+    /// Retire nodes that are gone for good, although too few are left for a vote. Nothing is moved off them
+    #[arg(long, conflicts_with = "full_stop")]
+    accept_loss: bool,
 }
 
-type Stances = BTreeMap<NodeId, Stance>;
+pub(super) type Stances = BTreeMap<NodeId, Stance>;
 
 impl Apply {
     pub(in crate::commands) fn run(self) -> miette::Result<()> {
         let path = self.file.as_ref().unwrap_or(&self.options.access.cluster.path);
         let (file, seen) = (ClusterFile::load(path)?, SeenFile::beside(path));
-        let (files, key) = (file.layout.draft(&file.parsed_texts()?), self.options.access.key_for(&file)?);
+        let (files, key) = (file.draft()?, self.options.access.key_for(&file)?);
         ensure!(
             key.grant().operator,
             help = "use `--key` with a key that was issued with `--operator`",
@@ -68,12 +74,42 @@ impl Apply {
             }
             note_files();
             // An earlier run may have ended before every node had it.
+            if stances.values().any(|it| it.agreed == Some(parent.id()) && !it.runs_agreed()) {
+                return disruptive::conclude_full_stop(&operator, &parent, &parent);
+            }
             return carry_out(&mut operator, parent, &[], &[], &[]);
         }
         say!("Compared with version {number} of the layout, these files would:");
-        changes.iter().for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a restart)" }));
-        check(&parent, &files, &changes, &stances)?;
-        check_base(&parent, &files, self.base, &seen.read())?;
+        changes
+            .iter()
+            .for_each(|it| say!("  {it}{}", if it.is_live() { "" } else { " (needs a full stop)" }));
+        obstacles::check_possible(&parent, &files, &changes)?;
+        obstacles::check_seen(&parent, &files, self.base, &seen.read())?;
+        obstacles::check_moves(&parent, &files, &changes, &stances, &client.layout())?;
+        let leaving = Vec::from_iter(changes.iter().filter_map(|it| it.retires));
+        let goes_ahead = || {
+            if self.dry_run {
+                say!("Nothing was changed.")
+            } else {
+                note_files()
+            }
+            !self.dry_run
+        };
+        if self.accept_loss {
+            let version = disruptive::plan_loss(&operator, &parent, &files, &leaving, &stances)?;
+            return if goes_ahead() { disruptive::accept_loss(&operator, &parent, &version) } else { Ok(()) };
+        }
+        obstacles::check_votes(&parent, &stances)?;
+        if self.full_stop {
+            let version = disruptive::plan_full_stop(&operator, &parent, &files, &stances)?;
+            let drains = plan_drains(&mut operator, &parent, &files, &leaving)?;
+            if goes_ahead() {
+                vacate(&mut operator, &drains, &parent, &files)?;
+                disruptive::conclude_full_stop(&operator, &parent, &version)?;
+            }
+            return Ok(());
+        }
+        obstacles::check_live(&Amender::new(&client, patience), &parent, &files, &changes, &stances)?;
         let steps = files.steps_from(&parent).ok_or_else(Error::unreadable_layout)?;
         ensure!(
             steps.len() == 1 || can_agree(files.head(), &stances),
@@ -111,18 +147,7 @@ impl Apply {
                 "A new rule starts empty. Where a rule ends, commands that rules had permitted are withdrawn."
             );
         }
-        let leaving = Vec::from_iter(changes.iter().filter_map(|it| it.retires));
-        ensure!(
-            leaving.is_empty()
-                || clusters.is_none_or(|(old, new)| old.retirements.zones == new.retirements.zones),
-            help = "apply the zone's `[[retired]]` entry first, and then mark its nodes",
-            "nothing was changed, since shards can move to another zone only once their own has retired"
-        );
-        let drains = operator.plan_drains(&leaving)?;
-        operator.require_leaders(&drains)?;
-        if !leaving.is_empty() {
-            say!("Every replica is first moved off {}.", names(parent.head(), &leaving));
-        }
+        let drains = plan_drains(&mut operator, &parent, &files, &leaving)?;
         if !can_agree(files.head(), &stances) {
             say!("After this, no further change can be agreed until more of the nodes run.");
         }
@@ -136,36 +161,32 @@ impl Apply {
         if moves {
             say!("Machines that move stay parked. They need `unpark`, and then a resume.");
         }
-        if self.dry_run {
-            say!("Nothing was changed.");
-            return Ok(());
-        }
-        note_files();
-        carry_out(&mut operator, parent, &steps, &drains, &touched)
+        if goes_ahead() { carry_out(&mut operator, parent, &steps, &drains, &touched) } else { Ok(()) }
     }
 }
 
-/// Refuses files that would undo what someone else may have applied since they were made.
-fn check_base(parent: &Version, files: &Version, base: Option<u32>, seen: &Seen) -> miette::Result<()> {
-    let number = parent.id().number;
-    let help = "make your change in the files that `layout` and `layout --rules` print";
-    if let Some(base) = base {
-        ensure!(
-            base == number,
-            help = help,
-            "nothing was changed, since version {number} is in force, and not {base}"
-        );
-        return Ok(());
+/// The shards that must move off the nodes that are `leaving`.
+fn plan_drains(
+    operator: &mut Operator,
+    parent: &Version,
+    files: &Version,
+    leaving: &[NodeId],
+) -> miette::Result<Vec<ShardId>> {
+    if leaving.is_empty() {
+        return Ok(Vec::new());
     }
-    let unseen = files.unseen_in(parent, seen);
     ensure!(
-        unseen.is_empty(),
-        help =
-            format!("{help} in this directory. If you mean every change in the list, add `--base {number}`"),
-        "nothing was changed, since these files seem to be older than the layout in force, in {}",
-        in_brief(&unseen)
+        parent
+            .cluster()
+            .zip(files.cluster())
+            .is_none_or(|(old, new)| old.retirements.zones == new.retirements.zones),
+        help = "apply the zone's `[[retired]]` entry first, and then mark its nodes",
+        "nothing was changed, since shards can move to another zone only once their own has retired"
     );
-    Ok(())
+    let drains = operator.plan_drains(leaving)?;
+    operator.require_leaders(&drains)?;
+    say!("Every replica is first moved off {}.", names(parent.head(), leaving));
+    Ok(drains)
 }
 
 /// Each step waits until every node that answers has the one before in force. Others take only the newest, later.
@@ -316,55 +337,4 @@ fn agree(
             "this change was not made, since another was agreed meanwhile"
         );
     }
-}
-
-fn check(parent: &Version, files: &Version, changes: &[Change], stances: &Stances) -> miette::Result<()> {
-    let (old, new) = (parent.head(), files.head());
-    ensure!(
-        old.nodes.len() <= new.nodes.len()
-            && old.nodes.iter().zip(&new.nodes).all(|(a, b)| a.spec.name == b.spec.name),
-        help = "start from the file that `layout` prints. New nodes go at its end, and one that is gone stays, with `retired = true`",
-        "nothing was changed, since the file does not begin with the cluster's nodes"
-    );
-    let fixed = Vec::from_iter(changes.iter().filter(|it| !it.is_live()));
-    ensure!(
-        !changes.iter().any(|it| it.displaces),
-        help = "entries are placed from the top down, so put new ones at the very end of the file",
-        "nothing was changed, since no cluster that has run can move its actors"
-    );
-    if let Some(why) = files.obstacle_after(parent) {
-        bail!(
-            help = "make that change apart from the rest: run `check`, copy the files to every node and client, stop them \
-                    all, and start them again",
-            "nothing was changed, since a running cluster cannot {}: {why}",
-            in_brief(&fixed)
-        );
-    } else if !fixed.is_empty() {
-        let help = match fixed.len() {
-            1 if old.mtu != new.mtu => "copy the file to every node, and restart one at a time",
-            _ => "run `check`, copy the files to every node and client, stop them all, and start them again",
-        };
-        bail!(
-            help = format!("{help}. The nodes then agree on the next version by themselves"),
-            "nothing was changed, since a running cluster cannot {}",
-            in_brief(&fixed)
-        );
-    }
-    for node in changes.iter().filter_map(|it| it.moves).filter(|node| stances.contains_key(node)) {
-        let [was, is] = [old, new].map(|head| &head.nodes[node.0 as usize]);
-        ensure!(
-            was.address == is.address,
-            help = "stop it, apply the file, and start it at its new address",
-            "nothing was changed, since {} is running at {}",
-            was.spec.name,
-            was.place()
-        );
-    }
-    if !can_agree(old, stances) {
-        return Err(too_few(
-            old,
-            &Vec::from_iter(old.in_service().filter(|node| !stances.contains_key(node))),
-        ));
-    }
-    Ok(())
 }

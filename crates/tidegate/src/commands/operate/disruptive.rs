@@ -1,0 +1,131 @@
+//! The two ways in which `apply` changes a cluster that cannot go on as it is: `--full-stop` and `--accept-loss`.
+
+use miette::{bail, ensure};
+use tidegate_node::layout::{Version, can_agree};
+use tidegate_proto::NodeId;
+
+use super::{apply::Stances, operator::Operator};
+use crate::commands::{
+    amending::{Amender, names},
+    say,
+};
+
+/// The nodes that are in service under both versions.
+fn staying(parent: &Version, next: &Version) -> Vec<NodeId> {
+    parent.head().in_service().filter(|node| !next.head().nodes[node.0 as usize].is_retired).collect()
+}
+
+/// Fails unless every node that stays in service answers, and would start on the next version.
+fn vet_by_all(
+    operator: &Operator,
+    parent: &Version,
+    next: &Version,
+    stances: &Stances,
+) -> miette::Result<()> {
+    let silent = Vec::from_iter(staying(parent, next).into_iter().filter(|node| !stances.contains_key(node)));
+    ensure!(
+        silent.is_empty(),
+        help = "start them. Mark those that are gone for good `retired`",
+        "nothing was changed, since this needs every node that stays in service, and there is no word from {}",
+        names(parent.head(), &silent)
+    );
+    // Those that retire vote too.
+    Amender::new(&operator.client, operator.patience).vet(next, stances.keys().copied().collect())
+}
+
+/// Has the nodes agree on `next`, unless that is the parent. Gives those that answer no more, and may lack it.
+fn agree(
+    amender: &Amender<'_>,
+    operator: &Operator,
+    parent: &Version,
+    next: &Version,
+) -> miette::Result<Vec<NodeId>> {
+    let Some(lacking) = amender.amend(parent, next, |&node| operator.client.hears(node))? else {
+        bail!(
+            help = "run the command again. It says if its change is in force",
+            "another change came in between, so this one may not have been made"
+        )
+    };
+    Ok(staying(parent, next).into_iter().filter(|node| lacking.contains(node)).collect())
+}
+
+pub(super) fn plan_full_stop(
+    operator: &Operator,
+    parent: &Version,
+    files: &Version,
+    stances: &Stances,
+) -> miette::Result<Version> {
+    let next = files.at_full_stop_after(parent);
+    vet_by_all(operator, parent, &next, stances)?;
+    say!("Every node then serves nothing until it is restarted.");
+    Ok(next)
+}
+
+/// A node that restarts on `next` may no longer talk to one that lacks it, so this succeeds only once all have it.
+pub(super) fn conclude_full_stop(
+    operator: &Operator,
+    parent: &Version,
+    next: &Version,
+) -> miette::Result<()> {
+    let (amender, number) = (Amender::new(&operator.client, operator.patience), next.id().number);
+    let lacking = agree(&amender, operator, parent, next)?;
+    ensure!(
+        lacking.is_empty(),
+        help = "restart the others with these files. Restart those last, while the others run",
+        "version {number} is agreed, but there is no word from {}",
+        names(next.head(), &lacking)
+    );
+    say!(
+        "Version {number} of the layout is agreed. Copy these files to every host, and restart every node and client."
+    );
+    Ok(())
+}
+
+pub(super) fn plan_loss(
+    operator: &Operator,
+    parent: &Version,
+    files: &Version,
+    leaving: &[NodeId],
+    stances: &Stances,
+) -> miette::Result<Version> {
+    let (old, new) = (parent.head(), files.head());
+    ensure!(
+        !can_agree(old, stances),
+        help =
+            "leave `--accept-loss` out. If a shard waits for nodes that are gone, `go-on-without` them first",
+        "nothing was changed, since enough nodes answer for a vote"
+    );
+    let running = Vec::from_iter(leaving.iter().copied().filter(|node| stances.contains_key(node)));
+    ensure!(
+        running.is_empty(),
+        help = "`--accept-loss` retires only nodes that are gone for good. Retire the others afterwards",
+        "nothing was changed, since there is an answer from {}",
+        names(old, &running)
+    );
+    ensure!(
+        old.fixed() == new.fixed() && new.has_nodes_of(old) && old.shares_rules_with(new),
+        help = "start from the files that `layout` and `layout --rules` print, and apply the rest afterwards",
+        "nothing was changed, since `--accept-loss` changes no actors, rules or settings that need a full stop"
+    );
+    let next = files.applied_to(parent);
+    vet_by_all(operator, parent, &next, stances)?;
+    say!(
+        "Nothing is moved off {}, and any change that only they have is lost. They must never run again on their data.",
+        names(old, leaving)
+    );
+    Ok(next)
+}
+
+pub(super) fn accept_loss(operator: &Operator, parent: &Version, next: &Version) -> miette::Result<()> {
+    let mut amender = Amender::new(&operator.client, operator.patience);
+    amender.accepts_loss = true;
+    let lacking = agree(&amender, operator, parent, next)?;
+    say!(
+        "Version {} of the layout is in force. `status` says which shards need `go-on-without`.",
+        next.id().number
+    );
+    if !lacking.is_empty() {
+        say!("No word from {}. A node takes it as soon as it hears another.", names(next.head(), &lacking));
+    }
+    Ok(())
+}
