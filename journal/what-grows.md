@@ -1,6 +1,6 @@
 # What grows with the cluster
 
-The aim is that a message's cost and a node's memory grow by at most a fifth from 200 nodes to 1,000. This is the count that comes before any cure. [The manual](../docs/performance.md#what-grows-with-the-cluster) has the figures. The traffic is that of fe1b7cda with informants in the roll call, and the memory that of fe1b7cda.
+The aim is that a message's cost and a node's memory grow by at most a fifth from 200 nodes to 1,000. This is the count that comes before any cure. [The manual](../docs/performance.md#what-grows-with-the-cluster) has the figures. The traffic is that of fe1b7cda with informants in the roll call, and the memory that of fe1b7cda. [A later count](datagrams-by-kind.md) goes by kind, and led to packets that zones share.
 
 ## Measured
 

@@ -385,7 +385,7 @@ impl Link {
         let (session, mtu, headers) =
             (&mut slot.agreed.session, self.network.mtu, self.network.header_bytes());
         let was_narrow = slot.path.finding().is_some();
-        for size in slot.path.poll_probes(now, mtu, lane, headers + SEAL_BYTES + bytes.len()) {
+        for size in slot.path.poll_probes(now, mtu, lane, headers + SEAL_BYTES + bytes.len(), slot.heard) {
             let (to, probe) = (
                 slot.addresses[Lane::Lazy as usize],
                 Probe { is_answer: false, size: size as u16, sent: now },

@@ -60,13 +60,15 @@ impl Path {
         if lane == Lane::Lazy { known } else { known.min(SAFE_MTU) }
     }
 
-    /// Call it before sending an envelope that takes `bytes` as one packet. Gives the sizes of the probes to send.
+    /// Call it before sending an envelope that takes `bytes` as one packet, with when the peer was last `heard`. Gives the
+    /// sizes of the probes to send.
     pub(crate) fn poll_probes(
         &mut self,
         now: Instant,
         configured: usize,
         lane: Lane,
         bytes: usize,
+        heard: Instant,
     ) -> Vec<usize> {
         let (waited, patience) = (now - self.probed_at, PATIENCE + self.round_trip * 2);
         match self.awaited.take_if(|_| waited >= patience) {
@@ -80,7 +82,11 @@ impl Path {
             }
             None => {}
         }
+        // A peer that says nothing at all is away, and its path is not to blame. A round is nine large datagrams, and
+        // everybody who has sent it anything would make them.
+        let is_away = heard < self.probed_at && (self.silent_rounds > 1 || bytes <= *MTU_RANGE.start());
         let gap = match self.narrowed {
+            Some(_) if is_away => return Vec::new(),
             Some(_) if self.narrow_rounds < ROUNDS_TO_CONCLUDE => {
                 (patience * (1 << self.silent_rounds.min(8)) / 2).min(PROBE_SELDOM)
             }

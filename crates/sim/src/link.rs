@@ -1,6 +1,6 @@
 //! A link layer that keeps the duties stated on [`Transmit`](tidegate_proto::Transmit), and no others.
 //!
-//! It does not retransmit, filter duplicates or keep order, and tells only clients that a node has restarted.
+//! It does not retransmit, filter duplicates or keep order, and in a small cluster tells only clients that a node has restarted.
 
 use std::collections::BTreeMap;
 
@@ -8,6 +8,8 @@ use tidegate_proto::{CLIENT_IDLE_MAX, Lane, Peer, Span};
 
 /// A `Connect` is ignored this soon after the last one.
 const HELLO_GAP: Span = Span::millis(2);
+/// In a cluster of up to so many nodes, all who miss a node try a handshake at once.
+const SEARCHING_NODES_MAX: usize = 20;
 
 /// One run of a process. A later run compares greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -94,13 +96,14 @@ impl Links {
         due
     }
 
-    pub(crate) fn receive(&mut self, now: Span, own_run: Run, packet: &Packet) -> Verdict {
+    pub(crate) fn receive(&mut self, now: Span, own_run: Run, packet: &Packet, nodes: usize) -> Verdict {
         let link = self.0.entry(packet.from).or_default();
         let mut verdict = Verdict::default();
         if packet.to_run.is_some_and(|run| run != own_run) || packet.from_run < link.newest {
             // A real node answers on every lane. A gateway's round needs only this one, and so the clients' own search
-            // for a node that has restarted is still put to the test.
-            let is_question = matches!((packet.from, packet.lane), (Peer::Client(_), Lane::Safety));
+            // for a node that has restarted is still put to the test. A large cluster relies on the answer.
+            let is_question = matches!((packet.from, packet.lane), (Peer::Client(_), Lane::Safety))
+                || nodes > SEARCHING_NODES_MAX && matches!(packet.body, Body::Envelope(_));
             verdict.answer = (is_question && packet.from_run >= link.newest).then_some(Body::Unknown);
             return verdict;
         }
@@ -181,7 +184,7 @@ mod tests {
                 body,
                 arrived: Span::ZERO,
             };
-            let verdict = links.receive(Span::ZERO, run(5), &packet);
+            let verdict = links.receive(Span::ZERO, run(5), &packet, 3);
             if verdict.begins_session {
                 links.begin(PEER, run(from));
             }

@@ -1,27 +1,20 @@
 # limits-2: a host that has stalled once is sent eighteen times its packets, and stays down after the load has ended
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model).
 
-- **Kind:** crash or hang.
-- **Takes:** 80 nodes with light traffic between all of them. Five nodes share a core, and are paused for 6 s. Each arriving packet costs that core 220 µs, which is 15% of it in calm. That cost is a model, made by a real-time process that taps the packets. It stands for about a twelfth as much at 1,000 nodes, if the flood grows with the senders.
-- **Seen:** the host gets 660 packets a second in calm, and 12,000 during the pause. The part from far nodes grows from 230 to 8,000. Ten seconds after both the pause and the load have ended it still gets 6,700 to 7,500. From 2 s after the pause, 0% to 12% of its stops with 200 ms are confirmed.
-- **Cause:** confirmed by patches. Each sender paces itself alone, so the sum grows with the cluster.
-  - Each stream repeats or asks five times a second (`stream/outbound/mod.rs:64`, 702), to all three replicas, for as long as a message is unsettled. That is up to a minute, so streams add up.
-  - Each repeat calls `doubt_replicas` (line 741). That starts handshakes with all three, four pings a second for a minute (`net/detour.rs:91`), and two more copies of each frame through the followers (line 123).
-- **Same mistake elsewhere:** in the run of 1,000 nodes, the four nodes that sent most were each the first after a dead host. They sent over four times the median. Not traced.
-- **Likely fix:** one back-off for each silent node, over repeats, doubts, pings and detours, which grows with the cluster. [`back-off-from-silent-shards.patch`](../../collapse/back-off-from-silent-shards.patch) only shows the cause.
+**How it showed.** Of 80 nodes with light traffic, five share a core and are paused for 6 s. Each arriving packet costs that core 220 µs. The host got 660 packets a second in calm and 12,000 during the pause. Ten seconds after both the pause and the load had ended it still got about 7,000, and confirmed next to no stop. On 1,000 nodes some hosts never recovered, and the first node after each sent four times the median.
 
-  | Switch | Most packets a second | Stops pass again after |
-  |---|---|---|
-  | none | 12,500 | not within 10 s |
-  | `backoff` | 8,400 at a cost of 170; 5,800 in a run whose calm rate was half | 6 s; 2 s |
-  | `nodoubt` | 9,700 at a cost of 170 | 4 s |
-  | `backoff+pings` | 9,000 | not within 10 s |
-  | `backoff+nodoubt` | 7,100; 6,300 and 4,600 at a cost of 170 | 4 s; 2 s and 3 s |
+**Cause.** Each sender paced itself alone, with five separate timers.
 
-  So even both together do not keep the 2 s at the script's cost.
-- **Runs:** 5 of 5: two at 220 µs, two at 170, and one with 120 nodes at 120. One of those at 170 was well after 5 s. Control 0 of 2. With `--free` the packets rise as much, and it is well at once. It also recovered when the host only dropped what was over three times its calm rate, and when the tap had no real-time priority.
+- Each stream repeated or asked five times a second, to all three replicas, for up to a minute. Each repeat brought handshakes, pings and two detours.
+- The link layer took the silence for a narrow path, and sent nine large probes beside a ping.
+- The neighbour that still ran forwarded every repeat and detour, redirected each sender, and campaigned in every tick.
+- A new leader called every node that had ever spoken to its shard, at ten datagrams each.
 
-Test: `testing/bugs/run.py limits-2` is expected to fail.
+**Fix.** [One back-off for each silent node](../../back-off.md), whose wait grows with the cluster. Repeats, detours and forwarded copies wait for its probe's answer. A path is probed only while its peer is heard, and a new leader's calls are spread.
+
+**Cost.** In a cluster of over 20 nodes, a message that waits through a partition passes up to 1 s after it heals, where it took 200 ms. An `Unconfirmed` outcome becomes final up to 1.4 s after that at 80 nodes, and up to 15 s from 760 on. A replica that hears neither of its fellows campaigns for silence every 50 ms and not every 10. Stops are repeated as before.
+
+**Tests.** `contract/silent_nodes.rs` counts: with the back-off held at 200 ms, 60 and 240 nodes sent a stalled host 1,358 and 7,102 datagrams a second, and the limit is 250. `paths::a_peer_that_is_away_is_sent_no_probes_beside_each_small_envelope`, and `testing/bugs/run.py limits-2`.

@@ -69,6 +69,20 @@ fn loss_and_outages_are_not_taken_for_a_narrow_path() {
 }
 
 #[test]
+fn a_peer_that_is_away_is_sent_no_probes_beside_each_small_envelope() {
+    let mut net = Net::joined(A, B);
+    let mut send = |bytes: &[u8]| {
+        net.pass(Span::millis(200));
+        net.send(A, B, Lane::Lazy, bytes);
+        net.in_flight.drain(..).count()
+    };
+    assert_eq!(send(&[7; 1100]), 2);
+    assert_eq!((0..50).map(|_| send(&[7; 10])).sum::<usize>(), 50);
+    // Its path may have narrowed meanwhile.
+    assert!(send_through(&mut net, (A, B), Lane::Lazy, 30, |size| size <= 1000)[29]);
+}
+
+#[test]
 fn a_sparse_link_is_seldom_probed_until_its_packets_are_repeated() {
     let mut net = Net::joined(A, B);
     let mut send = |after, limit| {

@@ -231,7 +231,7 @@ impl Open {
             None if self.unanswered < 2 => net.send_to(Party::Shard(shard), send_by, frame),
             None => {
                 net.send_to_replicas(shard, send_by, &frame);
-                net.doubt_replicas(shard);
+                net.doubt_replicas(shard, crate::net::Need::Urgent);
             }
         }
         self.unanswered += 1;

@@ -247,5 +247,5 @@ fn ask(net: &mut Net, (shard, node): (ShardId, Option<NodeId>), number: u32, req
         return net.send(Peer::Node(node), send_by, frame);
     }
     net.send_to_replicas(shard, send_by, &frame);
-    net.doubt_replicas(shard);
+    net.doubt_replicas(shard, crate::net::Need::Urgent);
 }

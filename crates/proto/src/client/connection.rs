@@ -174,7 +174,7 @@ impl GatewayConnection {
         let (now, members) = (net.now(), net.replicas(shard));
         self.silent.retain(|it| members.contains(it));
         if !self.silent.is_empty() {
-            net.doubt_replicas(shard);
+            net.doubt_replicas(shard, crate::net::Need::Urgent);
         }
         if !matches!(self.stage, Stage::Attached(_)) || self.round_at <= now {
             let relays = SmallVec::<[_; 5]>::from_iter(members.iter().copied().chain(net.fallbacks(shard)));

@@ -121,11 +121,11 @@ impl Context<'_> {
 
     /// Says what rests on no commit, to a shard's leader or to all its replicas.
     pub(super) fn tell(&mut self, to: ShardId, message: GroupMessage, to_all: bool) {
+        let need = message.need();
         let (net, frame) = (&mut self.host.net, Frame::Group { to, forwarded: false, message });
         let send_by = net.step.at_once(Lane::Prompt);
         if to_all {
-            net.send_to_replicas(to, send_by, &frame);
-            net.doubt_replicas(to);
+            net.repeat_to_replicas(to, send_by, &frame, need);
         } else {
             net.send_to(Party::Shard(to), send_by, frame);
         }

@@ -4,23 +4,17 @@
 //! each were repeated while it waits in a queue, that queue would never end.
 
 use super::{
-    CONNECT_EVERY, Net, SendBy,
-    congestion::BACK_OFF_MAX,
+    Need, Net, SendBy,
+    back_off::CALLS_APART,
     frame::Frame,
     link::{LANES, Link},
 };
-use crate::{Instant, Lane, NodeId, Peer, Span, Transmit};
+use crate::{Instant, NodeId, Peer, Span, Transmit};
 
 /// So few handshakes can wait until they are needed.
 const FEW_NODES: u32 = 16;
 /// The pairs grow with the square of the nodes. Beyond this, most of them never speak.
-const MANY_NODES: u32 = 256;
-const DOUBLINGS_MAX: u32 = 2;
-/// A process that calls many nodes in vain repeats about one call in this time. Where links queue, it makes no more than
-/// that for traffic that can wait.
-const CALLS_APART: Span = Span::millis(20);
-/// Where it calls more than [`MANY_NODES`] in vain, each further one makes all its repeats this much later.
-const REPEATS_APART: Span = Span::millis(6);
+pub(super) const MANY_NODES: u32 = 256;
 /// A node that every other asks is given this long for each of them beyond the first so many, before a question is repeated.
 const PATIENCE_EACH: Span = Span::millis(2);
 const IMPATIENT_NODES: usize = 64;
@@ -72,17 +66,13 @@ impl Net {
         let (Peer::Node(node), Some(link)) = (to, self.links.get(&to).filter(|link| !link.is_open())) else {
             return;
         };
-        let (now, most) =
-            (self.now(), (CALLS_APART * self.calls.closed).clamp(CONNECT_EVERY * 4, BACK_OFF_MAX));
-        let wait = (CONNECT_EVERY * (1 << link.calls.saturating_sub(2).min(5))).min(most) + self.back_off(1);
-        let is_patient = link.calls >= 2 && !link.has_frames(Lane::Safety);
-        let least = link.repeats_after.max(REPEATS_APART * (self.calls.closed - i64::from(MANY_NODES)));
-        let wait = if is_patient { wait.max(least) } else { wait };
+        let (now, need) = (self.now(), if link.has_news { Need::Live } else { Need::Outcome });
+        // Where links queue, it spreads its calls for traffic that can wait.
         let can_wait =
             || LANES.into_iter().all(|lane| !link.has_frames(lane) || link.patience(lane).is_great());
         let is_crowded =
             || self.is_queueing() && self.calls.called_at.is_some_and(|at| now - at < CALLS_APART);
-        if now - link.connected >= wait && link.call_from <= now && !(is_crowded() && can_wait()) {
+        if self.is_probe_due(link, need) && link.call_from <= now && !(is_crowded() && can_wait()) {
             self.call(node);
         }
     }
@@ -116,27 +106,11 @@ impl Net {
         may
     }
 
-    /// An answer is overdue. If the node has been silent too, it may have restarted.
-    pub(crate) fn doubt(&mut self, node: NodeId) {
-        let crowd = self.crowd_delay();
-        let (now, silence) = (self.now(), CONNECT_EVERY * 4 + self.back_off(3) + crowd);
-        let Some(link) = self.links.get_mut(&Peer::Node(node)) else { return };
-        if link.heard > link.connected {
-            link.calls = 0;
-        }
-        // One that is only stalled has to answer them all when it wakes.
-        let wait = silence * (1 << link.calls.saturating_sub(1).min(DOUBLINGS_MAX));
-        if now - link.heard > silence
-            && now - link.connected > wait.min(BACK_OFF_MAX).max(link.repeats_after).max(crowd)
-        {
-            self.call(node);
-        }
-    }
-
     /// Tries once for a session with a node, which then counts as heard.
     pub(crate) fn call(&mut self, node: NodeId) {
         if let Some(link) = self.links.get_mut(&Peer::Node(node)) {
-            (link.calls, link.connected) = (link.calls.saturating_add(1), self.step.now);
+            link.note_probe(self.step.now);
+            link.has_news = false;
         }
         self.calls.called_at = Some(self.step.now);
         self.transmits.push_back(Transmit::Connect(node));
@@ -148,7 +122,7 @@ mod tests {
     use std::sync::Arc;
 
     use super::*;
-    use crate::Cluster;
+    use crate::{Cluster, Lane};
 
     #[test]
     fn many_calls_that_are_not_answered_are_each_repeated_about_once_a_second() {

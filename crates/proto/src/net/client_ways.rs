@@ -10,12 +10,13 @@
 
 use super::{
     Net,
-    detour::{PING_EVERY, Relays},
+    detour::Relays,
     frame::{Carried, Download, Frame, Path, Submit},
     sampling::WARM_FOR,
 };
 use crate::{Address, ClientId, Instant, Lane, NodeId, Peer, ShardId, Span, wire::Party};
 
+const SEEK_EVERY: Span = Span::millis(250);
 /// A client that has ended is never found, and a cluster can have a thousand nodes.
 const SEEK_WIDELY_EVERY: Span = Span::secs(2);
 /// The rest are repeated when they are overdue.
@@ -32,7 +33,7 @@ pub(super) struct Search {
 
 impl Search {
     pub(super) fn drop_old(&mut self, now: Instant) {
-        if self.asked.is_some_and(|at| now - at >= PING_EVERY) {
+        if self.asked.is_some_and(|at| now - at >= SEEK_EVERY) {
             self.waiting = Vec::new();
         }
     }
@@ -105,7 +106,7 @@ impl Net {
     /// A peer that is heard is probably just slow, and copies would slow it more. If not, it will soon show that.
     fn needs_detour(&mut self, peer: Peer) -> bool {
         let Some(suspect) = self.suspects.get_mut(&peer) else { return false };
-        suspect.needed = self.step.now;
+        (suspect.needed, suspect.used) = (self.step.now, self.step.now);
         let (since, is_cut_off) = (suspect.since, suspect.is_cut_off);
         let is_silent = |heard: Instant| self.now() - since.max(heard) >= self.patience();
         is_cut_off
@@ -123,11 +124,11 @@ impl Net {
         let is_for_sender = |target| matches!(submit.stream.to.address(target), Address::Client { .. });
         let is_wide = submit.items.iter().any(|item| is_for_sender(item.message.target))
             && is_due(search.asked_widely, SEEK_WIDELY_EVERY)
-            && (!has_link || search.asked.is_some_and(|at| now - at >= PING_EVERY));
+            && (!has_link || search.asked.is_some_and(|at| now - at >= SEEK_EVERY));
         let nodes: Vec<_> = if is_wide {
             (search.asked, search.asked_widely) = (Some(now), Some(now));
             (0..self.cluster.nodes.len() as u32).map(NodeId).collect()
-        } else if is_due(search.asked, PING_EVERY) {
+        } else if is_due(search.asked, SEEK_EVERY) {
             search.asked = Some(now);
             self.replicas(shard).into_vec()
         } else {

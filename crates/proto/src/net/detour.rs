@@ -8,7 +8,8 @@
 use smallvec::SmallVec;
 
 use super::{
-    Net,
+    Need, Net, RETRY_WAIT,
+    back_off::PINGS_APART,
     client_ways::Search,
     frame::{Carried, Detour, Frame},
 };
@@ -16,9 +17,8 @@ use crate::{Instant, Lane, NodeId, Peer, ShardId, Span};
 
 /// For the answer to a ping, on a calm network.
 const PATIENCE: Span = Span::millis(100);
-pub(super) const PING_EVERY: Span = Span::millis(250);
-/// Where very many are silent, the fault is not theirs, and pings go no closer together than this on average.
-const PINGS_APART: Span = Span::millis(4);
+/// For so long after its last frame, a peer is likely to be sent another.
+const LIVE_FOR: Span = Span::secs(1);
 /// An answer clears a peer for this long, or two ends could keep each other on their detours.
 const CLEARED_FOR: Span = Span::secs(1);
 /// A peer that nothing has been sent to for this long is pinged no more. A client is, while it has a session.
@@ -32,6 +32,8 @@ pub(super) struct Suspect {
     pub since: Instant,
     pinged: Instant,
     pub needed: Instant,
+    /// When it was last sent more than a question about old messages.
+    pub used: Instant,
     /// It has shown that it misses this process too, by a detour or by its pings.
     pub is_cut_off: bool,
     /// The nodes through which it was last sent something, or has last come.
@@ -40,6 +42,10 @@ pub(super) struct Suspect {
 }
 
 impl Suspect {
+    fn need(&self, now: Instant) -> Need {
+        if now - self.used < LIVE_FOR { Need::Live } else { Need::Outcome }
+    }
+
     pub(super) fn add_relay(&mut self, node: NodeId) {
         self.relays.retain(|it| *it != node);
         self.relays.truncate(1);
@@ -58,9 +64,14 @@ impl Net {
         let is_cleared = self.links.get(&peer).is_some_and(|link| now - link.answered < CLEARED_FOR);
         if peer != self.me && !is_cleared && !self.suspects.contains_key(&peer) {
             self.send(peer, self.step.at_once(Lane::Prompt), Frame::Ping);
+            if let Some(link) = self.links.get_mut(&peer).filter(|link| link.is_open() && link.tries() == 0) {
+                link.note_probe(now);
+            }
             let (is_cut_off, relays, search) = Default::default();
-            self.suspects
-                .insert(peer, Suspect { since, pinged: now, needed: now, is_cut_off, relays, search });
+            self.suspects.insert(
+                peer,
+                Suspect { since, pinged: now, needed: now, used: now, is_cut_off, relays, search },
+            );
         }
         self.suspects.get_mut(&peer)
     }
@@ -94,18 +105,31 @@ impl Net {
             Peer::Node(node) => now - it.needed < FORGET_AFTER && !self.cluster.retired.contains(node),
             Peer::Client(_) => now - it.needed < FORGET_AFTER || self.links.get(peer).is_some(),
         });
-        let every = PING_EVERY + self.back_off(2).max(self.unease() * suspects.len().min(8) as i64);
-        let every = every.max(PINGS_APART * suspects.len() as i64);
-        for (&peer, suspect) in suspects.iter_mut().filter(|(_, it)| now - it.pinged >= every) {
-            suspect.pinged = now;
-            suspect.search.drop_old(now);
-            self.send(peer, self.step.at_once(Lane::Prompt), Frame::Ping);
-            if let Peer::Node(node) = peer {
-                self.doubt(node);
-            }
-            suspect.relays.iter().for_each(|&relay| self.keep_fresh(relay));
-        }
         self.suspects = suspects;
+        let every = RETRY_WAIT + self.back_off(2).max(self.unease() * self.suspects.len().min(8) as i64);
+        let is_due = |(&peer, suspect): (&Peer, &Suspect)| {
+            let is_due = match (peer, self.links.get(&peer)) {
+                (Peer::Node(_), Some(link)) => self.is_probe_due(link, suspect.need(now)),
+                _ => now - suspect.pinged >= every.max(PINGS_APART * self.suspects.len() as i64),
+            };
+            is_due.then_some((peer, suspect.need(now)))
+        };
+        for (peer, need) in Vec::from_iter(self.suspects.iter().filter_map(is_due)) {
+            if !matches!(peer, Peer::Node(node) if self.probe(node, need)) {
+                self.ping(peer);
+            }
+        }
+    }
+
+    /// Pings a suspect, and keeps the way round it ready.
+    pub(super) fn ping(&mut self, peer: Peer) {
+        let now = self.now();
+        let Some(suspect) = self.suspects.get_mut(&peer) else { return };
+        suspect.pinged = now;
+        suspect.search.drop_old(now);
+        let (relays, need) = (suspect.relays.clone(), suspect.need(now));
+        self.send(peer, self.step.at_once(Lane::Prompt), Frame::Ping);
+        relays.into_iter().for_each(|relay| self.keep_fresh_for(relay, need));
     }
 
     /// The nodes that have answered no ping for this long.
@@ -126,6 +150,9 @@ impl Net {
         let (now, to, patience) = (self.now(), route.leader.node, self.patience());
         let Some(suspect) = self.suspects.get_mut(&Peer::Node(to)) else { return };
         suspect.needed = now;
+        if !matches!(frame, Frame::Submit(submit) if submit.range().is_empty()) {
+            suspect.used = now;
+        }
         // Where the link is short, the answer is probably just late, and copies would make it later.
         if now - suspect.since < patience || self.window.is_short() || self.load.is_short() {
             return;
@@ -136,7 +163,8 @@ impl Net {
             return;
         };
         suspect.relays = route.seats.seated().filter(|node| ![from, to].contains(node)).collect();
-        let relays = suspect.relays.clone();
+        let mut relays = suspect.relays.clone();
+        relays.retain(|relay| !self.is_spared(*relay, Need::Live));
         self.send_through(&relays, Peer::Node(to), carried);
     }
 
@@ -150,7 +178,10 @@ impl Net {
     /// Passes it on, or gives its sender and its frame if it has arrived.
     pub(crate) fn handle_detour(&mut self, via: Peer, detour: Box<Detour>) -> Option<(Peer, Frame)> {
         if detour.to != self.me {
-            self.send(detour.to, self.step.at_once(Lane::Prompt), Frame::Detour(detour));
+            // All who miss a node come this way, and a fellow replica knows that they would miss it too.
+            if !matches!(detour.to, Peer::Node(node) if self.is_spared(node, Need::Live)) {
+                self.send(detour.to, self.step.at_once(Lane::Prompt), Frame::Detour(detour));
+            }
             return None;
         }
         // Its sender has waited already, and the answer may need the same way.

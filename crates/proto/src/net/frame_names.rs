@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::frame::{Frame, Header, Path};
-use crate::codec::Reader;
+use crate::{codec::Reader, group::GroupMessage};
 
 /// An envelope with no frames is a clock sample, or keeps a lane open.
 pub fn frame_names(envelope: &[u8]) -> BTreeSet<String> {
@@ -23,6 +23,8 @@ fn name(frame: &Frame) -> String {
         Frame::Replicate(replicate) => variant(&replicate.message),
         Frame::ToGateway(said) => variant(&said.word),
         Frame::FromGateway(said) => variant(&said.word),
+        Frame::Group { message: GroupMessage::SetStop(word), .. } => variant(word),
+        Frame::Group { message, .. } => variant(message),
         Frame::Operation { what, .. } => variant(what),
         _ => variant(frame),
     }

@@ -4,8 +4,8 @@
 //! of the node's clock, and is itself a sample the other way. So a client mostly asks on the lazy lane, and the node
 //! answers from its tick.
 
-use super::{CONNECT_EVERY, Net, frame::Frame, link::Link};
-use crate::{Lane, NodeId, Peer, Span, Transmit, timeouts::CLIENT_IDLE_MAX};
+use super::{CONNECT_EVERY, Need, Net, RETRY_WAIT, frame::Frame, link::Link};
+use crate::{Lane, NodeId, Peer, Span, Transmit};
 
 /// A link that a stop may need gets a fresh clock sample this often. Its doubt grows by 4 ms a second.
 pub(super) const FRESH_FOR: Span = Span::millis(500);
@@ -16,16 +16,22 @@ pub(super) const WARM_FOR: Span = Span::secs(2);
 const FRESH_NODES_MAX: usize = 256;
 /// But at least this often. That leaves time to get round to each node before it counts as silent.
 const SELDOM_FOR: Span = Span(WARM_FOR.0 / 8 * 7);
+/// A client that keeps in touch with no more than these is one of few for each of them, such as a zone's button.
+const FEW_NODES: usize = 20;
 
 impl Net {
     /// Opens a link, and keeps it open.
     pub(crate) fn keep_warm(&mut self, node: NodeId) {
-        self.sample(node, WARM_FOR, false);
+        self.sample(node, WARM_FOR, Need::Urgent);
     }
 
     /// Opens a link, and keeps its clock bound narrow enough for a stop.
     pub(crate) fn keep_fresh(&mut self, node: NodeId) {
-        self.sample(node, FRESH_FOR, true);
+        self.keep_fresh_for(node, Need::Urgent);
+    }
+
+    pub(super) fn keep_fresh_for(&mut self, node: NodeId, need: Need) {
+        self.sample(node, FRESH_FOR, need);
     }
 
     /// Likewise for one of so many. A zone's first relay stays fresh, since a wide stop has the least time to spare.
@@ -35,11 +41,11 @@ impl Net {
         let (every, link) =
             (every.min(SELDOM_FOR), self.links.get_or_insert_with(Peer::Node(node), Link::new));
         link.is_seldom_sampled = is_seldom;
-        link.repeats_after = if nodes > FRESH_NODES_MAX { every.min(SELDOM_FOR / 2) } else { Span::ZERO };
-        self.sample(node, every, true);
+        // Clients that keep in touch with all nodes grow with the cluster.
+        self.sample(node, every, if nodes > FEW_NODES { Need::Live } else { Need::Urgent });
     }
 
-    fn sample(&mut self, node: NodeId, every: Span, is_for_stops: bool) {
+    fn sample(&mut self, node: NodeId, every: Span, need: Need) {
         let (now, peer) = (self.now(), Peer::Node(node));
         let link = self.links.get_or_insert_with(peer, Link::new);
         let expected = link.asked.is_some_and(|asked| now - asked > CONNECT_EVERY);
@@ -48,34 +54,29 @@ impl Net {
         // Urgent traffic in both directions does as well as a question and its answer.
         let is_due = match is_sound {
             true => now - link.pinged.max(link.sampled.min(link.offered)) >= every,
-            false => now - link.pinged >= link.repeats_after.max(CONNECT_EVERY * 4),
+            false => now - link.pinged >= RETRY_WAIT,
         };
         if !is_due {
             return;
         }
-        // Calls grow rare to spare a stalled node. After a long cut the session is gone, and no stop passes before the next.
-        if is_for_stops
-            && matches!(self.me, Peer::Client(_))
-            && link.is_open()
-            && now - link.heard > CLIENT_IDLE_MAX / 2
-        {
-            link.calls = 0;
+        let (pinged, was_ignored) = (link.pinged, link.pinged > link.heard);
+        let is_client = matches!(self.me, Peer::Client(_));
+        if unanswered {
+            if now - pinged < self.probe_wait(&self.links[&peer], need) {
+                return;
+            }
+            // So a client knows before it sends that it must go round.
+            if was_ignored && is_client && (need == Need::Urgent || self.is_silent(node)) {
+                self.suspect(peer);
+            }
         }
-        let was_ignored = link.pinged > link.heard;
-        // One of very many is asked again, before it costs a handshake and pings.
-        let is_only_late = link.repeats_after > Span::ZERO && now - link.heard < WARM_FOR * 3;
+        let asks = !unanswered || self.probe(node, need) || !self.is_open(node) || self.is_eager(need);
+        let link = self.links.get_or_insert_with(peer, Link::new);
         link.note_ping(now);
-        link.wants_reply = true;
-        let can_wait = is_sound && matches!(self.me, Peer::Client(_)) && now - link.offered < WARM_FOR;
-        self.schedule(peer, self.step.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
-        if is_only_late {
-            return;
-        } else if unanswered {
-            self.doubt(node);
-        }
-        // So a client knows before it sends that it must go round.
-        if was_ignored && matches!(self.me, Peer::Client(_)) {
-            self.suspect(peer);
+        if asks {
+            link.wants_reply = true;
+            let can_wait = is_sound && is_client && now - link.offered < WARM_FOR;
+            self.schedule(peer, self.step.at_once(if can_wait { Lane::Lazy } else { Lane::Prompt }));
         }
     }
 

@@ -84,6 +84,7 @@ impl Patience {
             (Lane::Safety | Lane::Prompt, _) | (_, Frame::Replicate(_)) => Self::on(lane),
             (_, Frame::Submit(it)) => Self(Errand::Other, OF_MESSAGES[it.stream.track.priority() as usize]),
             (_, Frame::Receipt(it)) => Self(Errand::Other, OF_RECEIPTS[it.stream.track.priority() as usize]),
+            (_, Frame::Trunked(_)) => Self::MAX,
             _ => Self(Errand::Other, OF_THE_REST),
         }
     }

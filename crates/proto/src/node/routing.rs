@@ -31,7 +31,11 @@ impl Node {
         let now = self.host.net.now();
         self.host.net.rest.note_frame(now, frame);
         match &*frame {
-            Frame::Detour(_) | Frame::Fan(_) => match frame.take() {
+            Frame::Detour(_) | Frame::Trunked(_) | Frame::Fan(_) => match frame.take() {
+                Frame::Trunked(trunked) => {
+                    let arrived = self.host.net.handle_trunked(from, trunked);
+                    return arrived.into_iter().for_each(|(from, mut frame)| self.route(from, &mut frame));
+                }
                 Frame::Detour(detour) => {
                     let arrived = self.host.handle_detour(from, detour);
                     return arrived.into_iter().for_each(|(from, mut frame)| self.route(from, &mut frame));
@@ -167,6 +171,7 @@ impl Node {
             | Frame::Ping
             | Frame::Pong
             | Frame::Detour(_)
+            | Frame::Trunked(_)
             | Frame::Fan(_)
             | Frame::ForFallback(_)
             | Frame::Seek(_)

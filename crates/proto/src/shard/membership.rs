@@ -45,7 +45,7 @@ pub(super) struct Membership {
     members: [NodeId; 3],
     reviewed_at: Instant,
     told_at: Instant,
-    afar: Afar,
+    pub afar: Afar,
     drains_told_at: Instant,
     /// When a command last gave [`Order::Vacate`](crate::Order::Vacate).
     pub vacate_ordered_at: Instant,
@@ -114,7 +114,7 @@ impl Membership {
             (std::mem::take(&mut self.willing), self.inviting_since.filter(|_| !has_moved));
         *self = Self {
             moved_at,
-            afar: if has_moved { Afar::after_move(now) } else { self.afar },
+            afar: if has_moved { Afar::after_move(now) } else { self.afar.clone() },
             willing,
             inviting_since,
             needed_at: now,

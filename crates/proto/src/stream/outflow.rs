@@ -24,7 +24,7 @@ use crate::{
     Instant, LowerTime, NodeId, Settings, Span, Term, Ticket, UpperTime,
     cache::{Prefetch, fetch, fetch_back, rewind},
     meter,
-    net::{SendBy, Step},
+    net::{Need, SendBy, Step},
     tables::journal::{shrink, shrink_queue},
 };
 
@@ -186,6 +186,8 @@ pub(super) struct Outflow {
     pub sliced: Option<(Instant, u64)>,
     /// It waits for the process's window, and not its own.
     pub is_held: bool,
+    /// Some of what is unanswered may be lingering on a trunk.
+    pub is_on_trunk: bool,
     /// Each channel's latest message below `indexed`. Entries below `unanswered` mean nothing.
     latest: FxHashMap<(u32, u32), u64>,
     indexed: u64,
@@ -207,6 +209,8 @@ pub(super) struct Outflow {
     pub tries: u32,
     pub is_listed_as_stalled: bool,
     pub quiet_until: Instant,
+    /// When it last tried its present leader.
+    pub tried_at: Instant,
     /// The tries that lengthen the wait for the next. A new stop starts them afresh.
     pub back_off: u32,
     /// When to ask for outcomes that may have been lost, and how often in a row that has been in vain.
@@ -243,6 +247,7 @@ impl Outflow {
             pace: None,
             sliced: None,
             is_held: false,
+            is_on_trunk: false,
             latest: FxHashMap::default(),
             indexed: base,
             throttle: None,
@@ -257,6 +262,7 @@ impl Outflow {
             tries: 0,
             is_listed_as_stalled: false,
             quiet_until: Instant::LONG_AGO,
+            tried_at: Instant::LONG_AGO,
             back_off: 0,
             ask_at: Instant::NEVER,
             vain_asks: 0,
@@ -304,6 +310,15 @@ impl Outflow {
     pub(super) fn untold(&self) -> usize {
         let Stragglers { aside, finals, final_aside, unconfirmed, .. } = self.stragglers();
         (self.flights.len() + aside.len()).saturating_sub(finals + final_aside.len() + unconfirmed)
+    }
+
+    /// What waits for its receiver's answer.
+    pub(super) fn need(&self, track: Track) -> Need {
+        match self.untold() {
+            _ if track.is_safety() => Need::Urgent,
+            0 => Need::Outcome,
+            _ => Need::Live,
+        }
     }
 
     pub(super) fn is_stalled(&self) -> bool {

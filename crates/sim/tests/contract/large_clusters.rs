@@ -16,7 +16,10 @@ fn sparse(nodes: u32) -> Arc<Cluster> {
     Arc::new(Cluster { nodes: cluster(nodes).nodes, ..cluster(15) })
 }
 
-fn count_datagrams(world: &mut World, counts: impl Fn(Peer, Peer) -> bool + 'static) -> Rc<Cell<u32>> {
+pub(crate) fn count_datagrams(
+    world: &mut World,
+    counts: impl Fn(Peer, Peer) -> bool + 'static,
+) -> Rc<Cell<u32>> {
     let count = Rc::new(Cell::new(0));
     let own = count.clone();
     world.queue_sends(move |from, to, _| {

@@ -165,8 +165,7 @@ impl Backlog {
             let question = Frame::WhenSent { stream, range };
             match party {
                 Party::Shard(shard) => {
-                    net.send_to_replicas(shard, send_by, &question);
-                    net.doubt_replicas(shard);
+                    net.repeat_to_replicas(shard, send_by, &question, crate::net::Need::Live)
                 }
                 Party::Client(_) => net.send_to(party, send_by, question),
             }

@@ -470,8 +470,8 @@ impl Router {
     pub(super) fn tell(&mut self, cx: &mut Context, shard: ShardId, message: GroupMessage, to_all: bool) {
         let (send_by, net) = (cx.host.net.step.at_once(Lane::Prompt), &mut *cx.host.net);
         if to_all {
-            net.send_to_replicas(shard, send_by, &Frame::group(shard, message));
-            net.doubt_replicas(shard);
+            let need = message.need();
+            net.repeat_to_replicas(shard, send_by, &Frame::group(shard, message), need);
         } else {
             net.send_to(Party::Shard(shard), send_by, Frame::group(shard, message));
         }
