@@ -126,6 +126,8 @@ The story of one failure of each kind was read. Three were the oracle's own faul
 - An isolated replica trips machines that have not joined the set. The oracle wanted the stop's holder there too.
 - An ordinary stop skipped a machine that was not yet born. That is a violation, but rule 2 alone does not mend it.
 
+A fourth came with seeds 10231 and 10390 of `RULES=1234`. A stop that is no trip went to an empty dynamic set, 2 and 350 ms after `apply` had begun to add its first member. The sender was told that the set was empty, and the machine was born stopped. A joiner gets no earlier stop but a trip's, so the judge no longer binds an unborn machine by such a stop.
+
 Drafts of the rules were a second test of the judge. With rules 1 and 3, all of seeds 0..1000 of `RULES=13` passed. With rule 2, 44 of seeds 0..1100 of `RULES=2` failed, all with the kinds of seeds 75 and 7 above.
 
 At first only 4% of the seeds failed rule 3 or rule 4, because a later resume ended most lost stops before a calm could show them. So two seeds in three now have what one rule is about. For those two rules that is a stop in a fault as the last step.
@@ -146,10 +148,10 @@ The stories of the other eight were read, and none was taken for a false alarm. 
 | Seeds | Bug | Status |
 |---|---|---|
 | 1248, 2276 | [oracle-1](bugs/0.8.0/oracle-1.md) | open |
-| 1656, 2577, 2620 | [oracle-2](bugs/0.8.0/oracle-2.md) | open |
+| 1656, 2577, 2620 | [oracle-2](bugs/0.8.0/oracle-2.md) | fixed |
 | 419 | [oracle-3](bugs/0.8.0/oracle-3.md) | fixed |
 | 2306 | [oracle-4](bugs/0.8.0/oracle-4.md) | fixed |
-| 1026 | [oracle-5](bugs/0.8.0/oracle-5.md) | open |
+| 1026 | [oracle-5](bugs/0.8.0/oracle-5.md) | fixed |
 
 The first guess at oracle-1 was that any takeover loses the stop. A story that killed the sender's leader during the outage passed.
 

@@ -23,7 +23,7 @@ pub(crate) struct Declared {
     pub words: PlainWords,
 }
 
-pub(crate) fn combine(trips: Vec<Declared>) -> Result<Trips, Error> {
+pub(crate) fn combine(trips: &[Declared]) -> Result<Trips, Error> {
     // A spawned actor has no trip of its own to say which way a message goes, so the whole file must agree.
     let is_crossed = |own: &Declared| trips.iter().any(|it| it.stop == own.resume || it.resume == own.stop);
     if let Some(trip) = trips.iter().find(|it| !it.spawnable.is_empty() && is_crossed(it)) {
@@ -34,7 +34,7 @@ pub(crate) fn combine(trips: Vec<Declared>) -> Result<Trips, Error> {
         ));
     }
     let spawned = trips.iter().flat_map(|trip| trip.spawnable.iter().map(|&it| (it, trip.stop))).collect();
-    Ok(Trips::from_iter(trips.into_iter().flat_map(|it| it.specs)).with_spawned(spawned))
+    Ok(Trips::from_iter(trips.iter().flat_map(|it| it.specs.clone())).with_spawned(spawned))
 }
 
 pub(crate) fn read(

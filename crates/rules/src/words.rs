@@ -1,7 +1,7 @@
 //! Says a rule back in plain words. They are made from what was compiled, so they show a misreading.
 
 use crate::engine::{Form, Key, Recurring, Requires, Role, Tightened};
-use tidegate_base::{Priority, Span};
+use tidegate_base::{Address, Kind, Priority, Span};
 
 use crate::{forms::Draft, pattern::Matcher};
 
@@ -23,7 +23,7 @@ fn key_name(key: &Key) -> Option<&str> {
 }
 
 impl Draft<'_> {
-    pub(crate) fn plain_words(&self) -> String {
+    pub(crate) fn plain_words(&self, is_stop: impl Fn(Kind) -> bool) -> String {
         let (message, after, ends) = (self.say(Role::Gated), self.say(Role::Starts), self.say(Role::Ends));
         let rule = match &self.form {
             Form::Terms(terms) => say_terms(&message, terms),
@@ -49,14 +49,24 @@ impl Draft<'_> {
             Form::Separation { at_least } => {
                 format!("after {after}, {message} waits at least {}.", time(*at_least))
             }
-            Form::Demand { within, otherwise } => format!(
-                "after {after}, {ends} must be delivered within {}. Otherwise {}, at {} priority with a \
-                 deadline of {}.",
-                time(*within),
-                self.alarm_words,
-                priority_name(otherwise.priority),
-                time(otherwise.deadline)
-            ),
+            Form::Demand { within, otherwise } => {
+                let is_endpoint = |to: &Address| matches!(to, Address::Endpoint(_));
+                let is_raised = is_stop(otherwise.kind) && otherwise.to.iter().any(is_endpoint);
+                let priority = match priority_name(otherwise.priority) {
+                    own if !is_raised || otherwise.priority == Priority::Safety => format!("{own} priority"),
+                    _ if otherwise.sets.is_empty() && otherwise.to.iter().all(is_endpoint) => {
+                        "safety priority".into()
+                    }
+                    own => format!("{own} priority (safety for an endpoint)"),
+                };
+                format!(
+                    "after {after}, {ends} must be delivered within {}. Otherwise {}, at {priority} with a \
+                     deadline of {}.",
+                    time(*within),
+                    self.alarm_words,
+                    time(otherwise.deadline)
+                )
+            }
             Form::Interlock { at_most, paired_by } => {
                 let pair = key_name(paired_by).map_or(String::new(), |key| format!(" with the same {key}"));
                 match at_most {

@@ -129,6 +129,7 @@ pub struct Deployment {
     program: Arc<dyn Program>,
     rules: Arc<Rules>,
     plain_words: Vec<PlainWords>,
+    objection: Option<rules::Error>,
     app: App,
     source: LayoutSource,
     /// The nodes that the files, or else the seeds, call retired.
@@ -200,8 +201,17 @@ impl Deployment {
             app: app.clone(),
             source: LayoutSource::Files(texts.clone()),
             plain_words: compiled.plain_words,
+            objection: compiled.objection,
             layouts: None,
         })
+    }
+
+    /// Fails for rules that only a stored layout may still have.
+    pub(crate) fn check_as_new(&self) -> Result<(), Error> {
+        let Some(rules::Error { line, problem, fix }) = self.objection.clone() else { return Ok(()) };
+        let LayoutSource::Files(texts) = &self.source else { return Ok(()) };
+        let source = Source { name: "rules", text: texts.rules.last().map_or("", |it| it) };
+        Err(source.error(Some(source.span_of_line(line)), problem, fix).into())
     }
 
     /// Has its nodes keep what must outlive their data in this directory. Choose one on another volume than the data,
@@ -443,8 +453,11 @@ impl RulesCompiler for Compiler {
                 is.place()
             ));
         }
-        let next = Deployment::following(&self.layout, &self.app, version);
-        next.and_then(|it| it.check_data(&self.data_dir, Some(in_force))).map_err(with_help)
+        let next = Deployment::following(&self.layout, &self.app, version).map_err(with_help)?;
+        if version.head().rules.last() != in_force.head().rules.last() {
+            next.check_as_new().map_err(with_help)?;
+        }
+        next.check_data(&self.data_dir, Some(in_force)).map_err(with_help)
     }
 
     fn take_up(&self, version: &Version) -> Result<Compiled, String> {

@@ -1,17 +1,11 @@
 # ledger-8: `check` passes an `atomic` rule under which a stop can never run, and says that it is delivered
 
-Status: open
+Status: fixed
 
-Found by an outside test (a model) of the rule that no group mixes a stop with anything else. 0.8.0 delivers such a group. The changelog has the step.
+An outside test (a model) found it. With `stops = ["exit"]`, `check` passed an `atomic` rule of `exit` and `enter`, and said that both are delivered. Both were always `Missed(InvalidGroup)`. `check` also said that a stop alarm goes to an endpoint at control priority.
 
-The likely fix needs care: an error of `check` also keeps a stored layout, or a backup, of 0.8.0 from opening. So only a new file may be refused.
+**Cause.** Only a group's coordinator knew that a group may not mix a stop with anything else.
 
-- **Kind:** a rules file of 0.8.0 loses every such stop after the upgrade, with no warning
-- **Takes:** `stops = ["exit"]`, and an `atomic` rule of `exit` to one actor and `enter` to another.
-- **Seen:** `check` exits 0: "They are delivered to different actors within 200ms, all or none". Both are then always `Missed(InvalidGroup)`.
-- **Cause:** Only the coordinator's tally knows of mixed groups. The rules' checker does not.
-- **Same mistake elsewhere:** `ordered`, by reading. `check` also says that a stop alarm goes to an endpoint "at control priority", which is now `safety` (seen).
-- **Likely fix:** Refuse the rule if one member's pattern has only stops and another's has none.
-- **Runs:** 2 of 2. Control: 0 of 1. 0.8.0: 0 of 1.
+**Fix.** The compiler finds an `atomic` or `ordered` rule with one member that is always a stop, and one that never is. `check` and `apply` refuse it. A stored layout or a backup with such a rule still opens. An alarm's words give the priority that an endpoint gets.
 
-Test: `testing/bugs/run.py ledger-8` is expected to fail.
+**Tests.** `forms::a_new_file_may_not_gather_a_stop_…` and `forms::a_stop_alarm_is_said_to_reach_…` in `crates/rules`, and `testing/bugs/run.py ledger-8`.

@@ -1,9 +1,15 @@
 # oracle-5: after an edit to `paired_by` a field, one key's earlier stops stand under only the latest value
 
-Status: open
+Status: fixed
 
-The [oracle of stops](../../oracle-of-stops.md) found it, with seed 1026 of `RULES=1234`. It was shown only in the simulator. One key stopped a set with `by = b`, and then with `by = a`, while stops were paired by `@sender`. `apply` then paired them by `by`. `stops` listed only `a`, although the manual says that the stops that stand are paired as the new file says. The trial ended there, so no move was shown.
+The [oracle of stops](../../oracle-of-stops.md) found it, with seed 1026 of `RULES=1234`. One key stopped a set with `by = b`, and then with `by = a`, while stops were paired by `@sender`. `apply` then paired them by `by`, and `stops` listed only `a`. So a resume with `a` would have ended both.
 
-**Cause.** Read, and not traced. Stops of one holder share a row, which keeps the latest one's fields.
+**Cause.** One holder's stops share a row, which kept only the latest one's fields. So did a set's lists.
 
-**Test.** `an_edit_pairs_each_stop_that_stands`, in `turns/oracle/stories.rs`, is expected to fail.
+**Fix.** A `KeptStop` also keeps its holder's earlier fields, up to 512 bytes, and takes them to joiners. A new leader whose rules tell them apart gives each a row. If some found no room, an overflow row stands for them, which an operator ends. In a set's own list an unnamed stop does.
+
+A row for each payload was the other option. A watchdog with a time in its stops would then fill the table in seconds.
+
+**Cost.** Those fields count against the 20 KiB of a list. A stop without them is stored as in 0.8.0.
+
+**Test.** `an_edit_pairs_each_stop_that_stands` in `turns/oracle/stories.rs`, and that seed.

@@ -26,6 +26,8 @@ pub enum BadId {
 
 impl SendId {
     pub const BYTES_MAX: usize = 256;
+    /// What a safety message carries once its client has sent any id, since it can have none of its own.
+    pub const ANY: Self = Self { name: [0; 16], content: [0; 8] };
     /// The contents that clients give for the JSON messages `{}` and `null`.
     const NO_FIELDS: [&[u8]; 2] = [b"{},", b"null,"];
 

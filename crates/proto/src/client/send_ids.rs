@@ -25,6 +25,7 @@ impl Client {
         match posting {
             Ok(mut posting) => {
                 posting.message.send_id = Some(Box::new(id));
+                self.outbound.has_sent_ids = true;
                 post(&self.net, &mut self.outbound, ticket, posting);
             }
             Err(reason) => self.refuse(ticket, letter, reason),

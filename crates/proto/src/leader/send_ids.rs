@@ -9,13 +9,16 @@
 //! kept ids are replicated, and an id is kept by one of its turn's own changes. A repeat's answer is logged after those,
 //! so it is told only once they are committed. A message that is refused or missed leaves nothing, and frees its id.
 //!
+//! A client's safety message cancels its earlier messages. One of those may be a repeat that the shard has yet to see, or
+//! has refused. So it also [fences off](fence) whatever has an id and came from another run of that key.
+//!
 //! An id is forgotten only by the lower clock, which never overstates the time that has passed.
 
 use super::context::{Context, View};
 use crate::{
-    KeptAnswer, Letter, LowerTime, Reason, SendId, Span,
+    HORIZON, KeptAnswer, Letter, LowerTime, Reason, SendId, Span,
     program::Effect,
-    state::{IdChange, KeptId, KeptIds, Op},
+    state::{IdChange, IdFence, KeptId, KeptIds, Op},
     stream::{Inbound, Message, MessageId, Party, Status},
 };
 
@@ -88,6 +91,36 @@ pub(super) fn look_up<'a>(
 fn excess(view: View, count: usize) -> usize {
     let room = view.host.net.cluster.settings.shard_memory.min(KeptIds::COUNT_MAX * KeptIds::BYTES_EACH);
     (count * KeptIds::BYTES_EACH + view.state.answer_bytes()).saturating_sub(room)
+}
+
+/// For a safety message to this actor, from a client that has sent ids.
+pub(super) fn fence(cx: &mut Context, from: Party, slot: u32) {
+    let Party::Client(client) = from else { return };
+    let Some(key) = cx.state().added.rulebook.names.get(&client).cloned() else { return };
+    let mut all = cx.state().added.id_fences.get(&slot).cloned().unwrap_or_default();
+    // A fence spares its own client's messages, so the latest of another client stays for those.
+    let own = Vec::from_iter(all.extract_if(.., |it| it.key == key));
+    all.extend(own.into_iter().rfind(|it| it.client != client));
+    all.push(IdFence { key, client, at: cx.now.lower });
+    cx.log.record(Op::Id(IdChange::Fences(slot, all)));
+}
+
+/// Whether this message has an id, and was sent before a safety message of another run of its key.
+#[inline]
+pub(super) fn is_fenced(view: View, id: MessageId, message: &Message) -> bool {
+    let (Some(_), Party::Client(client)) = (&message.send_id, id.stream.party) else { return false };
+    let added = &view.state.added;
+    let key = || view.host.permit(client).map(|it| &it.name).or(added.rulebook.names.get(&client));
+    let mut fences = added.id_fences.get(&message.target).into_iter().flatten();
+    fences.any(|it| it.client != client && message.sent.lower <= it.at && key() == Some(&it.key))
+}
+
+/// The changes that drop the fences behind which no message can wait any more.
+pub(super) fn passed_fences(view: View<'_>) -> impl Iterator<Item = Op> {
+    let passed = view.state.added.id_fences.iter().filter(move |(slot, all)| {
+        !view.state.actors.contains_key(slot) || all.iter().all(|it| it.at + HORIZON <= view.now.lower)
+    });
+    passed.map(|(&slot, _)| Op::Id(IdChange::Fences(slot, Vec::new())))
 }
 
 /// The change by which a turn for this message keeps its id.

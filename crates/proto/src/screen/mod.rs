@@ -75,7 +75,9 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
             && after.len() < Track::all().count()
             && after.iter().all(|(track, _)| track.exists())
             && message.group.as_deref().is_none_or(|membership| is_own_group(membership, cluster))
-            && (message.send_id.is_none() || message.group.is_none() && !submit.stream.track.is_safety())
+            && message.send_id.as_deref().is_none_or(|id| {
+                message.group.is_none() && submit.stream.track.is_safety() == (*id == crate::SendId::ANY)
+            })
     };
     let is_sound_packed = |packed: &Packed| {
         let is_own = |it: Record| matches!(submit.stream.from.address(it.sender), Address::Client { .. });

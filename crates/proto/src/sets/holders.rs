@@ -2,18 +2,15 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::KeptStop;
 use crate::{
-    Address, Blob, ClientId, Kind, Moment,
-    history::{Source, WallTime},
+    Address, ClientId, Kind, Moment,
+    history::Source,
     name_hash,
-    wire::{
-        line::DEFAULT_STOP_SENDER,
-        stop::{Stop, Stopper},
-    },
+    rules::Occupant,
+    wire::{line::DEFAULT_STOP_SENDER, stop::Stopper},
 };
 
-/// What the stops of one actor or one set may take. Several such lists must fit a frame.
-pub(crate) const STOPS_BYTES_MAX: usize = 20 << 10;
 /// A stop that is given again in a key's name has this sender.
 const REPLAY_SENDER: u32 = DEFAULT_STOP_SENDER - 1;
 
@@ -22,7 +19,7 @@ impl Stopper {
         match self {
             Self::Nobody => Source::Default,
             Self::Actor(actor) => Source::Actor(*actor),
-            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) => {
+            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) | Self::UnmetKey(name) => {
                 Source::Key((**name).into())
             }
             Self::Alarm(actor) => Source::Alarm(*actor),
@@ -32,7 +29,7 @@ impl Stopper {
 
     /// Whether its stop is a *lock-out* where no rule names a holder: no other key's resume ends that, but an operator's.
     pub(crate) fn locks_out(&self) -> bool {
-        matches!(self, Self::Key(_) | Self::OperatorKey(_) | Self::Unknown)
+        matches!(self, Self::Key(_) | Self::OperatorKey(_) | Self::UnmetKey(_) | Self::Unknown)
     }
 
     /// Whether its resume ends any key's lock-out.
@@ -47,7 +44,7 @@ impl Stopper {
                 Address::Client { client: ClientId(0), sender: DEFAULT_STOP_SENDER }
             }
             Self::Actor(actor) | Self::Alarm(actor) => Address::Actor(*actor),
-            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) => {
+            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) | Self::UnmetKey(name) => {
                 let halves = [name_hash(name), name_hash(&format!("key {name}"))].map(u64::from);
                 let client = ClientId(halves[0] << 32 | halves[1]);
                 Address::Client { client, sender: REPLAY_SENDER }
@@ -56,30 +53,12 @@ impl Stopper {
     }
 }
 
-/// A stop as it was sent, so that it can be given to another actor.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub(crate) struct KeptStop {
-    pub kind: Kind,
-    pub from: Stopper,
-    pub payload: Blob,
-    /// When its holder first stopped, since its last resume.
-    pub since: WallTime,
-}
-
-impl Stop {
-    pub(crate) fn kept(&self, since: WallTime) -> KeptStop {
-        KeptStop { kind: self.kind, from: self.from.clone(), payload: self.payload.clone(), since }
-    }
-}
-
-impl KeptStop {
-    /// With what is kept beside it.
-    pub(crate) fn bytes(&self) -> usize {
-        64 + self.payload.len() + self.from.key_name().map_or(0, |name| name.len())
-    }
-
-    pub(crate) fn all_fit<'a>(stops: impl Iterator<Item = &'a Self>) -> bool {
-        stops.map(Self::bytes).sum::<usize>() <= STOPS_BYTES_MAX
+impl From<Occupant<'_>> for Stopper {
+    fn from(occupant: Occupant<'_>) -> Self {
+        match occupant {
+            Occupant::Actor(actor) => Self::Actor(actor),
+            Occupant::Key(name) => Self::Key(name.into()),
+        }
     }
 }
 

@@ -7,7 +7,7 @@ use crate::{
     ActorId, Kind, Moment, Priority, SetId, Shown, Span,
     history::{Contents, Ending, Happened, Source, Told, WallTime},
     inquiry::Standing,
-    rules::{BY_SENDER, Rule},
+    rules::{BY_SENDER, Occupant, Rule},
     sets::{KeptStop, SetStop, Stopper},
     state::{Fact, Holders, StopList, StopRow},
 };
@@ -48,18 +48,22 @@ impl Inspector {
     ) -> Standing {
         let is_lock_out = stop.from.locks_out() && !has_no_lock_outs;
         fields.retain(|it| it.0 != BY_SENDER || !matches!(stop.from, Stopper::Alarm(_)));
-        let is_gone = match &stop.from {
+        let is_gone = self.is_gone(&stop.from);
+        let operator_may_end = is_lock_out || is_gone && fields.iter().any(|it| it.0 == BY_SENDER);
+        let key = stop.from.key_name().filter(|_| is_lock_out);
+        fields.extend(key.map(|name| (BY_SENDER.into(), format!("client {name}"))));
+        Standing { operator_may_end, ..Standing::new(set, fields, self.told(slot, stop)) }
+    }
+
+    fn is_gone(&self, holder: &Stopper) -> bool {
+        match holder {
             Stopper::Actor(actor) => {
                 self.cluster.retirements.actors.contains(actor)
                     || self.state.added.set_facts.contains_key(&Fact::Gone(*actor))
                     || actor.shard == self.shard && self.state.has_retired(actor.slot)
             }
             from => from.key_name().is_some_and(|name| self.revoked.contains(&**name)),
-        };
-        let operator_may_end = is_lock_out || is_gone && fields.iter().any(|it| it.0 == BY_SENDER);
-        let key = stop.from.key_name().filter(|_| is_lock_out);
-        fields.extend(key.map(|name| (BY_SENDER.into(), format!("client {name}"))));
-        Standing { operator_may_end, ..Standing::new(set, fields, self.told(slot, stop)) }
+        }
     }
 
     /// What holds each actor by an interlock that has left the rules file. The stop that closed it may have been resumed.
@@ -80,7 +84,23 @@ impl Inspector {
                 let Some((kind, at)) = self.rules.last_closing(rule.id, slot, cells) else { continue };
                 let stop =
                     self.unknown(Some(slot), kind, at.map_or(self.wall_time, |it| self.wall_time_of(it)));
-                all.push(Standing { former_rule: Some(rule.name), ..Standing::new(None, Vec::new(), stop) });
+                let mut places = BTreeSet::from_iter(self.rules.taken_places(rule.id, slot, cells));
+                if places.is_empty() || rule.is_shared() {
+                    places = [Vec::new()].into();
+                }
+                for holder in places {
+                    let sender =
+                        holder.iter().find(|it| it.0 == BY_SENDER).and_then(|it| Occupant::parse(&it.1));
+                    let operator_may_end = sender.is_some_and(|it| self.is_gone(&it.into()));
+                    let former_rule = Some(rule.name.clone());
+                    all.push(Standing {
+                        set: None,
+                        holder,
+                        operator_may_end,
+                        stop: stop.clone(),
+                        former_rule,
+                    });
+                }
             }
         }
         all
@@ -118,7 +138,7 @@ impl Inspector {
         )
     }
 
-    fn told(&self, slot: Option<u32>, KeptStop { kind, from, payload, since }: &KeptStop) -> Told {
+    fn told(&self, slot: Option<u32>, KeptStop { kind, from, payload, since, .. }: &KeptStop) -> Told {
         let letter = Contents { kind: *kind, priority: Priority::Safety, payload: None };
         let what =
             Happened::Message { from: from.source(), letter, ending: Ending::Delivered, took: Span::ZERO };

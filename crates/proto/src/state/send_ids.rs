@@ -1,10 +1,12 @@
 //! What a shard knows of the ids that senders have given their messages.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use super::{Event, Events, KeptId, State, Unreadable};
 use crate::{
-    KeptAnswer, Kind, SendId,
+    ClientId, KeptAnswer, Kind, LowerTime, SendId,
     stream::{Inbound, MessageId, Slot, Status, StreamKey},
     wire::IdHash,
 };
@@ -21,6 +23,16 @@ pub(crate) enum IdChange {
     Answer(IdHash, KeptAnswer),
     /// A repeat, whose placeholder this entry admits, shares the outcome of a message that waits.
     Follow { repeat: MessageId, first: MessageId },
+    /// All of one actor's.
+    Fences(u32, Vec<IdFence>),
+}
+
+/// A client's safety message has reached an actor. No earlier message with an id from its key's other runs may start there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct IdFence {
+    pub key: Arc<str>,
+    pub client: ClientId,
+    pub at: LowerTime,
 }
 
 impl State {
@@ -41,6 +53,9 @@ impl State {
                 self.answer(index, stream, 1, status)?;
             }
             IdChange::Follow { repeat, first } => self.add_repeat(index, repeat, first),
+            IdChange::Fences(slot, ref all) => {
+                self.added.id_fences.set(index, slot, (!all.is_empty()).then(|| all.clone()));
+            }
         }
         Ok(())
     }

@@ -120,14 +120,12 @@ pub(super) fn put<T>(
     stop: fn(&mut T) -> &mut KeptStop,
 ) -> bool {
     let others = all.iter_mut().enumerate().filter(|(its, _)| Some(*its) != at).map(|(_, it)| &*stop(it));
-    let fits = KeptStop::all_fit(others.chain([&*stop(&mut new)]));
+    let room = KeptStop::room_beside(others).unwrap_or(0);
+    let fits = stop(&mut new).bytes() <= room;
     match at {
         Some(at) => {
-            let old = stop(&mut all[at]).clone();
-            let since = old.since.min(stop(&mut new).since);
-            // The earlier one's fields pair with the same resume.
-            let kept = if fits { stop(&mut new).clone() } else { old };
-            *stop(&mut new) = KeptStop { since, ..kept };
+            let merged = stop(&mut all[at]).merged(stop(&mut new), room);
+            *stop(&mut new) = merged;
             all[at] = new;
         }
         None if fits => all.push(new),

@@ -83,7 +83,7 @@ impl StopRow {
     }
 
     pub(crate) fn as_overflow(&self) -> Self {
-        let stop = KeptStop { from: Stopper::Unknown, payload: Default::default(), ..self.stop };
+        let stop = KeptStop::new(self.stop.kind, Stopper::Unknown, Default::default(), self.stop.since);
         Self { id: digest(&stop.kind), stop, scope: Scope::Unknown, is_overflow: true, ..*self }
     }
 }
@@ -115,16 +115,14 @@ pub(crate) struct StopTable {
 impl StopTable {
     fn add(&mut self, new: &StopRow) {
         let others = self.rows.iter().filter(|it| it.id != new.id).map(|it| &it.stop);
+        let room = KeptStop::room_beside(others).unwrap_or(0);
         // Only so many keys can be issued, and no rule knows of an unpaired one's stop.
-        let fits = KeptStop::all_fit(others.chain([&new.stop]))
-            || new.is_overflow
-            || new.paired == Paired::No && new.stop.from.key_name().is_some();
+        let is_exempt = new.is_overflow || new.paired == Paired::No && new.stop.from.key_name().is_some();
+        let room = if is_exempt { room.max(new.stop.bytes()) } else { room };
+        let fits = new.stop.bytes() <= room;
         match self.rows.iter_mut().find(|it| it.id == new.id) {
             Some(old) => {
-                // The earlier one's fields pair with the same resume.
-                let (kept, since) =
-                    (if fits { &new.stop } else { &old.stop }, old.stop.since.min(new.stop.since));
-                old.stop = KeptStop { since, ..kept.clone() };
+                old.stop = old.stop.merged(&new.stop, room);
                 old.paired = old.paired.max(new.paired);
                 old.speaks_for_set |= new.speaks_for_set;
                 // A further turn sets the latch again, but only the row's end lifts its bar.
@@ -177,6 +175,10 @@ pub(crate) enum StopChange {
     Adopt(u32, StopRow),
     /// Every actor has those, and the earlier release's lists go.
     Adopted,
+    /// These take the place of the row with that id.
+    Replace(u32, u64, Vec<StopRow>),
+    /// No row is from this [key](Stopper::UnmetKey) any more.
+    Met(std::sync::Arc<str>),
 }
 
 impl StopChange {
@@ -188,6 +190,8 @@ impl StopChange {
                 let kept = resume.as_ref().map_or(0, |it| 32 + it.message.bytes() + 30 * it.ended.len());
                 52 * ended.len() + 10 * passed_over.len() + kept
             }
+            Self::Replace(.., rows) => rows.iter().map(|it| 80 + it.stop.bytes()).sum(),
+            Self::Met(name) => name.len(),
             Self::Join(..) | Self::Leave(..) | Self::Adopted => 0,
         }
     }
@@ -215,6 +219,11 @@ impl State {
     }
 
     pub(super) fn apply_stop_change(&mut self, index: u64, change: &StopChange) {
+        if let StopChange::Add(_, row) | StopChange::Adopt(_, row) = change
+            && let Stopper::UnmetKey(name) = &row.stop.from
+        {
+            self.added.unmet_keys.set(index, name.clone(), Some(()));
+        }
         match *change {
             StopChange::Add(slot, ref new) => {
                 if self.stop_rows(slot).iter().all(|it| it.progress != Progress::Latched) {
@@ -235,6 +244,11 @@ impl State {
                 table.rows.iter_mut().for_each(|it| it.speaks_for_set &= it.scope != Scope::Set(set));
             }),
             StopChange::Adopt(slot, ref row) => self.edit_stop_table(index, slot, |table| table.add(row)),
+            StopChange::Replace(slot, id, ref rows) => self.edit_stop_table(index, slot, |table| {
+                table.rows.retain(|it| it.id != id);
+                rows.iter().for_each(|it| table.add(it));
+            }),
+            StopChange::Met(ref name) => self.added.unmet_keys.set(index, name.clone(), None),
             StopChange::Adopted => {
                 for slot in Vec::from_iter(self.added.former_stops.keys().copied()) {
                     self.added.former_stops.set(index, slot, None);

@@ -23,12 +23,16 @@ pub(crate) enum Stopper {
     Alarm(ActorId),
     /// It stands for stops that may have come from any key.
     Unknown,
+    /// A client under a release that did not note what its key may send. That shows when the key next connects.
+    UnmetKey(Arc<str>),
 }
 
 impl Stopper {
     pub(crate) fn key_name(&self) -> Option<&Arc<str>> {
         match self {
-            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) => Some(name),
+            Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) | Self::UnmetKey(name) => {
+                Some(name)
+            }
             Self::Nobody | Self::Actor(_) | Self::Alarm(_) | Self::Unknown => None,
         }
     }

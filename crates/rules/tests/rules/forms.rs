@@ -206,3 +206,25 @@ fn one_permit_lends_its_life_to_one_turn() {
     limits.sort();
     assert_eq!(limits, [Some(150), Some(250)]);
 }
+
+#[test]
+fn a_new_file_may_not_gather_a_stop_with_another_kind_but_a_stored_one_still_compiles() {
+    for form in ["atomic", "ordered"] {
+        let rule = file(&format!(
+            "{form} = {{ members = [{{ kind = 'Lift', to = 'crane-0' }}, {{ kind = 'Lower', to = 'crane-1' }}], within = '200ms' }}"
+        ));
+        let objection = |stops: &str| compile(&format!("stops = [{stops}]\n{rule}")).unwrap().objection;
+        assert!(objection("'Lower'").unwrap().problem.contains("Lower to crane-1 is a stop"));
+        assert_eq!([objection(""), objection("'Lift', 'Lower'")], [None, None]);
+    }
+}
+
+#[test]
+fn a_stop_alarm_is_said_to_reach_an_endpoint_at_safety_priority() {
+    let rule = file(
+        "demand = { after = 'Beat', expect = 'Beat', within = '100ms', otherwise = { send = 'Stop', to = 'siren', \
+         priority = 'control', deadline = '20ms' } }",
+    );
+    let words = compile(&format!("stops = ['Stop']\n{rule}")).unwrap().plain_words;
+    assert!(words.iter().any(|it| it.text.contains("at safety priority")), "{words:?}");
+}

@@ -226,6 +226,44 @@ fn a_stop_supersedes_the_job_that_its_senders_repeat_waits_for() {
 }
 
 #[test]
+fn a_stop_supersedes_the_job_whose_repeat_is_lost_or_was_refused() {
+    #[derive(PartialEq)]
+    enum Repeat {
+        Overtaken,
+        Expired,
+        Pending,
+    }
+    for (repeat, has_takeover) in [false, true]
+        .into_iter()
+        .flat_map(|it| [Repeat::Overtaken, Repeat::Expired, Repeat::Pending].map(|way| (way, it)))
+    {
+        in_lab(|lab| {
+            let [job, others_job, later] = [(); 3].map(|()| lab.note(carrier(0, 0)));
+            let (first, feed, other) = (Feed::start(lab), Feed::start(lab), Feed::named(lab, "other"));
+            first.send(lab, "job", &job, window(2_000, 4_000));
+            let others = other.send(lab, "job", &others_job, window(2_000, 4_000));
+            lab.run_for(ms(100));
+            lab.kill(Peer::Client(first.0));
+            let cut = (repeat != Repeat::Pending).then(|| lab.partition([Peer::Client(feed.0)]));
+            let ticket =
+                feed.send(lab, "job", &job, control(if repeat == Repeat::Overtaken { 5_000 } else { 30 }));
+            lab.run_for(ms(if repeat == Repeat::Overtaken { 15 } else { 500 }));
+            cut.into_iter().for_each(|it| lab.heal(it));
+            let (stop, terms) = (lab.stop(carrier(0, 0)), terms(Priority::Safety, 500));
+            let stop = tidegate_sim::World::send(lab, feed.0, [stop], Together::Independent, terms);
+            assert!(matches!(feed.outcome(lab, stop), Outcome::Delivered(_)));
+            if has_takeover {
+                lab.kill(node(0));
+            }
+            assert!(!matches!(feed.outcome(lab, ticket), Outcome::Delivered(_)));
+            assert!(matches!(other.outcome(lab, others), Outcome::Delivered(_)));
+            Feed::start(lab).deliver(lab, "later", &later);
+            assert_eq!(turns_of(lab, &job), 0);
+        });
+    }
+}
+
+#[test]
 fn a_repeat_holds_back_its_senders_later_messages_and_no_others() {
     for has_takeover in [false, true] {
         in_lab(|lab| {

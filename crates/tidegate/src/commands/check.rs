@@ -42,6 +42,7 @@ impl Check {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
         let file = self.cluster.load()?;
         let deployment = Deployment::from_file(&file, app)?;
+        deployment.check_as_new()?;
         let cluster = deployment.layout().cluster();
         let lost = self.lost_nodes(deployment.layout())?;
         let directories: Vec<_> = match self.data.clone() {

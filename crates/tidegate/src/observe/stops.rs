@@ -158,11 +158,16 @@ impl Stops {
     pub(crate) fn text(&self, clock: impl Fn(SystemTime) -> String) -> String {
         let row = |it: &StopView| {
             let holder = Vec::from_iter(it.holder.iter().map(|(key, value)| format!("{key} = {value}")));
+            let resume = match (holder.join(", "), it.operator_may_end) {
+                (_, true) if holder.is_empty() => "an operator".into(),
+                (_, false) if holder.is_empty() => "any".into(),
+                (holder, true) => format!("{holder} or an operator"),
+                (holder, false) => holder,
+            };
             let resume = match &it.former_rule {
-                Some(rule) => format!("{rule}, which has left the rules file"),
-                None if holder.is_empty() => if it.operator_may_end { "an operator" } else { "any" }.into(),
-                None if it.operator_may_end => format!("{} or an operator", holder.join(", ")),
-                None => holder.join(", "),
+                Some(rule) if holder.is_empty() => format!("{rule}, which has left the rules file"),
+                Some(rule) => format!("{resume}, for {rule}, which has left the rules file"),
+                None => resume,
             };
             let (named, rest) = it.actors.split_at(it.actors.len().min(ACTORS_NAMED));
             let actors = match rest.len() {

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""Under 0.8.0 a watchdog, whose key cannot resume, has stopped a machine. After the upgrade the usual button resumes it.
+"""Under 0.8.0 a watchdog, whose key cannot resume, has stopped a machine. After the upgrade the watchdog connects again.
+It is gone by the time that the usual button resumes the machine.
 
 --control  an operator resumes it before the watchdog stops it again, so that the stop is from after the upgrade.
 --write    with 0.8.0's lab in TURNS_LAB, makes that cluster.
@@ -35,6 +36,9 @@ def test():
     c.healthy()
     c.release()
     operator, gateway = Button(c), Gateway(c, "motor/0")
+    watchdog = Button(c, key="keys/watchdog.key")
+    sleep(1)
+    watchdog.proc.kill()
     if CONTROL:
         operator.until_delivered("rig/0", "resume", within=2000)
         stop(c)

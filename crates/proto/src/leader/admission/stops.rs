@@ -13,6 +13,7 @@ use crate::{
     leader::{
         context::{Context, View},
         schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
+        send_ids,
     },
     state::{Channel, Fence, Op, State},
     stream::{Message, MessageId, Party, SHORT_DEADLINE_MAX, Slot, StreamKey, Track},
@@ -176,8 +177,15 @@ pub(in crate::leader) fn has_fence(state: &State, id: MessageId, (sender, target
 /// Whether a message must not start, because a later safety message of its sender, or of a repeat's, has gone ahead.
 #[inline]
 pub(in crate::leader) fn is_superseded(view: View, id: MessageId, message: &Message) -> bool {
-    (is_fenced(view.state, id, message) || message.send_id.is_some() && has_fenced_repeat(view.state, id))
-        && !view.host.rules.only_stops(view.actor(message.target), message.kind)
+    is_passed(view, id, message) && !view.host.rules.only_stops(view.actor(message.target), message.kind)
+}
+
+/// Likewise, but true of a stop too.
+#[inline]
+pub(in crate::leader) fn is_passed(view: View, id: MessageId, message: &Message) -> bool {
+    is_fenced(view.state, id, message)
+        || message.send_id.is_some()
+            && (has_fenced_repeat(view.state, id) || send_ids::is_fenced(view, id, message))
 }
 
 #[cold]

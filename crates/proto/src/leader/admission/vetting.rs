@@ -1,6 +1,6 @@
 //! Whether a message may be delivered at all, however much room there is.
 
-use super::stops::is_fenced;
+use super::stops::is_passed;
 use crate::{
     BYTES_MAX, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span,
     leader::{
@@ -60,7 +60,7 @@ pub(in crate::leader) fn vet(
         let permit = view.host.permit(client);
         if !permit.is_some_and(|it| {
             let to = view.actor(message.target);
-            let holds_it = || holds_stopped(view, &it.name, to.slot, message.kind);
+            let holds_it = || holds_stopped(view, rules, &it.name, message);
             let stops_leaver =
                 || it.may_stop_leaver(view.host.net.now(), to) && view.host.rules.stops(to, message.kind);
             it.may_use(claimed, message.kind)
@@ -83,9 +83,7 @@ pub(in crate::leader) fn vet(
         Err(Reason::DeadlineTooFar)
     } else if part == Part::Latch && (message.group.is_some() || message.release > Span::ZERO) {
         Err(Reason::SafetyCannotWait)
-    } else if is_fenced(view.state, id, message)
-        && !rules.only_stops(view.actor(message.target), message.kind)
-    {
+    } else if is_passed(view, id, message) && !rules.only_stops(view.actor(message.target), message.kind) {
         Err(Reason::Superseded)
     } else {
         rules.vet_keys(cx, id, message, part).map(|()| Vetted { priority, cost })

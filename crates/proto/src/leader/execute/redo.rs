@@ -34,6 +34,6 @@ impl Executor {
             && (group_of_item(item).is_none() || actor.passer == Some(number))
             && !item.is_long()
             && actor.suspect_turns[Part::Body as usize] == 0
-            && !stops::is_fenced(view.state, id, &inbound.message)
+            && !stops::is_passed(view, id, &inbound.message)
     }
 }

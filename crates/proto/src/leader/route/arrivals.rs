@@ -281,6 +281,7 @@ impl Router {
         overtaken: &[(Track, u64)],
         is_forced: bool,
     ) -> bool {
+        let fences_ids = id.stream.track.is_safety() && message.send_id.take().is_some();
         // A repeat is answered even if its actor has retired since, or the shard is overloaded.
         if self.adopt_alarm(cx, id, &message)
             || message.send_id.is_some() && self.answer_by_id(cx, id, &mut message)
@@ -292,6 +293,9 @@ impl Router {
         let reason = match vetted {
             Ok(vetted) if is_forced && !self.lets_in(cx, id.stream.party, vetted.priority) => overloaded(cx),
             Ok(vetted) => {
+                if fences_ids {
+                    self.fence_ids(cx, id, &message);
+                }
                 let vetted = Vetted { cost: self.with_state(&message, vetted.cost), ..vetted };
                 let left = self.take_plain(cx, id, message, vetted);
                 return left.is_some_and(|message| self.judge(cx, id, message, vetted, overtaken));

@@ -52,7 +52,8 @@ impl Router {
         let place = self.schedule.place_anyway(cx.now.upper, cx.host.net.step, &claim);
         let inbound = Inbound::new((party, message), priority, waiting.best_effort, (cx.now.lower, false));
         let (inbound, number) = (Arc::new(inbound), cx.state().next_arrival());
-        let is_passed = stops::is_fenced(cx.state(), id, &inbound.message);
+        let is_passed = stops::is_fenced(cx.state(), id, &inbound.message)
+            || send_ids::is_fenced(cx.view(), first, &waiting.message);
 
         // The two changes must be in one entry.
         cx.log.make_room(2 * Op::OVERHEAD + inbound.message.bytes());
@@ -69,6 +70,13 @@ impl Router {
         } else if is_held && own.previous.is_none() {
             self.schedule.suspend(number);
         }
+    }
+
+    /// For a safety message whose client has sent ids.
+    #[cold]
+    pub(super) fn fence_ids(&mut self, cx: &mut Context, id: MessageId, message: &Message) {
+        self.admit_plain(cx);
+        self.call(cx, |_, cx| send_ids::fence(cx, id.stream.party, message.target));
     }
 
     /// Lets the messages behind a repeat go.

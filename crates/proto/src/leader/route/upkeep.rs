@@ -30,6 +30,7 @@ impl Router {
         self.tend_schedule(cx);
         cx.host.net.shedder.lateness.note_delivered(cx.host.counters.delivered);
         send_ids::forget_old(cx);
+        crate::leader::sets::meet_keys(cx);
         topics::tend(cx);
         self.route(cx);
         if self.upkeep.fade_at <= now {
@@ -64,6 +65,7 @@ impl Router {
                 fence.keep <= cx.now.lower || fence.below <= first(&channel.stream)
             });
         let mut ops: Vec<_> = passed.map(|(&channel, _)| Op::Fence { channel, fence: None }).collect();
+        ops.extend(send_ids::passed_fences(cx.view()));
         let expired = cx.state().added.blamed.iter().filter(|(_, blame)| blame.keep <= cx.now.lower);
         ops.extend(expired.map(|(&id, _)| Op::Stream(crate::state::StreamChange::Blame { id, blame: None })));
         let is_gone =

@@ -5,16 +5,21 @@
 //! A carrier that has retired may still stand in its lane, so only an operator's order frees the place. That order frees
 //! only those that the operator was shown. A stop's place is left to the resume that ends its row.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    borrow::Cow,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use super::{RuleGate, raise};
 use crate::{
-    ActorId, Instant, LowerTime, Span,
+    ActorId, Address, Instant, LowerTime, Span,
+    history::RESUME,
     leader::{
         context::{Context, View},
+        schedule::Item,
         sets,
     },
-    rules::{CellKey, Occupant, Scan, free_places},
+    rules::{CellKey, Occupant, Scan, Touch, free_places},
     sets::Stopper,
 };
 
@@ -62,6 +67,27 @@ impl RuleGate {
         }
     }
 
+    /// Has an operator's resume also open the places of those who are gone, in the interlocks that have left the file.
+    /// No row may be left to end those.
+    pub(super) fn stand_in_for_the_gone(&self, view: View, item: &Item, touches: &mut Cow<'_, [Touch]>) {
+        let Some((Address::Client { client, .. }, message)) = item.work.seen() else { return };
+        let is_former = |it: &&Touch| !view.host.rules.has(it.rule());
+        if !touches.iter().any(|it| is_former(&it))
+            || !view.host.permit(client).is_some_and(|it| it.grant.operator)
+            || message.kind != RESUME && !self.resumes(view.actor(item.slot), message.kind)
+        {
+            return;
+        }
+        let decided = super::decided(view, item).earliest;
+        let all =
+            touches.iter().filter(is_former).flat_map(|it| self.openings_for_others(it, &view.state.cells));
+        let gone = all.filter(|(occupant, _)| sets::was_gone(view, &(*occupant).into(), decided));
+        let (gone, touches) = (Vec::from_iter(gone.map(|it| it.1)), touches.to_mut());
+        touches.extend(gone);
+        touches.sort_unstable();
+        touches.dedup();
+    }
+
     /// When the latest was found, if there is any.
     pub(in crate::leader) fn abandoned_at(&self) -> Option<LowerTime> {
         self.abandoned.places.values().copied().max()
@@ -89,10 +115,7 @@ impl Abandoned {
 }
 
 fn is_abandoned(view: View, (key, is_shared): (&CellKey, bool), occupant: Occupant) -> bool {
-    let holder = match occupant {
-        Occupant::Actor(actor) => Stopper::Actor(actor),
-        Occupant::Key(name) => Stopper::Key(name.into()),
-    };
+    let holder = Stopper::from(occupant);
     let is_stop =
         || view.state.stop_rows(key.slot).iter().any(|it| it.stop.from.address() == holder.address());
     sets::was_gone(view, &holder, view.now.upper)

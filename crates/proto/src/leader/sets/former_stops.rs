@@ -4,13 +4,13 @@
 //!
 //! Those releases kept a stop in up to three places: a list of the paired ones, the cells of the interlock that paired it,
 //! and the history's note of the first since a resume. Each gives a row, and the history's records give its sender and
-//! fields. Nothing says whether a key could resume, so each locks the others out. No turn runs before the last table is
-//! logged, so a leader that falls in between leaves the next one the same work.
+//! fields. Nothing says whether a key could resume, so each locks the others out until it [shows](meet_keys) that it
+//! cannot. No turn runs before the last table is logged, so a leader that falls in between leaves the next one the same work.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    holders::{change, holders, new_row, unknown_stop, wall_time},
+    holders::{change, holders, new_row, sender_with, unknown_stop, wall_time},
     leavers, news,
     primary_owner::note_fact,
 };
@@ -72,6 +72,33 @@ pub(super) fn adopt(cx: &mut Context) {
     cx.log.record(change(StopChange::Adopted));
 }
 
+/// Learns from the keys that have connected since whether their stops from before the upgrade are lock-outs. Call it on a tick.
+pub(in crate::leader) fn meet_keys(cx: &mut Context) {
+    let (view, mut ops) = (cx.view(), Vec::new());
+    let clients = view.host.permits.clients().take_while(|_| !view.state.added.unmet_keys.is_empty());
+    let mut met = BTreeMap::<_, Vec<_>>::new();
+    for permit in clients.filter_map(|it| view.host.permit(it)) {
+        if view.state.added.unmet_keys.contains_key(&permit.name) {
+            met.entry(permit.name.clone()).or_default().push(permit);
+        }
+    }
+    for (name, permits) in met {
+        let unmet = Stopper::UnmetKey(name.clone());
+        for slot in view.state.stopped_actors() {
+            for row in view.state.stop_rows(slot).iter().filter(|it| it.stop.from == unmet) {
+                let resumes = holders(view).resumes_of(slot, row.stop.kind).unwrap_or(vec![row.resume]);
+                // Several keys may have that name.
+                let senders = permits.iter().map(|it| sender_with(view, slot, it, &resumes));
+                let from = senders.max_by_key(Stopper::locks_out).expect("one has connected");
+                let row = StopRow { stop: KeptStop { from, ..row.stop.clone() }, ..*row };
+                ops.push(change(StopChange::Replace(slot, row.id, vec![row])));
+            }
+        }
+        ops.push(change(StopChange::Met(name)));
+    }
+    ops.into_iter().for_each(|op| cx.log.record(op));
+}
+
 fn read(view: View, slot: u32, since: WallTime, what: &[u8]) -> Option<Record> {
     let Ok(Happened::Message {
         from, letter: Contents { kind, payload, .. }, ending: Ending::Delivered, ..
@@ -80,14 +107,14 @@ fn read(view: View, slot: u32, since: WallTime, what: &[u8]) -> Option<Record> {
         return None;
     };
     let from = match if let Source::Replay(holder) = from { *holder } else { from } {
-        Source::Key(name) => Stopper::Key(name.into()),
+        Source::Key(name) => Stopper::UnmetKey(name.into()),
         Source::Actor(actor) => Stopper::Actor(actor),
         Source::Timer => Stopper::Actor(view.actor(slot)),
         Source::Alarm(actor) => Stopper::Alarm(actor),
         _ => Stopper::Nobody,
     };
     let has_fields = payload.is_some();
-    Some(Record { message: KeptStop { kind, from, payload: payload.unwrap_or_default(), since }, has_fields })
+    Some(Record { message: KeptStop::new(kind, from, payload.unwrap_or_default(), since), has_fields })
 }
 
 struct Table<'a> {
@@ -182,14 +209,14 @@ impl Table<'_> {
     /// For a holder of which the history has no record any more.
     fn stop_of_sender(&self, kind: Kind, mark: &Mark) -> Option<KeptStop> {
         let from = match Occupant::parse(mark.holder()).filter(|_| mark.is_by_sender)? {
-            Occupant::Key(name) => Stopper::Key(name.into()),
+            Occupant::Key(name) => Stopper::UnmetKey(name.into()),
             Occupant::Actor(actor) => Stopper::Actor(actor),
         };
         let (view, actor) = (self.view, self.view.actor(self.slot));
         let trip = view.host.rules.trips().in_set((actor, None), kind, |_| false);
         let age = mark.closed_at(&view.state.cells).map_or(0, |at| view.now.since(at).least.0 / 1000);
         let payload = trip.map(|it| it.default.clone()).unwrap_or_default();
-        Some(KeptStop { kind, from, payload, since: wall_time(view) - age })
+        Some(KeptStop::new(kind, from, payload, wall_time(view) - age))
     }
 
     /// The unpaired stops, each under its own sender.

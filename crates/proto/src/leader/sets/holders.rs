@@ -9,6 +9,8 @@
 //! A resume shares its batch with no other safety turn of its actor, so the table that it reads has every stop that has
 //! run. One that was decided before a stop's turn mostly [has no turn](crate::leader::rules), and otherwise leaves its row.
 
+use std::sync::Arc;
+
 use super::{gone::was_gone, is_granted, is_in, lists, news};
 use crate::{
     Address, Kind, Moment, Part, Priority, Reason, SetId, Span, UpperTime,
@@ -18,12 +20,13 @@ use crate::{
         rules,
         schedule::{Item, Work},
     },
-    rules::{BY_SENDER, Decided, Mark, Reopening, digest},
+    rules::{BY_SENDER, Decided, Mark, READ_AT_ONCE_MAX, Reopening, Rules, digest},
     sets::{KeptStop, MemberStops, Stop, Stopper},
     state::{
         Alarm, AlarmSort, Holders, KeptResume, Op, Paired, Progress, Raisings, ResumeTurn, RowDate,
         RulebookChange, Scope, SetChange, StopChange, StopRow, Via,
     },
+    stream::Message,
     wire::line::DEFAULT_STOP_SENDER,
 };
 
@@ -45,7 +48,7 @@ pub(super) fn wall_time(view: View) -> crate::history::WallTime {
 }
 
 pub(super) fn unknown_stop(view: View, kind: Kind) -> KeptStop {
-    KeptStop { kind, from: Stopper::Nobody, payload: Default::default(), since: wall_time(view) }
+    KeptStop::new(kind, Stopper::Nobody, Default::default(), wall_time(view))
 }
 
 /// Adds the changes for a turn that has run, if it is a stop or a resume. False for a resume after which the actor may
@@ -141,6 +144,28 @@ pub(super) fn new_row(
         progress: Progress::Inherited,
         date: RowDate { ran: view.now, late: None },
     }
+}
+
+/// Gives each of a holder's stops a row of its own, where an edit has begun to pair them by a field. Call it before a
+/// new leader's first turn.
+pub(super) fn follow_edits(cx: &mut Context) {
+    let view = cx.view();
+    let slots = view.state.stopped_actors().filter(|_| view.host.rules.has_any_holders());
+    let rows = slots.flat_map(|slot| view.state.stop_rows(slot).iter().map(move |row| (slot, row)));
+    let split = rows.filter(|(_, row)| !row.stop.earlier.is_empty()).filter_map(|(slot, row)| {
+        let copy = |stop: KeptStop| {
+            let new = new_row(view, (slot, row.scope.set()), &stop, row.resume);
+            StopRow { id: new.id, stop, ..*row }
+        };
+        let mut copies = Vec::from_iter(row.stop.copies().map(copy));
+        let has_fields = holders(view).paired_fields(slot, &row.stop).iter().any(|it| it.0 != BY_SENDER);
+        if !has_fields || copies.iter().all(|it| it.id == row.id) {
+            return None;
+        }
+        copies.extend(row.stop.earlier.is_cut.then(|| row.as_overflow()));
+        Some(change(StopChange::Replace(slot, row.id, copies)))
+    });
+    Vec::from_iter(split).into_iter().for_each(|op| cx.log.record(op));
 }
 
 /// Whether this kind is a resume of the row's stop.
@@ -280,10 +305,22 @@ fn is_after(view: View, decided: UpperTime, moment: Moment) -> bool {
     decided > view.now.upper - view.now.since(moment).least
 }
 
-/// Whether a key may send this resume to an actor that it does not name, since its own stop stands there.
-pub(in crate::leader) fn holds_stopped(view: View, key: &str, slot: u32, resume: Kind) -> bool {
-    let is_own = |row: &&StopRow| row.stop.from.key_name().is_some_and(|name| **name == *key);
-    view.state.stop_rows(slot).iter().filter(is_own).any(|row| belongs(view, slot, row, resume))
+/// Whether a key may send this resume to an actor that it does not name, since its own stop stands there. Only an
+/// interlock that has left the file may still show that.
+pub(in crate::leader) fn holds_stopped(
+    view: View,
+    in_force: &Rules,
+    key: &Arc<str>,
+    resume: &Message,
+) -> bool {
+    let (slot, is_own) = (resume.target, |row: &&StopRow| row.stop.from.key_name() == Some(key));
+    let holds_place = || {
+        let resume = KeptStop::new(resume.kind, Stopper::Key(key.clone()), resume.payload.clone(), 0);
+        let opened = Holders { rules: in_force, ..holders(view) }.opening_marks(slot, &resume);
+        opened.iter().any(|it| it.is_by_sender && it.is_closed(&view.state.cells))
+    };
+    view.state.stop_rows(slot).iter().filter(is_own).any(|row| belongs(view, slot, row, resume.kind))
+        || resume.payload.len() <= READ_AT_ONCE_MAX && holds_place()
 }
 
 /// Whether only [that](holds_stopped) can have let this resume in. Its key's stop may have ended since.
@@ -318,7 +355,7 @@ pub(super) fn message_of(view: View, item: &Item, resumes: &[Kind]) -> Option<(K
             AlarmSort::DefaultStop => (Stopper::Nobody, since),
             AlarmSort::Replay { from, since } => (from.clone(), *since),
         };
-        return Some((KeptStop { kind: *kind, from, payload: payload.clone(), since }, via.set()));
+        return Some((KeptStop::new(*kind, from, payload.clone(), since), via.set()));
     }
     let (from, kind, payload) = match item.work {
         Work::Timer { key, carried: None } => {
@@ -334,7 +371,7 @@ pub(super) fn message_of(view: View, item: &Item, resumes: &[Kind]) -> Option<(K
         Address::Endpoint(_) => Stopper::Unknown,
     };
     let set = item.message().and_then(|(id, _)| view.state.added.set_broadcasts.get(&id).copied());
-    Some((KeptStop { kind, from, payload: payload.clone(), since }, set))
+    Some((KeptStop::new(kind, from, payload.clone(), since), set))
 }
 
 /// A leader may never have met the sender of a message that it inherited. Then that key locks others out, and is no
@@ -343,6 +380,15 @@ fn key_of(view: View, slot: u32, client: crate::ClientId, resumes: &[Kind]) -> S
     let Some(permit) = view.host.permit(client) else {
         return view.state.added.rulebook.names.get(&client).cloned().map_or(Stopper::Unknown, Stopper::Key);
     };
+    sender_with(view, slot, permit, resumes)
+}
+
+pub(super) fn sender_with(
+    view: View,
+    slot: u32,
+    permit: &crate::permits::Permit,
+    resumes: &[Kind],
+) -> Stopper {
     let is_ordinary = |&kind: &Kind| {
         view.host.program.handler(view.state.actor_type(slot), kind).is_some_and(|it| it.part == Part::Body)
     };

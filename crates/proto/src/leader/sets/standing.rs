@@ -284,7 +284,7 @@ impl Sets {
         for slot in Vec::from_iter(members) {
             for SetStop { holder, stop, sent, .. } in stops {
                 if has_trip(cx.view(), set, cx.view().actor(slot), *holder) {
-                    let KeptStop { kind, from, payload, since } = stop.clone();
+                    let KeptStop { kind, from, payload, since, .. } = stop.clone();
                     let stop = Stop { kind, from, payload, scope: Some(set), given: *sent };
                     if holders::take_late_stop(cx, slot, &stop, since) == holders::LateStop::New {
                         holders::replay(cx, (slot, Some(set)), &stop.kept(since));
@@ -366,16 +366,22 @@ pub(super) fn owe_spread(cx: &mut Context, set: SetId, shard: ShardId) {
 pub(super) fn follow_edits(cx: &mut Context, set: SetId) {
     let list = StopList::Standing(set);
     for old in cx.state().set_stops(list).to_vec() {
-        let holders = holders_of(cx.view(), set, (old.stop.kind, &old.stop.from, &old.stop.payload));
-        if holders.contains(&old.holder) {
+        let named = |it: KeptStop| (holders_of(cx.view(), set, (it.kind, &it.from, &it.payload)), it);
+        let mut copies = Vec::from_iter(old.stop.copies().map(named));
+        if copies.iter().all(|it| it.0.contains(&old.holder)) {
             continue;
         }
         cx.log.record(change(HolderChange::EndSetStop(list, old.holder)));
-        if holders.is_empty() {
+        if copies.iter().any(|it| it.0.is_empty()) {
             primary_owner::hear_of_stop(cx, set, old.stop.kind, cx.now);
+        } else if old.stop.earlier.is_cut && is_paired(cx.view(), set, old.stop.kind) {
+            let unknown = KeptStop { since: old.stop.since, ..unknown_stop(cx.view(), old.stop.kind) };
+            copies.push((vec![Holder { name: None, ..old.holder }], unknown));
         }
-        for holder in holders {
-            list_stop(cx, set, SetStop { holder, ..old.clone() });
+        for (holders, stop) in copies {
+            for holder in holders {
+                list_stop(cx, set, SetStop { holder, stop: stop.clone(), ..old });
+            }
         }
     }
 }

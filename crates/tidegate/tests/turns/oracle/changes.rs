@@ -56,7 +56,11 @@ impl Trial {
             Change::Retire => self.retire(cart),
             Change::RetireRaiser => self.retire_raiser(),
             Change::Endpoint => self.add_endpoint(cart),
-            Change::Edit => self.edit(),
+            Change::Edit => {
+                let pairing =
+                    pick(&mut self.rng, &[Pairing::None, Pairing::Plain, Pairing::Sender, Pairing::Field]);
+                self.edit(pairing);
+            }
         }
     }
 
@@ -189,8 +193,7 @@ impl Trial {
         }
     }
 
-    fn edit(&mut self) {
-        let pairing = pick(&mut self.rng, &[Pairing::None, Pairing::Plain, Pairing::Sender, Pairing::Field]);
+    pub(super) fn edit(&mut self, pairing: Pairing) {
         if pairing == self.terminal.pairing {
             return;
         }

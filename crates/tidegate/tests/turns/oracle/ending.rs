@@ -101,10 +101,10 @@ impl Trial {
         Some(Violation { kind, cart, at: self.terminal.now(), text })
     }
 
-    /// Who is to resume this row, and with what in the field. A former rule's row does not say, so there all do.
+    /// Who is to resume this row, and with what in the field. A former rule's row that names no holder does not say, so there all do.
     fn holders(&self, row: &Row) -> Vec<(Sender, String)> {
         let (record, operator) = (&self.terminal.record, Sender::Key(OPERATOR));
-        if row.is_former {
+        if row.is_former && row.sender.is_none() && row.by.is_none() {
             let stops = record.calls.iter().filter(|it| it.is_stop);
             return stops.map(|it| (self.stand_in(it.sender), it.by.clone())).collect();
         }

@@ -146,7 +146,10 @@ impl<'a> Judge<'a> {
         let is_had = self.is_trip(stop) && self.reached_set(stop, stay).is_some_and(|at| at <= stay.asked);
         // A trip's stop is kept for a member that is not yet born. Any other stop must fail, by rule 4.
         let may_be_unborn = stay.is_applied && stop.given < stay.confirmed + BIRTH;
-        let is_meant = was_member && (!may_be_unborn || self.is_trip(stop) || self.rules.has(4));
+        // Until then a dynamic set may truly be empty. Its sender is told so, and such a set remembers only trips.
+        let was_empty = stay.is_dynamic() && stop.outcomes.values().all(|it| is_no_member(&it.1));
+        let is_meant =
+            was_member && (!may_be_unborn || self.is_trip(stop) || self.rules.has(4) && !was_empty);
         let calm = self.arrived(stop, stay.confirmed).filter(|_| was_member || stay.is_dynamic());
         [
             (Ground::SetDelivered, delivered.filter(|_| is_meant)),

@@ -54,12 +54,13 @@ fn success_needs_a_word_and_a_word_lapses() {
 }
 
 /// A timer's resume follows its own actor's later stop, and a late stop follows a full outage. A machine that is being
-/// added inherits an unpaired `halt`, and an actor's paired stop beside that actor's alarm.
+/// added inherits an unpaired `halt`, and an actor's paired stop beside that actor's alarm. Stops meet edits.
 #[test]
 fn the_seeds_that_once_failed_pass() {
-    for seed in [35, 177, 419, 2306] {
+    for seed in [35, 132, 177, 419, 1656, 2306, 2577, 2620] {
         search(Rules("123"), seed..seed + 1, 1, Stories::Whole);
     }
+    search(Rules("1234"), 1026..1027, 1, Stories::Whole);
 }
 
 #[test]

@@ -5,9 +5,8 @@ use tidegate::{NodeId, prelude::*};
 
 use super::{
     cast::Scope,
-    draw::{Change, Draw, Pairing, Route, Rules, ZONES},
+    draw::{Change, Draw, HOLDERS, Pairing, Route, Rules, ZONES},
     record::{Call, Sender},
-    search::{Stories, search},
     steps::Trial,
     terminal::Terminal,
 };
@@ -88,16 +87,26 @@ fn an_operator_ends_a_revoked_keys_stop() {
     stop_of_a_revoked_key(false);
 }
 
-/// See journal/bugs/0.8.0/oracle-2.md.
 #[test]
-#[should_panic(expected = "Unending/Machine")]
 fn an_operator_ends_a_revoked_keys_stop_under_a_former_rule() {
     stop_of_a_revoked_key(true);
 }
 
-/// See journal/bugs/0.8.0/oracle-5.md.
+/// One key stops with two values of a field, by which an edit then pairs the stops. Another cart may be added first.
 #[test]
-#[should_panic(expected = "Mislisted/Delivered")]
 fn an_edit_pairs_each_stop_that_stands() {
-    search(RULES, 1026..1027, 1, Stories::Whole);
+    for (pairing, scope) in [Pairing::None, Pairing::Sender].into_iter().flat_map(|it| {
+        [Scope::Cart(2), Scope::Set("yard".into()), Scope::Set("terminal".into())].map(|scope| (it, scope))
+    }) {
+        let mut trial = begin(true, pairing);
+        for by in HOLDERS {
+            let stop = Call::new(true, Sender::Key(1), scope.clone(), trial.terminal.now());
+            trial.terminal.send(Call { by: by.into(), ..stop }, Terms::safety(millis(200)));
+            trial.terminal.run(millis(300));
+        }
+        trial.make(Change::Add, 0);
+        trial.finish_applying();
+        trial.edit(Pairing::Field);
+        judge(trial);
+    }
 }
