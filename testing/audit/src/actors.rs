@@ -112,6 +112,7 @@ fn begin(turn: &Turn, head: &mut Link, latch: Link, cause: Cause) -> Run {
         sends: Vec::new(),
         made: None,
         found_damage: false,
+        replay: None,
     }
 }
 
@@ -266,10 +267,13 @@ impl HandleSafety<Letter> for Winch {
         let (mut order, seen) = (letter.open(), *latch);
         // A replay is no delivery of its message. The judge holds it to all that it asks of a default stop.
         // Only a stop may be given again, so anything else is still judged as its sender's message.
-        if cx.is_replay() && order.verb == Verb::Halt {
+        let sender = cx.sender().filter(|it| matches!(it, Address::Actor(_)));
+        let replay = (cx.is_replay() && order.verb == Verb::Halt)
+            .then(|| (order, sender.map(|it| Party::at(it, cx.directory()))));
+        if replay.is_some() {
             order = Order { id: DEFAULT_STOP, key: 0, amount: 0, size: 0, ..order };
         }
-        let mut run = Run { safety: true, ..begin(cx, latch, seen, Cause::Order(order)) };
+        let mut run = Run { safety: true, replay, ..begin(cx, latch, seen, Cause::Order(order)) };
         // Most stops command the hoist, and a few resumes do.
         if (order.verb == Verb::Halt) == (order.amount == 0) {
             let deadline = if fastrand::u8(..4) == 0 { 5 } else { 100 };

@@ -13,7 +13,7 @@ use tidegate::{Outcome, Priority, Reason};
 
 /// The variable that names the directory in which a process writes its record.
 pub(crate) const DIRECTORY: &str = "AUDIT_RECORD";
-const HEADER: &[u8] = b"tidegate audit 4\n";
+const HEADER: &[u8] = b"tidegate audit 5\n";
 
 /// A turn's place in its actor's history. The state keeps the latest, and each run names the one before,
 /// so the final state picks out exactly the runs that counted.
@@ -113,6 +113,8 @@ pub(crate) struct Run {
     pub made: Option<u64>,
     /// Whether the state that it was given failed its checksum.
     pub found_damage: bool,
+    /// The stop that it was given again, and the actor that it was told had sent that.
+    pub replay: Option<(Order, Option<Party>)>,
 }
 
 /// An actor's state, as it answers when asked.

@@ -30,6 +30,7 @@ const RELEASE: Kind = Kind(2);
 /// The release of a resume whose turn a takeover lost.
 const LOST_RELEASE: Kind = Kind(3);
 const DEADLINE: Span = Span::millis(20);
+const WALKS: u64 = 20_000;
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
 struct Bounds {
@@ -310,7 +311,7 @@ impl World {
         self.catch_up()?;
         let is_latched = self.line.last().is_some_and(|(turn, _)| *turn != Turn::Resume);
         ensure(self.is_braked || !is_latched, "the actor is latched, and the machine is not braked")?;
-        if self.left.sort != Sort::Nameless {
+        if self.left.sort != Sort::Nameless && self.presses.len() > 1 {
             // The gate asks for one, and for the others once that has been paid.
             self.grant_requests()?;
             self.catch_up()?;
@@ -397,6 +398,26 @@ fn the_fence_holds_through_lost_default_stops() {
 #[test]
 fn the_fence_holds_through_a_takeover() {
     check_all(1, 1, 1, 1);
+}
+
+/// Named stops have too many states for a whole search of these.
+#[test]
+fn the_fence_holds_on_walks_through_long_stories_of_named_stops() {
+    (0..WALKS).into_par_iter().for_each(|seed| {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let sort = if rng.bool() { Sort::Alike } else { Sort::Different };
+        let mut world = World::new(Bounds { stops: 2, resumes: 2, waits: 3, takeovers: 1, sort });
+        let mut story = Vec::new();
+        while story.len() < 40 {
+            // The many stretches of the line would crowd the other steps out.
+            let (mut steps, may_send) = (world.steps(), rng.u8(..3) == 0);
+            steps.retain(|it| may_send || !matches!(it, Step::Send(..)));
+            let step = steps[rng.usize(..steps.len())];
+            story.push(step);
+            let holds = world.step(step).and_then(|()| world.check());
+            holds.unwrap_or_else(|broken| panic!("{broken}: {sort:?}, {story:?}"));
+        }
+    });
 }
 
 #[test]

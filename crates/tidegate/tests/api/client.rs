@@ -104,8 +104,14 @@ fn try_send_fails_at_once_where_send_gives_the_message_back() {
     delivered(client.try_send(crane, &Note(3), patient()).unwrap().blocking_outcome());
     let stop = client.try_send(crane, &Stop, Terms::safety(secs(10)).backdate(secs(11))).unwrap();
     // Its report is due at once, so on a slow host the first says that it is unconfirmed.
-    let (first, last) = (stop.blocking_outcome(), stop.blocking_settled());
-    assert!(!first.is_delivered() && last.failure().is_some(), "{first:?}, then {last:?}");
+    let (began, first, last) = (std::time::Instant::now(), stop.blocking_outcome(), stop.blocking_settled());
+    let is_unconfirmed = first.outcome == Outcome::Unconfirmed { last: false };
+    assert!(
+        (first.failure().is_some() || is_unconfirmed) && last.failure().is_some(),
+        "{first:?}, then {last:?}"
+    );
+    // A stop that had taken a whole deadline anew would settle only after 10 s.
+    assert!(began.elapsed() < secs(5));
     assert_eq!(client.blocking_ask::<Notes, _, _>(crane, &Query, patient()).unwrap().0, [3]);
 }
 

@@ -4,8 +4,8 @@ use super::gateways::Tenure;
 use super::history::{Delivery, History, Message, Origin, delivery, lost_between};
 use super::restarts::is_crossed;
 use super::{Check, Verdict};
-use crate::clock::{MS, Stamp};
-use crate::order::{Party, Verb};
+use crate::clock::{MS, SECOND, Stamp};
+use crate::order::{ALARM_STOP, DEFAULT_STOP, Party, Verb};
 use crate::record::{Event, Run, Sign, Word};
 use crate::site::has_trip;
 use std::collections::{HashMap, HashSet};
@@ -13,6 +13,8 @@ use tidegate::Priority;
 
 /// A worker's plan has an eighth to spare, so a loss of less than that of a window makes nothing miss.
 const SPARE: i64 = 8;
+/// A stop that is owed runs at once, unless a fault comes between.
+const OWED_STOP_WITHIN: i64 = 2 * SECOND;
 pub(super) const EXCUSED: &str =
     "accepted sends that missed, excused since a node on their way was not running";
 
@@ -115,17 +117,30 @@ fn supersession(history: &History, verdict: &mut Verdict) {
     }
 }
 
-/// Whether it is a resume behind which its sender has sent the same actor another. One that must wait holds up none.
+/// Whether it is a resume that had to wait, and behind which its sender has sent the same actor another.
 fn is_resumed_again(history: &History, message: &Message, told: Stamp) -> bool {
     let name = |it: &Message| (it.order.verb, it.origin.sender(), it.to);
     message.order.verb == Verb::Resume
         && !message.to.is_endpoint()
+        && had_to_wait(history, message, told)
         && history.messages.iter().any(|later| {
             name(later) == name(message)
                 && later.order.id != message.order.id
                 && !history.clocks.before(later.sent.1, message.sent.0)
                 && !history.clocks.before(told, later.sent.0)
         })
+}
+
+/// Whether the resume's actor was owed a stop, or had yet to start and so to learn of its sets' stops.
+fn had_to_wait(history: &History, resume: &Message, told: Stamp) -> bool {
+    let Some(life) = history.lives.get(&resume.to) else { return true };
+    let was_owed = |turn: Delivery| {
+        [DEFAULT_STOP, ALARM_STOP].contains(&turn.order.id)
+            && !history.clocks.before(turn.end, resume.sent.0)
+            && !history.clocks.before(told + OWED_STOP_WITHIN, turn.start)
+    };
+    life.safety_turns.iter().chain(&life.undone).filter_map(|run| delivery(run)).any(was_owed)
+        || life.turns.first().is_none_or(|first| !history.clocks.before(first.start, resume.sent.0))
 }
 
 fn safety_turns<'a>(history: &'a History, winch: Party) -> impl Iterator<Item = &'a Run> {

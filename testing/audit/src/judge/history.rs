@@ -188,6 +188,7 @@ impl<'a> History<'a> {
         history.trace_lives(processes, verdict);
         history.add_actor_sends(verdict);
         history.add_deliveries(processes, verdict);
+        history.check_replays(verdict);
         history
     }
 
@@ -424,6 +425,23 @@ impl<'a> History<'a> {
                 });
                 id.into_iter().for_each(|&id| self.tell(id, Some(*to), word, run.start, *given_back));
             }
+        }
+    }
+
+    /// A stop that is given again was meant for that actor, and has the fields and the sender that it had.
+    fn check_replays(&self, verdict: &mut Verdict) {
+        for run in self.lives.values().flat_map(|life| &life.safety_turns) {
+            let Some((order, sender)) =
+                run.replay.filter(|it| ![DEFAULT_STOP, ALARM_STOP].contains(&it.0.id))
+            else {
+                continue;
+            };
+            let actor_of = |origin| if let Origin::Actor { actor, .. } = origin { Some(actor) } else { None };
+            let is_true = match self.message(order.id, run.actor) {
+                Some(sent) => sent.order == order && actor_of(sent.origin) == sender,
+                None => sender.is_some_and(|it| verdict.unknown.contains(&it)),
+            };
+            verdict.check(Check::Phantom, is_true, || format!("nobody sent what {run:?} was given again"));
         }
     }
 

@@ -165,15 +165,36 @@ fn only_a_later_unlock_of_its_own_key_supersedes_a_lifts_command() {
 }
 
 #[test]
-fn a_resume_gives_way_only_to_its_senders_next_one_for_the_same_actor() {
-    for (to, ms, is_own, right) in [
-        (A, 11, true, true),
-        (B, 11, true, false),
-        (A, 11, false, false),
-        (A, 5, true, false),
-        (A, 20, true, false),
+fn a_replay_has_the_target_fields_and_sender_of_its_stop() {
+    for (to, key, sender, right) in
+        [(A, 0, None, true), (B, 0, None, false), (A, 1, None, false), (A, 0, Some(V), false)]
+    {
+        let found = broken(|s| {
+            let (halt, _) = s.stop(10);
+            s.tell(210, &halt, missed());
+            let sent = halt.members[0].1;
+            let replay = s.turn(300, to, Cause::Order(Order { id: DEFAULT_STOP, ..sent }));
+            replay.replay = Some((Order { key, ..sent }, sender));
+        });
+        assert_eq!(found.contains(&Check::Phantom), !right, "{to:?} {key} {sender:?}");
+    }
+}
+
+#[test]
+fn a_resume_gives_way_only_while_it_waits_and_to_its_senders_next_one_for_the_same_actor() {
+    for (to, ms, is_own, owed_stop, right) in [
+        (A, 11, true, Some(16), true),
+        (A, 11, true, None, false),
+        (A, 11, true, Some(3_000), false),
+        (B, 11, true, Some(16), false),
+        (A, 11, false, Some(16), false),
+        (A, 5, true, Some(16), false),
+        (A, 20, true, Some(16), false),
     ] {
         let found = broken(|s| {
+            if let Some(ms) = owed_stop {
+                s.turn(ms, A, Cause::Order(Order { id: DEFAULT_STOP, ..one(A, Verb::Halt).members[0].1 }));
+            }
             let [first, next] = [A, to].map(|to| Dispatch::one(to, Verb::Resume, Priority::Safety, 200));
             s.deliver(0, A, Verb::Note);
             s.call(10, &first);
@@ -183,7 +204,7 @@ fn a_resume_gives_way_only_to_its_senders_next_one_for_the_same_actor() {
             }
             s.tell(15, &first, Word::Missed("Superseded".into()));
         });
-        assert_eq!(found.contains(&Check::FalseSupersession), !right, "{to:?} {ms} {is_own}");
+        assert_eq!(found.contains(&Check::FalseSupersession), !right, "{to:?} {ms} {is_own} {owed_stop:?}");
     }
 }
 

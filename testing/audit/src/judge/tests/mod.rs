@@ -106,6 +106,7 @@ impl Story {
             sends,
             made: None,
             found_damage: false,
+            replay: None,
         }));
         let Some(Event::Ran(run)) = self.events.last_mut() else { unreachable!() };
         run
