@@ -141,3 +141,24 @@ The drill's test has since been tightened: at most two seeds may charge, four st
 |---|---|---|
 | `processors::a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts` | The shares that were expected at three times the load are now expected at 3.5 times. At three times, 80% or more of bulk and 99% of normal traffic must now pass. | A node that is short now batches, so 95% of bulk passes at three times, where the test allowed at most 80%. |
 | `swarm::a_shards_ordinary_turns_run_once_the_faults_have_ended` | Gone. Its seed, 27, is in the swarm again. | It expected [dates-11](bugs/0.6.0/dates-11.md), and the seed now passes. Seeds 159 and 576 failed in its place. |
+
+## Strict again
+
+| Test | Now |
+|---|---|
+| Seed 27 of `every_rule_holds_while_running_nodes_…` | It is back, after a [fix](bugs/0.6.0/dates-11.md) of the product. |
+| The audit's `is_resumed_again` | The actor must have been owed a stop, which then ran within 2 s, or not have had its first ordinary turn. A resume with no such cause is planted, and fails. |
+| The audit's replays | Each must have the target, the fields and the sending actor of a stop that was sent. Three false ones are planted. A client's key is not compared, and Keelhaven's actors still check none of this. |
+| The fence's `check_end` | A second round is granted only after two stops. |
+| The fence's long stories | 20,000 random walks of 40 steps have two named stops, two resumes, three waits and a takeover. The whole search is still of nameless stops. |
+| `try_send_fails_at_once_…` | The first report must be a failure or `Unconfirmed`, and the stop must settle within 5 s. |
+
+These changed with fixes, and only their author has read them:
+
+| Test | Change | Why |
+|---|---|---|
+| The oracle's judge | A stop that is no trip, and that found a dynamic set empty, does not bind a machine that is still unborn. | It was a [false alarm](oracle-of-stops.md#false-alarms). |
+| The oracle's ending | For a former rule it sends only the resumes that the line names. | It is stricter. |
+| `edited::a_permit_that_was_sent_before_a_revocation_…`, `edited::a_new_kind_of_permit_…` | The reason is `PastUnknown`, and was `Superseded`. | [admitted-25](bugs/0.8.0/admitted-25.md). The permit must still be void. |
+| latch-7's script | The watchdog connects once after the upgrade. | [Nothing else](bugs/0.8.0/latch-7.md) tells it from a button. |
+| `decided_groups::no_step_takes_on_all_…` | Its groups fail, and were delivered. | Since [core-3](bugs/0.8.0/core-3.md) only those are still there at the takeover. The counts and limits are the same. |

@@ -72,8 +72,6 @@ fn without_signals<T: Send>(work: impl FnOnce() -> T + Send) -> Result<T> {
             libc::sigfillset(all.as_mut_ptr());
             libc::pthread_sigmask(libc::SIG_BLOCK, all.as_ptr(), ptr::null_mut());
         }
-        // The timers' thread starts with the first timer.
-        _ = Timeout::after(1).and_then(|soon| soon.wait(std::future::pending::<()>()));
         work()
     };
     thread::scope(|scope| {

@@ -35,8 +35,12 @@ enum Command {
 }
 
 fn main() -> ExitCode {
-    tidegate::commands::prepare_process();
-    let result = match Command::parse() {
+    let command = Command::parse();
+    match &command {
+        Command::Standard(command) => command.prepare_process(),
+        _ => tidegate::commands::prepare_process(),
+    }
+    let result = match command {
         Command::Demo(command) => demo::run(command),
         Command::Drill(command) => command.run(),
         Command::DrillHost(command) => command.run(),

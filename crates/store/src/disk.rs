@@ -33,6 +33,8 @@ const DRAFT_WRITE_BYTES: usize = 128 << 10;
 /// With less free, a disk counts as full.
 const TIGHT_BYTES: u64 = 8 << 20;
 const INODES_MIN: u64 = 32;
+/// Or a quarter of a small disk's.
+const INODES_KEPT: u64 = 4096;
 /// A padded file ends with the length of its contents.
 const LENGTH_BYTES: usize = size_of::<u64>();
 
@@ -84,6 +86,11 @@ pub trait Disk: Send + Sync {
 
     fn lacks_inodes(&self, directory: &Path) -> bool {
         rustix::fs::statvfs(directory).is_ok_and(|found| has_few_inodes(&found))
+    }
+
+    /// Whether a file that can wait must leave the inodes that are free to the logs.
+    fn is_low_on_inodes(&self, directory: &Path) -> bool {
+        rustix::fs::statvfs(directory).is_ok_and(|it| it.f_favail < (it.f_files / 4).min(INODES_KEPT))
     }
 
     fn free_bytes(&self, directory: &Path) -> io::Result<u64> {
@@ -232,6 +239,10 @@ impl Directory {
     }
 
     /// Beyond what is promised or owed.
+    pub(crate) fn is_low_on_inodes(&self) -> bool {
+        self.disk.is_low_on_inodes(&self.path)
+    }
+
     pub(crate) fn free_bytes(&self) -> Result<u64, DiskError> {
         let free = self.disk.free_bytes(&self.path).cannot("measure", &self.path)?;
         Ok(self.reserve.net_of(free).saturating_sub(self.promised.load(Relaxed)))

@@ -84,6 +84,10 @@ impl Disk for PinnedDisk {
         RealDisk.lacks_inodes(&self.pin(directory))
     }
 
+    fn is_low_on_inodes(&self, directory: &Path) -> bool {
+        RealDisk.is_low_on_inodes(&self.pin(directory))
+    }
+
     fn free_bytes(&self, directory: &Path) -> io::Result<u64> {
         RealDisk.free_bytes(&self.pin(directory))
     }

@@ -94,7 +94,9 @@ impl TopicDisk for TopicFiles {
     }
 
     fn write(&self, shard: ShardId, file: TopicFile, rows: &[u8]) -> Result<(), String> {
-        if self.locked(Directory::free_bytes)? < file.bytes + KEPT_FREE_BYTES {
+        if self.locked(|directory| Ok(directory.is_low_on_inodes()))? {
+            return Err("its disk is short of inodes".into());
+        } else if self.locked(Directory::free_bytes)? < file.bytes + KEPT_FREE_BYTES {
             return Err(format!("its disk has under {} MB free", KEPT_FREE_BYTES / 1_000_000));
         }
         self.locked(|directory| write(directory, shard, file, rows))?;

@@ -97,12 +97,14 @@ pub enum Error {
 }
 
 const SILENCE: &str = "no node answered; check that they run, and that the key is this cluster's";
+const UNFOUND: &str = "none of those hosts can be found";
 const NO_AGREEMENT: &str = "the nodes that answer have not agreed on a layout yet; `status` says more";
 
 impl Error {
     /// Whether no node answered, as when the cluster is not up yet. A refusal is no silence.
     pub(crate) fn is_silence(&self) -> bool {
-        matches!(self, Self::Unreachable(why) if why == SILENCE) || self.is_lack_of_agreement()
+        matches!(self, Self::Unreachable(why) if why == SILENCE || why == UNFOUND)
+            || self.is_lack_of_agreement()
     }
 
     pub(crate) fn is_lack_of_agreement(&self) -> bool {
@@ -111,6 +113,10 @@ impl Error {
 
     pub(crate) fn lack_of_agreement() -> Self {
         Self::Unreachable(NO_AGREEMENT.into())
+    }
+
+    pub(crate) fn unfound_hosts() -> Self {
+        Self::Unreachable(UNFOUND.into())
     }
 
     pub(crate) fn unreadable_layout() -> Self {

@@ -6,10 +6,10 @@ Found by the rules' swarm. From seed 9500000, 5 of 1,000 seeds failed `every_rul
 
 A join has no `joined` turn by the trial's end, or an actor takes no message, or its timers run seconds late and open a demand too late for its alarm to be seen.
 
-It was not traced. A guess: a join waits for far longer than the faults last, and holds its actor meanwhile.
+**One cause is fixed.** In seed 27 of the second test, shard 0 ran no ordinary turn until 3.85 s. Its members had taken the set's resume before their first check, and so entered the set like joiners. A joiner waits a second for the rolls that lack it to run out, and each new leader began that second again. The shard had five leaders in its first 2 s. 0.8.0 does so too, and passed that seed by chance.
 
-Seed 27 of the second test now shows one such case, and has on three different commits. 0.8.0 passed that seed, and whether the cause is the same, or is new, is not known. Shard 0 ran safety turns under three leaders, but no ordinary turn, and not its actors' first, until 3.85 s. That was 2.3 s after the last fault. Ordinary messages were `Refused(Delayed)`, and reports to its actors waited. The other five shards had started by 0.15 s. No handler had crashed. The next thing to print is which of `Sets::holds` is true there.
+Each owner now logs when it enrolled a member, and says how long ago that was. `a_join_ends_though_no_leader_of_its_shard_lasts_for_a_second` shows it, and the seed is back in the swarm.
 
-Of seeds 40 to 439, one failed: 385, by a join with no hook.
+Before that fix, of seeds 40 to 439, one failed: 385, by a join with no hook.
 
 No test pins it, since any change of packets moves it to other seeds. Once short deadlines shortened the ticks, seed 27 passed. Of seeds 40 to 639 of `every_rule_holds_while_running_nodes_take_up_others`, 159 and 576 then failed with "no report".

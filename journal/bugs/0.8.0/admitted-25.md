@@ -1,15 +1,11 @@
 # admitted-25: a permit is `superseded` though nothing was revoked
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+An outside test (a model) found it in 0.8.0. A permit waited while `apply` added a kind to its rule's `revoked_by`. It was `superseded`, though nothing had been revoked, in 3 of 3 runs.
 
-- **Kind:** wrong answer
-- **Takes:** A permit that waits while `apply` adds a kind to its rule's `revoked_by`.
-- **Seen:** "a safety message or the closing of a rule went ahead of it". Neither did. The miss itself is true and safe.
-- **Cause:** `date_starts` (`crates/rules/src/engine/book.rs:230`) dates the edit as a revocation.
-- **Same mistake elsewhere:** Permits after a restore.
-- **Likely fix:** Mark that date as a start, and give `PastUnknown`.
-- **Runs:** 3 of 3. Control 0 of 1.
+**Cause.** The date of a rule's start was read as that of a revocation.
 
-Test: `testing/bugs/run.py admitted-25` is expected to fail.
+**Fix.** A permit from before that date, or from before a restore, is `past_unknown`.
+
+**Test.** `testing/bugs/run.py admitted-25`.

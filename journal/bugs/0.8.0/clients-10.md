@@ -1,15 +1,11 @@
 # clients-10: a gateway that should wait for the cluster quits at once if its seeds' names are not found yet
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+An outside test (a model) found it in 0.8.0. `watch` with seeds whose names could not yet be found exited at once, in 3 of 3 runs. So did Python's `connect(..., wait=True)`.
 
-- **Kind:** crash or hang.
-- **Takes:** Seeds that are host names, and a gateway that starts before the name service, or before the nodes' containers.
-- **Seen:** `watch` exits with 1 at once: "none of those hosts can be found". With a cluster file that has the same names, it waits and attaches.
-- **Cause (read):** `visit` gives an error of its own (crates/tidegate/src/layout/seeds.rs:190), and `when_up` tries again only after `is_silence`.
-- **Same mistake elsewhere:** Python's `connect(..., wait=True)`, seen by hand. By reading, `open_when_up` and `tidegate_connect_when_up`.
-- **Likely fix:** Let `when_up` take that error for silence, after a pause.
-- **Runs:** 3 of 3. Control: 0 of 2.
+**Cause.** Only silence made a waiting client try again.
 
-Test: `testing/bugs/run.py clients-10` is expected to fail.
+**Fix.** Names that cannot be found do too, once a second.
+
+**Test.** `testing/bugs/run.py clients-10`.

@@ -1,15 +1,13 @@
 # ledger-6: `subscribe --latest --no-follow` still never ends beside a busy topic
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+An outside test (a model) found it in 0.8.0. 2,000 actors published every 2 s, and the reader needed 2 ms a record. `subscribe --latest --no-follow` had given 8,001 records after 20 s, and still ran.
 
-- **Kind:** hang and wrong answer
-- **Takes:** 2,000 actors publish a position of 1 KB about every 2 s. The reader needs 2 ms a record.
-- **Seen:** 8,001 records for 2,000 actors after 17 to 20 s, and it still ran. With the topic quiet it gives 2,000 and ends.
-- **Cause:** `outlasts_call` is true for every item under `latest_only`, and each page goes up to the present end. So actors that were given already come again, and `has_more` stays true.
-- **Same mistake elsewhere:** None known.
-- **Likely fix:** Without follow, remember the (actor, topic) pairs that were given. Leave their later records out, and end at the first page past `at_call` that has no new pair.
-- **Runs:** 2 of 2. Control: 0 of 1. 0.8.0: 1 of 1.
+**Cause.** A record from after the call may replace an actor's latest, so the reader kept all of those, also for actors that it had had.
 
-Test: `testing/bugs/run.py ledger-6` is expected to fail.
+**Fix.** It leaves such a record out if it has had one of that actor and topic.
+
+**Cost.** It keeps the names of the actors and topics that it has given.
+
+**Test.** `testing/bugs/run.py ledger-6`.

@@ -148,6 +148,8 @@ pub(crate) struct Pacer {
     /// Each source's round trip with no queue.
     quickest: Vec<(NodeId, Span)>,
     usual: Span,
+    /// How far round trips stray from that. Only the smallest window can raise it, since a queue makes them stray too.
+    jitter: Span,
     /// How often in a row requests have gone unanswered.
     silences: u32,
     /// The window is judged once this ticket is answered, by the least queueing since it was last judged.
@@ -165,6 +167,7 @@ impl Default for Pacer {
             tickets: 0,
             quickest: Vec::new(),
             usual: Span::ZERO,
+            jitter: Span::ZERO,
             silences: 0,
             round: (0, PATIENCE_MAX),
             calm_at: Instant::LONG_AGO,
@@ -233,6 +236,8 @@ impl Pacer {
         };
         self.requests.range_mut(..place).for_each(|earlier| earlier.is_overtaken |= earlier.from == from);
         let took = now - at;
+        let jitter = self.jitter + ((took - self.usual).max(self.usual - took) - self.jitter) / 16;
+        self.jitter = if self.window == WINDOW_MIN { jitter } else { jitter.min(self.jitter) };
         (self.usual, self.silences) = (self.usual + (took - self.usual) / 8, 0);
         let known = self.quickest.iter().find(|(node, _)| *node == from);
         let quickest = known.map_or(took, |&(_, quickest)| quickest.min(took));
@@ -242,7 +247,7 @@ impl Pacer {
         if ticket >= self.round.0 {
             let next = (self.tickets + 1).max(ticket + CHUNKS_PER_WINDOW as u64);
             let (_, queueing) = std::mem::replace(&mut self.round, (next, PATIENCE_MAX));
-            self.resize(now, queueing, quickest);
+            self.resize(now, queueing - self.jitter * 2, quickest);
         }
     }
 

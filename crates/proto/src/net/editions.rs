@@ -212,9 +212,10 @@ impl Net {
     }
 
     pub(crate) fn lacks_layout(&self) -> bool {
-        self.editions
-            .newer
-            .is_some_and(|(node, _)| self.has_newer_layout(Peer::Node(node)) && self.is_warm(node))
+        // The last node that told of a newer one may itself lag behind another.
+        let mut nodes = (0..self.cluster.nodes.len() as u32).map(NodeId);
+        self.editions.newer.is_some()
+            && nodes.any(|it| self.has_newer_layout(Peer::Node(it)) && self.is_warm(it))
     }
 
     pub(crate) fn hear_layout_word(&mut self, from: Peer, rights: Rights, bytes: Blob) {

@@ -128,7 +128,7 @@ impl Shard {
                 })
             }
             Query::Holders => self.inspecting(host, |it| {
-                Finding::Holders([it.set_stops(), it.actor_stops(None), it.former_interlocks()].concat())
+                Finding::Holders([it.set_stops(), it.actor_stops(None), it.closed_interlocks()].concat())
             }),
             Query::Records(_) | Query::Answers(_) => unreachable!("those are served apart"),
             Query::Parking(slot) => self.inspecting(host, move |it| {

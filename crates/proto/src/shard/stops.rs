@@ -1,13 +1,13 @@
 //! Reads which stops stand, for every inquiry that shows them.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::inspector::Inspector;
 use crate::{
     ActorId, Kind, Moment, Priority, SetId, Shown, Span,
     history::{Contents, Ending, Happened, Source, Told, WallTime},
     inquiry::Standing,
-    rules::{BY_SENDER, Occupant, Rule},
+    rules::{BY_SENDER, Cell, CellKey, Mark, Occupant, Rule},
     sets::{KeptStop, SetStop, Stopper},
     state::{Fact, Holders, StopList, StopRow},
 };
@@ -66,44 +66,68 @@ impl Inspector {
         }
     }
 
-    /// What holds each actor by an interlock that has left the rules file. The stop that closed it may have been resumed.
-    pub(crate) fn former_interlocks(&self) -> Vec<Standing> {
-        let (cells, mut all) = (&self.state.cells, Vec::new());
+    /// What holds each actor by an interlock and by no row. The stop that closed it may have been resumed while the rule
+    /// was out of the file, or the rule still is.
+    pub(crate) fn closed_interlocks(&self) -> Vec<Standing> {
         let is_former = |rule: &Rule| rule.is_interlock() && !self.file.has(rule.id);
-        if !self.state.added.rulebook.pages().values().any(|page| is_former(&page.rule)) {
+        let has_former = self.state.added.rulebook.pages().values().any(|page| is_former(&page.rule));
+        let (mut closed, mut all) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+        if !has_former && !self.file.has_any_holders() {
             return all;
         }
-        let closed = cells.iter().filter(|(_, cell)| cell.is_closed());
-        let closed = BTreeSet::from_iter(closed.map(|(key, _)| (key.rule, key.slot)));
-        for (&slot, actor) in self.state.actors.iter() {
-            let own =
-                self.rules.concerning(ActorId { shard: self.shard, slot }, actor.actor_type, &self.state);
-            // A shared one binds its members until its owner has found it open.
-            for rule in own.filter(|it| is_former(it) && (it.is_shared() || closed.contains(&(it.id, slot))))
-            {
-                let Some((kind, at)) = self.rules.last_closing(rule.id, slot, cells) else { continue };
-                let stop =
-                    self.unknown(Some(slot), kind, at.map_or(self.wall_time, |it| self.wall_time_of(it)));
-                let mut places = BTreeSet::from_iter(self.rules.taken_places(rule.id, slot, cells));
-                if places.is_empty() || rule.is_shared() {
-                    places = [Vec::new()].into();
-                }
-                for holder in places {
+        for (key, cell) in self.state.cells.iter().filter(|(_, cell)| cell.is_closed()) {
+            closed.entry((key.slot, key.rule)).or_default().push((key, cell));
+        }
+        let has_closed = BTreeSet::from_iter(closed.keys().map(|it| it.0));
+        for (&slot, actor) in self.state.actors.iter().filter(|it| has_former || has_closed.contains(it.0)) {
+            let id = ActorId { shard: self.shard, slot };
+            for rule in self.rules.concerning(id, actor.actor_type, &self.state) {
+                let cells = closed.get(&(slot, rule.id)).map_or(&[][..], Vec::as_slice);
+                let places = match (is_former(&rule), rule.is_shared()) {
+                    // It binds its members until its owner has found it open.
+                    (true, true) => [Vec::new()].into(),
+                    (true, false) => self.places(cells, &[]),
+                    (false, false) if !cells.is_empty() => self.places_without_rows(slot, &rule, cells),
+                    (false, _) => continue,
+                };
+                all.extend(places.into_iter().filter_map(|holder| {
+                    let (kind, at) = self.rules.last_closing(rule.id, slot, &self.state.cells)?;
+                    let stop =
+                        self.unknown(Some(slot), kind, at.map_or(self.wall_time, |it| self.wall_time_of(it)));
                     let sender =
                         holder.iter().find(|it| it.0 == BY_SENDER).and_then(|it| Occupant::parse(&it.1));
                     let operator_may_end = sender.is_some_and(|it| self.is_gone(&it.into()));
-                    let former_rule = Some(rule.name.clone());
-                    all.push(Standing {
-                        set: None,
-                        holder,
-                        operator_may_end,
-                        stop: stop.clone(),
-                        former_rule,
-                    });
-                }
+                    let former_rule = is_former(&rule).then(|| rule.name.clone());
+                    Some(Standing { set: None, holder, operator_may_end, stop, former_rule })
+                }));
             }
         }
         all
+    }
+
+    fn places(&self, cells: &[(&CellKey, &Cell)], stops: &[Mark]) -> BTreeSet<Vec<(String, String)>> {
+        cells.iter().flat_map(|(key, cell)| self.rules.taken_places(key, cell, stops)).collect()
+    }
+
+    /// Of a rule in the file. Only a stop's place ever has a row, and an overflow row may stand for any.
+    fn places_without_rows(
+        &self,
+        slot: u32,
+        rule: &Rule,
+        cells: &[(&CellKey, &Cell)],
+    ) -> BTreeSet<Vec<(String, String)>> {
+        let (rows, holders) = (self.state.stop_rows(slot), self.holders());
+        let is_stop = |kind| holders.resumes_of(slot, kind).is_some();
+        if !self.file.is_held_only_by(rule.id, is_stop)
+            || rows.iter().any(|it| it.stop.from == Stopper::Unknown)
+        {
+            return BTreeSet::new();
+        }
+        let stops = rows.iter().flat_map(|row| row.stop.copies());
+        let mut places =
+            self.places(cells, &Vec::from_iter(stops.flat_map(|it| holders.closing_marks(slot, &it))));
+        places.remove(&Vec::new());
+        places
     }
 
     /// Those of the dynamic sets that this shard is the primary owner of.

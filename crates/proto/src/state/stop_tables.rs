@@ -254,7 +254,7 @@ impl State {
                     self.added.former_stops.set(index, slot, None);
                 }
                 self.added.history.forget_former_stops(index);
-                self.added.has_adopted_stops.set(index, (), Some(()));
+                self.added.has_adopted_stops.set(index, (), Some(true));
             }
         }
     }

@@ -258,8 +258,6 @@ impl Rules {
                 holders.is_some_and(|it| it.is_held_by(holder) || it.has_more())
             };
             forgotten.undated.is_some_and(precedes) && (rule.is_revocable() || holds().any(is_held))
-                || rule.is_revocable()
-                    && date_of_start(cells, touch.cell.shard, rule.id).is_some_and(precedes)
                 || holds()
                     .filter_map(|(key, holder)| date(key, holder)?.unknown_to(decided.pair))
                     .any(precedes)
@@ -267,9 +265,17 @@ impl Rules {
         if is_closed {
             return Some(Stale::Closed);
         }
-        forgotten.revoked.filter(|&it| precedes(it))?;
-        let mut opened = touches.iter().filter_map(|touch| self.opened_by_touch(touch));
-        opened.find(|rule| rule.is_revocable()).map(|rule| Stale::Forgotten(rule.id))
+        // A rule knows nothing of revocations from before its start, either.
+        let may_be_revoked = |(touch, rule): &(&Touch, &Rule)| {
+            rule.is_revocable()
+                && forgotten
+                    .revoked
+                    .into_iter()
+                    .chain(date_of_start(cells, touch.cell.shard, rule.id))
+                    .any(precedes)
+        };
+        let mut opened = touches.iter().filter_map(|touch| Some((touch, self.opened_by_touch(touch)?)));
+        opened.find(may_be_revoked).map(|(_, rule)| Stale::Forgotten(rule.id))
     }
 
     /// Adds the dates to the `changes` that a turn makes. Timers and held messages from before it last until `awaited`.

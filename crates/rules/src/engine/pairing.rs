@@ -46,7 +46,7 @@ impl Mark {
         }
     }
 
-    fn place(&self) -> (&CellKey, &str) {
+    pub(super) fn place(&self) -> (&CellKey, &str) {
         (&self.cell, &self.holder)
     }
 
@@ -257,6 +257,11 @@ impl Rules {
     pub fn opening_marks(&self, program: &dyn Program, resume: &Subject<'_>) -> Vec<Mark> {
         let all = self.matching(&self.local, resume);
         marks(program, resume, all.filter(|it| it.rule.is_latching() && it.rule.opener() == Some(it.role)))
+    }
+
+    /// Whether this rule tells its holders apart, and only such kinds close it.
+    pub fn is_held_only_by(&self, id: super::RuleId, is_stop: impl Fn(Kind) -> bool) -> bool {
+        self.rule(id).is_some_and(|rule| rule.has_holders() && rule.kinds(rule.closer()).all(is_stop))
     }
 
     /// Whether a resume of this kind can open the mark's rule.

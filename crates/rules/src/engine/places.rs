@@ -1,6 +1,6 @@
 //! The places that an actor or a key holds in an interlock, so that an operator can free those of one that is gone.
 
-use super::{Cell, CellKey, Cells, Change, Key, Role, RuleId, Rules, Touch, keys::NOBODY};
+use super::{Cell, CellKey, Cells, Change, Key, Mark, Role, Rules, Touch, keys::NOBODY};
 use tidegate_base::{ActorId, ShardId};
 
 /// Who has a place.
@@ -46,24 +46,23 @@ impl Rules {
 
     /// What a turn that opens this cell would touch in the name of each who has a place there.
     pub fn openings_for_others<'a>(&self, own: &Touch, cells: &'a Cells) -> Vec<(Occupant<'a>, Touch)> {
-        let cell = cells.get(&own.cell).filter(|_| own.role == Role::Ends);
+        let cell = cells.get(&own.cell).filter(|_| own.role == Role::Ends && !self.is_shared(own.cell.rule));
         let others = cell.into_iter().flat_map(|it| self.occupants(&own.cell, it));
         others.map(|(name, occupant)| (occupant, Touch { holder: name.into(), ..own.clone() })).collect()
     }
 
-    /// For each place that is taken in an actor's interlock, what its `until` must have: each field or `@sender`, with
-    /// its value.
-    pub fn taken_places(&self, id: RuleId, slot: u32, cells: &Cells) -> Vec<Vec<(String, String)>> {
-        let Some(rule) = self.rule(id) else { return Vec::new() };
+    /// For each place that is taken in this cell, and by none of these `stops`, what its `until` must have: each field
+    /// or `@sender`, with its value.
+    pub fn taken_places(&self, key: &CellKey, cell: &Cell, stops: &[Mark]) -> Vec<Vec<(String, String)>> {
+        let Some(rule) = self.rule(key.rule) else { return Vec::new() };
         let until = rule.patterns.iter().find(|(role, _)| *role == Role::Ends).map(|(_, it)| &it.key);
         // Any `until` ends a default stop, and a stop whose key could not be read.
         let named = |(key, value): (Option<&Key>, &str)| {
             let is_known = value != NOBODY && !value.is_empty() && !value.starts_with('\0');
             Some((key?.name().filter(|_| is_known)?.to_owned(), value.to_owned()))
         };
-        let own = cells.iter().filter(|(key, _)| (key.rule, key.slot) == (id, slot));
-        let places = own.flat_map(|(key, cell)| cell.holder_names().map(move |holder| (key, holder)));
-        let keys = places.map(|(key, holder)| [(until, &*key.key), (Some(rule.paired_by()), holder)]);
+        let holders = cell.holder_names().filter(|&name| stops.iter().all(|it| it.place() != (key, name)));
+        let keys = holders.map(|holder| [(until, &*key.key), (Some(rule.paired_by()), holder)]);
         keys.map(|both| both.into_iter().filter_map(named).collect()).collect()
     }
 }

@@ -215,7 +215,7 @@ fn a_new_file_may_not_gather_a_stop_with_another_kind_but_a_stored_one_still_com
         ));
         let objection = |stops: &str| compile(&format!("stops = [{stops}]\n{rule}")).unwrap().objection;
         assert!(objection("'Lower'").unwrap().problem.contains("Lower to crane-1 is a stop"));
-        assert_eq!([objection(""), objection("'Lift', 'Lower'")], [None, None]);
+        assert_eq!([objection("'Stop'"), objection("'Lift', 'Lower'")], [None, None]);
     }
 }
 

@@ -338,11 +338,11 @@ fn a_permit_that_was_sent_before_a_revocation_is_void_under_any_new_rule() {
             assert!(yard.passes(0, "C", 0));
             files[1..].iter().for_each(|file| yard.edit(file));
             yard.wait(9000);
-            // This edit starts the rule empty, and so forgets which key was revoked.
-            let is_forgotten = *files[0] == by_another && !yard.by_apply;
-            let unknown = Reason::PastUnknown { rule: "lock/requires".into() };
-            let reason = if is_forgotten { unknown } else { Reason::Superseded };
-            assert_eq!(yard.trial.outcome(old), Outcome::Missed(reason));
+            // The new rule has not heard the revocation, and knows only that there may have been one.
+            let unknown = Reason::PastUnknown {
+                rule: format!("{}/requires", ["lock", "renamed"][files.len() - 2]).into(),
+            };
+            assert_eq!(yard.trial.outcome(old), Outcome::Missed(unknown));
             assert!(!yard.passes(0, "A", 0) && yard.passes(0, "B", 0) && yard.passes(0, "A", 0));
         });
     }
@@ -517,5 +517,8 @@ fn a_new_kind_of_permit_from_before_a_revocation_is_void_in_the_first_step() {
     assert!(yard.passes(0, "C", 0));
     yard.step(yard.rules.alongside(&lock(PERMIT)).unwrap(), |yard| yard.wait(2));
     yard.wait(4000);
-    assert_eq!(yard.trial.outcome(old), Outcome::Missed(Reason::Superseded));
+    assert_eq!(
+        yard.trial.outcome(old),
+        Outcome::Missed(Reason::PastUnknown { rule: "lock/requires".into() })
+    );
 }

@@ -9,15 +9,11 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use tidegate_node::{ClientTask, layout::Reread, link::Refusal};
-use tidegate_proto::{self as proto, Address, Instant, ShardId, Ticket};
+use tidegate_proto::{self as proto, Address, Instant, Ticket};
 
 use super::{
-    attachment::Post,
-    directories::Directories,
-    inquiries::{Answered, ReadError, result_of},
-    questions::Questions,
-    rereading::Rereading,
-    sent::Progress,
+    attachment::Post, directories::Directories, inquiries::OpenInquiries, questions::Questions,
+    rereading::Rereading, sent::Progress,
 };
 use crate::{Command, Directory, Endpoint, Event, Session};
 
@@ -31,7 +27,7 @@ pub(super) struct Hub {
     /// Each sender's queue of replies.
     pub(super) replies: FxHashMap<u32, async_channel::Sender<Command>>,
     pub(super) questions: Questions,
-    pub(super) inquiries: FxHashMap<u64, (ShardId, Answered)>,
+    pub(super) inquiries: OpenInquiries,
     pub(super) next_sender: u32,
     rereading: Rereading,
     /// Closed when the I/O thread has ended, so that nothing more will arrive.
@@ -51,7 +47,7 @@ impl Hub {
             endpoints: FxHashMap::default(),
             replies: FxHashMap::default(),
             questions: Questions::default(),
-            inquiries: FxHashMap::default(),
+            inquiries: OpenInquiries::default(),
             next_sender: 0,
             rereading,
             open,
@@ -118,9 +114,8 @@ impl Hub {
 impl ClientTask for Hub {
     fn step(&mut self, client: &mut proto::Client, now: Instant) -> Instant {
         while let Some((number, result)) = client.poll_reply() {
-            if let Some((shard, answered)) = self.inquiries.remove(&number) {
-                // Nobody may be waiting any more.
-                _ = answered.try_send((shard, result_of(shard, result)));
+            if self.inquiries.has(number) {
+                self.inquiries.hear(now, number, result);
             } else {
                 self.questions.hear_reply(client, number, result);
             }
@@ -138,7 +133,7 @@ impl ClientTask for Hub {
                 Address::Actor(_) => {}
             }
         }
-        self.questions.advance(client, now)
+        self.questions.advance(client, now).min(self.inquiries.advance(client, now))
     }
 
     fn take_layout(
@@ -173,8 +168,6 @@ impl ClientTask for Hub {
         self.tickets.drain().for_each(|(_, progress)| progress.wake());
         self.endpoints.drain().for_each(|(_, post)| post.end());
         self.replies.clear();
-        for (_, (shard, answered)) in self.inquiries.drain() {
-            _ = answered.try_send((shard, Err(ReadError::Disconnected)));
-        }
+        self.inquiries.end();
     }
 }

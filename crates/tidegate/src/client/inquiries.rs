@@ -1,12 +1,20 @@
 //! Asks shards about their committed state.
+//!
+//! An answer is read under the layout that it was made in. So a reply is held back until the client has its sender's,
+//! and whoever asks every shard lists them again after each reply.
 
+use rustc_hash::FxHashMap;
 use tidegate_proto::{
-    Lane, ShardId,
+    self as proto, Instant, Lane, ShardId, Span,
     inquiry::{Freshness, NoReply, Query, Reply},
 };
 
 use super::{Client, Connection};
 use crate::Unknown;
+
+/// A reply waits this long for its layout.
+const LAYOUT_WITHIN: Span = Span::secs(15);
+const LOOK_EVERY: Span = Span::millis(2);
 
 /// Why an actor, the history or a topic could not be read.
 #[derive(Clone, Debug, PartialEq, thiserror::Error, miette::Diagnostic)]
@@ -34,6 +42,10 @@ pub enum ReadError {
         "`status` says what the shard is waiting for. A node that hears under half of the nodes answers only the cluster key"
     ))]
     Silent(u32),
+    /// The shards that answered have a newer layout, which did not come in 15 s. It may have further shards and actors.
+    #[error("the cluster has a newer layout, which could not be fetched")]
+    #[diagnostic(help("check that all three ports of the nodes can be reached from here"))]
+    OldLayout,
     /// The text is not a cursor of this cluster.
     #[error("{0}")]
     Cursor(String),
@@ -42,22 +54,70 @@ pub enum ReadError {
     Disconnected,
 }
 
-pub(super) type Answered = async_channel::Sender<(ShardId, Result<Reply, ReadError>)>;
+type Answered = async_channel::Sender<(ShardId, Result<Reply, ReadError>)>;
 
-pub(super) fn result_of(shard: ShardId, result: Result<Reply, NoReply>) -> Result<Reply, ReadError> {
-    result.map_err(|why| match why {
-        NoReply::Forbidden => ReadError::Forbidden,
-        NoReply::Silent => ReadError::Silent(shard.0),
-    })
+struct Asked {
+    shard: ShardId,
+    answered: Answered,
+    needs_layout: bool,
+}
+
+impl Asked {
+    fn end(&self, result: Result<Reply, ReadError>) {
+        // Nobody may be waiting any more.
+        _ = self.answered.try_send((self.shard, result));
+    }
+}
+
+/// All of a connection's inquiries that have no result yet.
+#[derive(Default)]
+pub(super) struct OpenInquiries {
+    unanswered: FxHashMap<u64, Asked>,
+    /// Each with its reply, and until when that waits for its layout.
+    held: Vec<(Asked, Reply, Instant)>,
+}
+
+impl OpenInquiries {
+    pub(super) fn has(&self, number: u64) -> bool {
+        self.unanswered.contains_key(&number)
+    }
+
+    pub(super) fn hear(&mut self, now: Instant, number: u64, result: Result<Reply, NoReply>) {
+        let Some(asked) = self.unanswered.remove(&number) else { return };
+        match result {
+            Ok(reply) if asked.needs_layout => self.held.push((asked, reply, now + LAYOUT_WITHIN)),
+            Ok(reply) => asked.end(Ok(reply)),
+            Err(NoReply::Forbidden) => asked.end(Err(ReadError::Forbidden)),
+            Err(NoReply::Silent) => asked.end(Err(ReadError::Silent(asked.shard.0))),
+        }
+    }
+
+    /// Passes on the replies whose layout has come. Gives when to look again.
+    pub(super) fn advance(&mut self, client: &proto::Client, now: Instant) -> Instant {
+        let lacks = |reply: &Reply| client.lacks_layout_of(reply.from);
+        for (asked, reply, _) in self.held.extract_if(.., |(_, reply, until)| !lacks(reply) || *until <= now)
+        {
+            asked.end(if lacks(&reply) { Err(ReadError::OldLayout) } else { Ok(reply) });
+        }
+        if self.held.is_empty() { Instant::NEVER } else { now + LOOK_EVERY }
+    }
+
+    pub(super) fn end(&mut self) {
+        let all = self.unanswered.drain().map(|it| it.1).chain(self.held.drain(..).map(|it| it.0));
+        all.for_each(|it| it.end(Err(ReadError::Disconnected)));
+    }
 }
 
 impl Connection {
-    pub(super) fn inquire(&self, shard: ShardId, query: Query, freshness: Freshness, answered: &Answered) {
+    fn inquire(&self, shard: ShardId, query: Query, freshness: Freshness, answered: &Answered) {
+        // To park a machine is to stop it, which waits for no layout.
+        let asked =
+            Asked { shard, answered: answered.clone(), needs_layout: !matches!(query, Query::Parking(_)) };
         self.handle.with(Lane::Prompt, |hub, client, _| {
             if hub.has_ended() {
-                _ = answered.try_send((shard, Err(ReadError::Disconnected)));
+                asked.end(Err(ReadError::Disconnected));
             } else {
-                hub.inquiries.insert(client.inquire(shard, query, freshness), (shard, answered.clone()));
+                hub.inquiries.unanswered.insert(client.inquire(shard, query, freshness), asked);
             }
         });
     }
@@ -82,6 +142,20 @@ impl Inquiries {
 
     pub(crate) fn ask(&self, shard: ShardId, query: Query, freshness: Freshness) {
         self.client.connection().inquire(shard, query, freshness, &self.answered);
+    }
+
+    /// Gives each shard's result, also of those that the answers show `apply` to have added.
+    pub(crate) async fn ask_all(&self, query: Query) -> Vec<(ShardId, Result<Reply, ReadError>)> {
+        let (mut results, mut asked) = (Vec::new(), 0);
+        loop {
+            let known = self.client.directory().cluster().shards.len();
+            (asked..known).for_each(|it| self.ask(ShardId(it as u32), query.clone(), Freshness::Current));
+            asked = asked.max(known);
+            if results.len() == asked {
+                return results;
+            }
+            results.push(self.next().await);
+        }
     }
 
     pub(crate) async fn next(&self) -> (ShardId, Result<Reply, ReadError>) {

@@ -18,7 +18,7 @@ mod sent;
 use std::{convert::Infallible, ops::Deref, path::Path, sync::Arc, time::Duration};
 
 pub use attachment::{Attachment, Detached, Leaver};
-pub(crate) use connecting::{Purpose, when_up};
+pub(crate) use connecting::{Purpose, start_timers, when_up};
 use futures_lite::{FutureExt, future::block_on};
 pub(crate) use inquiries::Inquiries;
 pub use inquiries::ReadError;
@@ -132,6 +132,7 @@ impl Client {
 
     /// Starts connecting, and does not wait.
     pub(crate) fn start(layout: &Layout, key: ClientKey) -> Result<Self, Error> {
+        start_timers()?;
         #[cfg(feature = "http")]
         let page_token = key.page_token();
         let rereading = Rereading::new(layout.clone(), key.clone());

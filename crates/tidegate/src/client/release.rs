@@ -28,6 +28,9 @@ pub enum ReleaseError {
     /// The cluster has no zone of this name.
     #[error("the cluster has no zone named {0:?}")]
     NoSuchZone(String),
+    /// A newer layout did not come in time, so the shards that it adds may still be held.
+    #[error("the cluster has a newer layout, which could not be fetched")]
+    OldLayout,
     /// The other shards have been released.
     #[error("not every shard was released:{}{}", list(.silent, "does not answer"), list(.later, "has a hold that began after this order"))]
     #[diagnostic(help("`status` says what is still held. Check the yard, and give the order again"))]
@@ -56,7 +59,18 @@ impl Client {
     /// Does what `tidegate release restart` does, for one zone or for all, and waits at most this long. Machines that
     /// were stopped stay stopped. Call it only on the word of somebody who has checked the yard.
     pub fn blocking_release_restart(&self, zone: Option<&str>, within: Duration) -> Result<(), ReleaseError> {
-        self.release(&self.shards_of(zone)?, Held::RESTART, Instant::now(), within)
+        let (given, mut released) = (Instant::now(), 0);
+        let left = || within.saturating_sub(given.elapsed());
+        // The answers may tell of shards that `apply` has added, which come after the others.
+        while self.wait_for_layout(left()) {
+            let shards = self.shards_of(zone)?;
+            if shards.len() <= released {
+                return Ok(());
+            }
+            self.release(&shards[released..], Held::RESTART, given, left())?;
+            released = shards.len();
+        }
+        Err(ReleaseError::OldLayout)
     }
 
     /// A shard that only borrows a node of a zone is not among that zone's.

@@ -29,6 +29,8 @@ struct Known {
 struct Brakes {
     handed: FxHashSet<Address>,
     deadline: std::time::Instant,
+    /// When the latest of those became known.
+    last: Option<std::time::Instant>,
 }
 
 /// Reports that a connection left behind as it ended. They become true at the send's deadline.
@@ -71,7 +73,7 @@ impl Progress {
     /// For a safety send, with this much time left.
     pub(super) fn expect_brakes(&self, within: Duration) {
         let deadline = std::time::Instant::now() + within;
-        self.known().brakes = Some(Box::new(Brakes { handed: FxHashSet::default(), deadline }));
+        self.known().brakes = Some(Box::new(Brakes { handed: FxHashSet::default(), deadline, last: None }));
     }
 
     pub(super) fn record_brake(&self, actor: ActorId) {
@@ -80,9 +82,11 @@ impl Progress {
         if let Some(brakes) = brakes
             && std::time::Instant::now() < brakes.deadline
             && brakes.handed.insert(Address::Actor(actor))
-            && ledger.is_covered_by(&brakes.handed)
         {
-            self.wake();
+            brakes.last = Some(std::time::Instant::now());
+            if ledger.is_covered_by(&brakes.handed) {
+                self.wake();
+            }
         }
     }
 
@@ -183,6 +187,12 @@ impl Broadcast {
     /// that is not known by the deadline. That is all of them, unless the rules file declares the trip.
     pub async fn not_braked(&self) -> Vec<Address> {
         self.progress.not_braked().await
+    }
+
+    /// When the latest gateway was known to have braked.
+    #[cfg(feature = "cli")]
+    pub(crate) fn last_braked(&self) -> Option<std::time::Instant> {
+        self.progress.known().brakes.as_ref()?.last
     }
 
     /// Blocks for [`not_braked`](Self::not_braked).

@@ -46,13 +46,14 @@ struct Segment {
     is_written: bool,
 }
 
-/// The first process after a boot or a build copies the code once, and the others find that done.
-pub(super) fn map_in_huge_pages() {
+/// The first process after a boot or a build copies the code once, and the others find that done. Unless it
+/// `may_read`, it takes what the cache has.
+pub(super) fn map_in_huge_pages(may_read: bool) {
     for page in segments().into_iter().flat_map(|segment| segment.addresses.step_by(HUGE_PAGE_BYTES)) {
         advise(page..page + HUGE_PAGE_BYTES, libc::MADV_COLLAPSE);
     }
     // An unoptimised program is several times as large, and is not run for its speed.
-    if !cfg!(debug_assertions) {
+    if may_read && !cfg!(debug_assertions) {
         reread_if_small();
     }
 }

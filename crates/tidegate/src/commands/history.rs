@@ -21,7 +21,10 @@ fn connect(access: &Access, actor: Option<&str>) -> miette::Result<Client> {
     let (layout, key) = access.load()?;
     ensure!(key.grant().may_read(), ReadError::Forbidden);
     let client = Client::start_reader(&layout, key)?;
-    actor.map(|name| client.directory().any_actor(name)).transpose().into_diagnostic()?;
+    actor
+        .map(|name| futures_lite::future::block_on(client.look_up(|it| it.any_actor(name))))
+        .transpose()
+        .into_diagnostic()?;
     Ok(client)
 }
 

@@ -48,16 +48,22 @@ pub fn main(app: App) -> ExitCode {
         #[command(subcommand)]
         command: Standard,
     }
-    prepare_process();
-    Cli::parse().command.run(&app)
+    let command = Cli::parse().command;
+    command.prepare_process();
+    command.run(&app)
 }
 
 /// Maps the program's code in huge pages, refuses those that the kernel would give unasked, and sets up
 /// [`Heap`](crate::Heap) if that is its allocator. [`main`] does this.
 ///
-/// A binary with a command line of its own calls it once, before it starts any thread.
+/// A binary with a command line of its own calls it once, before it starts any thread. That may read its code from the
+/// disk again, so a process that sends a stop as it starts calls [`Standard::prepare_process`] or nothing.
 pub fn prepare_process() {
-    code::map_in_huge_pages();
+    prepare(true);
+}
+
+fn prepare(may_read: bool) {
+    code::map_in_huge_pages(may_read);
     crate::heap::keep_free_pages();
     tidegate_node::refuse_unasked_huge_pages();
 }
@@ -112,6 +118,11 @@ pub enum Standard {
 }
 
 impl Standard {
+    /// Like [`prepare_process`], but only a command that runs nodes waits for the disk.
+    pub fn prepare_process(&self) {
+        prepare(matches!(self, Self::Node(_) | Self::Up(_)));
+    }
+
     /// Runs the command. On failure it prints why, and returns exit code 1.
     pub fn run(self, app: &App) -> ExitCode {
         if ending::is_first_process() && !matches!(self, Self::Up(_) | Self::Node(_) | Self::Watch(_)) {

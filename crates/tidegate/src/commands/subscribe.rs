@@ -59,7 +59,11 @@ impl Subscribe {
         ensure!(self.patterns.iter().all(|it| key.grant().may_subscribe(it)), ReadError::TopicForbidden);
         let (copier, cursor) = Copier::open(self.cursor.as_deref(), self.append.as_deref())?;
         let client = Client::start_reader(&layout, key)?;
-        self.actor.as_deref().map(|name| client.directory().any_actor(name)).transpose().into_diagnostic()?;
+        self.actor
+            .as_deref()
+            .map(|name| futures_lite::future::block_on(client.look_up(|it| it.any_actor(name))))
+            .transpose()
+            .into_diagnostic()?;
         let subscription =
             client.subscribe(&selection.actor(self.actor.as_deref()).since(self.since), cursor)?;
         copier.run(&client, subscription.0, None, json_line)

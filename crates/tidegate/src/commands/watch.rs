@@ -88,7 +88,8 @@ impl Watch {
             told.call_once(|| _ = writeln!(io::stderr(), "{words}"));
             !matches!(reader.state(), State::Gone)
         })?;
-        let endpoint = client.directory().endpoint(&self.endpoint).map_err(Error::from)?;
+        let endpoint =
+            block_on(client.look_up(|names| names.endpoint(&self.endpoint))).map_err(Error::from)?;
         // An attachment would displace the successor that was started for the reader that has gone.
         if reader.state() == State::Gone {
             return Err(miette!("the program that reads the output has gone, so the endpoint is left alone"));

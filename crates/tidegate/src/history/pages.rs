@@ -38,6 +38,10 @@ pub(crate) trait Source {
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Self::Item>>;
     /// Whether a reader that does not follow gets this even if it came after its call.
     fn outlasts_call(&self, item: &Self::Item) -> bool;
+    /// For each item that such a reader meets. Whether it only replaces one that the reader has had.
+    fn replaces_another(&mut self, _: &Self::Item) -> bool {
+        false
+    }
 }
 
 pub(crate) struct Page<T> {
@@ -63,7 +67,7 @@ struct Feed<T> {
 
 impl<T> Page<T> {
     /// Leaves out what came after the rings had so many records. The page began at `from`.
-    fn end_at<S: Source<Item = T>>(&mut self, source: &S, from: Marks, committed: [u64; 2]) {
+    fn end_at<S: Source<Item = T>>(&mut self, source: &mut S, from: Marks, committed: [u64; 2]) {
         let rank = |ring: u8| usize::from(ring - S::RINGS.start);
         let is_earlier = |(ring, place, item): &&(u8, Bookmark, T)| {
             place.mark.next <= committed[rank(*ring)] || source.outlasts_call(item)
@@ -74,6 +78,10 @@ impl<T> Page<T> {
             (self.end, self.has_more) = (from, false);
             self.found.iter().for_each(|(ring, place, _)| self.end[rank(*ring)] = *place);
         }
+        // Otherwise a reader that is slower than the topic would never end.
+        self.found.retain(|(ring, place, item)| {
+            !source.replaces_another(item) || place.mark.next <= committed[rank(*ring)]
+        });
     }
 }
 
@@ -105,8 +113,7 @@ impl<S: Source> Pages<S> {
         let (feeds, heads, awaited, unreached, poll_at, failure) = Default::default();
         let mut pages =
             Self { source, inquiries, cursor, only, feeds, heads, awaited, unreached, poll_at, failure };
-        pages.ask_all();
-        pages.awaited = pages.feeds.keys().copied().collect();
+        pages.add_feeds();
         Ok(pages)
     }
 
@@ -156,22 +163,28 @@ impl<S: Source> Pages<S> {
         }
     }
 
-    /// Also the shards that `apply` has added since the last time.
-    fn ask_all(&mut self) {
-        let all = (0..self.inquiries.client().directory().cluster().shards.len() as u32).map(ShardId);
-        for shard in all.filter(|&shard| self.only.is_none_or(|only| only == shard)) {
-            self.feeds.entry(shard).or_insert_with(|| {
-                let (found, end) = (VecDeque::new(), self.cursor.marks(shard, S::RINGS.start));
-                let page = Page { found, end, committed: [0; 2], has_more: true, is_behind: false };
-                Feed {
-                    page,
-                    is_asking: false,
-                    was_early: false,
-                    freshness: Freshness::Current,
-                    at_call: None,
-                }
-            });
+    /// Begins to read the shards that it has no feed of. Any answer may show that `apply` has added some.
+    fn add_feeds(&mut self) {
+        let known = self.inquiries.client().directory().cluster().shards.len() as u32;
+        let all = self.only.map_or(0..known, |only| only.0..only.0 + 1);
+        for shard in all.skip(self.feeds.len()).map(ShardId) {
+            let (found, end) = (VecDeque::new(), self.cursor.marks(shard, S::RINGS.start));
+            let page = Page { found, end, committed: [0; 2], has_more: true, is_behind: false };
+            let feed = Feed {
+                page,
+                is_asking: false,
+                was_early: false,
+                freshness: Freshness::Current,
+                at_call: None,
+            };
+            self.feeds.insert(shard, feed);
+            self.awaited.insert(shard);
+            self.ask(shard);
         }
+    }
+
+    fn ask_all(&mut self) {
+        self.add_feeds();
         Vec::from_iter(self.feeds.keys().copied()).into_iter().for_each(|shard| self.ask(shard));
     }
 
@@ -195,6 +208,7 @@ impl<S: Source> Pages<S> {
     }
 
     fn take(&mut self, (shard, answer): (ShardId, Result<Reply, ReadError>)) {
+        self.add_feeds();
         let feed = self.feeds.get_mut(&shard).expect("it was asked");
         (feed.is_asking, feed.page.has_more) = (false, false);
         self.awaited.remove(&shard);
@@ -213,13 +227,14 @@ impl<S: Source> Pages<S> {
                     feed.at_call = feed.at_call.or((!page.is_behind).then_some(page.committed));
                 }
                 if let Some(committed) = feed.at_call.filter(|_| self.poll_at.is_none()) {
-                    page.end_at(&self.source, feed.page.end, committed);
+                    page.end_at(&mut self.source, feed.page.end, committed);
                 }
                 feed.freshness = if page.is_behind { Freshness::Current } else { Freshness::Leader };
                 feed.page = page;
                 self.move_on(shard);
             }
             Err(ReadError::Silent(_)) => {}
+            Err(ReadError::OldLayout) if self.follows() => {}
             Err(ReadError::Forbidden) => self.failure = Some(S::FORBIDDEN),
             Err(why) => self.failure = Some(why),
         }

@@ -223,8 +223,9 @@ pub(super) fn visit(seeds: &[Location], key: &ClientKey) -> Result<Visitor, Erro
         cluster: Digest::UNKNOWN,
     };
     if !seeds.is_empty() && network.nodes.iter().all(|node| node.ip().is_unspecified()) {
-        return Err(Error::Unreachable("none of those hosts can be found".into()));
+        return Err(Error::unfound_hosts());
     }
+    crate::client::start_timers()?;
     let cluster = Arc::new(Cluster { nodes: vec![spec; seeds.len()], ..Cluster::default() });
     let idle: fn(&mut proto::Client, proto::Instant) -> proto::Instant = |_, _| proto::Instant::NEVER;
     Ok(tidegate_node::run_client(ClientSetup { cluster, network, key: key.clone(), faults: None }, idle)?)

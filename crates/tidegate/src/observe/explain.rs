@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use tidegate_proto::{
-    Address, NodeId, Priority, Reason, Span,
+    Address, HORIZON, NodeId, Priority, Reason, Span,
     observe::{Answer, Failure, Fate, Hold, Route, Trace},
 };
 
@@ -110,7 +110,7 @@ impl Explanation {
             rule: failure.reason.as_ref().and_then(rule_in),
             why: why(layout, failure),
             stages: failure.trace.zip(failure.route).map(|it| stages(failure.fate, it)).unwrap_or_default(),
-            clock_doubt_ms: failure.trace.map(|trace| ms(trace.doubt)),
+            clock_doubt_ms: failure.trace.filter(|it| it.doubt <= HORIZON).map(|trace| ms(trace.doubt)),
             count: failure.count,
         }
     }
@@ -219,7 +219,8 @@ fn stages(fate: Fate, (trace, route): (Trace, Route)) -> Vec<Stage> {
         let end = end.filter(|&end| end > start)?;
         Some(Stage { ms: ms(end - std::mem::replace(&mut start, end)), what })
     };
-    ends.into_iter().filter_map(stage).collect()
+    // If the time was lost in a full outage, nobody knows how long the first took.
+    ends.into_iter().filter_map(stage).skip((trace.doubt > HORIZON).into()).collect()
 }
 
 impl fmt::Display for Explanation {

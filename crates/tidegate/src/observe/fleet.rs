@@ -5,7 +5,7 @@ use std::{
     fmt,
 };
 
-use futures_lite::future::block_on;
+use futures_lite::future::{block_on, zip};
 use serde::Serialize;
 use tidegate_proto::{
     ActorId, Held, ShardId,
@@ -57,13 +57,11 @@ impl Watcher {
     /// Asks every shard, and blocks for some seconds if one is silent. The key must be an operator's, or have been issued
     /// with `--read`. `overview` is [this watcher's](Self::overview).
     pub fn fleet(&self, overview: &Overview) -> Result<Fleet, ReadError> {
-        let (names, inquiries) = (self.client.directory(), Inquiries::new(&self.client));
-        let shards = (0..names.cluster().shards.len() as u32).map(ShardId);
-        shards.clone().for_each(|shard| inquiries.ask(shard, Query::Fleet, Freshness::Current));
-        let stops = self.client.blocking_stops()?;
-        let mut found = BTreeMap::new();
-        for _ in shards {
-            match block_on(inquiries.next()) {
+        let inquiries = Inquiries::new(&self.client);
+        let (results, stops) = block_on(zip(inquiries.ask_all(Query::Fleet), self.client.stops()));
+        let (names, stops, mut found) = (self.client.directory(), stops?, BTreeMap::new());
+        for result in results {
+            match result {
                 (shard, Ok(Reply { freshness: Freshness::Current, finding: Finding::Fleet(own), .. })) => {
                     found.insert(shard, BTreeMap::from_iter(own.into_iter().map(|it| (it.slot, it))));
                 }

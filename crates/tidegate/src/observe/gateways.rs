@@ -34,6 +34,11 @@ pub struct GatewayView {
 }
 
 impl GatewayView {
+    /// Whether it has not left, and cannot brake its machine.
+    pub(super) fn has_failed(&self) -> bool {
+        matches!(self.contact, Some(Contact::Silent | Contact::Deaf | Contact::Hung))
+    }
+
     pub(super) fn is_well(&self) -> bool {
         self.contact == Some(Contact::Heard) && !self.is_tripped && self.not_braked.is_empty()
     }

@@ -142,10 +142,10 @@ impl Client {
     /// Reads an actor such as `carrier/7`, or a spawned one such as `@3.1048576`, without giving it a turn. The key
     /// must be an operator's, or have been issued with `--read`.
     pub async fn inspect(&self, actor: &str) -> Result<Inspection, ReadError> {
-        let (names, inquiries) = (self.directory(), Inquiries::new(self));
-        let id = names.any_actor(actor)?;
+        let (id, inquiries) = (self.look_up(|names| names.any_actor(actor)).await?, Inquiries::new(self));
         inquiries.ask(id.shard, Query::Actor(id.slot), Freshness::Current);
         let Reply { from, freshness, finding } = inquiries.next().await.1?;
+        let names = self.directory();
         let Finding::Actor(Some(mut found)) = finding else {
             // A replica that is behind has not seen the latest spawns.
             if freshness != Freshness::Current {

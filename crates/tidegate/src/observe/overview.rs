@@ -32,7 +32,7 @@ pub struct Overview {
     /// The cluster's name.
     pub cluster: String,
     /// Every node answers and is ready, every shard has its three replicas, and no trouble stands.
-    /// Gateways do not count, but a stop that has missed one does, unless its machine is parked.
+    /// No gateway is silent, deaf or hung, and no stop has missed one, unless its machine is parked.
     pub healthy: bool,
     /// The newest version of the layout that any node has; 0 until they have agreed on the first.
     pub layout_version: u32,
@@ -202,7 +202,8 @@ impl Overview {
             cluster: layout.name().into(),
             healthy: troubles.is_empty()
                 && nodes.iter().all(|node| node.state != NodeState::Waiting)
-                && shards.iter().all(|shard| shard.trouble.is_none()),
+                && shards.iter().all(|shard| shard.trouble.is_none())
+                && !gateways.iter().any(GatewayView::has_failed),
             layout_version: nodes.iter().map(|node| node.layout_version).max().unwrap_or(0),
             file_differences: Vec::new(),
             zones: zones(cluster).into_iter().map(zone_view).collect(),

@@ -68,12 +68,11 @@ pub struct StopView {
 impl Client {
     /// Asks every shard which stops stand. The key must be an operator's, or have been issued with `--read`.
     pub async fn stops(&self) -> Result<Stops, ReadError> {
-        let (names, inquiries) = (self.directory(), Inquiries::new(self));
-        let mut unreached = BTreeSet::from_iter(0..names.cluster().shards.len() as u32);
-        unreached.iter().for_each(|&shard| inquiries.ask(ShardId(shard), Query::Holders, Freshness::Current));
+        let results = Inquiries::new(self).ask_all(Query::Holders).await;
+        let (names, mut unreached) = (self.directory(), BTreeSet::from_iter(0..results.len() as u32));
         let (mut found, mut has_answer) = (Vec::new(), false);
-        for _ in 0..unreached.len() {
-            match inquiries.next().await {
+        for result in results {
+            match result {
                 (shard, Ok(Reply { freshness, finding: Finding::Holders(own), .. })) => {
                     if freshness == Freshness::Current {
                         unreached.remove(&shard.0);

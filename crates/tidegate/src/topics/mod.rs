@@ -20,6 +20,7 @@
 mod item;
 
 use std::{
+    collections::HashSet,
     ops::Range,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::SystemTime,
@@ -98,7 +99,12 @@ impl Selection {
 }
 
 /// One reader, among all of its process.
-pub(crate) struct Reader(u64, Wanted);
+pub(crate) struct Reader {
+    number: u64,
+    wanted: Wanted,
+    /// The actors and topics whose latest records it has had, unless it follows.
+    had: HashSet<(String, String)>,
+}
 
 impl Source for Reader {
     type Item = Item;
@@ -107,13 +113,13 @@ impl Source for Reader {
     const FORBIDDEN: ReadError = ReadError::TopicForbidden;
 
     fn query(&self, [from, _]: Marks, is_placed: bool, waits: bool) -> Query {
-        let mut wanted = self.1.clone();
+        let mut wanted = self.wanted.clone();
         wanted.filter.since.take_if(|_| is_placed);
-        Query::Records(Box::new(PageRequest { reader: self.0, wanted, from, waits }))
+        Query::Records(Box::new(PageRequest { reader: self.number, wanted, from, waits }))
     }
 
     fn since(&self) -> Option<tidegate_proto::history::Since> {
-        self.1.filter.since
+        self.wanted.filter.since
     }
 
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Item>> {
@@ -130,7 +136,11 @@ impl Source for Reader {
 
     /// A gap may stand for earlier records, and so may one that has replaced its actor's latest.
     fn outlasts_call(&self, item: &Item) -> bool {
-        self.1.latest_only || matches!(item, Item::Gap(_))
+        self.wanted.latest_only || matches!(item, Item::Gap(_))
+    }
+
+    fn replaces_another(&mut self, item: &Item) -> bool {
+        matches!(item, Item::Record(it) if self.wanted.latest_only && !self.had.insert((it.actor.clone(), it.topic.clone())))
     }
 }
 
@@ -146,7 +156,12 @@ impl Client {
         let (only, filter) = selection.filter.resolve(self)?;
         let wanted =
             Wanted { patterns: selection.patterns.clone(), filter, latest_only: selection.latest_only };
-        let pages = Pages::new(self, Reader(READERS.fetch_add(1, Relaxed), wanted), only, after)?;
+        let pages = Pages::new(
+            self,
+            Reader { number: READERS.fetch_add(1, Relaxed), wanted, had: HashSet::new() },
+            only,
+            after,
+        )?;
         Ok(Subscription(if selection.follows { pages.follow() } else { pages }))
     }
 }

@@ -124,6 +124,21 @@ fn a_crossing_ends_though_its_old_sets_owner_is_restored_from_before_it_joined()
     assert_eq!(port.sets_of(1), ["quay", "chargers"]);
 }
 
+#[test]
+fn a_join_ends_though_no_leader_of_its_shard_lasts_for_a_second() {
+    let mut port = Port::new(YARD, &trip());
+    port.tell(1, [join("yard")]);
+    let shard = port.rig(1).id().shard;
+    for _ in 0..4 {
+        let leader = port.sim.world().leaders(shard)[0];
+        port.sim.world().kill(node(leader.0));
+        port.sim.run_for(millis(400));
+        port.sim.world().restart(leader);
+        port.sim.run_for(millis(400));
+    }
+    assert_eq!(port.sim.state(port.rig(1)).joined.len(), 1);
+}
+
 /// Gives these nodes their older disks, while the others run on.
 fn roll_back(port: &mut Port, nodes: std::ops::Range<u32>, disks: Vec<DiskImage>) {
     let world = port.sim.world();

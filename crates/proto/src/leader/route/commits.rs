@@ -30,6 +30,10 @@ impl Router {
                 AfterCommit::Group(committed) => self.handle_group_commit(cx, *committed),
                 AfterCommit::Send { to, lane, frame } => net.send_to(to, step.at_once(lane), *frame),
                 AfterCommit::Gateway(word) => word.send_by_all(net, Lane::Prompt),
+                AfterCommit::Witness => {
+                    crate::leader::sets::note_witness(cx);
+                    self.answer_restore(cx);
+                }
                 AfterCommit::Node(node, frame) => {
                     net.send(Peer::Node(node), step.at_once(Lane::Prompt), *frame)
                 }

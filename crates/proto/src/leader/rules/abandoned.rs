@@ -19,7 +19,7 @@ use crate::{
         schedule::Item,
         sets,
     },
-    rules::{CellKey, Occupant, Scan, Touch, free_places},
+    rules::{CellKey, Occupant, Role, Scan, Touch, free_places},
     sets::Stopper,
 };
 
@@ -67,20 +67,17 @@ impl RuleGate {
         }
     }
 
-    /// Has an operator's resume also open the places of those who are gone, in the interlocks that have left the file.
-    /// No row may be left to end those.
+    /// Has an operator's resume also open the places of those who are gone. After an edit, no row may be left to end those.
     pub(super) fn stand_in_for_the_gone(&self, view: View, item: &Item, touches: &mut Cow<'_, [Touch]>) {
         let Some((Address::Client { client, .. }, message)) = item.work.seen() else { return };
-        let is_former = |it: &&Touch| !view.host.rules.has(it.rule());
-        if !touches.iter().any(|it| is_former(&it))
+        if !touches.iter().any(|it| it.role() == Role::Ends)
             || !view.host.permit(client).is_some_and(|it| it.grant.operator)
             || message.kind != RESUME && !self.resumes(view.actor(item.slot), message.kind)
         {
             return;
         }
         let decided = super::decided(view, item).earliest;
-        let all =
-            touches.iter().filter(is_former).flat_map(|it| self.openings_for_others(it, &view.state.cells));
+        let all = touches.iter().flat_map(|it| self.openings_for_others(it, &view.state.cells));
         let gone = all.filter(|(occupant, _)| sets::was_gone(view, &(*occupant).into(), decided));
         let (gone, touches) = (Vec::from_iter(gone.map(|it| it.1)), touches.to_mut());
         touches.extend(gone);

@@ -92,6 +92,9 @@ pub(super) fn enrol(cx: &mut Context, set: SetId, actor: ActorId, enrolment: Enr
         keep_membership(cx, set, actor);
     }
     cx.log.record(Op::Set(SetChange::Enrol { set, actor, enrolment }));
+    if enrolment.left.is_none() {
+        note_fact(cx, Fact::Enrolled(set, actor), Some(cx.now));
+    }
     if is_primary_owner && stays && cx.host.rules.trips().of(actor).next().is_some() {
         note_fact(cx, Fact::Asked(set, actor), Some(cx.now));
     }

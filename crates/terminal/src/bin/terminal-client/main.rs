@@ -33,8 +33,13 @@ fn main() -> anyhow::Result<()> {
     let Arguments { cluster, key, role } = Arguments::parse();
     let client = Client::open_when_up(cluster, key, || true)?;
     match role {
-        Role::Feed { database } => feed::run(&client, database.connect(NoTls)?),
-        Role::Reader { database } => reader::run(&client, database.connect(NoTls)?),
+        Role::Feed { database } => feed::run(&client, connect(database)?),
+        Role::Reader { database } => reader::run(&client, connect(database)?),
         Role::Gateway { machines } => gateway::run(&client, &machines),
     }
+}
+
+/// The connection fails within half a minute if the database's host is gone, so that a supervisor can start another run.
+fn connect(mut database: postgres::Config) -> Result<postgres::Client, postgres::Error> {
+    database.keepalives_idle(tidegate::secs(10)).tcp_user_timeout(tidegate::secs(20)).connect(NoTls)
 }

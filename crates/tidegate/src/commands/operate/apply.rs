@@ -121,6 +121,12 @@ impl Apply {
         let changes_actors =
             first.head().growth().is_building() && first.head().growth() != parent.head().growth();
         let clusters = parent.cluster().zip(first.cluster()).filter(|_| changes_actors);
+        ensure!(
+            !parent.head().growth().is_building()
+                || clusters.as_ref().is_none_or(|(old, new)| old.retirements.zones != new.retirements.zones),
+            help = "start the nodes that it waits for, or retire their zone",
+            "nothing was changed, since the last change of actors or sets has not finished"
+        );
         // An addition is compiled beside the actors from before it, which only its versions know.
         let vetted = if changes_actors {
             first.second_step().into_iter().chain([first]).collect()

@@ -10,7 +10,7 @@ use miette::{bail, ensure};
 use tidegate_proto::{NodeId, Order, Role, Seating, ShardId, ShardSpec, Wait};
 
 use crate::{
-    Client, ClientKey, Layout,
+    Client, ClientKey, Layout, ReadError,
     commands::{Access, say},
     millis,
 };
@@ -42,7 +42,9 @@ impl OperatorOptions {
             || None,
         ))?;
         let (layout, patience) = (client.layout(), Duration::from_secs(self.timeout));
-        Ok(Operator { client, layout, patience, heard: BTreeMap::new() })
+        let mut operator = Operator { client, layout, patience, heard: BTreeMap::new() };
+        operator.follow_layout()?;
+        Ok(operator)
     }
 }
 
@@ -64,6 +66,28 @@ struct Heard {
 }
 
 impl Operator {
+    /// An order for every shard must know those that `apply` has added.
+    fn follow_layout(&mut self) -> miette::Result<()> {
+        ensure!(self.client.wait_for_layout(self.patience), ReadError::OldLayout);
+        self.layout = self.client.layout();
+        Ok(())
+    }
+
+    /// Surveys the shards that `list` gives, and does so again if their answers tell of further ones.
+    pub(super) fn survey_all(
+        &mut self,
+        list: impl Fn(&Self) -> miette::Result<Vec<ShardId>>,
+    ) -> miette::Result<Vec<ShardId>> {
+        loop {
+            let shards = list(self)?;
+            self.survey(&shards)?;
+            self.follow_layout()?;
+            if list(self)? == shards {
+                return Ok(shards);
+            }
+        }
+    }
+
     pub(super) fn spec(&self, shard: ShardId) -> &ShardSpec {
         &self.layout.cluster().shards[shard.0 as usize]
     }
@@ -86,8 +110,7 @@ impl Operator {
 
     /// The shards near a node, and any that say that they have to do with it: its zone in the file may have been changed since.
     pub(super) fn shards_for(&mut self, node: NodeId) -> miette::Result<Vec<ShardId>> {
-        let mut shards = self.all_shards();
-        self.survey(&shards)?;
+        let mut shards = self.survey_all(|it| Ok(it.all_shards()))?;
         let near = self.shards_near(node);
         let names_it = |Seating { members, wishes, .. }: &Seating| {
             members.iter().chain(&wishes.places).chain(&wishes.drained).any(|&it| it == node)

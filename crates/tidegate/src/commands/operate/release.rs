@@ -25,8 +25,7 @@ impl Release {
         // The wait for a connection must not let a later hold pass for an earlier one.
         let given = Instant::now();
         let (mut operator, name) = (self.options.connect()?, &*self.name);
-        let mut shards = operator.client.shards_of(self.zone.as_deref())?;
-        operator.survey(&shards)?;
+        let mut shards = operator.survey_all(|it| Ok(it.client.shards_of(self.zone.as_deref())?))?;
         let holds = |shard| operator.seating(shard).into_iter().flat_map(|it| &it.holds).map(|it| &*it.name);
         let all = BTreeSet::from_iter(shards.iter().flat_map(|&shard| holds(shard)));
         if !all.contains(name) {

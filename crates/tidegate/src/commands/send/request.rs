@@ -146,12 +146,19 @@ impl<'a> Request<'a> {
         let due = asked.filter(|_| self.is_safety(defaults)).and_then(|asked| asked.checked_add(within));
         Ok(Box::pin(async move {
             let reports = sent.outcomes().await;
-            let late = due.and_then(|due| last_turn(&reports)?.checked_duration_since(due));
+            let turned = last_turn(&reports);
+            let not_braked = if braked { Some(sent.not_braked().await) } else { None };
+            // A brake is ahead of its turn, though word of it may come later.
+            let last = turned.or_else(|| sent.last_braked().filter(|_| braked));
+            let late = due.and_then(|due| last?.checked_duration_since(due));
             let response = match late {
                 Some(by) => Response::Late(Response::Reports(reports).into(), by),
                 None => Response::Reports(reports),
             };
-            if braked { Response::Stop(response.into(), sent.not_braked().await) } else { response }
+            match not_braked {
+                Some(not_braked) => Response::Stop(response.into(), not_braked),
+                None => response,
+            }
         }))
     }
 

@@ -60,7 +60,9 @@ fn the_seeds_that_once_failed_pass() {
     for seed in [35, 132, 177, 419, 1656, 2306, 2577, 2620] {
         search(Rules("123"), seed..seed + 1, 1, Stories::Whole);
     }
-    search(Rules("1234"), 1026..1027, 1, Stories::Whole);
+    for seed in [1026, 11487, 13298, 13361] {
+        search(Rules("1234"), seed..seed + 1, 1, Stories::Whole);
+    }
 }
 
 #[test]

@@ -5,7 +5,7 @@ use tidegate::{NodeId, prelude::*};
 
 use super::{
     cast::Scope,
-    draw::{Change, Draw, HOLDERS, Pairing, Route, Rules, ZONES},
+    draw::{Change, Draw, HOLDERS, OPERATOR, Pairing, Route, Rules, ZONES},
     record::{Call, Sender},
     steps::Trial,
     terminal::Terminal,
@@ -107,6 +107,27 @@ fn an_edit_pairs_each_stop_that_stands() {
         trial.make(Change::Add, 0);
         trial.finish_applying();
         trial.edit(Pairing::Field);
+        judge(trial);
+    }
+}
+
+/// An operator ends a button's stop while its interlock is out of the file. The button's key may then be revoked.
+#[test]
+fn an_interlock_that_comes_back_closed_is_listed() {
+    for is_revoked in [false, true] {
+        let mut trial = begin(false, Pairing::Sender);
+        let send = |trial: &mut Trial, is_stop, key| {
+            let call = Call::new(is_stop, Sender::Key(key), Scope::Cart(2), trial.terminal.now());
+            trial.terminal.send(call, Terms::safety(millis(200)));
+            trial.terminal.run(millis(300));
+        };
+        (1..3).for_each(|key| send(&mut trial, true, key));
+        trial.edit(Pairing::None);
+        send(&mut trial, false, OPERATOR);
+        trial.edit(Pairing::Sender);
+        if is_revoked {
+            trial.make(Change::Revoke, 2);
+        }
         judge(trial);
     }
 }
