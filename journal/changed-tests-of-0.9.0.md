@@ -139,7 +139,7 @@ The drill's test has since been tightened: at most two seeds may charge, four st
 
 | test | change | why |
 |---|---|---|
-| `processors::a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts` | The shares that were expected at three times the load are now expected at 3.5 times. At three times, 80% or more of bulk and 99% of normal traffic must now pass. | A node that is short now batches, so 95% of bulk passes at three times, where the test allowed at most 80%. |
+| `processors::a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts` | None in the end. For one commit its shortage was at 3.5 times the load, and not three. | Its seed then passed 95% of bulk, where it allows at most 80%. That was taken for a gain, but other seeds passed 50% to 59%. |
 | `swarm::a_shards_ordinary_turns_run_once_the_faults_have_ended` | Gone. Its seed, 27, is in the swarm again. | It expected [dates-11](bugs/0.6.0/dates-11.md), and the seed now passes. Seeds 159 and 576 failed in its place. |
 
 ## Strict again

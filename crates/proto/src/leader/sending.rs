@@ -226,7 +226,7 @@ impl Sender {
         let (step, priority) = (log.step(), id.stream.track.priority());
         let is_awaited = log.is_waiting(id.stream.party) && !id.stream.track.is_safety();
         let slack = if is_awaited { Span::ZERO } else { message.wanted_by(step.period) - log.now().upper };
-        log.seal_by(step.send_by(priority, slack));
+        log.seal_by(step.send_by(priority, slack - step.margin));
         // The next stop supersedes a command that is still on its way, however far off its deadline is.
         let is_command = matches!(id.stream.party.address(message.target), Address::Endpoint(_))
             && matches!(priority, Priority::Control | Priority::Normal);

@@ -1,7 +1,7 @@
-//! How often a process ticks.
+//! How often a node ticks.
 //!
 //! A message goes by ticks only if its deadline has room for several. Hurrying one takes packets, wake-ups and syncs of
-//! its own, while a tick serves all that wait. So a process that often handles short deadlines ticks faster, until they
+//! its own, while a tick serves all that wait. So a node that often handles short deadlines ticks faster, until they
 //! are short no more, and one that seldom does hurries those few. `journal/short-deadlines.md` has the measurements.
 //!
 //! # Why it is safe
@@ -88,11 +88,11 @@ impl Rhythm {
         self.period
     }
 
-    /// Gives the time to the next tick. More of them would only lengthen the queue of a slow disk or a congested link.
-    pub(super) fn observe_tick(&mut self, is_congested: bool) -> Span {
-        let is_slow = self.is_disk_slow || is_congested;
+    /// Gives the time to the next tick. More of them would only lengthen the queue of a slow disk.
+    pub(super) fn observe_tick(&mut self, keeps_tick: bool) -> Span {
+        let keeps_tick = keeps_tick || self.is_disk_slow;
         let wanted = std::mem::replace(&mut self.wanted, self.tick);
-        let wanted = if is_slow { self.tick } else { wanted };
+        let wanted = if keeps_tick { self.tick } else { wanted };
         self.need = if wanted < self.period {
             NEED_MAX.min(self.need + NEED_STEP)
         } else {
@@ -110,7 +110,7 @@ impl Rhythm {
         }
         let followed = self.followed[0].min(self.followed[1]);
         self.followed = [Period::WHOLE, self.followed[0]];
-        if is_slow || followed >= self.for_followers() {
+        if keeps_tick || followed >= self.for_followers() {
             self.period
         } else {
             (self.tick * i64::from(followed.0) / SHARES).max(self.shortest())

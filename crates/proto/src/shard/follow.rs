@@ -33,6 +33,8 @@ pub(super) struct Following {
     pub heard_at: Instant,
     acknowledged_at: Instant,
     asked_again_at: Instant,
+    /// When the message arrived that showed the gap.
+    gap_since: Instant,
     /// When it last had all that its leader had committed.
     pub in_step_at: Option<Instant>,
 }
@@ -115,6 +117,9 @@ impl Shard {
         if effect == Effect::Gap {
             let at = now + if answer == Lane::Lazy { host.net.step.tick / 4 } else { URGENT_GAP };
             let at = at.max(following.asked_again_at);
+            if following.gap.is_none() {
+                following.gap_since = now - host.net.unread;
+            }
             following.gap =
                 Some(following.gap.map_or((at, answer), |(was, lane)| (at.min(was), lane.min(answer))));
             if following.early.len() == EARLY_MAX {
@@ -142,8 +147,11 @@ impl Shard {
             return;
         }
         let (step, following) = (host.net.step, &mut self.following);
-        if let Some((_, lane)) =
-            following.gap.take_if(|&mut (at, lane)| at <= step.now && (step.on_tick || lane != Lane::Lazy))
+        // What is missing may lie unread. To ask for it would pass for a loss, and bring repeats, slices and parity.
+        if !host.net.reading.is_short_of(following.gap_since)
+            && let Some((_, lane)) = following
+                .gap
+                .take_if(|&mut (at, lane)| at <= step.now && (step.on_tick || lane != Lane::Lazy))
         {
             // The next message that does not fit asks again, once the answer has had time to come.
             following.asked_again_at = step.now + if lane == Lane::Lazy { step.tick } else { URGENT_GAP * 5 };

@@ -119,21 +119,21 @@ fn other_programs_that_fill_its_host_make_a_node_refuse_only_what_its_share_cann
 
 #[test]
 fn stolen_time_hides_no_host_that_is_full() {
-    let report = shortage_with(2.0, ", steal = { mean = 0.3, most = 0.3, spell = '1s', freeze = '500us' }");
+    let report = shortage_with(2, ", steal = { mean = 0.3, most = 0.3, spell = '1s', freeze = '500us' }");
     assert!(matches!(shares(&report), [0..=80, _, 99..=100, 98..=100]), "{report}");
 }
 
 /// Six nodes on two slow cores, with this many times a load that takes about two thirds of them.
-fn shortage(times: f64) -> Report {
+fn shortage(times: u64) -> Report {
     shortage_with(times, "")
 }
 
-fn shortage_with(times: f64, more_of_processors: &str) -> Report {
+fn shortage_with(times: u64, more_of_processors: &str) -> Report {
     let traffic = [
-        ("position", "carrier", "planner", 8_000.0 * times, "control", "100ms"),
-        ("lift", "carrier", "crane", 60.0, "control", "100ms"),
-        ("route", "planner", "carrier", 4_000.0 * times, "normal", "200ms"),
-        ("planning", "planner", "planner", 8_000.0 * times, "bulk", "2s"),
+        ("position", "carrier", "planner", 8_000 * times, "control", "100ms"),
+        ("lift", "carrier", "crane", 60, "control", "100ms"),
+        ("route", "planner", "carrier", 4_000 * times, "normal", "200ms"),
+        ("planning", "planner", "planner", 8_000 * times, "bulk", "2s"),
     ];
     let table = |(name, from, to, rate, priority, deadline)| {
         format!(
@@ -162,9 +162,8 @@ fn shares(report: &Report) -> [u64; 4] {
 
 #[test]
 fn a_shortage_of_processors_costs_bulk_then_normal_traffic_then_position_reports_and_not_lifts() {
-    let [fits, full, tight, tenfold] = [1.0, 3.0, 3.5, 10.0].map(shortage);
+    let (fits, tight, tenfold) = (shortage(1), shortage(3), shortage(10));
     assert_eq!(shares(&fits), [100; 4], "{fits}");
-    assert!(matches!(shares(&full), [80..=100, 99..=100, 99..=100, 100]), "{full}");
     assert!(matches!(shares(&tight), [5..=80, 90..=100, 99..=100, 100]), "{tight}");
     assert!(matches!(shares(&tenfold), [0, 0, 60..=90, 90..=100]), "{tenfold}");
 }
@@ -218,4 +217,29 @@ fn stops_that_a_pause_has_made_late_cost_their_gateways_little_more_than_others(
     };
     let (calm, paused) = (sent(""), sent("{ at = '500ms', lasts = '400ms', do = 'pause', nodes = 'all' }"));
     assert!(paused < calm * 1.3, "late stops cost {paused} datagrams a second, and others {calm}");
+}
+
+/// Nine slow hosts, each of whose threads is offered about twice what it can do.
+#[test]
+fn a_full_thread_keeps_room_for_short_deadlines_and_stops() {
+    let text = "name = 'full'
+        warmup = '1s'
+        duration = '2s'
+        cluster = { nodes = 9 }
+        terminal = { zones = 1, carriers = 54, planners = 90 }
+        network = { delay = '250us', jitter = '400us' }
+        processors = { cores = 2, shared = false, real_time = true, slowdown = 9 }
+        traffic = [
+            { name = 'near', kind = 'message', from = 'carrier', to = 'planner', rate = 12000, priority = 'control', deadline = '35ms', bytes = 100 },
+            { name = 'plans', kind = 'message', from = 'planner', to = 'planner', rate = 6000, priority = 'bulk', deadline = '2s', bytes = [100, 20000] },
+            { name = 'stop', kind = 'stop', from = 'client', rate = 20, priority = 'safety', deadline = '20ms' },
+        ]";
+    let run =
+        |seed| simulated::run(&Scenario { seed, ..Scenario::parse("test", text).unwrap() }, None).unwrap();
+    let reports: Vec<_> = (0..8).into_par_iter().map(run).collect();
+    let [near, stops] = ["near", "stop"].map(|name| {
+        let all = || reports.iter().map(|it| &it.verdict.traffic[name]);
+        all().map(|it| it.on_time).sum::<u64>() * 100 / all().map(|it| it.offered).sum::<u64>()
+    });
+    assert!(near >= 89 && stops >= 97, "{near}% of messages, and {stops}% of stops");
 }
