@@ -12,3 +12,74 @@ A day of short deadlines and states of 12 kB collapsed on 200 machines. `testing
 | the highest of a mean over 16 ms of saving, there | 0%, 0% | 90, 86 |
 
 The plain mean forgets slow saves during a run of quick ones, which is [overload-8](bugs/overload-8.md). A mean that is weighted by time keeps both: what must be bounded is the sum of the saves up to a deadline, and that is tens of milliseconds long.
+
+## Lateness
+
+Control that fails as `deadline_too_short` on a busy node must press on lower priorities, and a sender's hopeless deadline must not.
+
+| option | why, or why not |
+|---|---|
+| Bar them for 100 ms at each such failure | Some control is late at any load. One in 1,000 on a node with 1,400 a second would refuse 13% of all else. Not built. |
+| Count any failure on a node that is short | A sender could shut all others out with deadlines of 1 ms. |
+| **Count a message that had 5 ms to spare when it arrived, and press by the share of those** | The node alone has made it late. The shedder already turns a pressure into a growing share of refusals, and refuses its own sends first. |
+
+On twenty slow simulated hosts at 43,000 offered, one seed, the pressure took the messages on time from 21,334 to 30,968 a second, control from 56% to 87%, and late reports from 297 to 5. At 15,000 offered the run without it was the better one: 13,035 against 12,257. Runs there differ by that much with any change.
+
+A message that has lost its time at its sender counts for nothing at its receiver. Only that sender's own shortage then refuses.
+
+## Why accepted messages missed
+
+[limits-5](bugs/0.8.0/limits-5.md) has the trace. The first guess was that admission lacked an allowance for the node's own thread. It was dispatch that did not keep the plan.
+
+These are accepted misses and late reports in the simulator, for `mixed nodes=3 zones=1` on four cores each with `slowdown=4`, seed 3.
+
+| | load 8 | load 16 |
+|---|---|---|
+| the start | 179, 1 | 342, 430 |
+| saves by their mean, and the bars | 136, 0 | 240, 0 |
+| batches by their likely time, and as long as the wait | 8, 9 | 26, 229 |
+| no making way for timers, and expired messages passed over | 11, 32 | 30, 351 |
+| with [shorter periods](short-deadlines.md), and large turns undone sooner | 7, 37 | 17, 272 |
+| the same, without undoing them sooner, which is what was kept | 11, 18 | 21, 272 |
+
+Seeds differ widely. Over three seeds and both loads, the start had 1,891 misses and 4,106 late reports, and what was kept has 74 and 562. Without large bulk, twelve runs had four late reports. Without groups too, eight had no miss.
+
+The least length of a batch gains nothing with handlers of 2 µs. With 60 µs it took three seeds from 43,766, 41,487 and 41,780 on time to 50,575, 47,453 and 45,475, and their misses from 53 to 23.
+
+[A patch](one-plan-switches.patch) has the trace and these, which gained nothing:
+
+| switch | what it does |
+|---|---|
+| `gap` | Admission takes the worker to be free two waits later. |
+| `yield` | An overdue timer goes behind the messages that it would make late. |
+| `rep`, `repall`, `kept` | Reports of failures go first more often. |
+| `ask` | Timers count towards the shares with their usual time. |
+| `floor2` | A batch is twice as long as the wait. |
+| `brief`, `briefall`, `nobg` | A batch ends where it would leave the node's own thread. On real processes half as many jobs left it, and no more was on time. |
+
+## What a turn costs
+
+`mixed` at 40,700 a second on ten nodes and three cores, by `perf` over the nodes' I/O threads and workers, with saves planned by their mean:
+
+| | share |
+|---|--:|
+| the kernel | 17% |
+| the clock, mostly the handlers' own work | 17% |
+| `memmove` and `memcmp` | 9% |
+| allocation | 7% |
+| the leader's routing, schedule, executor and log | 11% |
+| the replicated state, on all replicas | 6% |
+| streams, network and encryption | 9% |
+| groups | 1% |
+
+Saves were the guess, and are not the cost: copying and comparing states takes about 2%. No caller of `memmove` has over 0.7%, and most move large payloads. Letting messages to large states be plain could save only part of the schedule's 3%, and was not built.
+
+What stood out was the jobs that left the I/O thread, since each waits for a core twice. The drill's timers declare about 250 µs and take 5, so a few of them made a job too long. These runs were taken in turn on a busy machine, whose noise decides much:
+
+| | jobs on workers | on time, of 40,670 |
+|---|---|---|
+| the start | 5,054 | 38,555 |
+| saves by their mean | 3,378; 2,852 | 39,322; 36,282 |
+| batches by their likely time | 582; 1,178; 1,226 | 37,538; 40,510; 40,465 |
+
+The profile is now flat. What limits this load is that ten threads queue for three cores, so that messages of 32 ms come late.
