@@ -15,7 +15,7 @@ Every envelope already carries a number that spreads as a logical clock does: th
 | The cut's number is the high half of the era. | A field of its own, announced by the layout. | No byte is added before the first backup, and no vote is needed. A node compares one integer for each envelope. |
 | The era stays a `u64`. | A struct of two halves, as then. | Logs already have it as a number, and only `net/eras.rs` needs to know the halves. The struct changed a dozen files for nothing. |
 | The era is logged behind the cut. | Checking afterwards that no node has restarted. | A node that is down cannot be asked, and may have spoken in between. |
-| Only the leader keeps a copy, and a lost one begins the backup again. | Every replica keeps one. | That would hold the old bytes of three times as many actors, to save a few seconds. |
+| Every replica keeps a copy. | Only the leader, as in 0.8.0. | That holds the old bytes of three times as many actors. But with one copy a large backup [never ended](bugs/0.8.0/limits-7.md) during a rolling restart. |
 | Large bodies are encoded only when they are fetched. | All at the cut. | A copy of the state shares its bodies, so the first change to each copied it whole. Then, with 600 planners of 1 MB, keeping reversed changes cut a node's growth from 59 MB to 13. |
 | A client's later cut counts only with a proof under the nodes' key. | Believing any client; believing only operators; bounded steps. | One broken client could use the numbers up. Any client carries causes between shards, so all must be heard. A restarted node can be any way behind, so no bound is safe. |
 

@@ -1,14 +1,15 @@
-//! A backup is one *cut*: each shard's state as it was when its leader's node first heard of that cut.
+//! A backup is one *cut*: each shard's state as it was before the first entry of that cut's era.
 //!
-//! Every envelope carries its sender's era, through relays and clients too, so that is a logical
-//! clock. A client first *plans* the cut with every leader, under a number that none has reached, and then begins its era.
+//! Every envelope carries its sender's era, through relays and clients too, so that is a logical clock. A client first
+//! *plans* the cut with the replicas of every shard, under a number that none has reached, and then begins its era.
 //!
 //! # Why it is safe
 //!
-//! A leader copies its state before it acts on any envelope of that era, and logs the era in its next entry. The copy
-//! counts only once that entry is committed. So each later entry that counts was made by a leader in that era, and
-//! whoever holds one is in it too, also after a restart. Whatever rests on such an entry thus arrives with the era, and
-//! lands after its receiver's cut.
+//! A leader logs the era before it acts on any envelope of that era. Each replica that has the plan copies its state before
+//! that entry, and the copy counts only once the entry is committed. So each later entry that counts was made by a leader
+//! in that era, and whoever holds one is in it too, also after a restart. Whatever rests on such an entry thus arrives with
+//! the era, and lands after its receiver's cut. A leader and one more replica must have the plan, so no entry that was
+//! committed by then has the era.
 //!
 //! So no shard's copy has an effect whose cause another's lacks. Together they are what a full outage could have left, and
 //! a restore starts from them as from one.
@@ -29,7 +30,7 @@ pub struct ShardCut {
     pub shard: ShardId,
     pub position: Position,
     pub seats: Seats,
-    /// The number of the layout's version at its leader.
+    /// The number of the layout's version at the replica that made the copy.
     pub version: u32,
     /// Of the state.
     pub bytes: u64,
@@ -68,10 +69,8 @@ impl ShardCut {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Piece {
     /// Comes first. Only the keys of the cluster that made the cut [accept](crate::Notary::accepts) its proof.
-    Cut {
-        number: u32,
-        proof: u64,
-    },
+    Cut { number: u32, proof: u64 },
+    /// If it comes again, the shard is fetched from another replica, and its earlier pieces are of no use.
     Shard(ShardCut),
     /// The next bytes of a shard's state.
     Part(ShardId, crate::Blob),
@@ -79,7 +78,7 @@ pub enum Piece {
     End,
     /// One that the shard's state lists, with its bytes.
     File(ShardId, TopicFile, crate::Blob),
-    /// Follows the cut, with all that the leaders' [notaries](crate::Notary::rotated_out) know.
+    /// Follows the cut, with all that the replicas' [notaries](crate::Notary::rotated_out) know.
     RotatedOut(BTreeSet<u64>),
 }
 
@@ -90,12 +89,14 @@ pub enum Setback {
     Forbidden,
     #[error("is in another backup")]
     Busy,
-    #[error("has lost its leader or its quorum")]
+    #[error("has lost its quorum, or every replica that had its cut")]
     Lost,
     #[error("has no leader that answers")]
     Silent,
-    #[error("has a leader that is still copying the files of its topics")]
+    #[error("has no replica with all the files of its topics")]
     LacksFiles,
+    #[error("was not fetched, since the backup's file took nothing for 30 s")]
+    Untaken,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -117,6 +118,7 @@ pub(crate) enum Answer {
     Planned {
         proof: u64,
         rotated_out: Vec<u64>,
+        leads: bool,
     },
     /// Its node has heard of that cut already.
     Past,

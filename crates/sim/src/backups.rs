@@ -45,7 +45,10 @@ impl World {
             }
             while let Some(next) = client.poll_backup() {
                 match next {
-                    Ok(Piece::Shard(cut)) => _ = backup.shards.insert(cut.shard, (cut, Vec::new())),
+                    Ok(Piece::Shard(cut)) => {
+                        backup.topic_files.retain(|(shard, _), _| *shard != cut.shard);
+                        backup.shards.insert(cut.shard, (cut, Vec::new()));
+                    }
                     Ok(Piece::Part(shard, bytes)) => backup
                         .shards
                         .get_mut(&shard)

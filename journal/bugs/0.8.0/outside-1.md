@@ -1,15 +1,13 @@
-# outside-1: a backup whose volume hangs fills the nodes' disks, and the cluster refuses work
+# outside-1: a backup whose volume hung filled the nodes' disks, and the cluster refused work
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model), in 3 of 3 runs. The retention allowed 48 MiB. Each node kept 330 to 345 MiB of topic files, until its disk was full and jobs were refused. Every other backup failed with "is in another backup".
 
-- **Kind:** crash or hang.
-- **Takes:** The volume that `backup` writes to stops answering, as a dead NFS mount does. Actors go on publishing. The nodes' disks are sound, and as large as the manual asks.
-- **Seen:** The retention allows 48 MiB. Each node kept 330 to 345 MiB of topic files, until its disk was full. Then jobs were refused as `overloaded`, also those that publish nothing, and also after ten idle seconds. `status` shows `disk_short`, advises more space, and names no backup. Every other backup fails with "is in another backup". `--timeout` does not end the stuck one.
-- **Cause (read):** `crates/proto/src/shard/filing.rs:202` deletes no file of a shard while it has a cut. That includes files that were written and have expired after the cut. The client's I/O thread renews the cut twice a second, whether or not its program takes anything (`crates/proto/src/client/backups.rs`, `Request::Keep`). So `FORGET_AFTER` never ends it. The cut also stays on a node that has handed the lead over.
-- **Same mistake elsewhere:** The cut also holds a copy of the state, and the ways back of large actors.
-- **Likely fix:** Spare only the files that the cut lists and has yet to send. Drop a cut that makes no progress, or when the disk is short. Show a running backup in `status`.
-- **Runs:** 3 of 3. The control passed 3 of 3.
+**Cause.** A replica deleted no file of a shard while it had a cut, not even those that were written after the cut. The client's I/O thread renewed the cut whether or not its program took anything.
 
-Test: `testing/bugs/run.py outside-1` is expected to fail.
+**Fix.** A replica spares only the files that its cut lists. The client gives its cut up once its program has taken nothing for 30 s, which also frees the copies of the states.
+
+**Cost.** A volume that pauses for over 30 s makes the backup begin again.
+
+**Tests.** `testing/bugs/run.py outside-1`, and `a_backup_that_takes_nothing_keeps_only_the_files_of_its_cut_and_not_for_long` in `contract/topic_files.rs`.

@@ -16,8 +16,14 @@ const SOURCES_MAX: usize = 4;
 const REPEAT_AFTER: Span = Span::millis(100);
 const KEEP_EVERY: Span = Span::millis(500);
 const PATIENCE: Span = Span::secs(5);
+/// With a replica that is being fetched from, if another has the cut too.
+const SWITCH_AFTER: Span = Span::secs(1);
+/// A shard's third replica may be down, so the cut waits no longer for it.
+const STRAGGLERS: Span = Span::millis(250);
+/// The nodes keep files and memory for a cut, so it ends if the program takes nothing for this long.
+const UNTAKEN_FOR_MAX: Span = Span::secs(30);
 /// Their answers must fit the socket's buffer together.
-const ASKED_PER_TICK: usize = 64;
+const ASKED_PER_TICK: usize = 24;
 /// Nothing more is fetched while the program has yet to take this much.
 const UNTAKEN_BYTES_MAX: usize = 8 << 20;
 
@@ -26,25 +32,55 @@ pub(super) struct Backup {
     /// Of that cut, once a leader has planned it.
     proof: u64,
     rotated_out: std::collections::BTreeSet<u64>,
+    /// When every shard had enough replicas with the plan.
+    planned_at: Option<Instant>,
     is_cut: bool,
     unfinished: BTreeMap<ShardId, Source>,
     slots: [(Pacer, Option<Fetching>); SOURCES_MAX],
     pieces: VecDeque<Piece>,
     untaken_bytes: usize,
+    /// When the program last asked for a piece.
+    taken_at: Instant,
     setback: Option<(ShardId, Setback)>,
 }
 
 struct Source {
-    /// The leader that has planned the cut.
-    node: Option<NodeId>,
-    heard: Instant,
+    /// The replicas that have planned the cut, and have not lost it.
+    holders: BTreeMap<NodeId, Holder>,
+    /// One of them led when it did.
+    is_led: bool,
+    began: Instant,
     due: Instant,
+}
+
+struct Holder {
+    heard: Instant,
+    /// Its copy can be fetched.
+    is_ready: bool,
+}
+
+impl Source {
+    fn new(now: Instant) -> Self {
+        Self { holders: BTreeMap::new(), is_led: false, began: now, due: now }
+    }
+
+    fn is_planned(&self) -> bool {
+        self.is_led && self.holders.len() >= 2
+    }
+
+    /// Those that have answered lately.
+    fn ready(&self, now: Instant) -> impl Iterator<Item = NodeId> {
+        self.holders
+            .iter()
+            .filter(move |(_, it)| it.is_ready && now - it.heard <= SWITCH_AFTER)
+            .map(|it| *it.0)
+    }
 }
 
 struct Fetching {
     shard: ShardId,
     node: NodeId,
-    /// `None` until its first portion is encoded.
+    /// `None` until the replica has answered.
     about: Option<ShardCut>,
     encoded: u64,
     parts: Parts,
@@ -59,16 +95,19 @@ impl Client {
     pub fn begin_backup(&mut self, now: Instant) {
         self.net.set_now(now);
         self.end_backup();
-        let source = || Source { node: None, heard: now, due: now };
         self.backup = Some(Box::new(Backup {
             number: self.net.eras.latest_cut().max(self.last_cut_tried).saturating_add(1),
             proof: 0,
             rotated_out: Default::default(),
+            planned_at: None,
             is_cut: false,
-            unfinished: (0..self.net.cluster.shards.len() as u32).map(|it| (ShardId(it), source())).collect(),
+            unfinished: (0..self.net.cluster.shards.len() as u32)
+                .map(|it| (ShardId(it), Source::new(now)))
+                .collect(),
             slots: Default::default(),
             pieces: VecDeque::new(),
             untaken_bytes: 0,
+            taken_at: now,
             setback: None,
         }));
     }
@@ -76,6 +115,7 @@ impl Client {
     /// The try is over after [`Piece::End`] or a setback.
     pub fn poll_backup(&mut self) -> Option<Result<Piece, (ShardId, Setback)>> {
         let backup = self.backup.as_mut()?;
+        backup.taken_at = self.net.now();
         let next = match (backup.setback, backup.pieces.pop_front()) {
             (Some(setback), _) => Err(setback),
             (None, Some(piece)) => Ok(piece),
@@ -90,10 +130,8 @@ impl Client {
     }
 
     fn end_backup(&mut self) {
-        let Some(backup) = self.backup.take() else { return };
-        for (&shard, source) in &backup.unfinished {
-            ask(&mut self.net, (shard, source.node), backup.number, Request::Release);
-        }
+        let Some(mut backup) = self.backup.take() else { return };
+        backup.release_all(&mut self.net);
         // No answer to this try may pass for one to the next.
         self.last_cut_tried = backup.number;
     }
@@ -109,20 +147,25 @@ impl Backup {
     ) {
         let now = net.now();
         let Some(source) = self.unfinished.get_mut(&shard).filter(|_| number == self.number) else { return };
-        if self.is_cut && source.node != Some(from) {
-            return;
+        if let Answer::Planned { .. } = answer {
+            source.holders.entry(from).or_insert(Holder { heard: now, is_ready: false });
         }
-        source.heard = now;
-        let slot = self.slots.iter_mut().find(|(_, it)| it.as_ref().is_some_and(|it| it.shard == shard));
+        if let Some(holder) = source.holders.get_mut(&from) {
+            (holder.heard, holder.is_ready) =
+                (now, holder.is_ready || matches!(answer, Answer::Encoded { .. }));
+        }
+        let is_from = |it: &Fetching| (it.shard, it.node) == (shard, from);
+        let slot = self.slots.iter_mut().find(|(_, it)| it.as_ref().is_some_and(is_from));
         match (answer, slot) {
-            (Answer::Planned { proof, rotated_out }, _) if !self.is_cut => {
+            (Answer::Planned { proof, rotated_out, leads }, _) if !self.is_cut => {
                 self.rotated_out.extend(rotated_out);
-                (self.proof, source.node, source.due) = (proof, Some(from), now + KEEP_EVERY)
+                (self.proof, source.is_led) = (proof, source.is_led || leads);
             }
+            (Answer::Past, _) if self.is_cut => {}
             (Answer::Past, _) if number == u32::MAX => self.setback = Some((shard, Setback::Lost)),
-            (Answer::Past, _) if !self.is_cut => {
-                self.number = net.eras.latest_cut().max(number).saturating_add(1);
-                self.unfinished.values_mut().for_each(|it| (it.node, it.due) = (None, now));
+            (Answer::Past, _) => {
+                (self.number, self.planned_at) = (net.eras.latest_cut().max(number).saturating_add(1), None);
+                self.unfinished.values_mut().for_each(|it| *it = Source::new(now));
             }
             (Answer::Encoded { about, until }, Some((_, Some(fetching)))) => {
                 fetching.encoded = fetching.encoded.max(until);
@@ -132,45 +175,102 @@ impl Backup {
                 pacer.handle_answer(now, ticket);
                 fetching.parts.handle(offset, bytes);
             }
+            (Answer::Failed(setback), _) if self.is_cut => self.give_up(net, (shard, from), setback),
             (Answer::Failed(setback), _) => self.setback = Some((shard, setback)),
             _ => {}
         }
     }
 
+    /// Does without one replica's copy. The try ends with that setback if it was the shard's last.
+    fn give_up(&mut self, net: &mut Net, (shard, node): (ShardId, NodeId), setback: Setback) {
+        let Some(source) = self.unfinished.get_mut(&shard) else { return };
+        if source.holders.remove(&node).is_none() {
+            return;
+        }
+        ask(net, (shard, Some(node)), self.number, Request::Release);
+        self.setback = self.setback.or(source.holders.is_empty().then_some((shard, setback)));
+        for slot in &mut self.slots {
+            if slot.1.as_ref().is_some_and(|it| (it.shard, it.node) == (shard, node)) {
+                // What it has lost to that node says nothing of the way to the next.
+                *slot = Default::default();
+            }
+        }
+    }
+
+    fn release(&mut self, net: &mut Net, shard: ShardId) {
+        let holders = self.unfinished.remove(&shard).into_iter().flat_map(|it| it.holders.into_keys());
+        // A replica may have the plan though its answer was lost.
+        for node in holders.map(Some).chain([None]) {
+            ask(net, (shard, node), self.number, Request::Release);
+        }
+    }
+
+    fn release_all(&mut self, net: &mut Net) {
+        while let Some(&shard) = self.unfinished.keys().next() {
+            self.release(net, shard);
+        }
+    }
+
     pub(super) fn advance(&mut self, net: &mut Net) {
         let now = net.now();
-        if !self.is_cut && self.unfinished.values().all(|it| it.node.is_some()) {
+        if self.pieces.is_empty() {
+            self.taken_at = now;
+        } else if let Some(&shard) =
+            self.unfinished.keys().next().filter(|_| now - self.taken_at > UNTAKEN_FOR_MAX)
+        {
+            self.setback.get_or_insert((shard, Setback::Untaken));
+        }
+        if self.setback.is_some() {
+            // The program may not come back to end the try.
+            return self.release_all(net);
+        } else if self.is_cut {
+            (0..SOURCES_MAX).for_each(|at| self.tend_slot(net, at));
+        } else if self.unfinished.values().all(Source::is_planned)
+            && (now - *self.planned_at.get_or_insert(now) >= STRAGGLERS
+                || self.unfinished.values().all(|it| it.holders.len() >= 3))
+        {
             self.is_cut = true;
             net.eras.begin_cut(self.number, self.proof);
             self.pieces.push_back(Piece::Cut { number: self.number, proof: self.proof });
             self.pieces.push_back(Piece::RotatedOut(std::mem::take(&mut self.rotated_out)));
             self.unfinished.values_mut().for_each(|it| it.due = now);
         }
-        if self.is_cut {
-            (0..SOURCES_MAX).for_each(|at| self.tend_slot(net, at));
+        if net.step.on_tick {
+            let mut due = Vec::from_iter(
+                self.unfinished.iter().filter(|(_, it)| it.due <= now).map(|(&id, it)| (it.due, id)),
+            );
+            due.sort_unstable();
+            due.into_iter().take(ASKED_PER_TICK).for_each(|(_, shard)| self.repeat(net, shard));
         }
-        if !net.step.on_tick {
-            return;
-        }
-        let mut due = Vec::from_iter(self.unfinished.iter_mut().filter(|(_, it)| it.due <= now));
-        due.sort_by_key(|(_, it)| it.due);
-        for (&shard, source) in due.into_iter().take(ASKED_PER_TICK) {
-            let mut fetchings = self.slots.iter().flat_map(|(_, it)| it);
-            let (request, wait) = match source.node {
-                None => (Request::Plan, REPEAT_AFTER),
-                _ if let Some(next) =
-                    fetchings.find(|it| it.shard == shard).and_then(Fetching::next_portion) =>
-                {
-                    (next, REPEAT_AFTER)
-                }
-                _ => (Request::Keep, KEEP_EVERY),
-            };
-            ask(net, (shard, source.node), self.number, request);
-            source.due = now + wait;
-            if now - source.heard > PATIENCE {
+    }
+
+    /// Asks a shard's replicas again for what it needs of them, and gives up those that are silent.
+    fn repeat(&mut self, net: &mut Net, shard: ShardId) {
+        let (now, Some(source)) = (net.now(), self.unfinished.get_mut(&shard)) else { return };
+        if !self.is_cut {
+            ask(net, (shard, None), self.number, Request::Plan);
+            if !source.is_planned() {
+                net.doubt_replicas(shard, crate::net::Need::Urgent);
+            }
+            source.due = now
+                + if source.is_planned() && source.holders.len() >= 3 { KEEP_EVERY } else { REPEAT_AFTER };
+            if !source.is_planned() && now - source.began > PATIENCE {
                 self.setback = Some((shard, Setback::Silent));
             }
+            return;
         }
+        let fetching = self.slots.iter().flat_map(|(_, it)| it).find(|it| it.shard == shard);
+        let (next, has_ready) =
+            (fetching.and_then(Fetching::next_portion), source.ready(now).next().is_some());
+        let mut silent = Vec::new();
+        for (&node, holder) in &source.holders {
+            let is_fetched = fetching.is_some_and(|it| it.node == node);
+            ask(net, (shard, Some(node)), self.number, next.filter(|_| is_fetched).unwrap_or(Request::Keep));
+            let patience = if is_fetched && has_ready { SWITCH_AFTER } else { PATIENCE };
+            silent.extend((now - holder.heard > patience).then_some(node));
+        }
+        source.due = now + if next.is_some() || !has_ready { REPEAT_AFTER } else { KEEP_EVERY };
+        silent.into_iter().for_each(|node| self.give_up(net, (shard, node), Setback::Silent));
     }
 
     fn tend_slot(&mut self, net: &mut Net, at: usize) {
@@ -192,14 +292,18 @@ impl Backup {
                 }
                 return;
             }
-            ask(net, (fetching.shard, Some(fetching.node)), self.number, Request::Release);
-            self.unfinished.remove(&fetching.shard);
+            let shard = fetching.shard;
+            self.release(net, shard);
             self.slots[at].1 = None;
         }
-        // One shard of a node at a time, since each slot has its own pace.
-        let is_free = |node| self.slots.iter().flat_map(|(_, it)| it).all(|it| it.node != node);
-        let mut sources = self.unfinished.iter().filter_map(|(&shard, it)| Some((shard, it.node?)));
-        if let Some((shard, node)) = sources.find(|&(_, node)| is_free(node)) {
+        // One shard of a node at a time, since each slot has its own pace. Those with the fewest copies left go first.
+        let (now, busy) = (net.now(), || self.slots.iter().flat_map(|(_, it)| it));
+        let waiting = self.unfinished.iter().filter(|(shard, _)| busy().all(|it| it.shard != **shard));
+        let sources = waiting.filter_map(|(&shard, source)| {
+            let node = source.ready(now).find(|&node| busy().all(|it| it.node != node))?;
+            Some((source.ready(now).count(), shard, node))
+        });
+        if let Some((_, shard, node)) = sources.min() {
             let (parts, file) = Default::default();
             self.slots[at].1 = Some(Fetching { shard, node, about: None, encoded: 0, parts, given: 0, file });
             self.unfinished.entry(shard).and_modify(|it| it.due = net.now() + REPEAT_AFTER);
@@ -247,5 +351,4 @@ fn ask(net: &mut Net, (shard, node): (ShardId, Option<NodeId>), number: u32, req
         return net.send(Peer::Node(node), send_by, frame);
     }
     net.send_to_replicas(shard, send_by, &frame);
-    net.doubt_replicas(shard, crate::net::Need::Urgent);
 }

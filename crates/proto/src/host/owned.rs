@@ -45,7 +45,7 @@ impl OwnedHost {
         register: Register,
     ) -> Self {
         Self(Host {
-            next_cut: u64::MAX,
+            next_cut: 1,
             id,
             net: Net::new(now, Peer::Node(id), cluster),
             rules,

@@ -17,7 +17,7 @@ use serde::{
 
 use crate::{Notary, Peer};
 
-fn cut_of(era: u64) -> u32 {
+pub(crate) fn cut_of(era: u64) -> u32 {
     (era >> u32::BITS) as u32
 }
 

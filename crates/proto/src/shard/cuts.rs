@@ -1,19 +1,21 @@
-//! A replica's part in a [backup](crate::backup): as leader it copies its state at the cut, and then hands that out.
+//! A replica's part in a [backup](crate::backup): it copies its state at the cut, and hands that out if it is asked.
 //!
 //! The copy is encoded at once, but for its large bodies. Those follow a few at a time, as the client asks for them,
 //! and then the files of its topics.
 
+use std::{collections::BTreeSet, sync::Arc};
+
 use super::Shard;
 use crate::{
-    Blob, ClientId, Instant, Lane, Peer, Position, ShardId, Span,
+    Blob, ClientId, Entry, Instant, Lane, Peer, Position, ShardId, Span,
     backup::{Answer, Request, Setback, ShardCut},
     codec,
     host::Host,
     io::PartRequest,
     job::{EncodedCut, Task},
-    net::{download::CHUNK_BYTES, frame::Frame},
+    net::{download::CHUNK_BYTES, eras::cut_of, frame::Frame},
     operations::Operation,
-    state::{Op, Portion},
+    state::{Op, Portion, Record, State, StreamChange},
     topics::TopicFile,
 };
 
@@ -31,6 +33,8 @@ pub(super) struct Cut {
 
 struct Made {
     about: ShardCut,
+    /// Until it counts, and is encoded.
+    state: Option<Box<State>>,
     /// The entry that follows the cut, until it is committed.
     awaited: Option<Position>,
     /// Where the present portion starts.
@@ -39,6 +43,14 @@ struct Made {
     portion: Option<Portion>,
     /// Those that are yet to follow.
     files: Vec<TopicFile>,
+    /// All that the copy lists, once that is known.
+    listed: Option<Arc<BTreeSet<TopicFile>>>,
+}
+
+impl Cut {
+    fn counts(&self) -> bool {
+        self.made.as_ref().is_some_and(|it| it.awaited.is_none())
+    }
 }
 
 impl Made {
@@ -67,7 +79,6 @@ impl Shard {
             Request::Release if is_own => return self.drop_cut(host),
             Request::Release => return,
             _ if is_own => self.serve_cut(host, request).unwrap_or(Answer::Failed(Setback::Lost)),
-            Request::Plan if self.leader.is_none() => return self.redirect(host, Peer::Client(client)),
             Request::Plan => match self.cut.as_deref() {
                 Some(other) if other.client != client => Answer::Failed(Setback::Busy),
                 Some(later) if later.number > number => return,
@@ -75,24 +86,27 @@ impl Shard {
                 _ => {
                     self.drop_cut(host);
                     self.cut = Some(Box::new(Cut { client, number, heard: host.net.now(), made: None }));
-                    host.next_cut = host.next_cut.min(number.into());
                     self.serve_cut(host, request).unwrap_or(Answer::Failed(Setback::Lost))
                 }
             },
             _ => Answer::Failed(Setback::Lost),
         };
+        if matches!(request, Request::Plan) && self.leader.is_none() {
+            self.redirect(host, Peer::Client(client));
+        }
         self.answer_on_cut(host, client, number, answer);
     }
 
     fn serve_cut(&mut self, host: &mut Host, request: Request) -> Option<Answer> {
         let Cut { number, heard, made, .. } = self.cut.as_deref_mut()?;
-        if made.as_ref().is_none_or(|it| it.awaited.is_none()) {
+        if made.as_ref().map_or(host.net.eras.latest_cut() < *number, |it| it.awaited.is_none()) {
             *heard = host.net.now();
         }
         Some(match (request, made.as_mut().filter(|it| it.ready().is_some())) {
             (Request::Plan, _) => Answer::Planned {
                 proof: host.net.eras.prove(*number)?,
                 rotated_out: host.net.eras.rotated_out(),
+                leads: self.leader.is_some(),
             },
             (Request::Fetch(PartRequest { ticket, offset, bytes }), Some(made)) if offset >= made.offset => {
                 let portion = &made.ready()?.bytes;
@@ -122,51 +136,101 @@ impl Shard {
                 );
                 Answer::Kept
             }
-            (Request::Encode { .. }, Some(made)) => made.announcement()?,
+            (Request::Encode { .. } | Request::Keep, Some(made)) => made.announcement()?,
             _ => Answer::Kept,
         })
     }
 
-    /// Makes the cut if it has begun. Otherwise gives the number of one that is planned.
-    pub(crate) fn cut_if_due(&mut self, host: &mut Host) -> Option<u32> {
-        let number = self.cut.as_ref().filter(|it| it.made.is_none())?.number;
-        if host.net.eras.latest_cut() < number {
-            return Some(number);
+    /// The node has entered a later cut's era. A leader logs that at once, planned or not, since its followers copy there.
+    pub(crate) fn enter_cut(&mut self, host: &mut Host) {
+        if self.leader.is_none() || cut_of(self.state.era()) >= host.net.eras.latest_cut() {
+            return;
         }
         self.seal(host);
-        let mut cut = self.cut.take().filter(|_| self.leader.is_some())?;
-        let (position, seats) = (self.replica.log().last(), self.replica.seats());
-        let version = host.net.edition().number;
-        let about = ShardCut { shard: self.id, position, seats, version, bytes: 0, file_bytes: 0 };
-        debug_assert!(!self.tail.has_open_entry(), "the state is ahead of the cut");
-        let state = self.state.clone();
+        self.copy_before_leading(host);
+        let Some((router, ref mut cx)) = self.lead(host) else { return };
+        // The era is logged ahead of any change.
+        router.record_now(cx, Op::Nothing);
+        self.settle(host, Lane::Prompt);
+    }
+
+    /// Call it while the state reflects the whole log, before this replica's next entry as leader.
+    pub(super) fn copy_before_leading(&mut self, host: &Host) {
+        if self.cut.as_ref().is_some_and(|it| it.number <= host.net.eras.latest_cut()) {
+            debug_assert!(!self.tail.has_open_entry(), "the state is ahead of the cut");
+            let last = self.replica.log().last();
+            self.copy_unless_past(last, Position { term: self.replica.term(), index: last.index + 1 });
+        }
+    }
+
+    /// Call it while there is a cut, before a follower applies this entry.
+    #[cold]
+    pub(super) fn copy_before_applying(&mut self, entry: &Entry) {
+        let Some(number) = self.cut.as_ref().map(|it| it.number) else { return };
+        let begins_cut = |op: &Op| matches!(op, &Op::Stream(StreamChange::Era(era)) if cut_of(era) >= number);
+        if cut_of(self.state.era()) < number
+            && postcard::from_bytes::<Record>(&entry.bytes).is_ok_and(|it| it.ops.iter().any(begins_cut))
+            && let Some(position) = self.replica.log().position(entry.position.index - 1)
+        {
+            self.copy_unless_past(position, entry.position);
+        }
+    }
+
+    /// Copies the state, which is at `position`, unless the log has reached the cut's era. So it replaces a copy whose `next`
+    /// entry another leader has overwritten.
+    fn copy_unless_past(&mut self, position: Position, next: Position) {
+        let Some(cut) = self.cut.as_deref_mut().filter(|it| cut_of(self.state.era()) < it.number) else {
+            return;
+        };
+        let about = ShardCut {
+            shard: self.id,
+            position,
+            seats: self.replica.seats(),
+            version: 0,
+            bytes: 0,
+            file_bytes: 0,
+        };
+        let (state, awaited) = (Some(Box::new(self.state.clone())), Some(next));
+        cut.made =
+            Some(Made { about, state, awaited, offset: 0, portion: None, files: Vec::new(), listed: None });
         self.state.keep_bodies(true);
+    }
+
+    /// Call it in each step while there is one, so that it sees the commit before the log is trimmed.
+    #[cold]
+    pub(super) fn tend_cut(&mut self, host: &mut Host) {
+        if self.cut.as_ref().is_some_and(|it| it.number <= host.net.eras.latest_cut() && !it.counts()) {
+            self.catch_up();
+        }
+        let Some(cut) = self.cut.as_deref_mut() else { return };
+        let is_passed = |entry: &mut Position| entry.index <= self.replica.committed();
+        match cut.made.as_mut().and_then(|made| made.awaited.take_if(is_passed)) {
+            Some(entry) if self.replica.log().holds(entry) => self.encode_copy(host),
+            // The next leader may have begun before it heard of the cut.
+            Some(_) => drop((cut.made.take(), self.state.keep_bodies(false))),
+            None if host.net.now() - cut.heard <= FORGET_AFTER => {}
+            None => self.drop_cut(host),
+        }
+    }
+
+    fn encode_copy(&mut self, host: &mut Host) {
+        let Some(Cut { number, made: Some(made), .. }) = self.cut.as_deref_mut() else { return };
+        let (number, Some(state)) = (*number, made.state.take()) else { return };
+        made.about.version = host.net.edition().number;
         let encode = move || {
             let files = state.added.retained.filed();
             let file_bytes = files.iter().copied().map(ShardCut::bytes_of).sum();
             EncodedCut::First(state.first_portion(), files, file_bytes)
         };
         self.start_in_background(host, Task::EncodeCut(number, Box::new(encode)));
-        let (router, ref mut cx) = self.lead(host)?;
-        // The era is logged ahead of any change.
-        router.record_now(cx, Op::Nothing);
-        let awaited = Some(self.replica.log().last());
-        cut.made = Some(Made { about, awaited, offset: 0, portion: None, files: Vec::new() });
-        self.cut = Some(cut);
-        self.settle(host, Lane::Prompt);
-        None
     }
 
-    /// Call it in each step while there is one, so that it sees the commit before the log is trimmed.
-    #[cold]
-    pub(super) fn tend_cut(&mut self, host: &mut Host) {
-        let Some(cut) = &mut self.cut else { return };
-        let is_passed = |entry: &mut Position| entry.index <= self.replica.committed();
-        match cut.made.as_mut().and_then(|made| made.awaited.take_if(is_passed)) {
-            Some(entry) if self.replica.log().holds(entry) => self.announce_portion(host),
-            None if host.net.now() - cut.heard <= FORGET_AFTER => {}
-            _ => self.drop_cut(host),
-        }
+    /// The files of topics that must stay on the disk for a backup. `None` while that is not known.
+    pub(super) fn files_of_cut(&self) -> Option<Arc<BTreeSet<TopicFile>>> {
+        self.cut
+            .as_ref()
+            .and_then(|it| it.made.as_ref())
+            .map_or(Some(Arc::default()), |made| made.listed.clone())
     }
 
     pub(super) fn handle_portion(&mut self, host: &mut Host, number: u32, encoded: EncodedCut) {
@@ -178,6 +242,7 @@ impl Shard {
         made.portion = Some(match encoded {
             EncodedCut::First(portion, files, file_bytes) => {
                 let bytes = portion.bytes.len() + portion.rest.iter().map(|(_, bytes)| bytes).sum::<usize>();
+                made.listed = Some(Arc::new(files.iter().copied().collect()));
                 (made.about.bytes, made.about.file_bytes, made.files) = (bytes as u64, file_bytes, files);
                 portion
             }

@@ -29,8 +29,16 @@ pub(super) struct Chore {
     /// Each could not be read.
     pub unreadable: Vec<TopicFile>,
     pub to_write: Vec<(TopicFile, Vec<Blob>)>,
-    /// To compare with the disk. With the last committed entry, what it does not list is removed.
-    pub list: Option<(Retained, Option<u64>)>,
+    /// To compare with the disk.
+    pub list: Option<(Retained, Option<Sweep>)>,
+}
+
+/// Removes the files that the list lacks, and lacked at the last committed entry.
+#[derive(Default)]
+pub(super) struct Sweep {
+    pub committed: u64,
+    /// But for these, which a backup has yet to read.
+    pub spared: Arc<BTreeSet<TopicFile>>,
 }
 
 impl Chore {
@@ -60,20 +68,22 @@ impl Chore {
                 on_disk.files.extend(refusal.is_none().then_some(file));
             }
         }
-        let survey = list.map(|(mut list, committed)| {
+        let survey = list.map(|(mut list, sweep)| {
             let (mut lacking, edition) = (list.filed(), list.edition());
             lacking.retain(|file| !on_disk.files.contains(file));
             let more = lacking.drain(lacking.len().min(NAMED_AT_ONCE)..).count();
             let lacking = (lacking.clone(), more);
             let mut is_swept = false;
-            if let Some(committed) = committed {
+            if let Some(Sweep { committed, spared }) = sweep {
                 let mut listed = BTreeSet::from_iter(list.files());
                 list.undo(committed);
                 listed.extend(list.files());
+                let spares_none = spared.is_subset(&listed);
+                listed.extend(spared.iter());
                 for files in [&mut on_disk.files, &mut on_disk.failing] {
                     files.retain(|&file| listed.contains(&file) || disk.remove(shard, file).is_err());
                 }
-                is_swept = list.edition() == edition;
+                is_swept = list.edition() == edition && spares_none;
             }
             Survey { lacking, swept_for: is_swept.then_some(edition) }
         });

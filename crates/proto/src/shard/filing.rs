@@ -21,7 +21,7 @@ use std::{
 
 use super::{
     Shard,
-    file_chores::{Chore, NAMED_AT_ONCE},
+    file_chores::{Chore, NAMED_AT_ONCE, Sweep},
     file_copies::FileCopies,
 };
 use crate::{
@@ -160,11 +160,10 @@ impl Shard {
         let pause = if is_known { SURVEY_EVERY } else { REPEAT_AFTER };
         let surveys = lists || (has_changed || !is_known) && has_passed(filing.surveyed_at, pause, now);
         let is_current = surveys && self.is_up_to_date(now);
-        // A backup reads the files that its cut lists.
-        let may_sweep = is_current && host.net.serves(self.id) && self.cut.is_none();
         if is_current {
             self.catch_up();
         }
+        let spared = (is_current && host.net.serves(self.id)).then(|| self.files_of_cut()).flatten();
         let (filing, retained) = (&mut self.filing, &self.state.added.retained);
         let is_new = |file: &TopicFile| filing.on_disk.as_ref().is_none_or(|it| !it.files.contains(file));
         let mut to_write = Vec::from_iter(retained.unfiled.iter().filter(|(file, _)| is_new(file)));
@@ -175,7 +174,9 @@ impl Shard {
         if to_write.is_empty() && unreadable.is_empty() && !surveys && !scrubs {
             return;
         }
-        let list = surveys.then(|| (retained.clone(), may_sweep.then_some(self.replica.committed())));
+        let list = surveys.then(|| {
+            (retained.clone(), spared.map(|spared| Sweep { committed: self.replica.committed(), spared }))
+        });
         filing.surveyed_at = filing.surveyed_at.max(surveys.then_some(now));
         filing.listed_at = filing.listed_at.max(lists.then_some(now));
         filing.scrubbed_at = filing.scrubbed_at.max(scrubs.then_some(now));
@@ -366,7 +367,7 @@ impl Shard {
             && !self.replica.is_learning()
         {
             (filing.whole, filing.asked_at) = Default::default();
-            let list = Some((Retained::default(), Some(0)));
+            let list = Some((Retained::default(), Some(Sweep::default())));
             self.start_on_disk(host, disk, Chore { list, ..Chore::default() });
         } else if has_passed(filing.asked_at, ASK_EVERY, now) {
             (filing.whole, filing.asked_at) = (BTreeMap::new(), Some(now));

@@ -83,6 +83,9 @@ impl Shard {
         let (mut bytes, mut messages) = (0, 0);
         while let Some(entry) = self.replay.entries.pop_front_if(|entry| due(entry)) {
             bytes += entry.bytes.len();
+            if self.cut.is_some() {
+                self.copy_before_applying(&entry);
+            }
             match self.state.apply_entry(entry.position.index, &entry.bytes) {
                 Ok(touched) => messages += touched,
                 Err(why) => return self.give_up_state(why),

@@ -213,3 +213,41 @@ fn a_member_that_was_out_at_the_cut_is_restored_like_the_others() {
     lab.await_settled(Span::secs(10));
     lab.stop_crane();
 }
+
+#[test]
+fn a_backup_needs_one_try_at_whatever_moment_a_leader_dies() {
+    for micros in (0..24_000).step_by(400) {
+        let mut lab = one_zone(1);
+        let (feed, note) = (Feed::start(&mut lab), lab.note(planner(0, 0)));
+        feed.deliver(&mut lab, "early", &note);
+        let (_, backup) = lab.begin_backup(Grant::everything());
+        lab.run_for(Span::micros(micros));
+        lab.kill(node(0));
+        assert!(lab.run_until(Span::secs(10), |_| backup.borrow().is_whole), "{micros} µs");
+        let backup = backup.take();
+        assert!(backup.setbacks.is_empty(), "{micros} µs: {:?}", backup.setbacks);
+        restore(&mut lab, &backup);
+        lab.await_settled(Span::secs(10));
+        assert_eq!(turns_of(&mut lab, &note), 1);
+    }
+}
+
+#[test]
+fn a_shard_is_fetched_from_its_last_replica_if_the_other_two_restart_meanwhile() {
+    let mut lab = one_zone(1);
+    lab.fill(12 << 20);
+    let (_, backup) = lab.begin_backup(Grant::everything());
+    let fetched = || backup.borrow().shards.values().map(|(_, state)| state.len()).max().unwrap_or(0);
+    for victim in [0, 1] {
+        assert!(lab.run_until(Span::secs(10), |_| (1 << 20..6 << 20).contains(&fetched())));
+        lab.kill(node(victim));
+        lab.restart(NodeId(victim));
+        assert!(lab.run_until(Span::secs(10), |_| fetched() < 1 << 20), "it was not fetched from {victim}");
+    }
+    assert!(lab.run_until(Span::secs(30), |_| backup.borrow().is_whole));
+    let backup = backup.take();
+    assert!(backup.setbacks.is_empty(), "{:?}", backup.setbacks);
+    restore(&mut lab, &backup);
+    lab.await_settled(Span::secs(30));
+    lab.stop_crane();
+}

@@ -224,3 +224,24 @@ fn a_backup_has_the_files_of_its_cut_though_they_leave_the_retention_meanwhile()
     lab.await_settled(Span::secs(10));
     assert_eq!(read(lab, "*", Span::secs(1)), [&all[..], &[Err(Gap::Restored)]].concat());
 }
+
+#[test]
+fn a_backup_that_takes_nothing_keeps_only_the_files_of_its_cut_and_not_for_long() {
+    let lab = &mut Lab::new(1, |setup| Arc::make_mut(&mut setup.cluster).settings.topic_bytes = 16 << 20);
+    let on_disk = |lab: &Lab| {
+        let bytes = |node| lab.copy_disk(NodeId(node)).topic_files.values().map(|it| it.len()).sum::<usize>();
+        (0..3).map(bytes).max().unwrap()
+    };
+    fill(lab, 300);
+    let (at_cut, stuck) = (on_disk(lab), lab.add_client(Grant::everything()));
+    lab.with_client(stuck, |client, now| client.begin_backup(now));
+    fill(lab, 900);
+    lab.run_for(Span::secs(2));
+    let while_stuck = on_disk(lab);
+    lab.run_for(Span::secs(35));
+    let spared = while_stuck - on_disk(lab);
+    assert!((at_cut / 2..=at_cut).contains(&spared), "{spared} bytes for a cut of {at_cut}");
+    assert!(crate::backups::back_up(lab).setbacks.is_empty());
+    let next = lab.with_client(stuck, |client, _| client.poll_backup());
+    assert!(matches!(next, Some(Err((_, backup::Setback::Untaken)))));
+}

@@ -160,12 +160,14 @@ pub(super) struct Summary {
     /// The fingerprints of secrets.
     pub rotated_out: BTreeSet<u64>,
     pub shards: Vec<ShardCut>,
+    /// How often each shard was begun and not finished, since the replica that gave it was lost.
+    false_starts: BTreeMap<ShardId, u32>,
 }
 
 impl Summary {
     /// Reads all of the file, and keeps none of its states.
     pub(super) fn verify(path: &Path) -> miette::Result<Self> {
-        Reader::open(path, "Checking")?.read(|_| false, |_, _| Ok(()), |_, _, _| Ok(()))
+        Reader::open(path, "Checking")?.read(&BTreeMap::new(), |_| false, |_, _| Ok(()), |_, _, _| Ok(()))
     }
 
     /// Reads the file again, and gives each state and each file of topics as soon as it is whole. A state that is not
@@ -177,7 +179,7 @@ impl Summary {
         take: impl FnMut(&ShardCut, Rope) -> miette::Result<()>,
         take_file: impl FnMut(&ShardCut, TopicFile, &[u8]) -> miette::Result<()>,
     ) -> miette::Result<()> {
-        let again = Reader::open(path, "Writing")?.read(is_wanted, take, take_file)?;
+        let again = Reader::open(path, "Writing")?.read(&self.false_starts, is_wanted, take, take_file)?;
         ensure!(again.header == self.header, "{} was replaced while it was read", path.display());
         Ok(())
     }
@@ -213,6 +215,7 @@ struct Unfinished {
     cut: ShardCut,
     length: u64,
     state: Option<Vec<u8>>,
+    is_skipped: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -226,8 +229,10 @@ impl<'a> Reader<'a> {
         Ok(Self { path, purpose, frame: open().wrap_err_with(|| format!("cannot use {}", path.display()))? })
     }
 
+    /// It gives nothing of so many first starts of each shard as are `skipped`.
     fn read(
         mut self,
+        skipped: &BTreeMap<ShardId, u32>,
         is_wanted: impl Fn(&ShardCut) -> bool,
         mut take: impl FnMut(&ShardCut, Rope) -> miette::Result<()>,
         mut take_file: impl FnMut(&ShardCut, TopicFile, &[u8]) -> miette::Result<()>,
@@ -238,14 +243,20 @@ impl<'a> Reader<'a> {
         let Piece::Cut { number: cut, proof } = self.record()? else { return Err(self.unsound()) };
         let (mut shards, mut unfinished) = (Vec::new(), BTreeMap::<ShardId, Unfinished>::new());
         let (mut bytes, mut progress, mut rotated_out) = (0, Progress::new(), BTreeSet::new());
+        let mut false_starts = BTreeMap::new();
         loop {
             progress.tell(|| {
                 format!("{}: {} of {all} shards, {} so far.", self.purpose, shards.len(), size(bytes))
             });
             let (shard, part, file) = match self.record()? {
                 Piece::Shard(cut) => {
-                    let state = is_wanted(&cut).then(|| Vec::with_capacity(cut.bytes as usize));
-                    unfinished.insert(cut.shard, Unfinished { cut, length: 0, state });
+                    if unfinished.contains_key(&cut.shard) {
+                        *false_starts.entry(cut.shard).or_default() += 1;
+                    }
+                    let is_skipped = false_starts.get(&cut.shard) < skipped.get(&cut.shard);
+                    let state =
+                        (!is_skipped && is_wanted(&cut)).then(|| Vec::with_capacity(cut.bytes as usize));
+                    unfinished.insert(cut.shard, Unfinished { cut, length: 0, state, is_skipped });
                     continue;
                 }
                 Piece::Part(shard, part) => (shard, part, None),
@@ -258,7 +269,7 @@ impl<'a> Reader<'a> {
                 Piece::End => break,
             };
             let Entry::Occupied(mut entry) = unfinished.entry(shard) else { return Err(self.unsound()) };
-            let Unfinished { cut, length, state } = entry.get_mut();
+            let Unfinished { cut, length, state, is_skipped } = entry.get_mut();
             if file.is_some() != (*length >= cut.bytes)
                 || file.is_some_and(|it| it.bytes != part.len() as u64)
             {
@@ -267,10 +278,11 @@ impl<'a> Reader<'a> {
             let added = file.map_or(part.len() as u64, ShardCut::bytes_of);
             (*length, bytes) = (*length + added, bytes + added);
             match file {
+                _ if *is_skipped => {}
                 Some(file) => take_file(cut, file, &part)?,
                 None => state.iter_mut().for_each(|state| state.extend_from_slice(&part)),
             }
-            if *length == cut.bytes {
+            if *length == cut.bytes && !*is_skipped {
                 take(cut, state.take().unwrap_or_default().into())?;
             }
             if *length == cut.bytes.saturating_add(cut.file_bytes) {
@@ -283,7 +295,7 @@ impl<'a> Reader<'a> {
             && unfinished.is_empty()
             && shards.iter().map(|cut| cut.shard.0 as usize).eq(0..all);
         is_whole
-            .then_some(Summary { header, version, cut, proof, rotated_out, shards })
+            .then_some(Summary { header, version, cut, proof, rotated_out, shards, false_starts })
             .ok_or_else(|| self.unsound())
     }
 
@@ -322,4 +334,44 @@ fn check_first_line(line: &str) -> miette::Result<()> {
     );
     ensure!(format > 0 && state >= FIRST_STATE_VERSION, "it is damaged");
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use tidegate_proto::{Position, replication::Seats};
+
+    use super::*;
+    use crate::layout::{Actors, Node, Plan};
+
+    #[test]
+    fn a_shard_that_was_begun_twice_is_read_once() {
+        let mut plan = Plan::default();
+        (0..3).for_each(|n| _ = plan.node(Node::new(format!("n{n}"), ([127, 0, 0, 1], 7100 + 3 * n).into())));
+        plan.actors(Actors::new("crane", 1));
+        let layout = plan.build().unwrap().draft(&Default::default()).to_bytes();
+        let (shard, seats) = (ShardId(0), Seats::first([0, 1, 2].map(NodeId)));
+        let file = TopicFile { bytes: 1, ..TopicFile::default() };
+        let (position, file_bytes) = (Position::default(), ShardCut::bytes_of(file));
+        let cut = ShardCut { shard, position, seats, version: 1, bytes: 1, file_bytes };
+        let start = |state: u8| [Piece::Shard(cut), Piece::Part(shard, vec![state].into())];
+
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path().join("backup");
+        let draft = Draft::beside(&path).unwrap();
+        let mut writer = draft.writer(&Header { taken: SystemTime::now(), tag: 0, layout }).unwrap();
+        let pieces = [Piece::Cut { number: 1, proof: 0 }].into_iter().chain(start(1)).chain(start(2));
+        for piece in pieces.chain([Piece::File(shard, file, vec![3].into()), Piece::End]) {
+            writer.write(&piece).unwrap();
+        }
+        writer.finish().unwrap();
+        draft.keep_as(&path).unwrap();
+
+        let mut states = Vec::new();
+        let take = |_: &ShardCut, state: Rope| {
+            states.push(state.read(0, 1));
+            Ok(())
+        };
+        Summary::verify(&path).unwrap().read_shards(&path, |_| true, take, |_, _, _| Ok(())).unwrap();
+        assert_eq!(states, [[2]]);
+    }
 }

@@ -5,6 +5,7 @@ mod progress;
 mod restore;
 
 use std::{
+    collections::BTreeMap,
     io,
     path::PathBuf,
     thread,
@@ -33,7 +34,7 @@ pub struct Backup {
     /// Take no backup, but check that the file is a whole one. This needs no cluster or key
     #[arg(long)]
     verify: bool,
-    /// For how long to begin again, if a shard has no leader or loses it
+    /// For how long to begin again, if a shard has no leader, or loses every replica that has its cut
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     timeout: u64,
 }
@@ -108,9 +109,10 @@ fn try_once(client: &Client, version: &Version, mut writer: Writer<'_>) -> io::R
         return Ok(changed());
     }
     client.with_protocol(Lane::Prompt, |client, now| client.begin_backup(now));
-    let (mut shards, mut state_bytes, mut progress) = (0, 0, Progress::new());
+    let (mut shards, mut state_bytes, mut progress) = (BTreeMap::new(), 0, Progress::new());
     loop {
-        progress.tell(|| format!("Fetching: {shards} of {all} shards, {} so far.", size(state_bytes)));
+        progress
+            .tell(|| format!("Fetching: {} of {all} shards, {} so far.", shards.len(), size(state_bytes)));
         let piece = match client.with_protocol(Lane::Lazy, |client, _| client.poll_backup()) {
             Some(Ok(piece)) => piece,
             Some(Err((shard, setback))) => return Ok(Try::Failed(format!("shard {} {setback}", shard.0))),
@@ -125,9 +127,13 @@ fn try_once(client: &Client, version: &Version, mut writer: Writer<'_>) -> io::R
             Piece::Cut { .. } | Piece::RotatedOut(_) => {}
             // A leader may lag by a version, but a later one may have rules that the file's layout lacks.
             Piece::Shard(cut) if cut.version > version.id().number => return Ok(changed()),
-            Piece::Shard(_) => shards += 1,
+            Piece::Shard(cut) => _ = shards.insert(cut.shard, cut.bytes + cut.file_bytes),
             Piece::Part(_, part) | Piece::File(_, _, part) => state_bytes += part.len() as u64,
-            Piece::End => return writer.finish().map(|()| Try::Whole { shards, state_bytes }),
+            Piece::End => {
+                return writer
+                    .finish()
+                    .map(|()| Try::Whole { shards: all, state_bytes: shards.values().sum() });
+            }
         }
     }
 }
