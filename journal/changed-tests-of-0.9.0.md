@@ -116,7 +116,7 @@ A model that wrote none of the changes read every change to an existing test, ch
 | The drill's `what_a_lossy_network_…` | The slow disk has ten seeds. Three may charge it, with under 2% of all failed stops. It had one seed and no charge. | weaker | About 18 false charges now pass, even all in one run, where one was seen. The row `no fault` is no longer checked for this fault. Allow one stop in one seed, and check the row. |
 | Seed 27 of `every_rule_holds_while_running_nodes_…` | It is left out, and a test of its own expects `no report`. | weaker | It panics before any rule is judged, so a broken rule in that trial passes, and so does any other lost report or a stall without end. 0.8.0 passed the seed, so dates-11 may hide a new fault. Judge the trial after a longer wait too. |
 | The audit's `is_resumed_again` | A resume may be superseded if its sender sent that actor another before the report. | weaker | The manual allows that only for a resume that waits. The judge asks for no wait, so a resume that was dropped for no reason passes if another follows. The wait in the failing records was not traced. Four false cases are planted, but the true one has no wait. Demand a cause. |
-| `api::a_brake_after_the_deadline_…` | It waits for a commit before its second stop. | weaker | The assertions are the same, but the wait avoids the real fault that it found: a stop just after attaching is not called braked. [lease-1](bugs/0.8.0/lease-1.md) is open and has no test. Keep the old order in one. |
+| `api::a_brake_after_the_deadline_…` | It waits for a commit before its second stop. | weaker | The assertions are the same, but the wait avoids the real fault that it found: a stop just after attaching is not called braked. [lease-1](bugs/0.8.0/lease-1.md) has since been fixed, and the wait is gone. |
 | The fence's short stories | Stops are alike, and a surely later one's turn may latch an earlier trip. Different and nameless ones run too. | stricter | Different stops keep the old check of motion. Like stops found a bug. |
 | The fence's `check_end` | Named stops get two rounds of default stops, and had one. | weaker | A gate that asks a round late passes, even with a single stop. One that never asks still fails. Grant the second round only for two stops. |
 | The fence's long stories | Their stops are nameless, as in 0.8.0. | weaker than at d7735a87 | Two named stops never meet a takeover or a second wait in these stories. With different stops they had not ended in 155 minutes of CPU. |

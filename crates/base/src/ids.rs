@@ -75,7 +75,12 @@ pub enum Address {
 
 /// FNV-1a. Part of the disk and wire formats.
 pub const fn name_hash(name: &str) -> u32 {
-    let (bytes, mut hash, mut at) = (name.as_bytes(), 0x811c_9dc5_u32, 0);
+    name_hash_after(0x811c_9dc5, name)
+}
+
+/// The hash of a name whose beginning has this one.
+pub const fn name_hash_after(mut hash: u32, rest: &str) -> u32 {
+    let (bytes, mut at) = (rest.as_bytes(), 0);
     while at < bytes.len() {
         hash = (hash ^ bytes[at] as u32).wrapping_mul(0x0100_0193);
         at += 1;

@@ -72,13 +72,22 @@ impl<'a> Reader<'a> {
         };
         let ends = !word & 0x8080_8080_8080_8080;
         if ends == 0 {
-            return self.number_by_bytes();
+            return self.long_number(word);
         }
         self.rest = self.rest()[ends.trailing_zeros() as usize / 8 + 1..].iter();
-        let bytes = word & (ends ^ (ends - 1));
-        let quarters = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
-        let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
-        halves & 0x0fff_ffff | (halves & 0x0fff_ffff_0000_0000) >> 4
+        join_sevens(word & (ends ^ (ends - 1)))
+    }
+
+    /// One that goes on after this word, as a client's id or a digest does.
+    #[inline(never)]
+    fn long_number(&mut self, word: u64) -> u64 {
+        let (top, rest) = match self.rest()[8..] {
+            [ninth @ ..0x80, ref rest @ ..] => (ninth, rest),
+            [ninth, tenth @ ..2, ref rest @ ..] => (ninth & 0x7f | tenth << 7, rest),
+            _ => return self.fail(),
+        };
+        self.rest = rest.iter();
+        join_sevens(word) | u64::from(top) << 56
     }
 
     #[inline(never)]
@@ -152,6 +161,14 @@ impl<'a> Reader<'a> {
 }
 
 type Name = &'static str;
+
+/// The low seven bits of each byte, the first byte's lowest.
+#[inline]
+fn join_sevens(bytes: u64) -> u64 {
+    let quarters = bytes & 0x007f_007f_007f_007f | (bytes & 0x7f00_7f00_7f00_7f00) >> 1;
+    let halves = quarters & 0x0000_3fff_0000_3fff | (quarters & 0x3fff_0000_3fff_0000) >> 2;
+    halves & 0x0fff_ffff | (halves & 0x0fff_ffff_0000_0000) >> 4
+}
 
 #[inline]
 fn unzigzag(number: u64) -> i64 {

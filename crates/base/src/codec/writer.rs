@@ -27,16 +27,35 @@ pub(super) struct Writer<'a, B>(pub &'a mut B);
 #[inline(never)]
 fn push_number(out: &mut impl Buffer, number: u64) {
     if number >> 56 != 0 || out.spare() < 8 {
-        let Ok(()) = push_otherwise(out, &number);
-        return;
+        return push_long_number(out, number);
     }
     // A seventh of its bits, rounded down.
     let further = ((number | 1).ilog2() as usize * 37) >> 8;
-    // Each step moves the upper half of every part up, by adding a multiple of it.
+    let bytes = split_sevens(number) | 0x8080_8080_8080_8080 & !(u64::MAX << (8 * further));
+    out.push_first(bytes.to_le_bytes(), 1 + further);
+}
+
+/// For one that takes more than a word, as a client's id or a digest does, or more than the buffer has left.
+#[inline(never)]
+fn push_long_number(out: &mut impl Buffer, number: u64) {
+    let top = (number >> 56) as u8;
+    if top == 0 {
+        let Ok(()) = push_otherwise(out, &number);
+        return;
+    }
+    out.push_first((split_sevens(number << 8 >> 8) | 0x8080_8080_8080_8080).to_le_bytes(), 8);
+    out.push_byte(top);
+    if top >= 0x80 {
+        out.push_byte(1);
+    }
+}
+
+/// Gives each seven of 56 bits a byte. Each step moves the upper half of every part up, by adding a multiple of it.
+#[inline]
+fn split_sevens(number: u64) -> u64 {
     let halves = number + (number & !0x0fff_ffff) * 15;
     let quarters = halves + (halves & 0x0fff_c000_0fff_c000) * 3;
-    let bytes = quarters + (quarters & 0x3f80_3f80_3f80_3f80);
-    out.push_first((bytes | 0x8080_8080_8080_8080 & !(u64::MAX << (8 * further))).to_le_bytes(), 1 + further);
+    quarters + (quarters & 0x3f80_3f80_3f80_3f80)
 }
 
 #[cold]

@@ -80,7 +80,9 @@ impl Reader<'_> {
             _ => self.permit?.stopper(self.rules.trips().resumes_of(kind)),
         };
         let (listed_in, given) = (scope.filter(|it| it.1 != Listing::Fixed), self.given(message));
-        let stop = Stop { kind, from: stopper, payload: payload.into(), scope: scope.map(|it| it.0), given };
+        let is_whole = alarm.is_none() && payload.len() == message.payload.len();
+        let payload = if is_whole { message.payload.clone() } else { payload.into() };
+        let stop = Stop { kind, from: stopper, payload, scope: scope.map(|it| it.0), given };
         let trip = TripWord {
             id,
             epoch: self.submit.epoch,

@@ -37,7 +37,8 @@ const OTHER_LANE_BYTES_MAX: usize = 1 << 10;
 /// What a replica knows of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct KnownLog {
-    pub last: u64,
+    /// The last entry that its state reflects.
+    pub applied: u64,
     pub committed: u64,
     pub vouched: Option<(Term, u64)>,
     pub leads: bool,
@@ -79,6 +80,8 @@ struct Delivery {
 pub(crate) struct CommandSender {
     deliveries: FxHashMap<Line, Delivery>,
     seen: KnownLog,
+    /// Every open command was committed then, so a later sync or commit changes nothing.
+    were_committed: bool,
     silence: Silence,
     wake: Option<Instant>,
     /// When a follower next looks for commands that it cannot send.
@@ -98,7 +101,9 @@ impl CommandSender {
             (delivery.received, delivery.tries) = (number, 0);
             self.silence.note_answer(now);
             if number + 1 == delivery.sent {
-                delivery.due = now + ASK_EVERY;
+                // Only the leader asks for outcomes.
+                delivery.due =
+                    now + if self.seen.leads || delivery.synced > delivery.sent { ASK_EVERY } else { SLOWLY };
                 delivery.sent_at.take().into_iter().for_each(|sent_at| answers.observe(now - sent_at));
             } else if delivery.cut_after.take_if(|last| *last <= number).is_some() {
                 delivery.due = now;
@@ -109,6 +114,7 @@ impl CommandSender {
 
     /// Entries have been undone, and their numbers will be used again.
     pub(crate) fn forget_after(&mut self, state: &State) {
+        self.were_committed = false;
         for (&line, delivery) in &mut self.deliveries {
             delivery.heard = delivery.heard.min(state.last_issued(line).map_or(0, |(last, _)| last));
         }
@@ -124,8 +130,11 @@ impl CommandSender {
 
     /// Whether [`advance`](Self::advance) may have anything to do.
     pub(crate) fn is_due(&self, now: Instant, state: &State, standing: KnownLog) -> bool {
-        (self.wake.is_some() || !state.added.open_lines.is_empty())
-            && (self.seen != standing || self.next_wake() <= now)
+        let has_news = match self.were_committed {
+            true => (self.seen.applied, self.seen.leads) != (standing.applied, standing.leads),
+            false => self.seen != standing,
+        };
+        (self.wake.is_some() || !state.added.open_lines.is_empty()) && (has_news || self.next_wake() <= now)
     }
 
     pub(crate) fn advance(&mut self, net: &mut Net, view: &View<'_>) {
@@ -137,7 +146,7 @@ impl CommandSender {
         let is_follower = !view.standing.leads && !open.is_empty();
         let warns = self.warn_at.take_if(|at| *at <= net.now() || !is_follower).is_some() && is_follower;
         self.warn_at = is_follower.then(|| self.warn_at.unwrap_or(net.now() + SLOWLY));
-        (self.seen, self.wake) = (view.standing, self.warn_at);
+        (self.seen, self.wake, self.were_committed) = (view.standing, self.warn_at, !open.is_empty());
         for (&line, &logged) in open.iter() {
             let fresh = Delivery {
                 heard: 0,
@@ -152,7 +161,7 @@ impl CommandSender {
             };
             let delivery = self.deliveries.entry(line).or_insert(fresh);
             delivery.received = delivery.heard.max(logged);
-            delivery.advance(net, view, line, &mut self.silence);
+            self.were_committed &= delivery.advance(net, view, line, &mut self.silence);
             if warns {
                 delivery.warn(net, view, line);
             }
@@ -175,15 +184,19 @@ impl Delivery {
         })
     }
 
-    fn advance(&mut self, net: &mut Net, view: &View<'_>, line: Line, silence: &mut Silence) {
+    /// True if all the line's commands are committed, and it can send them.
+    fn advance(&mut self, net: &mut Net, view: &View<'_>, line: Line, silence: &mut Silence) -> bool {
         let (now, standing) = (net.now(), view.standing);
         let (Some(window), Some((client, epoch)), Some(timeline)) =
             (view.state.added.commands.get(&line), view.state.attached(line.endpoint), view.timeline)
         else {
-            return (self.sent, self.synced, self.due) = (0, 0, Instant::NEVER);
+            (self.sent, self.synced, self.due) = (0, 0, Instant::NEVER);
+            return false;
         };
         let committed = end_at(window, standing.committed);
-        let synced = standing.vouched.map_or(0, |(_, index)| end_at(window, index)).max(committed);
+        let are_committed = committed == window.end();
+        let vouched = standing.vouched.filter(|&(_, index)| !are_committed && index > standing.committed);
+        let synced = vouched.map_or(committed, |(_, index)| end_at(window, index));
         // An overruled entry takes its numbers with it.
         (self.sent, self.synced) = (self.sent.min(committed), self.synced.min(synced));
         let are_tripped = |numbers| {
@@ -194,7 +207,9 @@ impl Delivery {
         if self.sent < committed {
             let is_timed = standing.leads && !are_tripped(self.sent..committed);
             (self.sent, self.tries, self.sent_at) = (committed, 0, is_timed.then_some(now));
-            self.due = if standing.leads { now } else { now + SLOWLY };
+            // A line that has just opened still has its last command, which has long been settled.
+            let is_owed = || self.received + 1 < committed || first_unsettled(window, epoch) < committed;
+            self.due = if standing.leads && is_owed() { now } else { now + SLOWLY };
             self.synced = committed;
         }
         if self.synced < synced {
@@ -206,7 +221,7 @@ impl Delivery {
             }
         }
         if now < self.due(net, view.answers, line, silence) {
-            return;
+            return are_committed;
         }
         let has_braked = are_tripped(self.received + 1..synced);
         let (moment, relay_now) = (timeline.at(now), Relay::moment(net));
@@ -270,6 +285,7 @@ impl Delivery {
         }
         (self.due, self.tries) =
             (now + if lacks(synced) { wait } else { wait.max(ASK_EVERY) }, self.tries + 1);
+        are_committed
     }
 
     fn warn(&self, net: &mut Net, view: &View<'_>, line: Line) {
@@ -307,8 +323,11 @@ fn first_unsettled(window: &Window<Issued>, epoch: u64) -> u64 {
 
 /// The number after the last command that is in the log up to this entry.
 fn end_at(window: &Window<Issued>, index: u64) -> u64 {
-    let is_later = |number: &u64| window.get(*number).is_some_and(|issued| issued.index > index);
-    (window.base..window.end()).rev().take_while(is_later).last().unwrap_or(window.end())
+    let mut end = window.end();
+    while end > window.base && window.get(end - 1).is_some_and(|issued| issued.index > index) {
+        end -= 1;
+    }
+    end
 }
 
 fn word(

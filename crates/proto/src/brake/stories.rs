@@ -216,7 +216,7 @@ impl World {
             Step::Take => drop(self.take()?),
             Step::Wait => {
                 (self.left.waits, self.now) = (self.left.waits.saturating_sub(1), self.now + 1);
-                self.gate.advance(moment(self.now), &mut Vec::new());
+                self.gate.advance(moment(self.now), &mut Default::default());
             }
             Step::Ask => self.gate.ask_default_stops(moment(self.now), |_, _, _| {
                 self.asked.push(self.now);
@@ -245,12 +245,14 @@ impl World {
         let commands = turns.into_iter().zip(first + 1..).map(command).collect();
         let word =
             Commands { slot: 0, epoch: 1, vouched, floor: 1, first: first as u64 + 1, commands, brake: None };
-        self.gate.handle_commands((ACTOR.shard, NodeId(node)), word, self.shift(), &mut Vec::new());
+        self.gate.handle_commands((ACTOR.shard, NodeId(node)), word, self.shift(), &mut Default::default());
     }
 
     /// Whether the machine was handed anything.
     fn take(&mut self) -> Result<bool, &'static str> {
-        let Some(handed) = self.gate.take(moment(self.now), &mut Vec::new()) else { return Ok(false) };
+        let Some(handed) = self.gate.take(moment(self.now), &mut Default::default()) else {
+            return Ok(false);
+        };
         self.is_braked = true;
         match handed {
             Handed::Trip(_, trip) => {

@@ -8,13 +8,13 @@ use super::{attention::Attention, holds::Holds};
 use crate::{
     ActorId, ClientId, Instant, Moment, NodeId, Peer, ShardId, Span, UpperTime,
     brake::{
-        AttachmentEpoch, Commands, FromGateway, HandOver, Shift, TripWord,
+        AttachmentEpoch, Commands, FromGateway, HandOver, Shift,
         answers::{ANSWER_WAITS, Losses},
-        gate::{Gate, Outcomes, TripEnd},
+        gate::{Gate, Outcomes, TRIP_AGE_MAX, TripEnd},
     },
     net::Net,
     stream::{MessageId, Status},
-    wire::gateway::Intake,
+    wire::gateway::{Intake, TripIds, Trips},
 };
 
 /// A command is usually taken at once, and then one receipt does.
@@ -24,6 +24,9 @@ const OUTCOMES_KEPT_MIN: usize = 16;
 /// A repeat that comes sooner after its answer has probably crossed that.
 const CROSSES_WITHIN: Span = Span::millis(10);
 const OUTCOMES_SENT_MAX: usize = 128;
+
+/// A trip, with the node that wants to hear of it.
+type Asked = (ShardId, NodeId, MessageId);
 
 /// Where a word came from.
 #[derive(Clone, Copy, Debug)]
@@ -61,9 +64,11 @@ pub(super) struct Attachment {
     pub last_trip: Option<(ShardId, MessageId)>,
     receipts: BTreeMap<ActorId, Receipt>,
     /// Trips whose replicas wait to hear that they were handed over.
-    unanswered: Vec<(ShardId, NodeId, MessageId)>,
+    unanswered: Vec<Asked>,
     /// The latest that were answered, and when.
-    answered: VecDeque<((ShardId, NodeId, MessageId), Instant)>,
+    answered: VecDeque<(Asked, Instant)>,
+    /// Those of them that were handed over, and answered while it could confirm nothing to that node.
+    unconfirmed: VecDeque<(Asked, Instant)>,
     /// The last trip's replica, and until when its answer waits for the command.
     tripper: Option<(ShardId, NodeId, Instant)>,
     /// A replica is [waiting](crate::brake::answers) for what is owed.
@@ -106,13 +111,7 @@ impl Attachment {
         self.receipts.retain(|from, _| from.shard != shard);
     }
 
-    pub(super) fn handle_trips(
-        &mut self,
-        net: &Net,
-        losses: &mut Losses,
-        origin: Origin,
-        trips: Vec<TripWord>,
-    ) {
+    pub(super) fn handle_trips(&mut self, net: &Net, losses: &mut Losses, origin: Origin, trips: Trips) {
         let (now, Origin { shard, node, shift, is_repeat }) = (net.now(), origin);
         self.is_awaited |= is_repeat;
         for trip in trips {
@@ -154,38 +153,47 @@ impl Attachment {
     }
 
     /// Has `send` send the answers that are due, each with the moment for its stamp. Gives when the next one is.
+    ///
+    /// An answer confirms a trip only if the gateway `may_confirm` one to that node. Otherwise it is given again once
+    /// the gateway may, since the node stops repeating a trip whose command has counted.
     pub(super) fn answer(
         &mut self,
         (now, moment): (Instant, Moment),
         is_quiet: bool,
+        may_confirm: impl Fn(ShardId, NodeId) -> bool,
         mut send: impl FnMut(NodeId, ShardId, Moment, FromGateway),
     ) -> Instant {
         let (is_passing_on, withheld) = (self.is_passing_on, self.last_trip.filter(|_| self.is_passing_on));
-        let Self { gate, receipts, unanswered, answered, tripper, is_awaited, .. } = self;
+        let Self { gate, receipts, unanswered, answered, unconfirmed, tripper, is_awaited, .. } = self;
         tripper.take_if(|(.., until)| !is_quiet || *until <= now);
         let mut wake = tripper.map_or(Instant::NEVER, |(.., until)| until);
-        let mut answers = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
+        unconfirmed.retain(|&(asked @ (shard, node, _), at)| {
+            let is_due = may_confirm(shard, node);
+            unanswered.extend((is_due && !unanswered.contains(&asked)).then_some(asked));
+            !is_due && now - at <= TRIP_AGE_MAX
+        });
         // A receipt that is about to leave takes the answer along.
-        let is_due = |&mut (shard, node, id): &mut _| {
+        let is_due = |&(shard, node, id): &Asked| {
             let follows = |it: &Receipt| it.due > Some(now) && it.to.contains(&node);
-            gate.trip_end(shard, id).is_some()
+            tripper.is_none_or(|it| it.1 != node)
                 && withheld != Some((shard, id))
-                && tripper.is_none_or(|it| it.1 != node)
                 && !receipts.values().any(follows)
+                && gate.trip_end(shard, id).is_some()
         };
-        for (shard, node, id) in unanswered.extract_if(.., is_due) {
-            let (handed, spent) = answers.entry((shard, node)).or_default();
-            if gate.trip_end(shard, id) == Some(TripEnd::Handed) { handed } else { spent }.push(id);
-            answered.push_back(((shard, node, id), now));
-        }
-        answered.drain(..answered.len().saturating_sub(OUTCOMES_SENT_MAX));
-        for ((shard, node), (handed, spent)) in answers {
-            send(
-                node,
-                shard,
-                Moment::default(),
-                FromGateway::Tripped { handed, spent, epoch: gate.epoch(shard) },
-            );
+        while let Some(&(shard, node, _)) = unanswered.iter().find(|it| is_due(it)) {
+            let (mut handed, mut spent) = (TripIds::new(), TripIds::new());
+            let epoch = gate.epoch(shard).filter(|_| may_confirm(shard, node));
+            for asked @ (.., id) in
+                unanswered.extract_if(.., |it| (it.0, it.1) == (shard, node) && is_due(it))
+            {
+                let is_handed = gate.trip_end(shard, id) == Some(TripEnd::Handed);
+                if is_handed { &mut handed } else { &mut spent }.push(id);
+                push_bounded(answered, (asked, now));
+                if is_handed && epoch.is_none() && unconfirmed.iter().all(|it| it.0 != asked) {
+                    push_bounded(unconfirmed, (asked, now));
+                }
+            }
+            send(node, shard, Moment::default(), FromGateway::Tripped { handed, spent, epoch });
         }
         // One that is withheld needs no wake-up, since the end of that brings one.
         let is_withheld = |it: &Receipt| is_passing_on && it.due <= Some(now);
@@ -202,9 +210,15 @@ impl Attachment {
     }
 
     /// A replica wants to hear of a trip. True if this is the first that has come from it.
-    fn ask(&mut self, now: Instant, asked: (ShardId, NodeId, MessageId)) -> bool {
-        let answered = self.answered.iter().rfind(|(it, _)| *it == asked).map(|(_, at)| *at);
-        if self.unanswered.contains(&asked) || answered.is_some_and(|at| now - at < CROSSES_WITHIN) {
+    fn ask(&mut self, now: Instant, asked: Asked) -> bool {
+        if self.unanswered.contains(&asked) {
+            return false;
+        }
+        // Most trips are new, and only one that has ended can have been answered.
+        let answered =
+            self.gate.trip_end(asked.0, asked.2).and_then(|_| self.answered.iter().rfind(|it| it.0 == asked));
+        let answered = answered.map(|(_, at)| *at);
+        if answered.is_some_and(|at| now - at < CROSSES_WITHIN) {
             return false;
         }
         self.unanswered.drain(..self.unanswered.len().saturating_sub(OUTCOMES_SENT_MAX));
@@ -217,7 +231,8 @@ impl Attachment {
         if self.is_passing_on {
             return Vec::new();
         }
-        let (handed, spent) = (Vec::from_iter(self.gate.handed(shard).take(OUTCOMES_SENT_MAX)), Vec::new());
+        let (handed, spent) =
+            (TripIds::from_iter(self.gate.handed(shard).take(OUTCOMES_SENT_MAX)), TripIds::new());
         let tripped = (!handed.is_empty()).then_some(FromGateway::Tripped { handed, spent, epoch });
         let receipts = self.receipts.iter_mut().filter(|(from, _)| from.shard == shard);
         let receipts = receipts.filter_map(|(&from, receipt)| receipt.answer(&self.gate, from));
@@ -240,6 +255,13 @@ impl Attachment {
         }
         result
     }
+}
+
+fn push_bounded(all: &mut VecDeque<(Asked, Instant)>, new: (Asked, Instant)) {
+    if all.len() == OUTCOMES_SENT_MAX {
+        all.pop_front();
+    }
+    all.push_back(new);
 }
 
 impl Receipt {

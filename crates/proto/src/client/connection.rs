@@ -4,8 +4,9 @@ use smallvec::SmallVec;
 
 use super::{fallbacks::FallbackCalls, succession::Succession, touch::Touch};
 use crate::{
-    Instant, NodeId, ShardId, Span,
+    ClientId, Instant, NodeId, ShardId, Span,
     brake::{AttachmentEpoch, Departure, FromGateway},
+    group::scatter,
     net::Net,
     timeouts::GATEWAY_SILENT_AFTER,
     wire::gateway::{Bars, Intake},
@@ -49,6 +50,9 @@ pub(super) struct GatewayConnection {
     pub fallbacks: FallbackCalls,
     pub succession: Option<Succession>,
     bars: Bars,
+    /// Its rounds fall on this time, and on each whole number of rounds from it.
+    phase: Instant,
+    round_began: Instant,
     round_at: Instant,
     pub again_at: Instant,
     /// What the attachment that has ended still had to say. It goes ahead of each word until one is answered.
@@ -60,7 +64,12 @@ pub(super) struct GatewayConnection {
 }
 
 impl GatewayConnection {
-    pub(super) fn new(now: Instant, attempt: u32, attempts: Attempts, last_words: Vec<FromGateway>) -> Self {
+    pub(super) fn new(
+        (me, now): (ClientId, Instant),
+        attempt: u32,
+        attempts: Attempts,
+        last_words: Vec<FromGateway>,
+    ) -> Self {
         Self {
             stage: Stage::Asking { attempt, replaces: None },
             attempts,
@@ -70,6 +79,8 @@ impl GatewayConnection {
             fallbacks: FallbackCalls::NONE,
             succession: None,
             bars: Bars::default(),
+            phase: Instant(scatter(me, ROUND_EVERY.0 as u64) as i64),
+            round_began: now,
             round_at: now,
             again_at: Instant::NEVER,
             last_words,
@@ -124,10 +135,21 @@ impl GatewayConnection {
         self.round_at = self.round_at.min(now);
     }
 
+    pub(super) fn has_noted(&self, bars: Bars) -> bool {
+        self.bars == bars
+    }
+
     pub(super) fn note_bars(&mut self, now: Instant, bars: Bars) {
         if std::mem::replace(&mut self.bars, bars) != bars && matches!(self.stage, Stage::Attached(_)) {
             self.begin_round(now);
         }
+    }
+
+    /// Gateways that have attached together, as after an outage, would otherwise all call at one moment for good, and hold
+    /// up any stop of that moment. One that lacks proof gives the shard a whole round to answer.
+    pub(super) fn next_round(&self, now: Instant) -> Instant {
+        let is_proven = matches!(self.stage, Stage::Attached(_)) && !self.touch.wants_proof(now);
+        now + ROUND_EVERY - Span((now - self.phase).0.rem_euclid(ROUND_EVERY.0)) * is_proven.into()
     }
 
     pub(super) fn has_given_up(&self) -> bool {
@@ -179,10 +201,10 @@ impl GatewayConnection {
         if !matches!(self.stage, Stage::Attached(_)) || self.round_at <= now {
             let relays = SmallVec::<[_; 5]>::from_iter(members.iter().copied().chain(net.fallbacks(shard)));
             self.touch.note_laggards(now, net.laggards(&relays));
-            (self.silent, self.round_at) = (members, now + ROUND_EVERY);
+            (self.silent, self.round_began, self.round_at) = (members, now, self.next_round(now));
         }
         // It asks again after 100 and 400 ms, and once all have been silent for a round, about once in each.
-        let asked_for = now - (self.round_at - ROUND_EVERY);
+        let asked_for = now - self.round_began;
         let back_off = match self.stage {
             Stage::Attached(_) => {
                 asked_for * 2

@@ -4,7 +4,7 @@ use smallvec::SmallVec;
 
 use crate::{Instant, NodeId, ShardId, Span, net::Net, timeouts::FALLBACKS_CALLED_EVERY};
 
-/// A gateway wakes twice a second anyway, so a call leaves at the first wake-up that is this close to its time.
+/// A gateway wakes for each round anyway, so a call leaves with the first that is this close to its time.
 const LEEWAY: Span = Span::millis(250);
 /// An unanswered call is repeated after this long, and then ever more slowly.
 const REPEAT_AFTER: Span = Span::millis(125);
@@ -37,7 +37,12 @@ impl FallbackCalls {
     }
 
     pub(super) fn next_wake(&self) -> Instant {
-        self.repeat_at
+        if self.called.is_none() { self.round_at.min(self.repeat_at) } else { self.repeat_at }
+    }
+
+    /// Whether it has called this node as a fallback node. A new layout brings a new call at once.
+    pub(super) fn include(&self, node: NodeId) -> bool {
+        self.called.as_ref().is_some_and(|called| called.contains(&node))
     }
 
     pub(super) fn hear(&mut self, node: NodeId) {

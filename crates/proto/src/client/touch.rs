@@ -31,6 +31,8 @@ pub(super) struct Touch {
     /// For how long it has asked with no proof, and with no answer at all. Its own pauses are not in these.
     unproven: Span,
     unanswered: Span,
+    /// Those count the wait for its last question up to then.
+    counted_until: Instant,
     /// The replicas, by that proof.
     replicas: Option<[NodeId; 3]>,
     /// The nodes that have started, or been reached for the first time, since that question.
@@ -45,6 +47,7 @@ impl Touch {
             proven_at: now,
             unproven: Span::ZERO,
             unanswered: Span::ZERO,
+            counted_until: now,
             replicas: None,
             newcomers: SmallVec::new(),
             laggards: Vec::new(),
@@ -66,8 +69,9 @@ impl Touch {
         self.unproven += wait;
     }
 
-    /// The gateway asks whether it is heard, and will wait this long before it asks again.
-    pub(super) fn note_question(&mut self, wait: Span) {
+    /// The gateway asks whether it is heard, and will wait until then before it asks again.
+    pub(super) fn note_question(&mut self, now: Instant, until: Instant) {
+        let wait = until - now.max(std::mem::replace(&mut self.counted_until, until));
         self.unproven += wait;
         self.unanswered += wait;
     }

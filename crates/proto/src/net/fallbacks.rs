@@ -64,7 +64,8 @@ impl Net {
         let mut nodes = SmallVec::from_iter(self.fallbacks.of(shard));
         nodes.dedup();
         // A shard may borrow its replicas from other zones.
-        nodes.retain(|node| !self.replicas(shard).contains(node));
+        let replicas = self.replicas(shard);
+        nodes.retain(|node| !replicas.contains(node));
         nodes
     }
 

@@ -1,6 +1,7 @@
 //! Stops that stand side by side, because [rules pair](crate::rules) each with its own resume.
 
 use serde::{Deserialize, Serialize};
+use tidegate_base::name_hash_after;
 
 use super::KeptStop;
 use crate::{
@@ -45,7 +46,7 @@ impl Stopper {
             }
             Self::Actor(actor) | Self::Alarm(actor) => Address::Actor(*actor),
             Self::Key(name) | Self::OperatorKey(name) | Self::StopOnlyKey(name) | Self::UnmetKey(name) => {
-                let halves = [name_hash(name), name_hash(&format!("key {name}"))].map(u64::from);
+                let halves = [name_hash(name), name_hash_after(name_hash("key "), name)].map(u64::from);
                 let client = ClientId(halves[0] << 32 | halves[1]);
                 Address::Client { client, sender: REPLAY_SENDER }
             }

@@ -134,8 +134,8 @@ impl Shard {
             self.catch_up();
             self.command_sender.forget_closed(&self.state);
         }
-        let standing = KnownLog {
-            last: self.replica.log().last().index,
+        let mut standing = KnownLog {
+            applied: self.applied(),
             committed: self.replica.committed(),
             vouched: self.replica.vouched().map(|index| (self.replica.term(), index)),
             leads: self.leader.is_some(),
@@ -145,6 +145,7 @@ impl Shard {
         }
         if self.command_sender.next_wake() <= host.net.now() {
             self.catch_up();
+            standing.applied = self.applied();
         }
         let leader_heard = match self.leadership() {
             Some(leader) => host.net.heard(leader.node),

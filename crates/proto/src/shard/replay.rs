@@ -69,6 +69,11 @@ impl Shard {
         }
     }
 
+    /// The last entry that the state reflects.
+    pub(super) fn applied(&self) -> u64 {
+        self.replay.entries.front().map_or(self.replica.log().last().index, |next| next.position.index - 1)
+    }
+
     /// Makes the state reflect the whole log.
     pub(super) fn catch_up(&mut self) {
         self.apply_until(u64::MAX);

@@ -1,6 +1,7 @@
 //! What replicas and gateways say to each other.
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::{
     Epoch, MessageId, Run, Stamp, Track,
@@ -11,6 +12,10 @@ use crate::{
     Address, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Moment, NodeId, SetId, ShardId, Span,
     Term, Ticket, UpperTime,
 };
+
+/// A word's lists nearly always have one item.
+pub(crate) type TripIds = SmallVec<[MessageId; 1]>;
+pub(crate) type Trips = SmallVec<[TripWord; 1]>;
 
 /// A word between one shard and one gateway. Its times are on the timeline of its stamp.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,9 +49,9 @@ pub(crate) enum FromGateway {
     Leave { departure: Departure, is_tripped: bool },
     /// The trips in `handed` have been handed over. Those in `spent` never will be, and need no further copy.
     /// It names its epoch only while it has its lease, and without that the word confirms nothing.
-    Tripped { handed: Vec<MessageId>, spent: Vec<MessageId>, epoch: Option<AttachmentEpoch> },
+    Tripped { handed: TripIds, spent: TripIds, epoch: Option<AttachmentEpoch> },
     /// It has a line's commands up to the `last`, and these are their outcomes so far.
-    Received { slot: u32, epoch: AttachmentEpoch, last: CommandId, outcomes: Vec<HandOver> },
+    Received { slot: u32, epoch: AttachmentEpoch, last: CommandId, outcomes: SmallVec<[HandOver; 1]> },
     /// Ordinary commands wait in it, and it asks whether they still stand.
     Waiting,
     /// It keeps other shards' commands back until this one says that it holds no machine for an operator.
@@ -124,7 +129,7 @@ pub(crate) enum ToGateway {
     Left {
         attempt: u32,
     },
-    Trips(Vec<TripWord>),
+    Trips(Trips),
     Commands(Commands),
     /// From a replica that cannot send this command, which is the last of its line.
     GoSafe {

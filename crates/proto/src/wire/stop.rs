@@ -1,8 +1,8 @@
 //! What a stop is. Every trip, witness and replay carries all of it, so the right resume ends it on whichever way it came.
 
-use std::sync::Arc;
+use std::{cell::Cell, sync::Arc};
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use super::{Epoch, MessageId};
 use crate::{ActorId, Blob, Kind, Moment, SetId, UpperTime};
@@ -14,11 +14,11 @@ pub(crate) enum Stopper {
     Nobody,
     Actor(ActorId),
     /// A client, by the name of its key. That key may send the stop's resume, and is no operator's.
-    Key(Arc<str>),
+    Key(#[serde(deserialize_with = "shared_name")] Arc<str>),
     /// Likewise, but an operator's.
-    OperatorKey(Arc<str>),
+    OperatorKey(#[serde(deserialize_with = "shared_name")] Arc<str>),
     /// A client whose key may not send the stop's resume.
-    StopOnlyKey(Arc<str>),
+    StopOnlyKey(#[serde(deserialize_with = "shared_name")] Arc<str>),
     /// A rule, for a demand that this actor has not met.
     Alarm(ActorId),
     /// It stands for stops that may have come from any key.
@@ -36,6 +36,18 @@ impl Stopper {
             Self::Nobody | Self::Actor(_) | Self::Alarm(_) | Self::Unknown => None,
         }
     }
+}
+
+/// A broadcast brings the same name once for each machine, so a name that is the same as the last shares its memory.
+fn shared_name<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Arc<str>, D::Error> {
+    thread_local!(static LAST: Cell<Option<Arc<str>>> = const { Cell::new(None) });
+    let bytes = <&[u8]>::deserialize(deserializer)?;
+    let name = match LAST.take().filter(|last| last.as_bytes() == bytes) {
+        Some(last) => last,
+        None => str::from_utf8(bytes).map_err(D::Error::custom)?.into(),
+    };
+    LAST.set(Some(name.clone()));
+    Ok(name)
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -277,8 +277,6 @@ fn a_brake_after_the_deadline_does_not_count_however_late_one_asks() {
     let stop = |within| client.send(cluster.crane(0), &Stop, Terms::safety(within)).unwrap();
     let late = stop(millis(200));
     assert!(!late.blocking_braked());
-    // A new gateway's lease takes a commit, and so does this.
-    late.blocking_settled();
     // Replicas tell of trips in order, so word of the first has come with that of this one.
     let patient = stop(secs(10));
     let mut hoist = hoist.silence_after(secs(60));

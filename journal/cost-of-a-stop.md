@@ -1,0 +1,52 @@
+# Winning back what a stop cost in 0.8.0
+
+A stop had come to take 16% more instructions than in 0.8.0, and gateways sent up to 20% more datagrams. The budgets had been raised. They are back at 0.8.0's.
+
+| | 0.8.0 | Before | After |
+|---|---|---|---|
+| `bench/cost.py stop`: instructions | 220,121 | 255,560 | 224,439 |
+| Allocations | 93.2 | 123.8 | 95.9 |
+| Datagrams | 6.93 | 7.11 | 6.90 |
+| `two-zones-equipment`, simulated for 10 s: gateways' datagrams a second | 8,123 | 9,740 | 8,518 |
+| 126 idle gateways, real: wake-ups a second | | 579 | 443 |
+| Their nodes' wake-ups a second | | 2,742 | 2,881 |
+
+So a stop is still 2% dearer than in 0.8.0, and gateways send 5% more.
+
+## What it was
+
+- **Datagrams.** When a node had restarted, a gateway greeted only that node. So it had no proof for up to a second, its answers confirmed nothing, and the node repeated every trip. Now a greeting begins a round.
+- **Needless commands.** A replica took an old, settled command for owed whenever a new one came, and sent about 15 of those in each stop of 63 machines.
+- **Instructions.** A replica held its spare trips against the log in every step, and now does so when the log has changed. A gateway looked at all its connections for each trip, and now only answers. Lists of one trip, and stoppers' names, were allocated for each machine.
+
+## Idle gateways
+
+One sends 6 datagrams a second and takes 3, as before. It keeps its prompt lane open in the wake-up of its round. That had its own wake-up, lest the longer burst have the send window probe the link. The idle count shows no such probes.
+
+Gateways that had attached together used to call at one moment for good, and held up any stop of that moment. Now each has its own phase. That costs the nodes 5% more wake-ups when idle.
+
+## A zone's stop against the least
+
+63 machines on ten nodes, with no fault:
+
+| Datagrams | Now | The least |
+|---|---|---|
+| The stop | 10 | 10 |
+| Trips | 63 | 63 |
+| Commands, which are the second copy of each trip | 63 | 63 |
+| Gateways' answers | 63 | 63 |
+| Entries, of 2,454 bytes for six machines | 47 | 20 |
+| Acknowledgements | 19 | 20 |
+| Vouchers and word of brakes | 38 | 20 |
+| Notices of commits, forwarded answers, and settling | about 60 | 0 |
+
+On a real host a machine's stop takes about 200 µs on the nodes and 110 µs on its gateway. Most of that is user time, probably for cold caches.
+
+## Tried and dropped
+
+Notices of commits and forwarded answers could take the lazy lane. The first saved 0.7 of a node's 14 wake-ups for each stop, and neither showed in real processor time.
+
+## Left
+
+- A gateway's two answers could be one frame.
+- Reading a stop copies its payload three times, and decoding frames allocates 11 times for each machine.
