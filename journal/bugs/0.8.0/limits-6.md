@@ -2,7 +2,7 @@
 
 Status: open
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model). It is [milder now](../../wide-repeats.md): its script passed in 5 of 7 runs. The stop of all zones still fails on that host.
 
 - **Kind:** time.
 - **Takes:** `gates`: 30 nodes and 180 gateways on two cores, five zone stops a second, and one of all zones.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use crate::{
     ActorType, Cluster, Grant, Instant, Lane, NodeId, Peer, Priority, ShardId, Span, name_hash,
-    net::{ASK_EACH_FOR, Net},
+    net::{ASK_EACH_FOR, Net, fan::FANNED_MIN},
 };
 
 /// Links looked after in one tick, so that a large cluster is greeted in stages.
@@ -25,6 +25,8 @@ pub(super) struct Contacts {
     granted: Option<BTreeSet<ShardId>>,
     /// Those of the endpoints that its key names.
     attachable: BTreeSet<ShardId>,
+    /// Those of its last attachments.
+    attached: BTreeSet<ShardId>,
     has_sent: bool,
     is_gateway: bool,
     /// The first `kept` are kept fresh here, and the rest by attachments.
@@ -47,6 +49,7 @@ impl Contacts {
             grant: grant.clone().into(),
             granted: granted(grant, cluster),
             attachable: attachable(grant, cluster),
+            attached: BTreeSet::new(),
             has_sent: false,
             is_gateway: false,
             nodes: Vec::new(),
@@ -160,8 +163,15 @@ impl Contacts {
     }
 
     fn list(&mut self, net: &mut Net, attached: impl Iterator<Item = ShardId>) {
-        let attached: BTreeSet<_> = attached.flat_map(|shard| net.replicas(shard)).collect();
+        let shards = BTreeSet::from_iter(attached);
+        let attached: BTreeSet<_> = shards.iter().flat_map(|&shard| net.replicas(shard)).collect();
         let mut nodes: BTreeSet<_> = self.shards().flat_map(|shard| net.replicas(shard)).collect();
+        // A gateway that has lost its attachments may well attach again, and has no more use for other nodes than before.
+        if shards.is_empty() {
+            nodes.extend(self.attached.iter().flat_map(|&shard| net.replicas(shard)));
+        } else {
+            self.attached = shards;
+        }
         // A key that may do nothing else is for watching.
         if self.granted.is_none() && self.may_send_to(ShardId(0)) || nodes.is_empty() && attached.is_empty() {
             let all = (0..net.cluster.nodes.len() as u32).map(NodeId);
@@ -172,6 +182,12 @@ impl Contacts {
         self.fallbacks =
             fallbacks.into_iter().filter(|it| !nodes.contains(it) && !attached.contains(it)).collect();
         self.nodes = nodes.difference(&attached).copied().collect();
+        if self.may_stop && self.nodes.len() >= FANNED_MIN {
+            // A stop to all of them can leave once their relays are reached. The first call goes to the second node.
+            let relays = net.relays_among(&self.nodes);
+            self.nodes.sort_by_key(|node| !relays.contains(node));
+            self.nodes.rotate_right(1);
+        }
         self.kept = self.nodes.len();
         self.nodes.extend(attached);
     }

@@ -18,6 +18,7 @@ mod floods;
 mod founding;
 mod frozen_clocks;
 mod fuzz;
+mod gateway_calls;
 mod gateway_swarm;
 mod gathering;
 mod groups;

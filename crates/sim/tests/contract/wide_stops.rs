@@ -65,18 +65,115 @@ fn cut(lab: &mut Lab, is_cut: impl Fn(Peer, Peer) -> bool + 'static) -> tidegate
     lab.impair_each(move |from, to| Conditions { loss: f64::from(is_cut(from, to)), ..Conditions::PERFECT })
 }
 
+/// Counts those of these envelopes that are more than a clock sample.
+fn count(lab: &mut Lab, counts: impl Fn(Peer, Peer) -> bool + 'static) -> Rc<Cell<u32>> {
+    let count = Rc::new(Cell::new(0));
+    let own = count.clone();
+    lab.tamper(move |from, to, bytes| own.set(own.get() + u32::from(counts(from, to) && bytes.len() > 64)));
+    count
+}
+
+fn send_patient_stop(lab: &mut Lab, to: impl Iterator<Item = ActorId>) -> Sent {
+    let stops = to.map(|it| lab.stop(it)).collect();
+    lab.send_all(stops, Together::Independent, terms(Priority::Safety, 200))
+}
+
+#[test]
+fn while_all_shards_are_slow_its_repeats_take_a_few_packets_for_each_zone_and_trip_no_machine_again() {
+    in_terminal(|lab| {
+        let gateway = Peer::Client(lab.attach_gateway());
+        lab.run_for(ms(500));
+        (0..ALL).for_each(|number| lab.slow_disk(NodeId(number), ms(15)));
+        let (client, by_fallbacks) = (Peer::Client(lab.client), Rc::new(Cell::new(0)));
+        let own = by_fallbacks.clone();
+        let by_client = count(lab, move |from, to| {
+            let is_foreign = matches!(from, Peer::Node(node) if node.0 / ZONE != 1);
+            own.set(own.get() + u32::from(is_foreign && to == gateway));
+            from == client
+        });
+        let sent = send_patient_stop(lab, machines());
+        lab.run_for(ms(40));
+        assert!(
+            by_client.get() <= 6 * ALL / ZONE && by_fallbacks.get() == 0,
+            "{by_client:?} {by_fallbacks:?}"
+        );
+        assert!(braked(lab, &sent));
+        lab.expect_delivered(&sent);
+    });
+}
+
+#[test]
+fn a_relay_passes_its_zone_s_receipts_on_together() {
+    in_terminal(|lab| {
+        // Each shard has a second disk among the slower ones, so they answer one by one.
+        (0..ALL)
+            .for_each(|number| lab.slow_disk(NodeId(number), Span::micros(350) * i64::from(number % ZONE)));
+        let client = Peer::Client(lab.client);
+        let answers = count(lab, move |_, to| to == client);
+        let sent = lab.send_stop(machines());
+        lab.expect_on_time(&sent);
+        assert!(answers.get() <= 2 * ALL / ZONE, "{answers:?}");
+    });
+}
+
+#[test]
+fn nothing_is_repeated_while_its_receipts_keep_coming() {
+    in_terminal(|lab| {
+        // Too few for relays.
+        const SHARDS: u32 = 3 * ZONE;
+        let delay = |number: u32| Span::micros(450) * i64::from(number % ZONE * 3 + number / ZONE);
+        (0..SHARDS).for_each(|number| lab.slow_disk(NodeId(number), delay(number)));
+        let client = Peer::Client(lab.client);
+        let by_client = count(lab, move |from, _| from == client);
+        let sent = send_patient_stop(lab, machines().take(SHARDS as usize));
+        lab.run_for(ms(30));
+        assert_eq!(by_client.get(), SHARDS);
+        lab.expect_delivered(&sent);
+    });
+}
+
+#[test]
+fn it_brakes_in_time_though_most_zones_have_just_died() {
+    in_terminal(|lab| {
+        lab.attach_gateway();
+        lab.run_for(ms(500));
+        // One of the machine's fallback nodes is in the first zone.
+        (ZONE..7 * ZONE).for_each(|number| lab.kill(node(number)));
+        let (stops, button, at) = (Vec::from_iter(machines().map(|it| lab.stop(it))), lab.client, lab.now());
+        let ticket = World::send(lab, button, stops, Together::Independent, terms(Priority::Safety, 20));
+        lab.run_to(at + ms(20));
+        assert!(lab.journal(button).braked.iter().any(|(_, it)| *it == (ticket, MACHINE)));
+    });
+}
+
+#[test]
+fn a_new_client_calls_the_relays_first_and_needs_no_others_to_stop_all() {
+    in_terminal(|lab| {
+        let button = lab.add_client(Grant::everything());
+        let can_stop = |client: &mut Client, _| client.can_stop_through_relays(machines().map(|it| it.shard));
+        assert!((0..90).any(|_| {
+            lab.run_for(Span::micros(100));
+            lab.with_client(button, can_stop)
+        }));
+        assert!(lab.sessions_of(Peer::Client(button)) < ALL as usize / 2);
+        let stops = Vec::from_iter(machines().map(|it| lab.stop(it)));
+        World::send(lab, button, stops, Together::Independent, terms(Priority::Safety, 20));
+        lab.run_for(ms(20));
+        let journal = lab.journal(button);
+        let delivered = journal.reports.iter().filter(|it| matches!(it.1.outcome, Outcome::Delivered(_)));
+        assert_eq!(delivered.count(), ALL as usize);
+    });
+}
+
 #[test]
 fn its_sender_speaks_to_two_nodes_of_each_zone_and_hears_who_has_braked() {
     in_terminal(|lab| {
         lab.attach_gateway();
-        let (client, sent_by_client) = (Peer::Client(lab.client), Rc::new(Cell::new(0)));
+        let client = Peer::Client(lab.client);
         let is_no_relay = |peer| matches!(peer, Peer::Node(node) if node.0 % ZONE >= 2);
         let others =
             cut(lab, move |from, to| from == client && is_no_relay(to) || to == client && is_no_relay(from));
-        let count = sent_by_client.clone();
-        lab.tamper(move |from, _, bytes| {
-            count.set(count.get() + u32::from(from == client && bytes.len() > 64))
-        });
+        let sent_by_client = count(lab, move |from, _| from == client);
         let sent = lab.send_stop(machines());
         lab.expect_on_time(&sent);
         lab.run_to(sent.at + ms(20));

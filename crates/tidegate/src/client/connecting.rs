@@ -68,6 +68,9 @@ impl Purpose {
             Self::Stop(actors, set) => {
                 // A roll leaves out those who only may join, wherever they are.
                 let recipients = set.map_or(&actors[..], |set| client.recipients(now, set)).to_vec();
+                if client.can_stop_through_relays(recipients.iter().map(|it| it.shard)) {
+                    return None;
+                }
                 match recipients.iter().filter(|it| client.can_stop(it.shard)).count() {
                     all if all == recipients.len() => None,
                     // They seem to have no quorum, and some node can brake their machines.

@@ -1,13 +1,13 @@
 //! Which nodes share a pair of relays, and which two those are. Each sender chooses for itself, so none need agree.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, Weak},
 };
 
 use smallvec::SmallVec;
 
-use crate::{Cluster, NodeId, Peer, net::Net, wire::Party};
+use crate::{Cluster, Instant, NodeId, Peer, ShardId, net::Net, wire::Party};
 
 /// Two relays would save a smaller zone's sender next to nothing.
 const NODES_MIN: usize = 5;
@@ -57,28 +57,67 @@ impl Groups {
     }
 }
 
-impl Net {
-    pub(crate) fn relays_for(&mut self, party: Party) -> Option<[NodeId; 2]> {
-        if let Peer::Node(leader) = self.peer_of(party)? { self.relays_to(leader) } else { None }
+/// Chooses relays for the frames of one step, once for each group.
+#[derive(Debug, Default)]
+pub(crate) struct Relays {
+    /// Relays that have not been heard since then give way to others.
+    silent_since: Option<Instant>,
+    /// By the first node of the group.
+    chosen: BTreeMap<NodeId, Option<[NodeId; 2]>>,
+}
+
+impl Relays {
+    pub(crate) fn other_than_silent(since: Instant) -> Self {
+        Self { silent_since: Some(since), ..Self::default() }
     }
 
-    /// The first two of its group that answer, from two failure domains if it can. `None` for this node's own group.
+    pub(crate) fn of(&mut self, net: &mut Net, shard: ShardId) -> Option<[NodeId; 2]> {
+        let group = net.group_of(shard)?;
+        *self.chosen.entry(group[0]).or_insert_with(|| {
+            let usual = net.choose_relays(&group, &[])?;
+            let are_silent =
+                self.silent_since.is_some_and(|since| usual.iter().all(|&it| net.heard(it) <= since));
+            are_silent.then(|| net.choose_relays(&group, &usual)).flatten().or(Some(usual))
+        })
+    }
+}
+
+impl Net {
+    /// That of the shard's leader. `None` for this node's own.
+    fn group_of(&mut self, shard: ShardId) -> Option<Arc<[NodeId]>> {
+        let group = self.fans.groups.of(&self.cluster, self.route(shard)?.leader.node)?;
+        group.iter().all(|&it| Peer::Node(it) != self.me).then_some(group)
+    }
+
+    pub(crate) fn has_relays(&mut self, party: Party) -> bool {
+        matches!(party, Party::Shard(shard) if self.group_of(shard).is_some())
+    }
+
+    /// Whether any node of this shard's group has been heard since then.
+    pub(crate) fn has_heard_group(&mut self, shard: ShardId, since: Instant) -> bool {
+        self.group_of(shard).is_some_and(|group| group.iter().any(|&node| self.heard(node) > since))
+    }
+
+    /// Those of the groups whose first nodes are among these.
+    pub(crate) fn relays_among(&mut self, nodes: &[NodeId]) -> BTreeSet<NodeId> {
+        let relays = |&node: &NodeId| {
+            let group = self.fans.groups.of(&self.cluster, node).filter(|group| group[0] == node)?;
+            self.choose_relays(&group, &[])
+        };
+        nodes.iter().filter_map(relays).flatten().collect()
+    }
+
+    /// The first two of a group that answer, from two failure domains if it can.
     ///
     /// They share no shard if it can, since a node that has just taken over from the other has a queue on its link.
-    pub(crate) fn relays_to(&mut self, node: NodeId) -> Option<[NodeId; 2]> {
-        let group = self.fans.groups.of(&self.cluster, node)?;
-        if group.iter().any(|&it| Peer::Node(it) == self.me) {
-            return None;
-        }
-        let mut sound = group.iter().copied().filter(|&it| !self.ignores_us(it));
+    fn choose_relays(&self, group: &[NodeId], except: &[NodeId]) -> Option<[NodeId; 2]> {
+        let mut sound = group.iter().copied().filter(|&it| !except.contains(&it) && !self.ignores_us(it));
         let first = sound.next()?;
         let is_apart = |&it: &NodeId| self.cluster.shared_domain([first, it]).is_none();
         let fellows = &self.fans.groups.fellows[first.0 as usize];
-        let strangers = || {
-            group.iter().copied().filter(|it| !fellows.contains(it) && *it != first && !self.ignores_us(*it))
-        };
+        let strangers = || sound.clone().filter(|it| !fellows.contains(it));
         let apart = strangers().find(is_apart).or_else(|| sound.clone().find(is_apart));
-        Some([first, apart.or_else(|| strangers().next()).or_else(|| sound.next())?])
+        Some([first, apart.or_else(|| strangers().next()).or_else(|| sound.clone().next())?])
     }
 
     /// Whether this node is its group's first relay while all answer.

@@ -5,8 +5,9 @@
 //!
 //! A relay logs and decides nothing. It passes the sender's own frames on, as a network does, so the streams keep their
 //! order and deliver once, and each hop ages the frames' stamps. It screens a client's frames, and passes its grant on
-//! with them. Only first copies go this way: a repeat goes straight to the replicas, and is answered straight back.
+//! with them. Once few shards are left to answer, a repeat goes straight to the replicas, and is answered straight back.
 
+mod gathering;
 mod groups;
 mod words;
 
@@ -14,19 +15,20 @@ use std::collections::{BTreeMap, VecDeque};
 
 use smallvec::SmallVec;
 
-pub(crate) use self::words::Fan;
 use self::{
+    gathering::Gatherings,
     groups::Groups,
     words::{Answer, Pass, Stops},
 };
+pub(crate) use self::{groups::Relays, words::Fan};
 use super::{
     Net, SendBy,
     frame::{Frame, StreamId, Submit},
 };
 use crate::{Instant, Lane, NodeId, Peer, Span, wire::Party};
 
-/// How long a relay keeps the first answer back for the others. A zone's shards answer within about this of each other.
-const GATHERS_FOR: Span = Span::micros(750);
+/// A stop to this many shards goes through relays.
+pub(crate) const FANNED_MIN: usize = 64;
 /// Later answers go straight to the sender.
 const WAY_LASTS: Span = Span::millis(100);
 const WAYS_MAX: usize = 64;
@@ -37,6 +39,7 @@ pub(super) struct Fans {
     passes: u32,
     /// The latest comes last.
     ways: VecDeque<WayBack>,
+    gatherings: Gatherings,
 }
 
 /// How a stop came to one of this node's replicas.
@@ -49,12 +52,12 @@ struct WayBack {
 }
 
 impl Net {
-    /// Sends the first copies of these stops, through relays where a zone has any.
-    pub(crate) fn fan_out(&mut self, submits: Vec<Submit>) {
+    /// Sends these stops through relays, where a zone has any.
+    pub(crate) fn fan_out(&mut self, submits: Vec<Submit>, mut choice: Relays) {
         let (send_by, mut zones) = (self.step.at_once(Lane::Safety), BTreeMap::<_, Vec<Stops>>::new());
         for submit in submits {
             let Party::Shard(shard) = submit.stream.to else { unreachable!("only shards have replicas") };
-            match self.relays_for(submit.stream.to).filter(|_| Stops::can_hold(&submit)) {
+            match choice.of(self, shard).filter(|_| Stops::can_hold(&submit)) {
                 Some(relays) => Stops::add(zones.entry(relays).or_default(), submit),
                 None => self.send_to_replicas(shard, send_by, &Frame::Submit(submit)),
             }
@@ -80,7 +83,13 @@ impl Net {
         match fan {
             Fan::Out { pass, stops } => {
                 let mut introduced = SmallVec::<[NodeId; 16]>::new();
-                for (shard, submit) in stops.into_submits() {
+                let mut submits = stops.into_submits();
+                // The two relays begin at opposite ends, so each node has its first copy within half the time.
+                if Peer::Node(pass.relays[1]) == self.me {
+                    submits.reverse();
+                }
+                for (shard, submit) in submits {
+                    self.fans.gatherings.expect(now, from, &submit);
                     let frame = Frame::Fan(Box::new(Fan::On { sender: from, pass, submit }));
                     for node in self.replicas(shard) {
                         if let Some(introduction) =
@@ -103,7 +112,9 @@ impl Net {
                 }
             }
             Fan::Back { sender, answer } => {
-                self.enqueue(sender, SendBy { at: now + GATHERS_FOR, ..at_once }, &answer.into_frame())
+                let round_trip = self.width(sender).unwrap_or_default();
+                let at = self.fans.gatherings.take(now, (sender, round_trip), &answer)?;
+                self.enqueue(sender, SendBy { at, ..at_once }, &answer.into_frame())
             }
         }
         None

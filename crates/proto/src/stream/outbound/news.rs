@@ -27,9 +27,6 @@ impl Outbound {
         let stream = receipt.stream.at_sender();
         let Some(flow) = self.flows.get_mut(&stream) else { return };
         let now = self.timeline.at(net.now());
-        if net.now() < self.wide_until && stream.track.is_safety() {
-            self.wide_receipt_at = net.now();
-        }
         let theirs = receipt.stamp.timeline(net.drift_ppm()).at(net.now());
         let settle_within = net.cluster.settings.settle_within;
         // The receiver may have forgotten a message this old, and takes it for a new one.
@@ -131,6 +128,9 @@ impl Outbound {
         flow.doubt_hole(answered_until, net.now() + RECEIPTS_CROSS_WITHIN);
         if flow.unanswered > unanswered || settled {
             (flow.tries, flow.back_off, flow.quiet_until) = (0, 0, Instant::LONG_AGO);
+        }
+        if settled && stream.track.is_safety() {
+            self.wide.note_outcome(net.now(), stream);
         }
         self.chores.note(stream, flow, self.leader.is_none());
         flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
