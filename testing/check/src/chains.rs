@@ -291,7 +291,7 @@ impl Sorted {
             self.long_turns.push((actor, at..at + took));
         }
         let sender = match event {
-            Event::Delivery { message, took, .. } => {
+            Event::Delivery { message, took, latch_turns, .. } => {
                 if counts && plan.is_passed_to_gateway(message) {
                     let place = packed.after().length + 1;
                     self.traces.of(actor).turns.push(Turn { message, place, start: at, took });
@@ -304,6 +304,18 @@ impl Sorted {
                         || format!("{} ran {message:?}, which nobody sent", plan.roster.name(actor));
                     return self.findings.add(Violation::FalseOutcome, example);
                 };
+                if message.is_replay() {
+                    let seen = if plan.as_client(sender).is_some() { 0 } else { sender + 1 };
+                    if latch_turns != seen || !plan.is_stop(message) {
+                        let (actor, name) = (plan.roster.name(actor), plan.message_name(message));
+                        let example =
+                            || format!("{actor} ran {name}, which is no stop of the sender that it saw");
+                        self.findings.add(Violation::FalseOutcome, example);
+                    }
+                    if !counts {
+                        return;
+                    }
+                }
                 if matches!(plan.traffic(message).kind, Kind::Group { .. } | Kind::Sequence { .. }) {
                     self.group_turns.push((at + took, message));
                 }

@@ -58,6 +58,9 @@ impl Judge<'_> {
                 case.outcome(message);
                 case.report_time(message);
             }
+            for &(target, stamp) in ledger.replays.get(&operation.id).into_iter().flatten() {
+                messages.iter().filter(|it| it.target == target).for_each(|it| case.replay(it, stamp));
+            }
             match self.plan.traffic(operation.id).kind {
                 Kind::Lift { fresh, .. } if !operation.id.is_confirmation() => {
                     let hand_overs = ledger.hand_overs.get(&operation.id).map_or(&[][..], |list| list);
@@ -143,6 +146,14 @@ impl Case<'_> {
             (message.target, self.judge.excuses.life(self.sender, self.sent.unwrap_or(self.due)), part);
         if last_turns.insert(channel, turn.place).is_some_and(|last| last > turn.place) {
             self.find(Violation::Reordered, message, format_args!("it ran before one that was sent earlier"));
+        }
+    }
+
+    /// A replay may come at any time and more than once, but has the fields that its sender gave the stop.
+    fn replay(&mut self, message: &Message, stamp: u32) {
+        if self.sent.map(Record::stamp) != Some(stamp) && self.sender_known_until() > Nanos::MIN {
+            let what = format_args!("it was replayed with fields that no turn in the sender's state gave it");
+            self.find(Violation::LostState, message, what);
         }
     }
 

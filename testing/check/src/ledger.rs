@@ -62,6 +62,8 @@ pub(crate) struct Ledger {
     pub(crate) messages: Vec<Message>,
     /// When each lift's commands were handed over, and their stamps.
     pub(crate) hand_overs: FxHashMap<MessageId, Vec<(Nanos, u32)>>,
+    /// The targets that have had each stop as a replay, and the stamps among its fields there.
+    pub(crate) replays: FxHashMap<MessageId, Vec<(u32, u32)>>,
     /// Into `entries`, by stream and number.
     index: FxHashMap<u32, Vec<u32>>,
     /// Into `entries`, by the part that sends and the position in its schedule.
@@ -185,6 +187,10 @@ impl Ledger {
                 let part = if let Author::Actor(_, part) = author { part } else { Part::Body };
                 let entries = self.positions[part as usize].get(first as usize..)?.get(..count as usize)?;
                 entries.iter().for_each(|&entry| self.entries[entry as usize].sent = Some(at));
+            }
+            (Event::Delivery { message, stamp, .. }, Author::Actor(actor, _)) if message.is_replay() => {
+                self.message(message.operation(), actor)?;
+                self.replays.entry(message.operation()).or_default().push((actor, stamp));
             }
             (Event::Delivery { message, stamp, took, latch_turns }, Author::Actor(actor, part)) => {
                 let number = record.after.length + 1;

@@ -83,7 +83,8 @@ pub enum Signal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Event {
-    /// A message's turn. `stamp` is the [`Record::stamp`] of the turn that sent it.
+    /// A message's turn. `stamp` is the [`Record::stamp`] of the turn that sent it. In place of `latch_turns`, a
+    /// [replay](MessageId::replay) has the sender that its handler saw: an actor's number plus one, or 0 for a client.
     Delivery { message: MessageId, stamp: u32, took: Nanos, latch_turns: u32 },
     /// The sender sent `count` operations of its schedule, from position `first`.
     Sent { first: u64, count: u32 },

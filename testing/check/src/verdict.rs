@@ -179,7 +179,7 @@ pub struct BrakeFigures {
     pub brake_max_ms: Option<f64>,
     /// Over all stops, the gateways that were killed, paused or cut off just then.
     pub gateways_left_out: u64,
-    /// Turns of the stops that gateways sent themselves, the warm-up's too.
+    /// Turns of default stops and replays, the warm-up's too.
     pub default_stops: u64,
     /// The first few stops that were not braked, each with its slowest gateway.
     pub late_brakes: Vec<String>,

@@ -209,7 +209,7 @@ fn dispatch(site: &Site, turn: &Turn<'_>) -> Dispatch {
 fn carry_out(
     site: &Site,
     turn: &Turn<'_>,
-    order: &Order,
+    (order, message): (&Order, MessageId),
     (part, trail): (Part, &mut Trail),
     latch_turns: u32,
 ) -> Handled {
@@ -217,7 +217,7 @@ fn carry_out(
     if !order.filler.intact {
         return Err(Failure::new("the payload was damaged on its way"));
     }
-    let (message, work) = (order.id(), site.plan.traffic(order.id()).work);
+    let work = site.plan.traffic(message).work;
     let mut took = 0;
     if !work.is_zero() {
         turn.spend(work);
@@ -264,7 +264,7 @@ impl<const ROLE: usize> Handle<Order> for Worker<ROLE> {
     fn handle(&mut self, order: Order, cx: &mut Context<'_, Self>) -> Handled {
         let site = site(cx)?;
         let latch_turns = if site.orders_latch_and_body { cx.latch()?.chain.length } else { 0 };
-        carry_out(site, cx, &order, (Part::Body, &mut self.trail), latch_turns)
+        carry_out(site, cx, (&order, order.id()), (Part::Body, &mut self.trail), latch_turns)
     }
 }
 
@@ -272,14 +272,13 @@ impl<const ROLE: usize> HandleSafety<Order> for Worker<ROLE> {
     const BUDGET: Duration = MESSAGE_COST;
 
     fn handle(latch: &mut Trail, order: Order, cx: &mut SafetyContext<'_>) -> Handled {
-        // A replay is no delivery of its message. The checker holds it to all that it asks of a default stop.
+        let site = site(cx)?;
         // Only a stop may be given again, so a resume is still judged as its sender's message.
-        let order = if cx.is_replay() && !order.id().is_resume() {
-            Order::new(MessageId::default_stop(order.id().traffic()), 0, 0)
-        } else {
-            order
-        };
-        carry_out(site(cx)?, cx, &order, (Part::Latch, latch), 0)
+        if !cx.is_replay() || order.id().is_resume() {
+            return carry_out(site, cx, (&order, order.id()), (Part::Latch, latch), 0);
+        }
+        let sender = if let Some(Address::Actor(actor)) = cx.sender() { site.number(actor) + 1 } else { 0 };
+        carry_out(site, cx, (&order, order.id().replay()), (Part::Latch, latch), sender)
     }
 }
 

@@ -49,7 +49,8 @@ pub fn write_timeline(plan: &Plan, run: &Run, digests: &[Digest], dir: &Path) ->
     let about = |message: Option<MessageId>| match message {
         Some(it) if it.is_default_stop() => "default,".into(),
         Some(it) if let Some(number) = numbers.get(&it.operation()) => {
-            format!("{},{number}", if it.is_resume() { "resume" } else { "stop" })
+            let sort = if it.is_replay() { "replay" } else { "stop" };
+            format!("{},{number}", if it.is_resume() { "resume" } else { sort })
         }
         _ => "other,".into(),
     };

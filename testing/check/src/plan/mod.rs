@@ -47,6 +47,8 @@ impl MessageId {
     const ORIGIN_BITS: u32 = 21;
     const CONFIRMATION: u64 = 1 << (32 + Self::ORIGIN_BITS);
     const RESUME: u64 = 1 << 63;
+    /// No message is both a confirmation and a resume.
+    const REPLAY: u64 = Self::CONFIRMATION | Self::RESUME;
     /// No sender has this number.
     const NOBODY: u32 = (1 << Self::ORIGIN_BITS) - 1;
 
@@ -73,7 +75,7 @@ impl MessageId {
     }
 
     pub fn is_confirmation(self) -> bool {
-        self.0 & Self::CONFIRMATION != 0
+        self.0 & Self::REPLAY == Self::CONFIRMATION
     }
 
     /// The twistlock confirmation that goes with this lift.
@@ -82,12 +84,21 @@ impl MessageId {
     }
 
     pub fn is_resume(self) -> bool {
-        self.0 & Self::RESUME != 0
+        self.0 & Self::REPLAY == Self::RESUME
     }
 
     /// The resume that follows this stop.
     pub fn resume(self) -> Self {
         Self(self.0 | Self::RESUME)
+    }
+
+    pub fn is_replay(self) -> bool {
+        self.0 & Self::REPLAY == Self::REPLAY
+    }
+
+    /// A turn that the runtime gives this stop once its message can have none.
+    pub fn replay(self) -> Self {
+        Self(self.0 | Self::REPLAY)
     }
 
     /// What a gateway sends when it was tripped by a stop of this traffic, and no turn of that counted.
@@ -99,9 +110,9 @@ impl MessageId {
         self.origin() == Self::NOBODY
     }
 
-    /// The same for a lift and its confirmation, and for a stop and its resume.
+    /// The same for a lift and its confirmation, and for a stop, its replays and its resume.
     pub fn operation(self) -> Self {
-        Self(self.0 & !(Self::CONFIRMATION | Self::RESUME))
+        Self(self.0 & !Self::REPLAY)
     }
 }
 
@@ -253,7 +264,11 @@ impl Plan {
     pub(crate) fn message_name(&self, id: MessageId) -> String {
         let name = &self.traffic(id).name;
         let Some(sender) = self.sender(id) else { return format!("the default {name}") };
-        let part = [(id.is_confirmation(), " confirmation"), (id.is_resume(), " resume")];
+        let part = [
+            (id.is_confirmation(), " confirmation"),
+            (id.is_resume(), " resume"),
+            (id.is_replay(), " replay"),
+        ];
         let part = part.into_iter().find(|it| it.0).map_or("", |it| it.1);
         format!("{name}{part} #{} from {}", id.number(), self.sender_name(sender))
     }

@@ -184,6 +184,40 @@ fn only_a_default_stop_closes_the_trip_of_a_stop_that_missed() {
     assert_eq!((brakes.braked, brakes.default_stops), (8, 1));
 }
 
+/// The crane's stop is refused, and trips at 7 ms. A replay, which `change` may spoil, began at 5 ms and is handed over at 8.
+fn replayed(change: impl Fn(&mut MessageId, &mut u32, &mut u32)) -> Scene {
+    let mut scene = Scene::new();
+    let stop = scene.withhold(scene.stop);
+    let is_here = |draft: &Draft| draft.author == Author::Actor(CRANE, Part::Latch);
+    let turn = scene.drill.find(|draft| is_turn(stop.message)(draft) && is_here(draft));
+    let Event::Delivery { message, stamp, latch_turns, .. } = &mut turn.event else { unreachable!() };
+    (turn.at, *message, *latch_turns) = (scene.due + 5 * MS, message.replay(), 0);
+    change(message, stamp, latch_turns);
+    let replay = Passed { message: *message, stamp: Record::stamp(turn.at), ..stop };
+    let is_mine = |draft: &Draft| matches!(draft.event, Event::Report { target: CRANE, .. });
+    if let Event::Report { outcome, .. } =
+        &mut scene.drill.find(|it| is_report(stop.message)(it) && is_mine(it)).event
+    {
+        *outcome = Outcome::Refused(Why::Overloaded);
+    }
+    scene.hand(7, Signal::Trip(NAME));
+    scene.hand(8, Signal::Command(replay));
+    scene
+}
+
+#[test]
+fn a_replay_closes_the_trip_of_its_own_stop_whenever_that_came() {
+    assert_eq!(replayed(|_, _, _| {}).finds(&[]).default_stops, 1);
+    let of_an_earlier_stop = replayed(|message, _, _| message.0 -= 1).drill.verdict();
+    assert!(of_an_earlier_stop.violations[&LostBrake] > 10);
+}
+
+#[test]
+fn a_replay_has_the_sender_and_the_fields_of_its_stop() {
+    replayed(|_, _, sender| *sender = 1).finds(&[(FalseOutcome, 1)]);
+    assert_found(&replayed(|_, stamp, _| *stamp += 1).drill.verdict(), &[(LostState, 1)]);
+}
+
 #[test]
 fn an_earlier_command_after_a_stop_or_in_its_place_is_a_lost_brake() {
     let mut scene = Scene::new();

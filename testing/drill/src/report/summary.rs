@@ -193,7 +193,7 @@ impl Report {
             };
             format!(
                 "{name}: of {offered} stops, {} braked and {confirmed}. Button to brake: median {p50}, p99.9 {p999}. \
-                 Struck gateways were left out of that {} times, and {} default stops ran.",
+                 Struck gateways were left out of that {} times, and {} default stops or replays ran.",
                 of_all(brakes.wholly_braked),
                 HumanCount(brakes.gateways_left_out),
                 HumanCount(brakes.default_stops),
