@@ -56,6 +56,11 @@ pub trait Program: Send + Sync {
     /// The canonical text of one field of a message, by which rules match messages.
     fn field(&self, kind: Kind, field: &str, payload: &[u8]) -> Option<String>;
 
+    /// Whether a resume with these fields surely undoes a stop with those. A latch may have a flag for each value of a field.
+    fn is_resume_for(&self, _resume: (Kind, &[u8]), _stop: (Kind, &[u8])) -> bool {
+        true
+    }
+
     /// Makes one part of an actor from what [`Live::save`] wrote, or a fresh one if `saved` is empty.
     fn load(
         &self,

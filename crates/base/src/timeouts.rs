@@ -39,6 +39,13 @@ pub const GATEWAY_LEASE_OVER: Span = Span(GATEWAY_LEASE.0 + Span::secs(2).0);
 /// Of the stop that a gateway asks for when a trip has had no command.
 pub const DEFAULT_STOP_DEADLINE: Span = Span::secs(1);
 
+/// A witness tells its leader of this many late stops of one machine at a time. So many expired commands still close their
+/// trips, and a fresh stop may have to wait for so many turns.
+pub const LATE_STOPS_AT_ONCE: usize = 16;
+
+/// It pauses for up to this long before it tells of more. A gateway allows for that before it asks for their turns.
+pub const LATE_PAUSE_MAX: Span = Span::millis(100);
+
 /// How long followers wait for a default stop's entry, since its machine has braked already. Its turn may have run, with
 /// the entry only slow, so even the second in line must take over before that turn's command is overdue.
 pub const DEFAULT_STOP_UNSEEN_MAX: Span = Span(COMMAND_GRACE.0 / 2);

@@ -306,6 +306,17 @@ impl Program for Bound {
         std::panic::catch_unwind(|| info.key(payload, field)).ok()?
     }
 
+    fn is_resume_for(&self, resume: (Kind, &[u8]), stop: (Kind, &[u8])) -> bool {
+        let read = |(kind, payload): (Kind, &[u8])| {
+            let shown = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| self.show(kind, payload)));
+            serde_json::from_str(&shown.ok()??.json?).ok()
+        };
+        let [of_resume, of_stop] =
+            [resume.0, stop.0].map(|kind| self.kinds.get(&kind).map(|it| it.rust_type));
+        let are_variants = of_resume.is_some() && of_resume == of_stop;
+        read(stop).is_some_and(|stop| crate::resumes::is_for(read(resume).as_ref(), &stop, are_variants))
+    }
+
     fn load(
         &self,
         actor: ActorId,

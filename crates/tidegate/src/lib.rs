@@ -56,6 +56,7 @@ mod payload;
 pub mod plain;
 mod reflect;
 mod report;
+mod resumes;
 mod send_id;
 mod session;
 mod shape;

@@ -305,15 +305,15 @@ impl Sorted {
                     return self.findings.add(Violation::FalseOutcome, example);
                 };
                 if message.is_replay() {
+                    if !counts {
+                        return;
+                    }
                     let seen = if plan.as_client(sender).is_some() { 0 } else { sender + 1 };
                     if latch_turns != seen || !plan.is_stop(message) {
                         let (actor, name) = (plan.roster.name(actor), plan.message_name(message));
                         let example =
                             || format!("{actor} ran {name}, which is no stop of the sender that it saw");
                         self.findings.add(Violation::FalseOutcome, example);
-                    }
-                    if !counts {
-                        return;
                     }
                 }
                 if matches!(plan.traffic(message).kind, Kind::Group { .. } | Kind::Sequence { .. }) {

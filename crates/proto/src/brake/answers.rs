@@ -146,8 +146,8 @@ pub(crate) struct Losses {
     /// When a repeat came whose first copy has not. Through another replica it may only have overtaken that.
     suspected: Option<Instant>,
     lost: Option<Instant>,
-    /// When a replica last left a call unanswered.
-    silent: Option<Instant>,
+    /// When a call was first repeated since replicas have been silent, and when last.
+    silent: Option<(Instant, Instant)>,
 }
 
 impl Losses {
@@ -161,7 +161,8 @@ impl Losses {
     }
 
     pub(crate) fn note_silence(&mut self, now: Instant) {
-        self.silent = Some(now);
+        let first = self.silent.filter(|&(_, last)| now - last < DOUBTED_FOR).map_or(now, |(first, _)| first);
+        self.silent = Some((first, now));
     }
 
     /// The answer was only in a queue.
@@ -169,9 +170,14 @@ impl Losses {
         self.silent = None;
     }
 
+    /// The last replica that owed an answer has answered the call of this time. If that was no repeat, nothing was lost.
+    pub(crate) fn note_all_heard(&mut self, asked: Instant) {
+        self.silent.take_if(|(first, _)| asked < *first);
+    }
+
     pub(crate) fn are_recent(&self, now: Instant) -> bool {
         self.last_loss(now).is_some_and(|at| now - at < LOSSY_FOR)
-            || self.silent.is_some_and(|at| now - at < DOUBTED_FOR)
+            || self.silent.is_some_and(|(_, at)| now - at < DOUBTED_FOR)
     }
 
     fn last_loss(&self, now: Instant) -> Option<Instant> {
@@ -192,6 +198,17 @@ mod tests {
         losses.observe(at(1000), true, true);
         losses.observe(at(1500), false, false);
         assert!(losses.are_recent(at(2000)) && !losses.are_recent(at(62_000)));
+    }
+
+    #[test]
+    fn replicas_that_were_only_late_show_no_loss() {
+        let at = |millis| Instant(0) + Span::millis(millis);
+        for (asked, is_lossy) in [(0, false), (100, true), (400, true)] {
+            let mut losses = Losses::default();
+            [100, 400].into_iter().for_each(|repeat| losses.note_silence(at(repeat)));
+            losses.note_all_heard(at(asked));
+            assert_eq!(losses.are_recent(at(500)), is_lossy);
+        }
     }
 
     #[test]

@@ -18,7 +18,7 @@ use crate::{
     rules::Rules,
     state::{Issued, State, Told, Window},
     stream::Party,
-    timeouts::COMMAND_GRACE,
+    timeouts::{COMMAND_GRACE, LATE_STOPS_AT_ONCE},
 };
 
 /// How long a replica that has synced a command gives the commit, beyond a round trip.
@@ -28,7 +28,7 @@ const HEARD_WITHIN: Span = Span::millis(1500);
 /// A command that the gateway has but its program has not taken is asked about this often.
 const ASK_EVERY: Span = Span::millis(10);
 const GO_SAFE_REPEAT: Span = Span::millis(20);
-/// Expired commands that are sent one by one, so that they still close their trips. Earlier ones merge.
+/// Expired commands that are sent one by one. Earlier ones merge, but for a batch of those that close trips.
 const EXPIRED_MAX: u64 = 4;
 const WORD_BYTES_MAX: usize = 24 << 10;
 /// The copy on another lane is kept to about one datagram, so that it passes a link that loses many.
@@ -341,8 +341,10 @@ fn word(
 ) -> Commands {
     let (end, numbers) = (numbers.end, window.clamp(numbers));
     let is_wanted = |(number, issued): &(u64, &Issued)| {
+        let closes_trip = issued.command.stop.is_some_and(|it| it.id.is_some());
+        let kept = if closes_trip { LATE_STOPS_AT_ONCE as u64 } else { EXPIRED_MAX };
         issued.epoch == Some(epoch)
-            && (issued.command.outgoing.message.expires() > now || number + EXPIRED_MAX >= end)
+            && (issued.command.outgoing.message.expires() > now || number + kept >= end)
     };
     let first = window.range(numbers.clone()).find(is_wanted).map_or(numbers.end, |(number, _)| number);
     let (mut commands, mut bytes) = (Vec::new(), 0);

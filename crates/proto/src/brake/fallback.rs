@@ -211,7 +211,7 @@ impl Fallback {
         for (&shard, untold) in &mut self.untold {
             if untold.is_due(net.now()) {
                 wants_write |= untold.wants_write(net, |_| false);
-                untold.tell(net, shard, me);
+                untold.tell(net, shard, me, false);
             }
             self.wake = self.wake.min(untold.due_at());
         }

@@ -3,15 +3,22 @@
 //! A stop can brake by its trip, or by nothing, and then expire before any leader has seen it. It counts all the same.
 //! So the witness keeps the whole stop on its disk, and tells each leader until that is committed, whether or not it has a
 //! seat.
+//!
+//! # What it costs
+//!
+//! The leader is a witness too, and tells itself first. Its answer goes to all three replicas, so the others seldom tell it
+//! anything. A witness tells of a few stops for each machine at a time, and of one while it gets no answer.
 
 mod former;
 
 use std::collections::BTreeMap;
 
+use rustc_hash::{FxHashMap, FxHashSet};
+
 pub(crate) use self::former::FormerWritten;
 use super::{Shift, relay::Relay};
 use crate::{
-    Blob, Boot, Instant, Kind, Lane, Moment, NodeId, SetId, ShardId, Span,
+    Blob, Boot, Instant, Kind, Lane, Moment, NodeId, Peer, SetId, ShardId, Span,
     group::GroupMessage,
     net::{
         Net,
@@ -19,7 +26,7 @@ use crate::{
     },
     sets::{StopWord, Stopper},
     stream::{MessageId, Party},
-    timeouts::{BOOT_DOUBT, OUTAGE_JUMP},
+    timeouts::{BOOT_DOUBT, LATE_PAUSE_MAX, LATE_STOPS_AT_ONCE, OUTAGE_JUMP},
     wire::{FRAME_BYTES_MAX, stop::OwedStop},
 };
 
@@ -27,6 +34,13 @@ use crate::{
 const REPEAT: Span = Span::millis(50);
 /// Two logs have nearly every stop sooner than this, so it seldom costs a write of its own.
 const KEEP_AFTER: Span = Span::millis(10);
+/// Once it has been answered, a witness pauses for this long for each stop that it has told of. So a backlog takes only a
+/// part of the leader's time, and its replays share their entries and packets.
+const PAUSE_PER_STOP: Span = Span::millis(4);
+/// While the leader takes a backlog by itself, the other witnesses wait for up to this long.
+const LEFT_TO_LEADER: Span = Span::secs(1);
+/// A logged stop does no harm on the disk, so a backlog that only shrinks is written anew this seldom.
+const REWRITE_AFTER: Span = Span::millis(500);
 const FRAMES_AT_ONCE_MAX: usize = 4;
 /// One sender's stops of one actor may differ in their fields so many times. The oldest then stands as nobody's.
 const VARIANTS_MAX: usize = 64;
@@ -52,6 +66,14 @@ struct Witnessed {
     is_on_disk: bool,
 }
 
+/// A witness's last word to the leader.
+#[derive(Clone, Copy, Debug)]
+struct Told {
+    at: Instant,
+    pause: Span,
+    is_answered: bool,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Untold {
     /// Those that have come since the last look. The log has most by then, so they are sorted only if it lacks them.
@@ -61,8 +83,11 @@ pub(crate) struct Untold {
     recalled: Option<Written>,
     /// The disk has a stop that has since been logged or replaced.
     is_disk_stale: bool,
+    written_at: Instant,
     look_at: Instant,
-    tell_at: Instant,
+    told: Option<Told>,
+    /// When the leader last noted a stop of which this witness had yet to tell.
+    forestalled_at: Option<Instant>,
 }
 
 impl Untold {
@@ -99,7 +124,21 @@ impl Untold {
 
     /// Takes the leader's answer.
     pub(crate) fn hear_noted(&mut self, net: &mut Net, shard: ShardId, noted: &[MessageId]) {
+        let noted = FxHashSet::from_iter(noted);
+        for it in self.stops.values().filter(|it| noted.contains(&it.owed.id)) {
+            match &mut self.told {
+                Some(told) if it.told_at != Instant::LONG_AGO => told.is_answered = true,
+                _ => self.forestalled_at = Some(net.now()),
+            }
+        }
         self.forget(net, shard, |owed| noted.contains(&owed.id));
+    }
+
+    /// Notes those whose messages can have no turn any more. The log forgets that once their senders have been told.
+    pub(crate) fn note_dropped(&mut self, is_dropped: impl Fn(&OwedStop) -> bool) {
+        let all =
+            self.fresh.iter_mut().map(|it| &mut it.1).chain(self.stops.values_mut().map(|it| &mut it.owed));
+        all.filter(|it| !it.is_late).for_each(|it| it.is_late = is_dropped(it));
     }
 
     /// Drops those that the log has, and tells the senders that are still repeating them.
@@ -119,13 +158,15 @@ impl Untold {
         self.look_at = net.now() + KEEP_AFTER / 2;
         let is_overdue =
             |it: &Witnessed| net.now() - it.came >= if may_count(&it.owed) { REPEAT } else { KEEP_AFTER };
-        self.is_disk_stale || self.stops.values().any(|it| !it.is_on_disk && is_overdue(it))
+        self.is_disk_stale && (self.stops.is_empty() || self.written_at + REWRITE_AFTER <= net.now())
+            || self.stops.values().any(|it| !it.is_on_disk && is_overdue(it))
     }
 
     /// What is about to be written to the disk.
     pub(crate) fn for_disk(&mut self, net: &Net, boot: Option<Boot>, wanted: bool) -> Option<Written> {
         self.take_up_recalled(net);
         // A write for another cause takes no new stop along, since taking that off again would cost another.
+        self.written_at = net.now();
         let takes_all = std::mem::take(&mut self.is_disk_stale) || wanted;
         self.stops.values_mut().for_each(|it| it.is_on_disk |= takes_all);
         let (mut stops, mut bytes) = (Vec::new(), 0);
@@ -138,14 +179,32 @@ impl Untold {
     }
 
     /// Tells the shard's leader of those that are overdue, beginning with those that have waited longest for that.
-    pub(crate) fn tell(&mut self, net: &mut Net, shard: ShardId, by: NodeId) {
+    pub(crate) fn tell(&mut self, net: &mut Net, shard: ShardId, by: NodeId, leads: bool) {
         let now = net.now();
-        let is_overdue =
-            |it: &&mut Witnessed| self.tell_at <= now && (it.owed.is_late || now - it.came >= REPEAT);
+        // Only a stop that it has told of can still be waiting for an answer.
+        let is_answered = self.told.is_none_or(|it| it.is_answered)
+            || self.stops.values().all(|it| it.told_at == Instant::LONG_AGO);
+        if self.told.is_some_and(|it| now < it.at + if is_answered { it.pause } else { it.pause.max(REPEAT) })
+        {
+            return;
+        }
+        let most = if is_answered { LATE_STOPS_AT_ONCE } else { 1 };
+        let is_forestalled =
+            !leads && self.forestalled_at.is_some_and(|at| now - at < LATE_PAUSE_MAX + REPEAT);
+        let patience = if is_forestalled { LEFT_TO_LEADER } else { REPEAT };
+        let is_overdue = |it: &&mut Witnessed| {
+            it.told_at + REPEAT <= now && (leads && it.owed.is_late || now - it.came >= patience)
+        };
         let mut overdue = Vec::from_iter(self.stops.values_mut().filter(is_overdue));
         // A sender's latest stop goes first, since its earlier ones may then need no turn.
         overdue.sort_by_key(|it| (it.told_at, std::cmp::Reverse(it.owed.stop.given.lower)));
-        let mut overdue = overdue.into_iter();
+        let mut counts = FxHashMap::<u32, usize>::default();
+        let mut overdue = overdue.into_iter().filter(|it| {
+            let count = counts.entry(it.owed.slot).or_default();
+            *count += 1;
+            *count <= most
+        });
+        let mut pause = Span::ZERO;
         for _ in 0..FRAMES_AT_ONCE_MAX {
             let (mut stops, mut bytes) = (Vec::new(), 0);
             while bytes < FRAME_BYTES_MAX
@@ -157,11 +216,16 @@ impl Untold {
             if stops.is_empty() {
                 break;
             }
-            self.tell_at = now + REPEAT;
+            pause = (pause + PAUSE_PER_STOP * stops.len() as i64).min(LATE_PAUSE_MAX);
+            self.told = Some(Told { at: now, pause, is_answered: false });
             let stamp = Stamp { at: now, moment: Relay::moment(net) };
             let message = GroupMessage::SetStop(StopWord::Seen { stops, stamp, by });
             let frame = Frame::Group { to: shard, forwarded: true, message };
-            net.send_to_replicas(shard, net.step.at_once(Lane::Prompt), &frame);
+            // A leader that gets no answer from itself may have been deposed.
+            match leads && is_answered {
+                true => net.send(Peer::Node(by), net.step.at_once(Lane::Prompt), frame),
+                false => net.send_to_replicas(shard, net.step.at_once(Lane::Prompt), &frame),
+            }
         }
     }
 

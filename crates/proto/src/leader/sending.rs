@@ -69,6 +69,9 @@ impl Sender {
 
     /// Sends again all that is unsettled. Receivers know what they have had.
     pub(super) fn resume(&mut self, log: &mut LogWriter<'_>, outbound: &mut Outbound, settings: &Settings) {
+        for (&id, send) in BTreeMap::from_iter(log.state().added.late_sends.iter()) {
+            outbound.restore_late(id, send.clone());
+        }
         let (mut lengths, mut urgent) = (BTreeMap::<Party, u64>::new(), Vec::new());
         for (stream, outbox) in log.state().outbox.iter().filter(|(_, outbox)| !outbox.is_empty()) {
             *lengths.entry(stream.party).or_default() += outbox.end() - outbox.first();

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{Event, Events, Op, PendingReport, State};
+use super::{Event, Events, Likeness, Op, PendingReport, State, StopTurn};
 use crate::{
     ActorId, Address, Blob, Kind, LowerTime, Moment, Priority, Reason, SetId, ShardId, Span, Ticket,
     UpperTime,
@@ -141,6 +141,8 @@ pub(crate) enum AlarmChange {
     Trip(u64, (MessageId, Epoch)),
     /// Its recipient has come to life.
     Wake(u64),
+    /// A trip's stop has had a turn, so no replay is owed for a like one that was given before.
+    StopRan(StopTurn),
 }
 
 impl Alarm {
@@ -278,7 +280,11 @@ impl State {
                 let first = if self.added.alarms.contains_key(&key) { old() } else { first };
                 self.added.alarms_armed.set(index, key, Some([first, last]));
             }
-            AlarmChange::Trip(key, trip) => self.added.alarm_trips.set(index, key, Some(trip)),
+            AlarmChange::Trip(key, trip) => {
+                self.added.alarm_trips.set(index, key, Some(trip));
+                self.stop_of(key).into_iter().for_each(|it| self.added.owed_turns.set(index, it, Some(key)));
+            }
+            AlarmChange::StopRan(turn) => self.note_stop_turn(index, turn),
             AlarmChange::Wake(key) => events.emit(|| Event::AlarmOwed { key, failed: None }),
             AlarmChange::Adopted(key, adoption) => self.added.adoptions.set(index, key, adoption),
             AlarmChange::Ordered(line, causes) => self.added.line_causes.set(index, line, Some(causes)),
@@ -286,6 +292,7 @@ impl State {
                 self.edit_alarm(index, key, |owed| owed.out = owed.out.saturating_add(1))
             }
             AlarmChange::Done(key) => {
+                let stop = self.stop_of(key).filter(|&it| self.owed_turn(it) == Some(key));
                 self.edit_alarm(index, key, |owed| {
                     (owed.times, owed.out) = (owed.times - 1, owed.out.saturating_sub(1))
                 });
@@ -300,11 +307,17 @@ impl State {
                 if !self.added.alarms.contains_key(&key) {
                     self.added.alarms_armed.set(index, key, None);
                     self.added.alarm_trips.set(index, key, None);
+                    stop.into_iter().for_each(|it| self.added.owed_turns.set(index, it, None));
                 }
                 self.disown_stand_in(index, super::Owing::Alarm(key));
                 events.emit(|| Event::AlarmDone { key });
             }
         }
+    }
+
+    /// The stop whose trip this alarm's turn closes.
+    fn stop_of(&self, key: u64) -> Option<Likeness> {
+        self.added.alarm_trips.get(&key).and_then(|_| Likeness::of_alarm(&self.added.alarms.get(&key)?.alarm))
     }
 
     fn raise_alarm(&mut self, index: u64, alarm: &Alarm, more: u32, events: &mut Events<'_>) {

@@ -91,7 +91,7 @@ impl StopRow {
 /// A resume that has had its turn.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct KeptResume {
-    /// It has its fields only if rules pair by them.
+    /// It has its fields if they are short, or rules pair by them.
     pub message: KeptStop,
     /// `None` if it was sent to the actor alone.
     pub set: Option<SetId>,

@@ -6,7 +6,7 @@ use super::{Event, Events, Lack, Op, State, Unreadable};
 use crate::{
     LowerTime, Reason, ShardId,
     net::frame::Run,
-    stream::{Epoch, Epochs, MessageId, Party, SEQ_MAX, Seen, Sieve, Slot, StreamKey},
+    stream::{Epoch, Epochs, LateSend, MessageId, Party, SEQ_MAX, Seen, Sieve, Slot, StreamKey},
 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +50,11 @@ pub(crate) enum StreamChange {
     Blame {
         id: MessageId,
         blame: Option<Box<Blame>>,
+    },
+    /// A trip's stop is about to leave its outbox with no turn. With `None`, it needs no further repeat.
+    Late {
+        id: MessageId,
+        send: Option<Box<LateSend>>,
     },
 }
 
@@ -108,6 +113,9 @@ impl State {
             }
             StreamChange::Blame { id, ref blame } => {
                 self.added.blamed.set(index, id, blame.as_deref().cloned())
+            }
+            StreamChange::Late { id, ref send } => {
+                self.added.late_sends.set(index, id, send.as_deref().cloned())
             }
             StreamChange::TallyAll => self.tally_all(index),
             StreamChange::TallyPassed(stream) => self.tally_passed(index, stream),

@@ -31,7 +31,7 @@ pub(crate) use crate::wire::{
 pub(crate) use self::{
     gathering::Gathering,
     intake::{Arrival, Intake, Wait},
-    outbound::Outbound,
+    outbound::{LateSend, Outbound},
     outflow::{Flight, Listener, OUTCOMES_LEFT_MAX, Stub},
     post::{Poster, Posting, check_terms},
     receipts::{Inbound, Slot, forgotten, runs},

@@ -81,6 +81,10 @@ impl Program for Probe {
         self.program.byte_budget(actor_type, kind)
     }
 
+    fn is_resume_for(&self, resume: (Kind, &[u8]), stop: (Kind, &[u8])) -> bool {
+        self.program.is_resume_for(resume, stop)
+    }
+
     fn field(&self, kind: Kind, field: &str, payload: &[u8]) -> Option<String> {
         self.program.field(kind, field, payload)
     }

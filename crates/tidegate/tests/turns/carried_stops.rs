@@ -400,12 +400,97 @@ fn a_later_resume_has_ended_such_a_stop_and_a_late_resume_never_runs() {
     let cut = port.reach_only(&[]);
     port.stop(0, "rig/3", urgent());
     port.sim.run_for(secs(1));
-    port.sim.deliver(port.rig(3), &resume("operator"), urgent());
+    port.sim.deliver(port.rig(3), &resume("0"), urgent());
     port.sim.deliver(port.rig(4), &stop("operator"), urgent());
     port.resume(0, "rig/4");
     port.sim.world().heal(cut);
     port.sim.run_for(secs(5));
     assert_eq!([3, 4].map(|rig| port.moves(rig)), [true, false]);
+}
+
+#[test]
+fn a_resume_with_other_fields_voids_no_late_stop() {
+    for (stopped, resumed) in
+        [("rig/3", "rig/3"), ("quay", "quay"), ("rig/3", "quay"), ("yard", "yard"), ("yard", "rig/3")]
+    {
+        let mut port = Port::new(&plain());
+        let cut = port.reach_only(&[]);
+        port.stop(0, stopped, urgent());
+        port.sim.run_for(millis(500));
+        match port.directory.set(resumed) {
+            Ok(set) => _ = port.sim.broadcast(set, &resume("another zone"), urgent()),
+            Err(_) => _ = port.sim.deliver(port.rig(3), &resume("another zone"), urgent()),
+        }
+        port.sim.run_for(millis(100));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(3));
+        assert_eq!(port.stops(3), ["0"], "{stopped}, {resumed}");
+    }
+}
+
+#[test]
+fn a_stop_that_has_had_its_turn_gets_no_other_whatever_the_fields_of_its_resume() {
+    for outage in [1, 70] {
+        let mut port = Port::new(&plain());
+        let button = Peer::Client(port.buttons[0]);
+        let deaf = port
+            .sim
+            .world()
+            .impair_each(move |_, to| if to == button { Conditions::CUT } else { Conditions::PERFECT });
+        for by in ["a", "b"] {
+            port.send(0, "rig/3", &stop(by), urgent());
+        }
+        port.sim.run_for(millis(10));
+        assert_eq!(port.stops(3), ["a", "b"]);
+        let cut = port.reach_only(&[]);
+        port.sim.deliver(port.rig(3), &resume("operator"), urgent());
+        port.sim.run_for(secs(outage));
+        [deaf, cut].into_iter().for_each(|it| port.sim.world().heal(it));
+        port.sim.run_for(secs(5));
+        assert!(port.moves(3), "{outage}");
+    }
+}
+
+#[test]
+fn a_late_stop_has_its_turn_beside_its_keys_other_stop_while_the_gateway_is_cut_off() {
+    let mut port = Port::new(&plain());
+    port.displace_gateway();
+    port.sim.deliver(port.rig(3), &resume("default"), urgent());
+    let twin =
+        port.sim.world().add_client_with_key("button-0", Grant { operator: false, ..Grant::everything() });
+    port.sim.run_for(secs(1));
+    let (cut, gateway) = (port.reach_only(&[]), std::mem::replace(&mut port.buttons[1], twin));
+    port.stop(0, "rig/3", urgent());
+    port.sim.run_for(millis(100));
+    port.stop(1, "rig/3", urgent());
+    port.sim.run_for(millis(300));
+    port.sim.world().heal(cut);
+    port.sim.world().partition([Peer::Client(gateway)]);
+    port.sim.run_for(secs(2));
+    assert_eq!(port.stops(3), ["1", "0"]);
+}
+
+#[test]
+fn each_stop_of_a_backlog_has_one_turn() {
+    for is_paused in [false, true] {
+        let mut port = Port::new(&plain());
+        let cut = port.reach_only(if is_paused { &[3, 4, 5] } else { &[] });
+        (3..6).filter(|_| is_paused).for_each(|it| port.sim.world().pause(node(it)));
+        let sent = Vec::from_iter((10..70).map(|it| it.to_string()));
+        for by in &sent {
+            port.send(0, "quay", &stop(by), urgent());
+            port.sim.run_for(millis(10));
+        }
+        port.sim.run_for(millis(100));
+        (3..6).filter(|_| is_paused).for_each(|it| port.sim.world().resume(node(it)));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(3));
+        for rig in [3, 4] {
+            let mut had = port.stops(rig);
+            had.sort();
+            assert_eq!(had, sent, "{is_paused}");
+        }
+    }
 }
 
 #[test]

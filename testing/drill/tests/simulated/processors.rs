@@ -202,9 +202,8 @@ fn gateways_whose_default_stops_go_unanswered_ask_ever_less_often() {
     assert!((10.0..27.0).contains(&(gateways.sent_per_s / f64::from(gateways.count))), "{report}");
 }
 
-/// The open bug late-1. On a host with no cores to spare, that work makes further stops late.
+/// On a host with no cores to spare, that work would make further stops late.
 #[test]
-#[should_panic(expected = "late stops cost")]
 fn stops_that_a_pause_has_made_late_cost_their_gateways_little_more_than_others() {
     let sent = |faults: &str| {
         let report = on_three_nodes(&format!(

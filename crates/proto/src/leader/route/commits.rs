@@ -5,8 +5,8 @@ use crate::{
     Lane, Peer, Priority, Span,
     leader::{commits::AfterCommit, context::Context, group::wide_sends::Settled, losses},
     net::frame::Receipt,
-    state::Op,
-    stream::Status,
+    state::{Op, StreamChange},
+    stream::{MessageId, Status},
 };
 
 impl Router {
@@ -79,6 +79,9 @@ impl Router {
         let settled = self.sender.advance(cx.log.state(), &mut self.outbound, cx.host.net);
         self.sender.note_given_up(&mut cx.log, &settled);
         self.settle(cx, settled);
+        while let Some(id) = self.outbound.poll_late_ended() {
+            cx.log.record(Op::Stream(StreamChange::Late { id, send: None }));
+        }
         self.sender.sift(&mut cx.log, &mut self.outbound);
         self.route(cx);
     }
@@ -101,12 +104,27 @@ impl Router {
                 // The actor may be waiting to hear that its stop has landed.
                 self.executor.press(cx);
                 cx.urgency.again();
+                if status.is_final() && !status.settles_stop() {
+                    self.keep_late_stops(cx, first, count);
+                }
             }
             let settle = Op::Settle { first, count, status: status.clone() };
             cx.log.make_room(settle.bytes());
             cx.recorder.handle_settled(&mut cx.log, &cx.host, (first, count), &status);
             cx.log.append(settle);
             self.route(cx);
+        }
+    }
+
+    /// These messages are about to leave their outbox, and the next leader must go on repeating the trips' stops among them.
+    fn keep_late_stops(&mut self, cx: &mut Context, first: MessageId, count: u32) {
+        for id in (first.seq..first.seq + u64::from(count)).map(|seq| MessageId { seq, ..first }) {
+            let is_stop = |kind, payload: &[u8]| {
+                cx.host.rules.trips().is_stop(cx.host.program.true_kind(kind, payload)) == Some(true)
+            };
+            if let Some(send) = self.outbound.log_late(id, is_stop) {
+                cx.log.record(Op::Stream(StreamChange::Late { id, send: Some(Box::new(send)) }));
+            }
         }
     }
 }

@@ -11,7 +11,7 @@
 
 use std::sync::Arc;
 
-use super::{gone::was_gone, is_granted, is_in, lists, news};
+use super::{gone::was_gone, is_granted, is_in, late, lists, news};
 use crate::{
     Address, Kind, Moment, Part, Priority, Reason, SetId, Span, UpperTime,
     history::RESUME,
@@ -27,7 +27,7 @@ use crate::{
         RulebookChange, Scope, SetChange, StopChange, StopRow, Via,
     },
     stream::Message,
-    wire::line::DEFAULT_STOP_SENDER,
+    wire::{gateway::TripWord, line::DEFAULT_STOP_SENDER},
 };
 
 /// The name under which barred commands are refused. A rule's name has a slash, so it is never this.
@@ -63,6 +63,9 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
             None if stop.from == Stopper::Nobody => sets_of_default_stop(view, slot, &stop),
             set => Vec::from_iter(set),
         };
+        if is_trip(view, slot, kind) {
+            ops.push(late::note_turn(view, item, (set, &stop), ended));
+        }
         let own = sets.is_empty().then_some(None);
         for set in sets.into_iter().map(Some).chain(own) {
             let mut row = new_row(view, (slot, set), &stop, resumes[0]);
@@ -84,7 +87,7 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
     }
     let Some((mut message, set)) = message_of(view, item, &[kind]) else { return true };
     let opened = holders(view).opening_marks(slot, &message);
-    if !rules.has_holders(kind) {
+    if !rules.has_holders(kind) && message.payload.len() > TripWord::FIELDS_BYTES_MAX {
         message.payload = Default::default();
     }
     let decision = rules::decided(view, item);
@@ -501,21 +504,20 @@ fn has_run(given: Moment, ran: Moment) -> bool {
 pub(super) enum LateStop {
     /// A later resume has ended it, or it is no stop.
     Ended,
-    /// Its row stands, and is as recent.
+    /// Its row stands with the same fields, and is as recent.
     Covered,
-    /// So it is, but by a stop with other fields, which may have set another flag of the latch.
-    CoveredOtherwise,
-    /// It has raised its row's date.
-    Later,
+    /// Its row stood already, but was older or had other fields.
+    Further,
     New,
 }
 
-/// Writes the row of a trip's stop that has had no turn at this actor. The caller owes it that turn.
+/// Writes the row of a trip's stop that has had no turn at this actor. The caller owes it that turn. Only a resume that
+/// `is_meant` for it can have ended it.
 pub(super) fn take_late_stop(
     cx: &mut Context,
     slot: u32,
-    stop: &Stop,
-    since: crate::history::WallTime,
+    (stop, since): (&Stop, crate::history::WallTime),
+    is_meant: impl Fn(View, &KeptStop) -> bool,
 ) -> LateStop {
     let (view, to, kept) = (cx.view(), (slot, stop.scope), stop.clone().kept(since));
     let Some(resumes) = holders(view).resumes_of(slot, stop.kind) else { return LateStop::Ended };
@@ -527,7 +529,10 @@ pub(super) fn take_late_stop(
             || kept.ended.iter().any(|&(id, ran)| id == row.id && has_run(stop.given, ran));
         let knew_of_set = stop.scope.is_none_or(|set| kept.set == Some(set) || !kept.joined.contains(&set));
         let opened = || holders(view).opening_marks(slot, &kept.message);
-        is_later && knew_of_set && Resume { view, slot, kept, opened: opened() }.may_end(&row)
+        is_later
+            && knew_of_set
+            && Resume { view, slot, kept, opened: opened() }.may_end(&row)
+            && is_meant(view, &kept.message)
     };
     if view.state.kept_resumes(slot).iter().any(has_ended_it) {
         return LateStop::Ended;
@@ -537,12 +542,12 @@ pub(super) fn take_late_stop(
             if has_run(stop.given, old.date.ran)
                 || old.date.late.is_some_and(|it| has_run(stop.given, it)) =>
         {
-            if old.stop.payload == stop.payload { LateStop::Covered } else { LateStop::CoveredOtherwise }
+            if old.stop.payload == stop.payload { LateStop::Covered } else { LateStop::Further }
         }
         Some(old) => {
             let date = RowDate { late: Some(stop.given), ..old.date };
             cx.log.record(change(StopChange::Add(slot, StopRow { date, ..row })));
-            LateStop::Later
+            LateStop::Further
         }
         None => {
             cx.log.record(change(StopChange::Add(slot, row)));
@@ -567,8 +572,8 @@ pub(super) fn inherit(cx: &mut Context, (slot, set): (u32, SetId), stop: &KeptSt
     cx.log.record(change(StopChange::Add(slot, StopRow { date: old.unwrap_or(row.date), ..row })));
 }
 
-/// Owes an actor a stop as its holder sent it. Its ordinary turns and its resumes wait behind that.
-pub(super) fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: &KeptStop) {
+/// Owes an actor a stop as its holder sent it. Its ordinary turns and its resumes wait behind that. Gives the alarm's key.
+pub(super) fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: &KeptStop) -> u64 {
     let view = cx.view();
     let alarm = Alarm {
         from: view.actor(slot),
@@ -585,8 +590,9 @@ pub(super) fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: 
             _ => AlarmSort::Replay { from: stop.from.clone(), since: stop.since },
         },
     };
-    if cx.state().added.alarms.contains_key(&alarm.key()) {
-        return;
+    let key = alarm.key();
+    if cx.state().added.alarms.contains_key(&key) {
+        return key;
     }
     if let (Some(name), Address::Client { client, .. }) = (stop.from.key_name(), stop.from.address())
         && !cx.state().added.rulebook.names.contains_key(&client)
@@ -594,4 +600,5 @@ pub(super) fn replay(cx: &mut Context, (slot, set): (u32, Option<SetId>), stop: 
         cx.log.record(Op::Rulebook(RulebookChange::Name(client, Some(name.clone()))));
     }
     cx.log.record(alarm.raise(Raisings::once(cx.now)));
+    key
 }

@@ -5,18 +5,33 @@
 //! The stop gets its row, and is owed its turn in its sender's name, with its own fields, scope and date. That turn's
 //! command closes the stop's trip. Whoever tells of a stop is answered only once it has its row, or has been ended by a
 //! later resume, and repeats it until then.
+//!
+//! A latch may have a flag for each value of a field. So a stop goes without a turn only if a [like](Likeness) one has had a
+//! turn since it was given, or a later resume is [surely meant](crate::Program::is_resume_for) for its fields.
+
+use std::collections::BTreeSet;
 
 use super::{
     holders::{self, LateStop},
     lists, news, spec,
 };
 use crate::{
-    Address, Blob, COMMAND_LIFE_MAX, Lane,
-    leader::context::{Context, View},
-    sets::{Stop, Stopper},
-    state::{Alarm, AlarmChange, Op, Trace},
+    Address, Blob, COMMAND_LIFE_MAX, Lane, Moment, NodeId, SetId, Span,
+    brake::Shift,
+    group::GroupMessage,
+    leader::{
+        commits::AfterCommit,
+        context::{Context, View},
+        schedule::{Item, Work},
+    },
+    net::frame::{Frame, Stamp},
+    sets::{KeptStop, Stop, StopWord, Stopper},
+    state::{AlarmChange, Likeness, Op, StopTurn, Trace},
     wire::stop::OwedStop,
 };
+
+/// A fallback node that has a stop tells of it far more often.
+const WITNESS_HEARD_WITHIN: Span = Span::millis(200);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(in crate::leader) enum Taken {
@@ -24,10 +39,31 @@ pub(in crate::leader) enum Taken {
     NotYet,
     /// It is logged, and its turn is to come.
     Owed,
-    /// It has had its turn.
+    /// It has had its turn, or a like one has since.
     Latched,
-    /// It gets none, since it is not for this actor, a later resume has ended it, or its row stands already.
+    /// It gets none, since it is not for this actor, a later resume has ended it, or its row stands with the same fields.
     Void,
+}
+
+/// Takes the stops that the node `by` is a witness of. The other witnesses are answered too, so they need not tell of them.
+pub(super) fn take_witnessed(cx: &mut Context, stops: Vec<OwedStop>, stamp: Stamp, by: NodeId) {
+    let shift = Shift { theirs: stamp.timeline(cx.host.net.drift_ppm()).at(cx.host.net.now()), ours: cx.now };
+    let all = stops.into_iter().map(|it| shift.owed(it));
+    let noted = Vec::from_iter(all.filter(|it| take_stop(cx, it, false) != Taken::NotYet).map(|it| it.id));
+    if noted.is_empty() {
+        return;
+    }
+    // The answer may rest on entries that have yet to be committed.
+    cx.log.record(Op::Nothing);
+    let message = GroupMessage::SetStop(StopWord::Noted(noted));
+    let frame = Frame::Group { to: cx.shard, forwarded: true, message };
+    let net = &mut *cx.host.net;
+    let fallbacks =
+        net.fallbacks(cx.shard).into_iter().filter(|&it| net.heard(it) > net.now() - WITNESS_HEARD_WITHIN);
+    let witnesses = BTreeSet::from_iter(net.replicas(cx.shard).into_iter().chain(fallbacks).chain([by]));
+    for node in witnesses {
+        cx.log.after_commit(AfterCommit::Node(node, Box::new(frame.clone())));
+    }
 }
 
 /// Its times are on this shard's timeline. One that `has_open_trip` needs a turn even if its row stands already.
@@ -39,8 +75,8 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
         return Taken::Latched;
     } else if let Trace::Settled { is_delivered, .. } = trace {
         // An alarm's hand-over is delivered before its turn, and also if it is to have none.
-        let is_owed = view.state.added.alarm_trips.values().any(|it| *it == name);
-        return if is_owed {
+        let key = view.state.owed_turn(Likeness::of_stop(owed.slot, &owed.stop));
+        return if key.and_then(|key| view.state.added.alarm_trips.get(&key)) == Some(&name) {
             Taken::Owed
         } else if is_delivered && !matches!(owed.stop.from, Stopper::Alarm(_)) {
             Taken::Latched
@@ -56,30 +92,29 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
         return Taken::NotYet;
     }
     let (slot, since) = (owed.slot, holders::wall_time(cx.view()));
+    if cx.state().has_had_turn(slot, &stop, name, cx.now) {
+        return Taken::Latched;
+    }
+    // Its own fields may be why its handler has failed, or has ended a node. Only its row keeps them.
+    let is_default = trace == Trace::Failed || stop.from == Stopper::Nobody;
+    let is_meant = |view: View, resume: &KeptStop| {
+        is_default
+            || view.host.program.is_resume_for((resume.kind, &resume.payload), (stop.kind, &stop.payload))
+    };
     // An actor that is yet to be born has no table. Its turn writes the row.
     let late = match cx.state().is_unborn(slot) {
         true => LateStop::New,
-        false => holders::take_late_stop(cx, slot, &stop, since),
-    };
-    // A gateway that is handed the trip asks for its turn.
-    let may_trip = || {
-        let mut trips = cx.host.rules.trips().tripped_by(cx.view().actor(slot), stop.kind);
-        cx.now.since(stop.given).most < COMMAND_LIFE_MAX
-            && trips.any(|it| cx.state().attached(it.endpoint).is_some())
+        false => holders::take_late_stop(cx, slot, (&stop, since), is_meant),
     };
     let needs_turn = match late {
         LateStop::Ended => false,
         LateStop::Covered => has_open_trip,
-        LateStop::CoveredOtherwise => has_open_trip || !may_trip(),
-        LateStop::Later | LateStop::New => true,
+        LateStop::Further | LateStop::New => true,
     };
-    // Its own fields may be why its handler has failed, or has ended a node. Its row keeps them.
-    let stop =
-        if trace == Trace::Failed { Stop { from: Stopper::Nobody, payload: default, ..stop } } else { stop };
-    if needs_turn && owed_turn(cx.view(), slot, &stop).is_none() {
-        holders::replay(cx, (slot, stop.scope), &stop.kept(since));
-    }
-    let Some(key) = owed_turn(cx.view(), slot, &stop) else { return Taken::Void };
+    let stop = if is_default { Stop { from: Stopper::Nobody, payload: default, ..stop } } else { stop };
+    let owed_turn = cx.state().owed_turn(Likeness::of_stop(slot, &stop));
+    let replay = || needs_turn.then(|| holders::replay(cx, (slot, stop.scope), &stop.kept(since)));
+    let Some(key) = owed_turn.or_else(replay) else { return Taken::Void };
     if !cx.state().added.alarm_trips.contains_key(&key) {
         cx.log.record(Op::Alarm(AlarmChange::Trip(key, name)));
         cx.log.seal_by(cx.host.net.step.at_once(Lane::Safety));
@@ -103,15 +138,19 @@ fn for_actor(view: View, owed: &OwedStop) -> Option<(Stop, Blob)> {
         .then(|| (Stop { payload, scope, ..stop.clone() }, trip.default.clone()))
 }
 
-/// The alarm that is to give the actor this stop's turn.
-fn owed_turn(view: View, slot: u32, stop: &Stop) -> Option<u64> {
-    let own = (Address::Actor(view.actor(slot)), stop.scope, stop.kind, &stop.payload);
-    let is_it = |it: &Alarm| {
-        (it.to, it.via.set(), it.kind, &it.payload) == own
-            && it.is_missed_stop()
-            && it.sender() == stop.from.address()
+/// The change that spares the later copies of a trip's stop, which was sent to this set, a second turn.
+pub(super) fn note_turn(
+    view: View,
+    item: &Item,
+    (set, stop): (Option<SetId>, &KeptStop),
+    ended: Moment,
+) -> Op {
+    let name = match item.work {
+        Work::Alarm { key, .. } => view.state.added.alarm_trips.get(&key).copied(),
+        _ => item.message().map(|(id, _)| (id, view.state.heard_epoch(id))),
     };
-    view.state.added.alarms.iter().find(|(_, owed)| is_it(&owed.alarm)).map(|(&key, _)| key)
+    let stop = Likeness::new((item.slot, set), stop.kind, &stop.from, &stop.payload);
+    Op::Alarm(AlarmChange::StopRan(StopTurn::new(stop, name, ended)))
 }
 
 /// A new actor may be owed stops from before its birth.

@@ -286,7 +286,9 @@ impl Sets {
                 if has_trip(cx.view(), set, cx.view().actor(slot), *holder) {
                     let KeptStop { kind, from, payload, since, .. } = stop.clone();
                     let stop = Stop { kind, from, payload, scope: Some(set), given: *sent };
-                    if holders::take_late_stop(cx, slot, &stop, since) == holders::LateStop::New {
+                    if holders::take_late_stop(cx, slot, (&stop, since), |_, _| true)
+                        == holders::LateStop::New
+                    {
                         holders::replay(cx, (slot, Some(set)), &stop.kept(since));
                     }
                 }

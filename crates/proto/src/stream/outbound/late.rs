@@ -5,8 +5,15 @@
 //! A client cannot tell a stop from a resume. So it repeats both, but on [their own path](crate::net::frame::Path::Late), which no stream takes:
 //! a node reads only trips' stops from such a frame. A message keeps its number and its times, so it trips a gateway at
 //! most once, and a resume that was decided after it still ends it.
+//!
+//! # What it costs
+//!
+//! Each message goes once at once. After that only the latest of each [sort](Sort) is pressed, since that brakes its machine.
+//! The earlier ones are repeated together and seldom, so a backlog adds little to the load that has caused it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::{Deserialize, Serialize};
 
 use super::Outbound;
 use crate::{
@@ -24,16 +31,19 @@ use crate::{
 /// The wait between repeats doubles from the first to the last.
 const FIRST_WAIT: Span = Span::millis(10);
 const LAST_WAIT: Span = Span::millis(640);
-/// Of one stream's messages, a repeat has about this much. The next goes on from there.
-const REPEAT_BYTES_MAX: usize = 4 * FRAME_BYTES_MAX;
+/// The same for the repeat of a stream's whole backlog. It is this again after each answer.
+const FIRST_BACKLOG_WAIT: Span = Span::millis(160);
+/// Of one stream's messages, a repeat has about this much, the latest first. The next has the rest.
+const REPEAT_BYTES_MAX: usize = FRAME_BYTES_MAX;
 /// The latest so many with different fields are kept for each target, scope and kind.
 const VARIANTS_MAX: usize = 64;
 /// Spawned actors are without number, so one stream keeps only the latest so many.
 const KEPT_MAX: usize = 1 << 14;
 
-#[derive(Debug)]
-struct Kept {
-    message: Message,
+/// Part of the disk format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct LateSend {
+    pub message: Message,
     ticket: Ticket,
     epoch: Epoch,
 }
@@ -48,40 +58,90 @@ fn sort_of(message: &Message) -> Sort {
 
 #[derive(Debug, Default)]
 struct OfStream {
-    kept: BTreeMap<u64, Kept>,
+    kept: BTreeMap<u64, LateSend>,
     by_sort: BTreeMap<Sort, Vec<u64>>,
-    /// Where the next repeat begins.
-    next: u64,
+    /// Those that are to go with the next repeat.
+    wanted: BTreeSet<u64>,
+    /// The last repeat had no room for all that was wanted.
+    is_cut: bool,
     due: Instant,
     wait: Span,
+    /// When the whole backlog was last wanted.
+    backlog_at: Option<Instant>,
+    backlog_wait: Span,
 }
 
 impl OfStream {
-    fn add(&mut self, seq: u64, new: Kept) {
+    /// Gives the message that has made room for it.
+    fn add(&mut self, seq: u64, new: LateSend) -> Option<u64> {
         let alike = self.by_sort.get(&sort_of(&new.message)).map_or(&[][..], |all| all);
         let same = alike.iter().copied().find(|it| self.kept[it].message.payload == new.message.payload);
         if same >= Some(seq) {
-            return;
+            return None;
         }
         let oldest = || alike.iter().copied().min().filter(|_| alike.len() >= VARIANTS_MAX);
         let first = || self.kept.keys().copied().next().filter(|_| self.kept.len() >= KEPT_MAX);
-        same.or_else(oldest).or_else(first).into_iter().for_each(|old| self.remove(old));
+        let old = same.or_else(oldest).or_else(first);
+        old.into_iter().for_each(|old| self.remove(old));
         self.by_sort.entry(sort_of(&new.message)).or_default().push(seq);
         self.kept.insert(seq, new);
+        self.wanted.insert(seq);
         (self.due, self.wait) = (Instant::LONG_AGO, FIRST_WAIT);
+        old
     }
 
     fn remove(&mut self, seq: u64) {
         let Some(sort) = self.kept.remove(&seq).map(|it| sort_of(&it.message)) else { return };
+        self.wanted.remove(&seq);
         self.by_sort.entry(sort).or_default().retain(|it| *it != seq);
         if self.by_sort[&sort].is_empty() {
             self.by_sort.remove(&sort);
         }
     }
+
+    fn due(&self) -> Instant {
+        let backlog_at = self.backlog_at.filter(|_| !self.is_cut && self.kept.len() > self.by_sort.len());
+        backlog_at.map_or(self.due, |at| self.due.min(at + self.backlog_wait))
+    }
+
+    /// The messages of the repeat that is due, in order. Those from `published` on may not leave yet.
+    fn take_repeat(&mut self, now: Instant, published: u64) -> Vec<u64> {
+        if !self.is_cut && self.backlog_at.is_none_or(|at| at + self.backlog_wait <= now) {
+            self.wanted.extend(self.kept.keys());
+            self.backlog_at = Some(now);
+            self.backlog_wait = (self.backlog_wait * 2).clamp(FIRST_BACKLOG_WAIT, LAST_WAIT);
+        } else if !self.is_cut {
+            self.wanted.extend(self.by_sort.values().filter_map(|alike| alike.iter().max()));
+        }
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < REPEAT_BYTES_MAX
+            && let Some(&seq) = self.wanted.range(..published).next_back()
+        {
+            self.wanted.remove(&seq);
+            bytes += self.kept[&seq].message.bytes();
+            taken.push(seq);
+        }
+        self.is_cut = self.wanted.range(..published).next().is_some();
+        let is_held = self.kept.range(published..).next().is_some();
+        self.due = now + if self.is_cut { FIRST_WAIT } else { self.wait };
+        if is_held {
+            self.wait = FIRST_WAIT;
+        } else if !self.is_cut {
+            self.wait = (self.wait * 2).min(LAST_WAIT);
+        }
+        taken.reverse();
+        taken
+    }
 }
 
 #[derive(Debug, Default)]
-pub(super) struct Late(BTreeMap<StreamKey, OfStream>);
+pub(super) struct Late {
+    streams: BTreeMap<StreamKey, OfStream>,
+    /// Those that a shard keeps in its log too, for its next leader.
+    logged: BTreeSet<MessageId>,
+    /// Those of them that need no further repeat.
+    ended: Vec<MessageId>,
+}
 
 impl Late {
     /// Takes what the sender of any message has been told.
@@ -92,33 +152,41 @@ impl Late {
         }
     }
 
-    fn note_safety(&mut self, id @ MessageId { stream, seq }: MessageId, flight: &Flight, status: &Status) {
+    fn note_safety(&mut self, id: MessageId, flight: &Flight, status: &Status) {
         // A gateway asks for its default stops until it has their commands.
-        let may_trip = matches!(stream.party, Party::Shard(_)) && flight.message.kind != DEFAULT_STOP;
+        let may_trip = matches!(id.stream.party, Party::Shard(_)) && flight.message.kind != DEFAULT_STOP;
         if status.settles_stop() {
             self.settle(id);
         } else if may_trip && !flight.withdrawn && !matches!(status, Status::Accepted | Status::BestEffort) {
             // Its first report has put it here, and it may have been noted since.
             if *status != (Status::Unconfirmed { last: true }) || flight.is_untold() {
-                let kept =
-                    Kept { message: flight.message.clone(), ticket: flight.ticket, epoch: flight.epoch };
-                self.0.entry(stream).or_default().add(seq, kept);
+                let send =
+                    LateSend { message: flight.message.clone(), ticket: flight.ticket, epoch: flight.epoch };
+                self.add(id, send);
             }
         }
     }
 
-    fn settle(&mut self, MessageId { stream, seq }: MessageId) {
-        if let Some(all) = self.0.get_mut(&stream) {
+    fn add(&mut self, MessageId { stream, seq }: MessageId, send: LateSend) {
+        if let Some(seq) = self.streams.entry(stream).or_default().add(seq, send) {
+            self.ended.extend(self.logged.take(&MessageId { stream, seq }));
+        }
+    }
+
+    fn settle(&mut self, id @ MessageId { stream, seq }: MessageId) {
+        if let Some(all) = self.streams.get_mut(&stream) {
             all.remove(seq);
+            all.backlog_wait = FIRST_BACKLOG_WAIT;
+            self.ended.extend(self.logged.take(&id));
             if all.kept.is_empty() {
-                self.0.remove(&stream);
+                self.streams.remove(&stream);
             }
         }
     }
 
     #[inline]
     pub(super) fn next_wake(&self) -> Instant {
-        self.0.values().map(|it| it.due).min().unwrap_or(Instant::NEVER)
+        self.streams.values().map(OfStream::due).min().unwrap_or(Instant::NEVER)
     }
 }
 
@@ -128,24 +196,38 @@ impl Outbound {
         seqs.iter().for_each(|&seq| self.late.settle(MessageId { stream: stream.at_sender(), seq }));
     }
 
+    /// Gives a late message that `is_stop`, for the log. [`poll_late_ended`](Self::poll_late_ended) then says until when.
+    pub(crate) fn log_late(
+        &mut self,
+        id: MessageId,
+        is_stop: impl Fn(Kind, &[u8]) -> bool,
+    ) -> Option<LateSend> {
+        let send = self.late.streams.get(&id.stream)?.kept.get(&id.seq)?;
+        let Message { kind, ref payload, .. } = send.message;
+        let (kind, payload) = sets::unwrap(kind, payload).map_or((kind, &payload[..]), |it| (it.1, it.2));
+        (is_stop(kind, payload) && self.late.logged.insert(id)).then(|| send.clone())
+    }
+
+    pub(crate) fn poll_late_ended(&mut self) -> Option<MessageId> {
+        self.late.ended.pop()
+    }
+
+    /// After a takeover: the log has this late message. Call it in the order of their numbers, ahead of the outboxes.
+    pub(crate) fn restore_late(&mut self, id: MessageId, send: LateSend) {
+        self.late.logged.insert(id);
+        self.late.add(id, send);
+    }
+
     #[cold]
     pub(super) fn repeat_late(&mut self, net: &mut Net) {
         let stamp = Stamp::of(&self.timeline, net.now());
-        for (stream, all) in self.late.0.iter_mut().filter(|(_, it)| it.due <= stamp.at) {
+        for (stream, all) in self.late.streams.iter_mut().filter(|(_, it)| it.due() <= stamp.at) {
             let Party::Shard(shard) = stream.party else { continue };
             // The turn that has sent one may have yet to count. Then it leaves as soon as that does.
             let published = self.flows.get(stream).map_or(u64::MAX, |flow| flow.published);
-            let is_held = all.kept.range(published..).next().is_some();
-            (all.due, all.wait) =
-                (stamp.at + all.wait, if is_held { FIRST_WAIT } else { (all.wait * 2).min(LAST_WAIT) });
-            let (mut frames, mut bytes) = (Vec::<Submit>::new(), 0);
-            let first = std::mem::take(&mut all.next).min(published);
-            for (&seq, Kept { message, ticket, epoch }) in all.kept.range(first..published) {
-                if bytes >= REPEAT_BYTES_MAX {
-                    all.next = seq;
-                    break;
-                }
-                bytes += message.bytes();
+            let mut frames = Vec::<Submit>::new();
+            for seq in all.take_repeat(stamp.at, published) {
+                let LateSend { message, ticket, epoch } = &all.kept[&seq];
                 let takes_it = |it: &Submit| {
                     (it.range().end, it.epoch) == (seq, *epoch) && it.bulk_bytes() < FRAME_BYTES_MAX
                 };

@@ -60,9 +60,7 @@ fn an_actors_stop_outlasts_an_outage() {
     stop_in_outages(false);
 }
 
-/// See journal/bugs/0.8.0/oracle-1.md.
 #[test]
-#[should_panic(expected = "Moved/NoResume/Calm")]
 fn an_actors_stop_outlasts_an_outage_during_an_addition() {
     stop_in_outages(true);
 }
