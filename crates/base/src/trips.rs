@@ -1,11 +1,11 @@
 //! The trips that a rules file declares.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{ActorId, ActorType, Blob, EndpointId, Kind, SetId};
+use crate::{ActorId, ActorType, Blob, EndpointId, FIRST_SPAWNED_SLOT, Kind, SetId};
 
 /// A safety message that also goes straight to an endpoint, which only this actor commands.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,8 +33,9 @@ pub struct Trips {
     stop_marks: u64,
     /// The stops for which some set may have no default of its own.
     without_default: BTreeSet<Kind>,
-    /// The stops of the types that can be spawned. A spawned actor has no endpoint of its own, and so no [`TripSpec`].
-    spawned: BTreeSet<(ActorType, Kind)>,
+    /// The stops of the types that can be spawned, each with its resume and its default's fields. A spawned actor has no
+    /// endpoint of its own, and so no [`TripSpec`].
+    spawned: BTreeMap<(ActorType, Kind), (Kind, Blob)>,
 }
 
 /// One of 64 bits.
@@ -59,17 +60,37 @@ impl FromIterator<TripSpec> for Trips {
             all().filter(|it| !it.has_default || !it.sets.is_empty()).map(|it| it.stop).collect();
         let pairs = all().map(|spec| (spec.stop, spec.resume)).collect();
         let stop_marks = all().fold(0, |marks, spec| marks | mark(spec.stop));
-        Self { pairs, stop_marks, without_default, by_actor, spawned: BTreeSet::new() }
+        Self { pairs, stop_marks, without_default, by_actor, spawned: BTreeMap::new() }
     }
 }
 
 impl Trips {
-    pub fn with_spawned(self, spawned: BTreeSet<(ActorType, Kind)>) -> Self {
+    pub fn with_spawned(self, spawned: BTreeMap<(ActorType, Kind), (Kind, Blob)>) -> Self {
         Self { spawned, ..self }
     }
 
     pub fn stops_spawned(&self, actor_type: ActorType, kind: Kind) -> bool {
-        self.spawned.contains(&(actor_type, kind))
+        self.spawned.contains_key(&(actor_type, kind))
+    }
+
+    /// The stops and resumes of the trips that may cover this actor if it is a spawned one, whatever its type.
+    #[inline]
+    pub fn spawned_pairs(&self, actor: ActorId) -> impl Iterator<Item = (Kind, Kind)> {
+        let all = (actor.slot >= FIRST_SPAWNED_SLOT).then_some(&self.spawned).into_iter().flatten();
+        all.map(|(&(_, stop), &(resume, _))| (stop, resume))
+    }
+
+    /// The fields of an actor's default stop in a set. `None` if that kind is no trip's stop for it, listed or spawned.
+    pub fn default_of(
+        &self,
+        (actor, actor_type): (ActorId, ActorType),
+        stop: Kind,
+        set: Option<SetId>,
+    ) -> Option<&Blob> {
+        match actor.slot >= FIRST_SPAWNED_SLOT {
+            true => Some(&self.spawned.get(&(actor_type, stop))?.1),
+            false => Some(&self.in_set((actor, None), stop, |it| Some(it) == set)?.default),
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &TripSpec> {

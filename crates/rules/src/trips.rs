@@ -18,6 +18,7 @@ pub(crate) struct Declared {
     pub specs: Vec<TripSpec>,
     pub stop: Kind,
     pub resume: Kind,
+    pub default: tidegate_base::Blob,
     /// The types in its scope of which a turn may make more.
     pub spawnable: Vec<ActorType>,
     pub words: PlainWords,
@@ -33,7 +34,8 @@ pub(crate) fn combine(trips: &[Declared]) -> Result<Trips, Error> {
             "use other messages, or name a set or single actors from the cluster file in its scope",
         ));
     }
-    let spawned = trips.iter().flat_map(|trip| trip.spawnable.iter().map(|&it| (it, trip.stop))).collect();
+    let of_types = trips.iter().flat_map(|trip| trip.spawnable.iter().map(move |&it| (it, trip)));
+    let spawned = of_types.map(|(it, trip)| ((it, trip.stop), (trip.resume, trip.default.clone()))).collect();
     Ok(Trips::from_iter(trips.iter().flat_map(|it| it.specs.clone())).with_spawned(spawned))
 }
 
@@ -111,7 +113,7 @@ pub(crate) fn read(
     });
     let text = Vec::from_iter(of_listed.into_iter().chain(of_spawned)).join(" ");
     let words = PlainWords { rule: name.into(), line: table.line, text };
-    Ok(Declared { specs, stop: kinds[0], resume: kinds[1], spawnable, words })
+    Ok(Declared { specs, stop: kinds[0], resume: kinds[1], default, spawnable, words })
 }
 
 /// An endpoint with a trip takes commands from its own actor alone, and an alarm leaves in the name of its cell's actor.

@@ -2,7 +2,7 @@
 
 use super::{Shift, TripWord, relay::ANSWERED_WITHIN};
 use crate::{
-    ActorId, Address, Cluster, Moment, Priority, Program, SetId, Span, Ticket,
+    ActorId, ActorType, Address, Cluster, Moment, Priority, Program, SetId, Span, Ticket,
     net::frame::Submit,
     permits::Permit,
     rules::Rules,
@@ -69,7 +69,8 @@ impl Reader<'_> {
             (None, None) => (None, message.kind, &message.payload[..]),
         };
         let kind = self.program.true_kind(kind, payload);
-        if !self.rules.trips().is_tripped_by(to, kind)
+        let trips = self.rules.trips();
+        if !trips.is_tripped_by(to, kind) && trips.spawned_pairs(to).all(|it| it.0 != kind)
             || !id.stream.track.is_safety() && !self.rules.raises(kind)
         {
             return None;
@@ -77,7 +78,10 @@ impl Reader<'_> {
         let stopper = match from {
             Address::Actor(actor) if alarm.is_some() => Stopper::Alarm(actor),
             Address::Actor(actor) => Stopper::Actor(actor),
-            _ => self.permit?.stopper(self.rules.trips().resumes_of(kind)),
+            _ => {
+                let of_spawned = trips.spawned_pairs(to).filter(|it| it.0 == kind).map(|it| it.1);
+                self.permit?.stopper(trips.resumes_of(kind).chain(of_spawned))
+            }
         };
         let (listed_in, given) = (scope.filter(|it| it.1 != Listing::Fixed), self.given(message));
         let is_whole = alarm.is_none() && payload.len() == message.payload.len();
@@ -103,17 +107,14 @@ impl Reader<'_> {
     /// and whoever that set's own broadcast goes to.
     pub(crate) fn has_right(
         &self,
-        cluster: &Cluster,
-        to: ActorId,
+        (to, actor_type): (ActorId, Option<ActorType>),
         arrival: &Arrival,
         is_member: impl Fn(SetId) -> bool,
     ) -> bool {
         let is_in = |of| arrival.listed_in.is_some_and(|(set, _)| set == of) || is_member(of);
         let allows = |it: &Permit| {
             let kind = arrival.trip.stop.kind;
-            cluster
-                .actor(to)
-                .is_some_and(|spec| it.may_send(Priority::Safety, kind, to, spec.actor_type, is_in))
+            actor_type.is_some_and(|actor_type| it.may_send(Priority::Safety, kind, to, actor_type, is_in))
         };
         matches!(self.submit.stream.from, Party::Shard(_)) || self.permit.is_some_and(allows)
     }

@@ -23,7 +23,8 @@ use super::{
     untold::{FormerWritten, Untold, Written},
 };
 use crate::{
-    ActorId, Blob, Boot, EndpointId, Instant, Lane, NodeId, Program, ShardId, Span, codec,
+    ActorId, Blob, Boot, EndpointId, FIRST_SPAWNED_SLOT, Instant, Lane, NodeId, Program, ShardId, Span,
+    codec,
     net::{
         Net,
         frame::{Frame, Submit},
@@ -164,8 +165,14 @@ impl Fallback {
             let Some(arrival) = (is_new || submit.is_late()).then(|| reader.read(to, item)).flatten() else {
                 continue;
             };
+            if to.slot >= FIRST_SPAWNED_SLOT {
+                // It has no gateway, and only the replicas know its type.
+                is_for_replicas |= submit.is_late();
+                continue;
+            }
             // Nothing here says who is in a dynamic set, so a key that names one allows only its broadcasts.
-            let has_right = reader.has_right(&net.cluster, to, &arrival, |_| false);
+            let has_right =
+                reader.has_right((to, net.cluster.actor(to).map(|it| it.actor_type)), &arrival, |_| false);
             let Some(owed) = reader.owed(&net.cluster, &arrival, has_right) else { continue };
             self.untold.entry(shard).or_default().add(now, owed);
             self.wake = now;

@@ -12,6 +12,7 @@ use super::{Client, post};
 use crate::{
     ActorId, Address, Blob, Cluster, Instant, Kind, Letter, Outcome, Priority, Reason, Report, SetId, Span,
     Terms, Ticket, Together,
+    net::frame::StreamId,
     sets::{self, Listing},
 };
 
@@ -141,11 +142,23 @@ impl Client {
         broadcasts.recent.push_back(Broadcast { ticket, set, cluster, stop, is_stale: false });
     }
 
+    /// A late stop that a shard has logged counts like a success, so it too may have passed a new actor by.
+    pub(super) fn handle_noted(&mut self, stream: StreamId, seqs: &[u64]) {
+        for ticket in self.outbound.late_tickets(stream, seqs) {
+            self.events.broadcasts.doubts(ticket);
+        }
+        self.outbound.handle_noted(stream, seqs);
+    }
+
     /// Call it on each tick.
     pub(super) fn sweep_broadcasts(&mut self) {
         let broadcasts = &mut self.events.broadcasts;
         if broadcasts.recent.len() >= broadcasts.sweep_at + SWEEP_AFTER {
-            let open = self.outbound.unsettled().map(|(_, flight)| flight.ticket);
+            let open = self
+                .outbound
+                .unsettled()
+                .map(|(_, flight)| flight.ticket)
+                .chain(self.outbound.all_late_tickets());
             let open = rustc_hash::FxHashSet::from_iter(open);
             broadcasts.recent.retain(|it| open.contains(&it.ticket) || it.is_stale && it.stop.is_some());
             broadcasts.sweep_at = 2 * broadcasts.recent.len() + open.len() / 16;

@@ -103,6 +103,9 @@ impl State {
     }
 
     pub(super) fn note_stop_turn(&mut self, index: u64, turn: StopTurn) {
+        if !self.actors.contains_key(&turn.stop.0) {
+            return;
+        }
         let mut turns = self.added.stop_turns.edit(index, turn.stop.0);
         let end = turns.end();
         // A button that repeats its stop must not push the others out.

@@ -15,6 +15,7 @@ use tidegate_sim::{Conditions, Impairment};
 struct Rig {
     /// How many of its sends were.
     superseded: u32,
+    spawned: Option<Addr<Rig>>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -33,6 +34,7 @@ enum Do {
     PlanResume(String),
     Resume(String),
     Arm,
+    Spawn,
 }
 #[derive(Serialize, Deserialize)]
 struct Drive;
@@ -77,6 +79,7 @@ impl Handle<Do> for Rig {
                 }
             },
             Do::Arm => {}
+            Do::Spawn => self.spawned = Some(cx.spawn(&Self::default())?),
         }
         Ok(())
     }
@@ -169,7 +172,7 @@ impl Port {
              set = [{{ name = 'yard', members = ['rig/0', 'rig/3'], may_join = ['rig'], kept_by = ['rig/0'] }},
                     {{ name = 'quay', members = ['rig/3', 'rig/4'] }}, {{ name = 'berth', members = ['rig/3', 'rig/4'] }}]"
         );
-        let rig = ActorDef::<Rig>::default().handles::<Do>().handles::<Drive>();
+        let rig = ActorDef::<Rig>::default().spawnable().handles::<Do>().handles::<Drive>();
         let app = App::new().actor(rig.handles_safety::<Stop>().handles_safety::<Resume>());
         let layout = ClusterFile::parse("cluster.toml", &file).unwrap().layout;
         let directory = layout.directory().clone();
@@ -490,6 +493,26 @@ fn each_stop_of_a_backlog_has_one_turn() {
             had.sort();
             assert_eq!(had, sent, "{is_paused}");
         }
+    }
+}
+
+#[test]
+fn a_spawned_actor_has_a_late_stop_unless_a_later_resume_has_ended_it() {
+    for is_resumed in [false, true] {
+        let mut port = Port::new(&plain());
+        port.tell(3, Do::Spawn);
+        let (cart, directory) = (port.sim.state(port.rig(3)).spawned.unwrap(), port.directory.clone());
+        let cut = port.reach_only(&[]);
+        port.sim.world().with_client(port.buttons[0], |client, now| {
+            Session::new(client, &directory, now).send(cart, &stop("0"), urgent()).unwrap()
+        });
+        port.sim.run_for(secs(1));
+        if is_resumed {
+            assert!(port.sim.deliver(cart, &resume("0"), urgent()).is_delivered());
+        }
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(3));
+        assert_eq!(port.sim.latch(cart).stops, ["0"][usize::from(is_resumed)..]);
     }
 }
 

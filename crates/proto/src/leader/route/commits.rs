@@ -119,8 +119,9 @@ impl Router {
     /// These messages are about to leave their outbox, and the next leader must go on repeating the trips' stops among them.
     fn keep_late_stops(&mut self, cx: &mut Context, first: MessageId, count: u32) {
         for id in (first.seq..first.seq + u64::from(count)).map(|seq| MessageId { seq, ..first }) {
-            let is_stop = |kind, payload: &[u8]| {
-                cx.host.rules.trips().is_stop(cx.host.program.true_kind(kind, payload)) == Some(true)
+            let is_stop = |to, kind, payload: &[u8]| {
+                let (trips, kind) = (cx.host.rules.trips(), cx.host.program.true_kind(kind, payload));
+                trips.is_stop(kind) == Some(true) || trips.spawned_pairs(to).any(|it| it.0 == kind)
             };
             if let Some(send) = self.outbound.log_late(id, is_stop) {
                 cx.log.record(Op::Stream(StreamChange::Late { id, send: Some(Box::new(send)) }));

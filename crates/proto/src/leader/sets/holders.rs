@@ -63,7 +63,7 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
             None if stop.from == Stopper::Nobody => sets_of_default_stop(view, slot, &stop),
             set => Vec::from_iter(set),
         };
-        if is_trip(view, slot, kind) {
+        if late::default_of(view, slot, kind, None).is_some() {
             ops.push(late::note_turn(view, item, (set, &stop), ended));
         }
         let own = sets.is_empty().then_some(None);
@@ -76,7 +76,8 @@ pub(in crate::leader) fn note_turn(view: View, item: &mut Item, ops: &mut Vec<Op
         }
         return true;
     }
-    let is_remembered = rules.trips().is_resume(view.actor(slot), kind);
+    let is_remembered = rules.trips().is_resume(view.actor(slot), kind)
+        || rules.trips().spawned_pairs(view.actor(slot)).any(|it| it.1 == kind);
     let rows = view.state.stop_rows(slot);
     let concerns_rows = || {
         rows.iter().any(|it| belongs(view, slot, it, kind))

@@ -16,7 +16,7 @@ use super::{
     lists, news, spec,
 };
 use crate::{
-    Address, Blob, COMMAND_LIFE_MAX, Lane, Moment, NodeId, SetId, Span,
+    Address, Blob, COMMAND_LIFE_MAX, Kind, Lane, Moment, NodeId, SetId, Span,
     brake::Shift,
     group::GroupMessage,
     leader::{
@@ -125,17 +125,22 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
 /// The stop as its actor is to have it, and the fields of its default stop. `None` if it is not for this actor.
 fn for_actor(view: View, owed: &OwedStop) -> Option<(Stop, Blob)> {
     let (actor, stop) = (view.actor(owed.slot), &owed.stop);
-    let trip = view.host.rules.trips().in_set((actor, None), stop.kind, |set| Some(set) == stop.scope)?;
+    let default = default_of(view, owed.slot, stop.kind, stop.scope)?;
     let is_member = |set| {
         lists::is_fixed(view, set)
             || view.state.is_member(actor, set, spec(view, set), Some((stop.given, view.now)))
     };
-    let payload = if stop.from == Stopper::Nobody { &trip.default } else { &stop.payload }.clone();
+    let payload = if stop.from == Stopper::Nobody { default } else { &stop.payload }.clone();
     let scope = stop.scope.filter(|&set| owed.holds_set || lists::is_fixed(view, set));
     let is_there = view.state.actors.contains_key(&actor.slot)
         || view.state.is_unborn(actor.slot) && stop.scope.is_none_or(|set| lists::is_fixed(view, set));
     (owed.is_for_actor && is_there && stop.scope.is_none_or(is_member))
-        .then(|| (Stop { payload, scope, ..stop.clone() }, trip.default.clone()))
+        .then(|| (Stop { payload, scope, ..stop.clone() }, default.clone()))
+}
+
+/// The fields of an actor's default stop in a set. `None` if a stop of that kind is not owed to it when it is late.
+pub(super) fn default_of(view: View<'_>, slot: u32, stop: Kind, set: Option<SetId>) -> Option<&Blob> {
+    view.host.rules.trips().default_of((view.actor(slot), view.state.actor_type(slot)), stop, set)
 }
 
 /// The change that spares the later copies of a trip's stop, which was sent to this set, a second turn.

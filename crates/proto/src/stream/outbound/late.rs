@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Outbound;
 use crate::{
-    Instant, Kind, Lane, SetId, Span, Ticket,
+    ActorId, Instant, Kind, Lane, SetId, Span, Ticket,
     net::{
         Net,
         frame::{Frame, Item, Stamp, StreamId, Submit},
@@ -196,16 +196,30 @@ impl Outbound {
         seqs.iter().for_each(|&seq| self.late.settle(MessageId { stream: stream.at_sender(), seq }));
     }
 
+    /// The tickets of those among these messages that it still repeats.
+    pub(crate) fn late_tickets(&self, stream: StreamId, seqs: &[u64]) -> Vec<Ticket> {
+        let all = self.late.streams.get(&stream.at_sender());
+        seqs.iter().filter_map(|seq| Some(all?.kept.get(seq)?.ticket)).collect()
+    }
+
+    pub(crate) fn all_late_tickets(&self) -> impl Iterator<Item = Ticket> {
+        self.late.streams.values().flat_map(|all| all.kept.values().map(|it| it.ticket))
+    }
+
     /// Gives a late message that `is_stop`, for the log. [`poll_late_ended`](Self::poll_late_ended) then says until when.
     pub(crate) fn log_late(
         &mut self,
         id: MessageId,
-        is_stop: impl Fn(Kind, &[u8]) -> bool,
+        is_stop: impl Fn(ActorId, Kind, &[u8]) -> bool,
     ) -> Option<LateSend> {
         let send = self.late.streams.get(&id.stream)?.kept.get(&id.seq)?;
-        let Message { kind, ref payload, .. } = send.message;
+        let (Message { kind, payload, target, .. }, Party::Shard(shard)) = (&send.message, id.stream.party)
+        else {
+            return None;
+        };
+        let (to, kind) = (ActorId { shard, slot: *target }, *kind);
         let (kind, payload) = sets::unwrap(kind, payload).map_or((kind, &payload[..]), |it| (it.1, it.2));
-        (is_stop(kind, payload) && self.late.logged.insert(id)).then(|| send.clone())
+        (is_stop(to, kind, payload) && self.late.logged.insert(id)).then(|| send.clone())
     }
 
     pub(crate) fn poll_late_ended(&mut self) -> Option<MessageId> {

@@ -65,6 +65,12 @@ fn the_seeds_that_once_failed_pass() {
     }
 }
 
+/// A button's stop of a fixed set is late, and a machine has been added meanwhile.
+#[test]
+fn a_late_stop_reaches_a_member_that_its_sender_did_not_know() {
+    search(Rules("1234"), 13457..13458, 1, Stories::Whole);
+}
+
 #[test]
 #[ignore = "runs the rules and seeds that the environment names"]
 fn chosen_rules_and_seeds() {
