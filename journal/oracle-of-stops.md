@@ -147,7 +147,7 @@ The stories of the other eight were read, and none was taken for a false alarm. 
 
 | Seeds | Bug | Status |
 |---|---|---|
-| 1248, 2276 | [oracle-1](bugs/0.8.0/oracle-1.md) | open |
+| 1248, 2276 | [oracle-1](bugs/0.8.0/oracle-1.md) | fixed |
 | 1656, 2577, 2620 | [oracle-2](bugs/0.8.0/oracle-2.md) | fixed |
 | 419 | [oracle-3](bugs/0.8.0/oracle-3.md) | fixed |
 | 2306 | [oracle-4](bugs/0.8.0/oracle-4.md) | fixed |

@@ -12,4 +12,4 @@ An outside test of [the table of stops](../../stop-tables.md) found it. It took 
 
 **Tests.** `a_late_stop_has_its_turn_beside_another_zones_stop_or_resume` and `a_fixed_sets_resume_voids_only_its_own_late_stop`, in `turns/stopped_sets.rs`.
 
-Two bugs of this kind are open: [latch-8](latch-8.md) and [latch-9](latch-9.md).
+That left [latch-8](latch-8.md) and [latch-9](latch-9.md).

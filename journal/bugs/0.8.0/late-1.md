@@ -1,8 +1,8 @@
 # late-1: on a host that is short of processors, a stream of stops can collapse the cluster, and most then do not brake in time
 
-Status: open
+Status: fixed
 
-Found by timing 7da2bb0e against 576d0035. It came with [carried stops](../../carried-stops.md), and **0.8.0 does better here.** No fix has been tried.
+Found by timing 7da2bb0e against 576d0035. It came with [carried stops](../../carried-stops.md), and no release has it.
 
 ## How it showed
 
@@ -16,8 +16,6 @@ Found by timing 7da2bb0e against 576d0035. It came with [carried stops](../../ca
 | `lost_brake` | 0, 0, 0 | 6,540, 27,566, 0 |
 | `late_report` | 0, 0, 0 | 1,893, 6,912, 0 |
 
-The `lost_brake` verdicts were not traced. The checker takes a replay for a default stop, which may explain them, as in [latch-8](latch-8.md). Until that is shown, they count as broken promises.
-
 The same scenario for 12 s, in the `checks` profile beside other work, once each. The later build has every change to the product of this release's first landing.
 
 | Cores allowed | 7da2bb0e: not braked of 1,222, and late turns | Later |
@@ -28,21 +26,14 @@ The same scenario for 12 s, in the `checks` profile beside other work, once each
 
 So it is a state that the cluster falls into, and not a steady cost. In the bad run 726 stops were refused as `deadline_too_short`.
 
-## Cause (inferred)
+A pause of all nodes for 1 s, on seven cores, showed it in each of three runs: the cluster had not recovered 4 s later, where 0.8.0 had within one.
 
-A stop that is late or refused used to cost each machine one default stop, however many there were. It now has a replay of its own wherever its fields differ, as the drill's always do. Its sender, its witnesses and each gateway repeat it until then. That work makes the next stops late. Also, `owed_turn` in `leader/sets/late.rs` walks all of a shard's alarms twice for each repeat, so a backlog costs its square.
+## Cause
 
-The simulator shows the extra work, but has cores to spare. All 20 nodes paused for 400 ms in a run of 6 s:
+A profile had no hot spot, and the walks of the alarms were not among its first 50 rows. The nodes sent 2.6 times as many bytes as 0.8.0's. A sender repeated its whole backlog with each new late stop, and each witness its own every 50 ms, both up to 96 KiB to three replicas. Gateways asked beside them.
 
-| | 7da2bb0e | Later |
-|---|---|---|
-| Gateways' datagrams a second, over the run | 7,674 | 17,799 |
-| Late turns | 252 | 1,701 |
+## Fix
 
-With the scenario's own faults, gateways send 19% more datagrams there, and 14% more on real processes.
+Each late stop still has its own turn, but is told of about once, and the leader takes them in paced batches. [Late stops](../../late-stops.md) has the design, the figures and the `lost_brake` verdicts.
 
-## What to try
-
-Index the owed turns by actor. Give one replay to all late stops of one sender, kind and scope whose fields no rule pairs by. [latch-4](latch-4.md) needs a turn for each value of a field that only the handler reads, so bound those per machine and not per stop. Let a gateway ask only if no witness has. Then run the scenario on seven cores, ten times for each build.
-
-Test: `stops_that_a_pause_has_made_late_cost_their_gateways_little_more_than_others` in `testing/drill/tests/simulated/processors.rs` is expected to fail.
+Tests: `stops_that_a_pause_has_made_late_cost_their_gateways_little_more_than_others` in `testing/drill/tests/simulated/processors.rs`, and `each_stop_of_a_backlog_has_one_turn` in `turns/carried_stops.rs`.
