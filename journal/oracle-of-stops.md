@@ -155,6 +155,17 @@ The stories of the other eight were read, and none was taken for a false alarm. 
 
 The first guess at oracle-1 was that any takeover loses the stop. A story that killed the sender's leader during the outage passed.
 
+Seeds 10000..19000 of `RULES=1234` then ran on three builds, while fixes were made. So they are not a clean run of 10,000.
+
+| Seeds | Outcome |
+|---|---|
+| 10231, 10390, 13909 | The fourth false alarm |
+| 11487, 13298, 13361, 17702 | They pass with the later fixes, [oracle-6](bugs/0.8.0/oracle-6.md) among them. |
+| 12507 | It concerns a late stop, and has passed since. Why was not traced. |
+| 13457 | [late-2](bugs/0.8.0/late-2.md), fixed |
+| 17843 | The oracle added a cart to a fixed set that had become empty, which `apply` refuses. It no longer does. |
+| 18435 | [oracle-7](bugs/0.8.0/oracle-7.md), open |
+
 ## Cost
 
 A seed takes 0.2 to 0.3 s of one core in the profile `quick`, with no hot spot. So 10,000 take about 13 minutes on three cores. CI runs 40 seeds for each rule, and 40 for none.

@@ -83,7 +83,7 @@ Every file that [the known issues](../docs/known-issues.md) name was read, and t
 - [known-7](bugs/0.6.0/known-7.md) is a limit within those faults: a gateway that is cut off can hand over a move just after a delivered stop. The README had not said so, and now does.
 - In [checks-1](bugs/checks-1.md), a new leader says `Expired` of a message that a rule held. The miss is true, but its reason hides the rule.
 - In [rough-edges-1](bugs/rough-edges-1.md), a shared endpoint goes on listing a retired actor. Two trials on real nodes, with and without that endpoint's gateway, gave no false claim of a brake.
-- [starved-apply-1](bugs/starved-apply-1.md) and [dates-11](bugs/0.6.0/dates-11.md) are not traced. They are known only as a stop whose failure was reported, and as waits.
+- [starved-apply-1](bugs/starved-apply-1.md) is not traced. It is known only as a stop whose failure was reported.
 
 ## What an earlier check found
 

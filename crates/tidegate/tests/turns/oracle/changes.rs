@@ -126,8 +126,10 @@ impl Trial {
 
     fn add(&mut self) {
         let (cart, asked) = (self.terminal.carts, self.terminal.now());
-        let (home, sets) =
-            (pick(&mut self.rng, &HOMES), ["terminal", pick(&mut self.rng, &["quay", "yard"])]);
+        let (home, set) = (pick(&mut self.rng, &HOMES), pick(&mut self.rng, &["quay", "yard"]));
+        // A set that has become empty cannot get members again.
+        let has_quay = self.terminal.record.stays.iter().any(|it| it.set == "quay" && it.left == NEVER);
+        let sets = ["terminal", if has_quay { set } else { "yard" }];
         self.terminal.remark(format!("apply adds cart {cart} on node {home} to {sets:?}"));
         self.terminal.note_default_stop(Scope::Cart(cart), "it is new");
         self.apply(&(cart_entry(home, &sets) + MOTORS));
