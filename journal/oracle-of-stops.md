@@ -166,6 +166,8 @@ Seeds 10000..19000 of `RULES=1234` then ran on three builds, while fixes were ma
 | 17843 | The oracle added a cart to a fixed set that had become empty, which `apply` refuses. It no longer does. |
 | 18435 | [oracle-7](bugs/0.8.0/oracle-7.md), open |
 
+Of seeds 20000..24500, on one build from before the fixes of late stops, only 21398 failed, as `Mislisted/Calm`. An actor's stop met a partition during an `apply`, and one cart got no row of it. That looks like oracle-1, but was not traced.
+
 ## Cost
 
 A seed takes 0.2 to 0.3 s of one core in the profile `quick`, with no hot spot. So 10,000 take about 13 minutes on three cores. CI runs 40 seeds for each rule, and 40 for none.
