@@ -44,10 +44,13 @@ Up to 20 nodes the longest wait is the old 200 ms, and repeats go to silent node
 | the back-off, with 10 ms a node | 3,300 to 4,400 | 5,500 | 83% | 49 |
 | 20 ms a node; questions go lazily, to the leader alone; fewer campaigns; a new leader's calls | 2,900 to 3,800 | 5,600; 5,200 | 91%; 91% | 85; 57 |
 | no path probes to a peer that is away; no early handshakes on open links | 2,100 to 2,500 | 4,000; 4,500 | 100%; 100% | 21; 21 |
+| as committed | 2,200 to 2,300 | 4,000 | 100% | 36 |
 
 About half of what is left is the script's own 24 stops a second and their repeats.
 
 **What the simulator hid.** After the third row it showed 800 datagrams a second from far nodes, and real processes 1,500. A packet tap showed why: 1,300 a second, in all, were probes of the path's size, which the simulator does not model. One unanswered probe made each later envelope draw a round of nine. A peer that is only slow still causes a few such rounds, and so does one that has just come back: about 700 datagrams in each of two seconds.
+
+On `noisy-network`, simulated once each, 191 of 192 stops braked and 155 were confirmed before. With these changes alone 189 and 156 were, and as committed 190 and 153. On `two-zones-equipment`, 5,992 of 6,084 braked and all were confirmed, both before and as committed.
 
 ## Wrong guesses
 

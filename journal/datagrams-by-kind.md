@@ -40,9 +40,23 @@ The last hop follows the zone's own route, so far senders of bulk need no news o
 
 Deadlines of 200 ms were left out by a count, and not tried: two further hops each way would bring the receipt after the repeat.
 
+With a kill, a zone's loss of power, a one-way cut and a wipe, 300 simulated nodes broke no promise. 5,528 operations other than stops failed, against 5,596 at 126486ea, and there were 1,623 repeats for 5,113. The one-way cut alone cost more, 302 for 238, which was not traced. That build has other changes too.
+
 ## What stands in the way
 
 Three fifths of what is left stays within the zone, and is the same at 50 nodes. It comes from the tick: a node with four messages in a tick sends as many datagrams as one with twenty.
+
+**Thinning the second follower was built, and saved nothing.** [The patch](thinning-a-follower.patch) has it acknowledge, or be fed, only in every fourth tick. By a count that saves 45 or 90 a second. These are datagrams a message, in one virtual run each:
+
+| | unchanged | acknowledgements | entries too |
+|---|---|---|---|
+| this load, at 50 nodes | 1.94 | 1.94 | 1.95 |
+| `noisy-hosts` | 1.13 | 1.25 | 1.27 |
+| `noisy-network` | 1.34 | 1.36 | 1.36 |
+
+The cause was not traced. Probably more commits miss the next tick, and a leader then shortens its tick, since messages also came sooner. A second try should spare the slower follower, not a fixed one, and keep the tick. It must also keep that follower's vote for a takeover as quick, which the patch does not.
+
+These were only counted:
 
 | Option | Saves | Why not |
 |---|---|---|
