@@ -74,7 +74,7 @@ The least length of a batch gains nothing with handlers of 2 µs. With 60 µs it
 
 Saves were the guess, and are not the cost: copying and comparing states takes about 2%. No caller of `memmove` has over 0.7%, and most move large payloads. Letting messages to large states be plain could save only part of the schedule's 3%, and was not built.
 
-What stood out was the jobs that left the I/O thread, since each waits for a core twice. The drill's timers declare about 250 µs and take 5, so a few of them made a job too long. These runs were taken in turn on a busy machine, whose noise decides much:
+What stood out was the jobs that left the I/O thread, since each waits for a core twice. The drill's timers declare hundreds of microseconds and seldom need them, so a few of them made a job too long. These runs were taken in turn on a busy machine, whose noise decides much:
 
 | | jobs on workers | on time, of 40,670 |
 |---|---|---|

@@ -6,7 +6,7 @@ An outside test (a model) found it in 0.8.0. With `mixed` on three nodes, 168,00
 
 A trace of each admission and batch showed the cause. The nodes' own threads were full, so a step took 3 to 5 ms, and a worker gets one batch in a step.
 
-- Timers that were overdue counted as rigid bookings that the batch must make way for. So each batch ended after 0.5 ms of budgets, which was two timers and 20 µs of work. The further a worker fell behind, the less it did.
+- Timers that were overdue counted as rigid bookings that the batch must make way for. So each batch ended after 0.5 ms of budgets, which was two timers. The further a worker fell behind, the less it did.
 - A message that expired between a batch's filling and its start kept all of its actor's later turns from running. Those waited for another batch, and some expired in turn.
 - No lower priority gave way until the thread had gone without rest for 60 ms.
 
@@ -18,7 +18,7 @@ Test: `workloads::nothing_that_is_accepted_misses`, with `full-threads.toml`. Te
 
 ## What is left
 
-In the simulator, at the sudden start of two to four times the load that fits, a run of the whole of `mixed` still has 4 to 20 misses and up to 272 late reports. No fix was tried for the last two.
+In the simulator, at the sudden start of two to four times the load that fits, a run of the whole of `mixed` still has 4 to 21 misses and up to 272 late reports. No fix was tried for the last two.
 
 - **Groups** that were accepted before the steps grew. Each hop of their votes then takes a step. Planning hops with the node's recent worst delay halved the misses, but it would refuse groups after every stall, and was not kept.
 - **Large turns.** Turns that send 40 to 240 kB queue for the log, and hold their actors for over 100 ms. Their actors' reports wait, and a few accepted messages miss. Undoing such a turn three stalls sooner gained nothing. The job should refuse large sends of low priority while turns queue.
