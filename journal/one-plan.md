@@ -83,3 +83,30 @@ What stood out was the jobs that left the I/O thread, since each waits for a cor
 | batches by their likely time | 582; 1,178; 1,226 | 37,538; 40,510; 40,465 |
 
 The profile is now flat. What limits this load is that ten threads queue for three cores, so that messages of 32 ms come late.
+
+## On real processes, at 08d59b89
+
+That commit also has the [shorter periods](short-deadlines.md). The whole CI was running on the same machine, so the runs are noisy. The start is 126486ea.
+
+| | the start | now |
+|---|---|---|
+| `mixed` at 40,670 a second on three cores, in turn: on time | 29,834; 34,471; 38,381 | 35,764; 36,284; 38,520 |
+| its accepted misses, all with stalls from its own load | 124; 66; 58 | 16; 14; 34 |
+| limits-5's script at 167,573: on time | 42,404 | 87,842; 78,148 |
+| its accepted misses after the warm-up, all excused; late reports that were not | 693; 114 | 74 and 34; 22 and 0 |
+| the same at 335,269 | not run | 1,329; 112 |
+| overload-8's script: accepted misses | not run | none in four runs |
+
+These are limits-4's two curves, one run each. Misses and late reports are those that no outside stall explains.
+
+| real: offered | on time | misses | late reports | simulated: offered | on time | stops | misses | late reports |
+|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| 10,355 | 10,353 | 0 | 0 | 6,912 | 6,648 | 87% | 0 | 0 |
+| 20,715 | 19,986 | 10 | 0 | 13,782 | 12,080 | 67% | 0 | 0 |
+| 31,047 | 29,396 | 11 | 0 | 20,711 | 16,930 | 67% | 0 | 0 |
+| 41,476 | 35,716 | 98 | 84 | 27,675 | 20,529 | 85% | 2 | 0 |
+| 62,269 | 45,187 | 124 | 295 | 41,576 | 28,150 | 75% | 0 | 0 |
+| 103,654 | 44,830 | 634 | 1,206 | 69,147 | 36,306 | 77% | 3 | 15 |
+| 129,581 | 35,003 | 1,416 | 2,991 | 86,298 | 38,013 | 69% | 3 | 5 |
+
+Every real stop was on time. The aim of no miss and no late report is not met. At the three highest real loads more is delivered than in 0.8.0's curve, and at the two highest more misses: that had 431 and 381, on another day. Those misses were not traced.
