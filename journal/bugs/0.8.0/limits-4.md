@@ -1,8 +1,8 @@
 # limits-4: overload lowers goodput, wastes more than it delivers, and makes reports late
 
-Status: open
+Status: partly fixed
 
-Found in 0.8.0 by an outside test (a model). No fix has been tried.
+Found in 0.8.0 by an outside test (a model).
 
 - **Kind:** time.
 - **Takes:** `mixed` on ten nodes and three cores. About 20,000 messages a second fit.
@@ -43,7 +43,7 @@ Found in 0.8.0 by an outside test (a model). No fix has been tried.
   | 64,847 | 8,610 | 49% | 0% | 6,720 | 49 | 89% | 31% |
 - **Cause:** confirmed in the simulator. `net/mod.rs:233` sets `strained` only if wake-ups are late. A thread that never sleeps has few wake-ups, so it goes on unbatched. It echoes, shortens its ticks and repeats to all three replicas. `load.rs:161` refuses no control for it either. On the shared host the profile is flat: the kernel has 24% and `memmove` 10%.
   A second inversion follows from batching (read). It makes deadlines of 30 to 40 ms fail as `deadline_too_short`, and that presses on no lower priority (`placing.rs:261`). With `short`, 46% of the 32 ms control traffic is on time, and 70% of normal.
-- **Likely fix:** [`batch-when-short.patch`](../../collapse/batch-when-short.patch), and let control that fails for lateness press on the shedder. Means of four simulated seeds, at 36,000 offered. Seeds differ by up to 5,000, so only `short` and the long deadlines stand out.
+- **First tries:** [`batch-when-short.patch`](../../collapse/batch-when-short.patch), and let control that fails for lateness press on the shedder. Means of four simulated seeds, at 36,000 offered. Seeds differ by up to 5,000, so only `short` and the long deadlines stand out.
 
   | Switch or change of load | On time | Stops | Repeats |
   |---|---|---|---|
@@ -67,5 +67,29 @@ Found in 0.8.0 by an outside test (a model). No fix has been tried.
 
   On real processes in the setting of `--slow`, at 26,700 offered and one run each: none 15,276, `short` 15,142, `mean` 17,340, and `mean+short` 20,666. So `short` gained there only once limits-1 was out of the way. Stops stayed between 75% and 83%.
 - **Runs:** 2 of 2, both by the late reports and misses: goodput stayed over the script's 70%. `--slow` and `--virtual` one curve each. Control 0 of 1.
+
+## The fix so far
+
+[Short deadlines](../../short-deadlines.md) has the counts and the options. A node with common short deadlines ticks faster and batches them. A thread that is short counts as strained. With short deadlines it keeps a quarter of its time, and refuses control for that. It no longer takes its own unread packets for losses.
+
+It costs such a message about 6 ms in the median, and about a point of its share on time on noisy hosts with cores to spare.
+
+One run each, together with the fix of [limits-1](limits-1.md):
+
+| Real, offered | On time | Stops | Accepted misses | Late reports | Simulated, offered | On time | Stops | Late reports |
+|---|---|---|---|---|---|---|---|---|
+| 10,355 | 10,355 | 100% | 0 | 0 | 6,912 | 6,648 | 87% | 0 |
+| 20,715 | 20,713 | 100% | 0 | 0 | 13,782 | 12,080 | 67% | 0 |
+| 31,047 | 30,980 | 100% | 18 | 0 | 20,711 | 16,930 | 67% | 0 |
+| 41,476 | 37,871 | 100% | 79 | 0 | 27,675 | 20,529 | 85% | 0 |
+| 62,269 | 47,470 | 100% | 98 | 20 | 41,576 | 28,150 | 75% | 0 |
+| 103,654 | 52,216 | 100% | 403 | 430 | 69,147 | 36,306 | 77% | 15 |
+| 129,581 | 40,033 | 100% | 604 | 1,459 | 86,298 | 38,013 | 69% | 5 |
+
+The real runs had no stolen time, and are of another host than the first table. There the old code delivered 30,000 of 31,200 and 37,000 of 39,800, so most of the difference is the host's.
+
+Open: on real processes accepted messages still miss, reports are late, and the highest load delivers 23% less than the one before. In the simulator the script passes, but stops fall by up to 20 points.
+
+Tests: `slack::a_short_deadline_takes_no_more_packets_than_its_shorter_ticks` and `processors::a_full_thread_keeps_room_for_short_deadlines_and_stops` in `testing/drill/tests/simulated`.
 
 Test: `testing/bugs/run.py limits-4` is expected to fail.
