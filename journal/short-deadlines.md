@@ -125,7 +125,14 @@ A strained node batches even what may then be late. At middling loads that fails
 | 41,500 | 26.2 | 90 | 82 | 18 | 19.8 | 87 | 78 | 1 |
 | 86,400 | 28.3 | 82 | 50 | 0 | 12.7 | 59 | 24 | 0 |
 
-It was first tried only at a high load, and wrongly dropped.
+It was first tried only at a high load, and wrongly dropped. [A patch](hurry-under-strain.patch) goes by slack until the node refuses control, and batches all from there. It is not in, since not all suites were run on it, nor any real drill. Means of three seeds, with saves planned by their mean:
+
+| offered | on time, thousands | stops, % | 32 ms, % | normal, % |
+|--:|--:|--:|--:|--:|
+| 13,800 | 11.9 | 87 | 80 | 88 |
+| 20,700 | 15.6 | 86 | 85 | 51 |
+| 41,500 | 25.3 | 91 | 86 | 8 |
+| 86,400 | 36.4 | 75 | 58 | 2 |
 
 ## What stands in the way
 
