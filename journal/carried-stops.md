@@ -81,6 +81,5 @@ The audit's judge called it a false supersession when the first of three resumes
 
 - A stop is lost if its sender and all its witnesses die before one has written it ([history-5](bugs/0.6.0/history-5.md)).
 - A stop only trips, its gateway crashes, and neither its sender nor a witness reaches the leader. A default stop then stands for it until one does, and another holder's resume ends that. Fields of over 200 bytes need no crash for this.
-- After a takeover, a shard repeats only those of its actors' stops that have had no final report.
 - The leader believes a gateway about who sent the stop that tripped it. So a gateway's key can stop its own machine, and that one's set, in another's name.
 - A resume's date reaches one step back. A program that polls resumes a period later, unless the rules pair its stops.
