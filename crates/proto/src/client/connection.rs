@@ -46,6 +46,8 @@ pub(super) struct GatewayConnection {
     earlier: Departure,
     /// The replicas that owe an answer to its word.
     pub silent: SmallVec<[NodeId; 3]>,
+    /// Those that left the round before unanswered, while another replica answered it.
+    absent: SmallVec<[NodeId; 3]>,
     pub touch: Touch,
     pub fallbacks: FallbackCalls,
     pub succession: Option<Succession>,
@@ -75,6 +77,7 @@ impl GatewayConnection {
             attempts,
             earlier: attempts.departure,
             silent: SmallVec::new(),
+            absent: SmallVec::new(),
             touch: Touch::new(now),
             fallbacks: FallbackCalls::NONE,
             succession: None,
@@ -201,6 +204,8 @@ impl GatewayConnection {
         if !matches!(self.stage, Stage::Attached(_)) || self.round_at <= now {
             let relays = SmallVec::<[_; 5]>::from_iter(members.iter().copied().chain(net.fallbacks(shard)));
             self.touch.note_laggards(now, net.laggards(&relays));
+            let are_absent = self.silent.len() < members.len() && now - self.round_began >= ROUND_EVERY / 2;
+            self.absent = if are_absent { self.silent.clone() } else { SmallVec::new() };
             (self.silent, self.round_began, self.round_at) = (members, now, self.next_round(now));
         }
         // It asks again after 100 and 400 ms, and once all have been silent for a round, about once in each.
@@ -213,6 +218,8 @@ impl GatewayConnection {
             _ => Span::ZERO,
         };
         self.again_at = now + ASK_AGAIN_AFTER + back_off;
-        self.silent.clone()
+        // An absent one is asked again only once.
+        let is_asked = |node: &NodeId| asked_for < ASK_AGAIN_AFTER * 3 || !self.absent.contains(node);
+        self.silent.iter().copied().filter(is_asked).collect()
     }
 }

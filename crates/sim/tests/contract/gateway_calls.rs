@@ -97,3 +97,20 @@ fn a_gateway_that_has_been_replaced_calls_no_further_nodes() {
         });
     }
 }
+
+#[test]
+fn a_replica_that_stays_silent_is_asked_only_twice_in_a_round() {
+    with_trips(|quay| {
+        quay.lab.kill(node(2));
+        quay.lab.run_for(Span::secs(3));
+        let (gateway, calls) = (quay.gateway_peer(), Rc::new(RefCell::new(0)));
+        let own = calls.clone();
+        // A clock sample is shorter, and a handshake longer.
+        quay.lab.tamper(move |from, to, bytes| {
+            *own.borrow_mut() +=
+                u32::from((from, to) == (gateway, node(2)) && (50..90).contains(&bytes.len()))
+        });
+        quay.lab.run_for(Span::secs(5));
+        assert!((5..=11).contains(&*calls.borrow()), "{calls:?}");
+    });
+}
