@@ -162,3 +162,7 @@ These changed with fixes, and only their author has read them:
 | `edited::a_permit_that_was_sent_before_a_revocation_…`, `edited::a_new_kind_of_permit_…` | The reason is `PastUnknown`, and was `Superseded`. | [admitted-25](bugs/0.8.0/admitted-25.md). The permit must still be void. |
 | latch-7's script | The watchdog connects once after the upgrade. | [Nothing else](bugs/0.8.0/latch-7.md) tells it from a button. |
 | `decided_groups::no_step_takes_on_all_…` | Its groups fail, and were delivered. | Since [core-3](bugs/0.8.0/core-3.md) only those are still there at the takeover. The counts and limits are the same. |
+
+## A test that still needs luck
+
+`what_a_lossy_network_fails_is_charged_to_no_fault` allows its slow disk four false charges in ten seeds. It failed in three builds of [the cheaper stop](cost-of-a-stop.md), each time with 8 or 9 in one seed, and passed in the fourth. Over 60 seeds, the build before charged 1 and 8, and the build after 5, 9 and 10. They failed 87.7 and 86.9 stops on average. The test is unchanged.

@@ -1,6 +1,6 @@
 # Winning back what a stop cost in 0.8.0
 
-A stop had come to take 16% more instructions than in 0.8.0, and gateways sent up to 20% more datagrams. The budgets had been raised. They are back at 0.8.0's.
+A stop had come to take 16% more instructions than in 0.8.0, and gateways sent up to 20% more datagrams. The budgets had been raised. This work brought the counts within 0.8.0's budgets, and [other work](#what-came-beside-it) then passed them again.
 
 | | 0.8.0 | Before | After |
 |---|---|---|---|
@@ -11,7 +11,17 @@ A stop had come to take 16% more instructions than in 0.8.0, and gateways sent u
 | 126 idle gateways, real: wake-ups a second | | 579 | 443 |
 | Their nodes' wake-ups a second | | 2,742 | 2,881 |
 
-So a stop is still 2% dearer than in 0.8.0, and gateways send 5% more.
+So a stop was still 2% dearer than in 0.8.0, and gateways sent 5% more. The wake-ups were measured with the prompt lane opened in the round itself.
+
+## What came beside it
+
+| | This work alone | With the day's other fixes | Now | Budget |
+|---|---|---|---|---|
+| `stop`: instructions | 224,439 | 247,044 | 235,420 | 239,000 |
+| `stop`: allocations | 95.9 | 108.9 | 98.6 | 101 |
+| `peak`: instructions | 41,250 | 42,937 | 42,728 | 43,200 |
+
+Half of the rise was in keeping a holder's earlier fields. Each stop held all of them against each other, and copied their list. Now a stop is held against them once, and the copies of a row share the list. That takes 3,100 instructions, and the other 8,000 are spread over dozens of functions. So is the rise of `peak`. The budgets are raised for those.
 
 ## What it was
 
@@ -21,7 +31,9 @@ So a stop is still 2% dearer than in 0.8.0, and gateways send 5% more.
 
 ## Idle gateways
 
-One sends 6 datagrams a second and takes 3, as before. It keeps its prompt lane open in the wake-up of its round. That had its own wake-up, lest the longer burst have the send window probe the link. The idle count shows no such probes.
+One sends 6 datagrams a second and takes 3, as before. It keeps its prompt lane open when a replica answers its round, which used to take a wake-up of its own. Doing so in the round itself saves the nodes a wake-up too, but sends to silent nodes, and so failed `gateways_whose_default_stops_go_unanswered_ask_ever_less_often`.
+
+A replica that has left a whole round unanswered, while another answered, is asked twice in the next. It was asked three times.
 
 Gateways that had attached together used to call at one moment for good, and held up any stop of that moment. Now each has its own phase. That costs the nodes 5% more wake-ups when idle.
 

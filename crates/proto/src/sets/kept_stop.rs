@@ -3,12 +3,13 @@
 //! One holder's stops are kept as one. An edit of the rules may pair them by a field in which they differ, so the
 //! fields of the earlier ones are kept too.
 
-use std::fmt;
+use std::{fmt, sync::Arc};
 
 use serde::{
     Deserialize, Deserializer, Serialize, Serializer,
     de::{Error, SeqAccess, Visitor},
 };
+use smallvec::SmallVec;
 
 use crate::{
     Blob, Kind,
@@ -36,7 +37,8 @@ pub(crate) struct KeptStop {
 /// The other fields with which its holder has stopped since then.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Earlier {
-    payloads: Vec<Blob>,
+    /// No two are the same, and none is the stop's own. Each stop copies its row, so the copies share them.
+    payloads: Arc<[Blob]>,
     /// Some found no room.
     pub is_cut: bool,
 }
@@ -47,7 +49,11 @@ impl Earlier {
     }
 
     fn bytes(&self) -> usize {
-        self.payloads.iter().map(|it| 4 + it.len()).sum()
+        self.payloads.iter().map(Self::bytes_of).sum()
+    }
+
+    fn bytes_of(payload: &Blob) -> usize {
+        4 + payload.len()
     }
 }
 
@@ -79,7 +85,7 @@ impl KeptStop {
     /// One stop for each of its payloads, its own last.
     pub(crate) fn copies(&self) -> impl Iterator<Item = Self> {
         let copy = |payload: &Blob| Self::new(self.kind, self.from.clone(), payload.clone(), self.since);
-        let earlier = Earlier { payloads: Vec::new(), ..self.earlier };
+        let earlier = Earlier { payloads: Arc::default(), ..self.earlier };
         self.earlier.payloads.iter().map(copy).chain([Self { earlier, ..copy(&self.payload) }])
     }
 
@@ -90,19 +96,32 @@ impl KeptStop {
         let bare = |it: &Self| Self::new(it.kind, it.from.clone(), it.payload.clone(), since);
         let mut all = Some(bare(later)).filter(|it| it.bytes() <= room).unwrap_or_else(|| bare(self));
         let room = room.saturating_sub(all.bytes()).min(EARLIER_BYTES_MAX);
-        all.earlier.is_cut = self.earlier.is_cut || later.earlier.is_cut;
-        for payload in
-            [self, later].into_iter().flat_map(|it| it.earlier.payloads.iter().chain([&it.payload]))
-        {
-            if *payload == all.payload || all.earlier.payloads.contains(payload) {
+        let (known, mut bytes) = (&self.earlier.payloads, self.earlier.bytes());
+        // Usually those all stay, and need not be held against each other.
+        let do_stay = bytes <= room && !known.contains(&all.payload);
+        let (kept, unsifted) = if do_stay { (&known[..], &[][..]) } else { (&[][..], &known[..]) };
+        bytes *= usize::from(do_stay);
+        let mut is_cut = self.earlier.is_cut || later.earlier.is_cut;
+        let mut added = SmallVec::<[&Blob; 2]>::new();
+        let laters = later.earlier.payloads.iter().chain([&later.payload]);
+        let own = unsifted.iter().chain([&self.payload]).map(|it| (it, false));
+        for (payload, may_be_known) in own.chain(laters.map(|it| (it, true))) {
+            if *payload == all.payload || may_be_known && (kept.contains(payload) || added.contains(&payload))
+            {
                 continue;
             }
-            all.earlier.payloads.push(payload.clone());
-            if all.earlier.bytes() > room {
-                all.earlier.payloads.pop();
-                all.earlier.is_cut = true;
+            if bytes + Earlier::bytes_of(payload) <= room {
+                bytes += Earlier::bytes_of(payload);
+                added.push(payload);
+            } else {
+                is_cut = true;
             }
         }
+        let payloads = match do_stay && added.is_empty() {
+            true => known.clone(),
+            false => kept.iter().chain(added.iter().copied()).cloned().collect(),
+        };
+        all.earlier = Earlier { payloads, is_cut };
         all
     }
 }
