@@ -10,6 +10,8 @@ Fix: a gateway remembers the answers that it gave without a lease, and gives the
 
 The welcome could have begun the lease instead. That needs a change to the wire and a second date for the lease. It would not cover a node that has restarted, which loses its confirmations in the same way.
 
+A zone that dies before its gateway's first proof still has no trip confirmed. That is probably why `one_command_brakes_every_machine_even_in_a_zone_that_is_down` failed in 1 of 10 runs after this fix. Only a lease from the welcome would cover it.
+
 Cost: one more datagram for each such trip.
 
 Test: `gateway_calls::a_trip_that_is_handed_over_before_the_first_proof_is_called_braked_after_that`. The test that found it no longer waits for a commit.
