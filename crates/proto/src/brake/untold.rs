@@ -50,11 +50,18 @@ const WRITTEN_BYTES_MAX: usize = 256 << 10;
 /// Stops as the disk has them, with the timeline of their times on the clock of the host's boot.
 pub(crate) type Written = (Stamp, Vec<OwedStop>);
 
-/// A stop takes the place of an earlier one that has the same actor, scope, kind, sender and fields.
-type Key = ((u32, Option<SetId>, Kind, Stopper), Blob);
+/// Which is kept of the stops that have the same actor, scope, kind, sender and fields.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Keep {
+    Latest,
+    /// Only of a dynamic set's, since a member may have left before the latest.
+    First,
+}
 
-fn key_of(OwedStop { slot, stop, .. }: &OwedStop) -> Key {
-    ((*slot, stop.scope, stop.kind, stop.from.clone()), stop.payload.clone())
+type Key = ((u32, Option<SetId>, Kind, Stopper, Keep), Blob);
+
+fn key_of(OwedStop { slot, stop, .. }: &OwedStop, keep: Keep) -> Key {
+    ((*slot, stop.scope, stop.kind, stop.from.clone(), keep), stop.payload.clone())
 }
 
 #[derive(Clone, Debug)]
@@ -154,7 +161,9 @@ impl Untold {
     /// Whether the disk should be written now. A stop that `may_count` already is given longer to do so.
     pub(crate) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&OwedStop) -> bool) -> bool {
         self.take_up_recalled(net);
-        std::mem::take(&mut self.fresh).into_iter().for_each(|(came, owed)| self.file(came, owed));
+        std::mem::take(&mut self.fresh)
+            .into_iter()
+            .for_each(|(came, owed)| self.file(net, came, owed, Keep::Latest));
         self.look_at = net.now() + KEEP_AFTER / 2;
         let is_overdue =
             |it: &Witnessed| net.now() - it.came >= if may_count(&it.owed) { REPEAT } else { KEEP_AFTER };
@@ -229,8 +238,8 @@ impl Untold {
         }
     }
 
-    fn file(&mut self, came: Instant, owed: OwedStop) {
-        let key = key_of(&owed);
+    fn file(&mut self, net: &Net, came: Instant, owed: OwedStop, keep: Keep) {
+        let key = key_of(&owed, keep);
         let Some(known) = self.stops.get_mut(&key) else {
             let sender = key.0.clone();
             self.stops.insert(key, Witnessed { owed, came, told_at: Instant::LONG_AGO, is_on_disk: false });
@@ -240,7 +249,7 @@ impl Untold {
             if let Some(key) = variants().nth(VARIANTS_MAX).and_then(|_| oldest())
                 && let Some(oldest) = self.stops.remove(&key)
             {
-                self.file(oldest.came, oldest.owed.as_nobodys());
+                self.file(net, oldest.came, oldest.owed.as_nobodys(), keep);
             }
             return;
         };
@@ -250,19 +259,27 @@ impl Untold {
             false => old.stop.given.lower < owed.stop.given.lower,
         };
         old.is_late |= old.id == owed.id && owed.is_late;
-        if is_later {
+        let is_other = (old.id, old.epoch) != (owed.id, owed.epoch);
+        let is_dynamic = owed.stop.scope.is_some_and(|set| net.cluster.dynamic_sets.contains_key(&set));
+        let earlier = (keep == Keep::Latest && is_other && is_dynamic)
+            .then(|| if is_later { (known.came, old.clone()) } else { (came, owed.clone()) });
+        let replaces = if keep == Keep::Latest { is_later } else { is_other && !is_later };
+        if replaces {
             self.is_disk_stale |= std::mem::take(&mut known.is_on_disk);
             // A button that repeats a stop with a long deadline must not put its turn off for ever.
             let expires = old.expires.min(owed.expires);
             *old = OwedStop { expires, is_for_actor: old.is_for_actor, ..owed };
         }
         old.is_for_actor |= is_for_actor;
+        if let Some((came, earlier)) = earlier {
+            self.file(net, came, earlier, Keep::First);
+        }
     }
 
     fn take_up_recalled(&mut self, net: &Net) {
         let Some((stamp, stops)) = self.recalled.take() else { return };
         let shift = Shift { theirs: stamp.timeline(net.drift_ppm()).at(net.now()), ours: Relay::moment(net) };
-        stops.into_iter().for_each(|owed| self.file(net.now(), shift.owed(owed)));
+        stops.into_iter().for_each(|owed| self.file(net, net.now(), shift.owed(owed), Keep::Latest));
         self.is_disk_stale = true;
     }
 }

@@ -97,11 +97,21 @@ fn excess(view: View, count: usize) -> usize {
 pub(super) fn fence(cx: &mut Context, from: Party, slot: u32) {
     let Party::Client(client) = from else { return };
     let Some(key) = cx.state().added.rulebook.names.get(&client).cloned() else { return };
+    add_fence(cx, slot, IdFence { key, client, at: cx.now.lower });
+}
+
+pub(super) fn add_fence(cx: &mut Context, slot: u32, new: IdFence) {
     let mut all = cx.state().added.id_fences.get(&slot).cloned().unwrap_or_default();
+    if all.iter().any(|it| it.client == new.client && it.key == new.key && it.at >= new.at) {
+        return;
+    }
     // A fence spares its own client's messages, so the latest of another client stays for those.
-    let own = Vec::from_iter(all.extract_if(.., |it| it.key == key));
-    all.extend(own.into_iter().rfind(|it| it.client != client));
-    all.push(IdFence { key, client, at: cx.now.lower });
+    let mut own = Vec::from_iter(all.extract_if(.., |it| it.key == new.key));
+    own.push(new);
+    own.sort_by_key(|it| it.at);
+    let latest = own.pop().expect("it has the new one");
+    all.extend(own.into_iter().rfind(|it| it.client != latest.client));
+    all.push(latest);
     cx.log.record(Op::Id(IdChange::Fences(slot, all)));
 }
 

@@ -35,6 +35,7 @@ enum Do {
     Resume(String),
     Arm,
     Spawn,
+    Leave,
 }
 #[derive(Serialize, Deserialize)]
 struct Drive;
@@ -78,6 +79,7 @@ impl Handle<Do> for Rig {
                     )
                 }
             },
+            Do::Leave => cx.leave(cx.directory().set("yard")?)?,
             Do::Arm => {}
             Do::Spawn => self.spawned = Some(cx.spawn(&Self::default())?),
         }
@@ -622,5 +624,100 @@ fn a_timer_that_was_set_before_a_stop_sends_no_resume_that_undoes_it() {
         port.tell(planner, Do::PlanResume(to.into()));
         port.sim.run_for(secs(2));
         assert!(port.moves(3), "{planner} {to}");
+    }
+}
+
+/// A move that waits for 4 s.
+fn job() -> Terms {
+    Terms::control(secs(6)).release(secs(4))
+}
+
+/// Once rig 3 has had the first button's stop and an operator's resume, and the `cuts` heal, how many moves follow?
+fn moves_after_late_stop(port: &mut Port, cuts: Vec<Impairment>) -> usize {
+    assert_eq!(port.stops(3), ["0"]);
+    assert!(port.sim.deliver(port.rig(3), &resume("0"), Terms::safety(secs(1))).is_delivered());
+    port.sim.run_for(millis(300));
+    port.sim.commands("motor/3");
+    cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+    port.sim.run_for(secs(5));
+    let moves = port.sim.commands("motor/3").len();
+    assert!(port.moves(3));
+    moves
+}
+
+fn stop_late(port: &mut Port) {
+    port.sim.run_for(millis(300));
+    let cut = port.reach_only(&[]);
+    port.stop(0, "rig/3", urgent());
+    port.sim.run_for(millis(500));
+    port.sim.world().heal(cut);
+}
+
+#[test]
+fn a_late_stop_supersedes_the_jobs_that_its_sender_has_left_waiting() {
+    let mut port = Port::new(&plain());
+    port.send(0, "rig/3", &Drive, job());
+    stop_late(&mut port);
+    port.sim.run_for(secs(1));
+    assert_eq!(moves_after_late_stop(&mut port, Vec::new()), 0);
+}
+
+#[test]
+fn a_late_stop_spares_later_jobs_and_those_of_others() {
+    let mut port = Port::new(&plain());
+    port.send(1, "rig/3", &Drive, job());
+    let cut = port.reach_only(&[]);
+    port.stop(0, "rig/3", urgent());
+    port.sim.run_for(millis(500));
+    port.send(0, "rig/3", &Drive, job());
+    port.sim.world().heal(cut);
+    port.sim.run_for(secs(1));
+    assert_eq!(moves_after_late_stop(&mut port, Vec::new()), 2);
+}
+
+#[test]
+fn a_late_stop_supersedes_the_jobs_of_its_keys_earlier_run() {
+    let mut port = Port::new(&plain());
+    let (directory, rig) = (port.directory.clone(), port.rig(3));
+    let earlier =
+        port.sim.world().add_client_with_key("button-0", Grant { operator: false, ..Grant::everything() });
+    port.sim.run_for(secs(1));
+    port.sim.world().with_client(earlier, |client, now| {
+        Session::new(client, &directory, now).send_with_id("job", rig, &Drive, job()).unwrap()
+    });
+    stop_late(&mut port);
+    port.sim.run_for(secs(1));
+    assert_eq!(moves_after_late_stop(&mut port, Vec::new()), 0);
+}
+
+#[test]
+#[should_panic(expected = "the job followed the stop")]
+fn a_late_stop_supersedes_an_earlier_job_that_arrives_after_its_replay() {
+    let mut port = Port::new(&plain());
+    let cuts = vec![port.reach_only(&[5]), port.isolate(5)];
+    port.send(0, "rig/3", &Drive, job());
+    port.sim.run_for(millis(100));
+    port.stop(0, "rig/3", urgent());
+    port.sim.run_for(secs(1));
+    assert_eq!(moves_after_late_stop(&mut port, cuts), 0, "the job followed the stop");
+}
+
+#[test]
+fn a_member_that_leaves_between_a_late_stop_and_its_repeats_keeps_the_stop() {
+    for repeats in 1..=3 {
+        let mut port = Port::new(&plain());
+        let cut = port.reach_only(&[]);
+        port.stop(0, "yard", urgent());
+        port.sim.run_for(millis(400));
+        port.tell(3, Do::Leave);
+        for _ in 0..repeats {
+            port.sim.run_for(millis(500));
+            port.stop(0, "yard", urgent());
+        }
+        port.sim.run_for(millis(500));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(3));
+        assert_eq!(port.stops(3), ["0"], "{repeats}");
+        assert!(!port.moves(3), "{repeats}");
     }
 }

@@ -15,8 +15,10 @@ use crate::{
         schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
         send_ids,
     },
-    state::{Channel, Fence, Op, State},
+    sets::{Stopper, sent_before},
+    state::{Channel, Fence, IdFence, Op, State},
     stream::{Message, MessageId, Party, SHORT_DEADLINE_MAX, Slot, StreamKey, Track},
+    wire::stop::OwedStop,
 };
 
 /// A safety message waits for its predecessors until this share of its deadline has gone, in percent.
@@ -145,6 +147,39 @@ pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, betwe
             cx.log.make_room(128);
             fence(cx, MessageId { stream, seq }, between);
         }
+    }
+}
+
+/// Keeps the waiting messages that a late stop's sender may have sent its actor before that stop from starting.
+pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop) {
+    let (party, stop, now) = (owed.id.stream.party, &owed.stop, cx.now);
+    let sender = match (party, &stop.from) {
+        (Party::Client(_), _) => None,
+        (_, Stopper::Actor(actor)) => Some(actor.slot),
+        _ => return,
+    };
+    let is_earlier = |it: &Message| {
+        it.target == owed.slot
+            && sender.is_none_or(|sender| sender == it.sender)
+            && sent_before(it.given(), stop.given, now)
+    };
+    for stream in ordinary_streams(cx.state(), party).collect::<Vec<_>>() {
+        let latest = cx.state().inbox.get(&stream).and_then(|inbox| {
+            inbox.backwards().find_map(|(seq, slot)| match slot {
+                Slot::Pending { inbound, .. } if is_earlier(&inbound.message) => Some((seq, inbound.clone())),
+                _ => None,
+            })
+        });
+        if let Some((seq, inbound)) = latest {
+            cx.log.make_room(128);
+            fence(cx, MessageId { stream, seq }, &inbound.message);
+        }
+    }
+    // A late stop does not say whether its client has sent ids, so it counts as if that had.
+    if let (Party::Client(client), Some(key)) = (party, stop.from.key_name())
+        && cx.state().added.waiting_ids.len() > 0
+    {
+        send_ids::add_fence(cx, owed.slot, IdFence { key: (**key).into(), client, at: stop.given.lower });
     }
 }
 

@@ -20,6 +20,7 @@ use crate::{
     brake::Shift,
     group::GroupMessage,
     leader::{
+        admission::stops::fence_before_late,
         commits::AfterCommit,
         context::{Context, View},
         schedule::{Item, Work},
@@ -91,6 +92,8 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
     if trace == Trace::Pending || trace == Trace::Nothing && may_arrive {
         return Taken::NotYet;
     }
+    // Even if a resume has ended the stop, its sender's earlier moves must not follow it.
+    fence_before_late(cx, owed);
     let (slot, since) = (owed.slot, holders::wall_time(cx.view()));
     if cx.state().has_had_turn(slot, &stop, name, cx.now) {
         return Taken::Latched;

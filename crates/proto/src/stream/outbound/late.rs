@@ -22,7 +22,7 @@ use crate::{
         Net,
         frame::{Frame, Item, Stamp, StreamId, Submit},
     },
-    sets,
+    sets::{self, Listing},
     stream::{Epoch, Flight, Message, MessageId, Party, Status, StreamKey},
     timeouts::TRIP_AGE_MAX,
     wire::{FRAME_BYTES_MAX, line::DEFAULT_STOP},
@@ -75,8 +75,13 @@ impl OfStream {
     /// Gives the message that has made room for it.
     fn add(&mut self, seq: u64, new: LateSend) -> Option<u64> {
         let alike = self.by_sort.get(&sort_of(&new.message)).map_or(&[][..], |all| all);
-        let same = alike.iter().copied().find(|it| self.kept[it].message.payload == new.message.payload);
-        if same >= Some(seq) {
+        let same = alike.iter().copied().filter(|it| self.kept[it].message.payload == new.message.payload);
+        let mut all = Vec::from_iter(same.chain([seq]));
+        all.sort_unstable();
+        // A dynamic set's first stop stays beside its latest, for a member that has left in between.
+        let keeps_first = Listing::of(new.message.kind).is_some_and(|it| it != Listing::Fixed);
+        let same = all[..all.len() - 1].get(usize::from(keeps_first)).copied();
+        if same == Some(seq) || self.kept.contains_key(&seq) {
             return None;
         }
         let oldest = || alike.iter().copied().min().filter(|_| alike.len() >= VARIANTS_MAX);
