@@ -22,10 +22,11 @@ impl Client {
             self.net.shedder.weigh(std::slice::from_ref(&letter), &terms);
             self.poster(sender, at).letter(&letter, &terms)
         };
+        // Even a repeat that never leaves may stand for a job that an earlier run has left waiting.
+        self.outbound.has_sent_ids = true;
         match posting {
             Ok(mut posting) => {
                 posting.message.send_id = Some(Box::new(id));
-                self.outbound.has_sent_ids = true;
                 post(&self.net, &mut self.outbound, ticket, posting);
             }
             Err(reason) => self.refuse(ticket, letter, reason),

@@ -232,11 +232,11 @@ fn a_stop_supersedes_the_job_whose_repeat_is_lost_or_was_refused() {
         Overtaken,
         Expired,
         Pending,
+        RefusedAtHome,
     }
-    for (repeat, has_takeover) in [false, true]
-        .into_iter()
-        .flat_map(|it| [Repeat::Overtaken, Repeat::Expired, Repeat::Pending].map(|way| (way, it)))
-    {
+    for (repeat, has_takeover) in [false, true].into_iter().flat_map(|it| {
+        [Repeat::Overtaken, Repeat::Expired, Repeat::Pending, Repeat::RefusedAtHome].map(|way| (way, it))
+    }) {
         in_lab(|lab| {
             let [job, others_job, later] = [(); 3].map(|()| lab.note(carrier(0, 0)));
             let (first, feed, other) = (Feed::start(lab), Feed::start(lab), Feed::named(lab, "other"));
@@ -245,8 +245,12 @@ fn a_stop_supersedes_the_job_whose_repeat_is_lost_or_was_refused() {
             lab.run_for(ms(100));
             lab.kill(Peer::Client(first.0));
             let cut = (repeat != Repeat::Pending).then(|| lab.partition([Peer::Client(feed.0)]));
-            let ticket =
-                feed.send(lab, "job", &job, control(if repeat == Repeat::Overtaken { 5_000 } else { 30 }));
+            let within = match repeat {
+                Repeat::Overtaken => 5_000,
+                Repeat::RefusedAtHome => 0,
+                _ => 30,
+            };
+            let ticket = feed.send(lab, "job", &job, control(within));
             lab.run_for(ms(if repeat == Repeat::Overtaken { 15 } else { 500 }));
             cut.into_iter().for_each(|it| lab.heal(it));
             let (stop, terms) = (lab.stop(carrier(0, 0)), terms(Priority::Safety, 500));

@@ -220,6 +220,26 @@ fn no_other_endpoint_moves_while_a_crashed_gateways_successor_waits() {
 }
 
 #[test]
+fn nor_once_that_successor_has_left() {
+    let mut port = Port::new(1, TRIPS, |file| apart(file) + WINCH);
+    port.world.kill(node(2));
+    port.detach("motor/0");
+    port.run(secs(1));
+    let motor = port.add_gateway("motor/0");
+    port.run(secs(1));
+    port.world.kill(Peer::Client(motor));
+    let successor = port.add_gateway("motor/0");
+    port.run(secs(1));
+    port.detach_as(successor, "motor/0");
+    port.run(secs(14));
+    assert!(!moves(&mut port, 0, "winch"));
+    port.add_gateway("motor/0");
+    port.run(secs(14));
+    resume(&mut port, 0);
+    assert!(moves(&mut port, 0, "winch"));
+}
+
+#[test]
 fn a_successor_waits_for_a_node_that_has_only_just_retired() {
     let mut port = Port::new(1, TRIPS, apart);
     let button = maroon(&mut port, 2);
