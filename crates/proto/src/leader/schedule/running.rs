@@ -313,6 +313,17 @@ impl Schedule {
         has_moved
     }
 
+    /// Whether it is a best-effort message that may end too late behind the turns of a batch that take `ahead`. That would
+    /// undo its actor's other turns there, of which some are accepted.
+    #[inline]
+    pub(in crate::leader) fn would_spoil_batch(&self, now: UpperTime, ahead: Span, number: u64) -> bool {
+        let Some(item) = self.get(number) else { return false };
+        let ends = now + super::START_UP + ahead + item.cost;
+        item.is_best_effort()
+            && item.message().is_some_and(|(_, it)| it.message.expires() < ends)
+            && self.promised(item.slot).next().is_some()
+    }
+
     /// Whether it is a best-effort message that would, if it started then, make an accepted one of its sender's miss.
     /// The plan had time for both, but a stop that undoes a batch can take that.
     #[inline]
