@@ -166,3 +166,5 @@ These changed with fixes, and only their author has read them:
 ## A test that still needs luck
 
 `what_a_lossy_network_fails_is_charged_to_no_fault` allows its slow disk four false charges in ten seeds. It failed in three builds of [the cheaper stop](cost-of-a-stop.md), each time with 8 or 9 in one seed, and passed in the fourth. Over 60 seeds, the build before charged 1 and 8, and the build after 5, 9 and 10. They failed 87.7 and 86.9 stops on average. The test is unchanged.
+
+The drill's checker let a default stop close only the trips that came before its turn. The swarm's seed 750000003 showed that to be wrong. A witness with over 64 different stops of one sender gives up the oldest for a default stop, whose command brings that stop's trip, 2 ms after the turn began. A default stop now also closes one trip that came directly ahead of its command, if that stop was due before its turn and has no turn or replay of its own.

@@ -110,3 +110,7 @@ These are limits-4's two curves, one run each. Misses and late reports are those
 | 129,581 | 35,003 | 1,416 | 2,991 | 86,298 | 38,013 | 69% | 3 | 5 |
 
 Every real stop was on time. The aim of no miss and no late report is not met. At the three highest real loads more is delivered than in 0.8.0's curve, and at the two highest more misses: that had 431 and 381, on another day. Those misses were not traced.
+
+## A guard that came back
+
+Skipping expired turns inside a job seemed to make `would_spoil_batch` needless. But that also kept a best-effort turn from *ending* late, which undoes its actor's accepted turns in the batch. Without it the pinned workload `late-turn-before-a-dear-one` missed a message, so it is back. Other seeds of that workload still miss one: 3 of 96 with the guard, 4 without, and 3 on 126486ea.

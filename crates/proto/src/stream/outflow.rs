@@ -118,6 +118,8 @@ struct Stragglers {
     /// How many are `Unconfirmed`, and when that becomes final. Some of these may have settled since.
     unconfirmed: usize,
     last_words: BinaryHeap<Reverse<(LowerTime, u64)>>,
+    /// The first of those is about to be given up.
+    is_last_call: bool,
 }
 
 impl Stragglers {
@@ -128,6 +130,7 @@ impl Stragglers {
             final_aside: Vec::new(),
             final_bytes: 0,
             finals: 0,
+            is_last_call: false,
             unconfirmed: 0,
             last_words: BinaryHeap::new(),
         }
@@ -316,7 +319,7 @@ impl Outflow {
     pub(super) fn need(&self, track: Track) -> Need {
         match self.untold() {
             _ if track.is_safety() => Need::Urgent,
-            0 => Need::Outcome,
+            0 if !self.stragglers().is_last_call => Need::Outcome,
             _ => Need::Live,
         }
     }

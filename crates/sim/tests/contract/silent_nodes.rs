@@ -99,6 +99,31 @@ fn a_waiting_message_and_a_stop_pass_soon_after_a_long_cut_or_a_restart() {
 }
 
 #[test]
+fn an_outcome_settles_if_contact_returns_just_before_it_is_given_up() {
+    let mut lab = Lab::new(4, |setup| {
+        let mut cluster = cluster(240);
+        cluster.settings.settle_within = Span::secs(7);
+        setup.cluster = Arc::new(cluster);
+    });
+    lab.run_for(Span::secs(3));
+    let cut = lab.partition(HOST.map(node));
+    for home in FAR..FAR + 8 {
+        send_from(&mut lab, home, carrier(HOST[0], 0), control(100));
+        lab.run_for(ms(50));
+    }
+    lab.run_for(ms(5_400));
+    lab.heal(cut);
+    lab.run_for(Span::secs(3));
+    for home in FAR..FAR + 8 {
+        let outcomes = outcomes_at(&mut lab, home);
+        assert!(
+            matches!(outcomes.last(), Some(Outcome::Refused(_) | Outcome::Missed(_))),
+            "{outcomes:?} at {home}"
+        );
+    }
+}
+
+#[test]
 fn messages_go_round_a_broken_link_to_a_node_that_is_spared() {
     for one_way in [false, true] {
         let mut lab = large(3, 90);

@@ -8,6 +8,9 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 use super::{ASKED_MAX, Flight, Outflow, Told};
 use crate::{LowerTime, Settings, meter, stream::Status};
 
+/// For so long before it gives an outcome up, a sender asks for it as for a message that can still be delivered.
+const LAST_CALL: crate::Span = crate::Span::millis(2500);
+
 const BLOCK: u64 = 64;
 
 /// None of a block's messages expires before these times.
@@ -120,6 +123,9 @@ impl Outflow {
         most: usize,
         tell: &mut impl FnMut(u64, &Flight, &Status),
     ) -> bool {
+        if let Some(it) = &mut self.stragglers {
+            it.is_last_call = it.last_words.peek().is_some_and(|first| first.0.0 <= now + LAST_CALL);
+        }
         let mut found = Overdue { given_up: Vec::new(), most, give_up_at: LowerTime::NEVER };
         let kept = if now < self.give_up_at { self.give_up_at } else { LowerTime::NEVER };
         if self.stragglers().review_aside_at <= now {
