@@ -34,8 +34,7 @@ So the testers have not run dry: each found about seven bugs in under an hour, i
 - Layouts' tickets travel beside versions. A change that retires witnesses, while one node never hears a ticket, might still allow a split.
 - A read lease counts a replaced process's word. So a revoked key might go on reading at a node that hears only that one.
 - An alarm that is no stop waits while its shared rule's keeper is parked.
-- A group cannot see a gateway that died in the last 3 s, or another shard's hold of a shared endpoint.
-- An edit of the rules that widens a trip raises no fence.
+- A group cannot see a gateway that died in the last 3 s.
 - An actor that forwards a button's resume ends every lock-out at its target.
 - With paired buttons, the default stop after a crashed gateway's 12 s has no sender. Another button's resume then moves the machine until the cut-off stop arrives.
 - After a takeover, a shard repeats only the stops that have no final report.
