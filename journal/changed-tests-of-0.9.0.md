@@ -168,3 +168,27 @@ These changed with fixes, and only their author has read them:
 `what_a_lossy_network_fails_is_charged_to_no_fault` allows its slow disk four false charges in ten seeds. It failed in three builds of [the cheaper stop](cost-of-a-stop.md), each time with 8 or 9 in one seed, and passed in the fourth. Over 60 seeds, the build before charged 1 and 8, and the build after 5, 9 and 10. They failed 87.7 and 86.9 stops on average. The test is unchanged.
 
 The drill's checker let a default stop close only the trips that came before its turn. The swarm's seed 750000003 showed that to be wrong. A witness with over 64 different stops of one sender gives up the oldest for a default stop, whose command brings that stop's trip, 2 ms after the turn began. A default stop now also closes one trip that came directly ahead of its command, if that stop was due before its turn and has no turn or replay of its own.
+
+`one_command_brakes_every_machine_even_in_a_zone_that_is_down` killed a zone the moment that its gateways had attached, and failed about one run in four, and one in ten after [lease-1](bugs/0.8.0/lease-1.md). By the manual a gateway confirms nothing to a node that it has reached since it last heard a quorum, which is the probable cause. The test now gives the gateways two rounds first. Nobody else has checked that.
+
+## Read after the fixes of layouts, late stops and load
+
+A model that wrote none of the changes read every change to an existing test, checker, rig, script or budget from 126486ea to 5a78691a. It built and ran nothing.
+
+| Test | Change | Verdict | Why |
+|---|---|---|---|
+| `holds::a_resume_in_a_group_ends_a_hold` | The crane is resumed before the group that is delivered. | weaker | That the first group fails is decided. But the old test also showed that a delivered group's resume leaves the other member held. A group that ends every member's hold now passes. Add a case whose resume commands no shared belt, with the old assertions. |
+| latch-7's script | The watchdog connects once after the upgrade. | weaker | The workload was changed, and the first form would still fail. A watchdog that never returns leaves a stop that only an operator's key or an actor ends, though the plan says that such stops work as before. [Its file](bugs/0.8.0/latch-7.md) shows that the data allows no fix, and the fault is on the safe side. Call it partly fixed, and keep the first form to show the lock-out and the operator's resume. |
+| The oracle's judge | A stop that is no trip, and was told that a dynamic set is empty, does not bind a machine that `apply` has added within 2 s. | weaker | It is a new excuse. [Sets](../docs/sets.md) allows it for a machine that has yet to join. But it ends by the clock, so a false `NotAMember` from one that has joined passes too. End it when the machine joins, and plant that case. |
+| The simulator's links | Above 20 nodes, a restarted node answers every envelope of an old session. | weaker | A real node answers on every lane too, but only once in 5 ms for each of 256 slots, which addresses share. Large clusters now rely on this answer and back off for seconds, so the real ones that are withheld matter. Give the simulator the same limit. |
+| The audit's `AddNode` | An `apply` of up to 20 s replaces the reload. | weaker | Nobody reads its result, and it is repeated only if that fault is drawn again. The edited files used to take effect in the end. A run can now pass with no node added. Repeat it after the faults, and demand success. |
+| `status_names_the_rules_for_which_a_node_is_refused` | It no longer forbids "check the network". | weaker | Its nodes must now be unfounded, which is decided. The wrong advice beside the right one now passes. Forbid it again. |
+| `decided_groups::no_step_takes_on_all_…` | Its groups fail, and were delivered. | weaker | Delivered groups still stay for 1.5 s, and only one of them meets a takeover in any case of this file. Add a burst of over 512 just before the kill. |
+| `shards_that_are_appended_start_although_…` | It deletes the stored versions, so that its files count. | weaker | It now tests only data from before 0.6.0. Lose the register after `apply --full-stop` too. |
+| The case `shared` of `edited-in-the-upgrade.py` | Its edit is never applied. | weaker | It is now the same as its control. Apply the edit at a full stop, and then leave zone b down. |
+| `additions_outlast_old_files_…`, `a_node_that_only_one_other_…` | One demands at once that an edit is not in force, and the other that a `move` fails. | weaker | The first passes before a vote could have ended, and the second for any error. Wait for `files_not_in_force`, and name the error. |
+| `bench/budgets.toml` | `peak` may take 43,200 instructions, and had 43,000. | weaker | It takes 42,728, so the old budget would have passed. The [reason](cost-of-a-stop.md#what-came-beside-it) for the rise is recorded. It is back at 43,000. |
+
+The rest is as strict, stricter or decided: the drill's checker, whose replay now closes its own trip even if that came later, but no other; the audit's judge; the fence's stories; the swarm's seed 27; the oracle's seeds, stories and ending; the budgets of a stop, which are lower than at 126486ea, though above 0.8.0's; the mutants; two bounded tables that the check for leaks exempts; the permits that expect `PastUnknown`; the late stop whose resume now has its field; and the other tests and scripts that use `apply` in place of an edit.
+
+No limit, seed or load of the drill's `processors`, `flood`, `reports` or `workloads` tests has changed. But `what_a_lossy_network_…` is reported to fail and pass [by luck](#a-test-that-still-needs-luck), and no cause has been fixed. [oracle-7](bugs/0.8.0/oracle-7.md) is open and has no test that is expected to fail, though its seed, 18435, would make one.

@@ -114,3 +114,11 @@ Every real stop was on time. The aim of no miss and no late report is not met. A
 ## A guard that came back
 
 Skipping expired turns inside a job seemed to make `would_spoil_batch` needless. But that also kept a best-effort turn from *ending* late, which undoes its actor's accepted turns in the batch. Without it the pinned workload `late-turn-before-a-dear-one` missed a message, so it is back. Other seeds of that workload still miss one: 3 of 96 with the guard, 4 without, and 3 on 126486ea.
+
+The guard as it had been then put one run of `a_node_that_keeps_losing_its_core…` over its bound, with 24 misses for under 20. It now acts only if the actor has a turn in the batch already, since there is nothing to undo otherwise. That passes both, but the counts show noise more than a gain. In that test's 48 runs, and 48 with the next seeds, the misses and the worst run's were:
+
+| 7da2bb0e | 126486ea | no guard | the old guard | the narrow one |
+|---|---|---|---|---|
+| 70, 12; 55, 19 | 59, 18; 58, 18 | 35, 15; 93, 18 | 41, 24; 46, 16 | 31, 15; 93, 18 |
+
+The three seeds of 96 above were counted with the old guard.

@@ -22,6 +22,16 @@ The mill judged 166 rounds with 78 million sends, 1,103 faults and 3,559 takeove
 
 So the testers have not run dry: each found about seven bugs in under an hour, in code that had just passed its own tests.
 
+## In the second landing
+
+| Test | Aimed at | Finds | A machine moves, or is wrongly called braked | New with a fix |
+|---|---|---|---|---|
+| quay | 126486ea's gateways, lease and groups | 9 | 9 | 1 |
+| berth | late stops, the back-off and quay's fixes | 5 | 4 | 2 |
+| dock | `apply`, restores and backups | 5 | 1, and 1 loses changes | 3 or 4 |
+
+The berth's record check of 3bb0684c had three runs on 264 nodes, with 209 faults, 41,949 sends, 638 stops and 9,738 moves. It found nothing, and noticed 13 of 13 planted faults. It has no groups, timers or shared rules. The dock took 220 backups under kills and pauses, and the 12 slowest restored whole. No tester has tried the changes to planning and batches, or the fixes of the berth's and the dock's finds.
+
 ## What that taught
 
 - **Fixes made about as many bugs as they had second cases.** Five of the ledger's eight were new, and 0.8.0 passed their scripts. Run each such script on the release too, since that tells the two apart.
@@ -35,6 +45,10 @@ So the testers have not run dry: each found about seven bugs in under an hour, i
 - A read lease counts a replaced process's word. So a revoked key might go on reading at a node that hears only that one.
 - An alarm that is no stop waits while its shared rule's keeper is parked.
 - A group cannot see a gateway that died in the last 3 s.
+- `may_be_over` can withhold a late trip while there is no leader, and a restarted replica may pass a group whose machine is barred.
+- An edit that removes a trip while a braked stop is still on an island closes that trip with no turn.
+- After a restore, a spawned actor's hold is ended only by a message called `resume`.
+- The halves of a restored cluster that have different voters may each agree on a version.
 - An actor that forwards a button's resume ends every lock-out at its target.
 - With paired buttons, the default stop after a crashed gateway's 12 s has no sender. Another button's resume then moves the machine until the cut-off stop arrives.
 - After a takeover, a shard repeats only the stops that have no final report.

@@ -77,11 +77,13 @@ pub(crate) fn one_command_brakes_every_machine_even_in_a_zone_that_is_down(_: &S
     let watch = |number| site.spawn(&format!("watch --as hoist/{number} --key keys/operator.key"));
     let mut gateways = Vec::from_iter((0..5).map(watch));
     gateways.iter_mut().for_each(|gateway| gateway.says("go_safe"));
+    // A gateway confirms nothing to a fallback node before a quorum has answered it again, which it asks each second.
+    let line = "send terminal stop --broadcast --braked --priority safety --within 500ms";
+    thread::sleep(secs(2));
     nodes.truncate(3);
 
     // The dead zone's stops stay unconfirmed, so the command fails. Its gateways may have yet to call their fallback nodes.
     eventually(|| {
-        let line = "send terminal stop --broadcast --braked --priority safety --within 500ms";
         let output = site.command(line).output().unwrap();
         assert!(!output.status.success());
         String::from_utf8(output.stdout).unwrap().contains(r#""not_braked":[]"#)

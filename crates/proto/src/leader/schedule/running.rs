@@ -314,7 +314,7 @@ impl Schedule {
     }
 
     /// Whether it is a best-effort message that may end too late behind the turns of a batch that take `ahead`. That would
-    /// undo its actor's other turns there, of which some are accepted.
+    /// undo any other turns of its actor there, which has accepted ones.
     #[inline]
     pub(in crate::leader) fn would_spoil_batch(&self, now: UpperTime, ahead: Span, number: u64) -> bool {
         let Some(item) = self.get(number) else { return false };
