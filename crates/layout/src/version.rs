@@ -8,6 +8,9 @@ use tidegate_proto::{Blob, Cluster, NodeId};
 
 use crate::{Head, LEVEL, Line, NodeEntry, growing::Grown, line::Forks, past::Past};
 
+/// Far more versions than a node misses. Lost nodes may have used the next numbers, and `layouts/` outlasts their data.
+const SKIPPED_AT_LOSS: u32 = 100_000;
+
 /// What a version keeps of the files that it was made from.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Texts {
@@ -163,6 +166,11 @@ impl Version {
     pub fn at_full_stop_after(&self, parent: &Self) -> Self {
         let next = self.after(parent).edited(|head| head.full_stop = head.number);
         if next.head.rules == parent.head.rules { next } else { next.joined() }
+    }
+
+    /// As [`Self::applied_to`], but it outranks every version that the nodes which it gives up may have agreed on.
+    pub fn at_loss_after(&self, parent: &Self) -> Self {
+        self.applied_to(parent).edited(|head| head.number = head.number.saturating_add(SKIPPED_AT_LOSS))
     }
 
     /// The files by which the nodes get from `parent` to these, in order. Other rules first hold beside the old ones.

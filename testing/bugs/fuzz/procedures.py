@@ -154,7 +154,7 @@ class Run(Terminal):
         )
         self.c.write("cluster.toml", rigs(1, f'sets = ["{zone}"]') + more, "a")
         say("  rig", self.rigs, "into", zone)
-        self.apply("--full-stop")
+        self.apply()
         self.stop_all()
         self.rigs += 1
         self.endpoints += 1

@@ -408,6 +408,15 @@ pub(super) fn shard_view(
         (None, 1) if recovering.is_empty() && out.is_none() && !is_changing => {
             Some(format!("choosing a leader without {all}"))
         }
+        // With no replica left, `go-on-without` can only start a shard that has never run.
+        (None, _) if !retired.is_empty() && replicas.is_empty() && cluster.has_only_retired(id) => {
+            Some(format!(
+                "stopped: waiting for {all}; take `retired` off {}, and start each on any machine, with its copy after \
+             a restore, or else with an empty data directory. `go-on-without` helps before that only if the shard \
+             has never run",
+                retired.join(" and ")
+            ))
+        }
         (None, _) if !retired.is_empty() => Some(format!(
             "stopped: waiting for {all}; take `retired` off {}, and start each on any machine, with its copy after \
              a restore; or run `{command}`",

@@ -178,7 +178,14 @@ pub(crate) fn a_button_with_seeds_follows_an_addition_at_a_full_stop(site: &Site
     let button =
         Client::open(format!("tidegate://127.0.0.1:{}", site.port), site.path("keys/operator.key")).unwrap();
     assert_eq!(stop_quay(&button), Some(3));
-    write(site, "cluster.toml", read(site, "cluster.toml") + &cranes(1, "main"));
+    let file = read(site, "cluster.toml") + &cranes(1, "main");
+    write(site, "cluster.toml", file.clone());
+    site.fails("apply --full-stop", "would not start stopped");
+    let in_no_set = read(site, "cluster.toml").replace("zone = 'main'\nsets = ['quay']\n", "zone = 'main'\n");
+    write(site, "cluster.toml", in_no_set);
+    site.run("apply").unwrap();
+    assert_eq!(stop_quay(&button), Some(3));
+    write(site, "cluster.toml", file);
     stop_with_change(site, nodes);
     let _nodes = site.nodes();
     // It is pressed while the nodes refuse the button, and lands after the button has read the layout again.

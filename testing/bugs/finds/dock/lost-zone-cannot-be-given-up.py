@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """One of two zones is lost. After `--accept-loss`, the `go-on-without` that `status` prints never ends.
 
-Three new nodes are appended to that zone, and run.
+Three new nodes are appended to that zone, and run. The operator does what `status` says.
 
   --control    two of the zone's nodes are lost, and one of the other's.
 """
@@ -27,7 +27,15 @@ def test():
     say(must(c, "apply", "--accept-loss", *KEY))
     c.start(6, 7, 8)
     sleep(5)
-    advice = wait_for("advice", lambda: re.search(r"`(go-on-without n\d n\d.*?)`", c.run("status").stdout))[1]
+    offer = lambda: re.search(r"`(go-on-without n\d n\d.*?)`", c.run("status").stdout)
+    if not CONTROL and not offer():
+        need("take `retired` off" in c.run("status").stdout, "`status` gives no advice")
+        c.write("cluster.toml", text.replace("retired = true\n", ""))
+        must(c, "apply", *KEY)
+        sh(f"cd {c.dir}; rm -r data/n[345]")
+        c.start(*lost)
+        sleep(5)
+    advice = wait_for("advice", offer)[1]
     done = c.run(*advice.split(), "--timeout", "20")
     say(advice, "exits with", done.returncode, done.stderr)
     return done.returncode != 0

@@ -2,9 +2,10 @@
 
 use miette::{bail, ensure};
 use tidegate_node::layout::{Version, can_agree};
-use tidegate_proto::NodeId;
+use tidegate_proto::{NodeId, Pool, ShardSpec};
 
 use super::{apply::Stances, operator::Operator};
+use crate::Error;
 use crate::commands::{
     amending::{Amender, names},
     say,
@@ -49,6 +50,25 @@ fn agree(
     Ok(staying(parent, next).into_iter().filter(|node| lacking.contains(node)).collect())
 }
 
+/// A shard that has run starts a new machine stopped only by the two versions of a plain `apply`.
+fn check_no_machine_is_added(parent: &Version, next: &Version) -> miette::Result<()> {
+    ensure!(
+        !parent.head().growth().is_building(),
+        help = "start the nodes that it waits for, or retire their zone",
+        "nothing was changed, since the last change of actors or sets has not finished"
+    );
+    let (old, new) = parent.cluster().zip(next.cluster()).ok_or_else(Error::unreadable_layout)?;
+    let gains_machine = |(old, new): (&ShardSpec, &ShardSpec)| {
+        new.pool == Pool::Equipment && new.actors.len() > old.actors.len()
+    };
+    ensure!(
+        !old.shards.iter().zip(&new.shards).any(gains_machine),
+        help = "add the machines by a plain `apply`, in no set if it refuses theirs. Apply the rest before or after that",
+        "nothing was changed, since a machine that `--full-stop` adds to an existing shard would not start stopped"
+    );
+    Ok(())
+}
+
 pub(super) fn plan_full_stop(
     operator: &Operator,
     parent: &Version,
@@ -57,6 +77,7 @@ pub(super) fn plan_full_stop(
 ) -> miette::Result<Version> {
     let next = files.at_full_stop_after(parent);
     vet_by_all(operator, parent, &next, stances)?;
+    check_no_machine_is_added(parent, &next)?;
     say!("Every node then serves nothing until it is restarted.");
     Ok(next)
 }
@@ -107,7 +128,7 @@ pub(super) fn plan_loss(
         help = "start from the files that `layout` and `layout --rules` print, and apply the rest afterwards",
         "nothing was changed, since `--accept-loss` changes no actors, rules or settings that need a full stop"
     );
-    let next = files.applied_to(parent);
+    let next = files.at_loss_after(parent);
     vet_by_all(operator, parent, &next, stances)?;
     say!(
         "Nothing is moved off {}, and any change that only they have is lost. They must never run again on their data.",
