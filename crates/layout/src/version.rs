@@ -168,6 +168,11 @@ impl Version {
         if next.head.rules == parent.head.rules { next } else { next.joined() }
     }
 
+    /// Whether [`Self::at_full_stop_after`] has made it.
+    pub fn is_full_stop(&self) -> bool {
+        self.head.full_stop == self.head.number
+    }
+
     /// As [`Self::applied_to`], but it outranks every version that the nodes which it gives up may have agreed on.
     pub fn at_loss_after(&self, parent: &Self) -> Self {
         self.applied_to(parent).edited(|head| head.number = head.number.saturating_add(SKIPPED_AT_LOSS))

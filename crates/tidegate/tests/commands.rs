@@ -616,6 +616,13 @@ fn a_shared_rule_does_not_forget_when_actors_are_added(site: &Site) {
     site.run("layout --rules").unwrap();
     site.fails("apply --full-stop", "would forget");
     fs::write(site.path("rules.toml"), format!("{rules}kept_by = {names:?}\n")).unwrap();
+    site.fails("apply --full-stop", "would not start stopped");
+    let grown = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), grown.strip_suffix(more).unwrap()).unwrap();
+    site.run("apply").unwrap();
+    fs::write(site.path("cluster.toml"), &grown).unwrap();
+    site.run("apply").unwrap();
+    fs::write(site.path("cluster.toml"), grown + "[settings]\ntick = '5ms'\n").unwrap();
     stop_with_change(site, nodes);
     let (_nodes, client) = (site.nodes(), site.client("operator").unwrap());
     assert!(client.send(cranes[0], &lift("A"), terms).unwrap().blocking_outcome().is_delivered());

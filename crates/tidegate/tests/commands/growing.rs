@@ -9,6 +9,7 @@ use super::{
     applying::{apply, await_version, read, status, stop_with_change},
     eventually, lift, locked, ports,
     proposing::write,
+    retiring::four_nodes,
     terminal::Stop,
 };
 
@@ -174,20 +175,16 @@ pub(crate) fn additions_outlast_old_files_and_the_restore_of_an_earlier_backup(s
 }
 
 pub(crate) fn a_button_with_seeds_follows_an_addition_at_a_full_stop(site: &Site) {
-    let nodes = site.nodes();
+    site.append_fourth_node();
+    let nodes = four_nodes(site);
     let button =
         Client::open(format!("tidegate://127.0.0.1:{}", site.port), site.path("keys/operator.key")).unwrap();
     assert_eq!(stop_quay(&button), Some(3));
-    let file = read(site, "cluster.toml") + &cranes(1, "main");
-    write(site, "cluster.toml", file.clone());
-    site.fails("apply --full-stop", "would not start stopped");
-    let in_no_set = read(site, "cluster.toml").replace("zone = 'main'\nsets = ['quay']\n", "zone = 'main'\n");
-    write(site, "cluster.toml", in_no_set);
-    site.run("apply").unwrap();
-    assert_eq!(stop_quay(&button), Some(3));
-    write(site, "cluster.toml", file);
+    // A full stop adds a machine only on a new shard.
+    let crane = cranes(1, "main").replace("zone = 'main'", "node = 'node-3'");
+    write(site, "cluster.toml", read(site, "cluster.toml") + &crane);
     stop_with_change(site, nodes);
-    let _nodes = site.nodes();
+    let _nodes = four_nodes(site);
     // It is pressed while the nodes refuse the button, and lands after the button has read the layout again.
     assert_ne!(stop_quay(&button), Some(3));
     eventually(|| stop_quay(&button) == Some(4));

@@ -6,7 +6,7 @@ use futures_lite::future::block_on;
 use miette::{bail, ensure};
 use tidegate_node::layout::{Version, in_brief};
 use tidegate_proto::{
-    ActorId, Address, Cluster, Order, Role, SetId, ShardId,
+    ActorId, Address, Cluster, Order, Pool, Role, SetId, ShardId,
     inquiry::{Finding, Freshness, Query, Reply},
     name_hash,
 };
@@ -59,6 +59,35 @@ pub(super) fn require_parked(operator: &Operator, actors: &BTreeSet<ActorId>) ->
         "nothing was changed, since only a parked actor can move or retire, and that leaves {}",
         in_brief(&names)
     );
+    Ok(())
+}
+
+/// A full stop forgets which machines are new, so each that was added must first have logged its start, and its stop.
+pub(super) fn await_added_machines(operator: &Operator, cluster: &Cluster) -> miette::Result<()> {
+    let shards = (0..).map(ShardId).zip(&cluster.shards).filter(|(_, spec)| spec.pool == Pool::Equipment);
+    let added = shards.flat_map(|(shard, spec)| {
+        (cluster.founded_actors(shard)..spec.actors.len() as u32).map(move |slot| ActorId { shard, slot })
+    });
+    let mut open = BTreeSet::from_iter(added.filter(|it| !cluster.retirements.actors.contains(it)));
+    let (inquiries, began) = (Inquiries::new(&operator.client), Instant::now());
+    while !open.is_empty() {
+        let shards = BTreeSet::from_iter(open.iter().map(|it| it.shard));
+        ensure!(
+            began.elapsed() < operator.patience,
+            help = "`status` says what it needs",
+            "nothing was changed, since {} did not confirm that its added machines have started",
+            in_brief(&Vec::from_iter(shards.iter().map(|&shard| operator.describe(shard))))
+        );
+        shards.iter().for_each(|&shard| inquiries.ask(shard, Query::Fleet, Freshness::Current));
+        for _ in &shards {
+            if let (shard, Ok(Reply { freshness: Freshness::Current, finding: Finding::Fleet(all), .. })) =
+                block_on(inquiries.next())
+            {
+                all.iter().for_each(|it| _ = open.remove(&ActorId { shard, slot: it.slot }));
+            }
+        }
+        thread::sleep(ROUND);
+    }
     Ok(())
 }
 

@@ -4,7 +4,7 @@ use miette::{bail, ensure};
 use tidegate_node::layout::{Version, can_agree};
 use tidegate_proto::{NodeId, Pool, ShardSpec};
 
-use super::{apply::Stances, operator::Operator};
+use super::{adding, apply::Stances, operator::Operator};
 use crate::Error;
 use crate::commands::{
     amending::{Amender, names},
@@ -51,7 +51,7 @@ fn agree(
 }
 
 /// A shard that has run starts a new machine stopped only by the two versions of a plain `apply`.
-fn check_no_machine_is_added(parent: &Version, next: &Version) -> miette::Result<()> {
+fn check_no_machine_is_added(operator: &Operator, parent: &Version, next: &Version) -> miette::Result<()> {
     ensure!(
         !parent.head().growth().is_building(),
         help = "start the nodes that it waits for, or retire their zone",
@@ -66,7 +66,8 @@ fn check_no_machine_is_added(parent: &Version, next: &Version) -> miette::Result
         help = "add the machines by a plain `apply`, in no set if it refuses theirs. Apply the rest before or after that",
         "nothing was changed, since a machine that `--full-stop` adds to an existing shard would not start stopped"
     );
-    Ok(())
+    // An earlier full stop has waited already, and no shard may answer since.
+    if parent.is_full_stop() { Ok(()) } else { adding::await_added_machines(operator, &old) }
 }
 
 pub(super) fn plan_full_stop(
@@ -77,7 +78,7 @@ pub(super) fn plan_full_stop(
 ) -> miette::Result<Version> {
     let next = files.at_full_stop_after(parent);
     vet_by_all(operator, parent, &next, stances)?;
-    check_no_machine_is_added(parent, &next)?;
+    check_no_machine_is_added(operator, parent, &next)?;
     say!("Every node then serves nothing until it is restarted.");
     Ok(next)
 }
