@@ -15,3 +15,5 @@ An outside test (a model) found it on real processes, in 6 of 6 runs. A client's
 **Tests.** In `carried_stops`: `a_late_stop_supersedes_the_jobs_that_its_sender_has_left_waiting`, `a_late_stop_supersedes_the_jobs_of_its_keys_earlier_run` and `a_late_stop_spares_later_jobs_and_those_of_others`. None has an actor as the sender.
 
 The find's script then passed on real processes, once in each of its three forms and once as its control.
+
+The first form of this fix superseded the jobs of every `Sender` of the stop's client. The swarm's seeds 15 and 500000001 reported those as accepted misses. An owed stop now names its sender. A witness still keeps only the latest of like stops under one key, and so fences only that one's sender.

@@ -210,6 +210,7 @@ impl TripWord {
             id,
             epoch,
             slot,
+            sender: super::local_part(self.from),
             stop: stop.clone(),
             expires,
             holds_set,

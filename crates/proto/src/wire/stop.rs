@@ -81,6 +81,8 @@ pub(crate) struct OwedStop {
     /// Of its sender. One that has lost turns uses their numbers again, but in another epoch.
     pub epoch: Epoch,
     pub slot: u32,
+    /// Which of its party's senders has sent it. Each has an order of its own.
+    pub sender: u32,
     pub stop: Stop,
     /// Until then its own message may have a turn.
     pub expires: UpperTime,

@@ -30,6 +30,7 @@ impl From<FormerWritten> for Written {
             id,
             epoch: Default::default(),
             slot,
+            sender: 0,
             stop: Stop { kind, from: Stopper::Nobody, payload: Default::default(), scope: set, given: sent },
             expires: sent.upper,
             holds_set: false,

@@ -15,7 +15,7 @@ use crate::{
         schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
         send_ids,
     },
-    sets::{Stopper, sent_before},
+    sets::sent_before,
     state::{Channel, Fence, IdFence, Op, State},
     stream::{Message, MessageId, Party, SHORT_DEADLINE_MAX, Slot, StreamKey, Track},
     wire::stop::OwedStop,
@@ -153,15 +153,8 @@ pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, betwe
 /// Keeps the waiting messages that a late stop's sender may have sent its actor before that stop from starting.
 pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop) {
     let (party, stop, now) = (owed.id.stream.party, &owed.stop, cx.now);
-    let sender = match (party, &stop.from) {
-        (Party::Client(_), _) => None,
-        (_, Stopper::Actor(actor)) => Some(actor.slot),
-        _ => return,
-    };
     let is_earlier = |it: &Message| {
-        it.target == owed.slot
-            && sender.is_none_or(|sender| sender == it.sender)
-            && sent_before(it.given(), stop.given, now)
+        (it.target, it.sender) == (owed.slot, owed.sender) && sent_before(it.given(), stop.given, now)
     };
     for stream in ordinary_streams(cx.state(), party).collect::<Vec<_>>() {
         let latest = cx.state().inbox.get(&stream).and_then(|inbox| {
