@@ -171,6 +171,8 @@ The drill's checker let a default stop close only the trips that came before its
 
 `one_command_brakes_every_machine_even_in_a_zone_that_is_down` killed a zone the moment that its gateways had attached, and failed about one run in four, and one in ten after [lease-1](bugs/0.8.0/lease-1.md). By the manual a gateway confirms nothing to a node that it has reached since it last heard a quorum, which is the probable cause. The test now gives the gateways two rounds first. Nobody else has checked that.
 
+Two `commands` tests that added machines by `--full-stop` were [ported](bugs/0.8.0/dock-2.md) after the reading below, and nobody else has checked them.
+
 ## Read after the fixes of layouts, late stops and load
 
 A model that wrote none of the changes read every change to an existing test, checker, rig, script or budget from 126486ea to 5a78691a. It built and ran nothing.
