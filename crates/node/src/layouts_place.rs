@@ -11,7 +11,7 @@ use tidegate_store::{DiskError, LayoutsOwner, Writing, is_token_of};
 use crate::{
     Error, OutsideFiles,
     device::is_in_memory,
-    outside::{COPY, TOKEN},
+    outside::{COPY, PARKED, TOKEN, VOTE},
 };
 
 /// The directory `layouts` beside the first of these files where it would last as long as the data, or else beside the
@@ -49,13 +49,10 @@ pub fn carry_over(
         LayoutsOwner::default().keep(&layouts.join(name), &bytes, Writing::Whole)
     };
     // The token is last, so that the next start finishes a move that was cut short.
-    let names = [
-        OutsideFiles::rotations_in(Path::new(""), mark, node),
-        cluster.join(format!("{node}.{COPY}")),
-        cluster.join(format!("{node}.{TOKEN}-stop")),
-        token_in(&cluster),
-    ];
-    names.iter().try_for_each(copy).map_err(|why| Error::Open(Arc::new(why.into())))?;
+    let own =
+        [COPY, VOTE, PARKED, &format!("{TOKEN}-stop"), TOKEN].map(|it| cluster.join(format!("{node}.{it}")));
+    let rotations = OutsideFiles::rotations_in(Path::new(""), mark, node);
+    [rotations].iter().chain(&own).try_for_each(copy).map_err(|why| Error::Open(Arc::new(why.into())))?;
     tracing::info!("copied this node's files from {} to {}", former.display(), layouts.display());
     Ok(Some(former.join(token_in(&cluster))))
 }

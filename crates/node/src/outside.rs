@@ -19,7 +19,8 @@ use crate::{Error, device::is_in_memory, fit_for, host::read_boot};
 
 pub(crate) const COPY: &str = "version";
 pub(crate) const TOKEN: &str = "token";
-const VOTE: &str = "vote";
+pub(crate) const VOTE: &str = "vote";
+pub(crate) const PARKED: &str = "parked";
 const LAYOUT_UNCOPIED: Trouble = Trouble::condition(
     "layout_uncopied",
     "its next start would count as a restore, and with an old disk it would forget the newest layout; let it write \
@@ -63,7 +64,7 @@ impl OutsideFiles {
     }
 
     pub(crate) fn parkings(&self) -> PathBuf {
-        self.file("parked")
+        self.file(PARKED)
     }
 
     pub(crate) fn anchor(&self, shards: usize, predates_tokens: bool) -> Anchor {
