@@ -16,8 +16,11 @@ use crate::{FaultEvent, FaultFigures, MILLISECOND, Nanos, Plan, Run, TrafficFigu
 const RECOVERY: Nanos = 1000 * MILLISECOND;
 /// A takeover is over by then. What fails so soon after a strike is weighed apart, since it is the strongest evidence.
 const ONSET: Nanos = 250 * MILLISECOND;
-/// How seldom chance alone may give as many failures, for a fault that takes time and for one that should take none.
-const CHANCE_MAX: [f64; 2] = [0.1, 0.001];
+/// How seldom chance alone may give as many failures.
+const CHANCE_MAX: f64 = 0.001;
+/// The same for a fault that takes time, if none of its operations would be expected to fail without it. A lone failure at
+/// a real strike could never meet the stricter bound.
+const CHANCE_MAX_IF_CALM: f64 = 0.1;
 /// Fewer operations than this, none of which failed, are too few to show that any would fail without a fault.
 const COMPARED_MIN: u64 = 30;
 /// Damage has ended with the first stretch that has no more failures than usual, of at least this time and this
@@ -317,6 +320,7 @@ impl Sample {
             seen.map(|(count, share)| count * (count / (it.due as f64 * share)).ln()).sum::<f64>()
         };
         let chance = (-surprise(self) - surprise(usual)).exp();
-        self.excess_over(usual) > 0 && chance < CHANCE_MAX[usize::from(is_harmless)]
+        let is_calm = self.due * usual.failed < usual.due && !is_harmless;
+        self.excess_over(usual) > 0 && chance < if is_calm { CHANCE_MAX_IF_CALM } else { CHANCE_MAX }
     }
 }
