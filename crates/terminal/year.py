@@ -264,9 +264,6 @@ def main() -> None:
     parser.add_argument("--steps", nargs="+", choices=[*STEPS, "restore"], default=[*STEPS, "restore"])
     parser.add_argument("--rate", type=int, default=100, help="jobs a second, in tens")
     parser.add_argument("--stop-within-ms", type=int, default=20)
-    parser.add_argument(
-        "--busy-host", action="store_true", help="only count failed stops, and pass all the same"
-    )
     given = parser.parse_args()
     if given.rate < 10 or given.stop_within_ms < 1:
         parser.error("--rate must be at least 10, and --stop-within-ms at least 1")
@@ -276,7 +273,7 @@ def main() -> None:
         try:
             for name in (name for name in STEPS if name in given.steps):
                 machines, stops = year.live(STEPS[name])
-                if STEPS[name] in HARMLESS and (machines or (stops and not given.busy_host)):
+                if STEPS[name] in HARMLESS and (machines or stops):
                     harmful.append(name)
         finally:
             year.stop_testing()
