@@ -141,7 +141,7 @@ test("the demo's pages", async (t) => {
     const { nodes, equipment } = well(state);
     const zones = (is_complete) => well(state).zones.map((zone) => ({ ...zone, is_complete }));
     const late = { ...equipment, brakes: { [state.zones[0].name]: brakesOf(8, 8, 320) } };
-    const troubles = [{ node: nodes[0].name, name: "stop_failed", detail: "it was late", advice: "look" }];
+    const troubles = [{ node: nodes[0].name, zone: nodes[0].zone, name: "stop_failed", detail: "it was late", advice: "look" }];
     for (const [change, health, figure, tone] of [
       [{}, "Healthy", "0", "good"],
       [{ healthy: false, troubles }, "Stops or resumes have failed", "1 or more", "bad"],
@@ -196,7 +196,7 @@ test("the demo's pages", async (t) => {
     const outcomes = [{ priority: "control", outcome: "missed", reason: "handler_failed", count: 3 }];
     const zones = base.zones.map((zone, at) => ({ ...zone, outcomes: at === 1 ? outcomes : [] }));
     const nodes = base.nodes.map((node, at) => ({ ...node, state: at < 2 ? "silent" : "ready" }));
-    const trouble = (at, name, detail) => ({ node: nodes[at].name, name, detail, advice: "look" });
+    const trouble = (at, name, detail) => ({ node: nodes[at].name, zone: nodes[at].zone, name, detail, advice: "look" });
     const troubles = [trouble(0, "node_silent", "no answer"), trouble(1, "node_silent", "no answer"), trouble(2, "stop_failed", "it was late")];
     await page.route("**/state", (route) => route.fulfill({ json: { ...base, healthy: false, outcomes, zones, nodes, troubles } }));
     const rows = page.locator("#troubles li");

@@ -2,27 +2,17 @@
 
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { createSocket } from "node:dgram";
-import { once } from "node:events";
 import { constants, openSync, readSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
-import { DESKTOP, PHONE, assertNotGreen, concern, figure, rig, see, shoot } from "./rig.mjs";
+import { DESKTOP, PHONE, assertNotGreen, concern, figure, freePorts, rig, see, shoot } from "./rig.mjs";
 
 const ENDPOINTS = ["hoist/0", "hoist/1", ...[0, 1, 2, 3, 4, 5].map((n) => `drive/${n}`)];
 
-// Nine ports in a row that are free, below those that the system hands out.
-async function freePorts(first = 20000 + 9 * (process.pid % 1000)) {
-  const sockets = Array.from({ length: 9 }, (_, n) => createSocket("udp4").bind(first + n, "127.0.0.1"));
-  const bound = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
-  await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
-  return bound.every(({ status }) => status === "fulfilled") ? first : freePorts(first + 9);
-}
-
 test("a quay", { timeout: 600_000 }, async (t) => {
   const { directory, start, run, watch } = await rig(t);
-  const port = await freePorts();
+  const port = await freePorts(9);
   await run(`init --port ${port}`);
   const nodes = [];
   const startNodes = (...numbers) => Promise.all(numbers.map((n) => (nodes[n] = start(`node node-${n}`)).says(/is ready/)));

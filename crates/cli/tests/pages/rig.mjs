@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -26,6 +27,14 @@ export const concern = (page, text) => page.locator("#troubles li", { hasText: t
 export async function assertNotGreen(page) {
   assert.match(await page.locator("#health").getAttribute("class"), /^(warn|bad)$/);
   assert.match(await page.title(), /^[⚠✖] /);
+}
+
+// So many ports in a row that are free, below those that the system hands out.
+export async function freePorts(length, first = 20000 + 9 * (process.pid % 1000)) {
+  const sockets = Array.from({ length }, (_, n) => createSocket("udp4").bind(first + n, "127.0.0.1"));
+  const bound = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
+  await Promise.all(sockets.map((socket) => once(socket.close(), "close")));
+  return bound.every(({ status }) => status === "fulfilled") ? first : freePorts(length, first + length);
 }
 
 // A browser and a directory, in which `tidegate` runs. All is gone after the test.

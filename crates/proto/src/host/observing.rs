@@ -84,7 +84,7 @@ impl Host {
                 let spec = cluster.shard(actor.shard).and_then(|shard| shard.actors.get(actor.slot as usize));
                 let name = spec.map_or("an actor", |spec| &spec.name);
                 self.report_trouble(
-                    STOP_FAILED,
+                    STOP_FAILED.at(actor.shard),
                     format_args!("a client says that its safety message to {name} failed"),
                 );
                 Answer::Noted(actor)

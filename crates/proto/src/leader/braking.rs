@@ -98,12 +98,11 @@ pub(super) fn mark_stop(ops: &mut [Op]) {
     }
 }
 
-/// Whether a "go safe" that found no gateway is no failure: it answers no trip that was sent, and its endpoint has never
-/// had a gateway to move. A new set's own stop sends one before any can attach.
+/// Whether a safety command that found no gateway is no failure: nobody has sent its stop, and its endpoint has never had
+/// a gateway to move. A new machine or set starts stopped, before any can attach.
 pub(super) fn is_needless(state: &State, line: Line, command: &SafetyCommand) -> bool {
-    command.outgoing.message.kind == GO_SAFE
-        && command.stop == Some(StopMark { id: None })
-        && state.gateway(line.endpoint).is_none()
+    let is_go_safe = command.outgoing.message.kind == GO_SAFE && command.stop == Some(StopMark { id: None });
+    is_go_safe && state.gateway(line.endpoint).is_none() || state.awaits_first_gateway(line)
 }
 
 /// Notes that an actor commands this endpoint. That is logged at once, since its turn may count after a stop's.

@@ -17,8 +17,8 @@ use super::LogWriter;
 use rustc_hash::FxHashMap;
 
 use crate::{
-    ActorId, Address, Blob, ClientId, EndpointId, Instant, Kind, LowerTime, Part, Priority, Reason, Span,
-    UpperTime, codec,
+    ActorId, Address, Blob, ClientId, EndpointId, Instant, Kind, Letter, LowerTime, Part, Priority, Reason,
+    Span, UpperTime, codec,
     history::{Contents, Ending, Happened, Occasion, RESUME, Ring, Source},
     host::Services,
     job::Cause,
@@ -148,6 +148,11 @@ impl Recorder {
                 Cause::Message { from: Address::Client { sender: DEFAULT_STOP_SENDER, .. }, .. } => {
                     Occasion::DefaultStop
                 }
+                Cause::Alarm {
+                    from: Address::Client { .. } | Address::Endpoint(_),
+                    is_replay: false,
+                    ..
+                } => Occasion::DefaultStop,
                 Cause::Message { inbound, .. } => {
                     Occasion::Stop { before: (sent.lower - inbound.message.sent.lower).max(Span::ZERO) }
                 }
@@ -323,6 +328,24 @@ impl Recorder {
         }
         let what = Happened::Command { to, letter, ending, took: time_taken(log, command, status) };
         self.write(log, note(host, Ring::Other, Some(command.sender), &what, None));
+    }
+
+    /// A hold, a parking or a stop has kept a turn's command from leaving.
+    pub(crate) fn handle_barred(
+        &mut self,
+        host: &Services,
+        slot: u32,
+        (command, priority): (&Letter, Priority),
+        reason: &Reason,
+    ) {
+        let Address::Endpoint(to) = command.to else { return };
+        if !self.admits(host, priority, command.kind, Some(reason)) {
+            return self.count(host, priority, reason.into(), 1);
+        }
+        let (letter, ending) =
+            (contents(command.kind, priority, &command.payload), Ending::Refused(reason.clone()));
+        let what = Happened::Command { to, letter, ending, took: Span::ZERO };
+        self.overflow.push(note(host, Ring::Other, Some(slot), &what, None));
     }
 
     /// A gateway has attached, or with `left_clean` has left, by a change in the open entry.

@@ -7,7 +7,7 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Instant, Span};
+use crate::{Instant, ShardId, Span};
 
 const DETAIL_CHARS_MAX: usize = 200;
 /// So that a flood of reports costs little more than counting them.
@@ -22,17 +22,23 @@ pub struct Trouble {
     advice: &'static str,
     /// How long it stands after its last report.
     lasts: Span,
+    /// Where it is, if that need not be at the node that reports it.
+    shard: Option<ShardId>,
 }
 
 impl Trouble {
     /// Something that happened. It stands for a minute, so that a slow scrape sees it.
     pub const fn event(name: &'static str, advice: &'static str) -> Self {
-        Self { name, advice, lasts: Span::secs(60) }
+        Self { name, advice, lasts: Span::secs(60), shard: None }
     }
 
     /// Something that is so. Report it at least once a second while it is.
     pub const fn condition(name: &'static str, advice: &'static str) -> Self {
-        Self { name, advice, lasts: Span::secs(2) }
+        Self { name, advice, lasts: Span::secs(2), shard: None }
+    }
+
+    pub(crate) const fn at(self, shard: ShardId) -> Self {
+        Self { shard: Some(shard), ..self }
     }
 
     pub const fn name(&self) -> &'static str {
@@ -47,6 +53,8 @@ pub struct TroubleReport {
     pub advice: String,
     /// Of a recent case. Any key may read it, so it quotes no payload and no handler's error.
     pub detail: String,
+    /// Where that case was, if it need not be at this node.
+    pub shard: Option<ShardId>,
     pub stands: bool,
     /// Since the last report.
     pub ago: Span,
@@ -83,7 +91,7 @@ impl Troubles {
             return Some((trouble.name.into(), text()));
         };
         if now - known.detailed >= DETAIL_EVERY {
-            (known.detail, known.detailed) = (text(), now);
+            (known.trouble, known.detail, known.detailed) = (trouble, text(), now);
         }
         let begins = !known.stands(now);
         known.reported = now;
@@ -95,6 +103,7 @@ impl Troubles {
             name: known.trouble.name.into(),
             advice: known.trouble.advice.into(),
             detail: known.detail.clone(),
+            shard: known.trouble.shard,
             stands: known.stands(now),
             ago: now - known.reported,
         };

@@ -79,7 +79,7 @@ impl Shard {
         let is_taken = |until| call.is_some_and(|it| is_successor(it.epoch)) || is_received && ended <= until;
         if fresh.is_some() && intake.is_tripped {
             Some(true)
-        } else if !is_of_stop {
+        } else if !is_of_stop || self.state.awaits_first_gateway(line) {
             None
         } else if self.presence.has_handed(line, CommandId { number, ended })
             || intake.taken_until.is_some_and(is_taken)

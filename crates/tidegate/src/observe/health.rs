@@ -4,6 +4,7 @@ use serde::Serialize;
 use tidegate_proto::{Cluster, NodeId};
 
 use super::{
+    overview::zone_of,
     watcher::Reading,
     words::{node_name, node_names, on_ports, printable},
 };
@@ -12,8 +13,10 @@ use super::{
 #[derive(Clone, Debug, Serialize)]
 #[non_exhaustive]
 pub struct TroubleView {
-    /// Where.
+    /// Where it is known.
     pub node: String,
+    /// Where it is. That is the node's own zone, unless a client has told the node of a stop that failed in another.
+    pub zone: String,
     /// Its kind, in snake case.
     pub name: String,
     /// A recent case.
@@ -35,20 +38,31 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
     let (mut troubles, informant) = (Vec::new(), knows_more_nodes(cluster, readings));
     for (node, reading) in (0..).map(NodeId).zip(readings).filter(|(node, _)| !cluster.retired.contains(node))
     {
-        let mut add = |name: &str, detail: &str, advice: &str| {
-            let (node, detail) = (node_name(cluster, node), printable(detail));
-            troubles.push(TroubleView { node, name: name.into(), detail, advice: advice.into() });
+        let view = |name: &str, detail: &str, advice: &str| TroubleView {
+            node: node_name(cluster, node),
+            zone: cluster.zone_name(node).unwrap_or_default().into(),
+            name: name.into(),
+            detail: printable(detail),
+            advice: advice.into(),
         };
         let Some((_, observation)) = reading else {
-            add("node_silent", "no answer, so its counts are unknown", "start it, or check the link to it");
+            troubles.push(view(
+                "node_silent",
+                "no answer, so its counts are unknown",
+                "start it, or check the link to it",
+            ));
             continue;
         };
         if informant == Some(node) {
             let detail = "it knows of a node that has only just been added, whose counts are unknown";
-            add("node_unlisted", detail, "ask again");
+            troubles.push(view("node_unlisted", detail, "ask again"));
         }
         for trouble in observation.troubles.iter().filter(|trouble| trouble.stands) {
-            add(&trouble.name, &trouble.detail, &trouble.advice);
+            let own = view(&trouble.name, &trouble.detail, &trouble.advice);
+            troubles.push(match trouble.shard.filter(|&it| cluster.shard(it).is_some()) {
+                Some(shard) => TroubleView { zone: zone_of(cluster, shard).into(), ..own },
+                None => own,
+            });
         }
         // The network is not to blame for links whose ends refuse each other.
         if observation.troubles.iter().any(|trouble| {
@@ -59,13 +73,13 @@ pub(super) fn troubles(cluster: &Cluster, readings: &[Option<&Reading>]) -> Vec<
         let unheard = node_names(cluster, observation.unanswering.iter().copied().filter(answers));
         if !unheard.is_empty() {
             let detail = format!("it does not hear {}{}", unheard.join(" or "), on_ports(observation));
-            add("link_silent", &detail, "both ends run, so check the network between them");
+            troubles.push(view("link_silent", &detail, "both ends run, so check the network between them"));
         }
         let unreached = observation.unreached.iter().filter(|node| !observation.unanswering.contains(node));
         let unreached = node_names(cluster, unreached.copied().filter(answers));
         if !unreached.is_empty() {
             let detail = format!("it has no answer from {}", unreached.join(" or "));
-            add("link_silent", &detail, "both ends run, so check the network between them");
+            troubles.push(view("link_silent", &detail, "both ends run, so check the network between them"));
         }
     }
     troubles

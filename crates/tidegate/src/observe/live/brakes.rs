@@ -33,7 +33,7 @@ pub(super) enum Handing {
     Unconfirmed,
     /// It was prompt, but its shard has had a new leader since, which does not know when the stop was sent.
     Untimed,
-    /// Its machine had braked before, at a time that no record has.
+    /// Nobody has sent its stop, or its machine had braked before, at a time that no record has.
     DefaultStop,
 }
 
@@ -51,7 +51,9 @@ impl Brake {
             (Occasion::Resume, _) => return None,
             (Occasion::Tripped { .. }, _) if took <= LIMIT_MS => Handing::InTime(took),
             (Occasion::Tripped { .. }, _) => Handing::Late(took),
-            (Occasion::DefaultStop, Ending::Delivered | Ending::Missed(_)) => Handing::DefaultStop,
+            (Occasion::DefaultStop, Ending::Delivered | Ending::Missed(_) | Ending::Refused(_)) => {
+                Handing::DefaultStop
+            }
             (_, Ending::Refused(_)) => Handing::Never,
             (_, Ending::Unconfirmed) => Handing::Unconfirmed,
             _ if took > LIMIT_MS || has_expired => Handing::Late(took),

@@ -22,7 +22,7 @@ export function survey(state, zones) {
   const { equipment } = state;
   const nodes = state.nodes.filter((node) => isOwn(node.zone));
   const isMember = (name) => nodes.some((node) => node.name === name);
-  const troubles = state.troubles.filter((trouble) => isMember(trouble.node));
+  const troubles = state.troubles.filter((trouble) => isOwn(trouble.zone));
   const gateways = state.troubled_gateways.filter((gateway) => isOwn(gateway.zone));
   const each = zones.flatMap((zone) => equipment.brakes[zone.name] ?? []);
   const brakes = Object.fromEntries(["in_time", "late", "not_handed", "untimed", "default_stops"].map((key) => [key, sum(each, (it) => it[key])]));
@@ -32,10 +32,13 @@ export function survey(state, zones) {
   const hasFailures = failed > 0 || troubles.some(({ name }) => name.startsWith("stop_"));
   const notBraked = new Set(gateways.flatMap((gateway) => gateway.not_braked));
   const stopped = equipment.stopped.filter((group) => isOwn(group.zone));
+  const holds = state.holds.filter((hold) => isOwn(hold.zone));
   return {
     nodes,
     troubles,
-    holds: state.holds.filter((hold) => isOwn(hold.zone)),
+    holds,
+    // These stop machines with no stop, and do not say which.
+    machineHolds: holds.filter(({ name }) => ["restart", "machines"].includes(name)),
     shards: state.troubled_shards.filter((shard) => shard.members.some(isMember)),
     gateways,
     endpoints: (...contacts) => gateways.filter((gateway) => contacts.includes(gateway.contact)).map((gateway) => gateway.endpoint),

@@ -81,6 +81,7 @@ pub(super) struct Equipment {
     withheld: VecDeque<(Instant, Event)>,
     /// The actors that have a gateway, by the latest word of their replicas.
     machines: BTreeMap<String, Machine>,
+    parked: BTreeSet<String>,
 }
 
 /// From least to most weight, for an actor that has several gateways.
@@ -102,9 +103,9 @@ impl Equipment {
             has_machines: commanding.contains(&ShardId(shard)),
             ..Feed::default()
         };
-        let (is_forbidden, brakes, withheld, machines) = Default::default();
+        let (is_forbidden, brakes, withheld, machines, parked) = Default::default();
         let feeds = (0..cluster.shards.len() as u32).map(feed).collect();
-        Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld, machines }
+        Self { layout: layout.clone(), feeds, is_forbidden, brakes, withheld, machines, parked }
     }
 
     /// Takes the shards and names that `apply` has added.
@@ -125,6 +126,15 @@ impl Equipment {
                 feed.missed[Ring::Safety as usize] = Some(now);
             }
         }
+    }
+
+    /// A parked machine's gateways raise no alert, and its stops say nothing of whether it stands still.
+    pub(super) fn note_parked(&mut self, parked: &[String]) {
+        self.parked = parked.iter().cloned().collect();
+        let (names, endpoints) = (self.layout.directory(), &self.layout.cluster().endpoints);
+        let actors = BTreeSet::from_iter(parked.iter().filter_map(|name| names.actor(name).ok()));
+        let owner = |brake: &Brake| endpoints.get(brake.endpoint.0 as usize)?.actor;
+        self.brakes.retain(|(_, brake)| owner(brake).is_none_or(|it| !actors.contains(&it)));
     }
 
     pub(super) fn note_brakes(&mut self, gateways: &[GatewayView]) {
@@ -255,9 +265,10 @@ impl Equipment {
 
     pub(super) fn to_json(&self, now: Instant) -> Value {
         let mut stopped = BTreeMap::<_, Vec<&Event>>::new();
+        let is_parked = |stop: &Event| stop.actor.as_ref().is_some_and(|it| self.parked.contains(it));
         for feed in &self.feeds {
             let unheard_s = feed.heard.filter(|_| feed.is_unknown(now)).map(|heard| (now - heard).as_secs());
-            let stops = feed.stops.iter().filter(|it| !self.has_retired(it));
+            let stops = feed.stops.iter().filter(|it| !self.has_retired(it) && !is_parked(it));
             for stop in stops.filter(|it| unheard_s.is_some() || self.machine(it) != Machine::Running) {
                 stopped.entry((&feed.zone, &stop.from, &stop.kind, unheard_s)).or_default().push(stop);
             }

@@ -130,6 +130,7 @@ impl History {
             zones: present,
             mut shards,
             mut gateways,
+            parked,
             ..
         } = overview;
         let gateway_count = gateways.len();
@@ -162,6 +163,7 @@ impl History {
             "watched_s": self.periods.front().map_or(0, |(began, _)| (now - *began + PERIOD).as_secs()),
             "shard_count": shard_count,
             "troubled_shards": shards,
+            "parked": parked,
             "gateway_count": gateway_count,
             "troubled_gateways": gateways,
             "zones": zones.collect::<Vec<_>>(),

@@ -219,8 +219,14 @@ function stoppedMachines(known) {
     ...byZone((it) => it.not_braked).map(([zone, actors]) => machinesRow("not braked", "bad", zone, actors, " NOT braked: no gateway has had the stop")),
     ...tripped.map(([zone, actors]) => machinesRow("tripped", "warn", zone, actors, " braked by a trip, for which no stop has counted")),
     ...stopped,
+    ...known.machineHolds.map(({ zone, name, what }) => html("li", { "data-key": [zone, name] }, html("b", { class: "warn" }, `${zone}: held`), ` (${what})`)),
   ];
   return [rows, sure.size];
+}
+
+function parkedRow(actors) {
+  const summary = html("summary", {}, html("b", {}, actors.length === 1 ? actors[0] : `${count(actors.length)} machines`), " parked");
+  return html("li", { "data-key": "parked" }, html("details", {}, summary, html("p", {}, actors.join(", "))));
 }
 
 function heldRow({ rule, kind, count: times, behind, actor, text }) {
@@ -234,10 +240,11 @@ function withheldRow({ rule, kind, count: times, ago_s, actor, text }, isPartial
   return html("li", { "data-key": [rule, kind] }, html("b", {}, rule), ` withheld ${count(times)} × ${kind}${isPartial ? " or more" : ""}`, latest);
 }
 
-function stoppedFigure({ notBraked, unsure, isUnread, isUndeclared }, sure) {
+function stoppedFigure({ notBraked, unsure, isUnread, isUndeclared, machineHolds }, sure) {
   const isWhole = !isUnread && !isUndeclared && !unsure.length;
-  const text = isWhole ? count(sure) : sure ? `${count(sure)} or more` : "unknown";
-  return notBraked.length ? [`${text}; ${count(notBraked.length)} NOT braked`, "bad"] : [text, !isWhole ? "warn" : sure && "stopped"];
+  const stopped = isWhole ? count(sure) : sure ? `${count(sure)} or more` : "unknown";
+  const text = machineHolds.length ? `${stopped}, and others held` : stopped;
+  return notBraked.length ? [`${text}; ${count(notBraked.length)} NOT braked`, "bad"] : [text, !isWhole || machineHolds.length ? "warn" : sure && "stopped"];
 }
 
 function gatewayFigure(known, all) {
@@ -289,6 +296,7 @@ function draw(state) {
     ...(state.gateway_count ? [["Gateways heard", ...unlessBlind(...gatewayFigure(known, state.gateway_count))]] : []),
     ["Delivered per second", ...unlessBlind(count(sum(delivered, (outcome) => outcome.count) / state.recent.seconds || 0))],
     ["Machines stopped", ...stoppedFigure(known, stopped)],
+    ...(state.parked.length ? [["Parked", count(state.parked.length)]] : []),
     [`Brakes within ${STOP_LIMIT_MS} ms`, ...brakeFigure(known)],
     [`Failed stops and resumes, last ${watched}`, ...failedStops(known)],
   ];
@@ -307,7 +315,7 @@ function draw(state) {
   for (const note of document.querySelectorAll(".watched")) {
     patchChildren(note, html("small", {}, isYoung ? `in the ${watched} watched so far` : "in the last minute"));
   }
-  show("stopped", caveat(equipment, stoppedRows, known.isUndeclared ? "Unknown: no trip is declared, and no message is named “stop”" : "None"));
+  show("stopped", caveat(equipment, [...stoppedRows, ...(state.parked.length ? [parkedRow(state.parked)] : [])], known.isUndeclared ? "Unknown: no trip is declared, and no message is named “stop”" : "None"));
   const withheld = [...equipment.held.map(heldRow), ...equipment.withheld.map((row) => withheldRow(row, equipment.lacks_withheld))];
   show("withheld", caveat(equipment, withheld, equipment.lacks_withheld ? "None seen, but some records are missing" : "Nothing"));
   show("outcomes", state.outcomes.map((outcome) => outcomeRow(outcome, state.recent)));

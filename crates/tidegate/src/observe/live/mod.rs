@@ -128,6 +128,7 @@ fn picture(watcher: &Watcher, history: &History, equipment: &mut Equipment) -> (
     let now = Instant::now();
     let overview = history.overview(now);
     equipment.note_outages(now, &overview.shards);
+    equipment.note_parked(&overview.parked);
     equipment.note_brakes(&overview.gateways);
     let mut state = history.to_json(now, overview, || watcher.silence());
     state["equipment"] = equipment.to_json(now);
