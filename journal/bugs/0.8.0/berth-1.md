@@ -10,7 +10,7 @@ An outside test (a model) found it on real processes, in 6 of 6 runs. A client's
 
 **Cost.** Each late stop walks its sender's ordinary inboxes, which was not measured. A job that was sent too soon after the stop to tell, or was backdated to before it, is superseded too. A late stop does not say whether its client has sent ids, so any client's sets that fence.
 
-**Left.** A job that has yet to arrive: [late-3](late-3.md).
+**Left,** and fixed since: a job that has yet to arrive, [late-3](late-3.md).
 
 **Tests.** In `carried_stops`: `a_late_stop_supersedes_the_jobs_that_its_sender_has_left_waiting`, `a_late_stop_supersedes_the_jobs_of_its_keys_earlier_run` and `a_late_stop_spares_later_jobs_and_those_of_others`. None has an actor as the sender.
 

@@ -10,7 +10,7 @@ An outside test (a model) found it on real processes, in 3 of 3 runs. A button w
 
 **Cost.** Up to two entries for such a stop, where there was one.
 
-**Left.** The stops between the first and the latest: [late-4](late-4.md).
+**Left,** and fixed since: the stops between the first and the latest: [late-4](late-4.md).
 
 **Test.** `carried_stops::a_member_that_leaves_between_a_late_stop_and_its_repeats_keeps_the_stop`.
 

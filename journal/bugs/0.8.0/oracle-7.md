@@ -1,19 +1,15 @@
-# oracle-7: a machine that is being added misses its fixed set's stop, if that is no trip
+# oracle-7: a machine that was being added missed its fixed set's stop, if that was no trip
 
-Status: open
+Status: fixed
 
-Found by the [oracle](../../oracle-of-stops.md) in 0.9.0's development. It was not tried on 0.8.0.
+The [oracle](../../oracle-of-stops.md) found it in 0.9.0's development, with seed 18435 of `RULES=1234`. It was not tried on 0.8.0.
 
-```sh
-RULES=1234 SEEDS=18435..18436 cargo test -p tidegate --test turns oracle::chosen -- --ignored --nocapture
-```
+`apply` added cart 4, which had no trip, to the fixed set `quay`. Before the cart was born, a stop of the quay was delivered to the other members. Afterwards `stops` had no row of that stop for cart 4. Only its own hold kept it still.
 
-`apply` adds cart 4, which has no trip, to the fixed set `quay`. Before the cart is born, a stop of the quay is delivered to the other members. Afterwards `stops` has no row of that stop for cart 4.
+**Cause.** A new member got only the rows that had a holder, were paired, or stood beside a trip.
 
-The cart is born stopped, and did not move in this story. But nothing would keep it stopped for the quay once its own hold is released.
+**Fix.** It gets every row of its set. The three conditions are gone.
 
-The client takes the unborn cart for no member. `passed_on` in `leader/sets/leavers.rs` gives a new member only the rows that have a holder, are paired, or stand beside a trip.
+**Cost.** `stops` has more lines for a new member. They end with the same resumes as the other members'.
 
-Likely fix: pass on every row of the set that is no trip's. Not tried.
-
-No test pins it, since any change of packets moves it to other seeds.
+**Test.** `oracle::stories::a_cart_that_is_being_added_gets_its_sets_stop_that_is_no_trip`. The oracle also draws stops during an addition.

@@ -127,6 +127,7 @@ impl Reader<'_> {
             None => has_right,
         };
         counts.then(|| OwedStop {
+            lasted: self.submit.lasted(),
             is_for_actor: has_right,
             is_late: self.submit.is_late(),
             ..arrival.trip.owed()

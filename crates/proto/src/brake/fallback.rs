@@ -34,6 +34,7 @@ use crate::{
     sets::Listing,
     stream::{MessageId, Party},
     timeouts::{FALLBACKS_CALLED_EVERY, GATEWAY_LEASE_OVER},
+    wire::stop::Noted,
 };
 
 /// A shard that has lost turns counts its epochs again, so the latest is forgotten once its gateway stops calling.
@@ -85,7 +86,7 @@ impl Fallback {
     }
 
     /// The shard's log has these stops.
-    pub(crate) fn hear_noted(&mut self, net: &mut Net, shard: ShardId, noted: &[MessageId]) {
+    pub(crate) fn hear_noted(&mut self, net: &mut Net, shard: ShardId, noted: &[Noted<MessageId>]) {
         self.untold.entry(shard).and_modify(|untold| untold.hear_noted(net, shard, noted));
     }
 

@@ -8,12 +8,11 @@ use rustc_hash::FxHashMap;
 use super::{AttachmentEpoch, CommandId, Line};
 use crate::{
     EndpointId, Instant, Span,
-    net::Net,
     observe::Contact,
     state::Gateway,
     timeouts::GATEWAY_SILENT_AFTER,
     wire::{
-        Party, Status,
+        Status,
         gateway::{Bars, HandOver, Intake},
     },
 };
@@ -78,18 +77,17 @@ impl Presence {
         self.calls.get(&endpoint).filter(|call| call.epoch >= epoch)
     }
 
-    /// Whether the gateway is attached, and nothing is known to keep a command from its program.
-    pub(crate) fn takes_commands(&self, net: &Net, endpoint: EndpointId, gateway: Gateway) -> bool {
-        gateway.client.is_some_and(|client| match self.last_call(endpoint, gateway) {
-            Some(call) if call.intake.bars != Bars::default() => false,
-            Some(call) => match call.contact(net.now()) {
-                Contact::Heard => !call.is_tripped(),
+    /// Whether the gateway is attached, and has lately said that nothing keeps a command from its program.
+    pub(crate) fn takes_commands(&self, now: Instant, endpoint: EndpointId, gateway: Gateway) -> bool {
+        let call = self.last_call(endpoint, gateway).filter(|_| gateway.client.is_some());
+        call.is_some_and(|call| {
+            let is_taking = match call.contact(now) {
+                Contact::Heard => true,
                 // It stays hung until it takes a command, and only groups may send it any.
-                Contact::Hung => call.intake.is_waiting_again && !call.is_tripped(),
+                Contact::Hung => call.intake.is_waiting_again,
                 _ => false,
-            },
-            // It has only just attached, or this replica has only just started.
-            None => !gateway.may_owe && net.has_heard(Party::Client(client), GATEWAY_SILENT_AFTER),
+            };
+            is_taking && call.intake.bars == Bars::default() && !call.is_tripped()
         })
     }
 }

@@ -13,7 +13,7 @@ mod former;
 
 use std::collections::BTreeMap;
 
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 
 pub(crate) use self::former::FormerWritten;
 use super::{Shift, relay::Relay};
@@ -27,7 +27,10 @@ use crate::{
     sets::{StopWord, Stopper},
     stream::{MessageId, Party},
     timeouts::{BOOT_DOUBT, LATE_PAUSE_MAX, LATE_STOPS_AT_ONCE, OUTAGE_JUMP},
-    wire::{FRAME_BYTES_MAX, stop::OwedStop},
+    wire::{
+        FRAME_BYTES_MAX,
+        stop::{Noted, OwedStop, lasted_with},
+    },
 };
 
 /// The log has nearly every stop sooner than this.
@@ -42,7 +45,7 @@ const LEFT_TO_LEADER: Span = Span::secs(1);
 /// A logged stop does no harm on the disk, so a backlog that only shrinks is written anew this seldom.
 const REWRITE_AFTER: Span = Span::millis(500);
 const FRAMES_AT_ONCE_MAX: usize = 4;
-/// One sender's stops of one actor may differ in their fields so many times. The oldest then stands as nobody's.
+/// The stops of one sort may differ in their fields or senders so many times. The oldest then stands as nobody's.
 const VARIANTS_MAX: usize = 64;
 /// Stops beyond so many bytes go to the disk as nobody's, without their fields.
 const WRITTEN_BYTES_MAX: usize = 256 << 10;
@@ -50,18 +53,14 @@ const WRITTEN_BYTES_MAX: usize = 256 << 10;
 /// Stops as the disk has them, with the timeline of their times on the clock of the host's boot.
 pub(crate) type Written = (Stamp, Vec<OwedStop>);
 
-/// Which is kept of the stops that have the same actor, scope, kind, sender and fields.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Keep {
-    Latest,
-    /// Only of a dynamic set's, since a member may have left before the latest.
-    First,
-}
+/// An actor, and a stop's scope, kind and holder.
+type Sort = (u32, Option<SetId>, Kind, Stopper);
+/// Of the stops of one sort that have the same fields and sender, only the latest is kept.
+type Key = (Sort, (Blob, Option<(Party, u32)>));
 
-type Key = ((u32, Option<SetId>, Kind, Stopper, Keep), Blob);
-
-fn key_of(OwedStop { slot, stop, .. }: &OwedStop, keep: Keep) -> Key {
-    ((*slot, stop.scope, stop.kind, stop.from.clone(), keep), stop.payload.clone())
+fn key_of(&OwedStop { id, slot, sender, ref stop, .. }: &OwedStop) -> Key {
+    let sender = (stop.from != Stopper::Nobody).then_some((id.stream.party, sender));
+    ((slot, stop.scope, stop.kind, stop.from.clone()), (stop.payload.clone(), sender))
 }
 
 #[derive(Clone, Debug)]
@@ -130,15 +129,16 @@ impl Untold {
     }
 
     /// Takes the leader's answer.
-    pub(crate) fn hear_noted(&mut self, net: &mut Net, shard: ShardId, noted: &[MessageId]) {
-        let noted = FxHashSet::from_iter(noted);
-        for it in self.stops.values().filter(|it| noted.contains(&it.owed.id)) {
+    pub(crate) fn hear_noted(&mut self, net: &mut Net, shard: ShardId, noted: &[Noted<MessageId>]) {
+        let noted = FxHashMap::from_iter(noted.iter().map(|it| (it.name, it.lasted)));
+        let is_noted = |owed: &OwedStop| noted.get(&owed.id).is_some_and(|&lasted| lasted >= owed.lasted);
+        for it in self.stops.values().filter(|it| is_noted(&it.owed)) {
             match &mut self.told {
                 Some(told) if it.told_at != Instant::LONG_AGO => told.is_answered = true,
                 _ => self.forestalled_at = Some(net.now()),
             }
         }
-        self.forget(net, shard, |owed| noted.contains(&owed.id));
+        self.forget(net, shard, is_noted);
     }
 
     /// Notes those whose messages can have no turn any more. The log forgets that once their senders have been told.
@@ -155,15 +155,17 @@ impl Untold {
             self.is_disk_stale |= it.is_on_disk;
             it.owed
         });
-        tell_senders(net, shard, Vec::from_iter(fresh.chain(older).filter(|it| it.is_late).map(|it| it.id)));
+        tell_senders(
+            net,
+            shard,
+            Vec::from_iter(fresh.chain(older).filter(|it| it.is_late).map(|it| it.noted())),
+        );
     }
 
     /// Whether the disk should be written now. A stop that `may_count` already is given longer to do so.
     pub(crate) fn wants_write(&mut self, net: &Net, may_count: impl Fn(&OwedStop) -> bool) -> bool {
         self.take_up_recalled(net);
-        std::mem::take(&mut self.fresh)
-            .into_iter()
-            .for_each(|(came, owed)| self.file(net, came, owed, Keep::Latest));
+        std::mem::take(&mut self.fresh).into_iter().for_each(|(came, owed)| self.file(net, came, owed));
         self.look_at = net.now() + KEEP_AFTER / 2;
         let is_overdue =
             |it: &Witnessed| net.now() - it.came >= if may_count(&it.owed) { REPEAT } else { KEEP_AFTER };
@@ -238,18 +240,18 @@ impl Untold {
         }
     }
 
-    fn file(&mut self, net: &Net, came: Instant, owed: OwedStop, keep: Keep) {
-        let key = key_of(&owed, keep);
+    fn file(&mut self, net: &Net, came: Instant, owed: OwedStop) {
+        let key = key_of(&owed);
         let Some(known) = self.stops.get_mut(&key) else {
-            let sender = key.0.clone();
+            let sort = key.0.clone();
             self.stops.insert(key, Witnessed { owed, came, told_at: Instant::LONG_AGO, is_on_disk: false });
             let variants =
-                || self.stops.range((sender.clone(), Blob::default())..).take_while(|it| it.0.0 == sender);
+                || self.stops.range((sort.clone(), Default::default())..).take_while(|it| it.0.0 == sort);
             let oldest = || variants().min_by_key(|(_, it)| it.owed.stop.given.lower).map(|it| it.0.clone());
             if let Some(key) = variants().nth(VARIANTS_MAX).and_then(|_| oldest())
                 && let Some(oldest) = self.stops.remove(&key)
             {
-                self.file(net, oldest.came, oldest.owed.as_nobodys(), keep);
+                self.file(net, oldest.came, oldest.owed.as_nobodys());
             }
             return;
         };
@@ -259,36 +261,41 @@ impl Untold {
             false => old.stop.given.lower < owed.stop.given.lower,
         };
         old.is_late |= old.id == owed.id && owed.is_late;
-        let is_other = (old.id, old.epoch) != (owed.id, owed.epoch);
         let is_dynamic = owed.stop.scope.is_some_and(|set| net.cluster.dynamic_sets.contains_key(&set));
-        let earlier = (keep == Keep::Latest && is_other && is_dynamic)
-            .then(|| if is_later { (known.came, old.clone()) } else { (came, owed.clone()) });
-        let replaces = if keep == Keep::Latest { is_later } else { is_other && !is_later };
-        if replaces {
+        let [known_span, new_span] = [&*old, &owed].map(|it| (it.stop.given, it.lasted));
+        let lasted = match is_dynamic && (old.id, old.epoch) != (owed.id, owed.epoch) {
+            true if is_later => lasted_with(new_span, known_span),
+            true => lasted_with(known_span, new_span),
+            false => old.lasted.max(owed.lasted),
+        };
+        if is_later || lasted > old.lasted {
             self.is_disk_stale |= std::mem::take(&mut known.is_on_disk);
+        }
+        if is_later {
             // A button that repeats a stop with a long deadline must not put its turn off for ever.
             let expires = old.expires.min(owed.expires);
             *old = OwedStop { expires, is_for_actor: old.is_for_actor, ..owed };
         }
         old.is_for_actor |= is_for_actor;
-        if let Some((came, earlier)) = earlier {
-            self.file(net, came, earlier, Keep::First);
-        }
+        old.lasted = lasted;
     }
 
     fn take_up_recalled(&mut self, net: &Net) {
         let Some((stamp, stops)) = self.recalled.take() else { return };
         let shift = Shift { theirs: stamp.timeline(net.drift_ppm()).at(net.now()), ours: Relay::moment(net) };
-        stops.into_iter().for_each(|owed| self.file(net, net.now(), shift.owed(owed), Keep::Latest));
+        stops.into_iter().for_each(|owed| self.file(net, net.now(), shift.owed(owed)));
         self.is_disk_stale = true;
     }
 }
 
 /// Tells the senders of these [late](crate::net::frame::Path::Late) messages that they need not repeat them.
-pub(crate) fn tell_senders(net: &mut Net, shard: ShardId, mut settled: Vec<MessageId>) {
+pub(crate) fn tell_senders(net: &mut Net, shard: ShardId, mut settled: Vec<Noted<MessageId>>) {
     settled.sort_unstable();
-    for ids in settled.chunk_by(|a, b| a.stream == b.stream) {
-        let (stream, seqs) = (ids[0].stream, ids.iter().map(|id| id.seq).collect());
+    for ids in settled.chunk_by(|a, b| a.name.stream == b.name.stream) {
+        let (stream, seqs) = (
+            ids[0].name.stream,
+            ids.iter().map(|it| Noted { name: it.name.seq, lasted: it.lasted }).collect(),
+        );
         let stream =
             crate::net::frame::StreamId { from: stream.party, to: Party::Shard(shard), track: stream.track };
         net.send_to(stream.from, net.step.at_once(Lane::Prompt), Frame::Noted { stream, seqs });

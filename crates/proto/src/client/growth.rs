@@ -14,6 +14,7 @@ use crate::{
     Terms, Ticket, Together,
     net::frame::StreamId,
     sets::{self, Listing},
+    wire::stop::Noted,
 };
 
 /// Of a stop that follows a broadcast whose outcome the program has had.
@@ -143,7 +144,7 @@ impl Client {
     }
 
     /// A late stop that a shard has logged counts like a success, so it too may have passed a new actor by.
-    pub(super) fn handle_noted(&mut self, stream: StreamId, seqs: &[u64]) {
+    pub(super) fn handle_noted(&mut self, stream: StreamId, seqs: &[Noted<u64>]) {
         for ticket in self.outbound.late_tickets(stream, seqs) {
             self.events.broadcasts.doubts(ticket);
         }

@@ -84,7 +84,7 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
         submit.items.is_empty() && !submit.stream.track.is_safety() && packed.records().all(is_own)
     };
     submit.stream.track.exists()
-        && (!submit.is_late() || submit.stream.track.is_safety())
+        && (!submit.is_late() || submit.stream.track.is_safety() && submit.lasted() >= crate::Span::ZERO)
         && submit.packed.as_deref().is_none_or(is_sound_packed)
         && submit.sieve.as_ref().is_none_or(|sieve| sieve.kept.len() <= Sieve::KEPT_MAX)
         && submit.range().end.max(submit.floor.saturating_add(submit.closed)) < SEQ_MAX

@@ -58,7 +58,7 @@ impl Shard {
                     let word = ToGateway::Heard { asked, quorum };
                     said.answer(&host.net, word).send(&mut host.net);
                 }
-                let has_succeeded = known.is_some_and(|(_, it)| it.may_owe) && !intake.bars.by_predecessor;
+                let has_succeeded = known.is_some_and(|(_, it)| it.has_paid(intake.bars));
                 wants_proof || has_succeeded || !is_attached(epoch)
             }
             FromGateway::Tripped { ref handed, ref spent, epoch } => {

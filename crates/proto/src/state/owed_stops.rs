@@ -121,7 +121,14 @@ impl State {
     pub(crate) fn trace_of(&self, owed: &OwedStop, now: Moment, settle_within: Span) -> Trace {
         let inbox = self.inbox.get(&owed.id.stream).filter(|_| self.heard_epoch(owed.id) == owed.epoch);
         let Some(inbox) = inbox else { return Trace::Nothing };
+        // The outcome of its own message says nothing of a member that had left by then.
+        let stands_for_more = owed.lasted > Span::ZERO;
         match inbox.get(owed.id.seq) {
+            Some(Slot::Done { status: Status::Refused(why), .. })
+                if stands_for_more && **why == Reason::NotAMember =>
+            {
+                Trace::Dropped
+            }
             Some(Slot::Done { status, index }) if status.settles_stop() => {
                 Trace::Settled { index: *index, is_delivered: matches!(status, Status::Delivered { .. }) }
             }
@@ -135,6 +142,7 @@ impl State {
             // Its sender has had the outcome, and would have repeated it as late unless that had settled it.
             None if owed.id.seq < inbox.base
                 && !owed.is_late
+                && !stands_for_more
                 && now.since(owed.stop.given).most < settle_within =>
             {
                 Trace::Settled { index: 0, is_delivered: false }

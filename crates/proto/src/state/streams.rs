@@ -56,6 +56,11 @@ pub(crate) enum StreamChange {
         id: MessageId,
         send: Option<Box<LateSend>>,
     },
+    /// What a party's sender has sent an actor before its late stop may no longer start.
+    LateFence {
+        between: (Party, u32, u32),
+        given: Option<crate::Moment>,
+    },
 }
 
 /// A message's turn has crashed in a run, before anything was logged of it. No leader may try it again.
@@ -117,6 +122,7 @@ impl State {
             StreamChange::Late { id, ref send } => {
                 self.added.late_sends.set(index, id, send.as_deref().cloned())
             }
+            StreamChange::LateFence { between, given } => self.added.late_fences.set(index, between, given),
             StreamChange::TallyAll => self.tally_all(index),
             StreamChange::TallyPassed(stream) => self.tally_passed(index, stream),
             StreamChange::GiveUp { stream, end } => self.give_up(index, stream, end),

@@ -212,6 +212,7 @@ impl TripWord {
             slot,
             sender: super::local_part(self.from),
             stop: stop.clone(),
+            lasted: Span::ZERO,
             expires,
             holds_set,
             is_for_actor: true,

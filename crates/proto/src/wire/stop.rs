@@ -5,7 +5,7 @@ use std::{cell::Cell, sync::Arc};
 use serde::{Deserialize, Deserializer, Serialize, de::Error};
 
 use super::{Epoch, MessageId};
-use crate::{ActorId, Blob, Kind, Moment, SetId, UpperTime};
+use crate::{ActorId, Blob, Kind, Moment, SetId, Span, UpperTime};
 
 /// Who sent a stop, as rules tell senders apart.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
@@ -84,6 +84,9 @@ pub(crate) struct OwedStop {
     /// Which of its party's senders has sent it. Each has an order of its own.
     pub sender: u32,
     pub stop: Stop,
+    /// It also stands for the stops that were dropped in its favour, of which the first was given this much earlier. That is
+    /// zero unless its set is dynamic, and so may have lost a member in between.
+    pub lasted: Span,
     /// Until then its own message may have a turn.
     pub expires: UpperTime,
     /// Its sender reaches all of its scope. A key that reaches only some members is no holder of a dynamic set, since its
@@ -95,7 +98,30 @@ pub(crate) struct OwedStop {
     pub is_late: bool,
 }
 
+/// Says that the log has the stop of this name, for as long as it had [lasted](OwedStop::lasted) by then.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Noted<Name> {
+    pub name: Name,
+    pub lasted: Span,
+}
+
+impl<Name> Noted<Name> {
+    /// For a message that needs no repeat, whatever it stands for.
+    pub(crate) fn wholly(name: Name) -> Self {
+        Self { name, lasted: Span(i64::MAX) }
+    }
+}
+
+/// How long a stop has lasted once it also stands for an `earlier` one. Each is given with how long it had lasted.
+pub(crate) fn lasted_with((given, lasted): (Moment, Span), earlier: (Moment, Span)) -> Span {
+    lasted.max(given.since(earlier.0).most + earlier.1)
+}
+
 impl OwedStop {
+    pub(crate) fn noted(&self) -> Noted<MessageId> {
+        Noted { name: self.id, lasted: self.lasted }
+    }
+
     pub(crate) fn as_nobodys(&self) -> Self {
         Self { stop: self.stop.as_nobodys(), ..*self }
     }

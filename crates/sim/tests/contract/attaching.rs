@@ -164,6 +164,13 @@ fn a_gateway_that_owes_a_default_stop_is_not_barred_when_its_trip_is_edited() {
             quay.lab.set_rules(Rules::default().with_trips(is_renamed.then_some(spec).into_iter().collect()));
             (0..NODES).for_each(|number| quay.lab.restart(NodeId(number)));
             quay.lab.run_for(Span::secs(5));
+            if !is_renamed {
+                assert!(!quay.drives(), "a hold stands for the stop that has had no turn");
+                let operator = quay.lab.add_client(Grant::everything());
+                quay.lab.run_for(Span::secs(1));
+                quay.lab.release(operator, MACHINE.shard, "machines");
+                quay.lab.run_for(Span::secs(1));
+            }
             assert!(quay.drives());
             let latch = quay.lab.history(MACHINE).latch;
             assert_eq!(latch.iter().any(|seen| seen.cause == Cause::Message(77_777)), is_renamed);

@@ -691,7 +691,6 @@ fn a_late_stop_supersedes_the_jobs_of_its_keys_earlier_run() {
 }
 
 #[test]
-#[should_panic(expected = "the job followed the stop")]
 fn a_late_stop_supersedes_an_earlier_job_that_arrives_after_its_replay() {
     let mut port = Port::new(&plain());
     let cuts = vec![port.reach_only(&[5]), port.isolate(5)];
@@ -720,4 +719,106 @@ fn a_member_that_leaves_between_a_late_stop_and_its_repeats_keeps_the_stop() {
         assert_eq!(port.stops(3), ["0"], "{repeats}");
         assert!(!port.moves(3), "{repeats}");
     }
+}
+
+#[test]
+fn a_witness_fences_off_each_sender_of_like_stops() {
+    let mut port = Port::new(&plain());
+    let (directory, rig, button) = (port.directory.clone(), port.rig(3), port.buttons[0]);
+    for sender in [1, 2] {
+        port.sim.world().with_client(button, |client, now| {
+            Session::new(client, &directory, now).sender(sender).send(rig, &Drive, job()).unwrap()
+        });
+    }
+    port.sim.run_for(millis(100));
+    let motor = directory.endpoint("motor/3").unwrap();
+    port.sim.session(|it| it.detach(motor));
+    port.sim.run_for(millis(100));
+    let cuts = [port.reach_only(&[5]), port.isolate(5)];
+    for sender in [1, 2] {
+        port.sim.world().with_client(button, |client, now| {
+            Session::new(client, &directory, now).sender(sender).send(rig, &stop("0"), urgent()).unwrap()
+        });
+        port.sim.run_for(millis(50));
+    }
+    port.end_button();
+    cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+    port.sim.session(|it| it.attach(motor));
+    port.sim.run_for(secs(1));
+    assert_eq!(moves_after_late_stop(&mut port, Vec::new()), 0);
+}
+
+/// While the first button's stops are late, it stops the yard, an operator resumes that, and it stops it again. Rig 3 then
+/// leaves, and the button goes on with these fields.
+fn leave_between_late_stops(port: &mut Port, repeats: impl Iterator<Item = String>) {
+    port.stop(0, "yard", urgent());
+    port.sim.run_for(millis(300));
+    port.sim.broadcast(port.sim.set("yard"), &resume("0"), Terms::safety(secs(1)));
+    port.sim.run_for(millis(300));
+    port.stop(0, "yard", urgent());
+    port.sim.run_for(millis(300));
+    port.tell(3, Do::Leave);
+    port.sim.run_for(millis(300));
+    for by in repeats {
+        port.send(0, "yard", &stop(&by), urgent());
+        port.sim.run_for(millis(30));
+    }
+}
+
+#[test]
+fn a_leaver_keeps_a_late_stop_that_lies_between_like_ones() {
+    for (repeats, is_varied) in [(1, false), (5, false), (80, true)] {
+        let mut port = Port::new(&plain());
+        let cut = port.reach_only(&[]);
+        leave_between_late_stops(&mut port, (1..=repeats).map(|it| (it * u32::from(is_varied)).to_string()));
+        port.sim.run_for(millis(100));
+        port.sim.world().heal(cut);
+        port.sim.run_for(secs(3));
+        assert!(!port.moves(3), "{repeats}");
+        port.resume(0, "rig/3");
+        port.sim.run_for(secs(3));
+        assert!(port.moves(3), "{repeats}");
+    }
+}
+
+#[test]
+fn a_leaver_keeps_such_a_stop_that_only_a_witness_has() {
+    let mut port = Port::in_zones(1, &plain());
+    let motor = port.directory.endpoint("motor/3").unwrap();
+    port.sim.session(|it| it.detach(motor));
+    let cuts = [port.reach_only(&[5]), port.isolate(5)];
+    leave_between_late_stops(&mut port, (0..3).map(|_| "0".into()));
+    port.end_button();
+    cuts.into_iter().for_each(|cut| port.sim.world().heal(cut));
+    port.sim.run_for(secs(3));
+    assert_eq!(port.stops(3), ["0"]);
+}
+
+#[test]
+fn late_stops_spare_a_machine_that_had_left_before_the_first() {
+    let mut port = Port::new(&plain());
+    let cut = port.reach_only(&[]);
+    port.tell(3, Do::Leave);
+    for _ in 0..3 {
+        port.sim.run_for(millis(300));
+        port.stop(0, "yard", urgent());
+    }
+    port.sim.run_for(millis(300));
+    port.sim.world().heal(cut);
+    port.sim.run_for(secs(3));
+    assert_eq!([0, 3].map(|rig| port.moves(rig)), [false, true]);
+}
+
+#[test]
+fn a_lone_replica_trips_for_a_late_stop_though_another_button_has_resumed_since() {
+    let mut port = Port::in_zones(1, &plain());
+    let cut = port.reach_only(&[]);
+    port.stop(0, "rig/3", urgent());
+    port.sim.run_for(millis(300));
+    port.resume(1, "rig/3");
+    port.isolate(5);
+    port.reach_only(&[5]);
+    port.sim.world().heal(cut);
+    port.sim.run_for(secs(3));
+    assert!(!port.moves(3));
 }

@@ -1,7 +1,7 @@
 //! After a restore nothing moves a held machine, whoever sends the command, until it is resumed or released.
 
 use serde::{Deserialize, Serialize};
-use tidegate::{Grant, NodeId, prelude::*, testing::Simulation};
+use tidegate::{ActorId, Address, Grant, NodeId, prelude::*, testing::Simulation};
 
 const ENTRIES: &str = "
     actors = [{ type = 'crane', count = 1, equipment = true }, { type = 'clerk', count = 1 }]
@@ -287,6 +287,28 @@ fn a_resume_in_a_group_ends_a_hold() {
     assert!(is_commanded(&mut sim, "screen"));
 }
 
+#[derive(Serialize, Deserialize)]
+struct QuietResume;
+messages!(QuietResume = "Resume");
+
+impl Handle<QuietResume> for Clerk {
+    const BUDGET: Duration = micros(30);
+    fn handle(&mut self, _: QuietResume, _: &mut Context<Self>) -> Handled {
+        Ok(())
+    }
+}
+
+#[test]
+fn a_resume_in_a_group_ends_no_other_members_hold() {
+    let (mut sim, crane, clerk) = start(ActorDef::default().handles::<Stop>().handles::<QuietResume>());
+    restore(&mut sim);
+    let group = Group::atomic().with(clerk, &QuietResume).with(crane, &Delegate("motor/0".into()));
+    assert!(sim.deliver_group(group, terms()).is_delivered());
+    assert!(sim.deliver(clerk, &Drive("screen".into()), terms()).is_delivered());
+    assert!(is_commanded(&mut sim, "screen") && !is_commanded(&mut sim, "motor/0"));
+    assert!(!drives(&mut sim, crane));
+}
+
 fn free_belt(sim: &mut Simulation, crane: Addr<Crane>) {
     assert!(sim.deliver(crane, &Resume, Terms::safety(secs(1))).is_delivered());
     sim.run_for(secs(1));
@@ -383,5 +405,38 @@ fn a_machine_that_is_added_to_a_stopped_set_with_its_shards_first_endpoint_is_he
         assert_eq!(added.id().shard, sim.find::<Crane>("crane/1").id().shard);
         assert!(sim.deliver(added, &Drive("motor/4".into()), terms()).is_delivered());
         assert_eq!(is_commanded(&mut sim, "motor/4"), !is_stopped);
+    }
+}
+
+#[test]
+fn its_trips_resume_ends_a_spawned_actors_hold() {
+    #[derive(Serialize, Deserialize)]
+    struct Proceed;
+    messages!(Proceed = "proceed");
+    impl HandleSafety<Proceed> for Crane {
+        const BUDGET: Duration = micros(30);
+        fn handle(_: &mut bool, _: Proceed, _: &mut SafetyContext) -> Handled {
+            Ok(())
+        }
+    }
+    let crane = ActorDef::<Crane>::default().handles::<Drive>().handles::<Delegate>().spawnable();
+    let crane = crane.handles_safety::<Stop>().handles_safety::<Proceed>();
+    let app = App::new().actor(crane).actor(ActorDef::<Clerk>::default());
+    let rules = "[[synchronizer]]\nname = 'brake'\nscope = ['crane']
+        trips = [{ message = 'stop', default = { pause = 999999 }, resume = 'proceed' }]";
+    let mut sim = Simulation::new(&app, ENTRIES, rules).unwrap();
+    sim.run_for(secs(1));
+    let crane = sim.find::<Crane>("crane/0");
+    assert!(
+        sim.deliver(crane, &Delegate("belt".into()), terms()).is_delivered()
+            && is_commanded(&mut sim, "belt")
+    );
+    restore(&mut sim);
+    let spawned = Address::Actor(ActorId { slot: tidegate::proto::FIRST_SPAWNED_SLOT, ..crane.id() });
+    assert!(sim.deliver(crane, &Proceed, Terms::safety(secs(1))).is_delivered());
+    for is_resumed in [false, true] {
+        assert!(sim.deliver(spawned, &Drive("belt".into()), terms()).is_delivered());
+        assert_eq!(is_commanded(&mut sim, "belt"), is_resumed);
+        assert!(sim.deliver(spawned, &Proceed, Terms::safety(secs(1))).is_delivered());
     }
 }

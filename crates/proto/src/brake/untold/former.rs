@@ -32,6 +32,7 @@ impl From<FormerWritten> for Written {
             slot,
             sender: 0,
             stop: Stop { kind, from: Stopper::Nobody, payload: Default::default(), scope: set, given: sent },
+            lasted: Default::default(),
             expires: sent.upper,
             holds_set: false,
             is_for_actor: needs_latch,

@@ -5,18 +5,20 @@
 //! A declared stop among them is not: it keeps its own deadline, and runs after the safety message.
 //!
 //! A backlog is superseded by a fence, which keeps it from starting under any leader. Its misses follow in slices.
+//!
+//! A late stop has no place in its sender's streams. Its fence is a date, and so also holds for what has yet to arrive.
 
 use rustc_hash::FxHashMap;
 
 use crate::{
-    HORIZON, Part, Reason, Span, UpperTime,
+    HORIZON, Moment, Part, Reason, Span, UpperTime,
     leader::{
         context::{Context, View},
         schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
         send_ids,
     },
     sets::sent_before,
-    state::{Channel, Fence, IdFence, Op, State},
+    state::{Channel, Fence, IdFence, Op, State, StreamChange},
     stream::{Message, MessageId, Party, SHORT_DEADLINE_MAX, Slot, StreamKey, Track},
     wire::stop::OwedStop,
 };
@@ -26,6 +28,8 @@ const WAIT_SHARE: i64 = 40;
 const WAIT_MAX: Span = Span::millis(50);
 /// The misses that one step logs ahead of its stops, and of those that were fenced off.
 const SLICE: usize = 256;
+/// A shard keeps so many fences of late stops, beside those of senders that have messages waiting in it.
+const LATE_FENCES_MAX: usize = 4096;
 
 /// The backlogs that have been fenced off, until their misses are logged.
 #[derive(Debug, Default)]
@@ -150,23 +154,13 @@ pub(in crate::leader) fn fence_earlier(cx: &mut Context<'_>, party: Party, betwe
     }
 }
 
-/// Keeps the waiting messages that a late stop's sender may have sent its actor before that stop from starting.
+/// Keeps all that a late stop's sender may have sent its actor before that stop from starting, whenever it arrives.
 pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop) {
-    let (party, stop, now) = (owed.id.stream.party, &owed.stop, cx.now);
-    let is_earlier = |it: &Message| {
-        (it.target, it.sender) == (owed.slot, owed.sender) && sent_before(it.given(), stop.given, now)
-    };
-    for stream in ordinary_streams(cx.state(), party).collect::<Vec<_>>() {
-        let latest = cx.state().inbox.get(&stream).and_then(|inbox| {
-            inbox.backwards().find_map(|(seq, slot)| match slot {
-                Slot::Pending { inbound, .. } if is_earlier(&inbound.message) => Some((seq, inbound.clone())),
-                _ => None,
-            })
-        });
-        if let Some((seq, inbound)) = latest {
-            cx.log.make_room(128);
-            fence(cx, MessageId { stream, seq }, &inbound.message);
-        }
+    let (party, stop) = (owed.id.stream.party, &owed.stop);
+    let between = (party, owed.sender, owed.slot);
+    if cx.state().added.late_fences.get(&between).is_none_or(|it| it.lower < stop.given.lower) {
+        let latest = Moment { upper: cx.now.upper - cx.now.since(stop.given).least, ..stop.given };
+        cx.log.record(Op::Stream(StreamChange::LateFence { between, given: Some(latest) }));
     }
     // A late stop does not say whether its client has sent ids, so it counts as if that had.
     if let (Party::Client(client), Some(key)) = (party, stop.from.key_name())
@@ -174,6 +168,34 @@ pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop
     {
         send_ids::add_fence(cx, owed.slot, IdFence { key: (**key).into(), client, at: stop.given.lower });
     }
+}
+
+#[inline]
+fn late_fence(state: &State, id: MessageId, message: &Message) -> Option<Moment> {
+    let fences = &state.added.late_fences;
+    (!fences.is_empty()).then(|| fences.get(&(id.stream.party, message.sender, message.target)).copied())?
+}
+
+/// Whether a message that has only now arrived may have been sent before a late stop. The clocks' doubt grows with the
+/// wait, so this is wider than what [`is_passed`] asks of one that waits.
+#[inline]
+pub(super) fn arrives_behind_late_stop(view: View, id: MessageId, message: &Message) -> bool {
+    !id.stream.track.is_safety()
+        && late_fence(view.state, id, message).is_some_and(|it| sent_before(message.given(), it, view.now))
+}
+
+/// The changes that drop the fences of late stops which no message can be behind, or else the oldest of too many.
+pub(in crate::leader) fn passed_late_fences(view: View) -> Vec<Op> {
+    let fences = &view.state.added.late_fences;
+    let mut all = Vec::from_iter(fences.iter().map(|(&between, given)| (given.lower, between)));
+    all.sort_unstable();
+    let excess = all.len().saturating_sub(LATE_FENCES_MAX);
+    let passed = all.into_iter().enumerate().filter(|&(place, (given, (party, _, slot)))| {
+        given + HORIZON <= view.now.lower
+            || !view.state.actors.contains_key(&slot) && !view.state.is_unborn(slot)
+            || place < excess && ordinary_streams(view.state, party).next().is_none()
+    });
+    passed.map(|(_, (_, between))| Op::Stream(StreamChange::LateFence { between, given: None })).collect()
 }
 
 /// Those on which [`fence_earlier`] may need a fence.
@@ -212,6 +234,8 @@ pub(in crate::leader) fn is_superseded(view: View, id: MessageId, message: &Mess
 #[inline]
 pub(in crate::leader) fn is_passed(view: View, id: MessageId, message: &Message) -> bool {
     is_fenced(view.state, id, message)
+        || late_fence(view.state, id, message)
+            .is_some_and(|it| !id.stream.track.is_safety() && message.given().upper <= it.upper)
         || message.send_id.is_some()
             && (has_fenced_repeat(view.state, id) || send_ids::is_fenced(view, id, message))
 }

@@ -1,6 +1,6 @@
 //! Whether a message may be delivered at all, however much room there is.
 
-use super::stops::is_passed;
+use super::stops::{arrives_behind_late_stop, is_passed};
 use crate::{
     BYTES_MAX, HORIZON, Part, Priority, Reason, SAFETY_BYTES_MAX, Span,
     leader::{
@@ -83,7 +83,9 @@ pub(in crate::leader) fn vet(
         Err(Reason::DeadlineTooFar)
     } else if part == Part::Latch && (message.group.is_some() || message.release > Span::ZERO) {
         Err(Reason::SafetyCannotWait)
-    } else if is_passed(view, id, message) && !rules.only_stops(view.actor(message.target), message.kind) {
+    } else if (is_passed(view, id, message) || arrives_behind_late_stop(view, id, message))
+        && !rules.only_stops(view.actor(message.target), message.kind)
+    {
         Err(Reason::Superseded)
     } else {
         rules.vet_keys(cx, id, message, part).map(|()| Vetted { priority, cost })

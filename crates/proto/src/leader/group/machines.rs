@@ -32,7 +32,7 @@ pub(in crate::leader) fn check(
             let (_, gateway) = view.state.gateway(endpoint).ok_or(Reason::NotAttached)?;
             // A new gateway hands over nothing until all that was sent to its predecessor has expired.
             if view.now.lower < gateway.clear_at
-                || !cx.presence.takes_commands(view.host.net, endpoint, gateway)
+                || !cx.presence.takes_commands(view.host.net.now(), endpoint, gateway)
             {
                 return Err(Reason::NotAttached);
             }

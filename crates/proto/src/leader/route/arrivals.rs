@@ -302,6 +302,10 @@ impl Router {
             }
             Err(reason) => reason,
         };
+        // A gateway's request may have brought a late stop, whose fence covers no plain message.
+        if id.stream.track.is_safety() {
+            self.admit_plain(cx);
+        }
         self.refuse(cx, id, &message, reason);
         false
     }

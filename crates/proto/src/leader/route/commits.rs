@@ -79,6 +79,9 @@ impl Router {
         let settled = self.sender.advance(cx.log.state(), &mut self.outbound, cx.host.net);
         self.sender.note_given_up(&mut cx.log, &settled);
         self.settle(cx, settled);
+        while let Some(id) = self.outbound.poll_late_extended() {
+            self.keep_late_stops(cx, id, 1);
+        }
         while let Some(id) = self.outbound.poll_late_ended() {
             cx.log.record(Op::Stream(StreamChange::Late { id, send: None }));
         }

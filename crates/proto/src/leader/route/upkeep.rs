@@ -66,6 +66,7 @@ impl Router {
             });
         let mut ops: Vec<_> = passed.map(|(&channel, _)| Op::Fence { channel, fence: None }).collect();
         ops.extend(send_ids::passed_fences(cx.view()));
+        ops.extend(crate::leader::admission::stops::passed_late_fences(cx.view()));
         let expired = cx.state().added.blamed.iter().filter(|(_, blame)| blame.keep <= cx.now.lower);
         ops.extend(expired.map(|(&id, _)| Op::Stream(crate::state::StreamChange::Blame { id, blame: None })));
         let is_gone =

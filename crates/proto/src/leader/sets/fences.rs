@@ -89,7 +89,7 @@ fn may_confirm_unfenced(view: View, set: SetId, fence: u32) -> bool {
     let cluster = &view.host.net.cluster;
     // A later gateway hears of the fence before it is welcomed. One that has been replaced may not.
     let may_lack = |it: Gateway| {
-        it.may_owe || it.client.is_some_and(|it| view.host.net.fence_of(Peer::Client(it)) < fence)
+        it.may_owe() || it.client.is_some_and(|it| view.host.net.fence_of(Peer::Client(it)) < fence)
     };
     let (listed, has_left) = (lists::members(cluster, set).1, cluster.growth.has_left(view.shard, set));
     let gateways = view.state.added.gateways.iter().filter(|(_, (_, gateway))| may_lack(*gateway));

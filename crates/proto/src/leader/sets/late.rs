@@ -27,7 +27,7 @@ use crate::{
     },
     net::frame::{Frame, Stamp},
     sets::{KeptStop, Stop, StopWord, Stopper},
-    state::{AlarmChange, Likeness, Op, StopTurn, Trace},
+    state::{AlarmChange, Likeness, Op, Presence, StopTurn, Trace},
     wire::stop::OwedStop,
 };
 
@@ -50,7 +50,8 @@ pub(in crate::leader) enum Taken {
 pub(super) fn take_witnessed(cx: &mut Context, stops: Vec<OwedStop>, stamp: Stamp, by: NodeId) {
     let shift = Shift { theirs: stamp.timeline(cx.host.net.drift_ppm()).at(cx.host.net.now()), ours: cx.now };
     let all = stops.into_iter().map(|it| shift.owed(it));
-    let noted = Vec::from_iter(all.filter(|it| take_stop(cx, it, false) != Taken::NotYet).map(|it| it.id));
+    let noted =
+        Vec::from_iter(all.filter(|it| take_stop(cx, it, false) != Taken::NotYet).map(|it| it.noted()));
     if noted.is_empty() {
         return;
     }
@@ -129,16 +130,30 @@ pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_t
 fn for_actor(view: View, owed: &OwedStop) -> Option<(Stop, Blob)> {
     let (actor, stop) = (view.actor(owed.slot), &owed.stop);
     let default = default_of(view, owed.slot, stop.kind, stop.scope)?;
-    let is_member = |set| {
-        lists::is_fixed(view, set)
-            || view.state.is_member(actor, set, spec(view, set), Some((stop.given, view.now)))
+    let given = match stop.scope.filter(|&set| !lists::is_fixed(view, set)) {
+        Some(set) => last_given_to_member(view, owed, set)?,
+        None => stop.given,
     };
     let payload = if stop.from == Stopper::Nobody { default } else { &stop.payload }.clone();
     let scope = stop.scope.filter(|&set| owed.holds_set || lists::is_fixed(view, set));
     let is_there = view.state.actors.contains_key(&actor.slot)
         || view.state.is_unborn(actor.slot) && stop.scope.is_none_or(|set| lists::is_fixed(view, set));
-    (owed.is_for_actor && is_there && stop.scope.is_none_or(is_member))
-        .then(|| (Stop { payload, scope, ..stop.clone() }, default.clone()))
+    (owed.is_for_actor && is_there).then(|| (Stop { payload, scope, given, ..stop.clone() }, default.clone()))
+}
+
+/// The latest time at which this stop of a dynamic set, or one that it stands for, may have been given to a member.
+fn last_given_to_member(
+    view: View,
+    &OwedStop { slot, ref stop, lasted, .. }: &OwedStop,
+    set: SetId,
+) -> Option<Moment> {
+    let is_member =
+        |given| view.state.is_member(view.actor(slot), set, spec(view, set), Some((given, view.now)));
+    match view.state.place(slot, set).map(|it| it.standing) {
+        _ if is_member(stop.given) => Some(stop.given),
+        Some(Presence::Left { at, .. }) if is_member(stop.given + (Span::ZERO - lasted)) => Some(at),
+        _ => None,
+    }
 }
 
 /// The fields of an actor's default stop in a set. `None` if a stop of that kind is not owed to it when it is late.

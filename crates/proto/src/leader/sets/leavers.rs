@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
-    holders::{self, has_holder, holder_of, holders},
+    holders::{self, holder_of, holders},
     holds::{HOLD, is_machine},
     is_in, lists,
     primary_owner::{fact, note_fact},
@@ -131,7 +131,7 @@ pub(super) fn knows_of_stop(view: View, set: SetId) -> bool {
             .any(|it| matches!(*it, Chore::Tell { set: of, is_stop: true, .. } if of == set))
 }
 
-/// The stops with holders that this shard knows a set to be under, and whether it may be under others too. A dynamic
+/// The stops with senders that this shard knows a set to be under, and whether it may be under others too. A dynamic
 /// set's trips are left to its primary owner. `None` if they are too many to list.
 pub(super) fn kept_stops(view: View, set: SetId) -> Option<(Vec<KeptStop>, bool)> {
     let (stops, left) = (Stops::new(view), StopList::Left(set));
@@ -160,16 +160,12 @@ pub(super) fn kept_stops(view: View, set: SetId) -> Option<(Vec<KeptStop>, bool)
     (KeptStop::all_fit(kept.iter()) && !view.state.is_full(left)).then_some((kept, has_others))
 }
 
-/// A member's rows that the set's new members must have too, each with its holder.
+/// A member's rows that the set's new members must have too, each with its holder: all that may be the set's, unless its
+/// primary owner keeps them.
 fn passed_on(view: View<'_>, set: SetId, slot: u32) -> impl Iterator<Item = (u64, &StopRow)> {
     let rows = view.state.stop_rows(slot).iter().filter(move |row| {
-        let is_trip = holders::is_trip(view, slot, row.stop.kind);
-        // A trip's resume ends a default stop and a hold, so neither can stand for another kind of stop beside it.
-        let is_beside_trip = !is_trip && view.host.rules.trips().of(view.actor(slot)).next().is_some();
-        // An edit that takes a member out of the set also takes it out of the rules that paired its stop.
         [Scope::Set(set), Scope::Unknown].contains(&row.scope)
-            && (row.paired != crate::state::Paired::No || has_holder(view, slot, row) || is_beside_trip)
-            && (lists::is_fixed(view, set) || !is_trip)
+            && (lists::is_fixed(view, set) || !holders::is_trip(view, slot, row.stop.kind))
     });
     rows.map(move |row| (holder_of(view, slot, row), row))
 }

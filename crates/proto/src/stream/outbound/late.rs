@@ -6,6 +6,9 @@
 //! a node reads only trips' stops from such a frame. A message keeps its number and its times, so it trips a gateway at
 //! most once, and a resume that was decided after it still ends it.
 //!
+//! Of like messages only the latest is kept. A dynamic set's then says how long they have lasted, so a member that has left
+//! meanwhile still gets it.
+//!
 //! # What it costs
 //!
 //! Each message goes once at once. After that only the latest of each [sort](Sort) is pressed, since that brakes its machine.
@@ -17,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Outbound;
 use crate::{
-    ActorId, Instant, Kind, Lane, SetId, Span, Ticket,
+    ActorId, Instant, Kind, Lane, Reason, SetId, Span, Ticket,
     net::{
         Net,
         frame::{Frame, Item, Stamp, StreamId, Submit},
@@ -25,7 +28,11 @@ use crate::{
     sets::{self, Listing},
     stream::{Epoch, Flight, Message, MessageId, Party, Status, StreamKey},
     timeouts::TRIP_AGE_MAX,
-    wire::{FRAME_BYTES_MAX, line::DEFAULT_STOP},
+    wire::{
+        FRAME_BYTES_MAX,
+        line::DEFAULT_STOP,
+        stop::{Noted, lasted_with},
+    },
 };
 
 /// The wait between repeats doubles from the first to the last.
@@ -46,6 +53,8 @@ pub(crate) struct LateSend {
     pub message: Message,
     ticket: Ticket,
     epoch: Epoch,
+    /// As in [`OwedStop`](crate::wire::stop::OwedStop::lasted).
+    lasted: Span,
 }
 
 /// A message's sender, target, scope and kind.
@@ -59,6 +68,7 @@ fn sort_of(message: &Message) -> Sort {
 #[derive(Debug, Default)]
 struct OfStream {
     kept: BTreeMap<u64, LateSend>,
+    /// Each in order.
     by_sort: BTreeMap<Sort, Vec<u64>>,
     /// Those that are to go with the next repeat.
     wanted: BTreeSet<u64>,
@@ -72,27 +82,38 @@ struct OfStream {
 }
 
 impl OfStream {
-    /// Gives the message that has made room for it.
-    fn add(&mut self, seq: u64, new: LateSend) -> Option<u64> {
-        let alike = self.by_sort.get(&sort_of(&new.message)).map_or(&[][..], |all| all);
-        let same = alike.iter().copied().filter(|it| self.kept[it].message.payload == new.message.payload);
-        let mut all = Vec::from_iter(same.chain([seq]));
-        all.sort_unstable();
-        // A dynamic set's first stop stays beside its latest, for a member that has left in between.
-        let keeps_first = Listing::of(new.message.kind).is_some_and(|it| it != Listing::Fixed);
-        let same = all[..all.len() - 1].get(usize::from(keeps_first)).copied();
-        if same == Some(seq) || self.kept.contains_key(&seq) {
-            return None;
+    /// Gives the message that has made room, and the one that has come to stand for it, if that has changed.
+    fn add(&mut self, seq: u64, new: LateSend) -> (Option<u64>, Option<u64>) {
+        if self.kept.contains_key(&seq) {
+            return (None, None);
         }
-        let oldest = || alike.iter().copied().min().filter(|_| alike.len() >= VARIANTS_MAX);
-        let first = || self.kept.keys().copied().next().filter(|_| self.kept.len() >= KEPT_MAX);
-        let old = same.or_else(oldest).or_else(first);
-        old.into_iter().for_each(|old| self.remove(old));
-        self.by_sort.entry(sort_of(&new.message)).or_default().push(seq);
+        let alike = self.by_sort.entry(sort_of(&new.message)).or_default();
+        let same = alike.iter().copied().find(|it| self.kept[it].message.payload == new.message.payload);
+        alike.insert(alike.partition_point(|&it| it < seq), seq);
+        let (dropped, heir) = match same {
+            Some(same) => (Some(same.min(seq)), Some(same.max(seq))),
+            None if alike.len() > VARIANTS_MAX => (Some(alike[0]), Some(alike[1])),
+            None => (self.kept.keys().copied().next().filter(|_| self.kept.len() >= KEPT_MAX), None),
+        };
         self.kept.insert(seq, new);
-        self.wanted.insert(seq);
-        (self.due, self.wait) = (Instant::LONG_AGO, FIRST_WAIT);
-        old
+        let heir = heir.filter(|&heir| dropped.is_some_and(|dropped| self.extend(heir, dropped)));
+        self.wanted.extend(heir.into_iter().chain([seq]));
+        dropped.into_iter().for_each(|it| self.remove(it));
+        if dropped != Some(seq) || heir.is_some() {
+            (self.due, self.wait) = (Instant::LONG_AGO, FIRST_WAIT);
+        }
+        (dropped, heir)
+    }
+
+    /// Makes a dynamic set's broadcast stand for an earlier one too. False if that changes nothing.
+    fn extend(&mut self, heir: u64, earlier: u64) -> bool {
+        let [own, earlier] =
+            [heir, earlier].map(|it| (self.kept[&it].message.given(), self.kept[&it].lasted));
+        let heir = self.kept.get_mut(&heir).expect("it is kept");
+        if Listing::of(heir.message.kind).is_some_and(|it| it != Listing::Fixed) {
+            heir.lasted = lasted_with(own, earlier);
+        }
+        heir.lasted > own.1
     }
 
     fn remove(&mut self, seq: u64) {
@@ -116,7 +137,7 @@ impl OfStream {
             self.backlog_at = Some(now);
             self.backlog_wait = (self.backlog_wait * 2).clamp(FIRST_BACKLOG_WAIT, LAST_WAIT);
         } else if !self.is_cut {
-            self.wanted.extend(self.by_sort.values().filter_map(|alike| alike.iter().max()));
+            self.wanted.extend(self.by_sort.values().filter_map(|alike| alike.last()));
         }
         let (mut taken, mut bytes) = (Vec::new(), 0);
         while bytes < REPEAT_BYTES_MAX
@@ -146,6 +167,8 @@ pub(super) struct Late {
     logged: BTreeSet<MessageId>,
     /// Those of them that need no further repeat.
     ended: Vec<MessageId>,
+    /// Those that have come to stand for earlier ones since a shard last logged them.
+    extended: BTreeSet<MessageId>,
 }
 
 impl Late {
@@ -161,32 +184,39 @@ impl Late {
         // A gateway asks for its default stops until it has their commands.
         let may_trip = matches!(id.stream.party, Party::Shard(_)) && flight.message.kind != DEFAULT_STOP;
         if status.settles_stop() {
-            self.settle(id);
+            // The target may have been a member for the earlier ones that this one stands for.
+            let is_own_only = matches!(status, Status::Refused(why) if **why == Reason::NotAMember);
+            self.settle(if is_own_only { Noted { name: id, lasted: Span::ZERO } } else { Noted::wholly(id) });
         } else if may_trip && !flight.withdrawn && !matches!(status, Status::Accepted | Status::BestEffort) {
             // Its first report has put it here, and it may have been noted since.
             if *status != (Status::Unconfirmed { last: true }) || flight.is_untold() {
-                let send =
-                    LateSend { message: flight.message.clone(), ticket: flight.ticket, epoch: flight.epoch };
-                self.add(id, send);
+                let (message, lasted) = (flight.message.clone(), Span::ZERO);
+                self.add(id, LateSend { message, ticket: flight.ticket, epoch: flight.epoch, lasted });
             }
         }
     }
 
     fn add(&mut self, MessageId { stream, seq }: MessageId, send: LateSend) {
-        if let Some(seq) = self.streams.entry(stream).or_default().add(seq, send) {
-            self.ended.extend(self.logged.take(&MessageId { stream, seq }));
-        }
+        let (dropped, heir) = self.streams.entry(stream).or_default().add(seq, send);
+        self.extended.extend(heir.map(|seq| MessageId { stream, seq }));
+        dropped.into_iter().for_each(|seq| self.end(MessageId { stream, seq }));
     }
 
-    fn settle(&mut self, id @ MessageId { stream, seq }: MessageId) {
-        if let Some(all) = self.streams.get_mut(&stream) {
+    fn settle(&mut self, Noted { name: id @ MessageId { stream, seq }, lasted }: Noted<MessageId>) {
+        let Some(all) = self.streams.get_mut(&stream) else { return };
+        all.backlog_wait = FIRST_BACKLOG_WAIT;
+        if all.kept.get(&seq).is_some_and(|it| it.lasted <= lasted) {
             all.remove(seq);
-            all.backlog_wait = FIRST_BACKLOG_WAIT;
-            self.ended.extend(self.logged.take(&id));
             if all.kept.is_empty() {
                 self.streams.remove(&stream);
             }
+            self.end(id);
         }
+    }
+
+    fn end(&mut self, id: MessageId) {
+        self.extended.remove(&id);
+        self.ended.extend(self.logged.take(&id));
     }
 
     #[inline]
@@ -197,14 +227,16 @@ impl Late {
 
 impl Outbound {
     /// The log has these late messages, or they are no trips.
-    pub(crate) fn handle_noted(&mut self, stream: StreamId, seqs: &[u64]) {
-        seqs.iter().for_each(|&seq| self.late.settle(MessageId { stream: stream.at_sender(), seq }));
+    pub(crate) fn handle_noted(&mut self, stream: StreamId, seqs: &[Noted<u64>]) {
+        for &Noted { name: seq, lasted } in seqs {
+            self.late.settle(Noted { name: MessageId { stream: stream.at_sender(), seq }, lasted });
+        }
     }
 
     /// The tickets of those among these messages that it still repeats.
-    pub(crate) fn late_tickets(&self, stream: StreamId, seqs: &[u64]) -> Vec<Ticket> {
+    pub(crate) fn late_tickets(&self, stream: StreamId, seqs: &[Noted<u64>]) -> Vec<Ticket> {
         let all = self.late.streams.get(&stream.at_sender());
-        seqs.iter().filter_map(|seq| Some(all?.kept.get(seq)?.ticket)).collect()
+        seqs.iter().filter_map(|it| Some(all?.kept.get(&it.name)?.ticket)).collect()
     }
 
     pub(crate) fn all_late_tickets(&self) -> impl Iterator<Item = Ticket> {
@@ -224,7 +256,15 @@ impl Outbound {
         };
         let (to, kind) = (ActorId { shard, slot: *target }, *kind);
         let (kind, payload) = sets::unwrap(kind, payload).map_or((kind, &payload[..]), |it| (it.1, it.2));
-        (is_stop(to, kind, payload) && self.late.logged.insert(id)).then(|| send.clone())
+        is_stop(to, kind, payload).then(|| {
+            self.late.logged.insert(id);
+            send.clone()
+        })
+    }
+
+    /// The next that must be logged anew, since the log may be about to lose one that it stands for.
+    pub(crate) fn poll_late_extended(&mut self) -> Option<MessageId> {
+        self.late.extended.pop_first()
     }
 
     pub(crate) fn poll_late_ended(&mut self) -> Option<MessageId> {
@@ -246,13 +286,14 @@ impl Outbound {
             let published = self.flows.get(stream).map_or(u64::MAX, |flow| flow.published);
             let mut frames = Vec::<Submit>::new();
             for seq in all.take_repeat(stamp.at, published) {
-                let LateSend { message, ticket, epoch } = &all.kept[&seq];
+                let LateSend { message, ticket, epoch, lasted } = &all.kept[&seq];
                 let takes_it = |it: &Submit| {
-                    (it.range().end, it.epoch) == (seq, *epoch) && it.bulk_bytes() < FRAME_BYTES_MAX
+                    (it.range().end, it.epoch, it.lasted()) == (seq, *epoch, *lasted)
+                        && it.bulk_bytes() < FRAME_BYTES_MAX
                 };
                 if !frames.last().is_some_and(takes_it) {
                     let stream = StreamId { from: self.me, to: stream.party, track: stream.track };
-                    frames.push(Submit::late(stream, self.leader, stamp, (seq, *epoch)));
+                    frames.push(Submit::late(stream, self.leader, stamp, (seq, *epoch, *lasted)));
                 }
                 let frame = frames.last_mut().expect("there is one now");
                 frame.items.push(Item { message: message.clone(), after: Vec::new(), large: 0 });

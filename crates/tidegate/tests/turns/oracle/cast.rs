@@ -90,6 +90,10 @@ pub(super) struct Drive {
     pub by: String,
     pub heeds_flags: bool,
 }
+/// Moves the machine whatever the flags say, so only being superseded keeps it from that. It has the number of the
+/// stop that its client sends next.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Job(pub usize);
 #[derive(Serialize, Deserialize)]
 pub(super) struct Heartbeat;
 /// Arms the alarm that stops.
@@ -98,9 +102,9 @@ pub(super) struct Watch;
 /// Arms the alarm that resumes.
 #[derive(Serialize, Deserialize)]
 pub(super) struct Wake;
-/// What those demands expect, and never get.
+/// What those demands expect, and never get. It does nothing, so the foreman sends it to see whether a new cart lives.
 #[derive(Serialize, Deserialize)]
-struct Answer;
+pub(super) struct Answer;
 
 /// The only command.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -111,6 +115,7 @@ pub(super) enum Move {
     },
     /// What every safety resume's handler sends.
     Unbrake,
+    Job(usize),
 }
 
 /// What a cart tells the foreman.
@@ -125,6 +130,7 @@ messages!(
     Do = "do",
     Creep = "creep",
     Drive = "drive",
+    Job = "job",
     Heartbeat = "heartbeat",
     Watch = "watch",
     Wake = "wake",
@@ -276,6 +282,7 @@ handlers! {
     Do => |cart, Do(task), cx| cart.perform(task, cx),
     Creep => |cart, _, cx| move_unless(cart.is_stopped(cx)?, Move::Creep, cx),
     Drive => |cart, it, cx| move_unless(it.heeds_flags && cart.is_stopped(cx)?, Move::Drive { by: it.by }, cx),
+    Job => |_, Job(number), cx| move_unless(false, Move::Job(number), cx),
     Pause => |cart, _, _| set(&mut cart.is_paused, true),
     Proceed => |cart, _, _| set(&mut cart.is_paused, false),
     Heartbeat => |_, _, _| Ok(()),

@@ -134,7 +134,8 @@ impl Trial {
         self.terminal.note_default_stop(Scope::Cart(cart), "it is new");
         self.apply(&(cart_entry(home, &sets) + MOTORS));
         let now = self.terminal.now();
-        self.terminal.record.stays.extend(sets.map(|set| Stay::applied(cart, set, asked, now)));
+        self.terminal.record.stays.extend(sets.map(|set| Stay::new(cart, set, asked, now)));
+        self.terminal.record.births.insert(cart, NEVER);
         self.terminal.carts += 1;
         self.terminal.start_gateway(cart, &format!("motor/{cart}"));
     }
@@ -154,7 +155,7 @@ impl Trial {
         let (now, stays) = (self.terminal.now(), &mut self.terminal.record.stays);
         match stays.iter_mut().rfind(|it| it.cart == cart && it.set == "quay") {
             Some(stay) if leaves => stay.gone = now,
-            _ => stays.push(Stay::applied(cart, "quay", asked, now)),
+            _ => stays.push(Stay::new(cart, "quay", asked, now)),
         }
         self.terminal.run(secs(2));
         self.unpark(cart);

@@ -14,11 +14,12 @@ use super::cast::{Family, Scope};
 /// 2. One table for each actor says what stands.
 /// 3. A trip's stop is owed until a leader has logged it.
 /// 4. Success needs a word, and a word lapses.
+/// 5. A stop counts from its date, whatever happens before it arrives.
 #[derive(Clone, Copy)]
 pub(super) struct Rules<'a>(pub &'a str);
 
 impl Rules<'_> {
-    /// Rule 0 stands for what needs none of the four.
+    /// Rule 0 stands for what needs none of them.
     pub(super) fn has(self, rule: u8) -> bool {
         rule == 0 || self.0.as_bytes().contains(&(b'0' + rule))
     }
@@ -65,6 +66,12 @@ pub(super) enum Twist {
     Repeated,
     Large,
     Grouped,
+    /// Its key has just sent a job that waits.
+    BehindJob,
+    /// It is repeated, while the operator resumes and the subject leaves or joins.
+    HeldDown,
+    /// A cart has just been added.
+    AtBirth,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -175,7 +182,8 @@ impl Draw {
         // Only rule 2 lets anyone end an alarm's paired stop.
         routes.retain(|&it| it != Alarm || rules.has(2) || ![P::Sender, P::Field].contains(&pairing));
         let twists = [(0, Repeated), (0, Large), (1, Backdated), (1, Overdue), (2, Grouped)];
-        let mut twists = some(rng, rules.allow(&twists), 0..3);
+        let dated = [(5, BehindJob), (5, HeldDown), (5, AtBirth)];
+        let mut twists = some(rng, rules.allow(&[&twists[..], &dated].concat()), 0..3);
         let changes =
             [(0, Join), (0, Join), (0, Park), (0, Restore), (2, Leave), (2, Cross), (2, Add), (2, Move)];
         let rarer = [(2, Revoke), (2, Edit), (2, RetireRaiser), (4, Retire), (4, Endpoint), (4, Displace)];
@@ -189,7 +197,11 @@ impl Draw {
             routes.push(pick(rng, &[TimerTurn, SafetyTimerTurn]));
             twists.push(Overdue);
         }
+        if theme == Some('5') {
+            twists = vec![pick(rng, &dated).1];
+        }
         let finale = match theme {
+            Some('5') if twists != [AtBirth] => Some(pick(rng, &[CutOff, CutOff, CutFromZone, OneNodeOnly])),
             Some('3') => Some(pick(rng, &[CutOff, CutOff, CutOff, Blackout, CutFromZone, OneNodeOnly])),
             Some('4') => Some(Island),
             _ => None,
@@ -203,11 +215,14 @@ impl Draw {
         let sets = ["yard", "yard", "yard", "terminal", "quay", "berth"].map(set);
         let mut scopes = vec![pick(rng, &sets[..5])];
         scopes.extend(some(rng, [&sets[2..], &[Scope::Cart(subject)]].concat(), 0..3));
+        if theme == Some('5') && twists == [HeldDown] {
+            scopes = vec![set("yard")];
+        }
         if finale == Some(Island) {
             scopes.extend([set("terminal"), Scope::Cart(subject)]);
         }
         Self {
-            has_trip: !is_rare(rng, 2),
+            has_trip: !(is_rare(rng, 2) || theme == Some('5') && finale.is_none() && rng.bool()),
             pairing,
             pairs_only_in_yard: is_rare(rng, 2) && [P::Sender, P::Field].contains(&pairing),
             second_family: is_rare(rng, 2).then(|| pick(rng, &[Family::Halt, Family::Pause])),

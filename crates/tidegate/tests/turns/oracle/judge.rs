@@ -1,5 +1,5 @@
 //! A move is handed over only if every stop that binds the machine has a resume that may end it, was decided later, and
-//! could reach it.
+//! could reach it. A job that a stop's client has sent before it never follows that stop, whatever resumes there are.
 //!
 //! Where the record leaves a time or a membership in doubt, the doubt counts for the product.
 
@@ -15,8 +15,6 @@ use super::{
 const GATEWAY_GRACE: Span = Span::millis(100);
 /// A trip's stop has arrived once the network has been calm for this long.
 const CALM: Span = Span::secs(5);
-/// A machine may be unborn for this long after `apply` has put it into a set.
-const BIRTH: Span = Span::secs(2);
 
 /// Why a stop binds a machine.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -84,10 +82,16 @@ impl<'a> Judge<'a> {
     pub(super) fn first_forbidden_move(&self) -> Option<Violation> {
         let bindings = self.bindings();
         self.record.moves.iter().find_map(|(at, cart, what)| {
-            let forbids =
-                |it: &&Binding| it.cart == *cart && self.bars(it.stop, what) && self.stands(it, *at);
+            let forbids = |it: &&Binding| {
+                it.cart == *cart
+                    && match *what {
+                        Move::Job(stop) => it.number == stop && self.supersedes(it, *at),
+                        _ => self.bars(it.stop, what) && self.stands(it, *at),
+                    }
+            };
             let binding = bindings.iter().filter(forbids).min_by_key(|it| it.ground as u8)?;
             let (flaw, reasons) = self.explain(binding, *at);
+            let flaw = if let Move::Job(_) = what { "EarlierJob".into() } else { flaw };
             let (kind, text) = (format!("Moved/{flaw}/{:?}", binding.ground), format!("is handed {what:?}"));
             Some(Violation {
                 kind,
@@ -124,7 +128,12 @@ impl<'a> Judge<'a> {
                     for stay in self.record.stays.iter().filter(|it| it.set == *set) {
                         let entered = if stay.confirmed < stop.given { Span::ZERO } else { stay.asked };
                         for (ground, from) in self.grounds_in_set(stop, stay) {
-                            bind(stay.cart, ground, from.filter(|&from| from < stay.left), entered);
+                            // A late stop is for those who were members when it was given.
+                            let is_kept =
+                                ground == Ground::Calm && stay.is_dynamic() && entered == Span::ZERO;
+                            let is_in =
+                                |&from: &Span| stay.left > if is_kept { stop.surely_given } else { from };
+                            bind(stay.cart, ground, from.filter(is_in), entered);
                         }
                     }
                 }
@@ -145,7 +154,7 @@ impl<'a> Judge<'a> {
         };
         let is_had = self.is_trip(stop) && self.reached_set(stop, stay).is_some_and(|at| at <= stay.asked);
         // A trip's stop is kept for a member that is not yet born. Any other stop must fail, by rule 4.
-        let may_be_unborn = stay.is_applied && stop.given < stay.confirmed + BIRTH;
+        let may_be_unborn = self.record.births.get(&stay.cart).is_some_and(|&born| stop.given < born);
         // Until then a dynamic set may truly be empty. Its sender is told so, and such a set remembers only trips.
         let was_empty = stay.is_dynamic() && stop.outcomes.values().all(|it| is_no_member(&it.1));
         let is_meant =
@@ -197,6 +206,15 @@ impl<'a> Judge<'a> {
             }
             _ => true,
         }
+    }
+
+    /// Whether its machine has had this safety message, which was sent to it, by that time.
+    fn supersedes(&self, binding: &Binding, at: Span) -> bool {
+        matches!(binding.ground, Ground::Delivered | Ground::Calm)
+            && binding.entered == Span::ZERO
+            && binding.stop.family != Family::Pause
+            && binding.from + GATEWAY_GRACE < at
+            && !self.is_lost(binding, at)
     }
 
     fn stands(&self, binding: &Binding, at: Span) -> bool {

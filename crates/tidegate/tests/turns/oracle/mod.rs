@@ -1,9 +1,9 @@
 //! One swarm for all stops, judged only by calls, outcomes and what gateways were handed.
 //!
 //! It is written from the manual. [`judge`] says which moves are forbidden, and [`ending`] that every stop can be ended.
-//! [`draw`] lists what a seed may vary, and the four rules that it can be held to.
+//! [`draw`] lists what a seed may vary, and the rules that it can be held to.
 //!
-//! `RULES=123 SEEDS=0..10000 cargo test -p tidegate --test turns oracle::chosen -- --ignored --nocapture` runs more, on
+//! `SEEDS=0..10000 cargo test -p tidegate --test turns oracle::chosen -- --ignored --nocapture` runs more, on
 //! every core. It shortens the story of one failure of each kind, unless `STORIES` is `whole` or `none`.
 
 mod cast;
@@ -53,6 +53,11 @@ fn success_needs_a_word_and_a_word_lapses() {
     hold_to("4");
 }
 
+#[test]
+fn a_stop_counts_from_its_date() {
+    hold_to("35");
+}
+
 /// A timer's resume follows its own actor's later stop, and a late stop follows a full outage. A machine that is being
 /// added inherits an unpaired `halt`, and an actor's paired stop beside that actor's alarm. Stops meet edits.
 #[test]
@@ -83,5 +88,10 @@ fn chosen_rules_and_seeds() {
         _ => Stories::Shortened,
     };
     let threads = std::thread::available_parallelism().map_or(1, Into::into);
-    search(Rules(&variable("RULES", "1234")), first.parse().unwrap()..end.parse().unwrap(), threads, stories);
+    search(
+        Rules(&variable("RULES", "12345")),
+        first.parse().unwrap()..end.parse().unwrap(),
+        threads,
+        stories,
+    );
 }

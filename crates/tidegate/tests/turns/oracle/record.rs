@@ -109,17 +109,11 @@ pub(super) struct Stay {
     pub left: Span,
     /// When it was surely out of a fixed set.
     pub gone: Span,
-    /// Whether `apply` put it there.
-    pub is_applied: bool,
 }
 
 impl Stay {
     pub(super) fn new(cart: u32, set: &str, asked: Span, confirmed: Span) -> Self {
-        Self { cart, set: set.into(), asked, confirmed, left: NEVER, gone: NEVER, is_applied: false }
-    }
-
-    pub(super) fn applied(cart: u32, set: &str, asked: Span, agreed: Span) -> Self {
-        Self { is_applied: true, ..Self::new(cart, set, asked, agreed) }
+        Self { cart, set: set.into(), asked, confirmed, left: NEVER, gone: NEVER }
     }
 
     pub(super) fn is_dynamic(&self) -> bool {
@@ -133,6 +127,8 @@ pub(super) struct Record {
     pub stays: Vec<Stay>,
     /// Each with its time and its cart.
     pub moves: Vec<(Span, u32, Move)>,
+    /// When each cart that `apply` has added was first seen to live, or [`NEVER`].
+    pub births: BTreeMap<u32, Span>,
     /// Faults and changes of the layout, in the order of their starts.
     pub unrest: Vec<Range<Span>>,
     /// Each pairing, with the time in which it may have been in force.

@@ -8,7 +8,7 @@ use tidegate_sim::Backup;
 
 use super::{
     cast::{Family, Scope},
-    draw::{Fault, HOLDERS, OPERATOR, Route, STOP_ONLY, Twist, pick},
+    draw::{Change, Fault, HOLDERS, OPERATOR, Route, STOP_ONLY, Twist, pick},
     record::{Call, NEVER, Sender},
     terminal::Terminal,
 };
@@ -126,7 +126,9 @@ impl Trial {
         call.family = draw.second_family.filter(|_| rng.bool()).unwrap_or(Family::Stop);
         call.deadline = call.asked + Span::from(within);
         let terms = if call.family == Family::Pause { Terms::control(within) } else { Terms::safety(within) };
-        let twist = rng.choice(&draw.twists).filter(|_| call.is_stop && rng.bool());
+        let twist = rng.choice(&draw.twists).filter(|_| {
+            call.is_stop && (rng.bool() || matches!(draw.twists[..], [Twist::BehindJob | Twist::HeldDown]))
+        });
         match twist.copied() {
             Some(twist @ (Twist::Backdated | Twist::Overdue)) => {
                 let age =
@@ -140,6 +142,19 @@ impl Trial {
                 self.terminal.send(Call { is_large: true, ..call }, terms);
             }
             Some(Twist::Repeated) => self.repeat(call, terms),
+            Some(Twist::HeldDown) => self.hold_down(call, terms),
+            Some(Twist::BehindJob) if let Sender::Key(key) = call.sender => {
+                // It is due once a late stop has surely arrived.
+                let calm = self.terminal.record.unrest.iter().map(|it| it.end).fold(call.asked, Span::max);
+                let cart = if let Scope::Cart(cart) = call.scope { cart } else { draw.subject };
+                self.terminal.send_job(key, cart, (calm - call.asked).to_duration() + millis(5500));
+                self.terminal.send(call, terms);
+            }
+            Some(Twist::AtBirth) if self.terminal.carts < 7 => {
+                self.make(Change::Add, 0);
+                self.terminal.run(millis(self.rng.u64(1..2000)));
+                self.press_again(&call, terms);
+            }
             Some(Twist::Grouped) if call.family == Family::Pause && !draw.has_narrow_keys => {
                 let carts = [draw.subject, (draw.subject + rng.u32(1..4)) % 4];
                 call.remark += &format!(", in a group with cart {}", carts[1]);
@@ -152,10 +167,35 @@ impl Trial {
     /// As a button does that waits for its stop to be delivered.
     fn repeat(&mut self, call: Call, terms: Terms) {
         for _ in 0..self.rng.u8(2..5) {
-            let (now, first) = (self.terminal.now(), call.clone());
-            let deadline = now + (first.deadline - first.asked);
-            self.terminal.send(Call { asked: now, given: now, surely_given: now, deadline, ..first }, terms);
+            self.press_again(&call, terms);
             self.terminal.run(millis(self.rng.u64(20..200)));
         }
+    }
+
+    fn hold_down(&mut self, call: Call, terms: Terms) {
+        let members = self.terminal.record.stays.iter().filter(|it| it.set == "yard" && it.left == NEVER);
+        let cart =
+            self.rng.choice(Vec::from_iter(members.map(|it| it.cart))).unwrap_or(self.terminal.draw.subject);
+        for _ in 0..self.rng.u8(3..6) {
+            self.press_again(&call, terms);
+            self.terminal.run(millis(self.rng.u64(20..100)));
+            match self.rng.u8(..3) {
+                0 => self.make(Change::Leave, cart),
+                1 => {
+                    let resume =
+                        Call::new(false, Sender::Key(OPERATOR), call.scope.clone(), self.terminal.now());
+                    self.terminal.send(Call { by: call.by.clone(), ..resume }, Terms::safety(millis(50)));
+                }
+                _ => {}
+            }
+            self.terminal.run(millis(self.rng.u64(20..100)));
+        }
+    }
+
+    fn press_again(&mut self, first: &Call, terms: Terms) {
+        let now = self.terminal.now();
+        let deadline = now + (first.deadline - first.asked);
+        self.terminal
+            .send(Call { asked: now, given: now, surely_given: now, deadline, ..first.clone() }, terms);
     }
 }

@@ -1,12 +1,12 @@
-//! Failures that seeds have found and that are still open, and their controls.
+//! Failures that seeds have found, told so that no change of timing moves them, and faults that are planted for the judge.
 
 use fastrand::Rng;
-use tidegate::{NodeId, prelude::*};
+use tidegate::{NodeId, Reason, Span, prelude::*};
 
 use super::{
     cast::Scope,
-    draw::{Change, Draw, HOLDERS, OPERATOR, Pairing, Route, Rules, ZONES},
-    record::{Call, Sender},
+    draw::{Change, Draw, HOLDERS, OPERATOR, Pairing, Route, Rules, STOP_ONLY, ZONES},
+    record::{Call, Sender, Stay},
     steps::Trial,
     terminal::Terminal,
 };
@@ -127,5 +127,41 @@ fn an_interlock_that_comes_back_closed_is_listed() {
             trial.make(Change::Revoke, 2);
         }
         judge(trial);
+    }
+}
+
+/// A key that cannot resume stops a set to which a cart is being added, at each stage of that.
+#[test]
+fn a_cart_that_is_being_added_gets_its_sets_stop_that_is_no_trip() {
+    for wait in (0..2400).step_by(300) {
+        let mut trial = begin(false, Pairing::None);
+        trial.make(Change::Add, 0);
+        trial.terminal.run(millis(wait));
+        let stop =
+            Call::new(true, Sender::Key(STOP_ONLY), Scope::Set("terminal".into()), trial.terminal.now());
+        trial.terminal.send(stop, Terms::safety(millis(200)));
+        judge(trial);
+    }
+}
+
+/// The record is made to say that the yard was empty for a stop, which in truth was never sent.
+#[test]
+fn the_judge_believes_that_a_set_is_empty_only_until_its_new_member_lives() {
+    for is_born in [false, true] {
+        let mut trial = begin(false, Pairing::None);
+        trial.make(Change::Add, 0);
+        let (added, terminal) = (trial.terminal.now(), &mut trial.terminal);
+        terminal.run(secs(5));
+        let born = terminal.record.births[&4];
+        assert!(added < born && born < terminal.now());
+        terminal.record.stays.retain(|it| it.set != "yard");
+        terminal.record.stays.push(Stay::new(4, "yard", added, added));
+        let at = born + Span::millis(if is_born { 1 } else { -1 });
+        let mut stop = Call::new(true, Sender::Key(1), Scope::Set("yard".into()), at);
+        stop.recipients = Some(1);
+        stop.outcomes.insert(4, (at, Outcome::Refused(Reason::NotAMember)));
+        terminal.record.calls.push(stop);
+        let kind = trial.end(RULES).map(|it| it.kind);
+        assert_eq!(kind.is_some_and(|it| it.ends_with("/SetDelivered")), is_born);
     }
 }

@@ -54,6 +54,8 @@ pub(super) struct Terminal {
     tickets: BTreeMap<(ClientId, Ticket), usize>,
     /// The call that each send of a cart is.
     raised: BTreeMap<(ActorId, Ticket), usize>,
+    /// The cart to which each of the foreman's looks at a new one went.
+    looks: BTreeMap<(ClientId, Ticket), u32>,
     probed: Span,
     /// Just after a step, the carts are asked to move more often.
     pub stirred: Span,
@@ -81,7 +83,7 @@ impl Terminal {
         world.nodes().for_each(|it| world.restart(it));
         let client = start_foreman(&mut world, &foreman);
         let keys = std::array::from_fn(|key| world.add_client_with_key(KEYS[key], grant(&draw, key, false)));
-        let (record, gateways, tickets, raised, stirred) = Default::default();
+        let (record, gateways, tickets, raised, looks, stirred) = Default::default();
         let mut terminal = Self {
             world,
             draw,
@@ -97,6 +99,7 @@ impl Terminal {
             directories,
             tickets,
             raised,
+            looks,
             probed: Span::secs(2),
             stirred,
         };
@@ -299,8 +302,30 @@ impl Terminal {
             if self.now() >= self.probed + period {
                 self.probe();
             }
+            self.look_for_births();
             self.world.run_to(end.min(self.probed + period).min(self.now() + Span::millis(100)));
         }
+    }
+
+    fn look_for_births(&mut self) {
+        if self.record.births.values().all(|&it| it != NEVER) {
+            return;
+        }
+        self.collect_reports(self.foreman);
+        let unborn = self.record.births.iter().filter(|it| *it.1 == NEVER).map(|it| *it.0);
+        for cart in Vec::from_iter(unborn.filter(|&it| !self.record.is_retired(it))) {
+            let ticket = self.tell(9, cart, &Answer, Terms::control(millis(50)));
+            self.looks.extend(ticket.map(|it| ((self.foreman, it), cart)));
+        }
+    }
+
+    /// Has a key send a cart a job that waits for this long.
+    pub(super) fn send_job(&mut self, key: usize, cart: u32, wait: Duration) {
+        let (client, names, job) = (self.keys[key], self.names(self.keys[key]), Job(self.record.calls.len()));
+        let Ok(to) = names.nth::<Cart>(cart) else { return };
+        let terms = Terms::control(wait + secs(1)).release(wait);
+        self.world.with_client(client, |it, now| _ = Session::new(it, &names, now).send(to, &job, terms));
+        self.remark(format!("{} sends cart {cart} a job for {wait:?} later", KEYS[key]));
     }
 
     pub(super) fn probe(&mut self) {
@@ -360,6 +385,11 @@ impl Terminal {
             }
         }
         for (at, report) in journal.reports.drain(..).filter(|it| it.1.outcome != Outcome::Accepted) {
+            if let (Some(cart), Outcome::Delivered(_)) =
+                (self.looks.get(&(client, report.ticket)), &report.outcome)
+            {
+                self.record.births.entry(*cart).and_modify(|born| *born = at.min(*born));
+            }
             let (Some(&call), Address::Actor(to)) = (self.tickets.get(&(client, report.ticket)), report.to)
             else {
                 continue;
@@ -436,8 +466,8 @@ fn grant(draw: &Draw, key: usize, may_resume: bool) -> Grant {
         return Grant::everything();
     }
     let names = |all: &[&str]| Vec::from_iter(all.iter().map(|it| it.to_string()));
-    let kinds = ["stop", "halt", "pause", "resume", "go", "proceed"];
-    let kinds = Kinds::Only(names(if key == STOP_ONLY && !may_resume { &kinds[..3] } else { &kinds }));
+    let kinds = ["stop", "halt", "pause", "job", "resume", "go", "proceed"];
+    let kinds = Kinds::Only(names(if key == STOP_ONLY && !may_resume { &kinds[..4] } else { &kinds }));
     let targets = Some(names(if draw.has_narrow_keys {
         &["yard"]
     } else {
