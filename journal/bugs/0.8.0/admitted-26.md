@@ -1,11 +1,13 @@
-# admitted-26: `status` does not show that a gateway cannot reach its fallback nodes
+# admitted-26: `status` did not show that a gateway cannot reach its fallback nodes
 
-Status: open
+Status: fixed
 
-Found in 0.8.0 by an outside test (a model), as the second case of [admitted-17](admitted-17.md). No fix has been tried.
+An outside test (a model) found it in 0.8.0, as the second case of [admitted-17](admitted-17.md). A firewall stood between a gateway and the zone that stands in for its own. Nothing showed after 30 s, in 2 of 2 runs, though its machine could not be braked while its own zone was down.
 
-- **Takes:** A firewall between a gateway and the nodes of the zone that stands in for its own.
-- **Seen:** Nothing shows after 30 s, in 2 of 2 runs. Its machine could not be braked while its own zone was down.
-- **Likely fix:** Have each gateway say in its calls whether its fallback nodes answer.
+**Cause.** Only the gateway knew that its calls went unanswered.
 
-Test: `testing/bugs/run.py admitted-26` is expected to fail.
+**Fix.** Its calls to its replicas say so once no fallback node has answered for 3 s. `status` and the live page list it. The exit code stays 0, since the machine can be braked now.
+
+**Cost.** One byte in each call.
+
+**Test.** `testing/bugs/run.py admitted-26`.

@@ -13,7 +13,7 @@ use crate::{
     timeouts::GATEWAY_SILENT_AFTER,
     wire::{
         Status,
-        gateway::{Bars, HandOver, Intake},
+        gateway::{Bars, HandOver, Intake, Unheard},
     },
 };
 
@@ -24,7 +24,7 @@ const TRIPPED_AFTER: Span = Span::millis(500);
 pub(crate) struct Call {
     pub epoch: AttachmentEpoch,
     pub at: Instant,
-    is_deaf: bool,
+    pub unheard: Unheard,
     pub intake: Intake,
     tripped_since: Option<Instant>,
     /// Its program has taken a trip since this call.
@@ -44,13 +44,13 @@ impl Presence {
         &mut self,
         now: Instant,
         (endpoint, epoch): (EndpointId, AttachmentEpoch),
-        is_deaf: bool,
+        unheard: Unheard,
         intake: Intake,
     ) {
         let earlier =
             self.calls.get(&endpoint).filter(|call| call.epoch == epoch).and_then(|call| call.tripped_since);
         let tripped_since = intake.is_tripped.then_some(earlier.unwrap_or(now));
-        self.calls.insert(endpoint, Call { epoch, at: now, is_deaf, intake, tripped_since, has_news: false });
+        self.calls.insert(endpoint, Call { epoch, at: now, unheard, intake, tripped_since, has_news: false });
     }
 
     /// A gateway's program has taken a trip.
@@ -96,7 +96,7 @@ impl Call {
     pub(crate) fn contact(&self, now: Instant) -> Contact {
         match self {
             _ if now - self.at >= GATEWAY_SILENT_AFTER => Contact::Silent,
-            Self { is_deaf: true, .. } => Contact::Deaf,
+            Self { unheard: Unheard { all_replicas: true, .. }, .. } => Contact::Deaf,
             Self { intake: Intake { is_hung: true, .. }, .. } => Contact::Hung,
             _ => Contact::Heard,
         }

@@ -5,11 +5,11 @@ use smallvec::SmallVec;
 use super::{fallbacks::FallbackCalls, succession::Succession, touch::Touch};
 use crate::{
     ClientId, Instant, NodeId, ShardId, Span,
-    brake::{AttachmentEpoch, Departure, FromGateway},
+    brake::{AttachmentEpoch, Departure, FromGateway, gate::Gate},
     group::scatter,
     net::Net,
     timeouts::GATEWAY_SILENT_AFTER,
-    wire::gateway::{Bars, Intake},
+    wire::gateway::{Bars, Intake, Unheard},
 };
 
 /// In a round a gateway asks each replica, on the safety lane, whether it still counts. That keeps firewalls open and
@@ -138,6 +138,11 @@ impl GatewayConnection {
         self.round_at = self.round_at.min(now);
     }
 
+    pub(super) fn tell_gate(&self, now: Instant, shard: ShardId, gate: &mut Gate) {
+        gate.set_in_touch(shard, self.touch.holds(now));
+        gate.set_answering(shard, self.touch.is_answered());
+    }
+
     pub(super) fn has_noted(&self, bars: Bars) -> bool {
         self.bars == bars
     }
@@ -183,7 +188,10 @@ impl GatewayConnection {
                 epoch,
                 asked: now,
                 wants_proof: self.touch.wants_proof(now),
-                is_deaf: self.touch.unanswered() >= GATEWAY_SILENT_AFTER,
+                unheard: Unheard {
+                    all_replicas: self.touch.unanswered() >= GATEWAY_SILENT_AFTER,
+                    all_fallbacks: self.fallbacks.unanswered() >= GATEWAY_SILENT_AFTER,
+                },
                 intake,
             },
             Stage::Leaving { tries } => {

@@ -19,6 +19,8 @@ pub(super) struct FallbackCalls {
     repeat_at: Instant,
     /// How long the next repeat waits. It starts afresh once all have answered.
     back_off: Span,
+    /// When it made the first and the latest call since any of them answered.
+    unanswered: Option<(Instant, Instant)>,
 }
 
 impl FallbackCalls {
@@ -29,6 +31,7 @@ impl FallbackCalls {
         silent: SmallVec::new_const(),
         repeat_at: Instant::NEVER,
         back_off: REPEAT_AFTER,
+        unanswered: None,
     };
 
     /// The attachment's own packets go ahead of the first call.
@@ -45,7 +48,14 @@ impl FallbackCalls {
         self.called.as_ref().is_some_and(|called| called.contains(&node))
     }
 
+    pub(super) fn unanswered(&self) -> Span {
+        self.unanswered.map_or(Span::ZERO, |(first, latest)| latest - first)
+    }
+
     pub(super) fn hear(&mut self, node: NodeId) {
+        if self.include(node) {
+            self.unanswered = None;
+        }
         self.silent.retain(|other| *other != node);
         if self.silent.is_empty() {
             (self.repeat_at, self.back_off) = (Instant::NEVER, REPEAT_AFTER);
@@ -76,6 +86,9 @@ impl FallbackCalls {
             (self.silent, self.round_at) = (net.fallbacks(shard), now + FALLBACKS_CALLED_EVERY - LEEWAY);
             self.called = Some(self.silent.clone());
         }
+        let are_all_silent =
+            !self.silent.is_empty() && self.called.as_ref().is_some_and(|it| it.len() == self.silent.len());
+        self.unanswered = are_all_silent.then(|| (self.unanswered.map_or(now, |it| it.0), now));
         self.repeat_at = if self.silent.is_empty() { Instant::NEVER } else { now + self.back_off };
         self.back_off = (self.back_off * 2).min(FALLBACKS_CALLED_EVERY);
         self.silent.clone()

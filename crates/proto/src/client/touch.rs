@@ -111,6 +111,11 @@ impl Touch {
             && self.laggards.iter().all(|&(laggard, since)| laggard != node || now - since < LAGS_MAX)
     }
 
+    /// Whether it has had proof in one of its last two rounds.
+    pub(super) fn is_answered(&self) -> bool {
+        self.unproven <= super::connection::ROUND_EVERY * 2
+    }
+
     /// A gateway that wakes from a long pause first gives the shard a few rounds to answer.
     pub(super) fn holds(&self, now: Instant) -> bool {
         now - self.proven_at <= UNPROVEN_MAX || self.unproven < GATEWAY_SILENT_AFTER

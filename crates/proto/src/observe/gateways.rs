@@ -30,6 +30,8 @@ pub struct ShardGateways {
     pub contacts: Vec<(EndpointId, Contact)>,
     /// Those that call, and say that they brake for a trip which no turn has closed.
     pub tripped: Vec<EndpointId>,
+    /// Those that call, and say that none of their fallback nodes answers.
+    pub without_fallbacks: Vec<EndpointId>,
     /// Endpoints whose programs have not taken the last safety command of the stopped actor in this slot.
     pub unbraked: Vec<(EndpointId, u32)>,
     /// Those that have taken it, or a trip or "go safe" in its place.

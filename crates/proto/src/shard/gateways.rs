@@ -49,9 +49,9 @@ impl Shard {
                 let word = said.answer(&host.net, ToGateway::Detached { epoch: Some(epoch) });
                 return reply(host, is_direct, word);
             }
-            FromGateway::Here { epoch, asked, wants_proof, is_deaf, intake } => {
+            FromGateway::Here { epoch, asked, wants_proof, unheard, intake } => {
                 if is_direct {
-                    self.presence.note_call(now, (endpoint, epoch), is_deaf, intake);
+                    self.presence.note_call(now, (endpoint, epoch), unheard, intake);
                     self.relay.listen(endpoint, client);
                     let is_current = self.has_followed_lately(now) || self.has_led_lately(host);
                     let quorum = (is_current && host.net.serves(self.id)).then(|| self.replica.members());

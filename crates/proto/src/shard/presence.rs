@@ -28,6 +28,9 @@ impl Shard {
             if contact != Contact::Silent && call.is_some_and(Call::is_tripped) {
                 all.tripped.push(endpoint);
             }
+            if contact != Contact::Silent && call.is_some_and(|it| it.unheard.all_fallbacks) {
+                all.without_fallbacks.push(endpoint);
+            }
         }
         all.parked = self.state.parked().collect();
         all.parked.sort_unstable();

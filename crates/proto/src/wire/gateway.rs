@@ -41,8 +41,8 @@ pub(crate) enum FromGateway {
         asked: Instant,
         /// No replica in a quorum has answered lately, so it asks the leader to answer after a commit.
         wants_proof: bool,
-        /// These two are for operators: no replica has answered lately, and what its program has taken.
-        is_deaf: bool,
+        /// These two are for operators: who has not answered lately, and what its program has taken.
+        unheard: Unheard,
         intake: Intake,
     },
     /// It hands over nothing more of these attachments.
@@ -58,6 +58,13 @@ pub(crate) enum FromGateway {
     IsHeld { asked: Instant },
     /// This attachment wants the trips that come to that node, and no earlier one speaks for the machine.
     StandBy { epoch: AttachmentEpoch },
+}
+
+/// Who has left a gateway's calls unanswered for three seconds.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Unheard {
+    pub all_replicas: bool,
+    pub all_fallbacks: bool,
 }
 
 /// What a gateway's program has taken. Its client goes on receiving and calling while that program hangs.
@@ -80,7 +87,7 @@ pub(crate) struct Intake {
 pub(crate) struct Bars {
     /// It waits out another gateway's word, or for the default stop that follows.
     pub by_predecessor: bool,
-    /// Another shard may hold the machine, is out of touch, or has sent an earlier gateway what has yet to expire.
+    /// Another shard may hold the machine, does not answer, or has sent an earlier gateway what has yet to expire.
     pub by_other_shard: bool,
 }
 

@@ -25,6 +25,8 @@ pub struct GatewayView {
     pub contact: Option<Contact>,
     /// It brakes for a trip that no stop's turn has closed.
     pub is_tripped: bool,
+    /// None of its fallback nodes answers it, so no trip would reach it while its own zone is down.
+    pub lacks_fallbacks: bool,
     /// The stopped actors whose last safety command it has not had.
     pub not_braked: Vec<String>,
     /// The stopped actors for which its program has taken that, or a trip or "go safe" in its place.
@@ -40,7 +42,10 @@ impl GatewayView {
     }
 
     pub(super) fn is_well(&self) -> bool {
-        self.contact == Some(Contact::Heard) && !self.is_tripped && self.not_braked.is_empty()
+        self.contact == Some(Contact::Heard)
+            && !self.is_tripped
+            && !self.lacks_fallbacks
+            && self.not_braked.is_empty()
     }
 }
 
@@ -63,6 +68,7 @@ pub(super) fn gateway_views(
     readings: &[Option<&Reading>],
 ) -> (Vec<GatewayView>, Vec<String>) {
     let (mut contacts, mut tripped) = (BTreeMap::new(), BTreeSet::<EndpointId>::new());
+    let mut without_fallbacks = BTreeSet::<EndpointId>::new();
     // A leader knows of a command first, and a replica that is recovering may have no state at all.
     let mut best = BTreeMap::<ShardId, (_, &ShardGateways)>::new();
     for (status, observation) in readings.iter().flatten() {
@@ -73,6 +79,7 @@ pub(super) fn gateway_views(
                 *known = contact.max(*known);
             }
             tripped.extend(&gateways.tripped);
+            without_fallbacks.extend(&gateways.without_fallbacks);
             let rank = (replica.committed, replica.role == Role::Leader);
             if replica.role != Role::Recovering
                 && best.get(&replica.shard).is_none_or(|(other, _)| *other < rank)
@@ -109,6 +116,7 @@ pub(super) fn gateway_views(
             zone: super::overview::zone_of(cluster, shards[0]).into(),
             contact: wrong.or(contacts().min().flatten()),
             is_tripped: tripped.contains(&id),
+            lacks_fallbacks: without_fallbacks.contains(&id),
             not_braked: not_braked.remove(&id).unwrap_or_default(),
             braked: braked.remove(&id).unwrap_or_default(),
             unsure: unsure.remove(&id).unwrap_or_default(),

@@ -40,7 +40,9 @@ fn gateway_troubles(it: &GatewayView) -> impl Iterator<Item = &'static str> {
         None => Some("unknown: no replica can say"),
     };
     let not_braked = (!it.not_braked.is_empty()).then_some("NOT braked, though its actor is stopped");
-    not_braked.into_iter().chain(contact).chain(it.is_tripped.then_some("tripped, and no stop has counted"))
+    let tripped = it.is_tripped.then_some("tripped, and no stop has counted");
+    let alone = it.lacks_fallbacks.then_some("no fallback node answers it");
+    [not_braked, contact, tripped, alone].into_iter().flatten()
 }
 
 impl Overview {

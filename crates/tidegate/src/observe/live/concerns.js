@@ -71,6 +71,7 @@ const OF_ZONES = [
   ["warn", "Degraded", "degraded", (it) => some(it.nodes.filter((node) => node.state !== "ready").map((node) => `${node.name} is ${node.state}`)) || it.troubles.length > 0 || it.shards.length > 0],
   ["warn", "Machines without a gateway cannot be braked", "no gateway", (it) => some(it.endpoints("absent"))],
   ["warn", "Machines are tripped, and no stop has counted", "tripped", (it) => some(it.gateways.filter((gateway) => gateway.is_tripped).map((gateway) => gateway.endpoint))],
+  ["warn", "Gateways hear no fallback node", "no fallback", (it) => some(it.gateways.filter((gateway) => gateway.lacks_fallbacks).map((gateway) => gateway.endpoint))],
   ["warn", "Gateways are unknown", "gateways unknown", (it) => some(it.endpoints(null))],
   ["warn", "Stops may have failed unseen", "stops unknown", (it) => !it.isComplete],
   ["warn", "Brakes are unknown", "brakes unknown", (it) => it.lacksBrakes],

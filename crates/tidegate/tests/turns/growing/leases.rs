@@ -304,3 +304,27 @@ fn a_node_that_has_missed_a_wider_trip_calls_no_machine_braked() {
         assert!(!is_told_braked(&mut port, button), "node {relay} does not wait for the winch");
     }
 }
+
+#[test]
+fn a_gateway_that_leaves_with_a_trip_open_brakes_the_machines_other_endpoints() {
+    let mut port = Port::new(1, TRIPS, |file| apart(file) + WINCH);
+    port.detach("motor/0");
+    port.run(secs(1));
+    let motor = port.add_gateway("motor/0");
+    let button = port.add_sender(button_key("west"));
+    port.run(secs(1));
+    assert!(moves(&mut port, 0, "winch"));
+    let (lone, ends) = (node(2), [Peer::Client(button), Peer::Client(motor)]);
+    port.world.impair_each(move |from, to| {
+        let is_lost = if from == lone { !ends.contains(&to) } else { from == ends[0] && to != lone };
+        if is_lost { Conditions::CUT } else { Conditions::PERFECT }
+    });
+    port.handed.take();
+    port.broadcast(button, "west", &Stop {}, secs(1));
+    port.run(millis(20));
+    let brakes = port.handed.take().brakes;
+    assert!(brakes.contains(&"motor/0".into()) && !brakes.contains(&"winch".into()));
+    port.detach_as(motor, "motor/0");
+    port.run(millis(100));
+    assert!(port.handed.take().brakes.contains(&"winch".into()));
+}

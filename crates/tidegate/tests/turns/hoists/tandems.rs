@@ -87,6 +87,27 @@ fn a_group_fails_whole_while_another_zone_bars_its_shared_machine() {
 }
 
 #[test]
+fn a_lift_with_a_release_time_fails_whole_once_the_other_zone_has_been_down_for_three_seconds() {
+    let mut quay = Quay::new("");
+    let moves = |quay: &mut Quay| {
+        let lift = |to: &str| Work(vec![Command::Lift(to.into(), 200)]);
+        let group =
+            Group::atomic().with(quay.cranes[0], &lift("hoist/0")).with(quay.cranes[2], &lift("belt"));
+        let is_delivered = quay.sim.deliver_group(group, terms()).is_delivered();
+        quay.sim.run_for(secs(1));
+        assert_eq!(["hoist/0", "belt"].map(|it| quay.taken(it).contains(&"lift")), [is_delivered; 2]);
+        is_delivered
+    };
+    assert!(moves(&mut quay));
+    (3..6).for_each(|it| quay.sim.world().pause(Peer::Node(tidegate::NodeId(it))));
+    quay.sim.run_for(millis(3200));
+    assert!((0..3).all(|_| !moves(&mut quay)));
+    (3..6).for_each(|it| quay.sim.world().resume(Peer::Node(tidegate::NodeId(it))));
+    quay.sim.run_for(secs(3));
+    assert!(moves(&mut quay));
+}
+
+#[test]
 fn a_note_to_an_endpoint_that_is_no_machines_own_needs_no_gateway() {
     let mut quay = Quay::new("");
     for name in ["belt", "hoist/2"] {
