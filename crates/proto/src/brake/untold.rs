@@ -141,7 +141,7 @@ impl Untold {
         self.forget(net, shard, is_noted);
     }
 
-    /// Notes those whose messages can have no turn any more. The log forgets that once their senders have been told.
+    /// Notes those whose messages can have no turn any more. A leader takes those at once.
     pub(crate) fn note_dropped(&mut self, is_dropped: impl Fn(&OwedStop) -> bool) {
         let all =
             self.fresh.iter_mut().map(|it| &mut it.1).chain(self.stops.values_mut().map(|it| &mut it.owed));

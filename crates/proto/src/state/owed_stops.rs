@@ -59,11 +59,13 @@ pub(crate) struct StopTurn {
     /// A hash of its message's name.
     name: Option<u64>,
     ended: Moment,
+    /// Of the entry that has it.
+    index: u64,
 }
 
 impl StopTurn {
     pub(crate) fn new(stop: Likeness, name: Option<(MessageId, Epoch)>, ended: Moment) -> Self {
-        Self { stop, name: name.map(|it| FxBuildHasher.hash_one(it)), ended }
+        Self { stop, name: name.map(|it| FxBuildHasher.hash_one(it)), ended, index: 0 }
     }
 }
 
@@ -82,7 +84,7 @@ pub(crate) enum Trace {
     Pending,
     /// Its handler has failed at it.
     Failed,
-    /// It has been refused or missed for another cause.
+    /// It has been refused or missed for another cause, or its outcome is forgotten.
     Dropped,
     Nothing,
 }
@@ -106,6 +108,7 @@ impl State {
         if !self.actors.contains_key(&turn.stop.0) {
             return;
         }
+        let turn = StopTurn { index, ..turn };
         let mut turns = self.added.stop_turns.edit(index, turn.stop.0);
         let end = turns.end();
         // A button that repeats its stop must not push the others out.
@@ -117,15 +120,13 @@ impl State {
         }
     }
 
-    /// `now` is on the stop's timeline. A sender waits for an outcome for `settle_within`.
-    pub(crate) fn trace_of(&self, owed: &OwedStop, now: Moment, settle_within: Span) -> Trace {
+    pub(crate) fn trace_of(&self, owed: &OwedStop) -> Trace {
         let inbox = self.inbox.get(&owed.id.stream).filter(|_| self.heard_epoch(owed.id) == owed.epoch);
         let Some(inbox) = inbox else { return Trace::Nothing };
-        // The outcome of its own message says nothing of a member that had left by then.
-        let stands_for_more = owed.lasted > Span::ZERO;
         match inbox.get(owed.id.seq) {
+            // That says nothing of the earlier stops that it stands for.
             Some(Slot::Done { status: Status::Refused(why), .. })
-                if stands_for_more && **why == Reason::NotAMember =>
+                if owed.lasted > Span::ZERO && **why == Reason::NotAMember =>
             {
                 Trace::Dropped
             }
@@ -139,15 +140,13 @@ impl State {
             }
             Some(slot) if !slot.is_done() => Trace::Pending,
             Some(_) => Trace::Dropped,
-            // Its sender has had the outcome, and would have repeated it as late unless that had settled it.
-            None if owed.id.seq < inbox.base
-                && !owed.is_late
-                && !stands_for_more
-                && now.since(owed.stop.given).most < settle_within =>
-            {
-                Trace::Settled { index: 0, is_delivered: false }
+            None if owed.id.seq < inbox.base => {
+                let name = Some(FxBuildHasher.hash_one((owed.id, owed.epoch)));
+                let mut turns =
+                    self.added.stop_turns.get(&owed.slot).into_iter().flat_map(|it| it.backwards());
+                let turn = turns.find(|(_, it)| it.name == name);
+                turn.map_or(Trace::Dropped, |(_, it)| Trace::Settled { index: it.index, is_delivered: true })
             }
-            None if owed.id.seq < inbox.base => Trace::Dropped,
             None => Trace::Nothing,
         }
     }

@@ -822,3 +822,48 @@ fn a_lone_replica_trips_for_a_late_stop_though_another_button_has_resumed_since(
     port.sim.run_for(secs(3));
     assert!(!port.moves(3));
 }
+
+#[test]
+fn a_sender_keeps_as_many_different_stops_if_it_repeats_each() {
+    let mut port = Port::new(&plain());
+    let cut = port.reach_only(&[]);
+    for by in (0..60).chain(0..60) {
+        port.send(0, "yard", &stop(&by.to_string()), urgent());
+        port.sim.run_for(millis(5));
+    }
+    port.sim.run_for(millis(100));
+    port.sim.world().heal(cut);
+    port.sim.run_for(secs(4));
+    assert_eq!(std::collections::BTreeSet::from_iter(port.stops(3)).len(), 60);
+}
+
+/// The button is cut off as it hears of the refusal, but for the moment in which it sends its next safety message.
+#[test]
+fn witnesses_keep_a_refused_stop_whose_sender_has_moved_on() {
+    for wait in (0..5000).step_by(500) {
+        let mut port = Port::in_zones(1, &plain());
+        let motor = port.directory.endpoint("motor/3").unwrap();
+        port.sim.session(|it| it.detach(motor));
+        port.sim.run_for(millis(100));
+        let button = Peer::Client(port.buttons[0]);
+        let send = |port: &mut Port, to, terms| {
+            port.stop(0, to, terms);
+            port.sim.run_for(micros(50));
+            port.sim.world().impair_each(
+                move |from, _| if from == button { Conditions::CUT } else { Conditions::PERFECT },
+            )
+        };
+        port.stop(0, "rig/3", urgent());
+        port.sim.run_for(millis(100));
+        port.resume(0, "rig/3");
+        port.sim.run_for(micros(wait));
+        let cut = send(&mut port, "rig/3", urgent().backdate(millis(60)));
+        port.sim.run_for(millis(2));
+        port.sim.world().heal(cut);
+        port.send(0, "rig/3", &resume("0"), urgent().backdate(millis(60)));
+        port.sim.run_for(micros(500));
+        port.end_button();
+        port.sim.run_for(secs(1));
+        assert_eq!(port.stops(3), ["0"], "{wait}");
+    }
+}

@@ -71,7 +71,7 @@ pub(super) fn take_witnessed(cx: &mut Context, stops: Vec<OwedStop>, stamp: Stam
 /// Its times are on this shard's timeline. One that `has_open_trip` needs a turn even if its row stands already.
 pub(in crate::leader) fn take_stop(cx: &mut Context, owed: &OwedStop, has_open_trip: bool) -> Taken {
     let (view, name) = (cx.view(), (owed.id, owed.epoch));
-    let trace = view.state.trace_of(owed, view.now, view.host.net.cluster.settings.settle_within);
+    let trace = view.state.trace_of(owed);
     let is_latched = |endpoint| view.state.latched_stops(endpoint).contains(&name);
     if view.host.rules.trips().of(view.actor(owed.slot)).any(|spec| is_latched(spec.endpoint)) {
         return Taken::Latched;
