@@ -4,12 +4,15 @@
 //! one's streams, and those go on from there. Otherwise the first message on each would find its number taken. It also
 //! says what it has heard of its own messages, which may show a [disagreement](super::disagreements).
 //!
+//! A shard cannot know which clients have run through its loss. So its streams to clients
+//! [skip ahead](skip_lost_numbers) unasked.
+//!
 //! # Why it is safe
 //!
 //! [`Fact::Untold`] is logged with the loss, for each shard, and stays until that has committed its doubts and answered.
 //! Until then no pass of an earlier term goes back to it as unused, so its owner lets nobody by on the strength of that.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::{
     context::{Context, View},
@@ -17,7 +20,7 @@ use super::{
 };
 use crate::{
     Address, Instant, Priority, Reason, ShardId, Span, Term,
-    history::STOP,
+    history::{STOP, WallTime},
     sets::{self, Listing},
     state::{Alarm, AlarmSort, Fact, Op, Raisings, SetChange, State, StreamChange, Via},
     stream::{MessageId, Status},
@@ -28,6 +31,11 @@ const TELL_EVERY: Span = Span::millis(50);
 const TOLD_AT_ONCE_MAX: usize = 4;
 /// A shard may be away for long.
 const REPEAT: Span = Span::millis(500);
+
+/// More than a stream to one client has ever carried, on average.
+const NUMBERS_PER_MICROSECOND: u64 = 2;
+/// A host whose clock is absurd must leave the streams enough numbers.
+const WALL_TIME_MAX: WallTime = 1 << 53;
 
 /// How urgent each try of a stop is that found its number taken.
 const STOP_WITHIN: Span = Span::millis(20);
@@ -91,6 +99,20 @@ pub(super) fn note_all_untold(cx: &mut Context) {
     let (me, at) = (cx.shard, Some(cx.now));
     for shard in (0..cx.host.net.cluster.shards.len() as u32).map(ShardId).filter(|&shard| shard != me) {
         cx.log.record(Op::Set(SetChange::Fact { fact: Fact::Untold(shard), at }));
+    }
+}
+
+/// Moves the streams to clients past the numbers that lost turns may have used. Call it before the term sends anything.
+///
+/// The same backup may be restored twice, so only the wall clock shows how far. If that is wrong, a message finds its
+/// number taken, and is refused.
+pub(super) fn skip_lost_numbers(cx: &mut Context) {
+    let wall_time = cx.host.observer.wall_time(cx.host.net.now()).clamp(0, WALL_TIME_MAX);
+    let base = wall_time as u64 * NUMBERS_PER_MICROSECOND;
+    for stream in BTreeSet::from_iter(cx.state().streams_to_clients()) {
+        if cx.state().outbox.end(stream) < base {
+            cx.log.record(Op::Stream(StreamChange::Pass { stream, base }));
+        }
     }
 }
 

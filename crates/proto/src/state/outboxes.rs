@@ -23,6 +23,12 @@ impl State {
         }
     }
 
+    /// The streams to clients, and the one at whose end new ones start.
+    pub(crate) fn streams_to_clients(&self) -> impl Iterator<Item = StreamKey> {
+        let open = self.outbox.keys().copied().filter(|it| matches!(it.party, Party::Client(_)));
+        open.chain([high_water()])
+    }
+
     /// Comes before each message that is put in an outbox.
     pub(super) fn open_outbox(&mut self, index: u64, stream: StreamKey, events: &mut Events<'_>) {
         let is_idle = || self.outbox.get(&stream).is_none_or(|outbox| outbox.is_empty());

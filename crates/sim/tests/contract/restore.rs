@@ -215,6 +215,40 @@ fn one_that_it_sends_before_the_receiver_has_answered_is_refused_and_does_not_ru
 }
 
 #[test]
+fn a_client_that_runs_through_restores_of_one_backup_gets_the_first_answer_of_each() {
+    // The backup has no stream to the client, an idle one, or one with an answer on its way.
+    for (seed, (answers_before, is_cut_off)) in
+        (1..=9).zip([(0, false), (2, false), (2, true)].into_iter().cycle())
+    {
+        let mut lab = Lab::new(seed, |_| {});
+        let asker = lab.add_client(Grant::everything());
+        lab.await_settled(Span::secs(1));
+        let is_answered = |lab: &mut Lab| {
+            let (question, answer) =
+                (lab.note(SENDER), lab.letter(Address::Client { client: asker, sender: 0 }, Kind(20), 4));
+            lab.relay(&question, &answer, control(500));
+            lab.send(&question, control(500));
+            lab.run_for(ms(200));
+            lab.handed_to(asker).contains(&note_of(&answer.payload))
+        };
+        let cut = is_cut_off.then(|| lab.partition([Peer::Client(asker)]));
+        (0..answers_before).for_each(|_| assert_ne!(is_answered(&mut lab), is_cut_off));
+        let backup = Vec::from_iter((0..3).map(NodeId).map(|node| (node, lab.copy_disk(node).restored())));
+        cut.into_iter().for_each(|cut| lab.heal(cut));
+        for _ in 0..3 {
+            lab.run_for(Span::secs(2));
+            (0..5).for_each(|_| assert!(is_answered(&mut lab)));
+            backup.iter().for_each(|(node, copy)| lab.replace_disk(*node, copy.clone()));
+            for &(node, _) in &backup {
+                lab.restart(node);
+                lab.set_wall_clock(node, Span::secs(1_800_000_000));
+            }
+            lab.await_settled(Span::secs(10));
+        }
+    }
+}
+
+#[test]
 fn a_receiver_that_is_older_than_its_sender_takes_new_messages() {
     let (mut lab, target) = (Lab::new(1, |_| {}), planner(3, 0));
     let backup = back_up(&mut lab, 3..6);
