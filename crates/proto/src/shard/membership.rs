@@ -14,7 +14,7 @@ use super::{
     afar::Afar,
 };
 use crate::{
-    Instant, Lane, NodeId, Peer, ShardId, Span, Wishes,
+    Instant, Lane, NodeId, Peer, Span, Wishes,
     host::{Host, steadiness::NODE_UNSTEADY},
     net::frame::{Frame, Pace},
     operations::Operation,
@@ -31,7 +31,7 @@ const CHOICE_AFTER: Span = Span::millis(250);
 const RESEATING_FOR: Span = Span::millis(200);
 /// A good replica makes way only for a node that has answered for this long.
 const STEADY_AFTER: Span = Span::secs(2);
-const TELL_ZONE_EVERY: Span = Span::secs(1);
+pub(super) const TELL_ZONE_EVERY: Span = Span::secs(1);
 /// How long the zone is told of a shard that has started or is back where the cluster file has it.
 const TELL_ZONE_FOR: Span = Span::secs(10);
 
@@ -46,7 +46,7 @@ pub(super) struct Membership {
     reviewed_at: Instant,
     told_at: Instant,
     pub afar: Afar,
-    drains_told_at: Instant,
+    pub drains_told_at: Instant,
     /// When a command last gave [`Order::Vacate`](crate::Order::Vacate).
     pub vacate_ordered_at: Instant,
     /// When each member was last heard while it had room for the shard, by rank.
@@ -446,38 +446,6 @@ impl Shard {
             )
         });
         swaps
-    }
-
-    /// Shards that were appended after a drain have not had its order.
-    fn tell_drains(&mut self, host: &mut Host) {
-        let (now, cluster) = (host.net.now(), host.net.cluster.clone());
-        if now - self.membership.drains_told_at < TELL_ZONE_EVERY {
-            return;
-        }
-        self.membership.drains_told_at = now;
-        let mut drained = self.wishes().drained;
-        drained.retain(|node| {
-            !cluster.retired.contains(node)
-                && self.state.added.vacated.get(node).is_none_or(|&(_, was_drained)| was_drained)
-        });
-        if drained.is_empty() {
-            return;
-        }
-        let zone = |node: &NodeId| cluster.zone_name(*node);
-        for (shard, spec) in (0..).map(ShardId).zip(&cluster.shards).skip(self.id.0 as usize + 1) {
-            if spec.members.iter().any(|member| drained.iter().any(|node| zone(node) == zone(member))) {
-                for node in host.net.replicas(shard) {
-                    host.send_operation(Peer::Node(node), shard, Operation::Drained(drained.clone()));
-                }
-            }
-        }
-    }
-
-    /// Only a shard that has had no order takes another's word, so that none undoes an `undrain`.
-    pub(super) fn inherit_drains(&mut self, host: &mut Host, drained: Vec<NodeId>) {
-        if self.state.wishes.get(&()).is_none() {
-            self.record(host, Op::Wishes(Wishes { places: self.membership.places, drained }));
-        }
     }
 
     /// Repeats that the shard runs, and where. A sender with an old route can reach the zone, and the zone must

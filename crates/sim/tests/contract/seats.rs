@@ -222,6 +222,22 @@ fn a_drained_node_holds_nothing_and_stands_in_for_nobody_until_it_is_undrained()
     });
 }
 
+/// As when a zone has retired into the node's, after the order.
+#[test]
+fn a_drain_reaches_every_shard_that_could_use_its_node_and_undoes_no_undrain() {
+    in_one_zone(|lab| {
+        let last = ShardId(2 * NODES - 1);
+        lab.order_as(lab.client, SHARD, Order::MoveTo(NodeId(1)));
+        lab.order_as(lab.client, last, Order::Drain(NodeId(0)));
+        lab.keep_stopping(0, CHANGES * 2);
+        assert_eq!(lab.holds(0), 0);
+        lab.order_as(lab.client, SHARD, Order::Undrain(NodeId(0)));
+        lab.keep_stopping(0, CHANGES * 3);
+        lab.expect_members([0, 1, 2]);
+        assert_eq!(lab.holds(0), 1);
+    });
+}
+
 #[test]
 fn a_shard_moves_to_the_node_that_an_operator_names() {
     in_one_zone(|lab| {

@@ -119,6 +119,14 @@ impl Operator {
         Ok(shards)
     }
 
+    /// Those of [`shards_for`](Self::shards_for), or else the first. Some shard must keep a drain for those that come later.
+    pub(super) fn or_first_shard(&self, mut shards: Vec<ShardId>) -> Vec<ShardId> {
+        if shards.is_empty() {
+            shards.extend(self.all_shards().first());
+        }
+        shards
+    }
+
     /// The running nodes that could join the shard, the best first.
     pub(super) fn spares_for(&self, shard: ShardId) -> Vec<NodeId> {
         let Some(Seating { members, out, wishes, .. }) = self.seating(shard) else { return Vec::new() };
