@@ -281,6 +281,13 @@ pub struct Edition {
     pub step: u32,
 }
 
+impl Edition {
+    /// The newer of two versions has the greater.
+    pub fn rank(self) -> (u64, u32) {
+        (self.line, self.number)
+    }
+}
+
 /// Digests of the rules file in force and of the one that is replacing it, or else of the same twice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RuleFiles(pub [u64; 2]);

@@ -56,8 +56,10 @@ pub(super) struct Editions {
     own: Announcement,
     /// Nodes that have no rules file in common with this one.
     pub(super) dissenters: BTreeSet<Peer>,
-    /// The last node that was heard to have a newer one, and when that was last passed on.
-    newer: Option<(NodeId, Instant)>,
+    /// Nodes whose last word was of a newer one. Their links may have ended since.
+    ahead: BTreeSet<NodeId>,
+    /// When word of a newer one was last passed on.
+    newer_told_at: Option<Instant>,
     news: VecDeque<LayoutNews>,
     /// A client has had a fence to announce.
     has_spoken: bool,
@@ -147,9 +149,13 @@ impl Net {
 
     fn compare_editions(&mut self, peer: Peer) {
         let (Some(link), own) = (self.links.get_mut(&peer), self.editions.own) else { return };
-        let (Some(theirs), Peer::Node(_)) = (&link.announced, peer) else { return };
-        link.has_newer_layout =
-            (theirs.edition.line, theirs.edition.number) > (own.edition.line, own.edition.number);
+        let (Some(theirs), Peer::Node(node)) = (&link.announced, peer) else { return };
+        link.has_newer_layout = theirs.edition.rank() > own.edition.rank();
+        if link.has_newer_layout {
+            self.editions.ahead.insert(node);
+        } else {
+            self.editions.ahead.remove(&node);
+        }
         if matches!(self.me, Peer::Node(_)) && theirs.rules.shared_with(own.rules).is_none() {
             self.editions.dissenters.insert(peer);
         } else {
@@ -184,19 +190,16 @@ impl Net {
         let now = self.now();
         if let Peer::Node(node) = from
             && self.has_newer_layout(from)
-            && self.editions.newer.is_none_or(|(_, at)| now - at >= TELL_OF_NEWER_EVERY)
+            && self.editions.newer_told_at.is_none_or(|at| now - at >= TELL_OF_NEWER_EVERY)
         {
-            self.editions.newer = Some((node, now));
+            self.editions.newer_told_at = Some(now);
             self.add_news(LayoutNews::Newer(node));
         }
     }
 
     /// Those of these nodes that have announced an older layout than another of them.
     pub(crate) fn laggards(&self, nodes: &[NodeId]) -> impl Iterator<Item = NodeId> {
-        let version = |node| {
-            let edition = self.links.get(&Peer::Node(node))?.announced.as_ref()?.edition;
-            Some((edition.line, edition.number))
-        };
+        let version = |node| Some(self.links.get(&Peer::Node(node))?.announced.as_ref()?.edition.rank());
         let newest = nodes.iter().filter_map(|&node| version(node)).max();
         nodes.iter().copied().filter(move |&node| version(node) < newest)
     }
@@ -212,10 +215,7 @@ impl Net {
     }
 
     pub(crate) fn lacks_layout(&self) -> bool {
-        // The last node that told of a newer one may itself lag behind another.
-        let mut nodes = (0..self.cluster.nodes.len() as u32).map(NodeId);
-        self.editions.newer.is_some()
-            && nodes.any(|it| self.has_newer_layout(Peer::Node(it)) && self.is_warm(it))
+        self.editions.ahead.iter().any(|&it| self.has_newer_layout(Peer::Node(it)) && self.is_warm(it))
     }
 
     pub(crate) fn hear_layout_word(&mut self, from: Peer, rights: Rights, bytes: Blob) {
