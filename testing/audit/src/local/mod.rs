@@ -118,6 +118,7 @@ impl Local {
                 sleep(millis(cluster.rng.u64(50..700).min(left() as u64)));
             }
         }
+        cluster.operator.finish_adding(&mut cluster.processes[..cluster.nodes])?;
         loop {
             let (nodes, loads) = cluster.processes.split_at_mut(cluster.nodes);
             nodes.iter_mut().chain(&mut cluster.operator.added).try_for_each(Process::run)?;

@@ -8,6 +8,9 @@ use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command};
 
+/// An earlier command may still be at work, and a node may still be starting.
+const FINAL_APPLIES: usize = 6;
+
 /// Its commands and the node that it adds do not pass through the relay.
 pub(super) struct Operator {
     site: Site,
@@ -94,6 +97,17 @@ impl Operator {
         self.apply()?;
         self.added.insert(Process::new(Role::Node(site.nodes), self.file.clone(), &self.records, 0)).run()?;
         self.order(&format!("move winch/0 --to n{}", site.nodes))
+    }
+
+    /// Call it after the faults. Fails unless a node that was to be added is in the layout by the end of it.
+    pub(super) fn finish_adding(&mut self, nodes: &mut [Process]) -> anyhow::Result<()> {
+        for _ in 0..FINAL_APPLIES {
+            nodes.iter_mut().chain(&mut self.added).try_for_each(Process::run)?;
+            if self.added.is_none() || self.insist("apply")? {
+                return Ok(());
+            }
+        }
+        anyhow::bail!("the node was never added; see operator.log")
     }
 
     /// Faults may keep it from its votes, so it is repeated.
