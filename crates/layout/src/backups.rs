@@ -50,6 +50,14 @@ impl Stored {
         Self { agreed: self.agreed.as_ref().map(inherit), ..self }
     }
 
+    /// With a version that the restored cluster has agreed on, in place of its own.
+    #[must_use]
+    pub fn overruled_by(self, agreed: Version) -> Self {
+        let mut stored = Self { agreed: Some(agreed), files: self.files, ..self.without_version() };
+        stored.drop_agreed_revocations();
+        stored
+    }
+
     /// Without a version from a later restore than this, which a trial or a restore that was undone has left behind.
     #[must_use]
     pub fn up_to(self, restore: RestoreId) -> Self {

@@ -27,13 +27,15 @@ enum Stage {
     Agreed,
 }
 
-/// The restores that a version has come through. Heads without any have the bytes of 0.8.0.
+/// The restores and losses that a version has come through. Heads without any have the bytes of 0.8.0.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Forks {
     /// Oldest first, each with the number of the version that it inherited.
     restores: Vec<(RestoreId, u32)>,
     /// No version has been agreed since the last.
     is_inherited: bool,
+    /// The number of each version after which lost nodes were given up. They may have agreed on the following numbers.
+    losses: Vec<u32>,
 }
 
 impl Line {
@@ -62,10 +64,17 @@ impl Head {
         self.forks = Forks { is_inherited: false, ..parent.forks.clone() };
     }
 
-    /// Whether it is `earlier`, or has come from that by changes and restores.
+    /// For the version that gives up lost nodes after `parent`.
+    pub(crate) fn note_loss(&mut self, parent: &Self) {
+        self.forks.losses.push(parent.number);
+    }
+
+    /// Whether it is `earlier`, or has come from that by changes, losses and restores.
     pub(crate) fn descends_from(&self, earlier: &Self) -> bool {
         let mut own = self.forks.restores.iter();
-        earlier.forks.restores.iter().all(|fork| own.next().is_some_and(|it| it.0 == fork.0))
+        let later_losses = self.forks.losses.strip_prefix(&earlier.forks.losses[..]);
+        later_losses.is_some_and(|later| later.iter().all(|&parent| parent >= earlier.number))
+            && earlier.forks.restores.iter().all(|fork| own.next().is_some_and(|it| it.0 == fork.0))
             && own.next().map_or(self.number, |fork| fork.1) >= earlier.number
     }
 }

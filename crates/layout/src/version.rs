@@ -175,7 +175,10 @@ impl Version {
 
     /// As [`Self::applied_to`], but it outranks every version that the nodes which it gives up may have agreed on.
     pub fn at_loss_after(&self, parent: &Self) -> Self {
-        self.applied_to(parent).edited(|head| head.number = head.number.saturating_add(SKIPPED_AT_LOSS))
+        self.applied_to(parent).edited(|head| {
+            head.number = head.number.saturating_add(SKIPPED_AT_LOSS);
+            head.note_loss(&parent.head);
+        })
     }
 
     /// The files by which the nodes get from `parent` to these, in order. Other rules first hold beside the old ones.

@@ -269,6 +269,8 @@ pub(crate) enum Answer {
     OtherRestore(NodeId, Descent, Vec<u8>),
     /// With the name of a client's key, if that is proven.
     Refuse(Refusal, Option<String>),
+    /// A node that is to be refused as [`Refusal::Cluster`].
+    OtherLayout(NodeId),
 }
 
 /// Judges a Hello. `find_ticket` looks among the sessions with one peer.
@@ -300,7 +302,10 @@ pub(crate) fn answer(
     };
     // A node that was left out of a restore may have another layout, or be unknown here, and must still hear that it was.
     if let Some(refusal) = objection(&hello, me, keys, network).filter(|_| apart.is_none()) {
-        return Ok(Answer::Refuse(refusal, hello.from.key_name().map(String::from)));
+        return Ok(match (refusal, &hello.from) {
+            (Refusal::Cluster, &Caller::Node(node)) => Answer::OtherLayout(node),
+            _ => Answer::Refuse(refusal, hello.from.key_name().map(String::from)),
+        });
     }
     let ticket = hello.ticket.and_then(|name| find_ticket(hello.from.peer(), name));
     let body =

@@ -116,6 +116,8 @@ pub struct Link {
     restores: HeardRestores,
     /// The last node that has answered from another restore, until it is taken.
     other_restore: Option<(NodeId, Descent)>,
+    /// Likewise the last that has refused this end, or was refused, for its cluster file.
+    other_layout: Option<NodeId>,
     narrow_path: Option<NarrowPath>,
     misrouted: Option<Misrouted>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
@@ -162,6 +164,7 @@ impl Link {
             refusers: Vec::new(),
             restores: HeardRestores::default(),
             other_restore: None,
+            other_layout: None,
             narrow_path: None,
             misrouted: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
@@ -245,6 +248,12 @@ impl Link {
     #[inline]
     pub fn poll_other_restore(&mut self) -> Option<(NodeId, Descent)> {
         self.other_restore.take()
+    }
+
+    /// The latest node with which no session opens since their cluster files differ. It comes again, while either calls.
+    #[inline]
+    pub fn poll_other_layout(&mut self) -> Option<NodeId> {
+        self.other_layout.take()
     }
 
     pub fn counters(&self) -> Counters {
@@ -506,6 +515,10 @@ impl Link {
                 }
                 return Err(Dropped::Refused);
             }
+            Answer::OtherLayout(node) => {
+                self.other_layout = Some(node);
+                return Err(self.refuse(now, from, id, Refusal::Cluster, None));
+            }
             Answer::Refuse(refusal, key) => return Err(self.refuse(now, from, id, refusal, key)),
         };
         let addresses = match agreed.peer {
@@ -607,6 +620,9 @@ impl Link {
     fn on_refusal(&mut self, now: Instant, id: SessionId, datagram: &[u8]) -> Result<(), Dropped> {
         let node = self.peers.attempt(id).ok_or(Dropped::NoSession)?.to;
         let refusal = self.refusal.insert((node, Refusal::decode(datagram)?)).1;
+        if refusal == Refusal::Cluster {
+            self.other_layout = Some(node);
+        }
         if refusal != Refusal::Full && !self.refusers.contains(&node) {
             self.refusers.push(node);
         }

@@ -7,9 +7,9 @@ use std::{
 };
 
 use tidegate_layout::{Head, Origin, Registrar, Stored, Texts, Version};
-use tidegate_link::{Digest, NodeKeys, RestoreId};
+use tidegate_link::{Digest, Link, NodeKeys, RestoreId};
 use tidegate_proto::{
-    Cluster, Edition, Instant, Lane, LayoutNews, Node, Program, Span, observe::Trouble, rules::Rules,
+    Cluster, Edition, Instant, Lane, LayoutNews, Node, NodeId, Program, Span, observe::Trouble, rules::Rules,
 };
 use tidegate_store::{DiskError, LayoutFile};
 
@@ -51,6 +51,25 @@ impl LayoutView {
         let (asker, answer) = mpsc::channel();
         self.0.send(Input::Agreed(asker)).ok().and_then(|()| answer.recv().ok())
     }
+
+    /// Waits until a session with some node fails since their layouts differ. Gives that node, and the version that this
+    /// one runs. `None` once the node has stopped.
+    pub fn await_estranged(&self) -> Option<(NodeId, Version)> {
+        let (asker, answer) = mpsc::channel();
+        self.0.send(Input::AwaitEstranged(asker)).ok().and_then(|()| answer.recv().ok())
+    }
+
+    /// Gives the node a version that another knows to be agreed.
+    pub fn offer(&self, agreed: Version) {
+        _ = self.0.send(Input::Offer(agreed));
+    }
+
+    /// Waits until the node has saved a version that it can run only after a restart, and that no command has had it vet.
+    /// So no operator knows that it needs one. False once the node has stopped.
+    pub fn await_missed_restart(&self) -> bool {
+        let (waiter, news) = mpsc::channel();
+        self.0.send(Input::AwaitMissedRestart(waiter)).is_ok() && news.recv().is_ok()
+    }
 }
 
 /// A version's rules and actors, as the node's program has them.
@@ -85,6 +104,11 @@ pub(crate) enum Input {
     Running(mpsc::Sender<Version>),
     Cluster(mpsc::Sender<Arc<Cluster>>),
     Agreed(mpsc::Sender<(Option<Version>, NodeKeys)>),
+    /// No session opens with this node, since their layouts differ.
+    Estranged(NodeId),
+    AwaitEstranged(mpsc::Sender<(NodeId, Version)>),
+    Offer(Version),
+    AwaitMissedRestart(mpsc::Sender<()>),
     /// As the key file has them.
     Keys(NodeKeys),
     /// How the write to the data directory went, if there was one.
@@ -139,6 +163,19 @@ pub(crate) struct LayoutKeeping {
     save_at: Option<Instant>,
     /// The detail of [`FILES_NOT_IN_FORCE`] while that stands, and when it is next reported.
     ignored_files: Option<(String, Instant)>,
+    /// Whoever [waits](LayoutView::await_estranged) for a refusal.
+    asker: Option<mpsc::Sender<(NodeId, Version)>>,
+    restart: RestartWatch,
+}
+
+/// Tells a restart that the node has missed from one that an operator is about to give it.
+#[derive(Default)]
+struct RestartWatch {
+    /// The last full stop that a command has had it vet.
+    vetted: Option<Digest>,
+    /// While a restart is awaited: whether it is for another version than that.
+    is_missed: Option<bool>,
+    waiter: Option<mpsc::Sender<()>>,
 }
 
 /// The thread, which ends when this is dropped.
@@ -157,7 +194,11 @@ impl Layouts {
         _ = self.inputs.try_send(Input::News(news));
     }
 
-    pub(crate) fn tend(&mut self, node: &mut Node, restore: RestoreId) {
+    pub(crate) fn tend(&mut self, node: &mut Node, link: &mut Link) {
+        if let Some(other) = link.poll_other_layout() {
+            _ = self.inputs.try_send(Input::Estranged(other));
+        }
+        let restore = link.descent().restore;
         if self.restore != Some(restore) && self.inputs.try_send(Input::Restore(restore)).is_ok() {
             self.restore = Some(restore);
         }
@@ -218,6 +259,11 @@ impl LayoutKeeping {
         Ok(Self {
             number: registrar.edition().number,
             is_held: registrar.is_held(),
+            // A further start would end the same way.
+            restart: RestartWatch {
+                is_missed: registrar.awaits_restart().map(|_| false),
+                ..Default::default()
+            },
             registrar,
             file: LayoutFile::inside(&setup.data_dir),
             outside: setup.outside.clone(),
@@ -236,6 +282,7 @@ impl LayoutKeeping {
             recording: None,
             save_at: Some(host_now()),
             ignored_files: None,
+            asker: None,
         })
     }
 
@@ -293,6 +340,9 @@ impl LayoutKeeping {
                 inbox.post(Lane::Prompt, Notice::ReadableUntil(until));
             }
             self.registrar.vet(|version, in_force| {
+                if version.is_full_stop() {
+                    self.restart.vetted = Some(version.id().digest);
+                }
                 let compiler = self.compiler.as_deref().ok_or_else(|| FIXED_RULES.to_owned());
                 let (new, old) = (version.head(), in_force.head());
                 let has_same_nodes = new.has_nodes_of(old)
@@ -302,6 +352,7 @@ impl LayoutKeeping {
                 self.outside.probe().and_then(vet).err()
             });
             self.save(own);
+            self.watch_for_restart();
             let words =
                 Vec::from_iter(self.registrar.take_mail().iter().map(|(to, word)| (*to, word.encode())));
             if !words.is_empty() {
@@ -337,6 +388,14 @@ impl LayoutKeeping {
             Input::Agreed(asker) => {
                 _ = asker.send((self.registrar.stored().agreed.clone(), self.keys.clone()))
             }
+            Input::Estranged(node) => self
+                .asker
+                .take()
+                .into_iter()
+                .for_each(|it| _ = it.send((node, self.registrar.running().clone()))),
+            Input::AwaitEstranged(asker) => self.asker = Some(asker),
+            Input::Offer(agreed) => self.registrar.take_agreed(host_now(), agreed),
+            Input::AwaitMissedRestart(waiter) => self.restart.waiter = Some(waiter),
             Input::Keys(keys) => {
                 self.registrar.revoke(host_now(), &keys.revoked);
                 self.keys = keys;
@@ -393,6 +452,15 @@ impl LayoutKeeping {
             ),
         );
         inbox.post(Lane::Lazy, Notice::LayoutRemark(self.registrar.remark()));
+    }
+
+    fn watch_for_restart(&mut self) {
+        let RestartWatch { vetted, is_missed, waiter } = &mut self.restart;
+        let awaited = self.registrar.awaits_restart();
+        *is_missed = awaited.map(|it| is_missed.unwrap_or(*vetted != Some(it.digest)));
+        if *is_missed == Some(true) && self.save_at == Some(Instant::NEVER) {
+            waiter.take().into_iter().for_each(|it| _ = it.send(()));
+        }
     }
 
     fn note_ignored_files(&mut self) {

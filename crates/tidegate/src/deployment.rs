@@ -12,7 +12,7 @@ use std::{
 };
 
 use tidegate_node::{
-    Compiled, LayoutSource, NodeHandle, NodeSetup, OutsideFiles, Record, RulesCompiler, Starting,
+    Compiled, LayoutSource, LayoutView, NodeHandle, NodeSetup, OutsideFiles, Record, RulesCompiler, Starting,
     layout::{Stored, Texts, Version},
     link::{Digest, KeyError, NodeKeys, Refusal},
 };
@@ -397,10 +397,17 @@ impl Deployment {
             records.push(record);
         }
         let node = starting.run(&records)?;
-        let (view, thread) = (node.layout_view(), std::thread::Builder::new().name("tidegate-strays".into()));
-        thread.spawn(move || strays::keep_calling(&view, id)).map_err(|cause| {
-            tidegate_node::Error::System { action: "start a thread", cause: cause.into() }
-        })?;
+        let spawn = |work: fn(&LayoutView, NodeId)| {
+            let (view, thread) =
+                (node.layout_view(), std::thread::Builder::new().name("tidegate-strays".into()));
+            let spawned = thread.spawn(move || work(&view, id));
+            spawned.map_err(|cause| tidegate_node::Error::System {
+                action: "start a thread",
+                cause: cause.into(),
+            })
+        };
+        spawn(strays::keep_calling)?;
+        spawn(|view, _| strays::keep_asking(view))?;
         Ok(node)
     }
 

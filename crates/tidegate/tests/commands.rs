@@ -118,6 +118,7 @@ fn main() -> ExitCode {
         return tidegate::main(
             guarding::app(&name)
                 .or_else(|| calling::app(&name))
+                .or_else(|| growing::app(&name))
                 .or_else(|| looking_back::app(&name))
                 .or_else(|| publishing::app(&name))
                 .or_else(|| releases::release(&name))
@@ -243,7 +244,14 @@ fn main() -> ExitCode {
         a_parked_machine_raises_no_alert_and_is_listed,
         parking_a_parked_machine_is_recorded,
         watch_waits_for_its_cluster_and_send_takes_an_address,
-        a_button_with_seeds_follows_an_addition_at_a_full_stop,
+        a_client_with_seeds_follows_an_addition_at_a_full_stop,
+        a_full_stop_moves_and_retires_only_parked_machines,
+        a_full_stop_waits_for_no_added_machine_that_has_retired_by_itself,
+        a_late_host_is_restored_although_it_has_kept_actors_that_the_restored_cluster_has_replaced,
+        restored_nodes_from_both_sides_of_a_full_stop_come_together_with_no_further_restart,
+        a_restore_keeps_the_rules_that_the_survivor_of_an_accepted_loss_had_missed,
+        the_first_shard_of_a_zone_leaves_a_node_that_was_drained_before_it,
+        a_shard_that_a_full_stop_appends_starts_although_one_node_has_lost_its_register,
         additions_outlast_old_files_and_the_restore_of_an_earlier_backup,
         a_full_stop_holds_every_node_until_it_restarts_with_any_files_or_none,
         a_node_that_has_lost_a_full_stops_version_fetches_it_before_it_starts,

@@ -13,6 +13,6 @@ Found before the release of 0.9.0 by an outside test (a model).
 
 Fix: the version of a loss skips 100,000 numbers (`Version::at_loss_after`). A count of losses in `Line` would be exact, but changes a stored form, and was not built.
 
-Cost: large version numbers. The fix does not hold if the survivors had missed 100,000 versions. Read, and not run: a host that has the version of a loss keeps it when it restores a backup of the lost line, since `descends_from` compares numbers.
+Cost: large version numbers. The fix does not hold if the survivors had missed 100,000 versions. A later restore went wrong by it: [winch-1](winch-1.md).
 
 Test: `testing/bugs/run.py dock-1`. The test of `--accept-loss` in `commands/applying.rs` now expects version 100002.

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A new machine with no trip is appended to the cluster file, in a fixed set that is stopped. It must not drive.
+"""A new machine with no trip is added to a fixed set that is stopped. It must not drive, not even after a restart.
 
-With --control the set has been resumed, and it must drive. With --two-edits its endpoint comes later.
+With --control the set is then resumed, and it must drive. With --two-edits its endpoint comes later, at a full stop.
 With --replace the old member leaves, so that no shard of the set has run.
 """
 
@@ -12,16 +12,18 @@ def test():
     members = rigs(1, 'sets = ["yard"]')
     cluster = Cluster(members + MOTORS)
     button = Button(cluster)
-    for kind in ["stop", "resume"][: 1 + CONTROL]:
-        button.until_delivered("yard", kind, how="broadcast", within=1000)
+    button.until_delivered("yard", "stop", how="broadcast", within=1000)
     button.proc.kill()
-    winch = '[[endpoint]]\nname = "winch"\nfrom = ["rig/1"]\n'
-    for edit in [members, winch] if "--two-edits" in sys.argv else [members + winch]:
-        if "--replace" in sys.argv and edit != winch:
-            cluster.edit("cluster.toml", 'sets = ["yard"]', "")
-        cluster.write("cluster.toml", edit, "a")
-        cluster.change_at_full_stop()
-        cluster.release()
+    winch, is_later = '[[endpoint]]\nname = "winch"\nfrom = ["rig/1"]\n', "--two-edits" in sys.argv
+    if "--replace" in sys.argv:
+        cluster.run("park", "rig/0", check=True)
+        cluster.edit("cluster.toml", 'sets = ["yard"]', "")
+    cluster.write("cluster.toml", members + winch * (not is_later), "a")
+    need(cluster.run("apply", "--full-stop").returncode != 0, "a full stop has added a machine")
+    cluster.run("apply", check=True)
+    cluster.write("cluster.toml", winch * is_later + '[settings]\ntick = "5ms"\n', "a")
+    cluster.change_at_full_stop()
+    cluster.release()
     button, gateway = Button(cluster), Gateway(cluster, "winch")
 
     def drives():
@@ -29,10 +31,9 @@ def test():
         sleep(1)
         return "drive" in gateway.since(0)
 
-    if not CONTROL:
-        if drives():
-            return True
-        button.until_delivered("yard", "resume", how="broadcast", within=1000)
+    if not CONTROL and drives():
+        return True
+    button.until_delivered("yard", "resume", how="broadcast", within=1000)
     wait_for("a move", drives, 30)
 
 

@@ -93,8 +93,10 @@ def unpack(name, nodes=3):
     return cluster
 
 
-def upgrade(name, file=None, *edits):
+def upgrade(name, file=None, *edits, movers=()):
     cluster = unpack(name)
+    cluster.write("old.toml", cluster.read("cluster.toml"))
+    movers = [f"rig/{n}" for n in movers]
     for old, new in () if CONTROL else edits:
         cluster.edit(file, old, new)
     cluster.start(0, 1, 2)
@@ -102,12 +104,20 @@ def upgrade(name, file=None, *edits):
     if not CONTROL:
         in_force = cluster.run("layout", *["--rules"] * (file == "rules.toml"), check=True).stdout
         need(edits[0][1] not in in_force, "the edit is in force with no `apply`")
+        if movers:
+            cluster.run("park", *movers, "-c", "old.toml", check=True)
         cluster.run("apply", "--full-stop", check=True)
         cluster.down()
         cluster.start(0, 1, 2)
     wait_for("leaders", lambda: (said := cluster.status()) and all(it["leader"] for it in said["shards"]), 40)
     cluster.release()
-    return cluster, Button(cluster)
+    button = Button(cluster)
+    if movers and not CONTROL:
+        cluster.run("unpark", *movers, check=True)
+        # Only these are in no set that is stopped.
+        for rig in {"rig/1", "rig/4"} & set(movers):
+            button.until_delivered(rig, "resume", within=1000)
+    return cluster, button
 
 
 def only_these_drive(cluster, button, free, held):
@@ -128,12 +138,12 @@ def added():
     edits = [
         (fixed(name, n), fixed(name, n, n + 3)) for n, name in enumerate(["stopped", "resumed", "braked"])
     ]
-    return only_these_drive(*upgrade("sets", "cluster.toml", *edits), [1, 4, 6], [3, 5])
+    return only_these_drive(*upgrade("sets", "cluster.toml", *edits, movers=range(3, 6)), [1, 4, 6], [3, 5])
 
 
 def replaced():
     edits = [(fixed(name, n), fixed(name, n + 3)) for n, name in enumerate(["stopped", "resumed", "braked"])]
-    return only_these_drive(*upgrade("sets", "cluster.toml", *edits), [1, 4, 6], [3, 5])
+    return only_these_drive(*upgrade("sets", "cluster.toml", *edits, movers=range(6)), [1, 4, 6], [3, 5])
 
 
 def moved():
@@ -155,10 +165,13 @@ def unmoved():
 
 
 def shared():
-    """Zone b stays down. An edit of the files must not make zone a wait for it."""
+    """Zone b stays down after the full stop. An edit that leaves the shared rules alone must not make zone a wait for it."""
     cluster = unpack("lane", 8)
     if not CONTROL:
         cluster.write("rules.toml", 'requires = { message = "slow", after = "beat" }\n', "a")
+        cluster.start(*range(8))
+        wait_for("full stop", lambda: cluster.run("apply", "--full-stop").returncode == 0, 60)
+        cluster.down()
     cluster.start(*range(5))
     button, end = Button(cluster), now() + 40
     for kind in "enter", "exit":

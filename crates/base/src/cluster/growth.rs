@@ -154,23 +154,13 @@ pub struct Move<'a> {
 impl Cluster {
     /// The growth of the version with this number, which begins the change from `old` to this cluster.
     pub fn growth_from(&self, old: &Self, step: u32) -> Result<Growth, Obstacle> {
-        let actors = Vec::from_iter(old.shards.iter().map(|shard| shard.actors.len() as u32));
-        let sets = old.sets.keys().map(|name| SetId(name_hash(name))).chain(old.dynamic_sets.keys().copied());
-        let fence = if old.growth.has_grown() { old.reach() } else { 0 };
-        let (endpoints, changed) = (old.endpoints.len() as u32, BTreeMap::new());
-        let mut before = Before { actors, endpoints, sets: sets.collect(), fence, changed };
-        let is_same = |name: &String, was: &Vec<_>| {
-            self.sets.get(name).is_some_and(|is| is.iter().filter(|&&it| before.has(it)).eq(was))
-        };
-        let changed = old.sets.iter().filter(|(name, was)| !is_same(name, was));
-        before.changed = changed.map(|(name, was)| (name.clone(), was.clone())).collect();
+        let before = self.before(old);
         self.check_change(old, &self.cut_to(&before))?;
 
         let founded = if old.growth.has_grown() { &old.growth.founded } else { &before.actors }.clone();
         let mut growth = Growth { step, founded, ..old.growth.clone() };
         for Move { actor, set, joins } in self.moves_since(&before) {
             let key = (actor.shard, SetId(name_hash(set)));
-            growth.movers.extend(self.sets.contains_key(set).then_some((actor, step)));
             if joins {
                 growth.joins.insert(key, step);
             } else {
@@ -178,11 +168,7 @@ impl Cluster {
                 growth.taken += 2;
             }
         }
-        let [was, is] = [old, self].map(|it| &it.retirements);
-        let owners =
-            is.endpoints.difference(&was.endpoints).filter_map(|it| self.endpoints[it.0 as usize].actor);
-        let retiring = is.actors.difference(&was.actors).copied().chain(owners);
-        growth.movers.extend(retiring.filter(|&it| before.has(it)).map(|it| (it, step)));
+        growth.movers.extend(self.movers_from(old).into_iter().map(|it| (it, step)));
         for name in before.changed.keys().filter(|name| !self.sets.contains_key(*name)) {
             growth.removed.insert(SetId(name_hash(name)));
             growth.taken += 2;
@@ -190,6 +176,31 @@ impl Cluster {
         let owners = self.endpoints[old.endpoints.len()..].iter().filter_map(|it| it.actor);
         growth.taken += owners.filter(|&it| before.has(it)).count() as u32;
         Ok(Growth { building: Some(before), ..growth })
+    }
+
+    /// What a change from `old` to this cluster starts from.
+    fn before(&self, old: &Self) -> Before {
+        let actors = Vec::from_iter(old.shards.iter().map(|shard| shard.actors.len() as u32));
+        let sets = old.sets.keys().map(|name| SetId(name_hash(name))).chain(old.dynamic_sets.keys().copied());
+        let fence = if old.growth.has_grown() { old.reach() } else { 0 };
+        let (endpoints, changed) = (old.endpoints.len() as u32, BTreeMap::new());
+        let before = Before { actors, endpoints, sets: sets.collect(), fence, changed };
+        let is_same = |name: &String, was: &Vec<_>| {
+            self.sets.get(name).is_some_and(|is| is.iter().filter(|&&it| before.has(it)).eq(was))
+        };
+        let changed = old.sets.iter().filter(|(name, was)| !is_same(name, was));
+        Before { changed: changed.map(|(name, was)| (name.clone(), was.clone())).collect(), ..before }
+    }
+
+    /// The actors of `old` that must be parked before it becomes this cluster. Each joins or leaves a fixed set, retires,
+    /// or has an endpoint of its own that retires.
+    pub fn movers_from(&self, old: &Self) -> BTreeSet<ActorId> {
+        let (before, [was, is]) = (self.before(old), [old, self].map(|it| &it.retirements));
+        let moving = self.moves_since(&before).filter(|it| self.sets.contains_key(it.set)).map(|it| it.actor);
+        let owners =
+            is.endpoints.difference(&was.endpoints).filter_map(|it| self.endpoints[it.0 as usize].actor);
+        let retiring = is.actors.difference(&was.actors).copied().chain(owners);
+        moving.chain(retiring.filter(|&it| before.has(it))).collect()
     }
 
     fn moves_since<'a>(&'a self, before: &'a Before) -> impl Iterator<Item = Move<'a>> {

@@ -159,6 +159,21 @@ impl Registrar {
         self.restore = restore;
     }
 
+    /// Takes a whole version that another node knows to be agreed, and could not pass on by a session.
+    pub fn take_agreed(&mut self, now: Instant, version: Version) {
+        if version.id().line.restore <= self.restore {
+            self.adopt(now, version);
+        }
+    }
+
+    /// The agreed version, if this node would serve under it after a restart, and only then.
+    pub fn awaits_restart(&self) -> Option<VersionId> {
+        let agreed = self.stored.agreed.as_ref().filter(|it| it.id() != self.running.id())?;
+        let [own, listed] = [&self.running, agreed].map(|it| it.head().nodes.get(self.me.0 as usize));
+        let (own, listed) = own.zip(listed)?;
+        (own.spec.name == listed.spec.name && !listed.is_retired).then(|| agreed.id())
+    }
+
     fn agreed(&self) -> Option<VersionId> {
         self.stored.agreed.as_ref().map(Version::id)
     }

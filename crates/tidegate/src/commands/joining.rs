@@ -1,24 +1,16 @@
 //! A starting node asks others for the layout, if it has no cluster file or may have missed a version.
 
-use std::{
-    path::Path,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{path::Path, thread, time::Duration};
 
 use futures_lite::future::block_on;
 use tidegate_node::{
     OutsideFiles,
-    layout::{Extent, Lookup, Version, VersionId, Wanted},
+    layout::{Version, VersionId, Wanted},
     link::{ClientKey, KeyError, NodeKeys, RestoreId},
     read_stored_layout, settled_restore_of,
 };
 
-use crate::{
-    App, Client, ClusterFile, Deployment, Error, Layout,
-    layout::seeds::{self, Fetched},
-    millis, secs,
-};
+use crate::{App, ClusterFile, Deployment, Error, Layout, layout::seeds, millis, secs};
 
 /// After a full outage the seeds may be down too, and a node that has a layout must not keep its shards waiting.
 const PATIENCE_WITH_LAYOUT: Duration = millis(300);
@@ -136,27 +128,16 @@ pub(super) fn fetch(
 }
 
 /// A seed's agreed version, or `None` if the node's `last` stands. A node that has none takes part in a founding, with the
-/// files of a seed, which are not agreed. Only a client that has the actors may read the files.
+/// files of a seed, which are not agreed.
 fn ask(
     seeds: &[&str],
     key: &ClientKey,
     patience: Duration,
     last: Option<&LastLayout>,
 ) -> Result<Option<(Version, bool)>, Error> {
-    let Fetched { layout, version, agreed } = match last {
+    let fetched = match last {
         Some(_) => block_on(Layout::ask_seeds(seeds, key, Wanted::Serving, patience))?,
         None => block_on(Layout::fetch_even_unagreed(seeds, key, patience))?,
     };
-    let id = agreed.unwrap_or(version.id());
-    if last.is_some_and(|last| !last.gives_way_to(id)) {
-        return Ok(None);
-    }
-    let (client, began) = (Client::start(&layout, key.clone())?, Instant::now());
-    let (nodes, wanted) = (version.head().in_service().collect(), Wanted::Exactly(id));
-    let mut lookup = Lookup::new(nodes, wanted, Extent::Whole, Some(version));
-    client.run_errand(&mut lookup, |it| {
-        it.found().is_some() || !it.is_fetching() && began.elapsed() > PATIENCE
-    });
-    let (version, is_agreed) = lookup.found().cloned().ok_or_else(|| Error::unreachable(client.refusal()))?;
-    Ok(Some((version, is_agreed || agreed.is_some())))
+    last.is_none_or(|last| last.gives_way_to(fetched.newest())).then(|| fetched.complete(key)).transpose()
 }

@@ -156,7 +156,7 @@ impl Standard {
 }
 
 /// The `--cluster` option.
-#[derive(Debug, Args)]
+#[derive(Clone, Debug, Args)]
 pub struct ClusterOption {
     /// The cluster file. A client may give some nodes instead: tidegate://HOST:PORT,HOST:PORT
     #[arg(short = 'c', long = "cluster", value_name = "FILE", default_value = "cluster.toml", global = true)]

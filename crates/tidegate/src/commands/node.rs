@@ -20,10 +20,10 @@ use tidegate_proto::{Cluster, observe::Trouble};
 
 use super::{ClusterOption, joining, own_files, revocations::Revocations, say};
 use crate::{
-    App, Error,
+    App, ClusterFile, Error,
     layout::{DATA, KEYS, check_plain_name, seeds_in},
     millis,
-    observe::{hindrances, serve_metrics},
+    observe::{Server, hindrances, serve_metrics},
     secs,
 };
 
@@ -31,7 +31,7 @@ use crate::{
 const REMINDER: Duration = secs(5);
 const KEYS_STALE: Trouble = Trouble::condition("keys_stale", "mend the file; the node's log says how");
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 pub struct Node {
     /// Its name in the cluster file
     name: String,
@@ -65,14 +65,31 @@ pub struct Node {
 impl Node {
     pub(super) fn run(self, app: &App) -> miette::Result<()> {
         // Taken first, so that a signal during start-up waits and does not kill.
-        let signals = Signals::new([SIGTERM, SIGINT, SIGHUP]).into_diagnostic()?;
+        let take_signals = || Signals::new([SIGTERM, SIGINT, SIGHUP]).into_diagnostic();
+        let mut signals = take_signals()?;
         let _log = tidegate_node::log_to_stderr(self.log);
-        Ok(self.serve(app, signals)?)
+        let file = seeds_in(&self.cluster.path).is_none().then(|| self.cluster.load()).transpose();
+        let (file, mut has_been_ready) = (file.map_err(Error::from)?, false);
+        loop {
+            let mut next = take_signals()?;
+            let is_over = !self.clone().serve(app, file.clone(), signals, &mut has_been_ready)?;
+            if is_over || next.pending().any(|signal| signal != SIGHUP) {
+                return Ok(());
+            }
+            tracing::warn!("starting again, on a version of the layout that it has missed");
+            signals = next;
+        }
     }
 
-    fn serve(self, app: &App, mut signals: Signals) -> Result<(), Error> {
+    /// True if the node has stopped because it must start again.
+    fn serve(
+        self,
+        app: &App,
+        file: Option<ClusterFile>,
+        mut signals: Signals,
+        has_been_ready: &mut bool,
+    ) -> Result<bool, Error> {
         let seeds = seeds_in(&self.cluster.path);
-        let file = seeds.is_none().then(|| self.cluster.load()).transpose()?;
         check_plain_name("name", &self.name)?;
         let (all_data, keys) = file.clone().map_or((DATA.into(), KEYS.into()), |file| (file.data, file.keys));
         let (data, key_file) =
@@ -100,7 +117,7 @@ impl Node {
                 let stored = joining::last_layout(seeds, &data, &layouts, &mark, &self.name)?;
                 let joined =
                     joining::fetch(seeds, || revocations.load_keys(&key_file), stored, app, is_stopped)?;
-                let Some(deployment) = joined else { return Ok(()) };
+                let Some(deployment) = joined else { return Ok(false) };
                 deployment
             }
         };
@@ -124,7 +141,7 @@ impl Node {
         // One that stays, on a read-only mount, counts only if the new token is lost too.
         former_tokens.iter().for_each(|token| _ = fs::remove_file(token));
         let serve = |address| serve_metrics(node.clone(), layout, address);
-        let _metrics = match self.metrics {
+        let metrics = match self.metrics {
             Some(address) => Some(serve(address)?),
             // A port that nobody asked for is no reason to keep a node down.
             None => serve(on_loopback(layout.addresses()[id.0 as usize]))
@@ -138,7 +155,7 @@ impl Node {
         if let Some(file) = file {
             thread::spawn(move || own_files::watch(&watched, &self.cluster.path, file, &asked));
         }
-        let signalled = node.clone();
+        let (signalled, listening) = (node.clone(), signals.handle());
         thread::spawn(move || {
             obey(signals, &signalled, || _ = (ask_for_keys.send(()), ask_for_files.try_send(())))
         });
@@ -149,12 +166,23 @@ impl Node {
                 orphan.stop()
             });
         }
+        let behind = node.clone();
+        let restart =
+            thread::spawn(move || behind.layout_view().await_missed_restart() && behind.shutdown().is_ok());
         if becomes_ready(&node, layout.cluster()) {
             tell_service_manager(&[NotifyState::Ready, NotifyState::Status("serving")]);
-            // Its reader may be stuck, and this thread has yet to see the node end.
-            thread::spawn(move || say!("{} is ready", self.name));
+            if !std::mem::replace(has_been_ready, true) {
+                // Its reader may be stuck, and this thread has yet to see the node end.
+                thread::spawn(move || say!("{} is ready", self.name));
+            }
         }
-        Ok(node.wait()?)
+        node.wait()?;
+        let starts_again = restart.join().unwrap_or(false);
+        if starts_again {
+            listening.close();
+            metrics.into_iter().for_each(Server::stop);
+        }
+        Ok(starts_again)
     }
 }
 

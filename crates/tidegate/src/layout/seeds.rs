@@ -17,11 +17,12 @@ use super::{
     ClusterFile, Layout,
     address::{Location, resolve},
 };
-use crate::{Directory, Error, client::run_errand, secs};
+use crate::{Client, Directory, Error, client::run_errand, secs};
 
 const SCHEME: &str = "tidegate://";
 /// Without a further answer.
 pub(crate) const PATIENCE: Duration = secs(5);
+const PATIENCE_FOR_FILES: Duration = secs(2);
 const PATIENCE_WHEN_REFUSED: Duration = secs(1);
 
 type Visitor = ClientHandle<fn(&mut proto::Client, proto::Instant) -> proto::Instant>;
@@ -31,8 +32,28 @@ pub(crate) struct Fetched {
     pub layout: Layout,
     pub version: Version,
     /// The newest version that any seed has been heard to know as agreed.
-    #[cfg_attr(not(feature = "cli"), expect(dead_code))]
     pub agreed: Option<VersionId>,
+}
+
+impl Fetched {
+    /// Of the agreed version, or else of the one that the seed runs.
+    pub(crate) fn newest(&self) -> VersionId {
+        self.agreed.unwrap_or(self.version.id())
+    }
+
+    /// All of the [newest](Self::newest) version, with whether it is agreed. Only a client that has a node's actors may
+    /// read its files.
+    pub(crate) fn complete(self, key: &ClientKey) -> Result<(Version, bool), Error> {
+        let (client, began) = (Client::start(&self.layout, key.clone())?, Instant::now());
+        let (nodes, wanted) = (self.version.head().in_service().collect(), Wanted::Exactly(self.newest()));
+        let mut lookup = Lookup::new(nodes, wanted, Extent::Whole, Some(self.version));
+        client.run_errand(&mut lookup, |it| {
+            it.found().is_some() || !it.is_fetching() && began.elapsed() > PATIENCE_FOR_FILES
+        });
+        let (version, is_agreed) =
+            lookup.found().cloned().ok_or_else(|| Error::unreachable(client.refusal()))?;
+        Ok((version, is_agreed || self.agreed.is_some()))
+    }
 }
 
 impl Layout {
@@ -151,7 +172,7 @@ impl Layout {
         Self::ask_seeds(&seeds, key, Wanted::Agreed, PATIENCE).await.map(|it| (it.layout, it.version))
     }
 
-    fn places_in_service(&self) -> Vec<String> {
+    pub(crate) fn places_in_service(&self) -> Vec<String> {
         let nodes = (0..)
             .map(NodeId)
             .zip(self.addresses())
@@ -159,24 +180,25 @@ impl Layout {
         nodes.map(|(node, address)| self.host_name(node).map_or(address.to_string(), String::from)).collect()
     }
 
-    /// Whether nodes answer at this layout's addresses, and are not from this restore. It waits up to a second.
+    /// The restore of the nodes that answer at this layout's addresses. It waits up to a second, unless that is `expected`.
     #[cfg(feature = "cli")]
-    pub(crate) fn runs_apart_from(
+    pub(crate) fn running_restore(
         &self,
-        restore: tidegate_node::link::RestoreId,
+        expected: Option<tidegate_node::link::RestoreId>,
         key: &ClientKey,
-    ) -> Result<bool, Error> {
+    ) -> Result<Option<tidegate_node::link::RestoreId>, Error> {
         let found = self.addresses().iter().filter(|address| !address.ip().is_unspecified());
         let places = Vec::from_iter(found.map(|&address| Location::Ip(address)));
         if places.is_empty() {
-            return Ok(false);
+            return Ok(None);
         }
         let (visitor, began) = (visit(&places, key)?, Instant::now());
         let nodes = (0..places.len() as u32).map(NodeId).collect();
         let mut lookup = Lookup::new(nodes, Wanted::Running, Extent::Head, None);
-        let is_over = |_: &Lookup| visitor.restore() == Some(restore) || began.elapsed() > secs(1);
+        let is_over =
+            |_: &Lookup| expected.is_some() && visitor.restore() == expected || began.elapsed() > secs(1);
         futures_lite::future::block_on(run_errand(&visitor, &mut lookup, is_over));
-        Ok(visitor.restore().is_some_and(|theirs| theirs != restore))
+        Ok(visitor.restore())
     }
 
     /// Looking host names up blocks.

@@ -1,8 +1,11 @@
-//! Tells retired nodes of the newest layout.
+//! Carries the newest layout between nodes that open no session with each other.
 //!
 //! No node hears a retired one. One that returns with an old disk would therefore go on taking revoked keys, and three
 //! with empty disks would run their shard again. They may not know of any node that is now in service, so those call
 //! them as clients.
+//!
+//! Nodes on two sides of a full stop refuse each other. Each then asks the other as a client, so the one that is behind
+//! gets the version.
 
 use std::{
     thread,
@@ -27,6 +30,9 @@ const STEADY_CALL_LASTS: Duration = secs(2);
 const CALL_EVERY: Duration = millis(400);
 const ANSWER_WITHIN: Duration = millis(250);
 const TELL_FOR: Duration = secs(2);
+/// While an operator restarts the nodes for a full stop, each of them is refused by some other.
+const ASK_EVERY: Duration = secs(2);
+const ASK_FOR: Duration = secs(2);
 
 /// Runs until the node has stopped.
 pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
@@ -45,6 +51,40 @@ pub(crate) fn keep_calling(view: &LayoutView, me: NodeId) {
             false => CALL_EVERY.mul_f64(callers.len().max(1) as f64 * (0.5 + fastrand::f64())),
         });
     }
+}
+
+/// Runs until the node has stopped.
+pub(crate) fn keep_asking(view: &LayoutView) {
+    while let Some((node, running)) = view.await_estranged() {
+        if let Err(why) = ask(view, node, &running) {
+            tracing::debug!(%why, "cannot ask a node that has another layout");
+        }
+        thread::sleep(ASK_EVERY);
+    }
+}
+
+fn ask(view: &LayoutView, node: NodeId, running: &Version) -> Result<(), Error> {
+    let Some((agreed, keys)) = view.read() else { return Ok(()) };
+    let Some(entry) =
+        agreed.as_ref().unwrap_or(running).head().nodes.get(node.0 as usize).filter(|it| !it.is_retired)
+    else {
+        return Ok(());
+    };
+    let (place, own, key) =
+        (entry.place(), agreed.as_ref().map(Version::id), &keys.own_client_key("a refused node")?);
+    let visitor = seeds::visit(&seeds::parse(&[&place])?, key)?;
+    let (mut lookup, began) =
+        (Lookup::new(vec![NodeId(0)], Wanted::Nothing, Extent::Head, None), Instant::now());
+    block_on(run_errand(&visitor, &mut lookup, |it| !it.stances().is_empty() || began.elapsed() > ASK_FOR));
+    drop(visitor);
+    if lookup.stances().values().any(|it| it.agreed > own) {
+        let (version, _) =
+            block_on(Layout::ask_seeds(&[&place], key, Wanted::Serving, ASK_FOR))?.complete(key)?;
+        if version.head().name == running.head().name {
+            view.offer(version);
+        }
+    }
+    Ok(())
 }
 
 fn call(agreed: &Version, keys: &NodeKeys, lasts: Duration) -> Result<(), Error> {

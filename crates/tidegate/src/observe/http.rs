@@ -28,7 +28,8 @@ const CONNECTIONS_MAX: usize = 64;
 pub struct Server {
     address: SocketAddr,
     pub(super) path: String,
-    _running: async_channel::Sender<()>,
+    running: async_channel::Sender<()>,
+    thread: thread::JoinHandle<()>,
 }
 
 impl Server {
@@ -45,10 +46,17 @@ impl Server {
             let listener = Door { listener, connections: Connections::default() };
             let serve = async move { _ = axum::serve(listener, routes).await };
             let stop = async move { _ = stopped.recv().await };
-            thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(serve.or(stop)))?;
-            Ok(Self { address, path: "/".into(), _running: running })
+            let thread =
+                thread::Builder::new().name(name.into()).spawn(move || runtime.block_on(serve.or(stop)))?;
+            Ok(Self { address, path: "/".into(), running, thread })
         };
         start().map_err(|cause| Error::Serve { address, cause })
+    }
+
+    /// Unlike a drop, it returns only once the address is free.
+    pub(crate) fn stop(self) {
+        drop(self.running);
+        _ = self.thread.join();
     }
 
     /// Where it listens.

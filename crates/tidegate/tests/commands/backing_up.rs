@@ -102,8 +102,6 @@ pub(crate) fn a_client_that_runs_through_two_restores_gets_the_answers_of_each(s
         drop(nodes);
         site.run("restore backup").unwrap();
         nodes = site.nodes();
-        let (crane, terms) = (client.directory().nth::<Crane>(0).unwrap(), Terms::normal(secs(2)));
-        eventually(|| client.blocking_ask::<Notes, _, _>(crane, &Query, terms).is_ok());
         assert_eq!(note(&client, number), [1, number]);
     }
 }
@@ -601,6 +599,76 @@ pub(crate) fn a_node_that_returns_late_undoes_no_change_since_the_restore(site: 
     late.says("is ready");
     eventually(|| status(site).contains("4 of 4 nodes") && !status(site).contains("has only version"));
     assert!(site.run("layout --rules").unwrap().contains("154ms"));
+}
+
+pub(crate) fn a_late_host_is_restored_although_it_has_kept_actors_that_the_restored_cluster_has_replaced(
+    site: &Site,
+) {
+    let add = |entry: &str| {
+        site.run("layout --rules").unwrap();
+        fs::write(
+            site.path("cluster.toml"),
+            site.run("layout").unwrap() + "\n[[actors]]\ncount = 1\n" + entry,
+        )
+        .unwrap();
+        site.run("apply").unwrap();
+    };
+    site.append_fourth_node();
+    let (nodes, first) = (four_nodes(site), fs::read_to_string(site.path("cluster.toml")).unwrap());
+    site.run("backup backup").unwrap();
+    add("type = 'planner'\nnode = 'node-0'\n");
+    drop(nodes);
+    forget(site, "012");
+    fs::write(site.path("cluster.toml"), first).unwrap();
+    let restore = restore_with_id();
+    site.run(&format!("{restore} --node node-0 --node node-1 --node node-2")).unwrap();
+    let nodes = site.nodes();
+    add("type = 'planner'\nnode = 'node-1'\n");
+
+    // While none of them runs, the file may just as well be a mistake.
+    drop(nodes);
+    let late = format!("{restore} --node node-3");
+    site.fails(&late, "otherwise than the newer layout that this host has kept");
+    let nodes = site.nodes();
+    eventually(|| site.run(&late).is_ok());
+    drop(nodes);
+    let _nodes = [3, 0, 1, 2].map(|number| site.node(number));
+    eventually(|| status(site).contains("4 of 4 nodes") && !status(site).contains("has only version"));
+}
+
+pub(crate) fn restored_nodes_from_both_sides_of_a_full_stop_come_together_with_no_further_restart(
+    site: &Site,
+) {
+    let nodes = back_up(site);
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("cluster.toml"), file + "\n[settings]\ntick = '5ms'\n").unwrap();
+    applying::stop_with_change(site, nodes);
+    forget(site, "01");
+    site.run("restore backup").unwrap();
+    let _behind = start(site, 0..2);
+    eventually(|| (0..2).all(|it| site.path(&format!("data/node-{it}/started")).exists()));
+    let _ahead = site.node(2);
+    eventually(|| site.run("release restart").is_ok());
+    assert_eq!(notes_with(site, 3), [1, 3]);
+}
+
+pub(crate) fn a_restore_keeps_the_rules_that_the_survivor_of_an_accepted_loss_had_missed(site: &Site) {
+    let mut nodes = site.nodes();
+    site.run("key revoke nobody --key keys/operator.key --timeout 30").unwrap();
+    applying::await_version(site, 2);
+    nodes[0].ends_well_on(Signal::TERM);
+    apply_limit(site, "151ms");
+    site.run("backup backup").unwrap();
+    drop(nodes);
+    forget(site, "12");
+    let file = fs::read_to_string(site.path("cluster.toml")).unwrap();
+    fs::write(site.path("rules.toml"), terminal::RULES).unwrap();
+    fs::write(site.path("lost.toml"), applying::retiring(1)(applying::retiring(2)(file))).unwrap();
+    let survivor = site.node(0);
+    eventually(|| site.run("apply lost.toml --accept-loss --key keys/cluster.key").is_ok());
+    drop(survivor);
+    site.run("restore backup").unwrap();
+    assert!(site.run("layout --rules --data data/node-0").unwrap().contains("151ms"));
 }
 
 pub(crate) fn a_spare_from_a_trial_takes_the_layout_of_the_cluster_that_it_joins(site: &Site) {

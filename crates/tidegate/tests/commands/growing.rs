@@ -6,7 +6,7 @@ use tidegate::{Client, prelude::*};
 
 use super::{
     Crane, Note, Site,
-    applying::{apply, await_version, read, status, stop_with_change},
+    applying::{apply, await_version, await_version_despite_files, read, status, stop_with_change},
     eventually, lift, locked, ports,
     proposing::write,
     retiring::four_nodes,
@@ -14,6 +14,31 @@ use super::{
 };
 
 const HOISTS: &str = "\n[[endpoint]]\nname = 'hoist'\neach = 'crane'\n";
+
+#[derive(Default, serde::Serialize, serde::Deserialize)]
+struct Tug;
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Leave;
+messages!(Leave = "leave");
+
+impl Actor for Tug {
+    const NAME: &str = "tug";
+    type Latch = ();
+}
+
+impl Handle<Leave> for Tug {
+    const BUDGET: Duration = millis(1);
+    fn handle(&mut self, _: Leave, cx: &mut Context<Self>) -> Handled {
+        cx.retire();
+        Ok(())
+    }
+}
+
+pub(crate) fn app(name: &str) -> Option<App> {
+    let entries = "\n[[actors]]\ntype = 'tug'\ncount = 1\nequipment = true\n";
+    (name == "retiring")
+        .then(|| App::new().actor(ActorDef::<Tug>::default().handles::<Leave>()).starter(entries, ""))
+}
 
 fn cranes(count: u32, zone: &str) -> String {
     format!(
@@ -160,7 +185,8 @@ pub(crate) fn additions_outlast_old_files_and_the_restore_of_an_earlier_backup(s
     // An edit of the first file takes no addition back.
     write(site, "cluster.toml", read(site, "cluster.toml") + "\n[settings]\nreplace_after = '7s'\n");
     let nodes = site.nodes();
-    eventually(|| site.run("layout").is_ok_and(|it| !it.contains("7s") && it.matches("hoist").count() == 2));
+    await_version_despite_files(site, 3);
+    assert!(site.run("layout").is_ok_and(|it| !it.contains("7s") && it.matches("hoist").count() == 2));
     assert!(site.run("inspect crane/4 --json").unwrap().contains("\"notes\":[1]"));
     assert_eq!(stop_quay(&client), Some(5));
     drop(nodes);
@@ -174,20 +200,63 @@ pub(crate) fn additions_outlast_old_files_and_the_restore_of_an_earlier_backup(s
     assert_eq!(stop_quay(&client), Some(5));
 }
 
-pub(crate) fn a_button_with_seeds_follows_an_addition_at_a_full_stop(site: &Site) {
+pub(crate) fn a_full_stop_moves_and_retires_only_parked_machines(site: &Site) {
+    let yard = "\n[[set]]\nname = 'yard'\nmembers = ['crane/1']\n";
+    write(site, "cluster.toml", read(site, "cluster.toml") + yard);
+    let nodes = site.nodes();
+    await_version(site, 1);
+    let entries = "\n[[set]]\nname = 'yard'\nmembers = ['crane/2']\n[[retired]]\nactors = ['crane/0']\n\
+        [settings]\ntick = '5ms'\n";
+    write(site, "new.toml", read(site, "cluster.toml") + entries);
+    for line in ["apply new.toml --full-stop --dry-run", "apply new.toml --full-stop"] {
+        site.fails(line, "run `tidegate park crane/0 crane/2`");
+    }
+    site.run("park crane/0 crane/2").unwrap();
+    write(site, "cluster.toml", read(site, "new.toml"));
+    stop_with_change(site, nodes);
+    let _nodes = site.nodes();
+    eventually(|| site.run("history").is_ok_and(|it| it.contains("pin crane/2")));
+    site.run("unpark crane/2").unwrap();
+}
+
+pub(crate) fn a_full_stop_waits_for_no_added_machine_that_has_retired_by_itself(_: &Site) {
+    let site = &Site::of("retiring");
+    let _nodes = site.nodes();
+    apply(site, |file| file + "\n[[actors]]\ntype = 'tug'\ncount = 1\nequipment = true\nnode = 'node-0'\n")
+        .unwrap();
+    let leave = "send tug/1 leave --within 20s -c new.toml";
+    eventually(|| site.run(leave).is_ok());
+    eventually(|| site.run("actors").is_ok_and(|it| !it.contains("tug/1")));
+    write(site, "new.toml", read(site, "new.toml") + "\n[settings]\ntick = '5ms'\n");
+    site.run("apply new.toml --full-stop --timeout 20").unwrap();
+}
+
+pub(crate) fn a_client_with_seeds_follows_an_addition_at_a_full_stop(site: &Site) {
     site.append_fourth_node();
+    write(
+        site,
+        "cluster.toml",
+        read(site, "cluster.toml") + "\n[[set]]\nname = 'office'\nmembers = ['planner']\n",
+    );
     let nodes = four_nodes(site);
-    let button =
+    let client =
         Client::open(format!("tidegate://127.0.0.1:{}", site.port), site.path("keys/operator.key")).unwrap();
-    assert_eq!(stop_quay(&button), Some(3));
-    // A full stop adds a machine only on a new shard.
+    let reached = || {
+        let office = client.directory().set("office").unwrap();
+        let reports =
+            client.broadcast(office, &Note(1), Terms::normal(secs(20))).unwrap().blocking_outcomes();
+        reports.iter().all(Report::is_delivered).then_some(reports.len())
+    };
+    assert_eq!(reached(), Some(2));
     let crane = cranes(1, "main").replace("zone = 'main'", "node = 'node-3'");
-    write(site, "cluster.toml", read(site, "cluster.toml") + &crane);
+    write(site, "new.toml", read(site, "cluster.toml") + &crane);
+    site.fails("apply new.toml --full-stop", "would not start stopped");
+    write(site, "cluster.toml", read(site, "cluster.toml") + "\n[[actors]]\ntype = 'planner'\ncount = 1\n");
     stop_with_change(site, nodes);
     let _nodes = four_nodes(site);
-    // It is pressed while the nodes refuse the button, and lands after the button has read the layout again.
-    assert_ne!(stop_quay(&button), Some(3));
-    eventually(|| stop_quay(&button) == Some(4));
+    // It is sent while the nodes refuse the client, and lands after the client has read the layout again.
+    assert_ne!(reached(), Some(2));
+    eventually(|| reached() == Some(3));
 }
 
 pub(crate) fn a_parked_machine_raises_no_alert_and_is_listed(site: &Site) {

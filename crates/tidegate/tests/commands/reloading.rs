@@ -65,7 +65,9 @@ pub(crate) fn status_names_the_rules_for_which_a_node_is_refused(site: &Site) {
     let first = site.node(0);
     eventually(|| {
         let said = status(site);
-        said.contains("different synchronizers") && second.child.try_wait().unwrap().is_none()
+        said.contains("different synchronizers")
+            && !said.contains("check the network")
+            && second.child.try_wait().unwrap().is_none()
     });
     drop(first);
     fs::write(site.path("rules.toml"), terminal::RULES).unwrap();

@@ -36,12 +36,17 @@ pub(crate) fn actors_that_are_appended_on_a_retired_node_start_without_it(site: 
     let hoists = "\n[[endpoint]]\nname = \"hoist\"\neach = \"crane\"\n";
     let cranes =
         "\n[[actors]]\ntype = \"crane\"\ncount = 1\nequipment = true\nnode = \"node-3\"\nsets = [\"new\"]\n";
-    edit(site, |file| file + "retired = true\n" + cranes + MORE_ACTORS + hoists);
-    assert!(site.run("check --shards").unwrap().contains("(Equipment) on node-3"));
+    edit(site, |file| file + "retired = true\n" + MORE_ACTORS);
     stop_with_change(site, nodes);
     let _nodes = [0, 1, 2].map(|number| site.node(number));
     eventually(|| site.run("status").is_ok());
-    site.run("send new stop --broadcast --priority safety --within 20s").unwrap();
+
+    edit(site, |file| file + cranes + hoists);
+    assert!(site.run("check --shards").unwrap().contains("(Equipment) on node-3"));
+    site.fails("apply --full-stop", "would not start stopped");
+    site.run("apply").unwrap();
+    eventually(|| site.run("status").is_ok());
+    eventually(|| site.run("send new stop --broadcast --priority safety --within 20s").is_ok());
 }
 
 pub(crate) fn actors_that_are_appended_on_three_retired_nodes_start_though_a_node_restarts(site: &Site) {
@@ -70,6 +75,33 @@ pub(crate) fn actors_that_are_appended_on_a_drained_node_leave_it(site: &Site) {
         let Ok(status) = site.run("status --json") else { return false };
         serde_json::from_str::<serde_json::Value>(&status).unwrap()["nodes"][3]["holds"] == 0
     });
+}
+
+pub(crate) fn the_first_shard_of_a_zone_leaves_a_node_that_was_drained_before_it(site: &Site) {
+    let (port, _ports) = ports::reserve(12);
+    (0..4).for_each(|new| append_node(site, new + 3, port + 3 * new as u16, "zone = 'far'\n"));
+    let _nodes = Vec::from_iter((0..7).map(|number| site.node(number)));
+    await_version(site, 1);
+    site.run("drain node-3").unwrap();
+    edit(site, |file| file + MORE_ACTORS);
+    site.run("apply").unwrap();
+    let holds = || {
+        let status = serde_json::from_str::<serde_json::Value>(&site.run("status --json").ok()?).ok()?;
+        status["nodes"][3]["holds"].as_u64()
+    };
+    eventually(|| holds() == Some(0));
+    site.run("undrain node-3").unwrap();
+    eventually(|| holds() == Some(1));
+}
+
+pub(crate) fn a_shard_that_a_full_stop_appends_starts_although_one_node_has_lost_its_register(site: &Site) {
+    site.append_fourth_node();
+    let nodes = four_nodes(site);
+    edit(site, |file| file + MORE_ACTORS);
+    stop_with_change(site, nodes);
+    fs::remove_file(site.path("data/node-0/planning/shard-4294967295.checkpoint")).unwrap();
+    let _nodes = four_nodes(site);
+    eventually(|| site.run("inspect planner/2").is_ok() && site.run("status").is_ok());
 }
 
 pub(crate) fn no_node_that_holds_a_shard_changes_its_zone(site: &Site) {

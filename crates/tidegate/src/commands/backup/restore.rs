@@ -10,14 +10,15 @@ use std::{
     time::{Instant, SystemTime},
 };
 
+use futures_lite::future::block_on;
 use miette::{IntoDiagnostic, WrapErr, bail, ensure};
 use tidegate_node::{
     Identity, LayoutFile, OutsideFiles, Replacement,
-    layout::{Stored, Version},
-    link::{NodeKeys, RestoreId},
+    layout::{Stored, Version, VersionId, Wanted},
+    link::{ClientKey, NodeKeys, RestoreId},
     marks_of, note_parkings, noted_parkings, read_stored_layout, restore_of, restore_record,
 };
-use tidegate_proto::{ActorId, Grant, NodeId, Notary, Obstacle, Rope, backup::ShardCut};
+use tidegate_proto::{ActorId, NodeId, Notary, Obstacle, Rope, backup::ShardCut};
 
 use super::file::Summary;
 use crate::{
@@ -26,7 +27,7 @@ use crate::{
         ClusterOption, amending::names, check::not_in_force, node::default_layouts, remark,
         revocations::Revocations, say,
     },
-    layout::{DATA, KEYS, check_plain_name, seeds_in},
+    layout::{DATA, KEYS, check_plain_name, seeds, seeds_in},
 };
 
 /// An id is a time, so that a later restore has a greater one even on machines that never saw the last.
@@ -70,6 +71,13 @@ struct Site {
 impl Site {
     fn files(&self) -> Result<Option<Version>, Error> {
         self.file.as_ref().map(|file| Ok(file.draft()?)).transpose()
+    }
+
+    fn deployment_of(&self, version: &Version, app: &App) -> Result<Deployment, Error> {
+        match &self.file {
+            Some(file) => Deployment::from_own_file(file, app, Some(version)),
+            None => Deployment::of_agreed(&Layout::of(version)?, app, version, None),
+        }
     }
 }
 
@@ -144,28 +152,30 @@ impl Restore {
         app: &App,
     ) -> miette::Result<(Deployment, Vec<Target>, RestoreId)> {
         self.check_origin(site, backup)?;
-        let deployment = self.deployment(site, backup, app)?;
-        let kept = deployment.version();
-        let contradicts = |files: Version| {
-            let is_old = kept.head().has_actors_of(files.head()) || kept.head().has_replaced(files.head());
-            !is_old && files.obstacle_after(&kept) == Some(Obstacle::Renumbers)
-        };
-        ensure!(
-            !site.files()?.is_some_and(contradicts),
-            help = "give it the file that the cluster had, with at most other addresses and further entries at its end",
-            "the cluster file places the actors otherwise than the backup does"
-        );
+        let mut deployment = self.deployment(site, backup, app)?;
+        let key = site.keys.own_client_key("a restore").map_err(Error::from)?;
+        let named = self.id.map(|number| RestoreId { number, backup: backup.header.tag });
+        let running = deployment.layout().running_restore(named, &key)?;
+        let agreed =
+            running.filter(|_| running == named).and_then(|it| agreed_since(it, deployment.layout(), &key));
+        if let Some(agreed) = &agreed {
+            deployment = site.deployment_of(agreed, app)?;
+        }
+        check_placement(site, backup, &deployment.version(), agreed.is_some())?;
         let targets = self.lock(site, backup, deployment.layout())?;
         let restore = self.identify(&targets, backup)?;
-        check_stopped(site, deployment.layout(), restore)?;
+        check_stopped(running, restore)?;
         for Target { name, directory, stored, .. } in &targets {
             let (cluster, keys) = (deployment.layout().name().into(), marks_of(&site.keys));
             directory.begin_draft(&Identity { cluster, node: name.clone(), keys }).into_diagnostic()?;
-            let records = deployment.records_of_backup(&backup.version, stored, &self.file)?;
+            let mut stored = stored.clone().inherited_by(restore, site.files()?.as_ref());
+            if let Some(agreed) = &agreed {
+                stored = stored.overruled_by(agreed.clone());
+            }
+            let records = deployment.records_of_backup(&backup.version, &stored, &self.file)?;
             for record in records.iter().chain([&restore_record(restore)]) {
                 directory.add_record(record).into_diagnostic()?;
             }
-            let stored = stored.clone().inherited_by(restore, site.files()?.as_ref());
             LayoutFile::inside(directory.draft()).write(&stored.encode()).into_diagnostic()?;
         }
         backup.read_shards(
@@ -217,11 +227,7 @@ impl Restore {
             newest = newest.or_newer(self.stored(site, backup, name)?);
         }
         let newest = newest.inherited_by(RestoreId::default(), site.files()?.as_ref());
-        let version = newest.agreed.as_ref().unwrap_or(&backup.version);
-        Ok(match &site.file {
-            Some(file) => Deployment::from_own_file(file, app, Some(version))?,
-            None => Deployment::of_agreed(&Layout::of(version)?, app, version, None)?,
-        })
+        Ok(site.deployment_of(newest.agreed.as_ref().unwrap_or(&backup.version), app)?)
     }
 
     /// The layout that a node is to keep.
@@ -345,11 +351,41 @@ fn set_aside_in(directory: &Path) -> io::Result<BTreeSet<PathBuf>> {
     Ok(aside.map(|it| it.path()).collect())
 }
 
-/// Fails if nodes from before this restore answer.
-fn check_stopped(site: &Site, layout: &Layout, restore: RestoreId) -> miette::Result<()> {
-    let key = site.keys.issue("a restore", Grant::everything()).map_err(Error::from)?;
+/// The layout of the running nodes, if they have agreed on one since this restore. It overrules any that a host has kept.
+fn agreed_since(restore: RestoreId, layout: &Layout, key: &ClientKey) -> Option<Version> {
+    let is_since = |id: VersionId| id.line.restore == restore && !id.line.is_inherited();
+    let places = layout.places_in_service();
+    let seeds = Vec::from_iter(places.iter().map(String::as_str));
+    let fetched = block_on(Layout::ask_seeds(&seeds, key, Wanted::Serving, seeds::PATIENCE)).ok()?;
+    Some(Some(fetched).filter(|it| is_since(it.newest()))?.complete(key).ok()?.0)
+}
+
+/// Fails if the cluster file numbers the actors otherwise than the version that the nodes are to run.
+fn check_placement(site: &Site, backup: &Summary, version: &Version, is_running: bool) -> miette::Result<()> {
+    let Some(files) = site.files()? else { return Ok(()) };
+    let contradicts = |version: &Version| {
+        let is_old = version.head().has_actors_of(files.head()) || version.head().has_replaced(files.head());
+        !is_old && files.obstacle_after(version) == Some(Obstacle::Renumbers)
+    };
+    let (whose, help) = match () {
+        () if !contradicts(version) => return Ok(()),
+        () if is_running => ("the restored nodes that run do", "give it the file that `layout` prints"),
+        () if contradicts(&backup.version) => (
+            "the backup does",
+            "give it the file that the cluster had, with at most other addresses and further entries at its end",
+        ),
+        () => (
+            "the newer layout that this host has kept does",
+            "if the restored cluster has this file, start that first. Otherwise give it the file that `layout --data` prints",
+        ),
+    };
+    bail!(help = help, "the cluster file places the actors otherwise than {whose}")
+}
+
+/// Fails if the nodes that answer are from before this restore.
+fn check_stopped(running: Option<RestoreId>, restore: RestoreId) -> miette::Result<()> {
     ensure!(
-        !layout.runs_apart_from(restore, &key)?,
+        running.is_none_or(|it| it == restore),
         help = "stop every node first. A node or a zone that has lost its data needs no backup: start it empty, and \
                 `status` says if it needs `go-on-without`",
         "nodes of the cluster are running. A backup is restored whole or not at all: beside shards that have gone on, \

@@ -78,13 +78,22 @@ pub(super) fn await_added_machines(operator: &Operator, cluster: &Cluster) -> mi
             "nothing was changed, since {} did not confirm that its added machines have started",
             in_brief(&Vec::from_iter(shards.iter().map(|&shard| operator.describe(shard))))
         );
-        shards.iter().for_each(|&shard| inquiries.ask(shard, Query::Fleet, Freshness::Current));
-        for _ in &shards {
-            if let (shard, Ok(Reply { freshness: Freshness::Current, finding: Finding::Fleet(all), .. })) =
+        // No pin has the last version, so those are the actors that have lived and retired.
+        for query in [Query::Fleet, Query::Pinned(u32::MAX)] {
+            shards.iter().for_each(|&shard| inquiries.ask(shard, query.clone(), Freshness::Current));
+        }
+        for _ in 0..2 * shards.len() {
+            let (shard, Ok(Reply { freshness: Freshness::Current, finding, .. })) =
                 block_on(inquiries.next())
-            {
-                all.iter().for_each(|it| _ = open.remove(&ActorId { shard, slot: it.slot }));
-            }
+            else {
+                continue;
+            };
+            let started = match finding {
+                Finding::Fleet(living) => living.iter().map(|it| it.slot).collect(),
+                Finding::Pinned(retired) => retired,
+                _ => Vec::new(),
+            };
+            started.into_iter().for_each(|slot| _ = open.remove(&ActorId { shard, slot }));
         }
         thread::sleep(ROUND);
     }

@@ -101,9 +101,10 @@ impl Apply {
         }
         obstacles::check_votes(&parent, &stances)?;
         if self.full_stop {
-            let version = disruptive::plan_full_stop(&operator, &parent, &files, &stances)?;
+            let (version, movers) = disruptive::plan_full_stop(&operator, &parent, &files, &stances)?;
             let drains = plan_drains(&mut operator, &parent, &files, &leaving)?;
             if goes_ahead() {
+                adding::pin(&operator, movers, number)?;
                 vacate(&mut operator, &drains, &parent, &files)?;
                 disruptive::conclude_full_stop(&operator, &parent, &version)?;
             }

@@ -1,8 +1,10 @@
 //! The two ways in which `apply` changes a cluster that cannot go on as it is: `--full-stop` and `--accept-loss`.
 
+use std::collections::BTreeSet;
+
 use miette::{bail, ensure};
 use tidegate_node::layout::{Version, can_agree};
-use tidegate_proto::{NodeId, Pool, ShardSpec};
+use tidegate_proto::{ActorId, NodeId, Pool, ShardId, ShardSpec};
 
 use super::{adding, apply::Stances, operator::Operator};
 use crate::Error;
@@ -50,37 +52,46 @@ fn agree(
     Ok(staying(parent, next).into_iter().filter(|node| lacking.contains(node)).collect())
 }
 
-/// A shard that has run starts a new machine stopped only by the two versions of a plain `apply`.
-fn check_no_machine_is_added(operator: &Operator, parent: &Version, next: &Version) -> miette::Result<()> {
-    ensure!(
-        !parent.head().growth().is_building(),
-        help = "start the nodes that it waits for, or retire their zone",
-        "nothing was changed, since the last change of actors or sets has not finished"
-    );
+/// A new machine starts stopped only by the two versions of a plain `apply`.
+pub(super) fn check_no_machine_is_added(parent: &Version, next: &Version) -> miette::Result<()> {
     let (old, new) = parent.cluster().zip(next.cluster()).ok_or_else(Error::unreadable_layout)?;
-    let gains_machine = |(old, new): (&ShardSpec, &ShardSpec)| {
-        new.pool == Pool::Equipment && new.actors.len() > old.actors.len()
+    let gains_equipment = |(shard, spec): (u32, &ShardSpec)| {
+        spec.pool == Pool::Equipment
+            && spec.actors.len() > old.shard(ShardId(shard)).map_or(0, |it| it.actors.len())
     };
+    let mut owners = new.endpoints.iter().filter_map(|it| it.actor);
     ensure!(
-        !old.shards.iter().zip(&new.shards).any(gains_machine),
+        !(0..).zip(&new.shards).any(gains_equipment) && owners.all(|it| old.actor(it).is_some()),
         help = "add the machines by a plain `apply`, in no set if it refuses theirs. Apply the rest before or after that",
-        "nothing was changed, since a machine that `--full-stop` adds to an existing shard would not start stopped"
+        "nothing was changed, since a machine that is added at a full stop would not start stopped"
     );
-    // An earlier full stop has waited already, and no shard may answer since.
-    if parent.is_full_stop() { Ok(()) } else { adding::await_added_machines(operator, &old) }
+    Ok(())
 }
 
+/// Gives the next version, and the parked actors that it moves or retires.
 pub(super) fn plan_full_stop(
     operator: &Operator,
     parent: &Version,
     files: &Version,
     stances: &Stances,
-) -> miette::Result<Version> {
+) -> miette::Result<(Version, BTreeSet<ActorId>)> {
     let next = files.at_full_stop_after(parent);
     vet_by_all(operator, parent, &next, stances)?;
-    check_no_machine_is_added(operator, parent, &next)?;
+    ensure!(
+        !parent.head().growth().is_building(),
+        help = "start the nodes that it waits for, or retire their zone",
+        "nothing was changed, since the last change of actors or sets has not finished"
+    );
+    check_no_machine_is_added(parent, &next)?;
+    let (old, new) = parent.cluster().zip(next.cluster()).ok_or_else(Error::unreadable_layout)?;
+    // An earlier full stop has waited already, and no shard may answer since.
+    if !parent.is_full_stop() {
+        adding::await_added_machines(operator, &old)?;
+    }
+    let movers = new.movers_from(&old);
+    adding::require_parked(operator, &movers)?;
     say!("Every node then serves nothing until it is restarted.");
-    Ok(next)
+    Ok((next, movers))
 }
 
 /// A node that restarts on `next` may no longer talk to one that lacks it, so this succeeds only once all have it.

@@ -115,11 +115,13 @@ pub(super) fn check_live(
     }
     amender.vet(&files.at_full_stop_after(parent), stances.keys().copied().collect())?;
     let why = files.obstacle_after(parent).map(|why| format!(": {why}")).unwrap_or_default();
-    bail!(
-        help = "stop the machines, add `--full-stop`, and then restart every node and client",
-        "nothing was changed, since a running cluster cannot {}{why}",
-        not_live(changes)
-    )
+    let help = match super::disruptive::check_no_machine_is_added(parent, files) {
+        Ok(()) => "stop the machines, add `--full-stop`, and then restart every node and client",
+        Err(_) => {
+            "add the machines by themselves, in no set if theirs is refused. Apply the rest before or after that"
+        }
+    };
+    bail!(help = help, "nothing was changed, since a running cluster cannot {}{why}", not_live(changes))
 }
 
 fn not_live(changes: &[Change]) -> String {
