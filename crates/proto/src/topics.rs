@@ -50,6 +50,9 @@ pub struct Wanted {
     pub filter: Filter,
     /// Leaves out each record that a later one of its actor and topic has replaced.
     pub latest_only: bool,
+    /// With that, the latest records of retired actors may be left out below this number. A new reader is given how
+    /// things stand, and not every actor that there has been.
+    pub retired_from: u64,
 }
 
 /// What follows one restore of a shard. The default is what precedes all.

@@ -36,6 +36,11 @@ pub(super) fn publishing(cx: &mut Context, slot: u32, what: &Blob) -> Op {
     Op::Topic(TopicChange::Publish { second, at, slot, what: what.clone() })
 }
 
+/// The change that must come just before an actor retires.
+pub(super) fn retiring(slot: u32) -> Op {
+    Op::Topic(TopicChange::Retiring(slot))
+}
+
 /// Call it in the first entry after a restore.
 pub(super) fn note_restore(cx: &mut Context) {
     let (second, at) = times(cx);

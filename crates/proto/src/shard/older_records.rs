@@ -8,14 +8,15 @@ use std::{
 use crate::{
     Blob, ShardId, codec,
     history::WallTime,
-    state::{Listed, Position, Retained, Row, Topic},
-    topics::{TopicDisk, TopicFile},
+    state::{Listed, Position, Retained, RetiredRecords, Row, Topic},
+    topics::{TopicDisk, TopicFile, matches},
 };
 
 /// A shard's committed records that have left its ring.
 #[derive(Clone, Copy)]
 pub(super) struct Older<'a> {
     pub retained: &'a Retained,
+    pub retired: &'a RetiredRecords,
     pub disk: (Option<&'a dyn TopicDisk>, ShardId),
 }
 
@@ -55,6 +56,13 @@ impl<'a> Older<'a> {
         let each = self
             .topics(patterns)
             .map(|(it, reach)| Position { next: it.dropped.next.min(reach), ..it.dropped });
+        each.max_by_key(|it| it.next).unwrap_or_default()
+    }
+
+    /// After the last record of these topics that was an actor's latest when it retired.
+    pub(super) fn retired(self, patterns: &[String]) -> Position {
+        let is_wanted = |topic: &str| topic.is_empty() || patterns.iter().any(|it| matches(it, topic));
+        let each = self.retired.iter().filter(|(topic, _)| is_wanted(topic)).map(|(_, end)| *end);
         each.max_by_key(|it| it.next).unwrap_or_default()
     }
 

@@ -236,11 +236,14 @@ impl Shard {
     /// Makes a page on another thread, from a copy of what is committed.
     fn read_aside(&self, host: &mut Host, case: Case, request: PageRequest, is_current: bool) {
         let (mut topics, mut retained) = (self.state.added.topics.clone(), self.state.added.retained.clone());
+        let mut retired = self.state.added.retired_records.clone();
         let (disk, shard, index) = (host.topic_disk().cloned(), self.id, self.replica.committed());
         let read = move || {
             topics.undo(index);
             retained.undo(index);
-            let older = Some(Older { retained: &retained, disk: (disk.as_deref(), shard) });
+            retired.undo(index);
+            let older =
+                Some(Older { retained: &retained, retired: &retired, disk: (disk.as_deref(), shard) });
             let committed = Committed { topics: &topics, end: topics.ring.end(), is_current, older };
             let page = committed.read(&request).map_err(|lack| match lack {
                 Lack::File(file) => file,

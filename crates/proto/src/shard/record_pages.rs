@@ -10,7 +10,10 @@
 //! way, the last record that reader and shard share is known without a clock. Where it is not, the reader goes back
 //! to where they surely agree.
 
-use std::{borrow::Cow, cmp::max_by_key};
+use std::{
+    borrow::Cow,
+    cmp::{max_by_key, min_by_key},
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -28,6 +31,8 @@ const PAGE_BYTES: usize = 192 << 10;
 const OLDER_PAGE_BYTES: usize = 1 << 20;
 /// How much of the files one page searches for actors' latest records.
 const SEARCHED_BYTES: usize = 8 << 20;
+/// A search also ends with about as many as a page can give.
+const SEARCHED_FOUND_MAX: usize = 4096;
 /// What a row counts for beyond its bytes, and each pattern that it is held against.
 const LOOK_BYTES: usize = 16;
 
@@ -57,6 +62,8 @@ struct Displaced {
     found: Vec<(u32, Latest)>,
     /// How far the search has come, if later records may replace them.
     searched_to: Option<Position>,
+    /// Up to here, retired actors' latest records may be missing from the files.
+    dropped: Position,
 }
 
 /// A page in the making. Its places are the ring's own.
@@ -82,7 +89,7 @@ impl Draft<'_> {
         loop {
             let passed = self.end.next..until.next;
             let restore = topics.restores().iter().find(|it| passed.contains(&it.before.next));
-            let end = std::cmp::min_by_key(dropped, restore.map_or(until, |it| it.before), |it| it.next);
+            let end = min_by_key(dropped, restore.map_or(until, |it| it.before), |it| it.next);
             if end.next > self.end.next {
                 self.add_gap(end, Gap::Dropped(end.next - self.end.next));
             }
@@ -273,12 +280,14 @@ impl<'a> Committed<'a> {
     fn read_latest(self, mut page: Draft<'a>, wanted: &Wanted, first: u64) -> Result<Draft<'a>, Lack> {
         // Only then is all that it has committed, and there is time to look at it.
         let older = self.older.ok_or(Lack::Thread)?;
+        let mut retired_from = wanted.retired_from;
         if let Some((mark, _)) = page.found.first_mut() {
             // Any actor's latest may now be an older one.
-            (*mark, page.end) = Default::default();
+            (*mark, page.end, retired_from) = Default::default();
         }
         let from = page.end.next.max(first);
-        let Displaced { found: displaced, searched_to } = self.displaced(older, wanted, from)?;
+        let Displaced { found: displaced, searched_to, dropped } =
+            self.displaced(older, wanted, from, from.max(retired_from))?;
         let end = searched_to.unwrap_or(self.end);
         let kept = self
             .topics
@@ -290,47 +299,71 @@ impl<'a> Committed<'a> {
             if page.bytes >= PAGE_BYTES {
                 return Ok(Draft { has_more: true, ..page });
             }
-            page.add_restores(self.topics, row.number);
+            page.pass(self.topics, Position { next: row.number, at: row.at }, dropped);
             page.end = Position { next: row.number + 1, at: row.at };
             page.found.push((page.end, Ok((slot, row.what.to_vec().into()))));
             page.bytes += LOOK_BYTES + row.what.len();
         }
-        page.add_restores(self.topics, end.next);
+        page.pass(self.topics, end, dropped);
         Ok(Draft { end, has_more: searched_to.is_some(), ..page })
     }
 
-    /// The latest records from this number on that the state has given up for their actors' other topics.
-    fn displaced(self, older: Older<'a>, wanted: &Wanted, from: u64) -> Result<Displaced, Lack> {
+    /// The latest records from this number on that the state has given up for their actors' other topics, and those of
+    /// retired actors from `retired_from` on.
+    fn displaced(
+        self,
+        older: Older<'a>,
+        wanted: &Wanted,
+        from: u64,
+        retired_from: u64,
+    ) -> Result<Displaced, Lack> {
         let mut actors = FxHashMap::from_iter(self.topics.with_many_topics());
         actors.retain(|slot, _| wanted.filter.slot.is_none_or(|only| only == *slot));
-        let until = actors.values().map(|kept| kept[0].number).max().unwrap_or(0);
+        let is_living = wanted.filter.slot.is_some_and(|only| !self.topics.has_forgotten(only));
+        let retired = if is_living { Position::default() } else { older.retired(&wanted.patterns) };
+        let has_retired = retired_from < retired.next;
+        let (from, until) = match actors.values().map(|kept| kept[0].number).max().filter(|&it| from < it) {
+            Some(_) if has_retired => (from, self.end.next),
+            None if has_retired => (retired_from, self.end.next),
+            until => (from, until.unwrap_or(0)),
+        };
         let (mut found, mut searched_to) = (FxHashMap::default(), None);
         let mut note = |number, Row { at, slot, what, .. }: Row<'_>| {
             let topic = Published::topic_of(what);
             let is_displaced =
                 |kept: &&[Latest]| kept.iter().all(|it| Published::topic_of(&it.what) != topic);
-            if let Some(slot) = slot
-                .filter(|slot| actors.get(slot).is_some_and(is_displaced) && is_wanted(wanted, *slot, what))
-            {
+            let is_missing = |slot| {
+                actors.get(&slot).is_some_and(is_displaced)
+                    || has_retired && retired_from <= number && self.topics.has_forgotten(slot)
+            };
+            if let Some(slot) = slot.filter(|&slot| is_missing(slot) && is_wanted(wanted, slot, what)) {
                 found.insert((slot, topic.to_owned()), (slot, Latest { number, at, what: what.into() }));
             }
+            found.len()
         };
         let (mut rows, mut bytes) = (older.rows(&wanted.patterns, from, None), 0);
         while from < until
             && searched_to.is_none()
             && let Some(row) = rows.next_below(until).map_err(Lack::File)?
         {
-            note(row.order, row);
             bytes += LOOK_BYTES + row.what.len();
-            searched_to = (bytes >= SEARCHED_BYTES).then_some(Position { next: row.order + 1, at: row.at });
+            let is_enough = note(row.order, row) >= SEARCHED_FOUND_MAX || bytes >= SEARCHED_BYTES;
+            searched_to = is_enough.then_some(Position { next: row.order + 1, at: row.at });
         }
         let newer = self
             .topics
             .ring
             .rows_from(from)
             .take_while(|(number, _)| *number < until && searched_to.is_none());
-        newer.for_each(|(number, row)| note(number, row));
-        Ok(Displaced { found: found.into_values().collect(), searched_to })
+        newer.for_each(|(number, row)| _ = note(number, row));
+        let lost = rows.lost.map(|(_, end)| end).unwrap_or_default();
+        let dropped = max_by_key(older.dropped(&wanted.patterns), lost, |it| it.next);
+        let dropped = Some(min_by_key(dropped, retired, |it| it.next)).filter(|it| retired_from < it.next);
+        Ok(Displaced {
+            found: found.into_values().collect(),
+            searched_to,
+            dropped: dropped.unwrap_or_default(),
+        })
     }
 
     pub(super) fn finish(self, Draft { found, end, has_more, ahead, bytes }: Draft<'_>) -> RecordPage {

@@ -1,5 +1,7 @@
 //! A shard's newest [records](crate::topics), and each actor's latest.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -21,6 +23,11 @@ use crate::{
 const CHUNK_BYTES: usize = 32 << 10;
 /// An actor's latest record is kept for so many of its topics: those that it has published to last.
 const LATEST_TOPICS_MAX: usize = 16;
+/// Retired actors' further topics are noted under the empty name, which stands for every topic.
+const RETIRED_TOPICS_MAX: usize = 256;
+
+/// By topic, the place after the last record that was an actor's latest when it retired.
+pub(crate) type RetiredRecords = Table<Arc<str>, Position>;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum TopicChange {
@@ -41,6 +48,8 @@ pub(crate) enum TopicChange {
     Retained(RetainedChange),
     /// The records before this one leave the ring for their topics. The leader's program has retentions for these patterns.
     SortBelow(u64, Vec<String>),
+    /// The actor in this slot is about to retire.
+    Retiring(u32),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -89,8 +98,14 @@ impl Topics {
             .map(|(&slot, all)| (slot, &all[..]))
     }
 
-    pub(super) fn apply(&mut self, index: u64, change: &TopicChange, retained: &mut Retained) {
+    pub(super) fn apply(
+        &mut self,
+        index: u64,
+        change: &TopicChange,
+        (retained, retired): (&mut Retained, &mut RetiredRecords),
+    ) {
         match *change {
+            TopicChange::Retiring(slot) => self.note_retiring(index, slot, retired),
             TopicChange::Publish { second, at, slot, ref what } => {
                 self.note_latest(
                     index,
@@ -137,6 +152,24 @@ impl Topics {
         }
         kept.push(new);
         self.latest.set(index, slot, Some(kept));
+    }
+
+    fn note_retiring(&self, index: u64, slot: u32, retired: &mut RetiredRecords) {
+        let all = self.latest.get(&slot).map_or(&[][..], |all| all);
+        for Latest { number, at, what } in all {
+            let topic = crate::topics::Published::topic_of(what);
+            let has_place = retired.len() < RETIRED_TOPICS_MAX || retired.contains_key(topic);
+            // An actor with a full table may have had further topics.
+            let topic = if has_place && all.len() < LATEST_TOPICS_MAX { topic } else { "" };
+            if retired.get(topic).is_none_or(|end| end.next <= *number) {
+                retired.set(index, topic.into(), Some(Position { next: number + 1, at: *at }));
+            }
+        }
+    }
+
+    /// Of an actor that has published: whether it has retired since.
+    pub(crate) fn has_forgotten(&self, slot: u32) -> bool {
+        !self.latest.contains_key(&slot)
     }
 
     pub(super) fn forget_actor(&mut self, index: u64, slot: u32) {

@@ -272,6 +272,40 @@ fn the_latest_of_each_topic_is_given_however_many_its_actor_has() {
 }
 
 #[test]
+fn a_reader_of_the_latest_that_is_behind_gets_a_retired_actors_last_record_or_a_gap() {
+    let latest = |pattern| Wanted { latest_only: true, ..all_of(pattern) };
+    for (topics, is_dropped) in [(1, false), (20, false), (1, true)] {
+        let mut lab = Lab::new(1, |setup| {
+            let kept = Span::secs(if is_dropped { 20 } else { 3_600 });
+            Arc::make_mut(&mut setup.cluster).settings.keep_records_for = kept;
+        });
+        let (lab, leaver) = (&mut lab, planner(0, 1));
+        let mut readers = ["lane/0", "other"].map(|it| Reader::start(lab, latest(it)));
+        let first = deliver(lab, leaver, "lane/0", 0);
+        lab.run_for(ms(100));
+        readers.iter().for_each(|reader| lab.kill(Peer::Client(reader.client)));
+        let [_, last] = [0, 1].map(|_| deliver(lab, leaver, "lane/0", 0));
+        (1..topics).for_each(|lane| _ = deliver(lab, leaver, &format!("lane/{lane}"), 0));
+        let leave = lab.note(leaver);
+        lab.script(&leave, |turn, _| turn.retire());
+        let sent = lab.send(&leave, control(300));
+        lab.expect_delivered(&sent);
+        let [_, living] = [0, 1].map(|_| deliver(lab, planner(0, 0), "lane/0", 0));
+        let other = deliver(lab, planner(0, 0), "other", 0);
+        lab.run_for(Span::secs(if is_dropped { 40 } else { 15 }));
+        for reader in &mut readers {
+            *reader =
+                Reader::start_with(lab, Grant::everything(), reader.wanted.clone(), reader.stored.clone());
+        }
+        let new = Reader::start(lab, Wanted { retired_from: u64::MAX, ..latest("lane/0") });
+        lab.run_for(Span::secs(2));
+        let last = if is_dropped { Err(Gap::Dropped(2)) } else { last };
+        assert_eq!(readers[0].found(SHARD), [first, last, living]);
+        assert_eq!((readers[1].found(SHARD), new.found(SHARD)), (vec![other], vec![living]));
+    }
+}
+
+#[test]
 fn a_key_reads_only_the_patterns_that_its_own_cover() {
     in_lab(|lab| {
         let all = [deliver(lab, planner(0, 0), "moves/quay", 0), deliver(lab, planner(0, 0), "wages", 0)];

@@ -16,6 +16,7 @@
 
 mod cursor;
 mod event;
+pub(crate) mod overrun;
 pub(crate) mod pages;
 mod reader;
 

@@ -15,7 +15,11 @@ use tidegate_proto::{
     topics::Bookmark,
 };
 
-use super::{Cursor, wall_time};
+use super::{
+    Cursor,
+    overrun::{Overrun, Subject},
+    wall_time,
+};
 use crate::{Client, Directory, ReadError, client::Inquiries, millis};
 
 const POLL_EVERY: Duration = millis(250);
@@ -32,15 +36,16 @@ pub(crate) trait Source {
     const WAITS: bool;
     const FORBIDDEN: ReadError;
 
-    /// Once a shard has given the reader its place, no time of a record counts any more.
-    fn query(&self, from: Marks, is_placed: bool, waits: bool) -> Query;
+    /// Once a shard has given the reader its place, no time of a record counts any more. `began` is as in
+    /// [`Feed`].
+    fn query(&self, from: Marks, began: u64, is_placed: bool, waits: bool) -> Query;
     fn since(&self) -> Option<Since>;
     fn read(names: &Directory, shard: ShardId, finding: Finding) -> Option<Page<Self::Item>>;
     /// Whether a reader that does not follow gets this even if it came after its call.
     fn outlasts_call(&self, item: &Self::Item) -> bool;
-    /// For each item that such a reader meets. Whether it only replaces one that the reader has had.
-    fn replaces_another(&mut self, _: &Self::Item) -> bool {
-        false
+    /// If only the latest of each subject is wanted: this item's.
+    fn subject(&self, _: &Self::Item) -> Option<Subject> {
+        None
     }
 }
 
@@ -63,11 +68,14 @@ struct Feed<T> {
     freshness: Freshness,
     /// What the shard had committed when a leader first answered.
     at_call: Option<[u64; 2]>,
+    /// For a reader that came with no place: how many records the first ring had at its first page. Otherwise zero.
+    began: u64,
+    overrun: Overrun<T>,
 }
 
 impl<T> Page<T> {
     /// Leaves out what came after the rings had so many records. The page began at `from`.
-    fn end_at<S: Source<Item = T>>(&mut self, source: &mut S, from: Marks, committed: [u64; 2]) {
+    fn end_at<S: Source<Item = T>>(&mut self, source: &S, from: Marks, committed: [u64; 2]) {
         let rank = |ring: u8| usize::from(ring - S::RINGS.start);
         let is_earlier = |(ring, place, item): &&(u8, Bookmark, T)| {
             place.mark.next <= committed[rank(*ring)] || source.outlasts_call(item)
@@ -78,10 +86,6 @@ impl<T> Page<T> {
             (self.end, self.has_more) = (from, false);
             self.found.iter().for_each(|(ring, place, _)| self.end[rank(*ring)] = *place);
         }
-        // Otherwise a reader that is slower than the topic would never end.
-        self.found.retain(|(ring, place, item)| {
-            !source.replaces_another(item) || place.mark.next <= committed[rank(*ring)]
-        });
     }
 }
 
@@ -176,6 +180,8 @@ impl<S: Source> Pages<S> {
                 was_early: false,
                 freshness: Freshness::Current,
                 at_call: None,
+                overrun: Overrun::new(),
+                began: if end[0].mark.next == 0 { u64::MAX } else { 0 },
             };
             self.feeds.insert(shard, feed);
             self.awaited.insert(shard);
@@ -195,13 +201,13 @@ impl<S: Source> Pages<S> {
         if is_early && self.follows() {
             return;
         }
-        let Feed { page, is_asking, was_early, freshness, at_call } =
+        let Feed { page, is_asking, was_early, freshness, at_call, began, .. } =
             self.feeds.get_mut(&shard).expect("it has a feed");
         if page.found.is_empty() && !std::mem::replace(is_asking, true) {
             *was_early = is_early;
             self.inquiries.ask(
                 shard,
-                self.source.query(page.end, at_call.is_some(), is_live && !page.has_more),
+                self.source.query(page.end, *began, at_call.is_some(), is_live && !page.has_more),
                 *freshness,
             );
         }
@@ -227,9 +233,18 @@ impl<S: Source> Pages<S> {
                     feed.at_call = feed.at_call.or((!page.is_behind).then_some(page.committed));
                 }
                 if let Some(committed) = feed.at_call.filter(|_| self.poll_at.is_none()) {
-                    page.end_at(&mut self.source, feed.page.end, committed);
+                    page.end_at(&self.source, feed.page.end, committed);
+                    if S::RINGS.len() == 1
+                        && feed.overrun.sift(&mut page, committed[0], |it| self.source.subject(it))
+                    {
+                        let last = page.found.back().map(|(_, place, _)| [*place; 2]);
+                        page.end = last.unwrap_or(self.cursor.marks(shard, S::RINGS.start));
+                    }
                 }
                 feed.freshness = if page.is_behind { Freshness::Current } else { Freshness::Leader };
+                let goes_back =
+                    page.found.front().is_some_and(|it| it.1.mark.next < feed.page.end[0].mark.next);
+                feed.began = if goes_back { 0 } else { feed.began.min(page.committed[0]) };
                 feed.page = page;
                 self.move_on(shard);
             }
@@ -249,13 +264,15 @@ impl<S: Source> Pages<S> {
     }
 
     fn move_on(&mut self, shard: ShardId) {
-        let page = &self.feeds[&shard].page;
+        let Feed { page, overrun, .. } = &self.feeds[&shard];
         if let Some((_, Bookmark { mark, .. }, _)) = page.found.front() {
             self.heads.insert((mark.at, shard));
             return;
         }
-        // Past what the filter has left out.
-        S::RINGS.zip(page.end).for_each(|(ring, mark)| self.cursor.set(shard, ring, mark));
+        if overrun.is_empty() {
+            // Past what the filter has left out.
+            S::RINGS.zip(page.end).for_each(|(ring, mark)| self.cursor.set(shard, ring, mark));
+        }
         self.awaited.extend(page.has_more.then_some(shard));
         if page.has_more || self.is_live() {
             self.ask(shard);

@@ -20,7 +20,7 @@ impl Source for stored::Filter {
     const WAITS: bool = false;
     const FORBIDDEN: ReadError = ReadError::Forbidden;
 
-    fn query(&self, from: Marks, is_placed: bool, _: bool) -> Query {
+    fn query(&self, from: Marks, _: u64, is_placed: bool, _: bool) -> Query {
         Query::History {
             from: from.map(|it| it.mark),
             filter: Self { since: self.since.filter(|_| !is_placed), ..*self },

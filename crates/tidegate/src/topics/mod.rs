@@ -20,7 +20,6 @@
 mod item;
 
 use std::{
-    collections::HashSet,
     ops::Range,
     sync::atomic::{AtomicU64, Ordering::Relaxed},
     time::SystemTime,
@@ -39,6 +38,7 @@ use crate::{
     Client, Directory, ReadError,
     history::{
         Filter,
+        overrun::Subject,
         pages::{Marks, Page, Pages, Source},
     },
 };
@@ -102,8 +102,6 @@ impl Selection {
 pub(crate) struct Reader {
     number: u64,
     wanted: Wanted,
-    /// The actors and topics whose latest records it has had, unless it follows.
-    had: HashSet<(String, String)>,
 }
 
 impl Source for Reader {
@@ -112,8 +110,8 @@ impl Source for Reader {
     const WAITS: bool = true;
     const FORBIDDEN: ReadError = ReadError::TopicForbidden;
 
-    fn query(&self, [from, _]: Marks, is_placed: bool, waits: bool) -> Query {
-        let mut wanted = self.wanted.clone();
+    fn query(&self, [from, _]: Marks, began: u64, is_placed: bool, waits: bool) -> Query {
+        let mut wanted = Wanted { retired_from: began, ..self.wanted.clone() };
         wanted.filter.since.take_if(|_| is_placed);
         Query::Records(Box::new(PageRequest { reader: self.number, wanted, from, waits }))
     }
@@ -139,8 +137,9 @@ impl Source for Reader {
         self.wanted.latest_only || matches!(item, Item::Gap(_))
     }
 
-    fn replaces_another(&mut self, item: &Item) -> bool {
-        matches!(item, Item::Record(it) if self.wanted.latest_only && !self.had.insert((it.actor.clone(), it.topic.clone())))
+    fn subject(&self, item: &Item) -> Option<Subject> {
+        let Item::Record(record) = item else { return None };
+        self.wanted.latest_only.then(|| (record.actor.clone(), record.topic.clone()))
     }
 }
 
@@ -154,14 +153,13 @@ impl Client {
         static READERS: AtomicU64 = AtomicU64::new(0);
         selection.check()?;
         let (only, filter) = selection.filter.resolve(self)?;
-        let wanted =
-            Wanted { patterns: selection.patterns.clone(), filter, latest_only: selection.latest_only };
-        let pages = Pages::new(
-            self,
-            Reader { number: READERS.fetch_add(1, Relaxed), wanted, had: HashSet::new() },
-            only,
-            after,
-        )?;
+        let wanted = Wanted {
+            patterns: selection.patterns.clone(),
+            filter,
+            latest_only: selection.latest_only,
+            retired_from: 0,
+        };
+        let pages = Pages::new(self, Reader { number: READERS.fetch_add(1, Relaxed), wanted }, only, after)?;
         Ok(Subscription(if selection.follows { pages.follow() } else { pages }))
     }
 }

@@ -84,6 +84,7 @@ impl Retiring {
                 }
                 leavers::note_retiring(cx.view(), slot, &mut ops);
                 ops.into_iter().for_each(|op| cx.log.record(op));
+                cx.log.record(crate::leader::topics::retiring(slot));
                 cx.log.record(Op::Life { slot, life: Life::Retire });
             }
             for ended in [Fact::Parked(slot), Fact::Held(cx.view().actor(slot))] {
