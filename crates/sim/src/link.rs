@@ -2,7 +2,10 @@
 //!
 //! It does not retransmit, filter duplicates or keep order, and in a small cluster tells only clients that a node has restarted.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    hash::{BuildHasher, BuildHasherDefault, DefaultHasher},
+};
 
 use tidegate_proto::{CLIENT_IDLE_MAX, Lane, Peer, Span};
 
@@ -10,6 +13,9 @@ use tidegate_proto::{CLIENT_IDLE_MAX, Lane, Peer, Span};
 const HELLO_GAP: Span = Span::millis(2);
 /// In a cluster of up to so many nodes, all who miss a node try a handshake at once.
 const SEARCHING_NODES_MAX: usize = 20;
+/// As on a real link, addresses with no session share so many slots, each of which is answered at most this often.
+const STRANGER_SLOTS: u64 = 256;
+const STRANGER_GAP: Span = Span::millis(5);
 
 /// One run of a process. A later run compares greater.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -74,21 +80,25 @@ pub(crate) struct Verdict {
 
 /// The sessions of one run of one process.
 #[derive(Default)]
-pub(crate) struct Links(BTreeMap<Peer, Link>);
+pub(crate) struct Links {
+    peers: BTreeMap<Peer, Link>,
+    /// When each slot was last answered.
+    strangers: BTreeMap<u64, Span>,
+}
 
 impl Links {
     /// The run of `peer` that is in session.
     pub(crate) fn session(&self, peer: Peer) -> Option<Run> {
-        self.0.get(&peer).filter(|link| link.open).map(|link| link.newest)
+        self.peers.get(&peer).filter(|link| link.open).map(|link| link.newest)
     }
 
     pub(crate) fn sessions(&self) -> usize {
-        self.0.values().filter(|link| link.open).count()
+        self.peers.values().filter(|link| link.open).count()
     }
 
     /// Whether to send a `Hello`.
     pub(crate) fn connect(&mut self, now: Span, peer: Peer) -> bool {
-        let link = self.0.entry(peer).or_default();
+        let link = self.peers.entry(peer).or_default();
         let due = link.hello_sent.is_none_or(|sent| now - sent >= HELLO_GAP);
         if due {
             link.hello_sent = Some(now);
@@ -97,14 +107,16 @@ impl Links {
     }
 
     pub(crate) fn receive(&mut self, now: Span, own_run: Run, packet: &Packet, nodes: usize) -> Verdict {
-        let link = self.0.entry(packet.from).or_default();
+        let link = self.peers.entry(packet.from).or_default();
         let mut verdict = Verdict::default();
         if packet.to_run.is_some_and(|run| run != own_run) || packet.from_run < link.newest {
             // A real node answers on every lane. A gateway's round needs only this one, and so the clients' own search
             // for a node that has restarted is still put to the test. A large cluster relies on the answer.
             let is_question = matches!((packet.from, packet.lane), (Peer::Client(_), Lane::Safety))
                 || nodes > SEARCHING_NODES_MAX && matches!(packet.body, Body::Envelope(_));
-            verdict.answer = (is_question && packet.from_run >= link.newest).then_some(Body::Unknown);
+            let answers =
+                is_question && packet.from_run >= link.newest && self.may_answer_stranger(now, packet);
+            verdict.answer = answers.then_some(Body::Unknown);
             return verdict;
         }
         match packet.body {
@@ -139,17 +151,27 @@ impl Links {
         verdict
     }
 
+    fn may_answer_stranger(&mut self, now: Span, packet: &Packet) -> bool {
+        let address = (packet.from, packet.lane as u8);
+        let slot = BuildHasherDefault::<DefaultHasher>::default().hash_one(address) % STRANGER_SLOTS;
+        let is_due = self.strangers.get(&slot).is_none_or(|&at| now - at >= STRANGER_GAP);
+        if is_due {
+            self.strangers.insert(slot, now);
+        }
+        is_due
+    }
+
     pub(crate) fn forget(&mut self, peer: Peer) {
-        self.0.remove(&peer);
+        self.peers.remove(&peer);
     }
 
     pub(crate) fn begin(&mut self, peer: Peer, run: Run) {
-        let link = self.0.entry(peer).or_default();
+        let link = self.peers.entry(peer).or_default();
         (link.newest, link.open) = (run, true);
     }
 
     pub(crate) fn end_idle(&mut self, now: Span) -> Vec<Peer> {
-        let idle = self.0.iter_mut().filter(|(peer, link)| {
+        let idle = self.peers.iter_mut().filter(|(peer, link)| {
             matches!(peer, Peer::Client(_)) && link.open && now - link.heard > CLIENT_IDLE_MAX
         });
         idle.map(|(peer, link)| {
