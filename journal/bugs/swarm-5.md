@@ -1,6 +1,6 @@
 # swarm-5: a shard commits nothing for 130 ms after its links are whole again
 
-Status: partly fixed
+Status: fixed
 
 Found by the swarm's seed 39 at 4d4f2f09, as `lost_brake`: three gateways got their trips, but no command for 149 ms. We first suspected the changes for a zone that starts alone, which had just been made. They are not on its path, and the checker was right.
 
@@ -8,10 +8,14 @@ Cause: while links seem to queue, a leader went back for each follower only once
 
 Fix: the leader records where a repeat ended, and the wait ends when the follower has that entry. To check the cause without shifting the seed, we turned the fix on for that leader alone, 9 ms before the first late turn. The seed then passed.
 
-Not changed: a repeat that is itself lost still waits out the round trip, since nothing tells it from one that is queued. How soon a queue is forgotten bounds that.
+A repeat that is itself lost waits out the round trip of a link that queues, since nothing tells it from one that is queued. How soon a queue is forgotten bounds that.
 
 Test: `lossy::a_follower_that_has_all_that_was_resent_need_not_wait_out_a_queue_for_its_next_gap` in `crates/sim/tests/contract`.
 
 That test also failed once queues were forgotten sooner, since its queue lasts. Its first two forms passed without the fix: too few envelopes crossed the slow links for the leader to see a queue. Its stops have 50 ms and took 10 to 19.9 ms, because under a queue the gap is seen only at a heartbeat.
 
-The lost repeat is open. Test, expected to fail: `open::brakes::entries_whose_repeat_was_lost_too_are_sent_again_once_the_link_is_whole` in `crates/sim/tests/contract`. 7 of 10 stops fail beside the queue.
+## A queue on another link
+
+The leader allowed for the longest queue of any link, so 7 of 10 stops failed behind a lost repeat while only the links to another zone were slow. It now leaves the queue out for a follower whose own word is that nothing to it has waited for 300 ms. None of 10 then fails, on each of 19 seeds. It sends nothing more on a link that queues.
+
+Test: `lossy_stops::entries_whose_repeat_was_lost_too_are_sent_again_once_the_link_is_whole`.

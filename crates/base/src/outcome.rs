@@ -144,7 +144,7 @@ pub struct Report {
     pub outcome: Outcome,
     /// The message itself, unless it was delivered or accepted.
     pub payload: Option<crate::Blob>,
-    /// How long it waited while an undecided group, a long turn or the logging of a large one held its actor. Behind the
+    /// How long it waited while an undecided group, a set, a long turn or the logging of a large one held its actor. Behind the
     /// turn that sent, that counts from the deadline, or for a send that was refused at once from the turn's start.
     pub held: Span,
     /// How long it had waited when its shard's present leader took it on. Only earlier leaders knew what for.

@@ -20,7 +20,7 @@ mod lateness;
 use smallvec::SmallVec;
 
 use self::lateness::Lateness;
-use crate::{Address, Instant, Kind, Letter, Priority, Span, Terms};
+use crate::{Address, Instant, Kind, Letter, Priority, Span, Terms, wire::StreamKey};
 
 /// Of each priority's part of the level.
 const RANGE: i32 = 1000;
@@ -282,6 +282,12 @@ impl Shedder {
     #[inline]
     pub(crate) fn bars(&self, now: Instant, priority: Priority) -> bool {
         now < self.barred_until[priority as usize]
+    }
+
+    /// Whether this tick refuses what arrives on this stream. A reply ends work that is already done, so it passes.
+    #[inline]
+    pub(crate) fn refuses_arrival(&self, stream: StreamKey, priority: Priority) -> bool {
+        priority > self.acceptable && !stream.brings_replies()
     }
 
     /// The least urgent priority that is taken from other processes in this tick. Control always is.

@@ -22,7 +22,7 @@ pub struct Report {
     pub kind: Kind,
     /// What became of it.
     pub outcome: Outcome,
-    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict, was in a long
+    /// How long it lay in an actor's mailbox because the actor was waiting for a group's verdict or a set's stops, was in a long
     /// turn, or had a large one being logged.
     pub held: Duration,
     /// If the shard changed its leader while it lay there: its wait until then, which is not part of

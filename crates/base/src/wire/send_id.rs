@@ -26,8 +26,11 @@ pub enum BadId {
 
 impl SendId {
     pub const BYTES_MAX: usize = 256;
-    /// What a safety message carries once its client has sent any id, since it can have none of its own.
-    pub const ANY: Self = Self { name: [0; 16], content: [0; 8] };
+    /// What a safety message carries once its client has sent any id, since it can have none of its own. It cancels the messages
+    /// with ids that its key's other runs have sent to its actor.
+    pub const OF_OTHER_RUNS: Self = Self { name: [0; 16], content: [0; 8] };
+    /// In place of that, if its sender has repeated another sender's message. It cancels the other senders' too.
+    pub const OF_OTHER_SENDERS: Self = Self { name: [0; 16], content: [1; 8] };
     /// The contents that clients give for the JSON messages `{}` and `null`.
     const NO_FIELDS: [&[u8]; 2] = [b"{},", b"null,"];
 

@@ -66,6 +66,8 @@ impl Track {
     /// A client's sender takes one of three detours while another has a backlog on the usual track. They are this far apart.
     const DETOUR: u8 = 16;
     const END: u8 = 4 * Self::DETOUR;
+    /// A shard takes no detours. It has these numbers for its normal and bulk replies, which no shortage refuses.
+    const REPLY: u8 = Self::DETOUR;
 
     pub fn all() -> impl Iterator<Item = Self> {
         (0..Self::END).map(Self).filter(|track| track.exists())
@@ -73,12 +75,32 @@ impl Track {
 
     /// Those on which a shard sends.
     pub fn usual() -> impl Iterator<Item = Self> {
-        (0..Self::DETOUR).map(Self).filter(|track| track.exists())
+        Self::used_by(Party::Shard(ShardId(0)))
     }
 
     pub fn used_by(sender: Party) -> impl Iterator<Item = Self> {
-        let end = if let Party::Shard(_) = sender { Self::DETOUR } else { Self::END };
-        (0..end).map(Self).filter(|track| track.exists())
+        const ALL: u64 = Track::bits_of(false);
+        const USUAL: u64 = Track::bits_of(true);
+        Self::among(if let Party::Shard(_) = sender { USUAL } else { ALL })
+    }
+
+    const fn bits_of(is_shard: bool) -> u64 {
+        let (mut bits, mut number) = (0, 0);
+        while number < Self::END {
+            let priority = number >> 1 & 3;
+            let is_used =
+                number < Self::REPLY || number < 2 * Self::REPLY && priority > Priority::Control as u8;
+            if (number < Self::ASIDE || priority != Priority::Safety as u8) && (is_used || !is_shard) {
+                bits |= 1 << number;
+            }
+            number += 1;
+        }
+        bits
+    }
+
+    /// For an actor's reply to another actor. A control message needs no mark, since no shortage refuses its arrival.
+    pub fn for_reply(self) -> Self {
+        if self.priority() > Priority::Control { Self(self.0 | Self::REPLY) } else { self }
     }
 
     pub fn for_letter(letter: &Letter, terms: &Terms) -> Self {
@@ -162,6 +184,11 @@ pub struct StreamKey {
 impl StreamKey {
     pub fn to_actor(to: ActorId, letter: &Letter, terms: &Terms) -> Self {
         Self { party: Party::Shard(to.shard), track: Track::for_letter(letter, terms) }
+    }
+
+    /// At its receiver.
+    pub fn brings_replies(self) -> bool {
+        matches!(self.party, Party::Shard(_)) && self.track.0 & Track::REPLY != 0
     }
 }
 

@@ -1,7 +1,10 @@
 //! Sends that have ids.
 
 use super::{Client, post};
-use crate::{Instant, Letter, Priority, Reason, SendId, Terms, Ticket};
+use crate::{
+    ActorId, Address, Instant, Letter, Priority, Reason, SendId, Terms, Ticket,
+    stream::{Party, local_part},
+};
 
 impl Client {
     /// Like [`send_called`](Self::send_called), for one letter. A repeat under the same key never runs again.
@@ -22,14 +25,20 @@ impl Client {
             self.net.shedder.weigh(std::slice::from_ref(&letter), &terms);
             self.poster(sender, at).letter(&letter, &terms)
         };
-        // Even a repeat that never leaves may stand for a job that an earlier run has left waiting.
-        self.outbound.has_sent_ids = true;
-        match posting {
+        let (from, to) = (local_part(Address::Client { client: self.id(), sender }), letter.to);
+        let posted = match posting {
             Ok(mut posting) => {
                 posting.message.send_id = Some(Box::new(id));
-                post(&self.net, &mut self.outbound, ticket, posting);
+                Some(post(&self.net, &mut self.outbound, ticket, posting))
             }
-            Err(reason) => self.refuse(ticket, letter, reason),
+            Err(reason) => {
+                self.refuse(ticket, letter, reason);
+                None
+            }
+        };
+        // Even a repeat that never leaves may stand for a job that waits.
+        if let Address::Actor(ActorId { shard, slot }) = to {
+            self.outbound.note_try(from, (Party::Shard(shard), slot), &id, posted);
         }
         ticket
     }

@@ -10,7 +10,8 @@
 //! so it is told only once they are committed. A message that is refused or missed leaves nothing, and frees its id.
 //!
 //! A client's safety message cancels its earlier messages. One of those may be a repeat that the shard has yet to see, or
-//! has refused. So it also [fences off](fence) whatever has an id and came from another run of that key.
+//! has refused. So it also [fences off](fence) whatever has an id and came from another run of that key. If its sender
+//! has repeated a message of another of the client's senders, that holds for those too.
 //!
 //! An id is forgotten only by the lower clock, which never overstates the time that has passed.
 
@@ -93,24 +94,34 @@ fn excess(view: View, count: usize) -> usize {
     (count * KeptIds::BYTES_EACH + view.state.answer_bytes()).saturating_sub(room)
 }
 
-/// For a safety message to this actor, from a client that has sent ids.
-pub(super) fn fence(cx: &mut Context, from: Party, slot: u32) {
+/// For a safety message to this actor, from a client that has sent ids. With a `sender`, it spares only that.
+pub(super) fn fence(cx: &mut Context, (from, sender): (Party, Option<u32>), slot: u32) {
     let Party::Client(client) = from else { return };
     let Some(key) = cx.state().added.rulebook.names.get(&client).cloned() else { return };
-    add_fence(cx, slot, IdFence { key, client, at: cx.now.lower });
+    add_fence(cx, slot, IdFence { key, client, sender, at: cx.now.lower });
 }
 
 pub(super) fn add_fence(cx: &mut Context, slot: u32, new: IdFence) {
     let mut all = cx.state().added.id_fences.get(&slot).cloned().unwrap_or_default();
-    if all.iter().any(|it| it.client == new.client && it.key == new.key && it.at >= new.at) {
+    if all
+        .iter()
+        .any(|it| (it.client, it.sender) == (new.client, new.sender) && it.key == new.key && it.at >= new.at)
+    {
         return;
     }
-    // A fence spares its own client's messages, so the latest of another client stays for those.
     let mut own = Vec::from_iter(all.extract_if(.., |it| it.key == new.key));
     own.push(new);
     own.sort_by_key(|it| it.at);
     let latest = own.pop().expect("it has the new one");
-    all.extend(own.into_iter().rfind(|it| it.client != latest.client));
+    // An older fence stays only if it holds for messages that all later ones spare.
+    let mut spared = Some(latest.sender);
+    for older in own.into_iter().rev() {
+        let Some(sender) = spared else { break };
+        if !older.spares(latest.client, sender) {
+            spared = (older.client == latest.client && sender.is_none()).then_some(older.sender);
+            all.push(older);
+        }
+    }
     all.push(latest);
     cx.log.record(Op::Id(IdChange::Fences(slot, all)));
 }
@@ -122,7 +133,9 @@ pub(super) fn is_fenced(view: View, id: MessageId, message: &Message) -> bool {
     let added = &view.state.added;
     let key = || view.host.permit(client).map(|it| &it.name).or(added.rulebook.names.get(&client));
     let mut fences = added.id_fences.get(&message.target).into_iter().flatten();
-    fences.any(|it| it.client != client && message.sent.lower <= it.at && key() == Some(&it.key))
+    fences.any(|it| {
+        !it.spares(client, Some(message.sender)) && message.sent.lower <= it.at && key() == Some(&it.key)
+    })
 }
 
 /// The changes that drop the fences behind which no message can wait any more.

@@ -21,6 +21,8 @@ use crate::{Instant, Lane, NodeId, Peer, ShardId, Span, group::GroupMessage};
 pub(crate) const RETRY_WAIT: Span = Span::millis(200);
 /// Each node beyond so many adds this to the longest wait, so all together probe a silent node about 50 times a second.
 const WAIT_EACH: (i64, Span) = (20, Span::millis(20));
+/// An outcome settles if contact returns a second before it is given up. That must hold a probe, a handshake and a question.
+const LAST_CALL_WAIT_MAX: Span = Span::millis(400);
 /// A late outcome is still asked for several times before its sender gives up on it.
 const OUTCOME_WAIT_MAX: Span = Span::secs(15);
 /// A process that calls many nodes in vain repeats about one call in this time.
@@ -41,6 +43,8 @@ const STREAM_TRIES: u32 = 3;
 pub(crate) enum Need {
     /// A stop, or one of the few processes that cannot work without that node.
     Urgent,
+    /// An outcome that is about to be given up.
+    LastCall,
     /// Something that can still be done in time.
     Live,
     /// Only the outcomes of messages whose deadlines have passed, or nothing.
@@ -77,6 +81,7 @@ impl Net {
     fn longest_wait(&self, need: Need) -> Span {
         let most = match need {
             Need::Urgent => RETRY_WAIT,
+            Need::LastCall => LAST_CALL_WAIT_MAX,
             Need::Live => BACK_OFF_MAX,
             Need::Outcome => OUTCOME_WAIT_MAX,
         };

@@ -76,7 +76,9 @@ fn is_sound(submit: &Submit, cluster: &Cluster) -> bool {
             && after.iter().all(|(track, _)| track.exists())
             && message.group.as_deref().is_none_or(|membership| is_own_group(membership, cluster))
             && message.send_id.as_deref().is_none_or(|id| {
-                message.group.is_none() && submit.stream.track.is_safety() == (*id == crate::SendId::ANY)
+                message.group.is_none()
+                    && submit.stream.track.is_safety()
+                        == [crate::SendId::OF_OTHER_RUNS, crate::SendId::OF_OTHER_SENDERS].contains(id)
             })
     };
     let is_sound_packed = |packed: &Packed| {

@@ -186,7 +186,7 @@ impl Bench {
             runs,
             seen: Default::default(),
             wanted: None,
-            credit: None,
+            advice: None,
         }))
     }
 

@@ -32,7 +32,16 @@ pub(crate) enum IdChange {
 pub(crate) struct IdFence {
     pub key: Arc<str>,
     pub client: ClientId,
+    /// It holds for that client too, but for this sender.
+    pub sender: Option<u32>,
     pub at: LowerTime,
+}
+
+impl IdFence {
+    /// Whether it lets through this sender's messages, or with `None` all of this client's.
+    pub(crate) fn spares(&self, client: ClientId, sender: Option<u32>) -> bool {
+        self.client == client && (self.sender.is_none() || self.sender == sender)
+    }
 }
 
 impl State {

@@ -5,6 +5,8 @@
 //!
 //! A control command to a gateway is always sent twice, unless it is answered first. It may have little of its rule's
 //! limit left, the next stop would supersede it, and a radio's round trip is too long to wait for.
+//!
+//! A stop is sent three times while many stops need a repeat, so that its brake need not wait for a timeout.
 
 use std::{collections::VecDeque, ops::Range};
 
@@ -15,10 +17,13 @@ use crate::Instant;
 const LOSS: u32 = 256;
 const LOSSY: u32 = 3 * LOSS;
 const LEVEL_MAX: u32 = 8 * LOSS;
+/// A stop takes this much from its own level, which so rises above one loss in eight. Slow receipts pass for losses too.
+const STOP: u32 = LOSS / 8;
 
 #[derive(Debug, Default)]
 pub(super) struct Echoes {
     level: u32,
+    stop_level: u32,
     /// Each with whether it is worth a wake-up. The others wait for a tick.
     waiting: VecDeque<(Instant, bool, StreamKey, Range<u64>)>,
 }
@@ -34,8 +39,19 @@ impl Echoes {
         self.level > LOSSY
     }
 
+    pub(super) fn note_lost_stop(&mut self) {
+        self.stop_level = (self.stop_level + LOSS).min(LEVEL_MAX);
+    }
+
+    /// Likewise for a stop.
+    pub(super) fn note_stop(&mut self) -> bool {
+        self.stop_level = self.stop_level.saturating_sub(STOP);
+        self.stop_level > LOSSY
+    }
+
     pub(super) fn add(&mut self, at: Instant, wakes: bool, stream: StreamKey, range: Range<u64>) {
-        self.waiting.push_back((at, wakes, stream, range));
+        let place = self.waiting.iter().rposition(|it| it.0 <= at).map_or(0, |last| last + 1);
+        self.waiting.insert(place, (at, wakes, stream, range));
     }
 
     pub(super) fn next_wake(&self) -> Instant {

@@ -11,7 +11,7 @@ use crate::{
     net::{
         Net, SendBy, Step,
         download::{Downloader, ROUND_BYTES, widened},
-        frame::{Credit, Download, Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
+        frame::{Advice, Credit, Download, Frame, Item, Leadership, Path, Receipt, Stamp, StreamId, Submit},
     },
     sizes::WRAPPED_BYTES_MAX,
     tables::direct::DirectMap,
@@ -631,7 +631,8 @@ impl Intake {
 
     /// Tells a sender how far it may go.
     pub(crate) fn grant(&self, net: &mut Net, stream: StreamKey, credit: Credit) {
-        let receipt = Receipt { credit: Some(Box::new(credit)), ..self.empty_receipt(net, stream) };
+        let receipt =
+            Receipt { advice: Some(Box::new(Advice::Credit(credit))), ..self.empty_receipt(net, stream) };
         // A shard reads its receipts only at a tick.
         let lane = if let Party::Shard(_) = stream.party { Lane::Lazy } else { Lane::Prompt };
         net.send_to(stream.party, net.step.at_once(lane), Frame::Receipt(receipt));
@@ -646,7 +647,7 @@ impl Intake {
             runs: Default::default(),
             seen: Seen::default(),
             wanted: None,
-            credit: None,
+            advice: None,
         }
     }
 

@@ -34,6 +34,6 @@ pub(crate) use self::{
     outbound::{LateSend, Outbound},
     outflow::{Flight, Listener, OUTCOMES_LEFT_MAX, Stub},
     post::{Poster, Posting, check_terms},
-    receipts::{Inbound, Slot, forgotten, runs},
+    receipts::{Inbound, Slot, date_last_waiting, forgotten, runs},
     room::{Room, Share, within_limits},
 };

@@ -201,6 +201,8 @@ pub(super) struct Outflow {
     pub wanted_by: UpperTime,
     /// It has lately sent many messages at once.
     pub busy_until: Instant,
+    /// The messages below this have been made older by the length of an outage.
+    dated_until: u64,
     /// No open flight's outcome is overdue before this.
     review_at: LowerTime,
     /// When an overdue one must be reported, and the exact alarm for that.
@@ -258,6 +260,7 @@ impl Outflow {
             listed: false,
             wanted_by: UpperTime::NEVER,
             busy_until: Instant::LONG_AGO,
+            dated_until: 0,
             review_at: LowerTime::NEVER,
             give_up_at: LowerTime::NEVER,
             alarm_at: Instant::NEVER,
@@ -291,6 +294,11 @@ impl Outflow {
         self.base + self.flights.len() as u64
     }
 
+    /// Of its messages, but for a tail and those set aside.
+    pub(super) fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     /// The lowest number that it has, or else its end.
     pub(super) fn first(&self) -> u64 {
         self.stragglers().aside.first_key_value().map_or(self.base, |(&seq, _)| seq)
@@ -319,7 +327,8 @@ impl Outflow {
     pub(super) fn need(&self, track: Track) -> Need {
         match self.untold() {
             _ if track.is_safety() => Need::Urgent,
-            0 if !self.stragglers().is_last_call => Need::Outcome,
+            _ if self.stragglers().is_last_call => Need::LastCall,
+            0 => Need::Outcome,
             _ => Need::Live,
         }
     }

@@ -75,14 +75,10 @@ impl Poster<'_> {
         terms: &Terms,
         asker: Option<Address>,
     ) -> Result<StreamKey, Reason> {
+        let is_reply = asker == Some(to) && matches!(to, Address::Actor(_));
+        let track = if is_reply { track.for_reply() } else { track };
         let stream = self.outbound.clear_stream(StreamKey { party: self.party(to)?, track }, message);
-        self.outbound.make_room::<true>(
-            stream,
-            message,
-            asker == Some(to),
-            self.at.upper,
-            &self.cluster.settings,
-        )?;
+        self.outbound.make_room::<true>(stream, message, is_reply, self.at.upper, &self.cluster.settings)?;
         self.outbound.book_report(stream, message, &self.cluster.settings)?;
         if terms.unbatched && !stream.track.is_safety() {
             self.outbound.urge(stream);

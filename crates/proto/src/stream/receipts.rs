@@ -10,7 +10,7 @@ use serde::{
 use super::{Message, Party, Status};
 use crate::{
     LowerTime, Priority, Span,
-    net::frame::{Run, Runs},
+    net::frame::{Advice, Run, Runs},
     tables::window::Window,
 };
 
@@ -29,6 +29,8 @@ pub(crate) struct Inbound {
 
 /// Most messages are no older on arrival, so their ages are not logged. A rule that comes later holds them this much longer.
 const USUAL_AGE: Span = Span::millis(100);
+/// No shard loses its power and serves again within this time.
+const DATED_AGE_MIN: Span = Span::millis(200);
 
 impl Inbound {
     /// For a message that has just arrived. With `has_terms`, a rule may already go by its age.
@@ -180,6 +182,15 @@ pub(crate) fn runs(window: &Window<Slot>, range: Range<u64>, index: u64, out: &m
             out.push(Run { first: seq, count: 1, status: status.clone() });
         }
     });
+}
+
+/// The last waiting message of these runs and when it was sent, if its sender can have had a full outage since.
+#[inline]
+pub(crate) fn date_last_waiting(window: &Window<Slot>, runs: &[Run], now: LowerTime) -> Option<Advice> {
+    let seq = runs.iter().rfind(|run| !run.status.is_final())?.range().end - 1;
+    let Slot::Pending { inbound, .. } = window.get(seq)? else { return None };
+    let sent = inbound.message.sent.lower;
+    (now - sent > DATED_AGE_MIN).then_some(Advice::Date(seq, sent))
 }
 
 /// Appends the numbers in `range` that have come and gone. Nothing more can be said of them, or happen to them.

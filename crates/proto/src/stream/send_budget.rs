@@ -52,9 +52,10 @@ impl SendBudget {
         let checked = check_terms(letter, terms, Span::ZERO);
         // A sender that has fallen behind sends much that is overdue already.
         let is_sound = matches!(checked, Ok(()) | Err(Reason::DeadlineTooShort { .. }));
+        let is_reply = asker == Some(letter.to);
         if to.shard.0 >= self.shards || !is_sound {
             return false;
-        } else if self.embargo.refuses(terms.priority, letter.kind) && asker != Some(letter.to) {
+        } else if self.embargo.refuses(terms.priority, letter.kind) && !is_reply {
             return true;
         } else if terms.priority == Priority::Safety {
             return false;
@@ -67,7 +68,7 @@ impl SendBudget {
             return false;
         }
         if let Some(bytes) = &mut self.bytes {
-            if bytes[terms.priority as usize - 1] == 0 {
+            if bytes[terms.priority as usize - 1] == 0 && !is_reply {
                 return true;
             }
             // No lower priority takes what a higher one has left.
@@ -75,7 +76,10 @@ impl SendBudget {
                 *left = left.saturating_sub(letter.payload.len() + MESSAGE_OVERHEAD);
             }
         }
-        let stream = StreamKey::to_actor(to, letter, terms);
+        let mut stream = StreamKey::to_actor(to, letter, terms);
+        if is_reply {
+            stream.track = stream.track.for_reply();
+        }
         let limits = |it: &&mut (StreamKey, Leeway)| it.0 == stream && it.1.refusers.include(to.slot);
         let Some((_, Leeway { messages, spare, .. })) = self.streams.iter_mut().find(limits) else {
             return false;

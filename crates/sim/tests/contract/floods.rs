@@ -109,7 +109,7 @@ fn a_flood_of_bulk_groups_leaves_gaps_for_control_groups() {
 }
 
 /// A planner of node 0 replies to one of node 3, while this node is short of processor time.
-pub(crate) fn refused_replies(short: NodeId) -> usize {
+fn refused_replies(short: NodeId) -> usize {
     let mut lab = Lab::new(1, |_| {});
     let (flooder, asker, asked) = (Flooder::new(&mut lab), planner(3, 0), planner(0, 0));
     let (order, question, reply) = (lab.note(asker), lab.note(asked), lab.note(asker));
@@ -129,6 +129,11 @@ pub(crate) fn refused_replies(short: NodeId) -> usize {
 #[test]
 fn a_node_that_is_short_of_time_sends_every_reply_to_an_actor() {
     assert_eq!(refused_replies(NodeId(0)), 0);
+}
+
+#[test]
+fn a_node_that_is_short_of_time_takes_every_reply_to_its_actors() {
+    assert_eq!(refused_replies(NodeId(3)), 0, "strain-8");
 }
 
 #[test]

@@ -37,6 +37,7 @@ mod layouts;
 mod leases;
 mod links;
 mod lossy;
+mod lossy_stops;
 mod lost_files;
 mod lost_touch;
 mod mass_failures;

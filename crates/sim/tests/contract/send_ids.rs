@@ -268,6 +268,32 @@ fn a_stop_supersedes_the_job_whose_repeat_is_lost_or_was_refused() {
 }
 
 #[test]
+fn so_it_does_another_senders_job_but_only_if_its_own_sender_has_repeated_that() {
+    for repeats in [true, false] {
+        in_lab(|lab| {
+            let ([job, own], feed) = ([(); 2].map(|()| lab.note(carrier(0, 0))), Feed::start(lab));
+            let first = feed.send(lab, "job", &job, window(500, 4_000));
+            lab.run_for(ms(100));
+            let cut = lab.partition([Peer::Client(feed.0)]);
+            let (letter, name) = if repeats { (&job, "job") } else { (&own, "own") };
+            let second = (letter.clone(), SendId::new(name, letter.kind, &letter.payload).unwrap());
+            // It is too large a backlog for the stop to take along.
+            let filler = lab.letter(Address::Actor(carrier(0, 1)), QUIET, 2_000);
+            lab.with_client(feed.0, |client, now| {
+                client.send(now, 1, [filler], Together::Independent, control(5_000));
+                client.send_with_id(now, now, 1, second, control(5_000))
+            });
+            lab.run_for(ms(15));
+            lab.heal(cut);
+            let (stop, terms) = (lab.stop(carrier(0, 0)), terms(Priority::Safety, 500));
+            lab.with_client(feed.0, |client, now| client.send(now, 1, [stop], Together::Independent, terms));
+            assert_eq!(matches!(feed.outcome(lab, first), Outcome::Delivered(_)), !repeats);
+            assert_eq!(turns_of(lab, &job), usize::from(!repeats));
+        });
+    }
+}
+
+#[test]
 fn a_repeat_holds_back_its_senders_later_messages_and_no_others() {
     for has_takeover in [false, true] {
         in_lab(|lab| {

@@ -50,7 +50,6 @@ fn an_idle_sender_passes_any_number_of_busy_ones() {
 }
 
 #[test]
-#[should_panic(expected = "callers-4")]
 fn a_burst_passes_the_backlogs_of_three_other_senders() {
     let mut lab = Lab::new(1, |setup| setup.network.delay = ms(1));
     let (client, upload) = (Flooder(lab.client), lab.letter(Address::Actor(planner(0, 0)), QUIET, 8_000));
@@ -66,4 +65,28 @@ fn a_burst_passes_the_backlogs_of_three_other_senders() {
     let sent: Vec<_> = (0..65).map(|_| lab.send_note(planner(0, 1), terms(Priority::Normal, 60))).collect();
     sent[..64].iter().for_each(|sent| lab.expect_delivered(sent));
     assert!(matches!(lab.outcome(&sent[64]), Outcome::Delivered(_)), "callers-4");
+}
+
+#[test]
+#[should_panic(expected = "callers-4")]
+fn so_does_a_burst_that_is_a_backlog_itself() {
+    let delivered_beside = |others: u32| {
+        let mut lab = Lab::new(1, |setup| setup.network.delay = ms(1));
+        let (client, upload) = (Flooder(lab.client), lab.letter(Address::Actor(planner(0, 0)), QUIET, 8_000));
+        for sender in HOLDER..HOLDER + others {
+            client.send(
+                &mut lab,
+                sender,
+                vec![upload.clone(); 2_100],
+                Together::Independent,
+                terms(Priority::Normal, 9_000),
+            );
+        }
+        let burst = vec![Letter { to: Address::Actor(planner(0, 1)), ..upload }; 100];
+        let burst = client.send(&mut lab, 0, burst, Together::Independent, terms(Priority::Normal, 80));
+        lab.run_for(Span::secs(1));
+        client.delivered(&lab, burst)
+    };
+    assert_eq!(delivered_beside(0), 100);
+    assert_eq!(delivered_beside(3), 100, "callers-4");
 }

@@ -124,6 +124,38 @@ fn an_outcome_settles_if_contact_returns_just_before_it_is_given_up() {
 }
 
 #[test]
+fn so_it_does_with_only_the_promised_second_left() {
+    // The whole host is cut off, or it leaves one replica that is heard and can do nothing.
+    for (away, restarts) in [(&HOST[..], false), (&HOST[..], true), (&HOST[..2], false)] {
+        let mut lab = Lab::new(5, |setup| {
+            let mut cluster = cluster(120);
+            cluster.settings.settle_within = Span::secs(9);
+            setup.cluster = Arc::new(cluster);
+        });
+        lab.run_for(Span::secs(3));
+        let cuts = Vec::from_iter(away.iter().map(|&it| lab.partition([node(it)])));
+        // All expire together. The senders begin to probe at different times.
+        for (home, early) in (FAR..).zip((0..20).rev()) {
+            send_from(&mut lab, home, carrier(HOST[0], 0), control(100 + 50 * early));
+            lab.run_for(ms(50));
+        }
+        lab.run_for(ms(7_500));
+        if restarts {
+            away.iter().for_each(|&number| lab.kill(node(number)));
+            away.iter().for_each(|&number| lab.restart(NodeId(number)));
+        }
+        lab.run_for(ms(540));
+        cuts.into_iter().for_each(|cut| lab.heal(cut));
+        lab.run_for(Span::secs(3));
+        for home in FAR..FAR + 20 {
+            let outcomes = outcomes_at(&mut lab, home);
+            let is_settled = matches!(outcomes.last(), Some(Outcome::Refused(_) | Outcome::Missed(_)));
+            assert!(is_settled, "{away:?} {restarts}: {outcomes:?} at {home}");
+        }
+    }
+}
+
+#[test]
 fn messages_go_round_a_broken_link_to_a_node_that_is_spared() {
     for one_way in [false, true] {
         let mut lab = large(3, 90);

@@ -1,4 +1,4 @@
-//! Known issues, which are expected to fail.
+//! Reports of a shard that has lost the time.
 
 use tidegate::{NodeId, Span, prelude::*};
 use tidegate_sim::{Conditions, Ends};
@@ -6,20 +6,23 @@ use tidegate_sim::{Conditions, Ends};
 use crate::site::*;
 
 #[test]
-#[should_panic(expected = "drill-9")]
 fn a_report_keeps_its_bound_after_a_loss_of_power() {
     let mut site = Site::apart("");
     assert!(site.sim.home(site.at[0]).0 < 3 && site.sim.home(site.at[1]).0 >= 3);
     // Its deadline is 21 s away.
     site.run(0, &[Step::Tell { to: 1, release: 20_000, limited: false }]);
+    let sent = site.sim.now();
     site.sim.run_for(secs(1));
     (0..3).for_each(|number| site.sim.world().cut_power(NodeId(number)));
     site.sim.run_for(secs(5));
     (0..3).for_each(|number| site.sim.world().restart(NodeId(number)));
     site.sim.run_for(secs(3));
     let (own, other) = (Ends::only((0..3).map(node)), Ends::only((3..6).map(node)));
-    site.sim.world().impair(own, other, true, Conditions::CUT);
-    site.sim.run_for(secs(13));
+    site.sim.world().impair(own, other, false, Conditions::CUT);
+    // Until the deadline the message may still start, so no report would be true.
+    site.sim.run_for(millis(11_800));
+    assert!(site.state(0).reports.is_empty());
+    site.sim.run_for(sent + millis(21_000 + 50 + 42) - site.sim.now());
     assert_eq!(site.state(0).reports.len(), 1, "drill-9");
 }
 

@@ -166,7 +166,11 @@ pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop
     if let (Party::Client(client), Some(key)) = (party, stop.from.key_name())
         && cx.state().added.waiting_ids.len() > 0
     {
-        send_ids::add_fence(cx, owed.slot, IdFence { key: (**key).into(), client, at: stop.given.lower });
+        send_ids::add_fence(
+            cx,
+            owed.slot,
+            IdFence { key: (**key).into(), client, sender: None, at: stop.given.lower },
+        );
     }
 }
 

@@ -281,7 +281,7 @@ impl Router {
         overtaken: &[(Track, u64)],
         is_forced: bool,
     ) -> bool {
-        let fences_ids = id.stream.track.is_safety() && message.send_id.take().is_some();
+        let fences_ids = message.send_id.take_if(|_| id.stream.track.is_safety());
         // A repeat is answered even if its actor has retired since, or the shard is overloaded.
         if self.adopt_alarm(cx, id, &message)
             || message.send_id.is_some() && self.answer_by_id(cx, id, &mut message)
@@ -293,8 +293,8 @@ impl Router {
         let reason = match vetted {
             Ok(vetted) if is_forced && !self.lets_in(cx, id.stream.party, vetted.priority) => overloaded(cx),
             Ok(vetted) => {
-                if fences_ids {
-                    self.fence_ids(cx, id, &message);
+                if let Some(reach) = fences_ids {
+                    self.fence_ids(cx, id, &message, *reach);
                 }
                 let vetted = Vetted { cost: self.with_state(&message, vetted.cost), ..vetted };
                 let left = self.take_plain(cx, id, message, vetted);
@@ -430,7 +430,7 @@ impl Router {
         arrived.is_some_and(|at| claims::was_kept_waiting(cx.view(), message, cost, cx.host.net.now() - at))
     }
 
-    fn spent_share(&self, cx: &Context, from: Party, message: &Message, priority: Priority) -> Hold {
+    fn spent_share(&self, cx: &Context, from: StreamKey, message: &Message, priority: Priority) -> Hold {
         if priority != Priority::Safety && self.executor.paused_until(message.target).is_some() {
             return Hold::Actor;
         }
@@ -601,7 +601,7 @@ impl Router {
         };
         let refused = message.map(|message| {
             let hold = matches!(failure.reason, Some(Reason::Overloaded { .. }))
-                .then(|| self.spent_share(cx, id.stream.party, message, priority));
+                .then(|| self.spent_share(cx, id.stream, message, priority));
             (message, self.cost_of(cx, message).time, hold)
         });
         cx.traces.note_rejected(&cx.log, &self.schedule, failure, id, refused);

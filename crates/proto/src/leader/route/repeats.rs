@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use super::Router;
 use crate::{
-    Reason,
+    Reason, SendId,
     leader::{
         admission::{self, Vetted, claims, stops},
         context::Context,
@@ -74,9 +74,10 @@ impl Router {
 
     /// For a safety message whose client has sent ids.
     #[cold]
-    pub(super) fn fence_ids(&mut self, cx: &mut Context, id: MessageId, message: &Message) {
+    pub(super) fn fence_ids(&mut self, cx: &mut Context, id: MessageId, message: &Message, reach: SendId) {
+        let sender = (reach == SendId::OF_OTHER_SENDERS).then_some(message.sender);
         self.admit_plain(cx);
-        self.call(cx, |_, cx| send_ids::fence(cx, id.stream.party, message.target));
+        self.call(cx, |_, cx| send_ids::fence(cx, (id.stream.party, sender), message.target));
     }
 
     /// Lets the messages behind a repeat go.

@@ -97,7 +97,7 @@ impl Router {
     /// Whether every message of this stream would be refused as overloaded now.
     pub(super) fn is_shut_to(&self, cx: &Context, stream: StreamKey) -> bool {
         let priority = stream.track.priority();
-        let is_short = priority > cx.host.net.shedder.acceptable()
+        let is_short = cx.host.net.shedder.refuses_arrival(stream, priority)
             || !cx.host.room.admits(cx.shard, priority)
             || link_share::is_lost_on(cx, priority, 1)
             || cx.host.net.shedder.bars(cx.host.net.now(), priority);

@@ -37,7 +37,7 @@ pub(super) use self::{
     way::Way,
 };
 use super::Net;
-use crate::{Instant, Lane, Peer, Span};
+use crate::{Instant, Lane, NodeId, Peer, Span};
 
 /// A wire's longest round trip.
 const NEAR: Span = Span::millis(3);
@@ -155,7 +155,17 @@ impl Net {
         self.congestion.queueing.longest()
     }
 
-    /// The same, or else by the word of the latest envelope alone. A gateway hears too little for two peers to agree.
+    /// The same on its way to this node, whose own word may be that the queue is elsewhere.
+    pub(crate) fn queue_to(&self, node: NodeId) -> Span {
+        let link = self.links.get(&Peer::Node(node));
+        if link.is_some_and(|it| it.way.has_long_been_unqueued(self.now())) {
+            Span::ZERO
+        } else {
+            self.link_queue()
+        }
+    }
+
+    /// Like [`link_queue`](Self::link_queue), or else by the word of the latest envelope alone. A gateway hears too little for two peers to agree.
     pub(crate) fn hinted_queue(&self) -> Span {
         let (at, waited) = self.congestion.last_wait;
         let hint = if self.now() - at < BACK_OFF_MAX { waited - NARROW_QUEUE } else { Span::ZERO };

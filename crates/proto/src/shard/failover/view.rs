@@ -131,7 +131,7 @@ impl View<'_> {
             seen: self.state.seen(submit.stream.at_receiver(), 0, &found),
             runs: found,
             wanted: None,
-            credit: None,
+            advice: None,
         })
     }
 }

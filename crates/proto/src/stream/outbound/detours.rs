@@ -1,14 +1,16 @@
 //! Keeps a client's senders from queueing behind each other. Send order holds across streams.
 //!
 //! A sender that finds another's backlog on its usual track takes a detour for itself. Tracks are few, so the last
-//! detour is shared, and takes a few messages at a time from each sender that has no backlog of its own.
+//! detour is shared, and takes from each sender that has no backlog of its own whatever can leave at once.
 
 use rustc_hash::FxHashMap;
 
 use super::Outbound;
-use crate::stream::{Message, StreamKey, Track};
+use crate::stream::{Message, StreamKey, Track, outflow::Outflow};
 
-/// A sender with this many messages or bytes unanswered on the shared detour has a backlog of its own.
+/// The shared detour takes anything while it holds less than this part of its window, and so has no queue.
+const SHARED_FREELY_ONE_IN: usize = 2;
+/// The rest of the window is for senders that have fewer messages and bytes unanswered there than this.
 const SHARED_MESSAGES_MAX: usize = 64;
 const SHARED_BYTES_MAX: usize = 128 << 10;
 
@@ -75,7 +77,9 @@ impl Outbound {
     }
 
     fn has_had_share(&self, shared: StreamKey, sender: u32) -> bool {
-        let Some(flow) = self.flows.get(&shared) else { return false };
+        let is_filling =
+            |flow: &&Outflow| flow.bytes() >= shared.track.window(self.me) / SHARED_FREELY_ONE_IN;
+        let Some(flow) = self.flows.get(&shared).filter(is_filling) else { return false };
         let waiting = (flow.unanswered..flow.end()).filter_map(|seq| flow.flight(seq));
         let own = waiting.filter(|it| it.message.sender == sender).map(|it| it.message.payload.len());
         let (count, bytes) = own.fold((0, 0), |(count, sum), bytes| (count + 1, sum + bytes));

@@ -5,7 +5,7 @@ use crate::{
     Instant, Lane, Peer, Reason, Span,
     net::{
         Net,
-        frame::{Path, Receipt},
+        frame::{Advice, Path, Receipt},
     },
     stream::{
         Epoch, MessageId, Status,
@@ -116,6 +116,13 @@ impl Outbound {
                 }
             }
         }
+        // After a restore the receiver may have another message under that number.
+        if let Some(&Advice::Date(seq, sent)) = receipt.advice.as_deref()
+            && flow.flight(seq).is_some_and(|it| it.epoch == receipt.seen.epochs.at(seq))
+            && matches!(from, Peer::Node(_))
+        {
+            flow.date(seq, now.lower - (theirs.lower - sent), now);
+        }
         flow.tidy(stream, &mut self.room, now.lower);
         // What waits for the process's window says nothing of the receiver, and stops never give way.
         if let Some(backed_up) =
@@ -134,7 +141,9 @@ impl Outbound {
         }
         self.chores.note(stream, flow, self.leader.is_none());
         flow.throttle.take_if(|throttle| throttle.is_over(net.now()));
-        let is_pushed_back = refused.is_some() || receipt.credit.is_some();
+        let credit =
+            if let Some(&Advice::Credit(credit)) = receipt.advice.as_deref() { Some(credit) } else { None };
+        let is_pushed_back = refused.is_some() || credit.is_some();
         if is_pushed_back && flow.throttle.is_none() && !stream.track.is_safety() {
             flow.throttle = Some(Box::default());
             if !self.throttled.contains(&stream) {
@@ -144,7 +153,7 @@ impl Outbound {
         let answered = (unanswered..flow.unanswered, flow.next());
         if let Some(throttle) = &mut flow.throttle {
             throttle.adjust((net.now(), stream.track.priority()), answered, refused, refusers);
-            receipt.credit.into_iter().for_each(|credit| throttle.set_credit(net.now(), *credit));
+            credit.into_iter().for_each(|credit| throttle.set_credit(net.now(), credit));
         }
         // A shard's messages that only wait for the tick should wake nobody. Clients are few.
         let is_wanted = flow.backed_up.is_some() || self.leader.is_none();

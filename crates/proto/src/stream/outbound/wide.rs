@@ -49,6 +49,10 @@ pub(super) struct WideStop {
 }
 
 impl WideStop {
+    pub(super) fn has(&self, stream: StreamKey) -> bool {
+        self.open.contains(&stream)
+    }
+
     /// The stream has a newer message, which must not wait.
     pub(super) fn leave(&mut self, stream: StreamKey) {
         self.open.remove(&stream);

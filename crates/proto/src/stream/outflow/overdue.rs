@@ -6,10 +6,10 @@
 use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
 use super::{ASKED_MAX, Flight, Outflow, Told};
-use crate::{LowerTime, Settings, meter, stream::Status};
+use crate::{HORIZON, LowerTime, Moment, Settings, meter, stream::Status};
 
-/// For so long before it gives an outcome up, a sender asks for it as for a message that can still be delivered.
-const LAST_CALL: crate::Span = crate::Span::millis(2500);
+/// For so long before it gives an outcome up, a sender asks for it often, however large its cluster.
+const LAST_CALL: crate::Span = crate::Span::millis(1400);
 
 const BLOCK: u64 = 64;
 
@@ -113,6 +113,28 @@ impl Outflow {
             }
         }
         next
+    }
+
+    /// Its receiver says when a message was `sent` at the latest. If this shard has lost the time since, its lower clock
+    /// lacks the outage, and all the messages up to that one are older by as much.
+    #[cold]
+    pub(in crate::stream) fn date(&mut self, seq: u64, sent: LowerTime, now: Moment) {
+        let Some(own) = self.flight(seq).map(|it| it.message.sent).filter(|_| seq >= self.dated_until) else {
+            return;
+        };
+        if now.since(own).width() < HORIZON || own.lower <= sent {
+            return;
+        }
+        for earlier in self.numbers(self.dated_until..seq + 1) {
+            meter::add(1);
+            if let Some(flight) = self.flight_mut(earlier).filter(|it| it.is_untold()) {
+                flight.message.sent.lower = flight.message.sent.lower - (own.lower - sent);
+            }
+        }
+        (self.dated_until, self.blocks, self.review_at) = (seq + 1, None, self.review_at.min(now.lower));
+        if self.has_aside() {
+            self.stragglers_mut().review_aside_at = now.lower;
+        }
     }
 
     /// Reports what can wait no longer, or the first `most` of that. True if some outcome should be asked for.

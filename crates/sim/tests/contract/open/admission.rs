@@ -2,11 +2,7 @@
 
 use tidegate_proto::*;
 
-use crate::{
-    floods::{beside_booked_bulk, refused_replies},
-    lab::*,
-    slices::Flooder,
-};
+use crate::{floods::beside_booked_bulk, lab::*, slices::Flooder};
 
 #[test]
 #[should_panic(expected = "turns-9")]
@@ -36,10 +32,4 @@ fn a_flood_of_bulk_groups_leaves_room_for_a_long_control_group() {
     lab.run_for(Span::secs(5));
     assert_eq!(urgent.delivered(&lab, tickets[0]), 2);
     assert_eq!(urgent.delivered(&lab, tickets[1]), 2, "strain-11");
-}
-
-#[test]
-#[should_panic(expected = "strain-8")]
-fn a_node_that_is_short_of_time_takes_every_reply_to_its_actors() {
-    assert_eq!(refused_replies(NodeId(3)), 0, "strain-8");
 }

@@ -2,7 +2,6 @@
 //! The bug's file in `journal/bugs` has the cause. Once a test passes, move it to its subject's file.
 
 mod admission;
-mod brakes;
 mod clients;
 mod hand_overs;
 mod steps;

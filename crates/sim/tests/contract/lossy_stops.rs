@@ -1,4 +1,4 @@
-//! Stops and commands that come late.
+//! Stops are repeated soon enough under heavy loss.
 
 use tidegate_proto::*;
 use tidegate_sim::{Conditions, Ends};
@@ -6,11 +6,11 @@ use tidegate_sim::{Conditions, Ends};
 use crate::{brakes::*, lab::*, puppet::*, slices::Flooder};
 
 #[test]
-#[should_panic(expected = "known-39")]
 fn under_loss_with_a_follower_dead_99_of_100_brakes_take_under_5_ms() {
     at_quay(1, true, |quay| {
         quay.lab.kill(node(1));
-        quay.lab.impair(Ends::all(), Ends::all(), true, Conditions { loss: 0.2, ..Conditions::PERFECT });
+        let spell =
+            quay.lab.impair(Ends::all(), Ends::all(), true, Conditions { loss: 0.2, ..Conditions::PERFECT });
         let is_slow = |_: &u32| {
             let (stop, _) = quay.press(STOP);
             quay.lab.run_for(ms(100));
@@ -18,11 +18,12 @@ fn under_loss_with_a_follower_dead_99_of_100_brakes_take_under_5_ms() {
         };
         let slow = (0..500).filter(is_slow).count();
         assert!(slow <= 5, "known-39: {slow} of 500");
+        // The lab's audit needs a large answer.
+        quay.lab.heal(spell);
     });
 }
 
 #[test]
-#[should_panic(expected = "swarm-5")]
 fn entries_whose_repeat_was_lost_too_are_sent_again_once_the_link_is_whole() {
     let late_beside = |delay: Span| {
         let mut lab = Lab::new(1, |_| {});
