@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use tidegate_link::{Digest, Network};
+use tidegate_link::{Digest, Lineage, Network};
 use tidegate_proto::{Client, Cluster, Edition, Instant, LayoutNews, NodeId, NodeSpec, Peer, Span};
 
 use crate::{
@@ -27,6 +27,9 @@ pub struct Follower {
     grown: Option<Version>,
     /// From then until the client has [grown](Self::grow).
     is_growing: bool,
+    has_met_loss: bool,
+    /// Its actors are those of a layout that it has read by itself, and no longer those of the agreed head.
+    is_reread_grown: bool,
 }
 
 /// What a client has taken beyond the layout that it started with.
@@ -48,7 +51,7 @@ pub struct Reread {
 pub struct Update {
     head: Arc<Head>,
     known: Vec<NodeSpec>,
-    lineage: Vec<Digest>,
+    lineage: Lineage,
 }
 
 impl Update {
@@ -57,8 +60,8 @@ impl Update {
     }
 
     /// For the link, if the cluster has grown.
-    pub fn lineage(&self) -> Option<Vec<Digest>> {
-        Some(self.lineage.clone()).filter(|lineage| !lineage.is_empty())
+    pub fn lineage(&self) -> Option<Lineage> {
+        Some(self.lineage.clone()).filter(|lineage| !lineage.clusters.is_empty())
     }
 }
 
@@ -102,7 +105,12 @@ impl Follower {
             && let Some(version) = download::finish(&mut self.agreed, now, &mut mail)
         {
             let growth = version.head().growth();
-            if !growth.has_grown() || growth.step <= client.cluster().growth.step {
+            let has_lost = |own: &Arc<Head>| own.growth().has_grown() && !version.head().has_actors_of(own);
+            if self.heads.agreed.as_ref().is_some_and(has_lost) && !self.is_reread_grown {
+                // A node that takes the client again has its actors, and that node's version is then fetched.
+                (self.has_met_loss, self.is_in_doubt) = (true, true);
+                self.set_layout(client, client.cluster().clone());
+            } else if !growth.has_grown() || self.has_taken(client, version.head()) {
                 updates.push(self.install_agreed(client, version.head(), client.cluster().clone()));
             } else if version.parts().len() >= Extent::Actors as usize {
                 (self.grown, self.is_growing) = (Some(version), true);
@@ -112,6 +120,21 @@ impl Follower {
             }
         }
         crate::post(now, client, &mail);
+    }
+
+    /// Whether the client has this head's last step of growth. A restore uses steps' numbers again.
+    fn has_taken(&self, client: &Client, head: &Head) -> bool {
+        let own = &client.cluster().growth;
+        match self.heads.agreed.as_ref().is_none_or(|it| it.line() == head.line()) {
+            true => head.growth().step <= own.step,
+            false => head.growth() == own,
+        }
+    }
+
+    /// Whether a node has lacked the client's additions since the last call. Its link must then
+    /// [insist](tidegate_link::Link::insist_on_own_cluster) on them.
+    pub fn take_loss(&mut self) -> bool {
+        std::mem::take(&mut self.has_met_loss)
     }
 
     /// A version whose actors are to be decoded, which may take long. [`grow`](Self::grow) must follow.
@@ -131,7 +154,7 @@ impl Follower {
     }
 
     fn install_agreed(&mut self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
-        (self.heads.agreed, self.is_in_doubt) = (Some(head.clone()), false);
+        (self.heads.agreed, self.is_in_doubt, self.is_reread_grown) = (Some(head.clone()), false, false);
         self.install(client, head, head.renew(&cluster))
     }
 
@@ -174,9 +197,11 @@ impl Follower {
         let (cluster, handshake) = grown.unzip();
         let update = self.install(client, &head, head.renew(cluster.as_ref().unwrap_or(client.cluster())));
         if cluster.is_some() {
+            self.is_reread_grown = true;
             client.doubt_earlier_broadcasts();
         }
-        Update { known: Vec::new(), lineage: handshake.into_iter().collect(), ..update }
+        let lineage = Lineage { clusters: handshake.into_iter().collect(), ..Lineage::default() };
+        Update { known: Vec::new(), lineage, ..update }
     }
 
     fn install(&self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
-use tidegate_link::Digest;
+use tidegate_link::{Digest, Lineage};
 use tidegate_proto::{ActorId, Cluster, Growth, Obstacle, Settings};
 
 use crate::{Head, Version};
@@ -54,8 +54,9 @@ impl Head {
     }
 
     /// For [`Link::set_lineage`](tidegate_link::Link::set_lineage).
-    pub fn lineage(&self) -> Vec<Digest> {
-        self.grown.lineage.iter().map(|it| it.handshake).collect()
+    pub fn lineage(&self) -> Lineage {
+        let clusters = self.grown.lineage.iter().map(|it| it.handshake).collect();
+        Lineage { clusters, rank: (self.line().brief(), self.number) }
     }
 
     /// Whether a process that was started with `earlier` can take this one's actors and its fixed settings.

@@ -21,11 +21,12 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tidegate_base::{ClientId, Grant, NodeId, Peer, Priority, WIRE_VERSION};
 
 use crate::{
-    ClientKey, Descent, Digest, Network, NodeKeys, Secret,
+    ClientKey, Descent, Digest, Lineage, Network, NodeKeys, Secret,
     crypto::{Key, MAC_BYTES, Mac, Purpose, SessionKeys, random},
     datagram::{Dropped, PREFIX_BYTES, Prefix, SessionId, Type},
     early_keys,
     keys::KeyClaim,
+    lineage::Latest,
     long_hello,
     rekey::{Rekey, Ticket, TicketName},
     session::Session,
@@ -128,8 +129,7 @@ pub(crate) struct Identity {
     /// Of the wire.
     pub(crate) versions: RangeInclusive<u16>,
     pub(crate) descent: Descent,
-    /// Peers whose layouts have these digests number all that they know as this end does.
-    pub(crate) lineage: Vec<Digest>,
+    pub(crate) lineage: Lineage,
 }
 
 impl Identity {
@@ -140,7 +140,7 @@ impl Identity {
             key,
             versions: WIRE_VERSION..=WIRE_VERSION,
             descent: Descent::default(),
-            lineage: Vec::new(),
+            lineage: Lineage::default(),
         }
     }
 
@@ -158,6 +158,7 @@ struct Hello {
     nonce: [u8; 16],
     descent: Descent,
     ticket: Option<TicketName>,
+    latest: Option<Latest>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -217,11 +218,12 @@ impl Attempt {
         let body = Hello {
             from: me.caller.clone(),
             to,
-            cluster: me.lineage.first().copied().unwrap_or(network.cluster),
+            cluster: me.lineage.clusters.first().copied().unwrap_or(network.cluster),
             run: me.run,
             nonce: random(),
             descent: me.descent,
             ticket: ticket.as_ref().map(Ticket::name),
+            latest: me.lineage.latest().filter(|_| matches!(me.caller, Caller::Client { .. })),
         };
         let body = (LINK_VERSION, &me.versions, body);
         let mut hello = append(&body, Prefix::plain(Type::Hello, session).encode().into());
@@ -267,6 +269,8 @@ pub(crate) enum Answer {
     Reply(Box<Agreed>, Vec<u8>),
     /// A Reply that opens no session, and only proves to this node that the two are from different restores.
     OtherRestore(NodeId, Descent, Vec<u8>),
+    /// The client with this key is to be refused, since it has followed an addition that the cluster has lost.
+    LostAddition(String),
     /// With the name of a client's key, if that is proven.
     Refuse(Refusal, Option<String>),
     /// A node that is to be refused as [`Refusal::Cluster`].
@@ -307,6 +311,11 @@ pub(crate) fn answer(
             _ => Answer::Refuse(refusal, hello.from.key_name().map(String::from)),
         });
     }
+    if let Some(name) = hello.from.key_name()
+        && hello.latest.is_some_and(|theirs| me.lineage.has_lost(network.cluster, theirs))
+    {
+        return Ok(Answer::LostAddition(name.into()));
+    }
     let ticket = hello.ticket.and_then(|name| find_ticket(hello.from.peer(), name));
     let body =
         Reply { run: me.run, nonce: random(), version, descent: me.descent, has_ticket: ticket.is_some() };
@@ -339,9 +348,7 @@ fn objection(hello: &Hello, me: &Identity, keys: &NodeKeys, network: &Network) -
     match hello.from {
         _ if hello.from.is_revoked(keys) => Some(Refusal::Revoked),
         Caller::Client { .. } if hello.cluster == Digest::UNKNOWN => None,
-        _ if hello.cluster != network.cluster && !me.lineage.contains(&hello.cluster) => {
-            Some(Refusal::Cluster)
-        }
+        _ if !me.lineage.has(network.cluster, hello.cluster) => Some(Refusal::Cluster),
         _ if Peer::Node(hello.to) != me.caller.peer() => Some(Refusal::WrongNode),
         Caller::Node(id) if id == hello.to || id.0 as usize >= network.nodes.len() => {
             Some(Refusal::WrongNode)

@@ -120,6 +120,7 @@ pub struct Link {
     other_layout: Option<NodeId>,
     narrow_path: Option<NarrowPath>,
     misrouted: Option<Misrouted>,
+    stranded_client: Option<String>,
     next_stranger_answer: Box<[Instant; STRANGER_SLOTS]>,
     /// Nodes with names that have called from another address than the one that is known.
     strayed: Vec<NodeId>,
@@ -167,6 +168,7 @@ impl Link {
             other_layout: None,
             narrow_path: None,
             misrouted: None,
+            stranded_client: None,
             next_stranger_answer: Box::new([Instant::LONG_AGO; STRANGER_SLOTS]),
             strayed: Vec::new(),
             next_sweep: Instant::LONG_AGO,
@@ -198,10 +200,22 @@ impl Link {
         }
     }
 
-    /// The digests of each cluster from which the present one has grown, oldest first, and then its own. A node takes
-    /// peers that have any of them. It calls with the oldest, which even those that are behind take.
-    pub fn set_lineage(&mut self, lineage: Vec<crate::Digest>) {
+    /// A node takes peers that have any of its clusters. It calls with the oldest, which even those that are behind take.
+    pub fn set_lineage(&mut self, lineage: crate::Lineage) {
         self.me.lineage = lineage;
+    }
+
+    /// For a client that has met a layout without its actors. It ends its sessions, and only nodes that have those actors
+    /// give it another.
+    pub fn insist_on_own_cluster(&mut self) {
+        self.me.lineage.rank = (0, 0);
+        self.peers.retain(|_| false, |_| false);
+    }
+
+    /// The key of the latest client that was refused for an addition that is lost. It comes again, while that client calls.
+    #[inline]
+    pub fn poll_stranded_client(&mut self) -> Option<String> {
+        self.stranded_client.take()
     }
 
     /// The nodes with names that may no longer be where they were last found.
@@ -518,6 +532,10 @@ impl Link {
             Answer::OtherLayout(node) => {
                 self.other_layout = Some(node);
                 return Err(self.refuse(now, from, id, Refusal::Cluster, None));
+            }
+            Answer::LostAddition(key) => {
+                self.stranded_client = Some(key.clone());
+                return Err(self.refuse(now, from, id, Refusal::Cluster, Some(key)));
             }
             Answer::Refuse(refusal, key) => return Err(self.refuse(now, from, id, refusal, key)),
         };

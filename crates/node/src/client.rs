@@ -263,6 +263,9 @@ impl Driver {
             wire.readdress(|network| update.readdress(network));
             update.lineage().into_iter().for_each(|lineage| wire.link.set_lineage(lineage));
         }
+        if locked.follower.take_loss() {
+            wire.link.insist_on_own_cluster();
+        }
         transmits.extend(std::iter::from_fn(|| locked.client.poll_transmit()));
         (locked.io, locked.refusal) = (wire.counters(), wire.link.refusal());
         let restore = (wire.link.sessions_opened() > 0).then(|| wire.link.descent().restore);

@@ -303,7 +303,7 @@ impl LayoutKeeping {
         }
     }
 
-    pub(crate) fn lineage(&self) -> Vec<Digest> {
+    pub(crate) fn lineage(&self) -> tidegate_link::Lineage {
         self.registrar.running().head().lineage()
     }
 

@@ -145,3 +145,35 @@ fn a_full_node_refuses_clients_but_not_nodes() {
     assert_eq!(refusal_of(&mut net, CLIENT), Some(Refusal::Full));
     assert!(net.opens(A, B));
 }
+
+#[test]
+fn a_client_that_has_grown_is_taken_by_a_node_that_is_behind_and_not_by_one_that_has_lost_the_addition() {
+    let [first, added, other] = [network().cluster, Digest::of("added"), Digest::of("other")];
+    let lineage = |clusters: &[Digest], rank| Lineage { clusters: clusters.into(), rank };
+    for (of_node, is_taken) in [
+        (lineage(&[], (0, 1)), true),
+        (lineage(&[first, added, other], (0, 5)), true),
+        (lineage(&[first, added], (2, 3)), true),
+        (lineage(&[], (0, 100_002)), false),
+        (lineage(&[], (2, 1)), false),
+        (lineage(&[first, other], (0, 3)), false),
+    ] {
+        let mut net = Net::new();
+        net.links[CLIENT].set_lineage(lineage(&[first, added], (0, 3)));
+        net.links[B].set_lineage(of_node.clone());
+        assert_eq!(net.opens(CLIENT, B), is_taken, "{of_node:?}");
+        assert_eq!(net.links[B].poll_stranded_client().is_none(), is_taken, "{of_node:?}");
+    }
+}
+
+#[test]
+fn a_client_that_insists_on_its_addition_keeps_no_session_with_a_node_that_lacks_it() {
+    let mut net = Net::new();
+    let clusters = vec![network().cluster, Digest::of("added")];
+    net.links[CLIENT].set_lineage(Lineage { clusters: clusters.clone(), rank: (0, 3) });
+    net.links[A].set_lineage(Lineage { clusters, rank: (0, 3) });
+    assert!(net.opens(CLIENT, A) && net.opens(CLIENT, B));
+    net.links[CLIENT].insist_on_own_cluster();
+    assert_eq!(refusal_of(&mut net, CLIENT), Some(Refusal::Cluster));
+    assert!(net.opens(CLIENT, A));
+}
