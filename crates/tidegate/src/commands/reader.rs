@@ -2,12 +2,13 @@
 
 use std::{
     fs::{File, FileType},
-    io::{self, PipeReader},
+    io::{self, PipeReader, Write},
     net::TcpStream,
     os::{
         fd::{AsFd, AsRawFd},
         unix::fs::FileTypeExt,
     },
+    sync::atomic::{AtomicU64, Ordering},
     thread,
     time::{Duration, Instant},
 };
@@ -19,6 +20,14 @@ use rustix::{
 
 /// Nothing tells a writer that its output has been read, so it looks again after a pause, which doubles up to this.
 const LOOK_AGAIN_MAX: Duration = Duration::from_millis(8);
+
+static PRINTED_BYTES: AtomicU64 = AtomicU64::new(0);
+
+pub(super) fn print(line: &str) -> io::Result<()> {
+    io::stdout().write_all(line.as_bytes())?;
+    PRINTED_BYTES.fetch_add(line.len() as u64, Ordering::SeqCst);
+    Ok(())
+}
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum State {
@@ -59,10 +68,15 @@ impl Reader {
         matches!(self.unread_bytes(), Ok(0))
     }
 
-    /// Gives it so long to read all that was written. It is behind if it does not.
+    /// Gives it so long to read all that has been [printed](print) until now. It is behind if it does not.
     pub(super) fn state_within(self, time: Duration) -> State {
-        let began = Instant::now();
-        while self.state() != State::Gone && !self.has_read_all() {
+        let (began, printed) = (Instant::now(), PRINTED_BYTES.load(Ordering::SeqCst));
+        // Further lines may follow so closely that no look finds the output empty.
+        let has_read_those = || {
+            let further = PRINTED_BYTES.load(Ordering::SeqCst) - printed;
+            self.unread_bytes().is_ok_and(|unread| unread <= further)
+        };
+        while self.state() != State::Gone && !has_read_those() {
             if began.elapsed() >= time {
                 return State::Behind;
             }

@@ -207,7 +207,7 @@ fn print_signal(client: &Client, reader: Reader, signal: &Signal) -> miette::Res
 
 fn print(event: &Event<'_>) -> miette::Result<()> {
     let line = printable_json(&serde_json::to_string(event).into_diagnostic()?) + "\n";
-    let written = io::stdout().write_all(line.as_bytes());
+    let written = super::reader::print(&line);
     written.into_diagnostic().wrap_err("cannot write the output, so this gateway counts as crashed")
 }
 

@@ -93,7 +93,8 @@ pub(crate) fn one_command_brakes_every_machine_even_in_a_zone_that_is_down(_: &S
 
 pub(crate) fn a_stop_that_waited_for_its_nodes_runs_and_is_reported_late(site: &Site) {
     let nodes = site.nodes();
-    for (arguments, input) in [("crane/0 stop ", ""), ("", r#"{"to": "crane/0", "kind": "stop"}"#)] {
+    let line = r#"{"to": "crane/0", "kind": "stop"}"#;
+    for (arguments, input) in [("crane/0 stop ", ""), ("", line), ("", &format!("\n{line}"))] {
         eventually(|| {
             nodes.iter().for_each(Running::pause);
             let (mut send, _) =

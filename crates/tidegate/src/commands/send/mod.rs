@@ -171,9 +171,8 @@ impl Send {
 
     fn post_one(&self, client: &Client, mut window: Window, asked: Instant) -> miette::Result<()> {
         let request = self.request().expect("a recipient requires a kind");
-        let response = request
-            .post(client, (client, Some(asked), Some(asked)), &self.terms)
-            .map_err(miette::Report::msg)?;
+        let response =
+            request.post(client, (client, Some(asked)), &self.terms).map_err(miette::Report::msg)?;
         window.push(Open { line: 1, bytes: 0, response });
         Ok(())
     }
@@ -191,13 +190,11 @@ impl Send {
             let line = line.into_diagnostic().wrap_err("cannot read the input")?;
             let (sender, text) = (client.timed_from_now(), line.text());
             let decided = (line.read < connected).then_some(line.read);
-            let asked = decided.filter(|_| number == 1);
             let posted = match line.bytes.len() as u64 {
                 0 => break,
                 LINE_BYTES_MAX.. => Err(format!("the line is longer than {LINE_BYTES_MAX} bytes").into()),
                 _ if text.is_empty() => continue,
-                _ => Request::parse(text)
-                    .and_then(|it| it.post(client, (&sender, asked, decided), &self.terms)),
+                _ => Request::parse(text).and_then(|it| it.post(client, (&sender, decided), &self.terms)),
             };
             let response = posted.unwrap_or_else(|why| Box::pin(future::ready(Response::Error(why))));
             if window.push(Open { line: number, bytes: text.len(), response }).is_none() {

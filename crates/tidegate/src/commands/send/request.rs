@@ -99,16 +99,16 @@ impl<'a> Request<'a> {
     /// Sends it now, whenever the response is awaited.
     ///
     /// A safety message that was `asked` for before the client had connected still gets its whole deadline, since a stop that has expired would
-    /// set no latch. The response says if that made it late. A resume counts from when it was `decided`, so it undoes no
+    /// set no latch. The response says if that made it late. A resume counts from then too, so it undoes no
     /// stop that came while it waited.
     pub(super) fn post(
         &self,
         client: &Client,
-        (sender, asked, decided): (&Sender, Option<Instant>, Option<Instant>),
+        (sender, asked): (&Sender, Option<Instant>),
         defaults: &DefaultTerms,
     ) -> Result<future::Boxed<Response>, Mistake> {
         let (mut terms, directory) = (self.terms(defaults)?, client.directory());
-        terms.0.decided_before = decided.map(|it| it.elapsed().into()).unwrap_or_default();
+        terms.0.decided_before = asked.map(|it| it.elapsed().into()).unwrap_or_default();
         let sent: Broadcast = match (&self.to, &self.broadcast, &self.ask, &self.atomic, &self.ordered) {
             (Some(to), None, None, None, None) => {
                 let to = Address::Actor(directory.any_actor(to)?);
