@@ -11,7 +11,7 @@ from rig import *
 
 def test():
     c = Cluster(rigs(1) + MOTORS, TRIP)
-    motor, op, button = Gateway(c, "motor/0"), Button(c), Button(c)
+    _motor, op, button = Gateway(c, "motor/0"), Button(c), Button(c)
     CONTROL or c.cut_client(button)
     button.post("rig/0", "stop", within=200)
     sleep(0.5)
