@@ -179,9 +179,9 @@ A model that wrote none of the changes read every change to an existing test, ch
 
 | Test | Change | Verdict | Why |
 |---|---|---|---|
-| `holds::a_resume_in_a_group_ends_a_hold` | The crane is resumed before the group that is delivered. | weaker | That the first group fails is decided. But the old test also showed that a delivered group's resume leaves the other member held. A group that ends every member's hold now passes. Add a case whose resume commands no shared belt, with the old assertions. |
+| `holds::a_resume_in_a_group_ends_a_hold` | The crane is resumed before the group that is delivered. | weaker | That the first group fails is decided. But the old test also showed that a delivered group's resume leaves the other member held. A group that ends every member's hold now passes. Add a case whose resume commands no shared belt, with the old assertions. Done: `a_resume_in_a_group_ends_no_other_members_hold`. |
 | latch-7's script | The watchdog connects once after the upgrade. | weaker | The workload was changed, and the first form would still fail. A watchdog that never returns leaves a stop that only an operator's key or an actor ends, though the plan says that such stops work as before. [Its file](bugs/0.8.0/latch-7.md) shows that the data allows no fix, and the fault is on the safe side. Call it partly fixed, and keep the first form to show the lock-out and the operator's resume. |
-| The oracle's judge | A stop that is no trip, and was told that a dynamic set is empty, does not bind a machine that `apply` has added within 2 s. | weaker | It is a new excuse. [Sets](../docs/sets.md) allows it for a machine that has yet to join. But it ends by the clock, so a false `NotAMember` from one that has joined passes too. End it when the machine joins, and plant that case. |
+| The oracle's judge | A stop that is no trip, and was told that a dynamic set is empty, does not bind a machine that `apply` has added within 2 s. | weaker | It is a new excuse. [Sets](../docs/sets.md) allows it for a machine that has yet to join. But it ends by the clock, so a false `NotAMember` from one that has joined passes too. End it when the machine joins, and plant that case. [Done](oracle-of-stops.md#a-fifth-rule). |
 | The simulator's links | Above 20 nodes, a restarted node answers every envelope of an old session. | weaker | A real node answers on every lane too, but only once in 5 ms for each of 256 slots, which addresses share. Large clusters now rely on this answer and back off for seconds, so the real ones that are withheld matter. Give the simulator the same limit. |
 | The audit's `AddNode` | An `apply` of up to 20 s replaces the reload. | weaker | Nobody reads its result, and it is repeated only if that fault is drawn again. The edited files used to take effect in the end. A run can now pass with no node added. Repeat it after the faults, and demand success. |
 | `status_names_the_rules_for_which_a_node_is_refused` | It no longer forbids "check the network". | weaker | Its nodes must now be unfounded, which is decided. The wrong advice beside the right one now passes. Forbid it again. |
@@ -193,4 +193,4 @@ A model that wrote none of the changes read every change to an existing test, ch
 
 The rest is as strict, stricter or decided: the drill's checker, whose replay now closes its own trip even if that came later, but no other; the audit's judge; the fence's stories; the swarm's seed 27; the oracle's seeds, stories and ending; the budgets of a stop, which are lower than at 126486ea, though above 0.8.0's; the mutants; two bounded tables that the check for leaks exempts; the permits that expect `PastUnknown`; the late stop whose resume now has its field; and the other tests and scripts that use `apply` in place of an edit.
 
-No limit, seed or load of the drill's `processors`, `flood`, `reports` or `workloads` tests has changed. But `what_a_lossy_network_…` is reported to fail and pass [by luck](#a-test-that-still-needs-luck), and no cause has been fixed. [oracle-7](bugs/0.8.0/oracle-7.md) is open and has no test that is expected to fail, though its seed, 18435, would make one.
+No limit, seed or load of the drill's `processors`, `flood`, `reports` or `workloads` tests has changed. But `what_a_lossy_network_…` is reported to fail and pass [by luck](#a-test-that-still-needs-luck), and no cause has been fixed.

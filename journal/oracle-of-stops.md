@@ -164,9 +164,19 @@ Seeds 10000..19000 of `RULES=1234` then ran on three builds, while fixes were ma
 | 12507 | It concerns a late stop, and has passed since. Why was not traced. |
 | 13457 | [late-2](bugs/0.8.0/late-2.md), fixed |
 | 17843 | The oracle added a cart to a fixed set that had become empty, which `apply` refuses. It no longer does. |
-| 18435 | [oracle-7](bugs/0.8.0/oracle-7.md), open |
+| 18435 | [oracle-7](bugs/0.8.0/oracle-7.md), fixed since |
 
 Of seeds 20000..24500, on one build from before the fixes of late stops, only 21398 failed, as `Mislisted/Calm`. An actor's stop met a partition during an `apply`, and one cart got no row of it. That looks like oracle-1, but was not traced.
+
+## A fifth rule
+
+[A stop counts from its date](stops-by-date.md). `RULES=5` adds three draws, and leaves those of the other rules as they were:
+
+- A key sends a job that waits, and then a stop. The job must never move the machine once that stop has arrived, whatever resumes there are (`Moved/EarlierJob`).
+- A button is held down, while the operator resumes and a member leaves. A late stop now binds those who have left a dynamic set since it was given.
+- A stop follows an addition by up to 2 s.
+
+The excuse of the fourth false alarm ended 2 s after `apply`. The foreman now watches for each new cart's first turn, and the manual's rule has replaced the excuse: a stop that is no trip, and is older than a machine, binds that if a member is under it at its birth. That also covers seed 100453 of `RULES=12345`, where the only member was resumed before the birth. `the_judge_believes_that_a_set_is_empty_only_until_its_new_member_lives` plants a false `NotAMember` 1 ms after a birth.
 
 ## Cost
 

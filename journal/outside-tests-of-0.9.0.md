@@ -44,14 +44,20 @@ The berth's record check of 3bb0684c had three runs on 264 nodes, with 209 fault
 - Layouts' tickets travel beside versions. A change that retires witnesses, while one node never hears a ticket, might still allow a split.
 - A read lease counts a replaced process's word. So a revoked key might go on reading at a node that hears only that one.
 - An alarm that is no stop waits while its shared rule's keeper is parked.
-- A group cannot see a gateway that died in the last 3 s.
-- `may_be_over` can withhold a late trip while there is no leader, and a restarted replica may pass a group whose machine is barred.
-- An edit that removes a trip while a braked stop is still on an island closes that trip with no turn.
-- After a restore, a spawned actor's hold is ended only by a message called `resume`.
 - The halves of a restored cluster that have different voters may each agree on a version.
-- An actor that forwards a button's resume ends every lock-out at its target.
-- With paired buttons, the default stop after a crashed gateway's 12 s has no sender. Another button's resume then moves the machine until the cut-off stop arrives.
-- After a takeover, a shard repeats only the stops that have no final report.
+
+### Leads on stops, followed up
+
+| Lead | Outcome |
+|---|---|
+| A replica withholds a late trip while there is no leader. | Shown and fixed: [cleat-3](bugs/0.8.0/cleat-3.md). |
+| An edit that removes a trip closes an open one with no turn. | Shown and fixed: [late-5](bugs/0.8.0/late-5.md). |
+| After a restore, only a message called `resume` ends a spawned actor's hold. | Fixed: [late-6](bugs/0.8.0/late-6.md). |
+| A restarted replica passes a group whose machine is barred. | Not shown, since a gateway calls such a node at once. The guess that allowed it is deleted: a group now needs the gateway's own call. |
+| After a takeover, a shard repeats only the stops that have no final report. | That was [oracle-1](bugs/0.8.0/oracle-1.md), and is fixed. |
+| A group cannot see a gateway that died in the last 3 s. | No bug. A gateway can also die after the vote, so no check closes that gap, and [the manual](../docs/groups.md#groups-that-move-machines) says so. |
+| An actor that forwards a button's resume ends every lock-out. | No bug. An actor's resume [may end any unpaired stop](../docs/buttons.md#who-may-end-a-stop), and Tidegate cannot know why a handler sent it. Pair by a field for that. |
+| The default stop after a crashed gateway's 12 s has no sender, so another button's resume ends it. | True, and not changed. No process that the shard can reach knows of that stop or its holder, and its sender was told `Unconfirmed`. The only cure would be to let no button resume after any crash beside a silent node. [The manual](../docs/brakes.md#limits) has the limit. |
 
 ## Checked again after the fixes
 

@@ -8,6 +8,8 @@ It was a lead from reading, which an outside test (a model) showed in 48287d8d o
 
 **Fix.** It does so only while it is in step with a leader.
 
+A replica takes up to a second to notice that it is not. The find's script then had its trip after 1.0 s, and passed, as did its control.
+
 **Cost.** A lone replica may trip for a stop that a resume has ended. The machine then gets a default stop, and needs another resume.
 
 **Test.** `carried_stops::a_lone_replica_trips_for_a_late_stop_though_another_button_has_resumed_since`, which failed before.

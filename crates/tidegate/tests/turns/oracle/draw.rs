@@ -200,7 +200,10 @@ impl Draw {
         if theme == Some('5') {
             twists = vec![pick(rng, &dated).1];
         }
+        // Earlier stops would hide that of a leaver, so such a story is short.
+        let is_held_down = theme == Some('5') && twists == [HeldDown];
         let finale = match theme {
+            _ if is_held_down => Some(CutOff),
             Some('5') if twists != [AtBirth] => Some(pick(rng, &[CutOff, CutOff, CutFromZone, OneNodeOnly])),
             Some('3') => Some(pick(rng, &[CutOff, CutOff, CutOff, Blackout, CutFromZone, OneNodeOnly])),
             Some('4') => Some(Island),
@@ -215,7 +218,7 @@ impl Draw {
         let sets = ["yard", "yard", "yard", "terminal", "quay", "berth"].map(set);
         let mut scopes = vec![pick(rng, &sets[..5])];
         scopes.extend(some(rng, [&sets[2..], &[Scope::Cart(subject)]].concat(), 0..3));
-        if theme == Some('5') && twists == [HeldDown] {
+        if is_held_down {
             scopes = vec![set("yard")];
         }
         if finale == Some(Island) {
@@ -238,7 +241,11 @@ impl Draw {
             changes,
             faults,
             finale,
-            steps: if finale.is_some() { rng.usize(1..12) } else { rng.usize(6..=STEPS_MAX) },
+            steps: rng.usize(match finale {
+                _ if is_held_down => 1..3,
+                Some(_) => 1..12,
+                None => 6..STEPS_MAX + 1,
+            }),
             has_long_faults: is_rare(rng, 2) || is_rare(rng, 4),
         }
     }

@@ -153,12 +153,7 @@ impl<'a> Judge<'a> {
             false => stop.told_of_all(|cart, _| in_time.iter().any(|it| *it.0 == cart)),
         };
         let is_had = self.is_trip(stop) && self.reached_set(stop, stay).is_some_and(|at| at <= stay.asked);
-        // A trip's stop is kept for a member that is not yet born. Any other stop must fail, by rule 4.
-        let may_be_unborn = self.record.births.get(&stay.cart).is_some_and(|&born| stop.given < born);
-        // Until then a dynamic set may truly be empty. Its sender is told so, and such a set remembers only trips.
-        let was_empty = stay.is_dynamic() && stop.outcomes.values().all(|it| is_no_member(&it.1));
-        let is_meant =
-            was_member && (!may_be_unborn || self.is_trip(stop) || self.rules.has(4) && !was_empty);
+        let is_meant = was_member && (self.birth_after(stop, stay.cart).is_none() || self.rules.has(4));
         let calm = self.arrived(stop, stay.confirmed).filter(|_| was_member || stay.is_dynamic());
         [
             (Ground::SetDelivered, delivered.filter(|_| is_meant)),
@@ -231,6 +226,25 @@ impl<'a> Judge<'a> {
             && !self.is_lost(binding, at)
             && is_unended(binding)
             && (binding.ground != Ground::Added || self.record.stays.iter().any(is_kept_by))
+            && self
+                .birth_after(binding.stop, binding.cart)
+                .is_none_or(|born| self.is_inherited(binding, born))
+    }
+
+    /// When a new machine was first seen to live, if that was after this stop of its set. A trip's stop is kept for it.
+    fn birth_after(&self, stop: &Call, cart: u32) -> Option<Span> {
+        let born = self.record.births.get(&cart).copied();
+        born.filter(|&born| stop.given < born && stop.set().is_some() && !self.is_trip(stop))
+    }
+
+    /// A machine gets any other stop from before its birth if a member is under that stop then.
+    fn is_inherited(&self, binding: &Binding, born: Span) -> bool {
+        let members =
+            self.record.stays.iter().filter(|it| Some(&*it.set) == binding.stop.set() && it.left > born);
+        members.filter(|it| binding.stop.delivered_to(it.cart).is_some()).any(|stay| {
+            let member = Binding { cart: stay.cart, ground: Ground::Delivered, ..*binding };
+            self.resumes(&member, born).all(|it| self.flaw(it.1, &member, born).is_some())
+        })
     }
 
     /// A restore forgets what was not in the backup, and gives its own stop instead.

@@ -176,10 +176,12 @@ impl Trial {
         let members = self.terminal.record.stays.iter().filter(|it| it.set == "yard" && it.left == NEVER);
         let cart =
             self.rng.choice(Vec::from_iter(members.map(|it| it.cart))).unwrap_or(self.terminal.draw.subject);
-        for _ in 0..self.rng.u8(3..6) {
+        let mut between = [0, 1, 2];
+        self.rng.shuffle(&mut between);
+        for what in between.into_iter().chain([2]) {
             self.press_again(&call, terms);
             self.terminal.run(millis(self.rng.u64(20..100)));
-            match self.rng.u8(..3) {
+            match what {
                 0 => self.make(Change::Leave, cart),
                 1 => {
                     let resume =
