@@ -54,6 +54,8 @@ The berth's record check of 3bb0684c had three runs on 264 nodes, with 209 fault
 | An edit that removes a trip closes an open one with no turn. | Shown and fixed: [late-5](bugs/0.8.0/late-5.md). |
 | After a restore, only a message called `resume` ends a spawned actor's hold. | Fixed: [late-6](bugs/0.8.0/late-6.md). |
 | A restarted replica passes a group whose machine is barred. | Not shown, since a gateway calls such a node at once. The guess that allowed it is deleted: a group now needs the gateway's own call. |
+| A cut-off client's heartbeats with changing fields can push its stop out of its list. | Changed from reading, with no test. A full list now first drops messages of which it has a later one. |
+| A trip with no sender merges with a predecessor's debt, so the shard hears too early that this is paid. | Changed from reading, with no test. Any debt with no sender now counts. |
 | After a takeover, a shard repeats only the stops that have no final report. | That was [oracle-1](bugs/0.8.0/oracle-1.md), and is fixed. |
 | A group cannot see a gateway that died in the last 3 s. | No bug. A gateway can also die after the vote, so no check closes that gap, and [the manual](../docs/groups.md#groups-that-move-machines) says so. |
 | An actor that forwards a button's resume ends every lock-out. | No bug. An actor's resume [may end any unpaired stop](../docs/buttons.md#who-may-end-a-stop), and Tidegate cannot know why a handler sent it. Pair by a field for that. |

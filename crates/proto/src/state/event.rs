@@ -79,6 +79,10 @@ pub(crate) enum Event {
         slot: u32,
         fingerprint: u64,
     },
+    /// A date has fenced off some of the messages to this actor.
+    Fenced {
+        slot: u32,
+    },
     /// An actor wants to join or leave a set.
     Restless {
         slot: u32,

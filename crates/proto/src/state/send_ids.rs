@@ -45,7 +45,12 @@ impl IdFence {
 }
 
 impl State {
-    pub(super) fn apply_id_change(&mut self, index: u64, change: &IdChange) -> Result<(), Unreadable> {
+    pub(super) fn apply_id_change(
+        &mut self,
+        index: u64,
+        change: &IdChange,
+        events: &mut super::Events<'_>,
+    ) -> Result<(), Unreadable> {
         match *change {
             IdChange::Keep(ref row) => self.added.kept_ids.push(index, row),
             IdChange::Answer(name, ref answer) => self.set_answer(index, name, Some(answer.clone())),
@@ -64,6 +69,9 @@ impl State {
             IdChange::Follow { repeat, first } => self.add_repeat(index, repeat, first),
             IdChange::Fences(slot, ref all) => {
                 self.added.id_fences.set(index, slot, (!all.is_empty()).then(|| all.clone()));
+                if self.added.waiting_ids.len() > 0 {
+                    events.emit(|| super::Event::Fenced { slot })
+                }
             }
         }
         Ok(())

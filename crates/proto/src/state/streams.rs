@@ -122,7 +122,12 @@ impl State {
             StreamChange::Late { id, ref send } => {
                 self.added.late_sends.set(index, id, send.as_deref().cloned())
             }
-            StreamChange::LateFence { between, given } => self.added.late_fences.set(index, between, given),
+            StreamChange::LateFence { between, given } => {
+                self.added.late_fences.set(index, between, given);
+                if given.is_some() {
+                    events.emit(|| Event::Fenced { slot: between.2 })
+                }
+            }
             StreamChange::TallyAll => self.tally_all(index),
             StreamChange::TallyPassed(stream) => self.tally_passed(index, stream),
             StreamChange::GiveUp { stream, end } => self.give_up(index, stream, end),

@@ -867,3 +867,16 @@ fn witnesses_keep_a_refused_stop_whose_sender_has_moved_on() {
         assert_eq!(port.stops(3), ["0"], "{wait}");
     }
 }
+
+#[test]
+fn a_job_that_a_late_stop_has_superseded_holds_up_no_later_one() {
+    let mut port = Port::new(&plain());
+    port.send(0, "rig/3", &Drive, job());
+    stop_late(&mut port);
+    port.sim.run_for(secs(1));
+    port.resume(0, "rig/3");
+    port.sim.commands("motor/3");
+    port.send(0, "rig/3", &Drive, Terms::control(millis(300)));
+    port.sim.run_for(millis(400));
+    assert_eq!(port.sim.commands("motor/3").len(), 1);
+}

@@ -14,7 +14,7 @@ use crate::{
     HORIZON, Moment, Part, Reason, Span, UpperTime,
     leader::{
         context::{Context, View},
-        schedule::{HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
+        schedule::{ActorKey, HURRIED_MAX, Item, Queue, Schedule, Stage, placeholders},
         send_ids,
     },
     sets::sent_before,
@@ -31,28 +31,35 @@ const SLICE: usize = 256;
 /// A shard keeps so many fences of late stops, beside those of senders that have messages waiting in it.
 const LATE_FENCES_MAX: usize = 4096;
 
-/// The backlogs that have been fenced off, until their misses are logged.
+/// The actors at which messages have been fenced off, until those misses are logged.
 #[derive(Debug, Default)]
 pub(in crate::leader) struct Superseded {
-    /// With the number of the safety message that passed each.
-    queues: FxHashMap<Queue, u64>,
+    /// With the last of each one's items that has been looked at.
+    actors: FxHashMap<u32, Option<ActorKey>>,
     /// In this step.
     missed_at_once: usize,
 }
 
 impl Superseded {
+    /// A message behind a fence would otherwise hold up its sender's later ones until its own turn is due.
+    pub(in crate::leader) fn note_fence(&mut self, cx: &mut Context<'_>, slot: u32) {
+        self.actors.insert(slot, None);
+        cx.urgency.again();
+    }
+
     /// Call it once in each step, before the turns.
     pub(in crate::leader) fn end_slice(&mut self, cx: &mut Context<'_>, schedule: &Schedule) {
         self.missed_at_once = 0;
         let mut left = SLICE;
-        self.queues.retain(|&queue, &mut stop| {
-            let earlier = schedule.forwards(queue).take_while(|&(number, _)| number < stop);
-            let ended = earlier
-                .map(|it| placeholders::resolve(cx.state(), schedule, it))
-                .filter(|(_, item)| item.is_waiting() && !item.is_placeholder() && !is_stop(cx.view(), item));
-            for (number, item) in Vec::from_iter(ended.take(left)) {
-                supersede(cx, schedule, number, item);
-                left -= 1;
+        self.actors.retain(|&slot, last| {
+            for key @ (.., number) in schedule.of_actor(slot, *last).take(left) {
+                (*last, left) = (Some(key), left - 1);
+                if let Some(item) = schedule.get(number).filter(|it| it.part == Part::Body && it.is_waiting())
+                    && !item.is_placeholder()
+                    && item.message().is_some_and(|(id, it)| is_superseded(cx.view(), id, &it.message))
+                {
+                    supersede(cx, schedule, number, item);
+                }
             }
             left == 0
         });
@@ -114,8 +121,7 @@ pub(in crate::leader) fn make_way(
         if let Some((id, inbound)) = schedule.get(number).and_then(Item::message) {
             fence_earlier(cx, id.stream.party, &inbound.message, number);
         }
-        superseded.queues.insert(queue, number);
-        cx.urgency.again();
+        superseded.note_fence(cx, last.slot);
         return true;
     }
     for (earlier, item) in ahead() {
@@ -177,15 +183,15 @@ pub(in crate::leader) fn fence_before_late(cx: &mut Context<'_>, owed: &OwedStop
 #[inline]
 fn late_fence(state: &State, id: MessageId, message: &Message) -> Option<Moment> {
     let fences = &state.added.late_fences;
-    (!fences.is_empty()).then(|| fences.get(&(id.stream.party, message.sender, message.target)).copied())?
+    (!fences.is_empty() && !id.stream.track.is_safety())
+        .then(|| fences.get(&(id.stream.party, message.sender, message.target)).copied())?
 }
 
 /// Whether a message that has only now arrived may have been sent before a late stop. The clocks' doubt grows with the
 /// wait, so this is wider than what [`is_passed`] asks of one that waits.
 #[inline]
 pub(super) fn arrives_behind_late_stop(view: View, id: MessageId, message: &Message) -> bool {
-    !id.stream.track.is_safety()
-        && late_fence(view.state, id, message).is_some_and(|it| sent_before(message.given(), it, view.now))
+    late_fence(view.state, id, message).is_some_and(|it| sent_before(message.given(), it, view.now))
 }
 
 /// The changes that drop the fences of late stops which no message can be behind, or else the oldest of too many.
@@ -237,18 +243,22 @@ pub(in crate::leader) fn is_superseded(view: View, id: MessageId, message: &Mess
 /// Likewise, but true of a stop too.
 #[inline]
 pub(in crate::leader) fn is_passed(view: View, id: MessageId, message: &Message) -> bool {
-    is_fenced(view.state, id, message)
-        || late_fence(view.state, id, message)
-            .is_some_and(|it| !id.stream.track.is_safety() && message.given().upper <= it.upper)
+    is_behind_fence(view.state, id, message)
         || message.send_id.is_some()
             && (has_fenced_repeat(view.state, id) || send_ids::is_fenced(view, id, message))
+}
+
+#[inline]
+fn is_behind_fence(state: &State, id: MessageId, message: &Message) -> bool {
+    is_fenced(state, id, message)
+        || late_fence(state, id, message).is_some_and(|it| message.given().upper <= it.upper)
 }
 
 #[cold]
 fn has_fenced_repeat(state: &State, first: MessageId) -> bool {
     state.repeats_of(first).iter().any(|&id| {
         matches!(state.inbox.item(id.stream, id.seq), Some(Slot::Pending { inbound, .. })
-            if is_fenced(state, id, &inbound.message))
+            if is_behind_fence(state, id, &inbound.message))
     })
 }
 

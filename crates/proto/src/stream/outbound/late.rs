@@ -93,7 +93,16 @@ impl OfStream {
         let (dropped, heir) = match same {
             Some(same) => (Some(same.min(seq)), Some(same.max(seq))),
             None if alike.len() > VARIANTS_MAX => (Some(alike[0]), Some(alike[1])),
-            None => (self.kept.keys().copied().next().filter(|_| self.kept.len() >= KEPT_MAX), None),
+            None if self.kept.len() < KEPT_MAX => (None, None),
+            // A heartbeat with changing fields must not push out the only stop of its sort.
+            None if alike.len() > 1 => (Some(alike[0]), Some(alike[1])),
+            None => {
+                let spare = || self.by_sort.values().find(|it| it.len() > 1);
+                match (self.kept.len() >= self.by_sort.len()).then(spare).flatten() {
+                    Some(alike) => (Some(alike[0]), Some(alike[1])),
+                    None => (self.kept.keys().copied().next(), None),
+                }
+            }
         };
         self.kept.insert(seq, new);
         let heir = heir.filter(|&heir| dropped.is_some_and(|dropped| self.extend(heir, dropped)));
