@@ -176,6 +176,8 @@ Of seeds 20000..24500, on one build from before the fixes of late stops, only 21
 - A button is held down, while the operator resumes and a member leaves. A late stop now binds those who have left a dynamic set since it was given.
 - A stop follows an addition by up to 2 s.
 
+On the code from before that rule, 19 of seeds 0..400 of `RULES=35` fail as `Moved/EarlierJob/Calm`. With [late-4](bugs/0.8.0/late-4.md) put back, 5 of 0..1100 fail as `Moved/NoResume/Calm`.
+
 The excuse of the fourth false alarm ended 2 s after `apply`. The foreman now watches for each new cart's first turn, and the manual's rule has replaced the excuse: a stop that is no trip, and is older than a machine, binds that if a member is under it at its birth. That also covers seed 100453 of `RULES=12345`, where the only member was resumed before the birth. `the_judge_believes_that_a_set_is_empty_only_until_its_new_member_lives` plants a false `NotAMember` 1 ms after a birth.
 
 ## Cost
