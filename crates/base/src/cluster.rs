@@ -279,12 +279,17 @@ pub struct Edition {
     pub nodes: u32,
     /// In a node, that version's [step](Growth::step). Its own cluster has an earlier one if it cannot run those actors.
     pub step: u32,
+    /// Whether it runs that version. A client says so of the node that it took the version from.
+    pub is_served: bool,
+    /// Of the version that it runs, or zero if that is not known. Each restore, accepted loss and full stop begins a
+    /// *branch*. Only within one does each version have all the actors of the earlier ones.
+    pub branch: u32,
 }
 
 impl Edition {
-    /// The newer of two versions has the greater.
-    pub fn rank(self) -> (u64, u32) {
-        (self.line, self.number)
+    /// The newer of two has the greater.
+    pub fn rank(self) -> (u64, u32, bool) {
+        (self.line, self.number, self.is_served)
     }
 }
 

@@ -23,6 +23,12 @@ pub struct Follower {
     is_in_doubt: bool,
     asked_at: Option<Instant>,
     agreed: Option<Download>,
+    /// Whether the node from which it last began to fetch a version runs that.
+    is_fetching_served: bool,
+    /// The same of the version that it goes by.
+    is_served: bool,
+    /// Of the last version that it took from a node that runs it.
+    branch: u32,
     /// A version with further actors, until it is [taken](Self::take_grown).
     grown: Option<Version>,
     /// From then until the client has [grown](Self::grow).
@@ -155,6 +161,10 @@ impl Follower {
 
     fn install_agreed(&mut self, client: &mut Client, head: &Arc<Head>, cluster: Arc<Cluster>) -> Update {
         (self.heads.agreed, self.is_in_doubt, self.is_reread_grown) = (Some(head.clone()), false, false);
+        self.is_served = self.is_fetching_served;
+        if self.is_served {
+            self.branch = head.branch();
+        }
         self.install(client, head, head.renew(&cluster))
     }
 
@@ -163,8 +173,9 @@ impl Follower {
     }
 
     /// Of the agreed version that it goes by.
-    fn rank(&self) -> Option<(Line, u32)> {
-        self.heads.agreed.as_ref().filter(|_| !self.is_in_doubt).map(|head| (head.line(), head.number))
+    fn rank(&self) -> Option<(Line, u32, bool)> {
+        let head = self.heads.agreed.as_ref().filter(|_| !self.is_in_doubt)?;
+        Some((head.line(), head.number, self.is_served))
     }
 
     /// The client has turned to the nodes of another restore. That may be an earlier one, if a restore was undone.
@@ -183,7 +194,9 @@ impl Follower {
         if let Word::Answer { stance, .. } = word
             && self.asked_at.take().is_some()
         {
-            let newer = stance.agreed.filter(|agreed| Some((agreed.line, agreed.number)) > self.rank());
+            self.is_fetching_served = stance.runs_agreed();
+            let newer =
+                stance.agreed.filter(|it| Some((it.line, it.number, stance.runs_agreed())) > self.rank());
             self.agreed = newer.map(|newer| Download::new(now, from, newer.digest, Extent::Head, None));
         }
     }
@@ -211,9 +224,9 @@ impl Follower {
     }
 
     fn set_layout(&self, client: &mut Client, cluster: Arc<Cluster>) {
-        let (line, number) = self.rank().map_or((0, 0), |(line, number)| (line.brief(), number));
-        let nodes = cluster.nodes.len() as u32;
-        client.set_layout(cluster, Edition { line, number, nodes, step: 0 });
+        let (line, number, is_served) = self.rank().map_or((0, 0, false), |it| (it.0.brief(), it.1, it.2));
+        let (nodes, branch) = (cluster.nodes.len() as u32, self.branch);
+        client.set_layout(cluster, Edition { line, number, nodes, step: 0, is_served, branch });
     }
 
     pub fn next_wake(&self) -> Instant {

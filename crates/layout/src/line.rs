@@ -9,7 +9,7 @@
 //! backup is a later restore than its original's, and no node takes a version from a later restore than its own.
 
 use serde::{Deserialize, Serialize};
-use tidegate_link::RestoreId;
+use tidegate_link::{Digest, RestoreId};
 
 use crate::{Head, Version};
 
@@ -57,6 +57,12 @@ impl Head {
             restore,
             stage: if self.forks.is_inherited { Stage::Inherited(before) } else { Stage::Agreed },
         }
+    }
+
+    /// For [`Edition::branch`](tidegate_proto::Edition::branch). That of a cluster's first version takes one byte.
+    pub(crate) fn branch(&self) -> u32 {
+        let is_first = self.forks == Forks::default() && self.full_stop == 0;
+        if is_first { 1 } else { Digest::of(&(&self.forks, self.full_stop)).brief() as u32 | 2 }
     }
 
     /// For the version that the nodes are to agree on after `parent`.

@@ -579,6 +579,8 @@ impl Registrar {
             number: self.agreed().map_or(0, |id| id.number),
             nodes: self.running.head().nodes.len() as u32,
             step: self.stored.agreed.as_ref().map_or(0, |it| it.head().growth().step),
+            is_served: self.agreed() == Some(self.running.id()),
+            branch: self.running.head().branch(),
         }
     }
 

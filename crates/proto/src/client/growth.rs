@@ -30,6 +30,8 @@ struct Broadcast {
     cluster: Arc<Cluster>,
     /// For a safety message, until it has been repeated.
     stop: Option<Stop>,
+    /// It was made under a fence that no longer counts, so it may be stale whatever the present one says.
+    is_unfenced: bool,
     /// Some success of it has been found stale.
     is_stale: bool,
 }
@@ -83,8 +85,11 @@ impl Broadcasts {
 
     #[cold]
     fn mark_if_stale(&mut self, ticket: Ticket) -> bool {
-        let Some(cluster) = self.find(ticket).map(|it| it.cluster.clone()) else { return false };
-        let is_stale = self.is_short(&cluster);
+        let Some((cluster, is_unfenced)) = self.find(ticket).map(|it| (it.cluster.clone(), it.is_unfenced))
+        else {
+            return false;
+        };
+        let is_stale = is_unfenced || self.is_short(&cluster);
         self.owes_stops |= is_stale;
         self.find(ticket).into_iter().for_each(|it| it.is_stale = is_stale);
         is_stale
@@ -140,7 +145,14 @@ impl Client {
         }
         let stop =
             (terms.priority == Priority::Safety).then_some(Stop { sender, called, kind, payload, terms });
-        broadcasts.recent.push_back(Broadcast { ticket, set, cluster, stop, is_stale: false });
+        broadcasts.recent.push_back(Broadcast {
+            ticket,
+            set,
+            cluster,
+            stop,
+            is_unfenced: false,
+            is_stale: false,
+        });
     }
 
     /// A late stop that a shard has logged counts like a success, so it too may have passed a new actor by.
@@ -170,6 +182,15 @@ impl Client {
     #[inline]
     pub(super) fn note_fence(&mut self) {
         self.doubt_below(self.net.fence());
+    }
+
+    /// The client has come to another [branch](crate::Edition::branch), in which the last one's fence does not count.
+    pub(super) fn leave_fence(&mut self) {
+        let broadcasts = &mut self.events.broadcasts;
+        if broadcasts.fence > self.net.fence() {
+            (broadcasts.fence, broadcasts.last_stale) = (self.net.fence(), self.tickets);
+            broadcasts.recent.iter_mut().for_each(|it| it.is_unfenced = true);
+        }
     }
 
     #[inline]
@@ -223,9 +244,6 @@ impl Client {
     }
 
     pub(super) fn follow_growth(&mut self) {
-        if self.net.cluster.growth.step > 0 && !self.net.cluster.growth.has_grown() {
-            self.net.drop_fence();
-        }
         self.contacts.follow(&self.net.cluster);
         self.follow_sets();
         self.endpoints.follow(&self.net);

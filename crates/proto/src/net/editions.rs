@@ -73,8 +73,20 @@ impl Net {
         self.editions.own.edition
     }
 
-    pub(crate) fn set_edition(&mut self, edition: Edition) {
-        self.announce(Announcement { edition, ..self.editions.own });
+    /// Fences compare only within one branch, so another branch ends those of the last. True if it is another.
+    pub(crate) fn set_edition(&mut self, edition: Edition) -> bool {
+        let (mut fence, is_other) = (self.fence(), edition.branch != self.edition().branch);
+        if is_other {
+            let of_nodes = self.links.iter().filter(|(peer, _)| matches!(peer, Peer::Node(_)));
+            let announced = of_nodes.filter_map(|(_, link)| link.announced.as_ref());
+            fence = announced
+                .filter(|it| it.edition.branch == edition.branch)
+                .map(|it| it.fence)
+                .max()
+                .unwrap_or(0);
+        }
+        self.announce(Announcement { edition, fence, ..self.editions.own });
+        is_other
     }
 
     /// Gives the one before, of which the new one has every shard.
@@ -92,11 +104,6 @@ impl Net {
 
     pub(crate) fn raise_fence(&mut self, fence: u32) {
         self.announce(Announcement { fence: fence.max(self.fence()), ..self.editions.own });
-    }
-
-    /// For a client whose cluster has been edited at a full stop, which ends all fences.
-    pub(crate) fn drop_fence(&mut self) {
-        self.announce(Announcement { fence: 0, ..self.editions.own });
     }
 
     /// As that peer has announced it. A client's word raises no other process's fence, since any key could say it.
@@ -164,7 +171,10 @@ impl Net {
     }
 
     pub(super) fn hear_edition(&mut self, from: Peer, theirs: Announcement) {
-        if let Peer::Node(_) = from {
+        let own = self.edition();
+        // A node that returns may have started on an addition that the cluster has lost.
+        let is_left_behind = theirs.edition.branch != own.branch && theirs.edition.rank() < own.rank();
+        if matches!(from, Peer::Node(_)) && !is_left_behind {
             self.raise_fence(theirs.fence);
         }
         if let Some(link) = self.links.get_mut(&from)

@@ -26,8 +26,7 @@ impl Node {
     /// and by [growth](crate::Growth). With growth, its [program](Self::set_program) and rules must follow at once.
     pub fn set_layout(&mut self, cluster: Arc<Cluster>, edition: Edition) {
         let is_start = self.host.net.edition() == Edition::default();
-        self.host.net.set_edition(edition);
-        if is_start {
+        if self.host.net.set_edition(edition) || is_start {
             self.host.net.raise_fence(cluster.fence_at_start());
         }
         let old = self.host.net.set_cluster(cluster.clone());

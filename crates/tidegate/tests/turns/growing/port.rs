@@ -13,13 +13,14 @@ use tidegate::{
     Address, ClusterFile, Deployment, Directory, Event, Grant, NodeId, Reason, Session, Signal, prelude::*,
 };
 use tidegate_node::layout::{Amendment, Version};
+use tidegate_node::{layout::Stored, link::RestoreId};
 use tidegate_proto::{
     ActorId, Client, ClientId, EndpointId, Instant, Order, Peer, Priority, SetId, ShardId, Span, Ticket,
     inquiry::{Finding, Freshness, Query},
     name_hash,
     observe::{Answer, Question},
 };
-use tidegate_sim::{Conditions, Impairment, Setup, World};
+use tidegate_sim::{Conditions, DiskImage, Impairment, Setup, World};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Cart;
@@ -240,6 +241,14 @@ pub(super) struct Handed {
 
 type BySend<T> = Rc<RefCell<BTreeMap<(ClientId, Ticket), T>>>;
 
+pub(super) const RESTORE: RestoreId = RestoreId { number: 7, backup: 0 };
+
+pub(super) struct Backup {
+    disks: Vec<DiskImage>,
+    version: Version,
+    file: String,
+}
+
 pub(super) struct Port {
     pub world: World,
     pub file: String,
@@ -444,6 +453,26 @@ impl Port {
         let is_agreed = self.world.run_until(Span::secs(3), is_agreed);
         self.world.kill(Peer::Client(client));
         is_agreed
+    }
+
+    /// What [`restore`](Self::restore) goes back to. Call it before any change.
+    pub(super) fn back_up(&self) -> Backup {
+        let disks = (0..7).map(|it| self.world.copy_disk(NodeId(it)).restored()).collect();
+        Backup { disks, version: self.agreed(), file: self.file.clone() }
+    }
+
+    /// Every host has lost its layout. The operator and the gateway are started anew, and other clients run on.
+    pub(super) fn restore(&mut self, backup: &Backup) {
+        let stored = Stored::restored_with([], &backup.version).inherited_by(RESTORE, None);
+        [self.operator, self.gateway].into_iter().for_each(|it| self.world.kill(Peer::Client(it)));
+        for (it, disk) in (0..).map(NodeId).zip(&backup.disks) {
+            self.world.replace_disk(it, DiskImage { layout: stored.encode(), ..disk.clone() });
+        }
+        self.deployments.borrow_mut().retain(|&step, _| step == 0);
+        self.file.clone_from(&backup.file);
+        (0..7).for_each(|it| self.world.restart(NodeId(it)));
+        (self.operator, self.gateway) = (self.add_sender(Grant::everything()), self.add_gateways(None));
+        self.run(secs(5));
     }
 
     /// Takes the second step as the command does, which the nodes would not while one is silent. True if it was agreed.

@@ -1,11 +1,13 @@
 //! The stops that follow a restore.
 
-use tidegate::{NodeId, prelude::*};
+use tidegate::{Grant, NodeId, prelude::*};
+use tidegate_node::layout::Stored;
 use tidegate_proto::{
     Peer, SetId,
     inquiry::{Finding, Query},
     name_hash,
 };
+use tidegate_sim::DiskImage;
 
 use super::{apart, port::*, with_pairs};
 
@@ -62,4 +64,31 @@ fn a_stop_of_a_fixed_set_that_finds_its_number_taken_is_raised_again_as_that_set
         assert!(all.iter().any(|it| it.set == Some(SetId(name_hash("west")))), "{all:?}");
     }
     assert_eq!(port.probe(2), [0; 0]);
+}
+
+fn cart_on(node: &str, sets: &str) -> String {
+    carts(1, "w", sets).replace("zone = 'w'", &format!("node = '{node}'"))
+}
+
+#[test]
+fn a_node_that_starts_on_a_lost_addition_spreads_no_fence_of_that() {
+    for seed in 1..=3 {
+        let mut port = Port::new(seed, TRIPS, |it| it);
+        let (backup, late) = (port.back_up(), NodeId(3));
+        port.apply(&cart_on("n0", "'west'"));
+        let kept = Stored::restored_with([], &port.agreed()).inherited_by(RESTORE, None);
+        port.restore(&backup);
+        assert!(port.amend(port.agreed(), port.agreed().revoking("nobody")));
+        port.run(secs(1));
+
+        port.world.replace_disk(late, DiskImage { layout: kept.encode(), ..DiskImage::default() });
+        port.world.restart(late);
+        port.run(secs(2));
+        let newcomer = port.add_sender(Grant::everything());
+        port.run(secs(1));
+        for client in [port.operator, newcomer] {
+            let stop = port.broadcast(client, "west", &Stop {}, millis(200));
+            assert!(port.succeeds(stop), "seed {seed}");
+        }
+    }
 }
