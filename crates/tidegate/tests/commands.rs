@@ -136,6 +136,7 @@ fn main() -> ExitCode {
         state_outlives_up_and_no_node_does,
         up_fails_cleanly_when_a_port_is_taken,
         a_terminated_node_exits_well_and_its_actors_carry_on,
+        a_stop_at_another_priority_is_told_which_it_needs,
         keys_are_revoked_and_rotated_while_running,
         a_stop_button_cannot_resume_unless_its_key_says_so,
         a_stop_button_cannot_send_a_resume_that_was_declared_after_its_key,
@@ -549,6 +550,11 @@ fn a_terminated_node_exits_well_and_its_actors_carry_on(site: &Site) {
     note(&client, 1);
     nodes[0].ends_well_on(Signal::TERM);
     assert_eq!(note(&client, 2), [1, 2]);
+}
+
+fn a_stop_at_another_priority_is_told_which_it_needs(site: &Site) {
+    let _nodes = site.nodes();
+    site.fails("send crane/0 stop --within 20s", "needs `--priority safety`");
 }
 
 fn keys_are_revoked_and_rotated_while_running(site: &Site) {

@@ -22,7 +22,7 @@ use serde_json::value::RawValue;
 use self::request::{Request, Response};
 use super::Access;
 use crate::{
-    Client, Priority,
+    Client, Priority, Reason,
     client::Purpose,
     observe::printable_json,
     plain::{self, PlainCommand, PlainReport},
@@ -157,9 +157,16 @@ impl Send {
         client.disconnect()?;
         let replied = replies.join().expect("printing does not panic");
         read?;
-        let (sends, failed) = printed.into_diagnostic().wrap_err("cannot write the outcomes")?;
+        let Tally { sends, failed, lacks_handler } =
+            printed.into_diagnostic().wrap_err("cannot write the outcomes")?;
         replied.into_diagnostic().wrap_err("cannot write the replies")?;
-        ensure!(failed == 0, "not delivered, answered or braked as asked: {failed} of {sends}");
+        let summary = format!("not delivered, answered or braked as asked: {failed} of {sends}");
+        ensure!(
+            !lacks_handler,
+            help = "check the kind's name. A stop or a resume needs `--priority safety`",
+            "{summary}"
+        );
+        ensure!(failed == 0, "{summary}");
         Ok(())
     }
 
@@ -244,9 +251,17 @@ fn read_early_lines(is_connected: Arc<AtomicBool>) -> Receiver<io::Result<Line>>
     early
 }
 
-/// Prints in the order of the input. Gives the number of sends, and of those that failed.
-fn print_responses(client: &Client, open: Receiver<Open>, close: Sender<usize>) -> io::Result<(u64, u64)> {
-    let (mut output, mut sends, mut failed) = (Vec::new(), 0, 0);
+#[derive(Default)]
+struct Tally {
+    sends: u64,
+    failed: u64,
+    /// Some were refused for their kind or their priority, which the shard does not tell apart.
+    lacks_handler: bool,
+}
+
+/// Prints in the order of the input.
+fn print_responses(client: &Client, open: Receiver<Open>, close: Sender<usize>) -> io::Result<Tally> {
+    let (mut output, mut tally) = (Vec::new(), Tally::default());
     // Whole lines only, since replies are printed in between.
     let flush = |output: &mut Vec<u8>| io::stdout().write_all(output).map(|()| output.clear());
     loop {
@@ -255,15 +270,17 @@ fn print_responses(client: &Client, open: Receiver<Open>, close: Sender<usize>) 
             next => next.ok(),
         };
         let Some(Open { line, bytes, mut response }) = next else {
-            return flush(&mut output).map(|()| (sends, failed));
+            return flush(&mut output).map(|()| tally);
         };
         let response = match block_on(poll_once(&mut response)) {
             Some(response) => response,
             None => flush(&mut output).map(|()| block_on(response))?,
         };
         _ = close.send(bytes);
-        sends += 1;
-        failed += u64::from(!write_response(&mut output, client, line, response)?);
+        tally.sends += 1;
+        tally.lacks_handler |= matches!(&response, Response::Reports(all)
+            if all.iter().any(|it| it.failure() == Some(&Reason::NoHandler)));
+        tally.failed += u64::from(!write_response(&mut output, client, line, response)?);
         if output.len() >= OUTPUT_BYTES {
             flush(&mut output)?;
         }

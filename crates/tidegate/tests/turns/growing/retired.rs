@@ -120,3 +120,23 @@ fn a_machine_is_braked_without_the_word_of_a_retired_endpoint() {
     port.run(millis(100));
     assert!(port.has_braked(stop));
 }
+
+#[test]
+fn a_shared_endpoint_lists_no_actor_that_has_retired() {
+    let mut port = Port::new(1, TRIPS, |it| it);
+    assert!(port.tell(3, &Command("belt".into()), Terms::control(secs(1))));
+    let cart = port.cart(3);
+    let is_listed = |port: &Port| {
+        let shards =
+            port.world.nodes().filter_map(|it| port.world.observation(it)).flat_map(|it| it.gateways);
+        let mut lines = shards
+            .filter(|it| it.shard == cart.shard)
+            .flat_map(|it| [it.braked, it.unbraked, it.unsure].concat());
+        lines.any(|(_, slot)| slot == cart.slot)
+    };
+    assert!(port.park(3));
+    port.run(secs(1));
+    assert!(is_listed(&port));
+    retire(&mut port, &[3]);
+    assert!(!is_listed(&port));
+}
