@@ -191,6 +191,14 @@ A model that wrote none of the changes read every change to an existing test, ch
 | `additions_outlast_old_files_…`, `a_node_that_only_one_other_…` | One demands at once that an edit is not in force, and the other that a `move` fails. | weaker | The first passes before a vote could have ended, and the second for any error. Wait for `files_not_in_force`, and name the error. |
 | `bench/budgets.toml` | `peak` may take 43,200 instructions, and had 43,000. | weaker | It takes 42,728, so the old budget would have passed. The [reason](cost-of-a-stop.md#what-came-beside-it) for the rise is recorded. It is back at 43,000. |
 
+These have since been made strict again, and nobody else has checked that:
+
+- The audit repeats its `apply` after the faults, and fails if the node is never added.
+- `status_names_the_rules_…` forbids "check the network".
+- `a_shard_that_a_full_stop_appends_starts_although_…` loses the register after `apply --full-stop`.
+- The case `shared` applies its edit at a full stop, and then leaves zone b down.
+- `additions_outlast_old_files_…` waits for `files_not_in_force`, and `a_node_that_only_one_other_…` names the error.
+
 The rest is as strict, stricter or decided: the drill's checker, whose replay now closes its own trip even if that came later, but no other; the audit's judge; the fence's stories; the swarm's seed 27; the oracle's seeds, stories and ending; the budgets of a stop, which are lower than at 126486ea, though above 0.8.0's; the mutants; two bounded tables that the check for leaks exempts; the permits that expect `PastUnknown`; the late stop whose resume now has its field; and the other tests and scripts that use `apply` in place of an edit.
 
 No limit, seed or load of the drill's `processors`, `flood`, `reports` or `workloads` tests has changed. But `what_a_lossy_network_…` is reported to fail and pass [by luck](#a-test-that-still-needs-luck), and no cause has been fixed.

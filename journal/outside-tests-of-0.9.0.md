@@ -61,6 +61,16 @@ The berth's record check of 3bb0684c had three runs on 264 nodes, with 209 fault
 | An actor that forwards a button's resume ends every lock-out. | No bug. An actor's resume [may end any unpaired stop](../docs/buttons.md#who-may-end-a-stop), and Tidegate cannot know why a handler sent it. Pair by a field for that. |
 | The default stop after a crashed gateway's 12 s has no sender, so another button's resume ends it. | True, and not changed. No process that the shard can reach knows of that stop or its holder, and its sender was told `Unconfirmed`. The only cure would be to let no button resume after any crash beside a silent node. [The manual](../docs/brakes.md#limits) has the limit. |
 
+Three of those on layouts were then read more closely. None was run, and none is fixed.
+
+| Lead | What it takes | A fix, and its cost |
+|---|---|---|
+| Tickets | A replaced process lives on. A change retires the new run's witnesses, and reaches a node that has never heard its ticket. Two `apply` commands then run on the two sides of a partition. | Each node could cease to be sure whenever a voter retires. After a dead node of three is replaced, no change would pass until its successor runs. |
+| The read lease | A cut-off node hears only a replaced process, or one whose disk was rolled back, and neither has the revocation. | Count only sure nodes, as a vote does. A zone with exactly half of the nodes would then refuse every read while it is cut off, if one of its hosts has booted or the cluster has over ten nodes. |
+| Halves of a restore | The kept layout has far other voters than the backup's. The two sets are cut off from each other, and each is given an `apply`. | None. The backup's voters cannot know of the others, and those cannot wait for nodes that may be gone. |
+
+The audit's node that [refused to start](record-check-of-0.8.0.md) after `add-node` was not reproduced. By reading, it was `Error::ForeignLayout`, which is meant for a copy that shares no address with the node's files. The audit's relay gave each node other addresses for all the rest. It now founds its cluster with the real ones.
+
 ## Checked again after the fixes
 
 A model that had written none of the code ran the earlier testers' checks, unchanged, on 46e2b30f. That is before the release's last commits, among them several on stops. The host was crowded, with a load of 35 to 65 on 32 cores, so nothing here judges timing.

@@ -17,7 +17,7 @@ const STRAGGLERS: Span = Span::secs(1);
 pub enum Wanted {
     /// The first agreed version that a node has.
     Agreed,
-    /// What the first node with an agreed version runs. That is an earlier one while the node needs a restart.
+    /// The first agreed version that a node runs. That is not its newest while the node needs a restart.
     Serving,
     /// What the first node to answer runs, which may be only its own files. No client may go by that.
     Running,
@@ -85,7 +85,8 @@ impl Lookup {
 
     fn choose(&self, now: Instant) -> Option<(NodeId, Download)> {
         let fits = |it: &Stance| match self.wanted {
-            Wanted::Agreed | Wanted::Serving => it.agreed.is_some(),
+            Wanted::Agreed => it.agreed.is_some(),
+            Wanted::Serving => it.agreed.is_some() && !it.runs_files,
             Wanted::Exactly(id) => id.digest == it.running || it.agreed == Some(id),
             Wanted::Running | Wanted::Newest | Wanted::Nothing => true,
         };

@@ -147,6 +147,8 @@ pub struct Stance {
     pub agreed: Option<VersionId>,
     /// The version that it runs: its own files before any is agreed, and an earlier one while it needs a restart.
     pub running: Digest,
+    /// That version is only what its own files say.
+    pub(crate) runs_files: bool,
     /// No turn can run there under other rules than those of the agreed version.
     pub has_taken_rules: bool,
     /// The [intent](crate::Head::intent) of the files with which it would found its cluster.

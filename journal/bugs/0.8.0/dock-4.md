@@ -14,6 +14,8 @@ Fix: a node that refuses another for its cluster file, or is refused, asks that 
 
 That also ends the wait of a node that missed a full stop, has old files, and starts while no other runs. A program that embeds a node is told "needs a restart".
 
+The first form of this fix broke the addition of a zone, which a rerun of older scripts showed. The new nodes took a version that does not list them, and `apply` then took their files for the running layout. So a node with no version takes another's only if its own files are old, and no lookup takes files for what a cluster runs.
+
 Cost: one more idle thread in each node. While nodes are restarted for a full stop, each asks another every 2 s.
 
 Test: `restored_nodes_from_both_sides_of_a_full_stop_come_together_with_no_further_restart` in `crates/tidegate/tests/commands`, and `testing/bugs/run.py dock-4`. `a_node_that_has_lost_a_full_stops_version_fetches_it_before_it_starts` no longer restarts its node until it succeeds.

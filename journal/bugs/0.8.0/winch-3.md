@@ -8,7 +8,7 @@ An outside test (a model) found it before the release of 0.9.0, and in 0.8.0. A 
 
 | Option | |
 |---|---|
-| The client takes the smaller layout | Its program still holds the numbers of lost actors and endpoints, which now mean others. [winch-6](winch-6.md) is that. |
+| The client takes the smaller layout | Its program still holds the numbers of lost actors and endpoints, which now mean others. [winch-6](winch-6.md) is that. [A patch](../../following-a-loss.patch) on b8a3933f refuses sends to those numbers, and doubts broadcasts from the first word of the other line. So a button goes on stopping. It passed its two simulated tests, and never ran on real processes. A message that leaves before that word can still reach the wrong actor. |
 | The client ends when it fetches such a head | A stop that is pressed as its link returns is confirmed before the fetch. |
 | **Nodes refuse it** | Chosen. It is what they already do to any client with other actors. |
 

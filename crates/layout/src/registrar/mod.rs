@@ -161,7 +161,10 @@ impl Registrar {
 
     /// Takes a whole version that another node knows to be agreed, and could not pass on by a session.
     pub fn take_agreed(&mut self, now: Instant, version: Version) {
-        if version.id().line.restore <= self.restore {
+        // Files that no version has had may be about to be applied, as those of a new zone are.
+        let (head, files) = (version.head(), self.running.head());
+        let is_ahead = self.is_founding() && !head.has_actors_of(files) && !head.has_replaced(files);
+        if version.id().line.restore <= self.restore && !is_ahead {
             self.adopt(now, version);
         }
     }
@@ -442,6 +445,7 @@ impl Registrar {
         Stance {
             agreed: self.agreed(),
             running: self.running.id().digest,
+            runs_files: self.runs_files,
             has_taken_rules: self
                 .stored
                 .agreed

@@ -1,7 +1,7 @@
 //! The stops that follow a restore.
 
 use tidegate::{Grant, NodeId, prelude::*};
-use tidegate_node::layout::Stored;
+use tidegate_node::layout::{Origin, Registrar, Stored};
 use tidegate_proto::{
     Peer, SetId,
     inquiry::{Finding, Query},
@@ -90,5 +90,19 @@ fn a_node_that_starts_on_a_lost_addition_spreads_no_fence_of_that() {
             let stop = port.broadcast(client, "west", &Stop {}, millis(200));
             assert!(port.succeeds(stop), "seed {seed}");
         }
+    }
+}
+
+#[test]
+fn an_empty_node_takes_a_refusers_version_only_if_its_own_files_are_old() {
+    let mut port = Port::new(1, TRIPS, |it| it);
+    let old = port.files();
+    port.apply(&cart_on("n0", "'west'"));
+    let unapplied = deploy(&(port.file.clone() + &cart_on("n1", "")), TRIPS).version();
+    for (files, takes_it) in [(old, true), (unapplied, false)] {
+        let now = port.world.local_now(node(0));
+        let mut registrar = Registrar::new(now, NodeId(0), 1, Stored::default(), files, Origin::Files);
+        registrar.take_agreed(now, port.agreed());
+        assert_eq!(registrar.stored().agreed.is_some(), takes_it);
     }
 }
